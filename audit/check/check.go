@@ -25,12 +25,13 @@ type checker struct {
 	report  *Report
 	workers map[netip.AddrPort]int
 
-	flows    []flow
-	packets  []packet
-	refusals []refusal
-	holdings map[netip.AddrPort][]holding
-	slots    [plan.Slots]slot
-	passed   [plan.Switches]spans
+	flows   []flow
+	packets []packet
+	// refusals and reopenings are judged once the deaths are known.
+	refusals, reopenings []ending
+	holdings             map[netip.AddrPort][]holding
+	slots                [plan.Slots]slot
+	passed               [plan.Switches]spans
 	// operations is in the order in which they began, and running is when any did.
 	operations []*tier.Operation
 	running    spans
@@ -78,6 +79,7 @@ func (c *checker) checkPackets(notes []record.Note) {
 	c.checkOwners()
 	c.checkGoals(notes)
 	c.checkRefusals()
+	c.checkReopenings()
 	c.checkLosses()
 	c.checkDelays()
 }

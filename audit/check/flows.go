@@ -25,6 +25,8 @@ type flow struct {
 	// closed is when the latest FIN or reset that came out was sent.
 	closed      instant
 	established bool
+	// doubted: a late SYN has come out, and nothing of the client's since. An heir may have opened a flow for it.
+	doubted bool
 	// A flow is over once it was refused or may have expired. Whatever has its addresses afterwards is another flow.
 	over bool
 }
@@ -33,11 +35,14 @@ type packet struct {
 	sent, arrived              instant
 	flow                       uint32
 	direction, switchID, flags uint8
+	// late: it is a copy of the SYN of a connection that is established.
+	late bool
 }
 
-type refusal struct {
+// An ending is a sign that the tier no longer has a flow: a refusal, or a late SYN that got another mapping.
+type ending struct {
 	record.Event
-	// before is the flow as the refusal found it.
+	// before is the flow as the event found it.
 	before flow
 }
 
@@ -73,7 +78,8 @@ func (c *checker) take(e record.Event) {
 		c.report.flows++
 		return
 	case record.Sent:
-		c.packets = append(c.packets, packet{sent: e.At, flow: e.Flow, direction: e.Direction, switchID: e.Switch, flags: e.Flags})
+		late := e.Flags == record.SYN && c.flows[e.Flow].established
+		c.packets = append(c.packets, packet{sent: e.At, flow: e.Flow, direction: e.Direction, switchID: e.Switch, flags: e.Flags, late: late})
 		c.report.sent++
 		return
 	}
@@ -93,7 +99,7 @@ func (c *checker) takeRefusal(e record.Event, worker int) {
 		c.slots[f.slot].saw(worker, e.At)
 	}
 	c.slots[f.slot].refusals = append(c.slots[f.slot].refusals, at(e.At))
-	c.refusals = append(c.refusals, refusal{e, *f})
+	c.refusals = append(c.refusals, ending{e, *f})
 	f.over = true
 }
 
@@ -138,7 +144,9 @@ func (c *checker) takeArrival(e record.Event, worker int) {
 	f.newest[p.direction] = max(f.newest[p.direction], e.Packet+1)
 	if f.over = f.over || f.mayHaveExpired(e.At); !f.over {
 		c.checkTranslation(f, p, e)
-		f.refresh(p)
+		if f.doubted = p.late || f.doubted && p.direction == record.Back; !f.doubted {
+			f.refresh(p)
+		}
 	}
 }
 
@@ -189,8 +197,21 @@ func (c *checker) checkTranslation(f *flow, p *packet, e record.Event) {
 	}
 	if f.first == 0 {
 		f.mapping = mapping
+	} else if mapping != f.mapping && p.late {
+		c.reopenings = append(c.reopenings, ending{e, *f})
 	} else if mapping != f.mapping {
 		c.report.add(Remapped, e.At, "flow %d %s went from %s to %s", p.flow, f, f.mapping, mapping)
+	}
+}
+
+// checkReopenings lets only an heir take a late SYN for a new connection.
+func (c *checker) checkReopenings() {
+	for _, r := range c.reopenings {
+		if f := &r.before; c.slots[f.slot].diedDuring(span{f.last, r.At}) {
+			c.report.reopened++
+		} else {
+			c.report.add(Remapped, r.At, "flow %d %s had %s, its owner had not died, and a late SYN got another mapping: %s", r.Flow, f, f.mapping, r.Event)
+		}
 	}
 }
 

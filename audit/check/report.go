@@ -60,7 +60,7 @@ type Report struct {
 	faults, faultsInOperations, operations, settings, flowsMoved, handOvers, slotDeaths int
 	faultKinds, outcomes, moves, excused                                                map[string]int
 
-	flows, diedWithOwner, expired, refusedNew, portsReused                  int
+	flows, diedWithOwner, reopened, expired, refusedNew, portsReused        int
 	sent, arrived, errorsTranslated, sentOnWaking, slowByFault, slowByStall int
 	streamsWhole, streamsExcused, streamBytes                               int
 
@@ -123,8 +123,8 @@ func (r *Report) String() string {
 	line("operations", "%d moved slots, with %d flows. Of all: %s; and %d changes of configuration",
 		r.operations, r.flowsMoved, list(r.outcomes, ", "), r.settings)
 	line("moves", "%s; slots were seen to change hands %d times, and to die %d times", list(r.moves, ", "), r.handOvers, r.slotDeaths)
-	line("flows", "%d: %d died with their owner, %d were refused by an heir, %d expired; ports were reused %d times",
-		r.flows, r.diedWithOwner, r.refusedNew, r.expired, r.portsReused)
+	line("flows", "%d: %d died with their owner (%d reopened by a late SYN), %d were refused by an heir, %d expired; ports were reused %d times",
+		r.flows, r.diedWithOwner, r.reopened, r.refusedNew, r.expired, r.portsReused)
 	line("packets", "%d sent, %d came out (%d of them ICMP errors), and %d more from a fenced worker as it woke",
 		r.sent, r.arrived, r.errorsTranslated, r.sentOnWaking)
 	line("excused", "%s", list(r.excused, "\n"))

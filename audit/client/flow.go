@@ -21,6 +21,8 @@ type flow struct {
 	switches [2]uint8
 	// sent is each end's next sequence number, and heard the highest of those that the other end has seen.
 	sent, heard [2]uint32
+	// initial is the sequence number of the client's SYN.
+	initial uint32
 
 	steps []step
 	// stepPacket is the first packet that was sent for steps[0], and stepAt the time of the latest.
@@ -41,6 +43,7 @@ func newFlow(number uint32, random *rand.Rand, now record.Time) *flow {
 		f.sent[direction] = random.Uint32()
 		f.heard[direction] = f.sent[direction]
 	}
+	f.initial = f.sent[record.Forth]
 	// Pareto: half last under 4 s, and one in a hundred over 90 s.
 	lifetime := time.Duration(min(2*math.Pow(1-random.Float64(), -1/1.2), 3600) * float64(time.Second))
 	f.steps = []step{{record.Forth, 0}, {record.Back, 0}}
@@ -94,6 +97,8 @@ func (f *flow) packet(direction, flags uint8, dataBytes int) packet {
 	p := packet{tuple: f.tuples[direction], flags: flags, seq: f.sent[direction], dataBytes: dataBytes, back: direction == record.Back}
 	if flags&record.ACK != 0 {
 		p.ack = f.heard[1-direction]
+	} else if flags == record.SYN {
+		p.seq = f.initial
 	}
 	f.sent[direction] += uint32(dataBytes)
 	return p

@@ -134,6 +134,13 @@ func (t *traffic) offer(now record.Time, elapsed time.Duration) {
 			t.send(end{f, direction}, record.ACK|record.TooBig, 0)
 		}
 	}
+	// A late copy of a SYN may be the first that an heir sees of a connection, whose data must not follow it through.
+	for range t.share(t.load.Flows/20, time.Second, elapsed) {
+		if f := t.seats[t.random.IntN(len(t.seats))]; f != nil && f.talks() && f.isTCP() {
+			t.send(end{f, record.Forth}, record.SYN, 0)
+			t.talk(f, record.Forth, 1, 20)
+		}
+	}
 	// Now and then, a burst that is larger than the move buffer.
 	if f := t.seats[t.random.IntN(len(t.seats))]; f != nil && f.talks() && t.share(15, time.Second, elapsed) > 0 {
 		t.talk(f, uint8(t.random.IntN(2)), 56, 1340)

@@ -1,0 +1,70 @@
+package check
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"ferry/audit/plan"
+	"ferry/audit/record"
+)
+
+// A script writes the record of one balanced flow, a packet at a time.
+type script struct {
+	*checker
+	protocol uint8
+}
+
+var scriptedClient = netip.MustParseAddrPort("198.18.0.1:1024")
+
+func newScript(protocol uint8, faults ...record.Fault) script {
+	s := script{newChecker(plan.New(1, plan.Pool[0], plan.Pool), faults, Options{}), protocol}
+	s.take(record.Event{What: record.Opened, Protocol: protocol, Side: plan.Outside, Source: scriptedClient, Destination: plan.VIP})
+	return s
+}
+
+// send has a packet meet its fate. One from the client goes to the given backend.
+func (s script) send(t instant, direction, flags uint8, f fate, backend int) {
+	e := record.Event{What: record.Sent, At: start + t, Packet: uint32(len(s.packets)), Direction: direction, Protocol: s.protocol, Flags: flags}
+	s.take(e)
+	e.What, e.At, e.From = f.what, e.At+f.delay, s.plan.All(plan.Instance)[instanceOf(f.worker)].Listen()
+	e.Side, e.Source, e.Destination = plan.Backends, scriptedClient, plan.VIPBackends[backend]
+	if direction == record.Back {
+		e.Side, e.Source, e.Destination = plan.Outside, plan.VIP, scriptedClient
+	}
+	if f.what != 0 {
+		s.take(e)
+	}
+}
+
+func (s script) found() []Kind { return slices.Sorted(maps.Keys(s.report.Broken)) }
+
+func refuses(worker int) fate { return fate{record.Refused, worker, time.Millisecond} }
+
+func TestNoOldConnectionGoesOnBehindALateSYN(t *testing.T) {
+	death := []record.Fault{killed(10*second, "instance-0")}
+	for _, test := range []struct {
+		name    string
+		faults  []record.Fault
+		backend int
+		data    fate
+		want    []Kind
+	}{
+		{"its owner knows it", nil, 0, passes(0), nil},
+		{"its owner takes it for new", nil, 1, refuses(0), []Kind{Remapped, WronglyReset}},
+		{"an heir takes it for new, and resets the data", death, 1, refuses(heir), nil},
+		{"even with the same backend", death, 0, refuses(heir), nil},
+		{"an heir lets the data through", death, 1, passes(heir), []Kind{Remapped}},
+	} {
+		s := newScript(plan.TCP, test.faults...)
+		s.send(9*second, record.Forth, record.ACK, passes(0), 0)
+		s.send(14*second, record.Forth, record.SYN, passes(test.data.worker), test.backend)
+		s.send(15*second, record.Back, record.ACK, passes(test.data.worker), 0)
+		s.send(16*second, record.Forth, record.ACK, test.data, test.backend)
+		if s.checkPackets(nil); !slices.Equal(s.found(), test.want) {
+			t.Errorf("%s: found %v", test.name, s.found())
+		}
+	}
+}
