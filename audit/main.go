@@ -204,6 +204,7 @@ func runClient() error {
 	defer cancel()
 	parts := []func() error{
 		func() error { operator.Operate(ctx); return nil },
+		func() error { return client.Readers(ctx, p, notes) },
 		func() error { return client.Traffic(ctx, p, *offered, *out, notes) },
 	}
 	if *kernel {

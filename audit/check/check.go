@@ -61,6 +61,7 @@ func Check(p *plan.Plan, dir string, faults []record.Fault, options Options) (*R
 	c.checkPorts()
 	c.checkSettings(notes)
 	c.checkCommands(notes)
+	c.checkReadings(notes)
 	c.checkGrowth(notes)
 	c.checkWorth()
 	return c.report, nil
@@ -114,6 +115,7 @@ func (c *checker) checkWorth() {
 	}
 	lack(r.operations < c.options.LeastOperations, "fewer than %d operations moved a slot", c.options.LeastOperations)
 	lack(r.faults < c.options.LeastFaults, "there were fewer than %d faults", c.options.LeastFaults)
+	lack(r.readings < c.options.LeastOperations, "fewer than %d reads were answered", c.options.LeastOperations)
 	lack(2*r.arrived < len(c.packets), "under half of the packets came out")
 	lack(10*r.blind > r.run.length(), "the audit was blind for over a tenth of the run")
 }

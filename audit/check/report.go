@@ -16,6 +16,7 @@ type Kind string
 const (
 	TwoOwners      Kind = "two owners"
 	HistoryChanged Kind = "history changed"
+	Stale          Kind = "stale answer"
 	Unasked        Kind = "moved after the end"
 	GoalMissed     Kind = "goal missed"
 	Remapped       Kind = "remapped"
@@ -63,6 +64,8 @@ type Report struct {
 	flows, diedWithOwner, reopened, expired, refusedNew, portsReused        int
 	sent, arrived, errorsTranslated, sentOnWaking, slowByFault, slowByStall int
 	streamsWhole, streamsExcused, streamBytes                               int
+
+	readings, readingsInFaults int
 
 	delays [maxPause/delayStep + 1]int
 	// longestDelay leaves out harmed paths, and the time for which the machine stood still.
@@ -129,6 +132,7 @@ func (r *Report) String() string {
 		r.sent, r.arrived, r.errorsTranslated, r.sentOnWaking)
 	line("excused", "%s", list(r.excused, "\n"))
 	line("kernel TCP", "%d streams whole, %d excused, %d MiB hashed", r.streamsWhole, r.streamsExcused, r.streamBytes>>20)
+	line("answers", "%d reads, %d of them asked of a coordinator during its fault", r.readings, r.readingsInFaults)
 	line("delay", "median %s; at most %s where no fault or stall was in the way", r.delayAt(0.5), r.longestDelay)
 	line("left out", "of the packets that took over %s, %d had a fault on their path and %d met a stall\n"+
 		"some core was stalled for %.1f%% of the run, and the audit was blind for %.1f%%",

@@ -15,8 +15,8 @@ type setting struct {
 }
 
 // settings is in order of both ends, since the operator makes one change at a time.
-func settings(notes []record.Note) []setting {
-	list := []setting{{span{0, forever}, plan.FirstSettings()}}
+func (c *checker) settings(notes []record.Note) []setting {
+	list := []setting{{span{0, forever}, c.plan.FirstSettings()}}
 	for _, note := range notes {
 		if note.Command == nil || note.Command.Settings == nil {
 			continue
@@ -31,7 +31,7 @@ func settings(notes []record.Note) []setting {
 
 // checkSettings wants no new flow to get a backend or an address that is retired, or not yet added.
 func (c *checker) checkSettings(notes []record.Note) {
-	list := settings(notes)
+	list := c.settings(notes)
 	c.report.settings = len(list) - 1
 	for number := range c.flows {
 		f := &c.flows[number]

@@ -29,7 +29,7 @@ func TestWhatIsRetiredGetsNoNewFlowOnceTheCommandHasSucceeded(t *testing.T) {
 		{"an address before it is added", public(2), before, before, 0, false},
 		{"one that never is", public(3), after, after, 0, false},
 	} {
-		c := checker{report: newReport(1), flows: []flow{{mapping: test.mapping, opened: test.opened, first: test.first}}}
+		c := checker{plan: &plan.Plan{}, report: newReport(1), flows: []flow{{mapping: test.mapping, opened: test.opened, first: test.first}}}
 		c.checkSettings([]record.Note{{Begin: 10 * second, End: 12 * second, Command: &record.Command{Code: test.code, Settings: &changed}}})
 		if allowed := c.report.Broken[Retired] == 0; allowed != test.allowed {
 			t.Errorf("%s: found %v", test.name, c.report.Broken)

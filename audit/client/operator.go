@@ -33,12 +33,12 @@ type Operator struct {
 
 // NewOperator returns once the whole tier is up.
 func NewOperator(p *plan.Plan, ferry, out string, notes record.Notes) (*Operator, error) {
-	api, err := tier.Connect(p)
+	api, err := tier.Connect(p, tier.Viewer, time.Second)
 	if err != nil {
 		return nil, err
 	}
 	o := &Operator{plan: p, ferry: ferry, out: out, notes: notes, random: p.Random("operator"), api: api,
-		noted: map[string]bool{}, settings: plan.FirstSettings()}
+		noted: map[string]bool{}, settings: p.FirstSettings()}
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(200 * time.Millisecond) {
 		status, err := api.Status()
 		if err == nil && len(status.Instances) == plan.Instances && o.run(record.Command{Words: []string{"scale", "3"}}) == 0 && status.Whole() {
@@ -103,7 +103,7 @@ func (o *Operator) command() {
 	case draw < 19:
 		o.configure(plan.Settings.Reweighed, o.random)
 	default:
-		token := [...]string{o.api.ViewerToken, "wrong"}[o.random.IntN(2)]
+		token := [...]string{o.api.Token, "wrong"}[o.random.IntN(2)]
 		o.run(record.Command{Words: []string{"scale", size()}, Uncredentialed: true}, "FERRY_TOKEN="+token)
 	}
 }

@@ -98,7 +98,7 @@ func (d *driver) start() (err error) {
 	if d.faults, err = os.Create(filepath.Join(d.Out, record.FaultsFile)); err != nil {
 		return err
 	}
-	if d.api, err = tier.Connect(d.Plan); err != nil {
+	if d.api, err = tier.Connect(d.Plan, tier.Viewer, time.Second); err != nil {
 		return err
 	}
 	if d.network, err = newNetwork(d.Plan); err != nil {

@@ -133,7 +133,7 @@ func (p *Plan) Save(dir, ferry string) error {
 	if said, err := exec.Command(ferry, "keys", "--hosts", strings.Join(hosts, ","), p.Keys()).CombinedOutput(); err != nil {
 		return fmt.Errorf("ferry keys: %w: %s", err, said)
 	}
-	if err := os.WriteFile(p.ConfigFile(), []byte(p.Config(FirstSettings().Reweighed(p.Random("weights")))), 0o644); err != nil {
+	if err := os.WriteFile(p.ConfigFile(), []byte(p.Config(p.FirstSettings())), 0o644); err != nil {
 		return err
 	}
 	text, err := json.MarshalIndent(p, "", "  ")

@@ -14,8 +14,8 @@ type Settings struct {
 	Weights []int
 }
 
-func FirstSettings() Settings {
-	return Settings{InUse: []bool{true, true}, Weights: slices.Repeat([]int{1}, len(VIPBackends))}
+func (p *Plan) FirstSettings() Settings {
+	return Settings{InUse: []bool{true, true}, Weights: make([]int, len(VIPBackends))}.Reweighed(p.Random("weights"))
 }
 
 // Allows says whether a new flow may get this backend, or this public address.

@@ -28,6 +28,7 @@ type Note struct {
 	Command   *Command        `json:",omitempty"`
 	Operation *tier.Operation `json:",omitempty"`
 	Move      *tier.PastMove  `json:",omitempty"`
+	Reading   *tier.Reading   `json:",omitempty"`
 	// Final is the status after the last command.
 	Final *tier.Status `json:",omitempty"`
 }

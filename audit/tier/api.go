@@ -80,21 +80,29 @@ type API struct {
 	client       http.Client
 	coordinators []plan.Node
 	current      int
-	ViewerToken  string
+	Token        string
 }
 
-func Connect(p *plan.Plan) (*API, error) {
+// A Role names a token among the keys.
+type Role string
+
+const (
+	Viewer   Role = "viewer"
+	Operator Role = "operator"
+)
+
+func Connect(p *plan.Plan, role Role, timeout time.Duration) (*API, error) {
 	authority, err := os.ReadFile(filepath.Join(p.Keys(), "ca.pem"))
 	if err != nil {
 		return nil, err
 	}
-	token, err := os.ReadFile(filepath.Join(p.Keys(), "viewer.token"))
+	token, err := os.ReadFile(filepath.Join(p.Keys(), string(role)+".token"))
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority)
 	return &API{
-		client:       http.Client{Timeout: time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}},
+		client:       http.Client{Timeout: timeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}},
 		coordinators: p.All(plan.Coordinator),
-		ViewerToken:  strings.TrimSpace(string(token)),
+		Token:        strings.TrimSpace(string(token)),
 	}, err
 }
 
@@ -119,7 +127,7 @@ func (a *API) get(path string, into any) (err error) {
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Authorization", "Bearer "+a.ViewerToken)
+	request.Header.Set("Authorization", "Bearer "+a.Token)
 	response, err := a.client.Do(request)
 	if err != nil {
 		return err
