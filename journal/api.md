@@ -17,3 +17,18 @@ sockets lock the operator out; this way an attacker must keep up a flood, and a 
 Schemathesis 4.32 sent 605 generated requests through one coordinator of a live tier, and found no server error. It
 did find three endpoints that answer 400 to what the OpenAPI document allows: the document gives no upper bound for
 16-bit numbers, and describes a configuration only as an object.
+
+## A leader that has been replaced
+
+At first the leader answered from its ledger at once, if it had written within 700 ms. We took that for a harmless hint, since every
+change still had to win a write. The [audit](../docs/audit.md) showed otherwise, once in some 9,000 operations: a leader was frozen
+with a write out, and when it woke, the answer to that write told it that it had *just* written. It then called an operation running
+that its successor had finished. Refusals had the same fault, and so had "that is already the configuration".
+
+- *Count the 700 ms from when the write began.* That mends the freeze, but rests on clocks, and a follower may take over from a deaf
+  leader at any time. With commits slower than 700 ms nobody would ever be in office.
+- *Read the head from etcd before each answer.* It saves a sync, but adds a third kind of request to a client that has one out at a time.
+- **Look at a request only after a write that began after it came.** Leases already follow this rule. All who ask meanwhile share the write.
+
+Only the last was built. It costs each request one commit, and a change two. The simulator now checks every answer against the log
+as it was when the request came. That is stricter than the audit, and the old code failed it at seeds 11, 22, 31, 35 and 40.

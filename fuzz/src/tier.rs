@@ -144,9 +144,11 @@ impl Tier {
         self.poll(LEADER);
     }
 
+    /// Makes a request, and the write that it waits for. A change is carried out at the next poll.
     pub fn ask(&mut self, request: api::Request) {
         let now = self.now;
         self.coordinator().handle_request(now, 0, request);
+        self.poll(LEADER);
     }
 
     /// The log takes every write at once.

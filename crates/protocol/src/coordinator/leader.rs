@@ -22,7 +22,7 @@ use super::watch::Watch;
 use super::{halves, requests, rollout};
 use crate::moves::Overseer;
 
-const MAX_QUEUED_REQUESTS: usize = 64;
+const MAX_WAITING_REQUESTS: usize = 256;
 /// Each that joins is sent a copy of the whole table.
 const JOINS_PER_WRITE: usize = 32;
 
@@ -38,8 +38,11 @@ pub struct Leader {
     /// Requests for leases. Each is answered after a write that began after it came.
     asks: BTreeMap<Owner, Time>,
     spilling: BTreeSet<Owner>,
-    /// API requests that change something, in order.
-    requests: VecDeque<(u64, Request)>,
+    /// API requests. Each is looked at after a write that began after it came: until then another may be
+    /// leading, and even a refusal could be out of date.
+    requests: Vec<(u64, Request)>,
+    /// Those of them that have been looked at, and change something.
+    changes: VecDeque<(u64, Request)>,
     writing: Writing,
 }
 
@@ -48,12 +51,15 @@ pub struct Leader {
 struct Writing {
     since: Time,
     asks: BTreeMap<Owner, Time>,
+    requests: Vec<(u64, Request)>,
+    /// Of the change whose record is in it.
     token: Option<u64>,
 }
 
 /// The coordinator around its leader.
 pub struct Office<'a> {
     pub now: Time,
+    pub unix_us: u64,
     pub head: Head,
     pub ledger: &'a Ledger,
     pub watch: &'a mut Watch,
@@ -113,19 +119,23 @@ impl Leader {
     }
 
     pub fn queue_request(&mut self, office: &mut Office, token: u64, request: Request) {
-        if self.requests.len() < MAX_QUEUED_REQUESTS {
-            self.requests.push_back((token, request));
+        if self.requests.len() + self.changes.len() < MAX_WAITING_REQUESTS {
+            self.requests.push((token, request));
         } else {
-            office
-                .responses
-                .push((token, Response::Rejected("too many changes are waiting; try again".into())));
+            office.responses.push((token, Response::NotLeading(None)));
         }
+    }
+
+    /// Whether a request waits for a write, even one with no records.
+    pub fn needs_a_write(&self) -> bool {
+        !self.requests.is_empty()
     }
 
     /// Tells those who wait that this leader cannot say what became of their requests.
     pub fn drop_requests(&mut self, responses: &mut Vec<(u64, Response)>) {
-        let tokens =
-            self.writing.token.take().into_iter().chain(self.requests.drain(..).map(|(token, _)| token));
+        let waiting =
+            self.changes.drain(..).chain(self.writing.requests.drain(..)).chain(self.requests.drain(..));
+        let tokens = self.writing.token.take().into_iter().chain(waiting.map(|(token, _)| token));
         responses.extend(tokens.map(|token| (token, Response::NotLeading(None))));
     }
 
@@ -142,7 +152,7 @@ impl Leader {
         let settled = records.len();
         self.find_heirs(office, &mut records);
         if records.len() == settled {
-            self.take_request(office, &mut records);
+            self.take_change(office, &mut records);
         }
         if records.is_empty() {
             self.departures.begin(office, &mut records);
@@ -180,8 +190,8 @@ impl Leader {
         }
     }
 
-    fn take_request(&mut self, office: &mut Office, records: &mut Vec<Record>) {
-        while let Some((token, request)) = self.requests.pop_front() {
+    fn take_change(&mut self, office: &mut Office, records: &mut Vec<Record>) {
+        while let Some((token, request)) = self.changes.pop_front() {
             match requests::record(office, request) {
                 Ok(record) => {
                     self.writing.token = Some(token);
@@ -195,11 +205,12 @@ impl Leader {
     pub fn begin_write(&mut self, now: Time) {
         self.writing.since = now;
         self.writing.asks = std::mem::take(&mut self.asks);
+        self.writing.requests = std::mem::take(&mut self.requests);
     }
 
     pub fn handle_commit(&mut self, office: &mut Office, records: &[Record]) {
         let (now, ledger) = (office.now, office.ledger);
-        let Writing { since, asks, token } = std::mem::take(&mut self.writing);
+        let Writing { since, asks, requests, token } = std::mem::take(&mut self.writing);
         for record in records {
             self.overseer.handle_commit(now, record, ledger, office.events);
             if let Record::Joined { node, .. } = *record {
@@ -217,6 +228,12 @@ impl Leader {
         if let Some(token) = token {
             let response = requests::outcome(office, records);
             office.responses.push((token, response));
+        }
+        for (token, request) in requests {
+            match requests::read(office, self.course.as_ref(), request) {
+                Ok(response) => office.responses.push((token, response)),
+                Err(change) => self.changes.push_back((token, change)),
+            }
         }
 
         let below = ledger.moves.keys().next().copied().unwrap_or(ledger.next_epoch);

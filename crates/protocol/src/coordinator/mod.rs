@@ -91,24 +91,18 @@ impl Coordinator {
         if let Request::Query(worker, query) = request {
             return self.queries.push((NodeId::Worker(worker), Message::Query(token, query)));
         }
-        let unix_us = self.unix_us(now);
-        let Some((leader, mut office)) = self.in_office(now) else {
-            return self.responses.push((token, Response::NotLeading(self.replica.other_leader(now))));
-        };
-        match requests::read(&office, unix_us, leader.course.as_ref(), request) {
-            Ok(response) => office.responses.push((token, response)),
-            Err(change) => leader.queue_request(&mut office, token, change),
+        match self.in_office(now) {
+            Some((leader, mut office)) => leader.queue_request(&mut office, token, request),
+            None => self.responses.push((token, Response::NotLeading(self.replica.other_leader(now)))),
         }
     }
 
-    /// The tier as its leader sees it, or else who leads.
+    /// The tier as its leader sees it, or else who leads. It is for metrics, and does not wait for the
+    /// log, so it can come from a leader that has just been replaced.
     pub fn overview(&mut self, now: Time) -> Result<Box<Overview>, Option<CoordinatorId>> {
-        let (unix_us, other) = (self.unix_us(now), self.replica.other_leader(now));
+        let other = self.replica.other_leader(now);
         let (leader, office) = self.in_office(now).ok_or(other)?;
-        match requests::read(&office, unix_us, leader.course.as_ref(), Request::Overview) {
-            Ok(Response::Overview(overview)) => Ok(overview),
-            _ => Err(None),
-        }
+        Ok(Box::new(view::overview(&office, leader.course.as_ref())))
     }
 
     fn unix_us(&self, now: Time) -> u64 {
@@ -128,9 +122,13 @@ impl Coordinator {
     }
 
     fn in_office(&mut self, now: Time) -> Option<(&mut Leader, Office<'_>)> {
+        let unix_us = self.unix_us(now);
         let Self { replica, watch, leader, events, responses, .. } = self;
         let ledger = replica.ledger.as_ref().filter(|_| replica.is_sure(now))?;
-        Some((leader.as_mut()?, Office { now, head: replica.head(), ledger, watch, events, responses }))
+        Some((
+            leader.as_mut()?,
+            Office { now, unix_us, head: replica.head(), ledger, watch, events, responses },
+        ))
     }
 
     fn write(&mut self, now: Time) {
@@ -138,7 +136,8 @@ impl Coordinator {
             Some((leader, mut office)) => leader.decide(&mut office),
             None => self.replica.ledger.is_none().then(|| self.founding.clone()).into_iter().collect(),
         };
-        if !records.is_empty() || self.replica.beat_is_due(now) {
+        let is_needed = !records.is_empty() || self.leader.as_ref().is_some_and(Leader::needs_a_write);
+        if is_needed || self.replica.beat_is_due(now) {
             self.leader.iter_mut().for_each(|leader| leader.begin_write(now));
             self.replica.write(now, self.unix_us(now), records);
         }

@@ -13,12 +13,7 @@ use super::ledger::Ledger;
 use super::view::{self, status, with_progress};
 
 /// Answers a request that changes nothing, and gives back any other.
-pub fn read(
-    office: &Office,
-    unix_us: u64,
-    course: Option<&Course>,
-    request: Request,
-) -> Result<Response, Request> {
+pub fn read(office: &Office, course: Option<&Course>, request: Request) -> Result<Response, Request> {
     let ledger = office.ledger;
     let with_progress = |operation| with_progress(operation, course);
     Ok(match request {
@@ -26,9 +21,7 @@ pub fn read(
         Request::Operation(id) => recall(ledger, id, course),
         Request::Status => Response::Status(status(office, course)),
         Request::Slots => Response::Slots(view::slot_map(ledger)),
-        Request::Overview => {
-            Response::Overview(Box::new(view::overview(office, unix_us, status(office, course))))
-        }
+        Request::Overview => Response::Overview(Box::new(view::overview(office, course))),
         Request::History => Response::History(History {
             operations: ledger.operations.iter().map(with_progress).collect(),
             moves: ledger.past_moves.iter().cloned().collect(),

@@ -100,8 +100,9 @@ pub fn slot_map(ledger: &Ledger) -> SlotMap {
     SlotMap { version: ledger.table.version, workers, slots }
 }
 
-pub fn overview(office: &Office, unix_us: u64, status: Status) -> Overview {
-    let Office { ledger, ref watch, .. } = *office;
+pub fn overview(office: &Office, course: Option<&Course>) -> Overview {
+    let Office { unix_us, ledger, ref watch, .. } = *office;
+    let status = status(office, course);
     let instance = |placement| living_owner(ledger, placement).map(|owner| owner.worker.instance());
     let ports = (0..status.slots).map(|slot| watch.load(SlotId(slot)).ports_used);
     let earlier = ledger.operations.iter().rev().take(SHOWN_OPERATIONS).skip(1).rev();

@@ -9,11 +9,11 @@ mod owners;
 mod packets;
 mod rest;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt;
 
 use ferry_protocol::Ledger;
-use ferry_wire::api::Outcome;
+use ferry_wire::api::{Outcome, Response};
 use ferry_wire::config::Limits;
 use ferry_wire::event::Event;
 use ferry_wire::log::{Batch, Record};
@@ -48,7 +48,7 @@ pub enum Promise {
     BoundedBuffer,
     /// A worker is fenced only if it may have lost both the coordinators and the switches.
     JustFence,
-    /// Coordinators agree with the log, and answer each request once.
+    /// Coordinators agree with the log, and answer each request once, knowing all that was logged before it.
     Log,
     Converges,
     NoPanic,
@@ -79,7 +79,8 @@ pub struct Checker {
     loosest: Loosest,
     /// Whether new connections may be refused for want of room.
     crowded: bool,
-    unanswered: BTreeSet<(NodeId, u64)>,
+    /// Each request with the log's index when it came.
+    unanswered: BTreeMap<(NodeId, u64), u64>,
     broken: Option<(Promise, String)>,
 }
 
@@ -100,7 +101,7 @@ impl Checker {
             troubles: Troubles::default(),
             loosest: Loosest { hold_deadline: Default::default(), move_buffer_bytes: 0 },
             crowded: false,
-            unanswered: BTreeSet::new(),
+            unanswered: BTreeMap::new(),
             broken: None,
         };
         checker.follow_config();
@@ -169,13 +170,21 @@ impl Checker {
         }
     }
 
-    pub fn requested(&mut self, coordinator: NodeId, token: u64) {
-        self.unanswered.insert((coordinator, token));
+    pub fn requested(&mut self, coordinator: NodeId, token: u64, log_index: u64) {
+        self.unanswered.insert((coordinator, token), log_index);
     }
 
-    pub fn answered(&mut self, coordinator: NodeId, token: u64) {
-        if !self.unanswered.remove(&(coordinator, token)) {
-            self.fail(Promise::Log, format!("{coordinator} answered request {token} twice"));
+    pub fn answered(&mut self, coordinator: &Node, token: u64, response: &Response) {
+        let (id, known) = (coordinator.id, coordinator.counters().get("log_index"));
+        match self.unanswered.remove(&(id, token)) {
+            None => self.fail(Promise::Log, format!("{id} answered request {token} twice")),
+            Some(logged) if known < logged && !matches!(response, Response::NotLeading(_)) => {
+                self.fail(
+                    Promise::Log,
+                    format!("{id} answered from batch {known}, and the log had {logged}"),
+                );
+            }
+            Some(_) => {}
         }
     }
 
@@ -188,7 +197,7 @@ impl Checker {
             self.branches.reach(branch);
         }
         match node.id {
-            NodeId::Coordinator(_) => self.unanswered.retain(|&(coordinator, _)| coordinator != node.id),
+            NodeId::Coordinator(_) => self.unanswered.retain(|&(coordinator, _), _| coordinator != node.id),
             NodeId::Switch(id) => self.packets.switch_died(id),
             NodeId::Worker(id) => {
                 let threads = u64::from(self.setup.threads[id.instance().index()]);
@@ -203,7 +212,7 @@ impl Checker {
     /// The last word, once everything has drained.
     pub fn finish(&mut self, nodes: &[Node]) {
         self.judge_losses();
-        if let Some(&(coordinator, token)) = self.unanswered.first() {
+        if let Some(&(coordinator, token)) = self.unanswered.keys().next() {
             self.fail(Promise::Log, format!("{coordinator} never answered request {token}"));
         }
         nodes.iter().for_each(|node| self.process_ends(node));

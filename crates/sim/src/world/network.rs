@@ -38,7 +38,7 @@ impl World {
                 (Output::Datagram(..), None) => {}
                 (Output::Log(request), _) => self.send_to_log(at, request),
                 (Output::Response(token, response), _) => {
-                    self.checker.answered(id, token);
+                    self.checker.answered(&self.nodes[at], token, &response);
                     self.responses.insert(token, *response);
                 }
             }

@@ -93,7 +93,7 @@ impl World {
                 }
             }
             (Input::Request(token, request), Role::Coordinator(coordinator)) => {
-                self.checker.requested(id, token);
+                self.checker.requested(id, token, self.store.head.index);
                 coordinator.handle_request(now, token, request);
             }
             (Input::Log(..) | Input::Request(..), _) => unreachable!("only coordinators get these"),

@@ -1,0 +1,32 @@
+//! What an operator is told by a leader that has been replaced, and does not know it yet.
+
+use ferry_sim::fault::Harm;
+use ferry_sim::{ms, us};
+
+use ferry_wire::api::{Request, Response};
+use ferry_wire::{CoordinatorId, SwitchId};
+
+use crate::script::{LEADER, Script, s};
+
+/// Freezes the leader at each step of an operation's first commits, and asks it as it wakes. If the
+/// answer to its last write has waited for it too, it has just been told that it leads.
+fn ask_a_leader_that_wakes(request: &Request) {
+    for step in 0..20 {
+        let mut script = Script::new();
+        script.grow().wait(us(100) * step).now(&[LEADER], Harm::Freeze, s(3)).wait(s(3) - ms(1));
+        assert_ne!(script.world.leader(), CoordinatorId(0));
+        let token = script.world.request(CoordinatorId(0), request.clone());
+        script.wait(s(1));
+        assert!(matches!(script.world.responses[&token], Response::NotLeading(_)));
+    }
+}
+
+#[test]
+fn a_leader_that_wakes_tells_no_old_history() {
+    ask_a_leader_that_wakes(&Request::History);
+}
+
+#[test]
+fn nor_does_it_reject_a_change_for_old_reasons() {
+    ask_a_leader_that_wakes(&Request::Forget(SwitchId(0)));
+}
