@@ -64,10 +64,10 @@ fn a_new_leader_asks_the_source_and_the_old_one_cannot_grant() {
             &[
                 "coordinator 1 leads in term 2",
                 "log: rolled back e2: Asked",
-                "log: planned e3: [0] from 0.0 to 1.0",
+                "log: planned e3: [1] from 0.0 to 1.0",
                 "log: granted e3",
                 "worker 0.0 releases e3",
-                "worker 1.0 serves [0] in e3",
+                "worker 1.0 serves [1] in e3",
                 "log: flipped e3",
                 COMPLETE,
                 "coordinator 0 is deposed",
