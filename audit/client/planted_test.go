@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ferry/audit/check"
+	"ferry/audit/host"
 	"ferry/audit/plan"
 	"ferry/audit/record"
 	"ferry/audit/tier"
@@ -143,11 +144,11 @@ func audit(t *testing.T, planted check.Kind) *check.Report {
 	defer enough()
 	s := &standIn{plan: p, planted: planted, enough: enough, out: map[tuple]tuple{}, back: map[tuple]tuple{}, seen: map[tuple]int{}}
 	for i := range s.workers {
-		s.workers[i] = must(listen(p.All(plan.Instance)[i].Listen()))
+		s.workers[i] = must(host.Listen(p.All(plan.Instance)[i].Listen()))
 		defer s.workers[i].Close()
 	}
 	for _, node := range p.All(plan.Switch) {
-		edge := must(listen(node.Public()))
+		edge := must(host.Listen(node.Public()))
 		defer edge.Close()
 		go func() {
 			for datagram := make([]byte, 2000); ; {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ferry/audit/host"
 	"ferry/audit/plan"
 	"ferry/audit/record"
 )
@@ -69,7 +70,7 @@ func Traffic(ctx context.Context, p *plan.Plan, load Load, out string, notes rec
 		defer unix.Close(sender.socket)
 		t.senders = append(t.senders, sender)
 	}
-	conn, err := listen(p.Client)
+	conn, err := host.Listen(p.Client)
 	if err != nil {
 		return err
 	}
