@@ -30,6 +30,8 @@ pub struct Setup {
     pub crowd: usize,
     /// How often a hold draws a flood of large packets.
     pub flood_percent: u8,
+    /// How often a worker starts on another port. A new life fences the last only if it has the same address.
+    pub other_port_percent: u8,
     /// Each clock is fast or slow by up to this much.
     pub drift_percent: u8,
     /// The longest that anything takes between two nodes, when nothing is wrong.
@@ -80,6 +82,7 @@ impl Setup {
             packet_gap: ms(5),
             crowd: 0,
             flood_percent: 0,
+            other_port_percent: 0,
             drift_percent: 0,
             latency: us(100),
             reorders: false,
@@ -115,6 +118,7 @@ impl Setup {
             packet_gap: ms(if slots == WIDE_SLOTS { 3 } else { dice.pick(&[5, 10, 20]) }),
             crowd: if dice.percent(3) && slots != WIDE_SLOTS { dice.pick(&[1100, 1100, 5200]) } else { 0 },
             flood_percent: dice.pick(&[0, 0, 5, 20]),
+            other_port_percent: 15,
             drift_percent: dice.pick(&[0, 4, 4]),
             latency: us(dice.pick(&[50, 200, 500])),
             reorders: dice.percent(50),

@@ -120,7 +120,7 @@ impl Node {
             }
             NodeId::Worker(id) => {
                 // Unlike a switch, a worker may come back somewhere else.
-                let port = if dice.percent(15) { 7001 } else { 7000 };
+                let port = if dice.percent(setup.other_port_percent) { 7001 } else { 7000 };
                 let mut applicant = applicant(2, id.0, port, setup.threads[id.instance().index()]);
                 if setup.foreign_builds.contains(&id.instance()) {
                     applicant.formats = Formats { oldest: FORMATS.newest + 1, newest: FORMATS.newest + 2 };

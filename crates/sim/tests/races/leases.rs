@@ -161,7 +161,7 @@ fn switches_that_are_late_with_the_fence_do_not_start_the_wait_again() {
 fn nor_do_coordinators_that_have_all_started_again() {
     Script::new()
         .now(&[A], Harm::Crash, ms(10))
-        .skip(s(1))
+        .expect(s(1), &["log: joined worker 0.0"])
         .now(&COORDINATORS, Harm::Crash, s(2))
         .expect_of(&["expired"], ms(3500), &[EXPIRED])
         .end();
