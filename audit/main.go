@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -134,8 +135,8 @@ func runPlan() error {
 		}
 		addresses = append(addresses, found[0].Unmap())
 	}
-	if len(addresses) < 2 {
-		return errors.New("--hosts: name the client's host, and at least one more")
+	if len(addresses) < 2 || slices.Contains(addresses[1:], addresses[0]) {
+		return errors.New("--hosts: name the client's host, and at least one other")
 	}
 	p := plan.New(*seed, addresses[0], addresses[1:])
 	p.MTU, p.EgressGuard = *mtu, *guard
@@ -157,7 +158,7 @@ func runHost() error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
 	defer stop()
-	h, started := host.Host{Plan: p, Ferry: *ferry, Out: *out, Disks: *disks, Notes: notes}, 0
+	h, self := host.Host{Plan: p, Ferry: *ferry, Out: *out, Disks: *disks, Notes: notes}, netip.Addr{}
 	for _, node := range p.Nodes {
 		// Only this host's own addresses can be bound.
 		if probe, err := net.ListenUDP("udp4", &net.UDPAddr{IP: node.Host.AsSlice()}); err == nil {
@@ -167,13 +168,13 @@ func runHost() error {
 				return err
 			}
 			defer process.Kill()
-			started++
+			self = node.Host
 		}
 	}
-	if started == 0 {
+	if !self.IsValid() {
 		return errors.New("the plan puts no node on this host")
 	}
-	if err := host.StartCanaries(notes); err != nil {
+	if err := errors.Join(host.StartCanaries(notes), host.StartLinkCanaries(p, self, notes)); err != nil {
 		return err
 	}
 	<-ctx.Done()
@@ -182,7 +183,7 @@ func runHost() error {
 
 func runClient() error {
 	duration, offered := loadFlags()
-	canaries := flag.Bool("canaries", true, "note when this machine is starved")
+	canaries := flag.Bool("canaries", true, "note when this machine is starved, or a link to it stands still")
 	kernel := flag.Bool("kernel", true, "run the kernel's TCP too, which needs root and its VXLAN device")
 	p, err := load()
 	if err != nil {
@@ -190,7 +191,7 @@ func runClient() error {
 	}
 	notes, err := record.OpenNotes(*out, plan.ClientName)
 	if err == nil && *canaries {
-		err = host.StartCanaries(notes)
+		err = errors.Join(host.StartCanaries(notes), host.StartLinkCanaries(p, p.Client.Addr(), notes))
 	}
 	if err != nil {
 		return err

@@ -32,6 +32,7 @@ type checker struct {
 	holdings             map[netip.AddrPort][]holding
 	slots                [plan.Slots]slot
 	passed               [plan.Switches]spans
+	links                lateLinks
 	// operations is in the order in which they began, and running is when any did.
 	operations []*tier.Operation
 	running    spans
@@ -73,7 +74,7 @@ func (c *checker) checkPackets(notes []record.Note) {
 	for id := range c.passed {
 		c.passed[id] = union(c.passed[id])
 	}
-	c.time = newTimeline(c.faults, notes, c.passed)
+	c.time, c.links = newTimeline(c.faults, notes, c.passed), findLateLinks(notes)
 	c.checkHistory(notes)
 	c.findDeaths()
 
@@ -108,6 +109,8 @@ func workerName(worker int) string {
 func (c *checker) checkWorth() {
 	r := c.report
 	r.faults, r.stalled, r.blind = len(c.faults), c.time.stalls.within(r.run), c.time.blind.within(r.run)
+	stalledLinks := c.links.stalled()
+	r.linksStalled, r.linkStalls = stalledLinks.within(r.run), c.links.worstFirst()
 	lack := func(lacks bool, format string, values ...any) {
 		if lacks {
 			r.lacks = append(r.lacks, fmt.Sprintf(format, values...))
@@ -117,5 +120,5 @@ func (c *checker) checkWorth() {
 	lack(r.faults < c.options.LeastFaults, "there were fewer than %d faults", c.options.LeastFaults)
 	lack(r.readings < c.options.LeastOperations, "fewer than %d reads were answered", c.options.LeastOperations)
 	lack(2*r.arrived < len(c.packets), "under half of the packets came out")
-	lack(10*r.blind > r.run.length(), "the audit was blind for over a tenth of the run")
+	lack(10*union(c.time.blind, stalledLinks).within(r.run) > r.run.length(), "the audit was blind, or a link was stalled, for over a tenth of the run")
 }

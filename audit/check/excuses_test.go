@@ -48,20 +48,31 @@ func fault(kind record.FaultKind, lasts time.Duration, nodes ...string) record.F
 	return record.Fault{Begin: start + 10*second, End: start + 10*second + lasts, Kind: kind, Nodes: nodes}
 }
 
-// judge follows one flow, which sends through switch 0 every 50 ms.
-func judge(fateAt func(instant) fate, faults []record.Fault, notes []record.Note) []Kind {
-	p := plan.New(1, plan.Pool[0], plan.Pool)
-	c, client := newChecker(p, faults, Options{}), netip.MustParseAddrPort("198.18.0.1:1024")
-	c.take(record.Event{What: record.Opened, Protocol: plan.TCP, Side: plan.Outside, Source: client, Destination: plan.VIP})
+// tested has the client, switch 0 and instances 0 and 2 each on a host of its own.
+var tested, testedFlow = plan.New(1, plan.Pool[4], plan.Pool[:4]), netip.MustParseAddrPort("198.18.0.1:1024")
+
+func outcome(number uint32, sent instant, f fate) record.Event {
+	from := tested.All(plan.Instance)[instanceOf(f.worker)].Listen()
+	return record.Event{What: f.what, At: start + sent + f.delay, Packet: number, Side: plan.Backends,
+		Source: testedFlow, Destination: plan.VIPBackends[0], From: netip.AddrPortFrom(from.Addr(), from.Port()+uint16(f.worker%plan.WorkerStride))}
+}
+
+// follow records one flow, which sends through switch 0 every 50 ms.
+func follow(fateAt func(instant) fate, faults []record.Fault) *checker {
+	c := newChecker(tested, faults, Options{})
+	c.take(record.Event{What: record.Opened, Protocol: plan.TCP, Side: plan.Outside, Source: testedFlow, Destination: plan.VIP})
 	for number := range uint32(500) {
 		t := time.Duration(number) * 50 * time.Millisecond
 		c.take(record.Event{What: record.Sent, At: start + t, Flags: record.ACK})
 		if f := fateAt(t); f.what != 0 {
-			from := p.All(plan.Instance)[instanceOf(f.worker)].Listen()
-			c.take(record.Event{What: f.what, At: start + t + f.delay, Packet: number, Side: plan.Backends,
-				Source: client, Destination: plan.VIPBackends[0], From: netip.AddrPortFrom(from.Addr(), from.Port()+uint16(f.worker%plan.WorkerStride))})
+			c.take(outcome(number, t, f))
 		}
 	}
+	return c
+}
+
+func judge(fateAt func(instant) fate, faults []record.Fault, notes []record.Note) []Kind {
+	c := follow(fateAt, faults)
 	c.checkPackets(notes)
 	return slices.Sorted(maps.Keys(c.report.Broken))
 }

@@ -26,9 +26,13 @@ func (c *checker) checkLosses() {
 		}
 		f, w := &c.flows[p.flow], way{p.flow, p.direction}
 		inside := c.inside(p, f)
+		inTime := func(answered instant) bool {
+			flight := span{p.sent, answered}
+			return inside.meets(at(answered)) || answered > p.sent && answered-c.heldOnLinks(f.slot, int(p.switchID), flight).within(flight) <= inside.end
+		}
 		if excuse := c.excuse(p, f, inside); excuse != "" {
 			c.report.excused[excuse]++
-		} else if index := slices.IndexFunc(answers[w], func(t instant) bool { return inside.meets(at(t)) }); index >= 0 && p.flags&record.TooBig == 0 {
+		} else if index := slices.IndexFunc(answers[w], inTime); index >= 0 && p.flags&record.TooBig == 0 {
 			answers[w] = answers[w][index+1:]
 			c.report.excused["answered by a reset or an ICMP error"]++
 		} else if d := c.slots[f.slot].lateHeir(p); d != nil {
@@ -81,9 +85,10 @@ func (s *slot) lateHeir(p *packet) *death {
 	return nil
 }
 
-// stalled is for how much of a packet's flight the machine stood still, or a node on its own path waited for a core.
+// stalled is for how much of a packet's flight the machine stood still, or on its own path a node waited for a core or a
+// link held it up.
 func (c *checker) stalled(slotID, switchID int, flight span) time.Duration {
-	lists := []spans{c.time.stalls.meeting(flight), c.time.starved[plan.Name(plan.Switch, switchID)].meeting(flight)}
+	lists := []spans{c.time.stalls.meeting(flight), c.time.starved[plan.Name(plan.Switch, switchID)].meeting(flight), c.heldOnLinks(slotID, switchID, flight)}
 	for _, instance := range c.path(slotID, switchID, flight) {
 		lists = append(lists, c.time.starved[plan.Name(plan.Instance, instance)].meeting(flight))
 	}
@@ -113,7 +118,7 @@ func (c *checker) checkDelays() {
 			r.slowByFault++
 		case harmed:
 		case own > maxPause:
-			r.add(Paused, p.sent, "packet %d of flow %d %s through switch-%d took %s, %s of it with the machine running; its path was instances %v",
+			r.add(Paused, p.sent, "packet %d of flow %d %s through switch-%d took %s, %s of it with the machine and its links running; its path was instances %v",
 				number, p.flow, f, p.switchID, flight.length(), own, c.path(f.slot, int(p.switchID), flight))
 			r.longestDelay = max(r.longestDelay, own)
 		default:

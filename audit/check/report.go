@@ -57,6 +57,8 @@ type Report struct {
 	seed           uint64
 	run            span
 	stalled, blind time.Duration
+	linksStalled   time.Duration
+	linkStalls     []string
 
 	faults, faultsInOperations, operations, settings, flowsMoved, handOvers, slotDeaths int
 	faultKinds, outcomes, moves, excused                                                map[string]int
@@ -137,6 +139,9 @@ func (r *Report) String() string {
 	line("left out", "of the packets that took over %s, %d had a fault on their path and %d met a stall\n"+
 		"some core was stalled for %.1f%% of the run, and the audit was blind for %.1f%%",
 		maxPause, r.slowByFault, r.slowByStall, percent(r.stalled), percent(r.blind))
+	if len(r.linkStalls) > 0 {
+		line("links", "some link was stalled for %.2f%% of the run. The worst:\n%s", percent(r.linksStalled), strings.Join(r.linkStalls, "\n"))
+	}
 	line("growth", "%s", strings.Join(r.usage, "\n"))
 	for _, kind := range slices.Sorted(maps.Keys(r.Broken)) {
 		fmt.Fprintf(&b, "\nBROKEN: %s, %d times\n", kind, r.Broken[kind])

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -106,6 +107,17 @@ func (p *Plan) All(kind Kind) (nodes []Node) {
 		}
 	}
 	return nodes
+}
+
+// Hosts includes the client's.
+func (p *Plan) Hosts() []netip.Addr {
+	hosts := []netip.Addr{p.Client.Addr()}
+	for _, node := range p.Nodes {
+		if !slices.Contains(hosts, node.Host) {
+			hosts = append(hosts, node.Host)
+		}
+	}
+	return hosts
 }
 
 // Addresses lists one address of each node of a kind, as the command line wants them.

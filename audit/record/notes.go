@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"time"
 
 	"ferry/audit/plan"
 	"ferry/audit/tier"
@@ -20,6 +21,8 @@ type Note struct {
 	Stall bool `json:",omitempty"`
 	// Starved is the node that got no core, if that is how the stall was seen.
 	Starved string `json:",omitempty"`
+	// Link: one probe was held up there for all this time, by the client's clock.
+	Link *Link `json:",omitempty"`
 	// Overflow: the client's own socket dropped this many datagrams.
 	Overflow  uint32          `json:",omitempty"`
 	Exit      *Exit           `json:",omitempty"`
@@ -32,6 +35,12 @@ type Note struct {
 	// Final is the status after the last command.
 	Final *tier.Status `json:",omitempty"`
 }
+
+// A Link is the network from one host to another, in that direction.
+type Link struct{ From, To netip.Addr }
+
+// Each link carries a probe this often, which is late if it takes this much longer than usual.
+const ProbeEvery, ProbeLate = 5 * time.Millisecond, 10 * time.Millisecond
 
 // An Exit is the end of a node that the audit itself did not kill, or that did not end well when it was asked to.
 type Exit struct {
