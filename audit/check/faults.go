@@ -13,6 +13,11 @@ const (
 	maxPause    = 50 * time.Millisecond
 	heirsWithin = 5 * time.Second
 	mendsWithin = 500 * time.Millisecond
+	// An heir waits until the last renewal "is a lease old, plus a tenth for drift".
+	heirWaits = plan.Lease + plan.Lease/10
+	// A worker asks the leader every 250 ms, since a lease of silence may be over "1.75 s into a freeze or a cut". The
+	// answer waits for a write, which comes "at least every 200 ms". We ask as much of the switches, which have no figure.
+	renewedWithin = 250*time.Millisecond + 200*time.Millisecond
 )
 
 // The audit's own figures, where the documents give none.
@@ -88,6 +93,8 @@ type timeline struct {
 	unseen [plan.Instances]spans
 	// For each instance: when it may be unable to answer the leader.
 	away [plan.Instances]spans
+	// For each instance: when it may have had no renewal.
+	unrenewed [plan.Instances]spans
 	// slow is when packets may wait between a switch and an instance, and apart between two instances.
 	slow   [plan.Switches][plan.Instances]spans
 	apart  [plan.Instances][plan.Instances]spans
@@ -225,11 +232,11 @@ func (t *timeline) traceControl(passed [plan.Switches]spans) {
 	}
 }
 
-// leaseless is when neither the leader nor most switches are sure to renew the instance's leases.
-func (t *timeline) leaseless(name string) spans {
+// leaseless is when neither the leader nor most switches are sure to renew the instance's leases, if `parted` links fail.
+func (t *timeline) leaseless(name string, parted func(m moment, a, b string) bool) spans {
 	return t.when(func(m moment, now instant) bool {
-		noSwitches := most(plan.Switch, plan.Switches, func(id int, s string) bool { return m.cut(name, s) || t.out[id].meets(at(now)) })
-		noLeader := t.unsettled.meets(at(now)) || count(plan.Coordinator, plan.Coordinators, func(_ int, c string) bool { return m.cut(name, c) }) > 0
+		noSwitches := most(plan.Switch, plan.Switches, func(id int, s string) bool { return parted(m, name, s) || t.out[id].meets(at(now)) })
+		noLeader := t.unsettled.meets(at(now)) || count(plan.Coordinator, plan.Coordinators, func(_ int, c string) bool { return parted(m, name, c) }) > 0
 		return m.has(record.Freeze, name) || noSwitches && noLeader
 	})
 }
@@ -240,10 +247,11 @@ func (t *timeline) traceInstance(instance int) {
 	t.away[instance] = t.when(func(m moment, _ instant) bool {
 		return m.has(record.Freeze, name) || count(plan.Coordinator, plan.Coordinators, func(_ int, c string) bool { return m.cut(name, c) }) > 0
 	})
+	t.unrenewed[instance] = union(t.leaseless(name, moment.harmed).extended(mendsWithin), t.stalls)
 	for _, s := range t.killed(name) {
 		t.perils = append(t.perils, peril{s, instance, true, s.begin})
 	}
-	for _, s := range union(t.leaseless(name), t.blind) {
+	for _, s := range union(t.leaseless(name, moment.cut), t.blind) {
 		if s.length() < fencedAfter {
 			continue
 		}
@@ -259,7 +267,7 @@ func (t *timeline) traceInstance(instance int) {
 
 func (t *timeline) tracePaths(instance int) {
 	name := plan.Name(plan.Instance, instance)
-	leaseless := t.leaseless(name)
+	leaseless := t.leaseless(name, moment.cut)
 	for id := range plan.Switches {
 		slow := union(leaseless, t.unseen[instance], t.when(func(m moment, _ instant) bool { return m.harmed(name, plan.Name(plan.Switch, id)) }))
 		slow = append(slow, t.passedOver(name, id)...)
@@ -301,6 +309,11 @@ func (t *timeline) heirsDue(p peril, switchID int) instant {
 		}
 	}
 	return due
+}
+
+// earliestHeir is when an instance that was killed may have an heir. The wait counts from its last renewal, not its death.
+func (t *timeline) earliestHeir(instance int, killed instant) instant {
+	return t.unrenewed[instance].before(killed, renewedWithin) + heirWaits
 }
 
 // mayBeDead is when the life of an instance that was seen at some time may be over.

@@ -12,9 +12,8 @@ import (
 const (
 	// Packets of one slot that are further apart than this may have a whole ownership between them.
 	turnGap = 100 * time.Millisecond
-	// An heir waits a tenth of a lease longer than any lease can last, and a whole lease after a kill.
-	silenceOfFence = plan.Lease / 10
-	silenceOfKill  = plan.Lease
+	// An heir waits a tenth of a lease longer than any lease can last.
+	leastSilence = plan.Lease / 10
 	// A switch in touch with the coordinators learns of a flip within this time.
 	tableLag = 500 * time.Millisecond
 )
@@ -97,15 +96,15 @@ func (s *slot) owners(during span) (instances []int) {
 	return slices.Compact(instances)
 }
 
-// silence is the last time in the span at which the slot fell silent for at least so long.
-func (s *slot) silence(during span, least time.Duration) (gap span, found bool) {
+// silence is the last time in the span at which the slot fell silent in a way that fits.
+func (s *slot) silence(during span, fits func(gap span) bool) (gap span, found bool) {
 	turns, wider := s.around(during)
 	for i, turn := range turns {
 		next := wider.end
 		if i+1 < len(turns) {
 			next = turns[i+1].begin
 		}
-		if next-turn.end >= least {
+		if fits(span{turn.end, next}) {
 			gap, found = span{turn.end, next}, true
 		}
 	}
@@ -138,19 +137,26 @@ func (c *checker) findDeaths() {
 		for id := range d.due {
 			d.due[id] = c.time.heirsDue(p, id)
 		}
-		held, silent, least := p.span, span{p.begin, slices.Max(d.due[:])}, silenceOfFence
+		held, silent := p.span, span{p.begin, slices.Max(d.due[:])}
 		if p.killed {
 			held = span{p.begin, p.begin + 2*c.options.Slack + time.Millisecond}
-			silent, least = span{p.begin, held.end + maxPause}, silenceOfKill
+			silent = span{p.begin, held.end + maxPause}
+		}
+		awaitsHeir := func(gap span) bool {
+			// A kill was no sooner than the slot's last packet, which says more than a time with slack in it.
+			return gap.length() >= leastSilence && (!p.killed || gap.end >= c.time.earliestHeir(p.instance, max(p.begin, gap.begin-maxPause)))
 		}
 		for id := range c.slots {
 			s := &c.slots[id]
-			// An owner that was not killed may have carried on. Its heir would have refused something.
-			inherited := p.killed || s.refusals.meets(span{p.begin, silent.end + plan.UDPTimeout})
-			if gap, found := s.silence(silent, least); found && inherited && slices.Contains(s.owners(held), p.instance) {
+			gap, found := s.silence(silent, awaitsHeir)
+			// Short of a kill and a whole lease of silence, the slot may have lived. Its heir would have refused something.
+			inherited := p.killed && gap.length() >= plan.Lease || s.refusals.meets(span{p.begin, silent.end + plan.UDPTimeout})
+			if found && inherited && slices.Contains(s.owners(held), p.instance) {
 				d.over = gap.end
 				s.deaths = append(s.deaths, d)
-				c.report.slotDeaths++
+				if c.report.slotDeaths++; p.killed {
+					c.report.quickestHeir = min(c.report.quickestHeir, gap.end-p.begin-c.options.Slack)
+				}
 			}
 		}
 	}

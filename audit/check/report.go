@@ -72,11 +72,13 @@ type Report struct {
 	delays [maxPause/delayStep + 1]int
 	// longestDelay leaves out harmed paths, and the time for which the machine stood still.
 	longestDelay time.Duration
+	// quickestHeir is the least time from a kill to an heir's first packet.
+	quickestHeir time.Duration
 	usage        []string
 }
 
 func newReport(seed uint64) *Report {
-	return &Report{seed: seed, Broken: map[Kind]int{}, examples: map[Kind][]example{},
+	return &Report{seed: seed, quickestHeir: forever, Broken: map[Kind]int{}, examples: map[Kind][]example{},
 		faultKinds: map[string]int{}, outcomes: map[string]int{}, moves: map[string]int{}, excused: map[string]int{}}
 }
 
@@ -128,6 +130,9 @@ func (r *Report) String() string {
 	line("operations", "%d moved slots, with %d flows. Of all: %s; and %d changes of configuration",
 		r.operations, r.flowsMoved, list(r.outcomes, ", "), r.settings)
 	line("moves", "%s; slots were seen to change hands %d times, and to die %d times", list(r.moves, ", "), r.handOvers, r.slotDeaths)
+	if r.quickestHeir < forever {
+		line("heirs", "none served sooner than %s after a kill", r.quickestHeir.Round(time.Millisecond))
+	}
 	line("flows", "%d: %d died with their owner (%d reopened by a late SYN), %d were refused by an heir, %d expired; ports were reused %d times",
 		r.flows, r.diedWithOwner, r.reopened, r.refusedNew, r.expired, r.portsReused)
 	line("packets", "%d sent, %d came out (%d of them ICMP errors), and %d more from a fenced worker as it woke",

@@ -81,3 +81,15 @@ func (list spans) after(t instant, d time.Duration) instant {
 	}
 	return t + d
 }
+
+// before is when such a clock must start, to have run for d at t.
+func (list spans) before(t instant, d time.Duration) instant {
+	for _, s := range slices.Backward(list.meeting(span{0, t})) {
+		if s.end <= t-d {
+			break
+		}
+		d -= max(0, t-s.end)
+		t = s.begin
+	}
+	return t - d
+}

@@ -1,0 +1,50 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"ferry/audit/plan"
+	"ferry/audit/record"
+)
+
+func TestAnHeirWaitsOutTheLastRenewalThatAKilledOwnerIsSureToHaveHad(t *testing.T) {
+	type faults = []record.Fault
+	kill := killed(10*second, "instance-0")
+	// cut lasts from 9 s until the kill.
+	cut := func(kind record.FaultKind, node string, from ...plan.Kind) record.Fault {
+		f := record.Fault{Begin: start + 9*second, End: kill.Begin, Kind: kind, Nodes: []string{node}}
+		for _, other := range tested.Nodes {
+			if slices.Contains(from, other.Kind) {
+				f.Others = append(f.Others, other.Name())
+			}
+		}
+		return f
+	}
+	isolated := cut(record.Partition, "instance-0", plan.Coordinator, plan.Switch)
+	longAgo, forLong := isolated, isolated
+	longAgo.Begin, longAgo.End, forLong.Begin = start+8*second, start+9*second, start+7*second
+	quiet := func(heirFrom instant) func(instant) fate {
+		return staged(stage{9 * second, fate{}}, stage{heirFrom, fate{record.Refused, heir, ms}})
+	}
+	unrefused := func(heirFrom instant) func(instant) fate {
+		return staged(stage{10 * second, fate{}}, stage{heirFrom, passes(heir)})
+	}
+	for _, test := range []changeTest{
+		{"2.2 s after a renewal that was 450 ms old", dies(11750 * ms), faults{kill}, nil, true},
+		{"sooner", dies(11700 * ms), faults{kill}, nil, false},
+		{"sooner, in a slot that had been quiet for a second", quiet(11700 * ms), faults{kill}, nil, false},
+		{"an owner that had been cut off for a second", dies(10750 * ms), faults{kill, isolated}, nil, true},
+		{"sooner than that allows", dies(10700 * ms), faults{kill, isolated}, nil, false},
+		{"the switches still renewed it", dies(11700 * ms), faults{kill, cut(record.Partition, "instance-0", plan.Coordinator)}, nil, false},
+		{"the leader still did", dies(11700 * ms), faults{kill, cut(record.Partition, "instance-0", plan.Switch)}, nil, false},
+		{"both may have been lost", dies(11700 * ms), faults{kill, cut(record.Loss, "instance-0", plan.Coordinator, plan.Switch)}, nil, true},
+		{"another had been cut off", dies(11700 * ms), faults{kill, cut(record.Partition, "instance-1", plan.Coordinator, plan.Switch)}, nil, false},
+		{"it had been back for a second", dies(11700 * ms), faults{kill, longAgo}, nil, false},
+		{"it served on a lease until the kill", dies(10100 * ms), faults{kill, forLong}, nil, false},
+		{"a short silence with no refusal is no death", unrefused(11750 * ms), faults{kill}, nil, false},
+		{"a whole lease of it is", unrefused(12 * second), faults{kill}, nil, true},
+	} {
+		test.run(t)
+	}
+}
