@@ -92,7 +92,7 @@ func runLocal() error {
 		return isolate()
 	}
 	log.Printf("seed %d, for %s, recording in %s", *seed, *duration, *dir)
-	options := local.Options{Seed: *seed, Duration: *duration, AtRelease: *atRelease}
+	options := local.Options{Seed: *seed, Duration: *duration, AtRelease: *atRelease, Sparing: *duration*2/3 > check.JudgedLife}
 	err := local.Run(*dir, *ferry, options, []string{"--dir", *dir, "--ferry", *ferry, "--duration", duration.String(),
 		"--flows", fmt.Sprint(load.Flows), "--pps", fmt.Sprint(load.PacketsPerSecond)})
 	if err != nil {

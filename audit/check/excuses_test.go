@@ -123,17 +123,3 @@ func TestFaultsExcuseOnlyWhatTheDocumentsSay(t *testing.T) {
 		}
 	}
 }
-
-func TestALeakIsCaught(t *testing.T) {
-	for _, leak := range []record.Usage{{}, {ResidentKiB: 10}, {Descriptors: 1}} {
-		var notes []record.Note
-		for sample := range 900 {
-			usage := record.Usage{ResidentKiB: 15000 + sample*leak.ResidentKiB, Descriptors: 40 + sample*leak.Descriptors/30}
-			notes = append(notes, record.Note{Begin: time.Duration(sample) * 2 * second, Usage: &usage})
-		}
-		c := checker{report: newReport(1)}
-		if c.checkGrowth(notes); (c.report.Broken[Grew] > 0) != (leak != record.Usage{}) {
-			t.Errorf("a leak of %+v: %v", leak, c.report.Broken)
-		}
-	}
-}

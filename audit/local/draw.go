@@ -34,8 +34,6 @@ type scene struct {
 	// move was open a moment ago, unless the tier had none to show.
 	move   tier.Move
 	leader int
-	// sparing keeps the first node of each kind alive, so that there are lives long enough to show growth.
-	sparing bool
 }
 
 func (s scene) one(kind plan.Kind, id int) []plan.Node { return []plan.Node{s.plan.All(kind)[id]} }
@@ -60,9 +58,6 @@ func drawEpisode(random *rand.Rand, s scene) (blows []blow) {
 		if len(b.nodes) == 0 {
 			continue
 		}
-		if b.kind == record.Kill && s.sparing && slices.ContainsFunc(b.nodes, func(node plan.Node) bool { return node.ID == 0 }) {
-			b.kind = record.Freeze
-		}
 		// Nothing is promised once two disks are spoiled.
 		if b.kind != record.Kill || b.nodes[0].Kind != plan.Log || diskSpoiled {
 			b.disk = kept
@@ -85,7 +80,7 @@ func drawLeaver(random *rand.Rand, s scene, others []blow) []blow {
 	struck := slices.ContainsFunc(others, func(other blow) bool {
 		return (other.kind == record.Kill || other.kind == record.Freeze) && slices.Contains(other.nodes, b.nodes[0])
 	})
-	if random.IntN(3) > 0 || struck || s.sparing && b.nodes[0].ID == 0 {
+	if random.IntN(3) > 0 || struck {
 		return nil
 	}
 	return []blow{b}

@@ -40,6 +40,8 @@ type Options struct {
 	Duration time.Duration
 	// AtRelease aims every fault at the release of a move.
 	AtRelease bool
+	// Sparing lets the first node of each kind live through the last two thirds.
+	Sparing bool
 }
 
 // Run makes a record in dir. It must be called in a network namespace of its own.
@@ -70,15 +72,21 @@ func Run(dir, ferry string, options Options, clientArguments []string) (err erro
 			return err
 		}
 		draw, wanted := drawEpisode, func(tier.Move) bool { return true }
+		sparing := options.Sparing && time.Since(begin) > options.Duration/3
 		if options.AtRelease {
 			// Few moves are between the workers of one instance, where one blow strikes both parties.
 			within := random.IntN(2) == 0
-			draw, wanted = drawAtRelease, func(move tier.Move) bool { return !within || move.Source.Instance() == move.Destination.Instance() }
+			draw, wanted = drawAtRelease, func(move tier.Move) bool {
+				source, destination := move.Source.Instance(), move.Destination.Instance()
+				return (!within || source == destination) && (!sparing || min(source, destination) > 0)
+			}
 		}
 		scene := d.awaitMove(wanted)
-		scene.sparing = time.Since(begin) > max(options.Duration/3, 5*time.Minute)
 		blows := draw(random, scene)
-		if err := d.deal(append(blows, drawLeaver(leavers, scene, blows)...)); err != nil {
+		if blows = append(blows, drawLeaver(leavers, scene, blows)...); sparing {
+			blows = scene.spare(blows)
+		}
+		if err := d.deal(blows); err != nil {
 			return err
 		}
 		time.Sleep(between(random, 500, 4000))
