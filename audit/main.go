@@ -25,6 +25,7 @@ import (
 	"ferry/audit/local"
 	"ferry/audit/plan"
 	"ferry/audit/record"
+	"ferry/audit/tier"
 )
 
 const usage = `Usage: audit COMMAND [--help]
@@ -203,10 +204,12 @@ func runClient() error {
 	log.Print("the tier is up, and traffic begins")
 	ctx, cancel := context.WithTimeout(context.Background(), *duration)
 	defer cancel()
+	samples := make(chan client.Sample)
 	parts := []func() error{
 		func() error { operator.Operate(ctx); return nil },
+		func() error { operator.Inquire(ctx, samples); return nil },
 		func() error { return client.Readers(ctx, p, notes) },
-		func() error { return client.Traffic(ctx, p, *offered, *out, notes) },
+		func() error { return client.Traffic(ctx, p, *offered, *out, notes, samples) },
 	}
 	if *kernel {
 		parts = append(parts, func() error { return client.Streams(ctx, p, notes) })
@@ -245,6 +248,7 @@ func judge(p *plan.Plan, recordDir, faultsFile string, options check.Options) er
 	if err != nil {
 		return err
 	}
+	options.Who = tier.NATLogs(*ferry, recordDir)
 	report, err := check.Check(p, recordDir, faults, options)
 	if err != nil {
 		return err

@@ -16,6 +16,8 @@ type Options struct {
 	// Slack is how far the faults' times and the hosts' clocks may be out.
 	Slack                        time.Duration
 	LeastOperations, LeastFaults int
+	// Who is nil if there are no NAT logs to ask.
+	Who tier.Who
 }
 
 type checker struct {
@@ -63,6 +65,8 @@ func Check(p *plan.Plan, dir string, faults []record.Fault, options Options) (*R
 	c.checkSettings(notes)
 	c.checkCommands(notes)
 	c.checkReadings(notes)
+	c.checkSurveys(notes)
+	c.checkNATLogs()
 	c.checkGrowth(notes)
 	c.checkWorth()
 	return c.report, nil
@@ -80,6 +84,7 @@ func (c *checker) checkPackets(notes []record.Note) {
 
 	c.checkOwners()
 	c.checkGoals(notes)
+	c.checkOrigins(notes)
 	c.checkRefusals()
 	c.checkReopenings()
 	c.checkLosses()
@@ -118,7 +123,8 @@ func (c *checker) checkWorth() {
 	}
 	lack(r.operations < c.options.LeastOperations, "fewer than %d operations moved a slot", c.options.LeastOperations)
 	lack(r.faults < c.options.LeastFaults, "there were fewer than %d faults", c.options.LeastFaults)
-	lack(r.readings < c.options.LeastOperations, "fewer than %d reads were answered", c.options.LeastOperations)
+	lack(min(r.readings, r.searches, r.audits) < c.options.LeastOperations/2, "too few reads, searches or audits were answered")
+	lack(2*r.holders < r.questions, "the NAT logs answered under half of the questions")
 	lack(2*r.arrived < len(c.packets), "under half of the packets came out")
 	lack(10*union(c.time.blind, stalledLinks).within(r.run) > r.run.length(), "the audit was blind, or a link was stalled, for over a tenth of the run")
 }

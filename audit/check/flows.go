@@ -22,6 +22,8 @@ type flow struct {
 	opened instant
 	// The tier had the flow from `first` to `last` at least, and started its idle timer no sooner than `refreshed`.
 	first, last, refreshed instant
+	// seen is when a packet last came out, even after the flow was over.
+	seen instant
 	// closed is when the latest FIN or reset that came out was sent.
 	closed      instant
 	established bool
@@ -68,6 +70,10 @@ func (f *flow) mayHaveExpired(now instant) bool {
 	return f.first != 0 && now >= f.refreshed+f.lifetime()
 }
 
+func (f *flow) mustHaveExpired(now instant) bool {
+	return f.protocol != plan.TCP && f.seen != 0 && now > f.seen+plan.ExpiredAfter
+}
+
 // take checks all that needs no excuse, as the record is read.
 func (c *checker) take(e record.Event) {
 	switch e.What {
@@ -98,7 +104,10 @@ func (c *checker) takeRefusal(e record.Event, worker int) {
 	if !c.wakes(worker, f.last, e.At) || f.last == 0 {
 		c.slots[f.slot].saw(worker, e.At)
 	}
-	c.slots[f.slot].refusals = append(c.slots[f.slot].refusals, at(e.At))
+	// Any owner refuses what has expired, so that is no sign of an heir.
+	if !f.mustHaveExpired(e.At) {
+		c.slots[f.slot].refusals = append(c.slots[f.slot].refusals, at(e.At))
+	}
 	c.refusals = append(c.refusals, ending{e, *f})
 	f.over = true
 }
@@ -142,6 +151,10 @@ func (c *checker) takeArrival(e record.Event, worker int) {
 		c.report.add(Reordered, e.At, "packet %d of flow %d %s came out after %d, from %s", e.Packet, p.flow, f, newest-1, workerName(worker))
 	}
 	f.newest[p.direction] = max(f.newest[p.direction], e.Packet+1)
+	if p.direction == record.Back && f.mustHaveExpired(p.sent) {
+		c.report.add(Unexpired, e.At, "flow %d %s still passed a reply after %s of silence", p.flow, f, p.sent-f.seen)
+	}
+	f.seen = e.At
 	if f.over = f.over || f.mayHaveExpired(e.At); !f.over {
 		c.checkTranslation(f, p, e)
 		if f.doubted = p.late || f.doubted && p.direction == record.Back; !f.doubted {

@@ -49,3 +49,27 @@ func TestACommandThatSucceedsHasReachedItsGoal(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyACommandThatIsMeantBeginsAnOperation(t *testing.T) {
+	for _, test := range []struct {
+		words    []string
+		code     int
+		ended    instant
+		unbidden bool
+	}{
+		{[]string{"scale", "2"}, 0, second, false},
+		{[]string{"scale", "2", "--dry-run"}, 0, second, true},
+		{[]string{"scale", "3"}, 0, second, true},
+		{[]string{"scale", "2"}, 2, second, true},
+		{[]string{"scale", "2"}, 0, -second, true},
+		{[]string{"scale", "2"}, 3, -second, false},
+	} {
+		history := moved(0, stranger, 10*second, "")
+		history[1].Operation.Goal = map[string]any{"scale": 2.0}
+		command := record.Note{Begin: start - 2*second, End: start + test.ended, Command: &record.Command{Words: test.words, Code: test.code}}
+		got := judge(staged(stage{10 * second, passes(stranger)}), nil, append(history, command))
+		if slices.Contains(got, Unbidden) != test.unbidden {
+			t.Errorf("%+v: found %v", test, got)
+		}
+	}
+}

@@ -17,6 +17,8 @@ const (
 	TwoOwners      Kind = "two owners"
 	HistoryChanged Kind = "history changed"
 	Stale          Kind = "stale answer"
+	Misreported    Kind = "misreported"
+	Unbidden       Kind = "begun unasked"
 	Unasked        Kind = "moved after the end"
 	GoalMissed     Kind = "goal missed"
 	Remapped       Kind = "remapped"
@@ -29,6 +31,7 @@ const (
 	Corrupted      Kind = "corrupted"
 	WronglyReset   Kind = "wrongly reset"
 	WronglyRefused Kind = "wrongly refused"
+	Unexpired      Kind = "not expired"
 	LateHeir       Kind = "late heir"
 	Unfinished     Kind = "unfinished"
 	Paused         Kind = "paused"
@@ -67,7 +70,7 @@ type Report struct {
 	sent, arrived, errorsTranslated, sentOnWaking, slowByFault, slowByStall int
 	streamsWhole, streamsExcused, streamBytes                               int
 
-	readings, readingsInFaults int
+	readings, readingsInFaults, searches, audits, questions, holders int
 
 	delays [maxPause/delayStep + 1]int
 	// longestDelay leaves out harmed paths, and the time for which the machine stood still.
@@ -139,7 +142,8 @@ func (r *Report) String() string {
 		r.sent, r.arrived, r.errorsTranslated, r.sentOnWaking)
 	line("excused", "%s", list(r.excused, "\n"))
 	line("kernel TCP", "%d streams whole, %d excused, %d MiB hashed", r.streamsWhole, r.streamsExcused, r.streamBytes>>20)
-	line("answers", "%d reads, %d of them asked of a coordinator during its fault", r.readings, r.readingsInFaults)
+	line("answers", "%d reads, %d of them asked of a coordinator during its fault; %d searches for live flows; %d whole audits\n"+
+		"the NAT logs named the holder for %d of %d questions", r.readings, r.readingsInFaults, r.searches, r.audits, r.holders, r.questions)
 	line("delay", "median %s; at most %s where no fault or stall was in the way", r.delayAt(0.5), r.longestDelay)
 	line("left out", "of the packets that took over %s, %d had a fault on their path and %d met a stall\n"+
 		"some core was stalled for %.1f%% of the run, and the audit was blind for %.1f%%",

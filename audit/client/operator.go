@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -136,8 +138,12 @@ func (o *Operator) run(c record.Command, environment ...string) int {
 	defer cancel()
 	command := exec.CommandContext(ctx, o.ferry, c.Words...)
 	command.Env = append(environment, "FERRY_API="+o.plan.Addresses(plan.Coordinator, plan.Node.Public), "FERRY_KEYS="+o.plan.Keys())
+	var output, errors bytes.Buffer
+	command.Stdout, command.Stderr = &output, &errors
 	begin := record.Now()
-	said, _ := command.CombinedOutput()
+	command.Run()
+	json.Unmarshal(output.Bytes(), &c.Survey) // Most commands print none.
+	said := append(output.Bytes(), errors.Bytes()...)
 	c.Code, c.Said = command.ProcessState.ExitCode(), string(said[max(0, len(said)-300):])
 	o.notes.Add(record.Note{Begin: begin, End: record.Now(), Command: &c})
 	return c.Code

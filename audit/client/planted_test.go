@@ -165,7 +165,7 @@ func audit(t *testing.T, planted check.Kind) *check.Report {
 		well.Instances[i] = tier.Member{Reachable: true, Slots: 1}
 	}
 	aside := t.TempDir()
-	if err := Traffic(ctx, p, Load{Flows: 300, PacketsPerSecond: 600}, dir, must(record.OpenNotes(aside, "test"))); err != nil {
+	if err := Traffic(ctx, p, Load{Flows: 300, PacketsPerSecond: 600}, dir, must(record.OpenNotes(aside, "test")), nil); err != nil {
 		t.Fatal(err)
 	}
 	notes := must(record.OpenNotes(dir, "test"))

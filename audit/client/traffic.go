@@ -46,6 +46,7 @@ type traffic struct {
 	senders []*sender
 	events  chan record.Event
 	notes   record.Notes
+	samples chan<- Sample
 
 	// seats holds the flows. One that has ended is replaced when its seat is next free to open.
 	seats          []*flow
@@ -54,13 +55,15 @@ type traffic struct {
 	recent  [1 << 20]end
 	byTuple [2]map[tuple]end
 	buffer  []byte
+	// idle holds flows that have fallen silent, oldest first.
+	idle []*flow
 
 	visited, opening int
 }
 
-// Traffic sends until the context ends, and records all that goes in and comes out.
-func Traffic(ctx context.Context, p *plan.Plan, load Load, out string, notes record.Notes) error {
-	t := &traffic{load: load, random: p.Random("traffic"), events: make(chan record.Event, 1<<18), notes: notes,
+// Traffic sends until the context ends, and records all that goes in and comes out. It gives a sample to whoever waits for one.
+func Traffic(ctx context.Context, p *plan.Plan, load Load, out string, notes record.Notes, samples chan<- Sample) error {
+	t := &traffic{load: load, random: p.Random("traffic"), events: make(chan record.Event, 1<<18), notes: notes, samples: samples,
 		seats: make([]*flow, load.Flows), byTuple: [2]map[tuple]end{{}, {}}}
 	for _, node := range p.All(plan.Switch) {
 		sender, err := newSender(p.Client.Addr(), node.Public())
@@ -100,6 +103,7 @@ func (t *traffic) run(ctx context.Context, arrivals <-chan arrival) {
 		case <-ticker.C:
 			now := record.Now()
 			t.offer(now, min(now-last, 25*tick))
+			t.sample()
 			last = now
 		}
 	}
@@ -140,11 +144,24 @@ func (t *traffic) offer(now record.Time, elapsed time.Duration) {
 		if f := t.seats[t.random.IntN(len(t.seats))]; f != nil && f.talks() && f.isTCP() {
 			t.send(end{f, record.Forth}, record.SYN, 0)
 			t.talk(f, record.Forth, 1, 20)
+			t.talk(f, record.Back, 1, 20)
 		}
+	}
+	for ; len(t.idle) > 0 && now-t.idle[0].closeAt > plan.ExpiredAfter+time.Second; t.idle = t.idle[1:] {
+		t.talk(t.idle[0], record.Back, 1, 20)
 	}
 	// Now and then, a burst that is larger than the move buffer.
 	if f := t.seats[t.random.IntN(len(t.seats))]; f != nil && f.talks() && t.share(15, time.Second, elapsed) > 0 {
 		t.talk(f, uint8(t.random.IntN(2)), 56, 1340)
+	}
+}
+
+func (t *traffic) sample() {
+	if f := t.seats[t.random.IntN(len(t.seats))]; f != nil && f.talks() {
+		select {
+		case t.samples <- f.sample():
+		default:
+		}
 	}
 }
 
@@ -174,6 +191,10 @@ func (t *traffic) visit(f *flow, now record.Time) {
 	case now > f.closeAt:
 		f.close(t.random)
 		t.begin(f)
+		// A backend's reply shows whether the flow has expired. One to a public port might find another flow there.
+		if f.closeAt = now; !f.isTCP() && f.tuples[record.Forth].side == plan.Outside {
+			t.idle = append(t.idle, f)
+		}
 	case !f.quiet:
 		t.talk(f, record.Forth, 1, 20)
 		t.talk(f, record.Back, 1, 20)

@@ -40,7 +40,8 @@ func (h Host) arguments(node plan.Node) []string {
 		plan.Log:         {"log-member", "--members", members, "--disk", h.Disk(node)},
 		plan.Coordinator: {"coordinator", "--coordinators", coordinators, "--log", members, "--config", h.Plan.ConfigFile()},
 		plan.Switch:      {"switch", "--coordinators", coordinators, "--listen", node.Listen().String(), "--edge", node.Public().String()},
-		plan.Instance:    {"instance", "--coordinators", coordinators, "--listen", node.Listen().String(), "--workers", strconv.Itoa(plan.Workers)},
+		plan.Instance: {"instance", "--coordinators", coordinators, "--listen", node.Listen().String(), "--workers", strconv.Itoa(plan.Workers),
+			"--nat-log", filepath.Join(h.Out, record.NATLogDir)},
 	}[node.Kind], "--id", strconv.Itoa(node.ID), "--keys", h.Plan.Keys())
 }
 

@@ -44,6 +44,8 @@ const (
 	TCPTransitory  = 30 * time.Second
 	TCPEstablished = 60 * time.Second
 	PortHoldDown   = 2 * time.Second
+	// ExpiredAfter is the audit's own figure for a UDP flow. A move may add the time for which its state was on the way.
+	ExpiredAfter = 2 * UDPTimeout
 )
 
 // ClientName stands for the client's host in a list of faults.

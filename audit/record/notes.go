@@ -66,6 +66,9 @@ type Command struct {
 	Last           bool `json:",omitempty"`
 	// Settings is what a change of configuration asked for.
 	Settings *plan.Settings `json:",omitempty"`
+	// Flow is the one that a search was for.
+	Flow   *uint32     `json:",omitempty"`
+	Survey tier.Survey `json:",omitzero"`
 }
 
 // A Stream is one connection of the kernel's TCP, whose server sends back what it gets.
@@ -99,9 +102,15 @@ func (n Notes) Add(note Note) {
 	}
 }
 
-// Find lists the files under dir whose names match the pattern.
+// NATLogDir is the folder of a host's record that its instances write to.
+const NATLogDir = "nat-log"
+
+// Find lists the files under dir whose names match the pattern, but for the NAT logs.
 func Find(dir, pattern string) (paths []string, err error) {
 	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if filepath.Base(path) == NATLogDir {
+			return fs.SkipDir
+		}
 		if matches, _ := filepath.Match(pattern, filepath.Base(path)); matches {
 			paths = append(paths, path)
 		}

@@ -38,12 +38,25 @@ type PastMove struct {
 
 type Operation struct {
 	ID          uint64 `json:"id"`
+	Goal        any    `json:"goal"`
 	Outcome     string `json:"outcome"`
 	Reason      string `json:"reason"`
 	SlotsMoved  int    `json:"slots_moved"`
 	FlowsMoved  int    `json:"flows_moved"`
 	BeganUnixUs int64  `json:"began_unix_us"`
 	EndedUnixUs int64  `json:"ended_unix_us"`
+}
+
+// Command is the words that ask for the operation. It is empty for one that the tier begins by itself.
+func (o Operation) Command() string {
+	goals, _ := o.Goal.(map[string]any)
+	for word, number := range goals {
+		if word != "keep" {
+			return fmt.Sprint(word, " ", number)
+		}
+	}
+	word, _ := o.Goal.(string)
+	return word
 }
 
 type History struct {

@@ -68,3 +68,24 @@ func TestNoOldConnectionGoesOnBehindALateSYN(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleFlowExpires(t *testing.T) {
+	for _, test := range []struct {
+		name  string
+		idle  time.Duration
+		reply fate
+		want  []Kind
+	}{
+		{"it is refused", 3 * plan.UDPTimeout, refuses(0), nil},
+		{"it still passes", 3 * plan.UDPTimeout, passes(0), []Kind{Unexpired}},
+		{"which it may just after its time", plan.UDPTimeout + second, passes(0), nil},
+		{"it is refused too soon", plan.UDPTimeout - second, refuses(0), []Kind{WronglyReset}},
+	} {
+		s := newScript(plan.UDP)
+		s.send(0, record.Forth, 0, passes(0), 0)
+		s.send(test.idle, record.Back, 0, test.reply, 0)
+		if s.checkPackets(nil); !slices.Equal(s.found(), test.want) {
+			t.Errorf("%s: found %v", test.name, s.found())
+		}
+	}
+}
