@@ -49,12 +49,15 @@ func (c *checker) serving(during span, asked instant) []int {
 	return slices.Sorted(maps.Keys(instances))
 }
 
+// A leader that runs has read its clock within this time.
+const clockAge = time.Second
+
 // checkOrigins wants each operation to have been asked for, by a command that was neither a dry run nor refused.
 func (c *checker) checkOrigins(notes []record.Note) {
 	asked := map[string]spans{}
 	for _, note := range notes {
 		if command := note.Command; command != nil && command.Code != 2 && !command.Uncredentialed && !slices.Contains(command.Words, "--dry-run") {
-			life := span{note.Begin - c.options.Slack - tableLag, note.End + c.options.Slack}
+			life := span{note.Begin - c.options.Slack - clockAge, note.End + c.options.Slack}
 			if command.Code != 0 && command.Code != 1 {
 				// It got no answer, and may still be on its way.
 				life.end += time.Minute
@@ -66,7 +69,7 @@ func (c *checker) checkOrigins(notes []record.Note) {
 	for _, operation := range c.operations {
 		goal, began := operation.Command(), fromMicroseconds(operation.BeganUnixUs)
 		// A leader that is frozen may have read its clock long before it reads a request.
-		timely := !c.time.unsettled.meets(span{began, began + tableLag}) && !c.time.blind.meets(span{began, began + tableLag})
+		timely := !c.time.unsettled.meets(span{began, began + clockAge}) && !c.time.blind.meets(span{began, began + clockAge})
 		if goal != "" && timely && !slices.ContainsFunc(asked[goal], at(began).meets) {
 			c.report.add(Unbidden, began, "operation %d is to %s, and no such command was running", operation.ID, goal)
 		}

@@ -10,8 +10,8 @@ import (
 	"ferry/audit/tier"
 )
 
-// lived is the record of a flow that instance 0 served from 10 s to 20 s.
-func lived() script {
+// served is the record of a flow that instance 0 served from 10 s to 20 s.
+func served() script {
 	s := newScript(plan.TCP)
 	s.send(10*second, record.Forth, record.ACK, passes(0), 0)
 	s.send(20*second, record.Forth, record.ACK, passes(0), 0)
@@ -19,7 +19,7 @@ func lived() script {
 }
 
 func TestASearchTellsWhatTheClientSees(t *testing.T) {
-	f := lived().flows[0]
+	f := served().flows[0]
 	found := func(backend, worker int) []tier.FoundFlow {
 		found := tier.FoundFlow{Owner: tier.Party{Worker: worker}, Slot: f.slot}
 		found.Flow.Ends = tier.Ends{Protocol: "tcp", Client: scriptedClient, Server: plan.VIP, Mapping: plan.VIPBackends[backend]}
@@ -39,7 +39,7 @@ func TestASearchTellsWhatTheClientSees(t *testing.T) {
 		{"which may be so after its last packet", 20 * second, tier.No, nil, false},
 		{"no answer", 15 * second, tier.Unsure, nil, false},
 	} {
-		s, command := lived(), record.Command{Flow: new(uint32), Code: test.code, Survey: tier.Survey{Flows: test.found}}
+		s, command := served(), record.Command{Flow: new(uint32), Code: test.code, Survey: tier.Survey{Flows: test.found}}
 		s.checkSurveys([]record.Note{{Begin: start + test.asked, End: start + test.asked + second, Command: &command}})
 		if wrong := s.report.Broken[Misreported] > 0; wrong != test.wrong {
 			t.Errorf("%s: found %v", test.name, s.found())
@@ -49,7 +49,7 @@ func TestASearchTellsWhatTheClientSees(t *testing.T) {
 
 func TestTheTiersOwnAuditFindsNoConflict(t *testing.T) {
 	for _, code := range []int{tier.Yes, tier.No, tier.Unsure} {
-		s := lived()
+		s := served()
 		s.checkSurveys([]record.Note{{Command: &record.Command{Words: []string{"audit"}, Code: code}}})
 		if wrong := s.report.Broken[Misreported] > 0; wrong != (code == tier.No) {
 			t.Errorf("exit code %d: found %v", code, s.found())
@@ -69,7 +69,7 @@ func TestTheNATLogNamesTheHolderOrAGap(t *testing.T) {
 		{"nobody", netip.AddrPort{}, tier.No, true},
 		{"a gap", netip.AddrPort{}, tier.Unsure, false},
 	} {
-		s := lived()
+		s := served()
 		s.flows[0].balanced = false
 		s.options.Who = func(public netip.AddrPort, _ time.Time) (tier.Ends, int) {
 			return tier.Ends{Protocol: "tcp", Client: test.client, Server: plan.VIP, Mapping: public}, test.code

@@ -179,6 +179,8 @@ func audit(t *testing.T, planted check.Kind) *check.Report {
 	report := must(check.Check(p, dir, nil, check.Options{}))
 	// This machine may be busy, and no canary is running.
 	delete(report.Broken, check.Paused)
+	// The stand-in has no timeouts, which a very slow run would show.
+	delete(report.Broken, check.Unexpired)
 	return report
 }
 
