@@ -33,3 +33,13 @@ func drawAtRelease(random *rand.Rand, s scene) (blows []blow) {
 	}
 	return blows
 }
+
+// drawAtLeader has a leader lose its place without knowing it, while the readers keep asking it.
+func drawAtLeader(random *rand.Rand, s scene) []blow {
+	b := blow{kind: pick(random, record.Freeze, record.Freeze, record.Freeze, record.Partition), nodes: s.one(plan.Coordinator, s.leader),
+		after: between(random, 0, 10), lasts: pick(random, between(random, 800, 1400), between(random, 1400, 3000)), lossPercent: 100, disk: kept}
+	if b.kind == record.Partition {
+		b.others = s.plan.All(plan.Log)
+	}
+	return []blow{b}
+}

@@ -38,8 +38,8 @@ type driver struct {
 type Options struct {
 	Seed     uint64
 	Duration time.Duration
-	// AtRelease aims every fault at the release of a move.
-	AtRelease bool
+	// AtRelease aims every fault at the release of a move, and AtLeader at the leader.
+	AtRelease, AtLeader bool
 	// Sparing lets the first node of each kind live through the last two thirds.
 	Sparing bool
 }
@@ -80,6 +80,8 @@ func Run(dir, ferry string, options Options, clientArguments []string) (err erro
 				source, destination := move.Source.Instance(), move.Destination.Instance()
 				return (!within || source == destination) && (!sparing || min(source, destination) > 0)
 			}
+		} else if options.AtLeader {
+			draw = drawAtLeader
 		}
 		scene := d.awaitMove(wanted)
 		blows := draw(random, scene)
