@@ -2,7 +2,9 @@
 
 One file for each decision that shaped Ferry: the problem, the options, what was measured and what was only
 reasoned about, and the wrong guesses. An entry tells how things stood when it was written. For how they stand
-now, read [the protocol](../docs/protocol.md).
+now, read [the protocol](../docs/protocol.md). The entries take its terms as known, and [the glossary](../docs/glossary.md) lists them.
+Names such as `eighth` and `throughput` are [scenarios](../scenarios), and *Harborline* is the large tier that Ferry is sized for:
+200 switches and 12 million flows, on 40 instances that become 64 each evening.
 
 If you read only three, read [Copy while serving](copy-while-serving.md),
 [Number by slot, acknowledge by bundle](acknowledgements.md) and [When to declare a worker dead](fencing.md).
@@ -39,7 +41,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 ## Operating a tier
 
 - [Any coordinator answers](api.md). Why a caller need not know who leads.
-- [SIGTERM, rolling, and restoring](leaving.md). How instances are replaced under systemd or Kubernetes.
+- [SIGTERM, rolling, and restoring](leaving.md). How instances are replaced under a supervisor, and how the runbook was tried.
 - [Changing the configuration under traffic](live-configuration.md). Why a new address waits for every switch.
 - [Seeing a tier without slowing it](seeing.md). What watching a live tier costs it.
 - [Starting a tier on one machine, and leaving nothing behind](local-tiers.md). What `ferry up` and the tests stand on.

@@ -7,8 +7,8 @@ seconds, which outlasts an election. A passed-on request is marked and never pas
 each believe in the other cannot bounce it.
 
 Trying again is safe only if an operation cannot begin twice, so a request with no `Idempotency-Key` is given one on
-arrival. So is a `cancel`. At first it had none, and a second try could stop an operation that somebody had begun in between.
-Having it name its operation would do as well, but costs a question before the cancel, and an operation may last only 0.1 s.
+arrival. So is a `cancel`. At first a cancel had no key, and a second try could stop an operation that somebody had begun in between.
+Having the cancel name its operation would do as well, but costs a question before the cancel, and an operation may last only 0.1 s.
 
 The API has a thread of its own, apart from the log's client, so that handshakes cannot delay the commits on which
 leases depend. It keeps 256 connections, and a newcomer displaces the oldest. Refusing newcomers would let 256 idle
@@ -23,7 +23,7 @@ did find three endpoints that answer 400 to what the OpenAPI document allows: th
 At first the leader answered from its ledger at once, if it had written within 700 ms. We took that for a harmless hint, since every
 change still had to win a write. The [audit](../docs/audit.md) showed otherwise, once in some 9,000 operations: a leader was frozen
 with a write out, and when it woke, the answer to that write told it that it had *just* written. It then called an operation running
-that its successor had finished. Refusals had the same fault, and so had "that is already the configuration".
+that its successor had finished. Refusals had the same fault, and so had the answer "that is already the configuration".
 
 - *Count the 700 ms from when the write began.* That mends the freeze, but rests on clocks, and a follower may take over from a deaf
   leader at any time. With commits slower than 700 ms nobody would ever be in office.

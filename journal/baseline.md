@@ -1,7 +1,7 @@
 # The baseline: holding through the log
 
 Commit `7a7015e`. The first version that rescales a live tier from end to end. A source holds its slots from the start of the install
-until the grant has been committed and the hand-over confirmed, which is OpenNF's own shape. Later versions are
+until the grant has been committed and the hand-over confirmed, as [OpenNF](published-protocols.md) does. We call that *holding through the log*. Later versions are
 measured against it. It already has the leases, the authentication and the batched data path, because they shaped
 the formats, so comparisons with it show what later work on the move and on speed bought and nothing else.
 
@@ -13,8 +13,8 @@ the formats, so comparisons with it show what later work on the move and on spee
 | `port-split` | 15.2 to 18.1 ms | 23.7 ms | 30.8 ms |
 | `update-race` | 17.1 to 20.1 ms | 23.9 ms | 45.3 ms |
 
-Two earlier attempts did not pass, for want of CPU. With the whole tier confined to the scheduler's share of one
-process on an overloaded machine, nearly every run was late or invalid. On 8-core virtual machines `smoke` and
+Two earlier attempts did not pass, for want of CPU. On an overloaded machine, where the scheduler gave the whole tier
+the share of one process, nearly every run was late or invalid. On 8-core virtual machines `smoke` and
 `port-split` passed five times of five, and `update-race`, with its 214 processes, once.
 
 Real clients pass (`tools/real-clients`), the checker reports each planted defect, and a tier that flips slots and

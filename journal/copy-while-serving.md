@@ -6,10 +6,10 @@ contained the whole copy and one or two commits. Its first run of `eighth` met a
 
 **The two designs** share one state machine, and differ in where the hold begins. A slot marks each record that
 changes after it has been exported, so an install and a hand-over are the same thing: "send what is marked". Both
-were on main from `1c579c2`, chosen by a setting, and both ran in the model and the simulator. Holding through the
+were in the code from `1c579c2`, chosen by a setting, and both ran in the model and the simulator. Holding through the
 log was removed in `bf3a160`; the baseline is `7a7015e`.
 
-`eighth` cut to six seconds, the baseline against `2bc7efc`, alternately, three runs each, both at real-time
+We ran `eighth`, cut to six seconds, on the baseline and on `2bc7efc` alternately, three runs each, both at real-time
 priority, on 32 idle EPYC cores. The slow log has 5 ms added to each of its leader's links, so a commit takes 20 ms.
 
 | | hold through the log | copy while serving |
@@ -25,8 +25,8 @@ Copying wins everywhere. Its price is a bit for each record while a slot is movi
 
 ## What is left in the pause
 
-Three messages, and the time that each waits for its thread. Pacing the installs was the only lever that we found.
-One run each, on a machine whose idle threads were themselves stalled for 3 to 7 ms now and then, so only the
+The pause is three messages (the hand-over, its confirmation and the release), and the time that each waits for its thread. An install is sent
+in *parts*, and pacing those was the only lever that we found. There was one run for each row, on a machine whose idle threads were themselves stalled for 3 to 7 ms now and then, so only the
 large differences mean anything:
 
 | records a part | gap between parts | flows a move | pause p50 / p99 | unmoved p99 | slowest operation |
@@ -36,9 +36,9 @@ large differences mean anything:
 | 128 | 120 µs | 6,000 | 0.43 / 0.87 ms | 1.4 ms | 0.40 s |
 | 256 | 150 µs | 8,000 | 0.45 / 1.13 ms | 1.4 ms | 0.26 s |
 
-We kept about the last. Smaller moves pause less and need more commits, and that row is the only one to leave unmoved
+We kept about the last row. Smaller moves pause less and need more commits, and that row is the only one to leave unmoved
 flows alone and still settle in 0.3 s. Three more things keep work out of the hold: a source sends no part while it
-holds, it sends the changes ahead if there are more than 96, and it frees the slots' memory only after the release
+holds, it sends the changed records before the hold if there are more than 96, and it frees the slots' memory only after the release
 has gone.
 
 ## The slowest pauses, turn by turn
@@ -46,11 +46,11 @@ has gone.
 Later we recorded every turn of every worker in `eighth`, and read those around the longest pauses. Besides a stall of the
 machine, there were three causes:
 
-- A chore, such as expiring flows, fell inside the hold: 275 to 660 µs.
+- Routine work, such as expiring flows, fell inside the hold: 275 to 660 µs.
 - The confirmation came in a turn just after another message, so the source read datagrams before it released: up to 550 µs.
 - The destination was installing a part of another move: 100 to 340 µs. This is still so.
 
-Chores now wait for a hand-over, and datagrams yield to messages for three turns in place of one. In three runs each, the
+Routine work now waits until a hand-over is done, and a worker reads messages before datagrams for up to three turns in a row, where it was one. In three runs each, the
 p99 went from 0.89, 0.92 and 1.45 ms to 0.70, 0.86 and 1.03, and the median from 0.44 to 0.37. A run has about 170 moves, so its
 p99 is nearly its worst, and only the medians are clearly apart.
 
@@ -66,5 +66,5 @@ that ran late copy eight times more slowly (`a50c711`, removed in `0311565`). On
 | 12 Mpps, one pace | 131, 221 ms | 2.58 s |
 | 12 Mpps, slowing | 68, 197 ms | 2.10 s |
 
-It helps the p99, and no run passed for it. With 64 instances at 12 Mpps, 25 of the 32 cores are busy before anything moves. Once all
+It helps the p99, but made no failing run pass. With 64 instances at 12 Mpps, 25 of the 32 cores are busy before anything moves. Once all
 are, the profile shows every core idle for about 50 ms in each second, which we take for the kernel's limit on real-time threads.

@@ -30,19 +30,21 @@ have been ([the rule](../docs/protocol.md#leases-fences-and-heirs)). From the fa
 | killed, with every switch 1.5 s late | 7.2 s | 4.9 s (one run) |
 | killed, and the switches do not hear the leader | until that was mended | 4.2 s (one run) |
 
-- *The switches' ages are not enough.* The leader may have renewed a worker that no switch has heard for an hour.
+What we learned on the way to that rule:
+
+- *The switches' last renewals are not enough.* The leader may have renewed a worker that no switch has heard for an hour.
 - *Nor is this leader's last renewal.* It knows nothing of its predecessor's, except that they came before its election. That
   alone would start the wait again with each new leader, so the age of the fence bounds them too.
 - *The model's first counterexample* was a request heard before the fence and answered after the expiry. The code already
-  checked for the fence as it answered, and the model only as it heard. The old wait had made the two alike.
-- *A restore* fences the owners in the backup on behalf of whoever holds their slots now. Their ages say nothing of
-  those leases, so they are not used. That was found by reading, and has a test, but is not in the model.
-- *The price.* Switches have less time to vouch for a port half. If one of the first to have the fence has restarted
+  checked for the fence as it answered, and the model only as it heard. Under the old, longer wait the difference had not mattered.
+- *A restore* fences the owners in the backup on behalf of whoever holds their slots now. When the old owners were last renewed says nothing of
+  the present owners' leases, so it is not used. That was found by reading, and has a test, but is not in the model.
+- *The price.* Switches have less time to [vouch](../docs/protocol.md#which-ports-an-heir-rests) that a dead owner kept to half of its ports. If one of the first to have the fence has restarted
   since the death, and the rest are late, the heir rests both halves where it might have rested one. That is safe. Only reasoned.
 
-A leader that dies just before the fence still costs a whole wait from the election: with the log's leader too, 4.8 s in all.
+A leader that dies just before the fence still costs a whole wait from the election. When the log's leader died too, heirs took 4.8 s in all.
 
-Seeds seldom catch a wait that is too short, so each condition has a scripted race. Seven mutations of the code each failed one.
+The simulator's random seeds seldom catch a wait that is too short, so each condition has a scripted race. We broke the code in seven ways, and each failed one of them.
 
 A leader that the switches do not hear cannot tell them from late ones. It gives way only when a fence has failed to reach
 enough of them for a whole lease, so mere lag seldom changes the leader.
@@ -63,7 +65,7 @@ model's `WaitWithTooFewSwitches` is the counterexample. What else could be done 
 - *A larger quorum to renew.* Those that renew and those that fence must overlap. For one switch to be enough to fence, all must renew,
   and then one dead switch stops the whole tier whenever the log is away.
 - *Shrinking the quorum as switches die.* The owner must first confirm that it no longer counts them. That helps only if it outlives
-  them by over a second, and leaves a tier whose last switch can keep a zombie leased or, by dying, block every fence.
+  them by over a second, and leaves a tier whose last switch can keep a cut-off owner leased or, by dying, block every fence.
 
 So it takes knowledge from outside, which is what `ferry forget` is. That did not work at first: a forgotten switch counted towards
 the expiry, but cast no vote for the fence. Now one that the table does not list counts as having lost every worker. One real

@@ -7,9 +7,9 @@ Two problems, with different causes. All figures are from a busy machine, which 
 **The problem.** Under the audit an instance grew by 1 to 6 MiB in a long life, and once by more than the audit allows.
 
 **The cause.** We read `smaps` and `mallinfo` every ten seconds, and ran `heaptrack` on a second tier. The program's pages,
-the stacks and the descriptors stood still, and no allocation grew with lives, epochs or links: nothing leaked. What grew was
-the mark of the worst burst so far. After a thaw, one `recvmmsg` can fill all 2 MiB of a worker's inbox. The egress, the
-forwards and the outbox then grow to carry it, and were 1.3 and 2.0 MiB of the two heaps that we profiled. A record is broken
+the stacks and the descriptors stood still, and no allocation grew with lives, epochs or links: nothing leaked. Buffers had
+grown to fit the worst burst so far, and kept that size. After a freeze, one `recvmmsg` can fill all 2 MiB of a worker's inbox. The buffers for
+what it sends and forwards then grow to carry that, and were 1.3 and 2.0 MiB of the two heaps that we profiled. A burst that is worse than all before it comes
 ever more rarely, which looks like a slow leak. [Earlier](switch-memory.md) we had taken workers to be flat.
 
 **Measured**, in audits of 18 to 20 minutes on seed 629705. MiB, the median of the last third of each instance's longest life:
@@ -18,12 +18,12 @@ ever more rarely, which looks like a slow leak. [Earlier](switch-memory.md) we h
 | --- | --- |
 | before | 18.5 to 21.7, from 14 to 15 at the start |
 | buffers let go of what 3 s have not needed | 16.1 to 18.4. One heap had 3.3 MiB free after five minutes |
-| and glibc maps every block of 128 KiB | 16.4 to 16.7 |
-| or of 32 KiB | 15.4 to 16.5 |
+| and glibc's `mmap` threshold is fixed at 128 KiB | 16.4 to 16.7 |
+| or at 32 KiB | 15.4 to 16.5 |
 
-glibc raises that threshold whenever a mapped block is freed, so from then on the bursts went to the heap, and stayed there.
+Left to itself, glibc raises that threshold whenever a mapped block is freed, so from then on the bursts went to the heap, and stayed there.
 
-The longest life in each of three runs on that seed, as the median RSS of each two minutes. The last has the second half's changes too.
+The longest life in each of three runs on that seed, as the median RSS of each two minutes. The last also has the changes of [the next section](#it-was-too-large).
 
 | | MiB |
 | --- | --- |
@@ -46,11 +46,11 @@ a worker. The worst that we saw, on seed 534268, was 11.4, 11.8, 11.9, 12.1, 12.
 **The problem.** `harborline-5mpps` took 199 bytes a flow, and may take 160. That is 7 MiB too much in each of 64 instances.
 A full one had 25 MiB of its own, nearly all flows, and 13 MiB of the program and the C library.
 
-Those 13 are shared, so a host pays for them once, and what follows mostly makes RSS tell the truth about an instance.
-It runs 1.4 MB of the program's 11.7 MB of code, and 0.9 once it has started. But the kernel maps 64 KiB around each fault, and
+Those 13 MiB are shared, so a host pays for them once, and what follows mostly makes RSS tell the truth about an instance.
+An instance runs 1.4 MB of the program's 11.7 MB of code, and 0.9 once it has started. But the kernel maps 64 KiB around each fault, and
 that code lay everywhere.
 
-**Measured**, on a small tier. KiB of files in one instance, with the program as the linker wrote it:
+**Measured**, on a small tier. Each figure is the KiB of the program and its libraries that one instance has mapped, with the program as the linker wrote it:
 
 | | as it is | start-up's pages unmapped | cost |
 | --- | --- | --- | --- |
@@ -60,14 +60,14 @@ that code lay everywhere.
 | a hand-written list of the crates that an instance never runs | | 7,050 | |
 | the same, with v0 symbol names | | 6,750 | a compiler flag for every build |
 | a recorded list of the functions that it does run | | 5,380 | 4 s of linking, and a generated file |
-| and no `log` from the C library | | 5,200 | a small crate |
+| and no logarithm from the C library | | 5,200 | a small crate |
 
 **Chosen:** the last. `crates/ferry/code-order.ld` puts those functions side by side, and an instance unmaps the program once its
 threads are running. `harborline-5mpps` took 155 and 158 bytes a flow with the list, then 155 and 153 with the last row,
 and 156 twice at `5ba30d4`, whose list lacks the latest changes.
 No code is compiled differently: on `eighth` a packet cost 1,050 ns before and 1,056 after, in one run each.
 `tools/code-order/write` records the list again. It goes stale slowly, since inlining changes which functions exist, and each
-one that it lacks costs up to 64 KiB. One batch of changes to the protocol cost 0.8 MiB, before the list took our own modules whole.
+function that it lacks costs up to 64 KiB. One batch of changes to the protocol cost 0.8 MiB, before the list took our own modules whole.
 
 GNU ld had not finished with the list after three minutes, so only x86-64, where Rust links with lld, uses it.
 

@@ -7,7 +7,7 @@ request from doing that too early.
 
 Options, all reasoned about and only the last built:
 
-- *The worker passes the packet to the right slot.* It has its number in the wrong slot, so order and exactly-once are lost.
+- *The worker passes the packet to the right slot.* The switch numbered it in the wrong slot, so order and exactly-once are lost.
 - *Wait for the reachable switches*, as an operation does. A switch that is cut off from the coordinators still carries
   traffic; we promise that it does.
 - *Wait for every switch in the table.* Safe, and a dead switch blocks it. So only the new addresses wait, the status names the
@@ -27,7 +27,7 @@ path, but multiply the probes by the number of workers and put a TCP client besi
 coordinators need a route to the backends, and verdicts stand still while none leads. A refusal proves that the path
 works, and always counts. Silence counts only while at least half of the VIP's backends answer.
 
-**Do the tests see it?** Without the wait for the switches, 106 of 2,000 simulator seeds with chores fail, and `upkeep` loses 26
+**Do the tests see it?** Without the wait for the switches, 106 of 2,000 simulator seeds in which the operator changes the configuration fail, and `upkeep` loses 26
 packets on real processes. Without the check at the hand-over, 6 of 2,000 fail. With both, 12,000 passed. `reconfigure` (400,000
 flows, two switches 800 ms late and one cut off) passed on seeds 1 to 3, with longest pauses of 6.4, 5.6 and 7.9 ms, in a debug
 profile on a busy machine.

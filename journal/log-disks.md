@@ -4,9 +4,10 @@
 
 Raft assumes that a member remembers. Let A and C confirm some writes that B misses, and let A come back with
 yesterday's disk while C is down. A and B are a majority, elect one of themselves, and the writes are gone. A cannot
-notice: an old disk is a perfectly good disk. So every restart has to be treated as suspect.
+notice: an old disk is a perfectly good disk. So every restart has to be treated as suspect, and each member runs under a *supervisor*,
+`ferry log-member`, which decides when etcd may start.
 
-`a_forgetful_member_and_a_lagging_one_wait_for_the_third` sets this trap. With the supervisor changed to start etcd on
+The test `a_forgetful_member_and_a_lagging_one_wait_for_the_third` sets this trap. With the supervisor changed to start etcd on
 whatever disk it has, as systemd would, the test failed in 1.7 s: A and B answered a linearizable read without C.
 
 ## Options
@@ -25,7 +26,7 @@ Only the last was built. The others were reasoned about.
 
 ## The rules
 
-They are in `log/member/plan.rs`. A stopped member asks the other two supervisors how they stand.
+They are in `crates/node/src/log/member/plan.rs`. A stopped member's supervisor asks the other two whether they run, and where their disks' logs end. Then it does one of these, or waits.
 
 1. **Copy**, if both others run. It has them commit one entry, then takes the leader's database and writes a Raft log
    that starts where that ends. The entry needed both others, so its term is as high as any that the member voted in,
@@ -62,7 +63,7 @@ These tests kill processes and do not drop unsynced writes, so for a true power 
 
 - Leaving etcd to found the log took 2.3 s. Each member asks its peers about itself before it answers anyone, with a
   timeout of a second. Writing the first disk ourselves took that away.
-- The store first asked each member once who leads. During an election two say "nobody" and the frozen third says
+- The coordinator's client for etcd first asked each member once who leads. During an election two say "nobody" and the frozen third says
   nothing, so one failover in nine sat out the whole 2 s. It now keeps asking.
-- The store was to use `etcd-client`, whose build needs `protoc` on the machine. Two calls did not justify that, so
-  `log/rpc.rs` states their fields for `tonic`.
+- That client was to use `etcd-client`, whose build needs `protoc` on the machine. Two calls did not justify that, so
+  `crates/node/src/log/rpc.rs` states their fields for `tonic`.

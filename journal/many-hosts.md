@@ -1,6 +1,7 @@
 # One scenario on many hosts
 
 On one machine the runner has one clock, starts every process and causes every fault. On many it has none of these.
+[scenarios.md](../docs/scenarios.md#on-many-hosts) says how such a run is made. One host, the *director*, takes the steps and judges the run.
 
 ## Decisions
 
@@ -16,7 +17,7 @@ ones that matter. The nodes already dialled the runner, so they now dial it acro
 **Clocks are bounded by probes.** Logical clocks in the tier's messages would prove the order of owners exactly, but would
 change what is being tested and say nothing of a pause's length. A probe each 10 ms bounds each offset from both sides.
 With a 2 ms round trip the error was 0.8 to 1.7 ms a host; with 115 busy hosts, up to 6 ms. What the bounds cannot order is
-counted apart, and neither hidden nor called a violation. One error for a host's whole run was too coarse: an 8 s partition
+counted apart, as *undecided*, and neither hidden nor called a violation. One error for a host's whole run was too coarse: an 8 s partition
 made it 4.7 ms, and left 534 and 1,016 changes of owner undecided. Now it grows only inside the partition.
 
 **Outages are learned from the same probes, and the scenario says how many to expect.** Times given by whoever cut the
@@ -25,7 +26,7 @@ crash, hence the count. Three hosts that lost power "together" did so over 100 m
 
 ## Power and partitions
 
-Virtual machines whose network is a tunnel that uses their own cores: 2 ms round trip at best, and probes that took 20 to 100 ms
+The hosts were virtual machines whose network is a tunnel that uses their own cores: 2 ms round trip at best, and probes that took 20 to 100 ms
 at times in every run. Processors differed between machines. Ten hosts of 8 cores ran 80 instances and 20 switches, three
 ran the log and the coordinators, and four the traffic: 3 million flows, 1 Mpps, a 10 ms egress guard and a 40 ms hold deadline.
 Every run is listed. None had a violation.
@@ -33,8 +34,8 @@ Every run is listed. None had a violation.
 | scenario, seed | moves open at the power loss, and at the cut | 40 → 64 settled | longest pause | undecided | verdict |
 | --- | --- | --- | --- | --- | --- |
 | no faults, 12 s | | 0.48 s | 46 ms | 0 | pass |
-| `host-faults` 1 | none (0.18 s early), 32 | 4.9 s | 25 ms | 534 | **fail**: 1.29 times the mean |
-| `host-faults` 2 | 13, 75 | 5.0 s | 40 ms | 1,016 | **fail**: 1.29 times the mean |
+| `host-faults` 1 | none (0.18 s early), 32 | 4.9 s | 25 ms | 534 | **fail**: the busiest instance had 1.29 times the mean |
+| `host-faults` 2 | 13, 75 | 5.0 s | 40 ms | 1,016 | **fail**: the busiest instance had 1.29 times the mean |
 | `log-power` 1 | 21 to 30 | 7.6 s | 27 ms | 0 | pass |
 | *after the planner's fix* | | | | | |
 | `host-faults` 1 | none (0.04 s early), 16 | 4.9 s | 25 ms | 364 | pass |
@@ -49,8 +50,8 @@ Every run is listed. None had a violation.
 | `host-faults` 8, both over in 2 s | 77, none (0.12 s early) | 4.8 s | 40 ms | 0 | pass |
 | `log-power` 3 | 44 to 52 | 5.9 s | 46 ms | 0 | pass |
 
-The first two failures were the tier's. After the deaths the leader planned afresh, weighed the heirs' empty slots at nothing,
-and left some instances with far too many. A restarted slot now weighs what a usual one does. Load is still up to 1.43 times the
+Where no move was open, the brackets say how much too early the fault came. The first two failures were the tier's. After the deaths the leader planned afresh, weighed the heirs' empty slots at nothing,
+and left some instances with far too many. An inherited slot now weighs what a usual one does. Load is still up to 1.43 times the
 mean just afterwards, since the planner cannot know where the dead flows' successors will be busy.
 
 The promised 50 ms is not safe on such a network. A source gives up at its deadline, but a release sent just before it still has to
@@ -64,7 +65,7 @@ runs with deaths. Probably they are heirs, which serve one hop after the commit;
 second and 200 switches, on seed 10, once each. **It passes at no rate here**: at 5 Mpps the median host's slowest probe already took
 about 80 ms, and `max_pause` is 50. The highest rate with no violation was 15 Mpps.
 
-| Mpps | guard, deadline, linger (ms) | window | lost | reordered | settled, up and down | pause, max | delay, max | probes lost |
+| Mpps | `egress_guard`, `hold_deadline`, `linger` (ms) | a link's window | lost | reordered | settled, up and down | pause, max | delay, max | probes lost |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 25, as written | 0, 20, 8 | 128 KiB | 3,657,398 | 2,746 | replaced, 16.6 s | 64 ms | 11.0 s | 265 |
 | 15 | 10, 40, 8 | 128 KiB | 76,014 | 92 | 6.7 s, 8.2 s | 70 ms | 1.3 s | 96 |

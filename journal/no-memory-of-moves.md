@@ -4,9 +4,9 @@
 never release in an epoch that it has aborted, and a destination that has said "no release" must refuse that epoch
 for ever. A set of dead epochs grows without bound, and trimming it needs another protocol.
 
-**What we do.** For each slot a worker keeps two epochs: that of the latest placement it knows, and the highest that
+**What we do.** For each slot a worker keeps two epochs: that of the latest owner it knows of, and the highest that
 it has ruled out. While a move is open nothing else can raise its slots' epochs, so "there was a release" is just
-"the placement has reached this epoch". A move may begin only above both numbers, and beginning raises the second.
+"the first number has reached this epoch". A move may begin only above both numbers, and beginning raises the second.
 The source and the destination answer the same question with the same ten lines.
 
 Three more things fell out.
@@ -19,12 +19,6 @@ Three more things fell out.
   does its job. The flip in the table is the third proof, and no separate relay through the leader is needed.
 - **A lineage is an epoch**, the one in which the slot last started empty. A packet then needs one number, not two.
 
-**Two holes**, each found twice, while writing the code and by reading it for the model. Both are now mutations of
-the model.
-
-- The destination took the lineage from its own table. A worker that is cut off from the coordinators still takes
-  moves, so its table can predate the slot's last death; it would then accept a late switch's packets from before.
-  The lineage now travels with the cursors.
-- "Either party's word that it released is enough" is wrong. A source releases, its release is lost, and it is
-  fenced. The leader asks the destination, which drops its copy. The source's report then arrives, and the flip
-  gives the slot to a live worker that has nothing. Once the source is fenced, only the destination is believed.
+The first version had two holes. The destination took the lineage from its own table, which can predate the slot's last death. And the leader
+believed a fenced source that said it had released. Each was found twice, while writing the code and while reading it for the model,
+and [the model's entry](model.md#two-holes) tells both.

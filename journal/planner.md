@@ -2,12 +2,12 @@
 
 The planner has to even out two things at once, flows and packet load, while moving few flows between few pairs of
 workers, on the leader's only thread. Flows are nearly the same in every slot. Load is not: at zipf 1.0 one slot can
-carry four workers' worth.
+carry four workers' worth. A *share* below is the mean load of a worker.
 
 ## What it does
 
 1. **Pour.** The surplus of the fuller workers is laid end to end, and the emptier ones cut it into runs. This looks at
-   flows only, moves the least that can be moved, and joins about as many pairs as there are workers.
+   flows only, moves the least that can be moved, and makes about as many pairs of source and destination as there are workers.
 2. **Trade.** While some worker is more than 3% over the mean on either count, the worst exchanges single slots with the
    workers that best complement it. Each step lowers the sum of the squared excesses.
 
@@ -37,7 +37,7 @@ The 64 → 63 row starts from a layout that had never been evened for load, and 
 
 ## Options tried
 
-All on 16,384 slots, 40 → 64.
+All on 16,384 slots, 40 → 64. They differ in which slots count as *giants*. A giant is pinned where it is, and counted as just heavy enough to fill its worker.
 
 | option | zipf | load | moved | pairs | |
 | --- | --- | --- | --- | --- | --- |
@@ -48,11 +48,11 @@ All on 16,384 slots, 40 → 64.
 | only slots over a whole share are giants | 1.0 | 4.514 | 0.442 | 323 | at 640 workers: up to 135 ms, and noise set off new plans |
 | **giants from half a share, once one is over a whole** | 1.0 | 4.511 | 0.417 | 190 | kept |
 
-A *giant* is pinned where it is, and counted as just heavy enough to fill its worker. My first guess was the second row.
+Our first guess was the second row.
 Only the run without giants, made for this table, showed that a slot of 0.68 shares can be evened out after all.
 
-Smaller things: aiming at 4.5% instead of 3% moved 0.386 against 0.389, and leaves no margin for noise. Counting strain
-from 3% instead of 1.5% took 259 pairs against 190. Preferring slots that are moving anyway made a difference only with
+Smaller things: aiming at 4.5% instead of 3% moved 0.386 against 0.389, and leaves no margin for noise. Counting a worker's excess
+from 3% over the mean, instead of 1.5%, took 259 pairs against 190. Preferring slots that are moving anyway made a difference only with
 coarse slots (0.559 against 0.590 moved, with 64). Sorting all slots and dealing them out afresh was not measured: it
 moves nearly everything.
 
@@ -61,14 +61,14 @@ moves nearly everything.
 Each result was planned again with ±3% noise on load and ±2% on flows. In the 90 runs of 16,384 slots and more, that gave
 a second plan once, at 640 workers with giants.
 
-The property tests failed twice. First, a tier 5 to 6% uneven was left alone because the plan did not gain the three points
-then required; it is now two. Second, the test expected noise never to set off a plan, even for a tier that had been left
+The property tests failed twice. First, a tier 5 to 6% uneven was left alone because the plan did not make it more even by the three percentage points
+then required; two are now enough. Second, the test expected noise never to set off a plan, even for a tier that had been left
 alone just inside the tolerance. No threshold can promise that, so it now expects it only after a plan was made.
 
 ## A handful of flows
 
-With a few flows the planner evens out slots, and used to leave the flows where they fell: `almost-no-traffic`, which has
-three, failed 55 runs of 96, with up to all of them on one instance. A last pass now swaps slots until they are spread. The judge was
+With a few flows the planner evens out slots, and used to leave the flows where they fell: the scenario `almost-no-traffic`, which has
+three flows, failed 55 runs of 96, with up to all of them on one instance. A last pass now swaps slots until they are spread. The judge was
 wrong too, since three flows on two instances cannot come within 1.25 times the mean, and it now allows the mean rounded up.
 
 That scenario still fails 15 runs of 96. It replaces one of its three flows each second, and the leader plans from figures up to

@@ -4,10 +4,10 @@
 of four instances killed, 26% of all new NAT connections were refused for those two minutes, in a pool that was 4% used.
 
 **What we built.** A slot's ports are two halves. An owner keeps to its home half, and the log records ahead of use
-when it may go beyond. An heir of a slot that never did starts on the other half at once. `docs/protocol.md` has
-the rules. The hard part is that the record must be written while the log may be down. It rides on the lease: a
-majority of switches can stand in for the leader there too, and the fence already waits for switches that meet
-every majority, so asking them what they saw adds no wait.
+when it may go beyond. An heir of a slot that never did starts on the other half at once. [The protocol](../docs/protocol.md#which-ports-an-heir-rests) has
+the rules. The hard part is that the record must be written while the log may be down. So a worker says in its requests for a lease that it is *spilling*
+into the other half, and a majority of the switches can stand in for the log, as they do for the lease. An heir already waits for a switch of
+every majority to have the fence, so asking those what they saw adds no wait.
 
 **Measured**, one run each on real processes, seed 1, on a machine that was busy with other work. Every verdict was a
 pass but for the two fills that were meant to reach a refusal. NAT only, except in `owner-faults`.
@@ -32,9 +32,9 @@ flow runs no new code, and a worker's turn gains a look at an empty set.
 - UDP and echoes are refused as before. That wait is not about ports: an old flow would pass for a new one.
 - A slot opens at 37.5% of its ports, and the first to get there opens all of its worker's. It never closes but by
   a death. A tier that has once used a third of its pool is back to resting whole slots.
-- A second death within the rest rests the whole slot, and so does any death of an heir within the first 132 s of a
+- After a second death within the 120 s, the heir rests the whole slot, as it does after any death of an earlier heir within the first 132 s of a
   new coordinator.
-- A port has one bit less to guess while its slot keeps to its home.
+- An attacker has one bit less of a port to guess while its slot keeps to its home.
 
 **Only reasoned about.**
 
@@ -45,8 +45,8 @@ flow runs no new code, and a worker's turn gains a look at an empty set.
 - *Closing a slot again* once its other half has drained races with a worker that is just starting to spill.
 - *Logging the end of a rest.* The leader times it alone instead, and opens a slot that dies too young. That saves a
   record and a state, and costs the 132 s above.
-- *Asking at 60%* of the home half leaves time for a whole round of the switches. Asking all of them at once leaves
-  one round trip to cover, so 75% does: the fills above refused nothing early.
+- *Saying "spilling" at 60%* of the home half leaves time to ask the switches in their usual turn. Asking all of them at once leaves
+  only one round trip to cover, so 75% is early enough: the fills above refused nothing early.
 
 **How it is checked.** Two owners seldom draw the same port, so the simulator judges halves: an heir may hand out no
 port from a half that an owner dead for less than the rest has touched. One ordinary seed in fifty has few enough
@@ -54,6 +54,6 @@ ports to spill, and all from 10¹² on have. With the switches never told of a s
 of those fail.
 
 Each rule was then taken out in turn, over 2,000 such seeds. Trusting a half that still rests failed 45; needing no
-voucher, 53; needing only one, 2; spilling without the switches' answer, 4. No seed noticed a hand-over of a spilling
-slot, or a destination that spills before its flip, so each has a script in `tests/races/ports.rs` that fails without its
+switch to vouch for a dead owner, 53; needing only one, 2; spilling without the switches' answer, 4. No seed noticed a hand-over of a spilling
+slot, or a destination that spills before its flip, so each has a script in `crates/sim/tests/races/ports.rs` that fails without its
 rule. Nothing notices if a worker takes "open" from an older lineage's entry in its table: that check rests on reasoning.

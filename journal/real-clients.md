@@ -1,6 +1,6 @@
 # Judging real clients by a capture
 
-TCP hides loss and reordering, so matching hashes prove little. The test therefore compares captures: each flow's
+[The test with real clients](../docs/real-clients.md) sends the kernel's own TCP through a tier. TCP hides loss and reordering, so matching hashes prove little. The test therefore compares captures: each flow's
 packets, less the fields that translation changes, must leave the tier in just the sequence in which they entered.
 
 The difficulty is to keep the kernel's own faults out of it. These were reasoned about in advance, and the test was
@@ -17,7 +17,7 @@ getting through the NAT or the balancer.
 
 **Measured.** Six runs passed, of about 85,000 packets each: as root, under `unshare -Urn`, as `nobody`, and pinned
 to two cores and to one, mostly on a machine with more runnable threads than cores. Two earlier runs without root
-failed before any traffic. I had assumed that `tcpdump -Z root` changes nothing; as uid 0 it always sets its groups,
+failed before any traffic. We had assumed that `tcpdump -Z root` changes nothing; as uid 0 it always sets its groups,
 which a user namespace does not allow. The script now takes another uid there, and keeps its capabilities.
 
 ## One packet missed

@@ -14,7 +14,7 @@ events, so the packet path has nothing new in it.
 Measured on nine idle instances each way, after three scrapes: 12.2–12.6 MB before all of this work and 12.5–13.2 MB after.
 About 50 kB of the difference is heap and stack, and the rest is pages of the binary.
 
-## The audit
+## `ferry audit`
 
 Sending every port to the coordinator would check from outside, but moves 12 million records through the one process
 that should stay small. Ports are striped over slots, so three local facts add up to "one flow a port": each slot has one
@@ -27,7 +27,7 @@ and after, and judges only slots that stood still; the client asks again for the
 does not know it yet could still misjudge. It notices if any worker has a newer table, which leaves the time until its
 successor's first flip.
 
-A search could hash its way to one slot if given both ends, but a private address alone can be anywhere. One walk serves
+A search for a flow could hash its way to one slot if given both ends, but a private address alone can be anywhere. So `ferry flow` reads every record too. One walk over them serves
 both commands, and also finds a flow that is in the wrong slot.
 
 Measured: over a million records a step of a check (512 records) takes 18 µs at the median and 55 µs at p99, and a step
@@ -51,7 +51,9 @@ The first version sent each slot straight to its new seat, and a rescale looked 
 two instances to one lane made it readable, at 64 instances too. It also said "513 of 513 slots moved" for two seconds
 while a switch lagged, and now says what it is waiting for.
 
-That run with the audits failed: 4,096 packets were lost before the measured traffic began. A switch that was two seconds
+## Two failed runs
+
+The run of `watch.toml` with the audits failed: 4,096 packets were lost before the measured traffic began. A switch that was two seconds
 late had not heard of its own joining, the leader counts a member that it has never heard as reachable for a second, and
 so the tier was declared up. It now is only once every switch has reported a table.
 
@@ -62,7 +64,7 @@ audits found no leader, and none raised an alarm.
 
 ## Does it slow the packet path?
 
-No. `4d2106f` against `a105b3a`, which adds all of this and the draining and live configuration too; alternately, three
-runs each, on 32 EPYC cores. An instance's cost for a packet was 1,297 to 1,360 ns before and 1,321 to 1,350 after on a
+No. We compared `4d2106f` with `a105b3a`, which adds all of this, and the draining and live configuration too. They ran alternately, three
+times each, on 32 EPYC cores. An instance's cost for a packet was 1,297 to 1,360 ns before and 1,321 to 1,350 after on a
 short `eighth`, and 318 to 335 against 308 to 326 on `throughput` at 3 Mpps. Memory rose by about 3 bytes a flow. Two
 of the later runs lost 11 and 12 s of CPU to their host, and one of them failed; its reasons were not kept.

@@ -7,27 +7,28 @@ and coordinator, with real slots and packets, on one thread, with a seeded netwo
     cargo run --bin simulate seeds 100000
     cargo run --bin simulate replay 3532 --detail messages
 
-A run starts a small tier, and strikes it for 3 to 9 leases while an operator keeps changing their mind. Then it is
-healed, and must settle, complete an operation, open a connection in every slot, and account for every packet.
+A run starts a small tier, and strikes it with faults for 3 to 9 leases, while an operator keeps starting, replacing and cancelling operations. Then the tier is
+healed, and must settle, complete an operation, open a connection in every slot, and account for every packet. From seed 10⁹ on the operator also does
+*chores*, such as SIGTERM and changes of configuration, and from 10¹² on the tier has few ports. A seed's run changes with the code, so those below are of their day.
 
 The first run of 100,000 seeds took 1.8 billion steps and 26 minutes of CPU on a loaded machine. It reached each of
-the 42 rare branches in at least 455 seeds, and two seeds failed: defects 8 and 9 below.
+the 42 rare situations that we count, its *branches*, in at least 455 seeds, and two seeds failed: defects 8 and 9 below.
 
 ## Choices
 
 - *Our own event loop.* turmoil and madsim simulate a Tokio runtime, and the machines have none (reasoned).
-- *A rightful owner, not a comparison of workers.* It changes only when the log names an heir or a source releases,
-  and nobody else may be willing to serve. That fails at the first wrong step, and not only if two overlap.
+- *A rightful owner, not a comparison of workers.* The simulator works out who should own each slot. That changes only when the log names an heir or a source releases,
+  and no other worker may be willing to serve the slot. That fails at the first wrong step, and not only if two overlap.
 - *Excuses are chained.* A loss is excused only by its switch's crash or its slot's heir; an heir only by an expiry;
   a fence only by faults that could part that worker from both the leader and the switches. Three runs in ten strike
-  only the control plane or only the switches, so that these have something to bite on.
-- *Aimed faults.* Ambushes wait for a moment of a move, and cut the outbox there. That was not enough: in 20,000
+  only the control plane or only the switches, so that few excuses apply.
+- *Aimed faults.* Some faults wait for a given moment of a move, and strike a node when it has sent only part of that turn's output. That was not enough: in 20,000
   seeds a packet of an old lineage met a worker in 22, and a leader that believed a fenced source survived 6,000.
-  With six plots of several faults each, the first is reached in about 500 and the second is caught within 300.
+  With six scripted series of several faults each, the first is reached in about 500 and the second is caught within 300.
 
 ## Defects of the machines
 
-None broke one owner, or doubled or remapped anything. The seeds are in `tests/failed-seeds.txt`.
+None broke one owner, or doubled or remapped anything. The seeds are in `crates/sim/tests/failed-seeds.txt`.
 
 1. **A hold dropped what did not fit, and did not abort** (seed 1621). It aborted at three quarters full, so a packet
    larger than the rest was left to its switch, whose store then filled and dropped. Now the first packet that does
@@ -45,9 +46,9 @@ None broke one owner, or doubled or remapped anything. The seeds are in `tests/f
 7. **A connection that reopened on a retired address was refused** though other addresses had room (14000).
 8. **A late switch lost packets with only the control plane at fault** (94379, one seed in 100,000). Its warning that
    its store was filling went to the old owner, and the hold was at the new one. The warning is now forwarded.
-9. **A small store filled while its acknowledgements gathered** (23519). The warning now draws them at once.
+9. **A small store filled while its acknowledgements gathered** (23519). A worker that gets the warning now sends them at once.
 
-Numbers now start 32 short of wrapping, so nearly every run, real or simulated, sees them wrap.
+Packets' numbers now start 32 short of wrapping, so nearly every run, real or simulated, sees them wrap.
 
 ## Where the simulator was wrong
 
@@ -58,13 +59,13 @@ Numbers now start 32 short of wrapping, so nearly every run, real or simulated, 
 - It took the last coordinator to hear of its election for the leader (5793), and counted losses while a packet was
   on its way to the next hop (9902).
 - It met every attempt at a move with 500,000 packets a second in one slot, and demanded that the move finish with a
-  buffer of 1 or 16 KiB (87). Promise 5 demands the abort. After healing, only a tier with the default buffer is rushed.
+  buffer of 1 or 16 KiB (87). Promise 5 demands the abort. After healing, only a tier with the default buffer gets that burst.
 - Sending a turn's packets after its messages was planted as a defect, and did no harm in 3,000 seeds: the release
   comes a turn later anyway. It was taken out.
 
 ## Can it fail?
 
-Seven planted defects are tests. Besides, 33 one-line mutations of `crates/protocol` were run by hand, on 6,000 seeds
+Eight planted defects (`--defect`) are tests. Besides, 33 one-line mutations of `crates/protocol` were run by hand, on 6,000 seeds
 at most each. Eight survived at first; copying while serving and two more checks caught five of them. Two of the rest
 are safe: believing a destination that was never asked, and a leader that takes its own late write for a rival's.
 The last is a real gap: no seed has a late acknowledgement meet a link that was reused with its numbers reset.
@@ -89,13 +90,13 @@ So it is not clean. No seed had two owners, or a packet doubled, reordered or re
 - **A fence that no fault explains**: 26407, 29207, 29510, 35713, 43246, 43540, 49114, 50975, 51997, 70773, 77229, 95519,
   95567, 98648 and 1000000007838. A tier's first slots go to a worker whose table stopped just after it joined. It never
   serves them, and is fenced, so no flow ends. In 26407, which was read in full, it knew no switch that could renew its
-  lease. A move waited for such a worker, and the first deal did not. Since 5ad264e it does, and
-  of the 100,000 from 0 only the next fails.
+  lease. A move already waited until its destination knew the switches, but the first deal of the slots did not. Since 5ad264e it does, and
+  of the 100,000 from 0 only 55276 fails.
 - **A switch's store filled with only the control plane at fault**: 55276. No slot was held. Over 1,600 packets came within
   a millisecond to a store of 128 KiB; the log had raised that to 64 MiB, and the fault kept the news from the switch.
   The check was wrong: the store was full 0.2 ms after the worker first heard that it was half full, and no bounded store
-  can take every burst. It now allows a full store if half of what the switch holds came within one round trip. With a switch that
-  never calls for relief, the old check and the new fail the same one seed of 60,000.
+  can take every burst. The check now allows a full store if half of what the switch holds came within one round trip. With a switch that
+  never warns that its store is filling, the old check and the new fail the same one seed of 60,000.
 
 Later, 50512 fenced an heir with no fault to explain it. That worker had heard nothing from the leader since before the switches joined.
 A spare is now an heir only if it knows the switches, and they know it, as for a move. Two scripted races show it.

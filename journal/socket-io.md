@@ -18,7 +18,7 @@ Nanoseconds a datagram, send + receive: the median of five runs, and in brackets
 | 8,900 bytes, 1 peer | 1388 + 493 (2181 + 709) | 1301 + 552 (2155 + 782) | 1436 + 642 (1440 + 646) | **467 + 356** (475 + 358) |
 | 400 bytes, one to each of 64 peers | 1771 + 663 (1781 + 668) | 1253 + 634 (1750 + 804) | 1129 + 588 (1160 + 600) | 1292 + 734 (1347 + 758) |
 
-I expected batching the calls to matter, and it hardly does: the cost is the trip through the stack, not the entry
+We expected batching the calls to matter, and it hardly does: the cost is the trip through the stack, not the entry
 to the kernel. io_uring (batches of `sendmsg` and `recvmsg`, with deferred task work) makes the same trips and gains
 nothing; its multishot receive and zero-copy send were not tried, and nor was AF_XDP, which needs privileges and
 bypasses the host's routing.
@@ -28,8 +28,8 @@ next hops, so `sys::Udp` first sorts each batch into runs, keeping the order for
 refuses a run, as it does above the path's MTU, the datagrams go singly and that size is not tried again. The
 receiver's gain needs the sender to have segmented, or a network card that coalesces.
 
-The last row is a switch at full size, and nothing helps it. The only cure there is fewer datagrams, which is what a
-switch's linger and a worker's nap are for.
+The last row is a switch at full size, and nothing helps it. The only cure there is fewer datagrams, which is why a
+switch lets packets wait for others (`linger`), and a worker sleeps briefly between turns (a *nap*).
 
 A driver that opens 80,000 sealed bundles of 8,900 bytes a second from four senders, copies each, and sends it on,
 uses 5.6–6.2 µs of CPU a bundle, wake-ups included. At a hundred packets a bundle that is about 60 ns a packet.
@@ -65,7 +65,7 @@ own. Its RSS is 10.5–11.1 MB, the rest being the binary's and the C library's 
 
 TCP's back-off can keep a connection silent for as long again as the cut lasted. So a connection is closed after
 2.5 s without an acknowledgement, with keep-alives each second, and dialed afresh. After ten cuts of 0.5–15 s, made
-with a packet filter, messages flowed again 0.16–1.06 s after the healing.
+with a packet filter, messages flowed again 0.16–1.06 s after the healing. Connections to coordinators were [later made quicker](stranded-workers.md#getting-back-in-touch).
 
-With an MTU of 1,500, a third of each batch going to a neighbour that never answers and a third to no route, all
+A dead peer must not hold up datagrams for the others either. With an MTU of 1,500, a third of each batch going to a neighbour that never answers and a third to no route, all
 15,000 datagrams for the live peer arrived, and the slowest call took 0.4 ms.

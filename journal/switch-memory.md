@@ -2,7 +2,7 @@
 
 **The problem.** The audit saw a switch grow in steps, from 13 to 28 MiB in twelve minutes, with a step at each owner that
 died or stood still. Nothing leaked. Three things stayed at their high-water mark: each link's 64 spare buffers (about
-1 MiB a link with jumbo frames), the buffers of the outbox, and glibc's heap, which keeps free pages that lie below one in use.
+1 MiB a link with jumbo frames), the buffers for outgoing datagrams, and glibc's heap, which keeps free pages that lie below one in use.
 
 **Measured**, on the state machine alone, with 16,000 packets of 1,000 bytes kept for a dead owner:
 
@@ -20,9 +20,9 @@ So freeing alone does little. The other options were only reasoned about.
 - *Another allocator.* It would not free what we hold on to, and changes every node for the sake of one.
 
 **Chosen.** Every 3 s a link frees the spares that nothing has taken since last time, which costs the packet path one `min`
-a bundle. Once a MiB has been freed, the switch shrinks its outbox and has the heap trimmed. The first version trimmed on the
-packet thread. At the rate above, a few full stores would have stopped it for longer than a move may, so it has its own.
+a bundle. Once a MiB has been freed, the switch shrinks its outgoing buffers and has the heap trimmed. The first version trimmed on the
+packet thread. At the rate above, a few full stores would have stopped that thread for longer than a move may pause, so trimming has a thread of its own.
 A packet can still wait for the allocator's lock, if it needs a new buffer just then.
 
-**Workers** were left alone. What they hold is bounded by the move buffer, and the audit found them flat. A drained worker's
+**Workers** were left alone. What they hold is bounded by the move buffer, and the audit then found them flat, though [they crept too](instance-memory.md). A drained worker's
 heap keeps the room of its flows, which the next fill uses.

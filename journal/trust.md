@@ -7,8 +7,8 @@ second, most of them small.
 
 ## Datagrams
 
-Each carries 32 bytes: version, sender, counter, and an AES-GMAC tag over the payload. There is a key for each
-direction between two *lives*, derived with HKDF from the fabric secret, the tier's id, and both ends' names and
+Each is *sealed* with 32 bytes: version, sender, counter, and an AES-GMAC tag over the payload. There is a key for each
+direction between two *lives*, derived with HKDF from `fabric.secret`, which all switches and instances share, the tier's id, and both ends' names and
 incarnations. So a datagram is good for one receiver only, dies with either end's life, and needs no handshake.
 
 | option | why not, or why | |
@@ -43,7 +43,7 @@ taken the *oldest* stranger goes, silent ones first, because refusing the newest
 out. 1,640 nodes that dialed one coordinator together were all in 1.7 s after it started, on a busy machine, and
 cost it 15 MB.
 
-The first connection of every process took 32–48 ms, and I took it for the dial. It was the TLS library gathering
+The first connection of every process took 32–48 ms, and we took it for the dial. It was the TLS library gathering
 CPU jitter to seed its generator. Seeded from the kernel (`.cargo/config.toml`), it takes 2.4 ms.
 
 ## What this does not do
