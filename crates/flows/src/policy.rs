@@ -13,7 +13,7 @@ use crate::Discard;
 use crate::hash::{Hasher, scale};
 use crate::lookup::{self, Lookup};
 use crate::pool::Pool;
-use crate::record::{Record, Tuple, Way};
+use crate::record::{Tuple, Way};
 use crate::tcp::Phase;
 
 /// Everything about a packet's fate that does not depend on its slot's state.
@@ -95,9 +95,9 @@ fn network_order(end: SocketAddrV4) -> [u8; 6] {
 pub struct Waits {
     pub udp_ns: u64,
     pub echo_ns: u64,
-    pub established_ns: u64,
+    established_ns: u64,
     pub transitory_ns: u64,
-    pub hold_down_ns: u64,
+    hold_down_ns: u64,
     pub inherited_ports_ns: u64,
 }
 
@@ -114,10 +114,10 @@ impl Waits {
         }
     }
 
-    /// How long a record in this state outlasts the packet that last renewed it.
+    /// How long a flow outlasts the packet that last renewed it. The phase matters only to TCP.
     #[inline]
-    pub fn lifetime_ns(&self, record: &Record) -> u64 {
-        match (record.flow.kind.protocol(), record.tcp.phase()) {
+    pub fn lifetime_ns(&self, protocol: Protocol, phase: Phase) -> u64 {
+        match (protocol, phase) {
             (Protocol::Tcp, Phase::Established) => self.established_ns,
             (Protocol::Tcp, Phase::Closed) => self.hold_down_ns,
             (Protocol::Tcp, _) => self.transitory_ns,

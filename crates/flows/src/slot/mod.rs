@@ -167,7 +167,10 @@ fn track(
         None => Effect::Renew,
     };
     match effect {
-        Effect::Renew => record.deadline = Deadline::after(now_ns, waits.lifetime_ns(record)),
+        Effect::Renew => {
+            let lifetime_ns = waits.lifetime_ns(record.flow.kind.protocol(), record.tcp.phase());
+            record.deadline = Deadline::after(now_ns, lifetime_ns);
+        }
         Effect::Keep => {}
         Effect::Shorten => {
             let left_ns = record.deadline.as_ns().saturating_sub(now_ns);

@@ -116,10 +116,9 @@ impl Slot {
                 self.remove(ended, cx);
             }
         }
-        let mut record = Record { flow, deadline: Deadline::default(), tcp };
-        record.deadline = Deadline::after(now_ns, cx.policy.waits.lifetime_ns(&record));
+        let deadline = Deadline::after(now_ns, cx.policy.waits.lifetime_ns(key.kind.protocol(), tcp.phase()));
         cx.note_port(self.id, &flow, true);
-        Ok(self.insert(record, &cx.policy.pool))
+        Ok(self.insert(Record { flow, deadline, tcp }, &cx.policy.pool))
     }
 
     /// A backend sees the client's address and port, and not the VIP. If those already reach it through

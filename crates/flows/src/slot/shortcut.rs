@@ -13,7 +13,7 @@ use crate::clock::Deadline;
 use crate::lookup::{port_key, port_tuple};
 use crate::record::{Kind, Way};
 use crate::table::Place;
-use crate::tcp::Segment;
+use crate::tcp::{Phase, Segment};
 use crate::{Context, Policy, rewrite};
 
 /// Where a packet's flow is likely to be. A wrong guess costs time, and nothing else.
@@ -89,9 +89,8 @@ impl Slot {
         payload: &mut [u8],
         cx: &Context,
     ) -> Option<Side> {
-        let (now_ns, waits) = (self.clock.read_ns(cx.now), &cx.policy.waits);
-        let lifetime_ns = if protocol == Protocol::Tcp { waits.established_ns } else { waits.udp_ns };
-        let deadline = Deadline::after(now_ns, lifetime_ns);
+        let now_ns = self.clock.read_ns(cx.now);
+        let deadline = Deadline::after(now_ns, cx.policy.waits.lifetime_ns(protocol, Phase::Established));
         let to = self.table.prolong(
             place,
             #[inline(always)]
