@@ -1,9 +1,10 @@
 //! A slot: its flow table, ports, NAT, balancing and TCP tracking. No I/O, and no clock.
 //!
 //! A switch asks [`Policy::steer`] which slot a packet belongs to. That slot's owner reads the packet
-//! with [`Policy::classify`], and [`Slot::process`] rewrites it in place; most packets get there sooner
-//! by [`Slot::take_shortcut`]. A slot moves as a series of patches,
-//! from [`Slot::export`] to [`Slot::import`], and keeps serving meanwhile.
+//! with [`Policy::classify`], and [`Slot::process`] rewrites it in place. For most packets,
+//! [`Slot::take_shortcut`] does the same in one step.
+//!
+//! A slot moves as a series of patches, from [`Slot::export`] to [`Slot::import`], and keeps serving meanwhile.
 
 mod balance;
 mod clock;

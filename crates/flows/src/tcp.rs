@@ -118,14 +118,20 @@ impl Tracker {
     }
 
     /// Takes a segment only if it is in the window of an established connection, and leaves it established.
+    /// Returns whether it did.
     #[inline(always)]
-    pub fn track_plain(&mut self, from_client: bool, segment: &Segment) -> Option<()> {
+    pub fn track_plain(&mut self, from_client: bool, segment: &Segment) -> bool {
         let from = usize::from(!from_client);
-        let plain =
-            self.phase == Phase::Established && !segment.flags.any(Flags::SYN | Flags::FIN | Flags::RST);
-        (plain && self.is_in_window(from, segment)).then(|| self.follow(from, segment))
+        let is_plain = self.phase == Phase::Established
+            && !segment.flags.any(Flags::SYN | Flags::FIN | Flags::RST)
+            && self.is_in_window(from, segment);
+        if is_plain {
+            self.follow(from, segment);
+        }
+        is_plain
     }
 
+    /// Takes in the numbers and the window of a segment that is in the window.
     #[inline(always)]
     fn follow(&mut self, from: usize, segment: &Segment) {
         let to = from ^ 1;

@@ -73,22 +73,10 @@ impl Slot {
     pub fn export(&mut self, now: Time, max_records: usize, out: &mut Vec<u8>) {
         let (removed, records) = self.table.take_changes(max_records);
         out.reserve(size_of::<Patch>() + (removed.len() + records.len()) * size_of::<Record>());
-        let clock_ns = self.clock.read_ns(now);
-        out.push(VERSION);
+        let (clock_ns, entries) = (self.clock.read_ns(now), self.table.entries());
         let Self { id: slot, quarantine, home, reach, .. } = *self;
-        append(
-            &Patch {
-                slot,
-                clock_ns,
-                quarantine,
-                home,
-                reach,
-                entries: self.table.entries(),
-                removed,
-                records,
-            },
-            out,
-        );
+        out.push(VERSION);
+        append(&Patch { slot, clock_ns, quarantine, home, reach, entries, removed, records }, out);
     }
 
     /// Applies the next patch to a slot that began [fresh](super::Start::Fresh) and has not served.
@@ -144,7 +132,8 @@ impl Slot {
         }
     }
 
-    /// Sums up the slot's state, whatever its layout and its node's clock. It reads every record.
+    /// Sums up the slot's state, whatever its layout and its node's clock, so that tests can compare two.
+    /// It reads every record.
     pub fn digest(&self) -> u64 {
         let mut buffer = Vec::new();
         let header = digest_of(&(self.id, self.quarantine, self.home), &mut buffer);

@@ -6,6 +6,7 @@
 
 use ferry_wire::Side;
 use ferry_wire::packet::{Protocol, ipv4};
+use prefetch_index::prefetch_index;
 use zerocopy::FromBytes;
 
 use super::Slot;
@@ -37,26 +38,27 @@ impl Policy {
 }
 
 impl Slot {
-    /// The first of four steps that bring a flow into the cache. Each is best taken some packets before the next.
+    /// The first of four steps that bring a flow into the cache, each best taken some packets before the next.
+    /// This one is for the slot's own fields.
     #[inline]
     pub fn prefetch(&self) {
-        prefetch_index::prefetch_index(std::slice::from_ref(self), 0);
+        prefetch_index(std::slice::from_ref(self), 0);
         self.table.prefetch();
     }
 
-    /// The second step.
+    /// The second, for the bucket that the hash leads to.
     #[inline]
     pub fn prefetch_index(&self, guess: &Guess) {
         self.table.prefetch_index(guess.hash);
     }
 
-    /// The third, which completes the guess.
+    /// The third, for the chunk that the bucket leads to. Without this step, no guess finds its flow.
     #[inline]
     pub fn prefetch_chunk(&self, guess: &mut Guess) {
         guess.place = self.table.prefetch_chunk(guess.hash);
     }
 
-    /// The last.
+    /// The last, for the record.
     #[inline]
     pub fn prefetch_record(&self, guess: &Guess) {
         self.table.prefetch_record(guess.place);
@@ -97,14 +99,17 @@ impl Slot {
             |record| {
                 let is_its_flow = record.flow.kind == Kind::new(protocol, way)
                     && record.flow.entering(way) == port_tuple(ip, payload).ok()?;
-                if !is_its_flow
-                    || record.deadline.has_passed(now_ns)
-                    || deadline.as_ns() < record.deadline.as_ns()
-                {
+                if !is_its_flow || record.deadline.has_passed(now_ns) {
                     return None;
                 }
-                if protocol == Protocol::Tcp {
-                    record.tcp.track_plain(way.is_from_client(), &Segment::read(payload).ok()?)?;
+                // The timeout has been lowered, and only the long way can bring a deadline nearer.
+                if deadline.as_ns() < record.deadline.as_ns() {
+                    return None;
+                }
+                if protocol == Protocol::Tcp
+                    && !record.tcp.track_plain(way.is_from_client(), &Segment::read(payload).ok()?)
+                {
+                    return None;
                 }
                 record.deadline = deadline;
                 Some(record.flow.leaving(way))

@@ -135,6 +135,7 @@ impl Table {
         (places, first.checked_add(count).filter(|&next| (next as usize) < self.chunks.len()))
     }
 
+    /// Fetches the last of the fields that every packet needs, which may lie a cache line after the first.
     #[inline]
     pub fn prefetch(&self) {
         prefetch_index(slice::from_ref(&self.changes), 0);
