@@ -1,7 +1,7 @@
 //! From a packet to the key of its flow. Whatever is wrong with a packet in itself is found here.
 
 use std::hint::select_unpredictable;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::SocketAddrV4;
 
 use ferry_wire::Side;
 use ferry_wire::packet::checksum::Sum;
@@ -30,7 +30,7 @@ pub fn read(side: Side, packet: &[u8], pool: &Pool) -> Result<(Key, bool), Disca
     if ip.is_fragment() {
         return Err(Discard::Fragment);
     }
-    if !is_one_host(ip.source()) || !is_one_host(ip.destination()) {
+    if !ipv4::is_one_host(ip.source()) || !ipv4::is_one_host(ip.destination()) {
         return Err(Discard::BadAddress);
     }
     let protocol = protocol(ip)?;
@@ -40,11 +40,6 @@ pub fn read(side: Side, packet: &[u8], pool: &Pool) -> Result<(Key, bool), Disca
         Protocol::Icmp => return read_icmp(side, ip, payload, pool),
     }
     Ok((port_key(side, protocol, port_tuple(ip, payload)?, pool), false))
-}
-
-#[inline]
-fn is_one_host(address: Ipv4Addr) -> bool {
-    !(address.is_unspecified() || address.is_multicast() || address.is_broadcast())
 }
 
 #[inline]

@@ -9,9 +9,10 @@ use std::time::Duration;
 use bytesize::ByteSize;
 
 use crate::config::{Edge, Limits, Route, Timeouts, Timing, Vip};
+use crate::packet::ipv4::is_one_host;
 use crate::{Config, WorkerId};
 
-pub const MAX_SLOTS: u32 = 1 << 18;
+const MAX_SLOTS: u32 = 1 << 18;
 pub const MAX_SWITCHES: u16 = 4096;
 pub const MAX_PUBLIC_ADDRESSES: usize = 16_384;
 const MAX_VIPS: usize = 4096;
@@ -205,8 +206,7 @@ fn fixed<T: PartialEq + Debug>(field: &str, new: T, old: T) -> Checked {
 }
 
 fn unicast(field: &str, address: Ipv4Addr) -> Checked {
-    let usable = !(address.is_unspecified() || address.is_multicast() || address.is_broadcast());
-    require(usable, field, format!("{address} names no one host; use a unicast address"))
+    require(is_one_host(address), field, format!("{address} names no one host; use a unicast address"))
 }
 
 fn service(field: &str, address: SocketAddrV4) -> Checked {

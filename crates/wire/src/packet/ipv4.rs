@@ -53,6 +53,12 @@ pub fn split_mut(packet: &mut [u8]) -> Result<(&mut Header, &mut [u8]), Error> {
     Ok((header, payload))
 }
 
+/// Whether a flow can have this address at one of its ends.
+#[inline]
+pub fn is_one_host(address: Ipv4Addr) -> bool {
+    !(address.is_unspecified() || address.is_multicast() || address.is_broadcast())
+}
+
 impl Header {
     /// With the options.
     #[inline]
