@@ -8,13 +8,9 @@ use crate::Counter;
 pub struct Tally(BTreeMap<&'static str, u64>);
 
 impl Tally {
-    pub fn count(&mut self, reason: &'static str) {
-        self.add(reason, 1);
-    }
-
     #[cold]
-    pub fn add(&mut self, reason: &'static str, count: u64) {
-        *self.0.entry(reason).or_default() += count;
+    pub fn count(&mut self, reason: &'static str) {
+        *self.0.entry(reason).or_default() += 1;
     }
 
     pub fn counters(&self, name: &'static str) -> impl Iterator<Item = Counter> {

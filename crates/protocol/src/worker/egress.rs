@@ -1,19 +1,22 @@
 //! Packets on their way out of a worker: to a next hop, or on to the slot's new owner.
 
 use std::collections::BTreeMap;
+use std::mem::offset_of;
 use std::net::SocketAddr;
 
 use ferry_wire::config::Edge;
 use ferry_wire::datagram::{ENTRY_BYTES, Header, Label, Origin, RUN_BYTES, Strain};
 use ferry_wire::edge::{self, BUNDLE_HEADER, BUNDLED_OVERHEAD};
+use ferry_wire::packet::ipv4;
 use ferry_wire::{Peer, Side, SlotId};
 use prefetch_index::prefetch_index;
 use strength_reduce::StrengthReducedU32;
 
 use crate::Datagrams;
 
-const IPV4_DESTINATION: usize = 16;
+const NO_ROUTE: &str = "no_route";
 
+#[derive(Default)]
 pub struct Egress {
     /// For each side, longest prefix first.
     routes: [Vec<Route>; 3],
@@ -37,12 +40,9 @@ enum Hop {
     Bundled { open: usize },
 }
 
-pub struct NoRoute;
-
 impl Egress {
     pub fn new(edge: &Edge, payload_bytes: usize) -> Self {
-        let mut egress =
-            Self { routes: Default::default(), open: Vec::new(), ready: Datagrams::default(), payload_bytes };
+        let mut egress = Self::default();
         egress.configure(edge, payload_bytes);
         egress
     }
@@ -76,12 +76,13 @@ impl Egress {
         Hop::Bundled { open }
     }
 
+    /// The error is the reason that the packet is counted under.
     #[inline(always)]
-    pub fn send(&mut self, side: Side, slot: SlotId, packet: &[u8]) -> Result<(), NoRoute> {
-        let destination = packet.get(IPV4_DESTINATION..).and_then(<[u8]>::first_chunk::<4>).ok_or(NoRoute)?;
-        let destination = u32::from_be_bytes(*destination);
+    pub fn send(&mut self, side: Side, slot: SlotId, packet: &[u8]) -> Result<(), &'static str> {
+        let destination = packet.get(offset_of!(ipv4::Header, destination)..).and_then(<[u8]>::first_chunk);
+        let destination = u32::from_be_bytes(*destination.ok_or(NO_ROUTE)?);
         let route = self.routes[side as usize].iter().find(|route| destination & route.mask == route.network);
-        let Route { vni, hops, modulus, .. } = route.ok_or(NoRoute)?;
+        let Route { vni, hops, modulus, .. } = route.ok_or(NO_ROUTE)?;
         match hops[(slot.0 % *modulus) as usize] {
             Hop::Vxlan { address, mac } => {
                 self.ready.push(address, |out| edge::write_vxlan(out, *vni, mac, packet))
@@ -95,6 +96,7 @@ impl Egress {
                     bundle.extend_from_slice(&BUNDLE_HEADER);
                 }
                 edge::write_bundled(bundle, *vni, packet);
+                // Where the next packet will be written.
                 prefetch_index(&bundle[..], bundle.len() + 64);
             }
         }

@@ -8,9 +8,9 @@ use ferry_wire::datagram::{FIRST_NUMBER, Label, Malformed, Origin};
 use ferry_wire::log::Move;
 use ferry_wire::message::Cursor;
 
-use super::Life;
 use super::batch::{Arrival, PREFETCHED_PACKETS, Run};
 use super::slots::Waiting;
+use super::{Counts, Life};
 
 /// The room for packets that come out of turn, however small the buffer for moves is. With none, each
 /// round of resends would get only as far as its first reordering, and a backlog might never clear.
@@ -39,7 +39,7 @@ impl Life<'_> {
                     }
                     let arrival = &batch.packets[position];
                     let packet = &mut batch.bytes[arrival.bytes()];
-                    if self.take_shortcut(&origin, arrival, packet).is_some()
+                    if self.take_shortcut(&origin, arrival, packet)
                         || self.dispatch(origin, arrival.label, packet)
                     {
                         processed |= arrival.label.bit();
@@ -54,23 +54,20 @@ impl Life<'_> {
         self.state.batch = batch;
     }
 
-    /// Does what [`Self::dispatch`] would, or nothing, with a packet whose turn it is in an undisturbed slot.
+    /// Does what [`Self::dispatch`] would with a plain packet whose turn it is in an undisturbed slot. With any
+    /// other it does nothing, and returns false.
     #[inline(always)]
-    fn take_shortcut(&mut self, origin: &Origin, arrival: &Arrival, packet: &mut [u8]) -> Option<()> {
+    fn take_shortcut(&mut self, origin: &Origin, arrival: &Arrival, packet: &mut [u8]) -> bool {
         let (state, Arrival { label, guess, .. }) = (&mut *self.state, arrival);
-        let owned = state.slots.undisturbed(label)?;
-        let cursor = owned.cursors.get_mut(origin.switch.index())?;
-        if (cursor.incarnation, cursor.next) != (origin.incarnation, label.number) {
-            return None;
+        if let Some(owned) = state.slots.undisturbed(label)
+            && owned.is_next(origin, label)
+            && let Some(side) = owned.flows.take_shortcut(*guess, packet, &state.cx)
+        {
+            owned.advance(origin, label);
+            self.counts.count_processed(state.egress.send(side, label.slot, packet));
+            return true;
         }
-        let side = owned.flows.take_shortcut(*guess, packet, &state.cx)?;
-        cursor.next = label.number.wrapping_add(1);
-        owned.packets += 1;
-        self.counts.packets += 1;
-        if state.egress.send(side, label.slot, packet).is_err() {
-            self.counts.dropped.count("no_route");
-        }
-        Some(())
+        false
     }
 
     /// Whether the packet is done with, now or earlier, so that its switch can forget it.
@@ -103,7 +100,7 @@ impl Life<'_> {
             Ordering::Greater => *cursor = Cursor { incarnation: origin.incarnation, next: FIRST_NUMBER },
             Ordering::Equal => {}
         }
-        match (label.number.wrapping_sub(cursor.next) as i32).cmp(&0) {
+        match label.number.wrapping_sub(cursor.next).cast_signed().cmp(&0) {
             Ordering::Less => self.counts.duplicates += 1,
             Ordering::Greater => return self.wait(origin, label, packet),
             Ordering::Equal => {
@@ -122,9 +119,7 @@ impl Life<'_> {
         let state = &mut *self.state;
         state.cx.room = state.slots.has_room_for(1);
         let Some(owned) = state.slots.get_mut(label.slot) else { return };
-        owned.cursors[origin.switch.index()].next = label.number.wrapping_add(1);
-        owned.packets += 1;
-        self.counts.packets += 1;
+        owned.advance(&origin, &label);
 
         let before = owned.flows.flows();
         let verdict = match state.cx.policy.classify(label.side, packet) {
@@ -140,11 +135,9 @@ impl Life<'_> {
                 self.counts.refused.count(why.name());
                 state.egress.send(side, label.slot, state.cx.reply())
             }
-            Verdict::Discard(why) => return self.counts.dropped.count(why.name()),
+            Verdict::Discard(why) => Err(why.name()),
         };
-        if sent.is_err() {
-            self.counts.dropped.count("no_route");
-        }
+        self.counts.count_processed(sent);
     }
 
     /// Processes the packets that were waiting for this one.
@@ -229,5 +222,16 @@ impl Life<'_> {
     fn leave(&mut self, reason: &'static str) -> bool {
         self.counts.left.count(reason);
         false
+    }
+}
+
+impl Counts {
+    /// For a packet that has had its turn: it or an answer was sent on, or else it was dropped for this reason.
+    #[inline(always)]
+    fn count_processed(&mut self, sent: Result<(), &'static str>) {
+        self.packets += 1;
+        if let Err(reason) = sent {
+            self.dropped.count(reason);
+        }
     }
 }

@@ -54,7 +54,8 @@ pub struct Owned {
     /// One for each switch.
     pub cursors: Vec<Cursor>,
     pub waiting: BTreeMap<(SwitchId, Incarnation, u32), Waiting>,
-    pub packets: u64,
+    /// Since `counted_since`.
+    packets: u64,
     /// Whether a move has stopped it.
     pub held: bool,
     pub flows: Slot,
@@ -64,6 +65,20 @@ pub struct Owned {
 }
 
 impl Owned {
+    /// Whether this is the packet that the slot takes next from its switch.
+    #[inline]
+    pub fn is_next(&self, origin: &Origin, label: &Label) -> bool {
+        let expected = Cursor { incarnation: origin.incarnation, next: label.number };
+        self.cursors.get(origin.switch.index()) == Some(&expected)
+    }
+
+    /// Moves the cursor past a packet that [is next](Self::is_next), and counts it as load.
+    #[inline]
+    pub fn advance(&mut self, origin: &Origin, label: &Label) {
+        self.cursors[origin.switch.index()].next = label.number.wrapping_add(1);
+        self.packets += 1;
+    }
+
     #[inline]
     pub fn prefetch(&self) {
         prefetch_index(slice::from_ref(self), 0);
