@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use ferry_flows::{Guess, Policy};
-use ferry_wire::Time;
 use ferry_wire::datagram::{Label, Malformed, Origin};
+use ferry_wire::{SwitchId, Time};
 use prefetch_index::prefetch_index;
 
 use super::slots::Slots;
@@ -26,7 +26,8 @@ pub struct Batch {
 pub struct Arrival {
     pub label: Label,
     pub guess: Guess,
-    switch: u16,
+    switch: SwitchId,
+    /// Where it is in the batch's bytes.
     start: u32,
     end: u32,
 }
@@ -50,7 +51,7 @@ impl Batch {
         self.packets.len() >= PREFETCHED_PACKETS
     }
 
-    /// Takes in the runs of one datagram, up to the first that is malformed.
+    /// Takes in the packets of one datagram, up to the first that is malformed.
     pub fn add(
         &mut self,
         mut body: &[u8],
@@ -60,18 +61,30 @@ impl Batch {
     ) -> Result<(), Malformed> {
         self.bytes.extend_from_slice(body);
         while !body.is_empty() {
-            let (origin, mut entries) = Origin::read_run(&mut body)?;
-            let (first, run_end, mut read) = (self.packets.len(), self.bytes.len() - body.len(), Ok(()));
-            while !entries.is_empty() && read.is_ok() {
-                read = Label::read_entry(&mut entries).map(|(label, packet)| {
-                    slots.prefetch_known(label.slot);
-                    let (guess, end) = (policy.guess(label.side, packet), (run_end - entries.len()) as u32);
-                    let start = end - packet.len() as u32;
-                    self.packets.push(Arrival { label, guess, switch: origin.switch.0, start, end });
-                });
-            }
+            let (origin, entries) = Origin::read_run(&mut body)?;
+            let (first, run_end) = (self.packets.len(), self.bytes.len() - body.len());
+            let read = self.add_entries(origin.switch, entries, run_end, slots, policy);
             self.runs.push(Run { origin, packets: first..self.packets.len(), ack_at });
             read?;
+        }
+        Ok(())
+    }
+
+    /// The entries are in `bytes` already, where they end at `run_end`.
+    #[inline]
+    fn add_entries(
+        &mut self,
+        switch: SwitchId,
+        mut entries: &[u8],
+        run_end: usize,
+        slots: &Slots,
+        policy: &Policy,
+    ) -> Result<(), Malformed> {
+        while !entries.is_empty() {
+            let (label, packet) = Label::read_entry(&mut entries)?;
+            slots.prefetch_known(label.slot);
+            let (guess, end) = (policy.guess(label.side, packet), (run_end - entries.len()) as u32);
+            self.packets.push(Arrival { label, guess, switch, start: end - packet.len() as u32, end });
         }
         Ok(())
     }
@@ -88,7 +101,7 @@ impl Batch {
             }
         }
         for (slot, packet) in &owned {
-            prefetch_index(&slot.cursors, packet.switch.into());
+            prefetch_index(&slot.cursors, packet.switch.index());
             slot.flows.prefetch_index(&packet.guess);
         }
         owned.iter_mut().for_each(|(slot, packet)| slot.flows.prefetch_chunk(&mut packet.guess));
