@@ -12,6 +12,7 @@ use ferry_wire::{NodeId, Peer, Time, api, log};
 /// stay as large as the worst burst that it ever met.
 pub const SHRINK_EVERY: Duration = Duration::from_secs(3);
 
+/// The [`Machine::stride`] of a node that may have a message to answer at any moment.
 pub(crate) const SHORT_STRIDE: Duration = Duration::from_micros(100);
 
 /// A driver feeds a machine some inputs, reads its clock afresh, polls, and empties the outbox.
@@ -61,13 +62,14 @@ pub struct Outbox {
 pub struct Datagrams<To> {
     bytes: Vec<u8>,
     datagrams: Vec<(To, Range<usize>)>,
-    /// The most bytes, and the most datagrams, that it has had since the last shrink.
-    needed: (usize, usize),
+    /// The most that it has had since the last shrink.
+    peak_bytes: usize,
+    peak_datagrams: usize,
 }
 
 impl<To> Default for Datagrams<To> {
     fn default() -> Self {
-        Self { bytes: Vec::new(), datagrams: Vec::new(), needed: (0, 0) }
+        Self { bytes: Vec::new(), datagrams: Vec::new(), peak_bytes: 0, peak_datagrams: 0 }
     }
 }
 
@@ -98,7 +100,8 @@ impl<To: Copy> Datagrams<To> {
     }
 
     pub fn clear(&mut self) {
-        self.needed = (self.needed.0.max(self.bytes.len()), self.needed.1.max(self.datagrams.len()));
+        self.peak_bytes = self.peak_bytes.max(self.bytes.len());
+        self.peak_datagrams = self.peak_datagrams.max(self.datagrams.len());
         self.bytes.clear();
         self.datagrams.clear();
     }
@@ -106,9 +109,8 @@ impl<To: Copy> Datagrams<To> {
     /// Keeps room for twice what it has needed since the last call. [`Self::append`] trades buffers, so
     /// whoever shrinks one side of it must shrink the other.
     pub fn shrink(&mut self) {
-        let (bytes, datagrams) = std::mem::take(&mut self.needed);
-        self.bytes.shrink_to(2 * bytes);
-        self.datagrams.shrink_to(2 * datagrams);
+        self.bytes.shrink_to(2 * std::mem::take(&mut self.peak_bytes));
+        self.datagrams.shrink_to(2 * std::mem::take(&mut self.peak_datagrams));
     }
 }
 

@@ -12,9 +12,11 @@ use crate::Datagrams;
 use crate::pace::Pace;
 
 pub struct Acks {
+    /// One for each switch.
     debts: Vec<Debt>,
-    /// The switches whose debts have a time. In a large tier most have none.
+    /// The switches that are owed something. In a large tier most are not.
     creditors: Vec<SwitchId>,
+    /// The earliest of the debts' times.
     due: Time,
 }
 
@@ -22,15 +24,11 @@ pub struct Acks {
 struct Debt {
     incarnation: Incarnation,
     acks: Vec<Ack>,
+    /// The highest mark to arrive, and the highest that the switch has been told of.
     mark: u64,
     echoed: u64,
+    /// Never, while nothing is owed.
     due: Time,
-}
-
-impl Debt {
-    fn new(incarnation: Incarnation) -> Self {
-        Self { incarnation, acks: Vec::new(), mark: 0, echoed: 0, due: Time::NEVER }
-    }
 }
 
 impl Acks {
@@ -47,12 +45,12 @@ impl Acks {
     pub fn arrived(
         &mut self,
         now: Time,
-        from: (SwitchId, Incarnation),
+        (switch, incarnation): (SwitchId, Incarnation),
         marks: Range<u64>,
         delay: Duration,
         pace: &Pace,
     ) {
-        let Some(debt) = self.debt(from.0, from.1) else { return };
+        let Some(debt) = self.debt(switch, incarnation) else { return };
         let follows_gap = marks.start > debt.mark;
         debt.mark = debt.mark.max(marks.end);
         let due =
@@ -72,7 +70,8 @@ impl Acks {
         self.due = self.due.min(due);
     }
 
-    /// The caller gives it a time.
+    /// None if that life of the switch is over. The switch now counts as a creditor, so the caller must
+    /// set when the debt is due.
     fn debt(&mut self, switch: SwitchId, incarnation: Incarnation) -> Option<&mut Debt> {
         let debt = self.debts.get_mut(switch.index())?;
         if incarnation < debt.incarnation {
@@ -108,11 +107,8 @@ impl Acks {
             }
             // A switch keeps its address, so even a life that the table does not list yet can be answered.
             if let Some(member) = table.members.get(&node) {
-                debt.write(
-                    (Peer { node, incarnation: debt.incarnation }, member.applicant.address),
-                    pace,
-                    out,
-                );
+                let life = Peer { node, incarnation: debt.incarnation };
+                debt.write((life, member.applicant.address), pace, out);
             }
             debt.acks.clear();
             (debt.echoed, debt.due) = (debt.mark, Time::NEVER);
@@ -123,6 +119,10 @@ impl Acks {
 }
 
 impl Debt {
+    fn new(incarnation: Incarnation) -> Self {
+        Self { incarnation, acks: Vec::new(), mark: 0, echoed: 0, due: Time::NEVER }
+    }
+
     /// The mark goes in the last datagram: any sooner, and the packets of the others would look lost.
     fn write(&self, to: (Peer, SocketAddr), pace: &Pace, out: &mut Datagrams<(Peer, SocketAddr)>) {
         let per_datagram = (pace.payload_bytes - HEADER_BYTES) / ACK_BYTES;

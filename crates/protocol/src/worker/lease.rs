@@ -23,6 +23,7 @@ pub struct Lease {
     by_switch: Vec<Time>,
     /// The latest of those.
     by_any: Time,
+    /// Whether a renewal has come since `until` was last worked out.
     renewed: bool,
     next_switch: u16,
     ask_switches_at: Time,
@@ -59,8 +60,9 @@ impl Lease {
         now < self.until
     }
 
-    fn is_backed(&self, now: Time) -> bool {
-        self.by_switch.iter().filter(|&&until| until > now).count() >= majority(self.by_switch.len() as u16)
+    /// Whether the renewals of a majority of the switches last beyond this time.
+    fn is_backed(&self, at: Time) -> bool {
+        self.by_switch.iter().filter(|&&until| until > at).count() >= majority(self.by_switch.len() as u16)
     }
 
     /// The switches whose last renewal has run out.
@@ -99,10 +101,7 @@ impl Lease {
             (self.ask_leader_at, self.ask_switches_at, self.urgent) = (now, soon, true);
         }
         self.spilling_since = spilling.then(|| self.spilling_since.unwrap_or(now));
-        self.spilling_since.is_some_and(|since| {
-            let answers = self.by_switch.iter().filter(|&&until| until > since + pace.lease);
-            answers.count() >= majority(self.by_switch.len() as u16)
-        })
+        self.spilling_since.is_some_and(|since| self.is_backed(since + pace.lease))
     }
 
     pub fn poll(
@@ -112,7 +111,7 @@ impl Lease {
         membership: &mut Membership,
         out: &mut Datagrams<(Peer, SocketAddr)>,
     ) -> Time {
-        // A lease with most of its time left is not worth the count.
+        // Working the lease out takes a pass over the switches, which can wait while most of it is left.
         if self.renewed && self.until - now < pace.lease - pace.lease_round() {
             self.extend(now, membership);
         }

@@ -8,8 +8,9 @@ use super::Worker;
 
 pub struct Leaving {
     ask_at: Time,
-    /// The leader's last answer, and when it came. Until there is one, when the worker first asked.
+    /// The leader's last answer.
     delay: Option<Delay>,
+    /// When that came or, until there is one, when the worker first asked.
     answered_at: Time,
 }
 

@@ -101,7 +101,7 @@ struct Counts {
     dropped: Tally,
     /// Dropped, and answered with a reset or an ICMP error.
     refused: Tally,
-    left: Tally,
+    left_to_switch: Tally,
 }
 
 impl Worker {
@@ -252,7 +252,7 @@ impl Machine for Worker {
         ];
         counters.extend(self.counts.dropped.counters("dropped_total"));
         counters.extend(self.counts.refused.counters("refused_total"));
-        counters.extend(self.counts.left.counters("left_to_switch_total"));
+        counters.extend(self.counts.left_to_switch.counters("left_to_switch_total"));
         counters
     }
 }

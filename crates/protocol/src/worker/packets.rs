@@ -74,17 +74,17 @@ impl Life<'_> {
     #[inline(never)]
     fn dispatch(&mut self, origin: Origin, label: Label, packet: &mut [u8]) -> bool {
         let Some(mut placement) = self.state.slots.placement(label.slot) else {
-            return self.leave("unknown_slot");
+            return self.leave_to_switch("unknown_slot");
         };
         if label.epoch > placement.epoch {
             // Nobody stamps a packet with a move's epoch before its release.
             if !self.take_over(label.epoch) {
-                return self.leave("epoch_ahead");
+                return self.leave_to_switch("epoch_ahead");
             }
             placement = self.state.slots.placement(label.slot).unwrap_or(placement);
         }
         if label.epoch < placement.lineage {
-            return self.leave("old_lineage");
+            return self.leave_to_switch("old_lineage");
         }
         let Some(owned) = self.state.slots.get_mut(label.slot) else {
             return self.forward(origin, label, packet);
@@ -93,10 +93,10 @@ impl Life<'_> {
             return self.hold(origin, label, packet);
         }
         let Some(cursor) = owned.cursors.get_mut(origin.switch.index()) else {
-            return self.leave("unknown_switch");
+            return self.leave_to_switch("unknown_switch");
         };
         match origin.incarnation.cmp(&cursor.incarnation) {
-            Ordering::Less => return self.leave("old_switch"),
+            Ordering::Less => return self.leave_to_switch("old_switch"),
             Ordering::Greater => *cursor = Cursor { incarnation: origin.incarnation, next: FIRST_NUMBER },
             Ordering::Equal => {}
         }
@@ -190,7 +190,7 @@ impl Life<'_> {
     fn wait(&mut self, origin: Origin, label: Label, packet: &[u8]) -> bool {
         let slots = &mut self.state.slots;
         while slots.waiting_bytes + packet.len() as u64 > slots.max_waiting_bytes.max(OUT_OF_TURN_BYTES) {
-            self.counts.left.count("buffer_full");
+            self.counts.left_to_switch.count("buffer_full");
             if !slots.evict_later(origin, label) {
                 return false;
             }
@@ -207,9 +207,9 @@ impl Life<'_> {
     /// Forwarding raises the packet's epoch, so it cannot loop.
     fn forward(&mut self, origin: Origin, label: Label, packet: &[u8]) -> bool {
         let later = self.state.slots.placement(label.slot).filter(|placement| placement.epoch > label.epoch);
-        let Some(placement) = later else { return self.leave("not_owner") };
+        let Some(placement) = later else { return self.leave_to_switch("not_owner") };
         let Some(member) = self.membership.table().member(placement.owner) else {
-            return self.leave("owner_fenced");
+            return self.leave_to_switch("owner_fenced");
         };
         let to = (placement.owner.into(), member.applicant.address);
         let label = Label { epoch: placement.epoch, ..label };
@@ -219,8 +219,8 @@ impl Life<'_> {
     }
 
     /// Does nothing with a packet. It is not lost: its switch still has it.
-    fn leave(&mut self, reason: &'static str) -> bool {
-        self.counts.left.count(reason);
+    fn leave_to_switch(&mut self, reason: &'static str) -> bool {
+        self.counts.left_to_switch.count(reason);
         false
     }
 }
