@@ -42,22 +42,19 @@ impl Overseer {
         else {
             return;
         };
-        let before = (heard.installed, heard.source.is_some() || heard.destination.is_some());
+        let is_first_word = heard.source.is_none() && heard.destination.is_none();
+        let reached = match progress {
+            Progress::Installed => (!heard.installed).then_some(Moment::InstalledNotLogged),
+            Progress::Released { .. } => is_first_word.then_some(Moment::Released),
+            Progress::Aborted(_) => None,
+        };
         match progress {
             Progress::Installed => heard.installed |= from == of.source,
             word if from == of.source => _ = heard.source.get_or_insert(word),
             word if from == of.destination => _ = heard.destination.get_or_insert(word),
             _ => return,
         }
-        match (progress, before) {
-            (Progress::Installed, (false, _)) => {
-                events.push((now, Event::Reached(Moment::InstalledNotLogged, of.clone())))
-            }
-            (Progress::Released { .. }, (_, false)) => {
-                events.push((now, Event::Reached(Moment::Released, of.clone())))
-            }
-            _ => {}
-        }
+        events.extend(reached.map(|moment| (now, Event::Reached(moment, of.clone()))));
     }
 
     /// Takes note of a record that this leader has committed.

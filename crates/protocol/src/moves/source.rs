@@ -13,7 +13,7 @@ use super::{Party, digest};
 use crate::worker::slots::Owned;
 
 /// How many parts may be unconfirmed.
-const WINDOW: u32 = 3;
+const WINDOW_PARTS: u32 = 3;
 /// With more changes than this, a granted move sends them ahead, so as not to have them in its pause.
 const HAND_OVER_RECORDS: usize = 96;
 /// Slots that change as fast as they are copied are held all the same after this many more passes.
@@ -26,6 +26,7 @@ const CALM_AFTER: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct Source {
     moves: BTreeMap<Epoch, Sending>,
+    /// No part is sent before this.
     part_at: Time,
     /// No hand-over begins before this.
     calm_at: Time,
@@ -34,7 +35,9 @@ pub struct Source {
 struct Sending {
     of: Move,
     stage: Stage,
+    /// How many passes over the slots have begun since the grant.
     catch_ups: u8,
+    /// The numbers of the last part to be sent, and of the last to be confirmed.
     sent: u32,
     confirmed: u32,
     digest: u64,
@@ -110,6 +113,7 @@ impl Source {
         }
     }
 
+    /// Puts off hand-overs: what this worker sends now may stand in a queue, for the destination to overtake.
     pub fn handle_surge(&mut self, now: Time) {
         self.calm_at = now + CALM_AFTER;
     }
@@ -211,7 +215,7 @@ impl Sending {
 
     fn has_part_to_send(&self) -> bool {
         matches!(self.stage, Stage::Installing { next } if next < self.of.slots.len())
-            && self.sent - self.confirmed < WINDOW
+            && self.sent - self.confirmed < WINDOW_PARTS
     }
 
     fn send_part(&mut self, party: &mut Party) {
@@ -233,10 +237,6 @@ impl Sending {
 
     fn owned<'a>(&self, party: &'a Party) -> impl Iterator<Item = &'a Owned> {
         self.of.slots.iter().filter_map(|&slot| party.slots.get(slot))
-    }
-
-    fn changed_records(&self, party: &Party) -> usize {
-        self.owned(party).map(|owned| owned.flows.unexported()).sum()
     }
 
     fn hand_over(&mut self, party: &mut Party) {
@@ -298,24 +298,15 @@ impl Sending {
         }
         match self.stage {
             _ if self.confirmed < self.sent => {}
-            Stage::Installing { next } if next == self.of.slots.len() && self.catch_ups == 0 => {
+            Stage::Installing { next } if next < self.of.slots.len() => {}
+            Stage::Installing { .. } if self.catch_ups == 0 => {
                 self.stage = Stage::Installed;
                 party.membership.tell_leader(News::Move(self.of.epoch, Progress::Installed));
             }
-            Stage::Installing { next } if next < self.of.slots.len() => {}
             Stage::Installed => {}
+            // A catch-up comes only after the grant, so one that has ended is back at that stage.
             Stage::Granted | Stage::Installing { .. } if party.now < calm_at => return Ok(calm_at),
-            // The log is about to open them. If it does not, the leader will ask, and so abort the move.
-            Stage::Granted | Stage::Installing { .. }
-                if self.owned(party).any(|owned| owned.flows.is_spilling()) => {}
-            Stage::Granted | Stage::Installing { .. } => {
-                if self.catch_ups < MAX_CATCH_UPS && self.changed_records(party) > HAND_OVER_RECORDS {
-                    self.catch_ups += 1;
-                    self.stage = Stage::Installing { next: 0 };
-                } else {
-                    self.hand_over(party);
-                }
-            }
+            Stage::Granted | Stage::Installing { .. } => self.catch_up_or_hand_over(party),
             // Only the confirmation shows that the last packets have left: a thread can stall before it sends.
             Stage::HandedOver { .. } if party.now < self.progress_at + egress_guard => {
                 return Ok(deadline(self).min(self.progress_at + egress_guard));
@@ -323,6 +314,20 @@ impl Sending {
             Stage::HandedOver { flows } => return Err(End::Release { flows }),
         }
         Ok(deadline(self))
+    }
+
+    fn catch_up_or_hand_over(&mut self, party: &mut Party) {
+        // The log is about to open them. If it does not, the leader will ask, and so abort the move.
+        if self.owned(party).any(|owned| owned.flows.is_spilling()) {
+            return;
+        }
+        let changed_records: usize = self.owned(party).map(|owned| owned.flows.unexported()).sum();
+        if self.catch_ups < MAX_CATCH_UPS && changed_records > HAND_OVER_RECORDS {
+            self.catch_ups += 1;
+            self.stage = Stage::Installing { next: 0 };
+        } else {
+            self.hand_over(party);
+        }
     }
 
     /// The point of no return.
