@@ -73,9 +73,12 @@ impl Bench {
         sent
     }
 
-    /// What is sent in each of the next 200 ms, while ten packets come in each.
-    fn recovery(&mut self) -> Vec<usize> {
-        (0..200).map(|_| self.millisecond(10, true)).collect()
+    /// Over the next 200 ms, while ten more packets come in each, this many leave in no burst and in good time.
+    #[track_caller]
+    fn spreads_out(&mut self, backlog: usize) {
+        let sent: Vec<_> = (0..200).map(|_| self.millisecond(10, true)).collect();
+        assert!(sent.iter().all(|&packets| packets < 200), "{sent:?}");
+        assert_eq!((sent.iter().sum::<usize>(), sent[190]), (backlog + 2000, 10));
     }
 }
 
@@ -100,9 +103,7 @@ fn a_switch_that_was_frozen_spreads_its_backlog_out() {
     let mut bench = Bench::new();
     bench.now = bench.now + 2000 * MS;
     bench.offer(20_000);
-    let sent = bench.recovery();
-    assert!(sent.iter().all(|&packets| packets < 200), "{sent:?}");
-    assert_eq!((sent.iter().sum::<usize>(), sent[190]), (22_000, 10));
+    bench.spreads_out(20_000);
 }
 
 #[test]
@@ -110,9 +111,7 @@ fn a_worker_that_stays_silent_is_sent_no_more_and_the_rest_is_spread_out() {
     let mut bench = Bench::new();
     let unanswered: Vec<_> = (0..2000).map(|_| bench.millisecond(10, false)).collect();
     assert_eq!(unanswered[520..].iter().sum::<usize>(), 0);
-    let sent = bench.recovery();
-    assert!(sent.iter().all(|&packets| packets < 200), "{sent:?}");
-    assert_eq!((sent.iter().sum::<usize>(), sent[190]), (22_000, 10));
+    bench.spreads_out(20_000);
 }
 
 #[test]
