@@ -14,7 +14,7 @@ use ferry_wire::config::{Backend, PublicAddress, Vip};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::ipv4;
 use ferry_wire::packet::tcp::Flags;
-use ferry_wire::{Config, Side, SlotId, Time};
+use ferry_wire::{Config, ConfigFile, Side, SlotId, Time};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 
@@ -68,15 +68,9 @@ fn config(flows: u32, slots: u32) -> Config {
     let public = |n| PublicAddress { address: Ipv4Addr::from_bits(0x6440_0000 + n), retired: false };
     Config {
         slots,
-        switches: 1,
-        hash_key: [1, 2],
-        mtu: 1500,
-        edge: Default::default(),
         public: (0..flows.div_ceil(31_250)).map(public).collect(),
         vips: vec![Vip { address: VIP, backends: (1..=16).map(backend).collect(), health_check: false }],
-        timeouts: Default::default(),
-        limits: Default::default(),
-        timing: Default::default(),
+        ..ConfigFile::default().resolve([1, 2]).expect("valid defaults")
     }
 }
 

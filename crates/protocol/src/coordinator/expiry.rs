@@ -94,27 +94,16 @@ fn lease(ledger: &Ledger) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use ferry_wire::{Config, Epoch, Incarnation, SlotId, SwitchId, log::Record};
+    use ferry_wire::log::Record;
+    use ferry_wire::{ConfigFile, Epoch, Incarnation, SlotId, SwitchId};
 
     use super::*;
 
     #[test]
     fn an_owner_that_died_long_ago_does_not_shorten_the_wait_after_a_restore() {
         let owner = Owner { incarnation: Incarnation(1), ..Owner::default() };
-        let (hash_key, edge, public, vips, timeouts, limits, timing) = Default::default();
-        let config = Config {
-            slots: 1,
-            switches: 1,
-            mtu: 1500,
-            hash_key,
-            edge,
-            public,
-            vips,
-            timeouts,
-            limits,
-            timing,
-        };
-        let mut ledger = Ledger::new(0, config);
+        let config = ConfigFile { slots: Some(1), switches: 1, ..ConfigFile::default() };
+        let mut ledger = Ledger::new(0, config.resolve([1, 2]).unwrap());
         ledger.apply(&Record::Inherited { epoch: Epoch(1), heir: owner, slots: vec![SlotId(0)] }, 0);
         ledger.restore(Duration::ZERO, 0).unwrap();
 
