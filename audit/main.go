@@ -209,6 +209,7 @@ func runClient() error {
 	parts := []func() error{
 		func() error { operator.Operate(ctx); return nil },
 		func() error { operator.Inquire(ctx, samples); return nil },
+		func() error { return client.Backends(ctx, p, notes) },
 		func() error { return client.Readers(ctx, p, notes) },
 		func() error { return client.Traffic(ctx, p, *offered, *out, notes, samples) },
 	}

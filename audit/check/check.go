@@ -63,6 +63,7 @@ func Check(p *plan.Plan, dir string, faults []record.Fault, options Options) (*R
 	c.checkStreams(notes)
 	c.checkPorts()
 	c.checkSettings(notes)
+	c.checkHealth(notes)
 	c.checkCommands(notes)
 	c.checkReadings(notes)
 	c.checkSurveys(notes)
@@ -123,7 +124,7 @@ func (c *checker) checkWorth() {
 	}
 	lack(r.operations < c.options.LeastOperations, "fewer than %d operations moved a slot", c.options.LeastOperations)
 	lack(r.faults < c.options.LeastFaults, "there were fewer than %d faults", c.options.LeastFaults)
-	lack(min(r.readings, r.searches, r.audits) < c.options.LeastOperations/2, "too few reads, searches or audits were answered")
+	lack(min(r.readings, r.searches, r.audits, r.steered) < c.options.LeastOperations/2, "too few reads, searches, audits or health checks were judged")
 	lack(2*r.holders < r.questions, "the NAT logs answered under half of the questions")
 	lack(2*r.arrived < len(c.packets), "under half of the packets came out")
 	lack(10*union(c.time.blind, stalledLinks).within(r.run) > r.run.length(), "the audit was blind, or a link was stalled, for over a tenth of the run")

@@ -201,7 +201,7 @@ func (c *checker) checkTranslation(f *flow, p *packet, e record.Event) {
 	case p.direction == record.Back:
 		right = e.Source == f.server && e.Destination == f.client && (e.Side == plan.Outside) == f.balanced && e.Side != plan.Backends
 	case f.balanced:
-		mapping, right = e.Destination, e.Source == f.client && slices.Contains(plan.VIPBackends, e.Destination) && e.Side == plan.Backends
+		mapping, right = e.Destination, e.Source == f.client && slices.Contains(c.plan.Backends(f.server), e.Destination) && e.Side == plan.Backends
 	default:
 		mapping, right = e.Source, e.Destination == f.server && plan.SlotOfPort(e.Source) == f.slot && e.Side == plan.Outside
 	}

@@ -70,7 +70,7 @@ type Report struct {
 	sent, arrived, errorsTranslated, sentOnWaking, slowByFault, slowByStall int
 	streamsWhole, streamsExcused, streamBytes                               int
 
-	readings, readingsInFaults, searches, audits, questions, holders int
+	readings, readingsInFaults, searches, audits, questions, holders, steered int
 
 	delays [maxPause/delayStep + 1]int
 	// longestDelay leaves out harmed paths, and the time for which the machine stood still.
@@ -136,8 +136,9 @@ func (r *Report) String() string {
 	if r.quickestHeir < forever {
 		line("heirs", "none served sooner than %s after a kill", r.quickestHeir.Round(time.Millisecond))
 	}
-	line("flows", "%d: %d died with their owner (%d reopened by a late SYN), %d were refused by an heir, %d expired; ports were reused %d times",
-		r.flows, r.diedWithOwner, r.reopened, r.refusedNew, r.expired, r.portsReused)
+	line("flows", "%d: %d died with their owner (%d reopened by a late SYN), %d were refused by an heir, %d expired; ports were reused %d times\n"+
+		"%d were to be steered round a backend that was down",
+		r.flows, r.diedWithOwner, r.reopened, r.refusedNew, r.expired, r.portsReused, r.steered)
 	line("packets", "%d sent, %d came out (%d of them ICMP errors), and %d more from a fenced worker as it woke",
 		r.sent, r.arrived, r.errorsTranslated, r.sentOnWaking)
 	line("excused", "%s", list(r.excused, "\n"))

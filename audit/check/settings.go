@@ -35,7 +35,7 @@ func (c *checker) checkSettings(notes []record.Note) {
 	c.report.settings = len(list) - 1
 	for number := range c.flows {
 		f := &c.flows[number]
-		if f.first == 0 {
+		if f.first == 0 || f.server == plan.CheckedVIP {
 			continue
 		}
 		first := sort.Search(len(list), func(i int) bool { return list[i].end >= f.opened })

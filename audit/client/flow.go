@@ -71,6 +71,9 @@ func drawTuple(number uint32, random *rand.Rand) tuple {
 		t.destination = netip.AddrPortFrom(t.destination.Addr(), 0)
 	} else if random.IntN(2) == 0 {
 		t.side, t.destination = plan.Outside, plan.VIP
+		if random.IntN(8) == 0 {
+			t.destination = plan.CheckedVIP
+		}
 		t.source = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(host >> 8), byte(host)}), port)
 	}
 	return t

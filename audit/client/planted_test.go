@@ -44,7 +44,8 @@ func (s *standIn) errs(kind check.Kind, ready bool) bool {
 }
 
 func (s *standIn) open(in tuple) {
-	out := tuple{plan.Backends, in.protocol, in.source, plan.VIPBackends[len(s.out)%len(plan.VIPBackends)]}
+	backends := s.plan.Backends(in.destination)
+	out := tuple{plan.Backends, in.protocol, in.source, backends[len(s.out)%len(backends)]}
 	if in.side == plan.Tenants {
 		slot := s.plan.Slot(in.protocol, false, in.source, in.destination)
 		if !s.errs(check.PortConflict, s.portsUsed[slot] > 0) {

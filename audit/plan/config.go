@@ -32,6 +32,8 @@ var (
 		netip.MustParseAddrPort("172.16.0.1:8080"), netip.MustParseAddrPort("172.16.0.2:8080"),
 		netip.MustParseAddrPort("172.16.0.3:8081"), netip.MustParseAddrPort("172.16.0.4:80"),
 	}
+	// CheckedVIP has health checks.
+	CheckedVIP = netip.MustParseAddrPort("198.51.100.3:80")
 
 	// KernelHosts are the real TCP stacks, one on each side.
 	KernelHosts = map[Side]netip.Addr{
@@ -44,12 +46,23 @@ var (
 
 const KernelPort = 8080
 
+// Backends are those of VIP or CheckedVIP. The latter's are on the client's host, which the coordinators can reach.
+func (p *Plan) Backends(vip netip.AddrPort) (backends []netip.AddrPort) {
+	if vip == VIP {
+		return VIPBackends
+	}
+	for port := range uint16(3) {
+		backends = append(backends, netip.AddrPortFrom(p.Client.Addr(), p.Client.Port()+port))
+	}
+	return backends
+}
+
 // KernelSwitch is where the kernel's packets from one side enter.
 func KernelSwitch(side Side) int { return int(side) % Switches }
 
 // Config is the tier's configuration file.
 func (p *Plan) Config(s Settings) string {
-	var public, retired, backends, routes strings.Builder
+	var public, retired, backends, checked, routes strings.Builder
 	for position, inUse := range s.InUse {
 		if fmt.Fprintf(&public, "%q, ", Pool[position]); !inUse {
 			fmt.Fprintf(&retired, "%q, ", Pool[position])
@@ -59,6 +72,9 @@ func (p *Plan) Config(s Settings) string {
 		if weight > 0 {
 			fmt.Fprintf(&backends, "{ address = %q, weight = %d }, ", VIPBackends[position], weight)
 		}
+	}
+	for _, backend := range p.Backends(CheckedVIP) {
+		fmt.Fprintf(&checked, "{ address = %q }, ", backend)
 	}
 	route := func(side Side, prefix string, via netip.AddrPort) {
 		fmt.Fprintf(&routes, "  { side = %q, prefix = %q, via = [%q], mac = %q },\n", side, prefix, via, side.MAC())
@@ -70,7 +86,7 @@ func (p *Plan) Config(s Settings) string {
 		route(side, KernelHosts[side].String()+"/32", netip.AddrPortFrom(p.Client.Addr(), port))
 	}
 	return fmt.Sprintf(configFormat, &public, &retired, Switches, Slots, p.HashKey, p.MTU,
-		VIP, &backends, KernelVIP, netip.AddrPortFrom(KernelHosts[Backends], KernelPort), p.Client.Addr(), &routes,
+		VIP, &backends, CheckedVIP, &checked, KernelVIP, netip.AddrPortFrom(KernelHosts[Backends], KernelPort), p.Client.Addr(), &routes,
 		UDPTimeout, UDPTimeout, TCPEstablished.Seconds(), TCPTransitory, PortHoldDown, InheritedPorts,
 		Lease, p.EgressGuard.Microseconds())
 }
@@ -84,6 +100,7 @@ hash_key = "%x"
 mtu = %d
 vips = [
   { address = %q, backends = [%s] },
+  { address = %q, backends = [%s], health_check = true },
   { address = %q, backends = [{ address = %q }] },
 ]
 

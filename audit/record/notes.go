@@ -32,6 +32,8 @@ type Note struct {
 	Operation *tier.Operation `json:",omitempty"`
 	Move      *tier.PastMove  `json:",omitempty"`
 	Reading   *tier.Reading   `json:",omitempty"`
+	// Outage is a backend that refused its health checks.
+	Outage netip.AddrPort `json:",omitzero"`
 	// Final is the status after the last command.
 	Final *tier.Status `json:",omitempty"`
 }

@@ -15,6 +15,8 @@ type Reading struct {
 	Marks map[string]uint64 `json:",omitempty"`
 	// Weights are those of the configuration, as in plan.Settings.
 	Weights []int `json:",omitempty"`
+	// Down are the backends that fail their health checks.
+	Down []netip.AddrPort `json:",omitempty"`
 }
 
 // Paths are the reads that Read knows.
@@ -24,6 +26,7 @@ var Paths = []string{"/v1/status", "/v1/history", "/v1/slots", "/v1/config"}
 type answer struct {
 	Term, Version uint64
 	Operation     Operation
+	Down          []netip.AddrPort
 	History
 	VIPs []struct {
 		Backends []struct {
@@ -46,7 +49,7 @@ func (a *API) Read(coordinator int, path string) (Reading, error) {
 	var said answer
 	a.current = coordinator
 	err := a.get(path, &said)
-	r := Reading{Coordinator: coordinator, Path: path}
+	r := Reading{Coordinator: coordinator, Path: path, Down: said.Down}
 	switch path {
 	case "/v1/status":
 		r.Marks = map[string]uint64{"term": said.Term, "version": said.Version, "operation's stage": said.Operation.stage()}
