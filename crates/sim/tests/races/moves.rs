@@ -156,6 +156,8 @@ fn stranding(party: Site, cue: Cue) -> Script {
 fn a_stranded_destination_says_no_by_way_of_the_switches() {
     stranding(B, Cue::Confirming)
         .at(Cue::Confirming, A, Harm::Crash, s(60))
+        // Without this, the answer and the expiry are due in the same millisecond.
+        .at(Cue::FenceLogged, B, Harm::Freeze, ms(300))
         .grow()
         .expect(s(1), &[BEGAN, PLANNED, GRANTED])
         .expect(
