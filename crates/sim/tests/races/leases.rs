@@ -59,13 +59,17 @@ fn a_lease_that_lapses_without_a_fence_costs_no_flow() {
 
 #[test]
 fn a_worker_that_thaws_just_before_its_fence_is_spared() {
-    for frozen in (1500..2100).step_by(20) {
+    let thaws_in_time = |frozen_ms| {
         let mut script = Script::new();
-        script.now(&[A], Harm::Freeze, ms(frozen)).wait(ms(frozen + 10));
-        if script.world.transcript.lines.is_empty() {
+        script.now(&[A], Harm::Freeze, ms(frozen_ms)).wait(ms(frozen_ms + 10));
+        let in_time = script.world.transcript.lines.is_empty();
+        if in_time {
             script.expect(s(3), &[]).end();
         }
-    }
+        in_time
+    };
+    let in_time: Vec<_> = (1500..2100).step_by(20).map(thaws_in_time).collect();
+    assert!(in_time.contains(&true) && in_time.contains(&false), "no freeze ends just before the fence");
 }
 
 #[test]
