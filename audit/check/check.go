@@ -81,7 +81,7 @@ func (c *checker) checkPackets(notes []record.Note) {
 	}
 	c.time, c.links = newTimeline(c.faults, notes, c.passed), findLateLinks(notes)
 	c.checkHistory(notes)
-	c.findDeaths()
+	c.findDeaths(firstMoves(notes))
 
 	c.checkOwners()
 	c.checkGoals(notes)

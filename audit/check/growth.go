@@ -80,8 +80,8 @@ func findProcesses(notes []record.Note) map[string]map[instant]life {
 	return processes
 }
 
-// findJoins is when each instance was first seen in a move with a new incarnation of a worker, as it is after a fence.
-func findJoins(notes []record.Note) map[string][]instant {
+// firstMoves is when each life of a worker was first seen in a move.
+func firstMoves(notes []record.Note) map[tier.Party]instant {
 	first := map[tier.Party]instant{}
 	for _, note := range notes {
 		if move := note.Move; move != nil {
@@ -90,7 +90,12 @@ func findJoins(notes []record.Note) map[string][]instant {
 			}
 		}
 	}
-	joins := map[string][]instant{}
+	return first
+}
+
+// findJoins is when each instance was seen with a new life of a worker, as it is after a fence.
+func findJoins(notes []record.Note) map[string][]instant {
+	first, joins := firstMoves(notes), map[string][]instant{}
 	for _, party := range slices.SortedFunc(maps.Keys(first), func(a, b tier.Party) int { return cmp.Compare(first[a], first[b]) }) {
 		name := plan.Name(plan.Instance, party.Instance())
 		joins[name] = append(joins[name], first[party])

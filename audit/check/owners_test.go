@@ -48,3 +48,39 @@ func TestAnHeirWaitsOutTheLastRenewalThatAKilledOwnerIsSureToHaveHad(t *testing.
 		test.run(t)
 	}
 }
+
+func TestASlotThatWasReleasedDoesNotDieWithItsSource(t *testing.T) {
+	type faults = []record.Fault
+	type kinds = []Kind
+	const flip = 12200 * ms
+	waits := func(t instant) fate {
+		if 10*second <= t && t < flip {
+			return fate{record.Arrived, stranger, flip - t + ms}
+		}
+		return staged(stage{flip, passes(stranger)})(t)
+	}
+	loses := staged(stage{10 * second, fate{}}, stage{flip, passes(stranger)})
+	resets := staged(stage{10 * second, fate{}}, stage{flip, fate{record.Refused, stranger, ms}})
+	arrived, left, leftAsHeir := moved(heir, 0, second, ""), moved(0, stranger, flip, ""), moved(0, stranger, flip, "")
+	leftAsHeir[0].Move.Of.Source.Incarnation++
+	source := killed(10*second, "instance-0")
+	for _, test := range []struct {
+		name    string
+		fateAt  func(instant) fate
+		faults  faults
+		history []record.Note
+		want    kinds
+	}{
+		{"its packets wait for the flip", waits, faults{source}, left, nil},
+		{"they are lost", loses, faults{source}, left, kinds{Lost}},
+		{"its flows are reset", resets, faults{source}, left, kinds{Lost, WronglyReset}},
+		{"the source was fenced, not killed", resets, faults{fault(record.Freeze, 3*second, "instance-0")}, left, kinds{Lost, WronglyReset}},
+		{"the destination died too", resets, faults{killed(10*second, "instance-0", "instance-1")}, left, nil},
+		{"the source was the next life", resets, faults{source}, leftAsHeir, nil},
+		{"or the other worker", resets, faults{source}, append(moved(heir, sibling, 2*second, ""), moved(sibling, stranger, flip, "")...), nil},
+	} {
+		if got := judge(test.fateAt, test.faults, slices.Concat(arrived, test.history)); !slices.Equal(got, test.want) {
+			t.Errorf("%s: found %v, and not %v", test.name, got, test.want)
+		}
+	}
+}
