@@ -1,4 +1,4 @@
-//! Bearer tokens. They are checked before a request's body is read.
+//! Bearer tokens. They are checked before any of a request's body is kept.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -45,11 +45,14 @@ fn open_to_viewers(request: &Request) -> bool {
 pub async fn check(State(tokens): State<Arc<Tokens>>, request: Request, next: Next) -> Response {
     match tokens.shown_by(&request) {
         Some(token) if token == Token::Operator || open_to_viewers(&request) => next.run(request).await,
-        Some(_) => Failure::new(StatusCode::FORBIDDEN, "this token may only look; use operator.token")
-            .into_response(),
+        Some(_) => {
+            let error = "this token may only look; use operator.token";
+            Failure::refuse(request, StatusCode::FORBIDDEN, error).await.into_response()
+        }
         None => {
             let error = "the token is missing or wrong; send the tier's operator.token or viewer.token";
-            ([(WWW_AUTHENTICATE, "Bearer")], Failure::new(StatusCode::UNAUTHORIZED, error)).into_response()
+            let failure = Failure::refuse(request, StatusCode::UNAUTHORIZED, error).await;
+            ([(WWW_AUTHENTICATE, "Bearer")], failure).into_response()
         }
     }
 }

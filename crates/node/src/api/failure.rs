@@ -1,12 +1,20 @@
 //! Every answer that is not a success: a status, and `{"error": "..."}`.
 
+use std::future::poll_fn;
+use std::pin::Pin;
+
 use axum::Json;
+use axum::body::HttpBody;
+use axum::extract::Request;
 use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use ferry_wire::{ConfigError, CoordinatorId};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use utoipa::ToSchema;
+
+use super::server::READ_PATIENCE;
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Problem {
@@ -26,6 +34,16 @@ pub struct NotLeading(pub Option<CoordinatorId>);
 impl Failure {
     pub fn new(status: StatusCode, error: impl ToString) -> Self {
         Self::Plain(status, error.to_string())
+    }
+
+    /// Refuses a request that has not been read. Its body is thrown away first: left unread, it would
+    /// reset the connection, and the client might never see why.
+    pub async fn refuse(request: Request, status: StatusCode, error: &str) -> Self {
+        let mut body = request.into_body();
+        let discard =
+            async { while let Some(Ok(_)) = poll_fn(|cx| Pin::new(&mut body).poll_frame(cx)).await {} };
+        timeout(READ_PATIENCE, discard).await.ok();
+        Self::new(status, error)
     }
 }
 

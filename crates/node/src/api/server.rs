@@ -76,9 +76,15 @@ impl Server {
             .route_layer(from_fn_with_state(Arc::new(Tokens::load(keys)?), auth::check))
             .route("/openapi.json", get(async || Json(routes::document())))
             .merge(page::router())
-            .fallback(async || Failure::new(StatusCode::NOT_FOUND, "no such path; see /openapi.json"))
-            .method_not_allowed_fallback(async || {
-                Failure::new(StatusCode::METHOD_NOT_ALLOWED, "no such method here; see /openapi.json")
+            .fallback(|request| {
+                Failure::refuse(request, StatusCode::NOT_FOUND, "no such path; see /openapi.json")
+            })
+            .method_not_allowed_fallback(|request| {
+                Failure::refuse(
+                    request,
+                    StatusCode::METHOD_NOT_ALLOWED,
+                    "no such method here; see /openapi.json",
+                )
             });
         Ok(Self { tls: Arc::new(tls).into(), router })
     }

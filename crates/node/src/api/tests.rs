@@ -159,3 +159,19 @@ fn idle_and_babbling_connections_lock_nobody_out() {
     // Less than it takes for the crowd to time out.
     rig.client(rig.token(Token::Viewer)).with_patience(server::READ_PATIENCE / 2).history().unwrap();
 }
+
+#[test]
+fn a_refusal_waits_for_the_body_so_that_the_connection_lives() {
+    let rig = Rig::new(no_history);
+    for (request, status) in [("GET /v1/overview", 401), ("PUT /v1/config", 403), ("POST /", 405)] {
+        let mut stream = TcpStream::connect(rig.addresses[0]).unwrap();
+        stream.write_all(format!("{request} HTTP/1.1\r\nContent-Length: 2\r\n\r\n").as_bytes()).unwrap();
+        std::thread::sleep(Duration::from_millis(50));
+        stream.write_all(b"{}GET / HTTP/1.1\r\nConnection: close\r\n\r\n").unwrap();
+        let answers = std::io::read_to_string(stream).unwrap();
+        assert!(
+            answers.starts_with(&format!("HTTP/1.1 {status}")) && answers.contains("HTTP/1.1 200"),
+            "{answers}"
+        );
+    }
+}

@@ -57,5 +57,6 @@ pub async fn allow_only_the_page(request: Request, next: Next) -> Result<Respons
     if path == "/v1/overview" || FILES.iter().any(|file| file.0 == path) {
         return Ok(next.run(request).await);
     }
-    Err(Failure::new(StatusCode::FORBIDDEN, "only the page is served without TLS; use https"))
+    Err(Failure::refuse(request, StatusCode::FORBIDDEN, "only the page is served without TLS; use https")
+        .await)
 }
