@@ -35,3 +35,31 @@ anything. With the source dead too, 0.2 to 0.5 s later, the move is rolled back,
 **A swap that was not the tier's.** Once in some 80 million packets, two from one worker were read in the wrong order, with the kernel's
 stamps 27 µs apart in the right one. They had changed places between the client's device and its socket, we think on two cores. The
 stamps now decide. A swap on the bridge, before the stamp, would still be blamed on the tier.
+
+## Two defects that it could not see
+
+**A late SYN.** The client sent a SYN again only while it had no answer, so no heir ever got one for an open connection. Now some
+70 a second are sent, each with data behind it. The SYN may come out with a new mapping if its slot has died, and the data may not.
+An heir can also choose the same backend by chance, so neither the SYN nor the server's packets count as signs that the flow lived.
+On a build from before the fix of defect 12, 18 flows were reopened in 100 s, and the audit found 18 remaps.
+
+**A stale answer.** One reader for each coordinator would show nothing (only reasoned about): its request is sent as the freeze
+begins, before any newer answer exists, so the old state is a fair reply. Twelve slow readers leave some free to ask late in the freeze.
+
+We guessed that this would be enough, and a run of 4 minutes on the code with defect 14 passed. In its two long freezes of a leader,
+the leader learned that it was deposed before it answered. So `--at-leader` freezes or cuts off the leader every few seconds, half of the
+time for about a second. It caught the old code in three runs of three, of 3 minutes each, with 5, 25 and 4 findings.
+
+**Dry runs and searches** were tried against a wrapper that drops `--dry-run` and changes an address in the answers. In 70 s the audit
+found 12 operations that nobody had asked for, 28 answers with wrong weights, and 54 wrong mappings.
+
+## Runs of the newer checks
+
+All were of f2be10e, on fresh seeds, on a machine that was busy with compilers. The first had no health checks.
+
+| faults | seed | minutes | verdict |
+| --- | --- | --- | --- |
+| at the leader | 685841 | 5 | pass |
+| at the leader | 451563 | 5 | pass |
+| at random | 314140 | 4 | pass |
+| at random | 164870 | 4 | pass |
