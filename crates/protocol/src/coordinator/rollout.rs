@@ -4,7 +4,7 @@
 //! drops its packets. So the switches are told of both first, and flows use them once all have them.
 
 use ferry_wire::api::Awaited;
-use ferry_wire::config::{Edge, PublicAddress};
+use ferry_wire::config::Edge;
 use ferry_wire::log::Record;
 use ferry_wire::table::{Change, Version};
 use ferry_wire::{Config, NodeId};
@@ -31,9 +31,16 @@ impl Ledger {
     }
 
     pub(super) fn configure(&mut self, wanted: &Config) {
+        let (config, rollout) = self.first_step(wanted);
+        self.change(Change::Configured { config: config.into() });
+        self.rollout = rollout;
+    }
+
+    /// What can be put in force at once, in the table's next version, and what then waits for the switches.
+    fn first_step(&self, wanted: &Config) -> (Config, Option<Rollout>) {
         let old = &self.table.config;
-        let (addresses, mut peers) = match self.rollout.take() {
-            Some(rollout) => (rollout.addresses, rollout.peers),
+        let (addresses, mut peers) = match &self.rollout {
+            Some(rollout) => (rollout.addresses, rollout.peers.clone()),
             None => (old.public.len(), old.edge.peers.clone()),
         };
         let mut config = wanted.clone();
@@ -42,11 +49,7 @@ impl Ledger {
             let kept = config.public.iter_mut().zip(&old.public);
             kept.for_each(|(public, was)| public.retired &= was.retired);
         }
-        config
-            .public
-            .iter_mut()
-            .skip(addresses)
-            .for_each(|new| *new = PublicAddress { retired: true, ..*new });
+        config.public.iter_mut().skip(addresses).for_each(|new| new.retired = true);
 
         let is_new = |peer: &&IpNet| !peers.iter().any(|known| known.contains(*peer));
         let new_peers: Vec<_> = wanted.edge.peers.iter().filter(is_new).copied().collect();
@@ -58,11 +61,9 @@ impl Ledger {
             config.vips.clone_from(&old.vips);
         }
 
-        self.change(Change::Configured { config: config.into() });
-        if addresses < wanted.public.len() || !new_peers.is_empty() {
-            self.rollout =
-                Some(Rollout { wanted: wanted.clone(), addresses, peers, told: self.table.version });
-        }
+        let waits = addresses < wanted.public.len() || !new_peers.is_empty();
+        let told = self.table.version + 1;
+        (config, waits.then(|| Rollout { wanted: wanted.clone(), addresses, peers, told }))
     }
 
     pub(super) fn finish_rollout(&mut self) {
@@ -74,10 +75,8 @@ impl Ledger {
 
 /// Waits for every switch in the table: one that the coordinators cannot reach may carry traffic all the same.
 pub fn decide(ledger: &Ledger, watch: &Watch, records: &mut Vec<Record>) {
-    if ledger
-        .rollout
-        .as_ref()
-        .is_some_and(|rollout| watch.switches_without(rollout.told, ledger).next().is_none())
+    if let Some(rollout) = &ledger.rollout
+        && watch.switches_without(rollout.told, ledger).next().is_none()
     {
         records.push(Record::Spread);
     }
