@@ -151,7 +151,8 @@ impl Leader {
         // Heirs and moves both take new epochs, and a request changes the operation: one of the three at a time.
         let settled = records.len();
         self.find_heirs(office, &mut records);
-        if records.len() == settled {
+        // A new configuration is checked against the one in force, which a spread is about to replace.
+        if records.len() == settled && !records.contains(&Record::Spread) {
             self.take_change(office, &mut records);
         }
         if records.is_empty() {

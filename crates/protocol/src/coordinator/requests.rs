@@ -64,7 +64,7 @@ pub fn record(office: &Office, request: Request) -> Result<Record, Box<Response>
             if *config == *current {
                 return Err(Box::new(Response::Config(config)));
             }
-            match config.validate_change(current) {
+            match ledger.validate_change(&config) {
                 Err(error) => Err(error.to_string()),
                 Ok(()) if *expect != *current => {
                     Err("the configuration has changed since it was read; try again".into())

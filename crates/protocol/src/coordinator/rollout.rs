@@ -7,7 +7,7 @@ use ferry_wire::api::Awaited;
 use ferry_wire::config::Edge;
 use ferry_wire::log::Record;
 use ferry_wire::table::{Change, Version};
-use ferry_wire::{Config, NodeId};
+use ferry_wire::{Config, ConfigError, NodeId};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,16 @@ impl Ledger {
     /// The configuration that was last asked for. The table has what is in force of it.
     pub fn config(&self) -> &Config {
         self.rollout.as_ref().map_or(&self.table.config, |rollout| &rollout.wanted)
+    }
+
+    /// Whether the tier can go from where it is to `wanted`. Nodes take in no configuration that is invalid,
+    /// nor any change after it, so the first step must be as valid as the last.
+    pub(super) fn validate_change(&self, wanted: &Config) -> Result<(), ConfigError> {
+        wanted.validate_change(self.config())?;
+        wanted.validate_change(&self.table.config)?;
+        self.first_step(wanted).0.validate().map_err(|ConfigError { field, fix }| {
+            ConfigError::new(field, format!("{fix}, with the old, which stay until every switch has the new"))
+        })
     }
 
     pub(super) fn configure(&mut self, wanted: &Config) {

@@ -1,9 +1,13 @@
 //! A change of configuration that reaches some nodes long before others.
 
+use std::net::IpAddr;
+
 use ferry_sim::fault::Harm;
-use ferry_sim::{Setup, ms, upkeep};
+use ferry_sim::{Setup, ms, operator, upkeep};
 use ferry_wire::api::{Request, Response};
+use ferry_wire::config::Vip;
 use ferry_wire::{Config, SwitchId};
+use ipnet::IpNet;
 
 use crate::script::*;
 
@@ -67,4 +71,43 @@ fn flows_do_not_move_to_a_worker_that_lacks_their_route() {
         .expect_of(&["flipped"], ms(1900), &[])
         .expect_of(&["ended"], s(2), &["log: ended Complete"])
         .end();
+}
+
+/// Why a change is refused. Nodes would take in no invalid configuration, nor any table that came after
+/// it, so a move must still get through.
+fn refusal(script: &mut Script, change: impl FnOnce(&mut Config)) -> String {
+    let mut config = script.world.ledger().config().clone();
+    change(&mut config);
+    let token = script.world.request(script.world.leader(), operator::configure(&script.world, config));
+    script.skip(s(1)).grow().expect_of(&["ended"], s(5), &["log: ended Complete"]);
+    let Response::Rejected(reason) = &script.world.responses[&token] else { panic!("it was taken") };
+    reason.clone()
+}
+
+#[test]
+fn a_vip_whose_removal_waits_for_a_switch_cannot_turn_into_a_public_address() {
+    let mut setup = Setup::plain(2);
+    let idle = Vip { address: "192.0.2.2:80".parse().unwrap(), ..setup.config.vips[0].clone() };
+    setup.config.vips.push(idle);
+    let mut script = Script::with(setup);
+    script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(3)).configure(|config| {
+        config.edge.peers.push("10.9.0.0/16".parse().unwrap());
+        config.vips.pop();
+    });
+    let reuse = |config: &mut Config| config.add_public(&["192.0.2.2".into()]).unwrap();
+    assert!(refusal(script.wait(s(1)), reuse).starts_with("public: 192.0.2.2 is a VIP"));
+    script.end();
+}
+
+#[test]
+fn old_peers_count_against_the_limit_while_new_ones_wait_for_a_switch() {
+    fn peers(config: &mut Config, network: u8) {
+        let host = |n: u16| IpNet::from(IpAddr::from([10, network, (n >> 8) as u8, n as u8]));
+        config.edge.peers.truncate(1);
+        config.edge.peers.extend((0..3000).map(host));
+    }
+    let mut script = Script::new();
+    script.configure(|config| peers(config, 8)).wait(s(1));
+    assert!(refusal(&mut script, |config| peers(config, 9)).starts_with("edge.peers: has 6001 prefixes"));
+    script.end();
 }
