@@ -86,6 +86,7 @@ fn a_new_address_waits_for_a_dead_switch_and_nothing_else_does() {
     assert_eq!(status(&shell).ports, ports);
 
     shell.fails("forget 0", 2, "is running");
+    shell.fails("forget 70", 2, "there is no switch 70");
     eventually("the switch is missed", || !status(&shell).switches[1].reachable);
     shell.ok("forget 1");
     shell.ok("config add-public 192.0.2.7");

@@ -72,6 +72,10 @@ pub fn record(office: &Office, request: Request) -> Result<Record, Box<Response>
                 Ok(()) => Ok(Record::Configured { config }),
             }
         }
+        Request::Forget(switch) if switch.0 >= ledger.table.config.switches => {
+            let last = ledger.table.config.switches - 1;
+            Err(format!("there is no switch {switch}; this tier's are numbered from 0 to {last}"))
+        }
         Request::Forget(switch) => {
             let (node, pace) = (NodeId::Switch(switch), ledger.pace());
             match ledger.table.members.get(&node) {
