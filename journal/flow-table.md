@@ -86,4 +86,4 @@ real end (RFC 9293, section 3.10.7.4). The record stays, since the segment may b
 close the hole too, but an heir would then take no new TCP (only reasoned about).
 
 The simulator had been drawing this all along, and excused whatever a reopened flow did. It now asks that a client's data pass only
-after the server's SYN has, in the same flow record. That failed 1 of 5,000 seeds before the change, and none after it.
+after the server's SYN has, with no death of the owner in between. That failed 1 of 5,000 seeds before the change, and none after it.
