@@ -1,9 +1,10 @@
 # The baseline: holding through the log
 
-Commit `7a7015e`. The first version that rescales a live tier from end to end. A source holds its slots from the start of the install
-until the grant has been committed and the hand-over confirmed, as [OpenNF](published-protocols.md) does. We call that *holding through the log*. Later versions are
-measured against it. It already has the leases, the authentication and the batched data path, because they shaped
-the formats, so comparisons with it show what later work on the move and on speed bought and nothing else.
+Commit `7a7015e`. The first version that rescales a live tier from end to end. A source holds its slots from the start of the
+install until the grant has been committed and the hand-over confirmed, as [OpenNF](published-protocols.md) does. We call that
+*holding through the log*. Later versions are measured against it. It already has the leases, the authentication and the batched
+data path, because they shaped the formats, so comparisons with it show what later work on the move and on speed bought and
+nothing else.
 
 **Five fresh seeds each**, three scenarios at a time on 32 cores that had other work too. All fifteen passed.
 

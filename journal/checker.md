@@ -2,10 +2,10 @@
 
 ## The problem
 
-A run must offer up to 25 million packets a second over 12 million flows, as real TCP and UDP, and judge every one of
-them, on the cores that the tier is using. It must also be right when packets take seconds, when owners die, and when
-the tier is overloaded, because those are the runs that matter. The *generator* plays both ends of every flow, and the *checker* looks at what
-comes out. Their work is split over threads, called *shards*.
+A run must offer up to 25 million packets a second over 12 million flows, as real TCP and UDP, and judge every one of them, on the
+cores that the tier is using. It must also be right when packets take seconds, when owners die, and when the tier is overloaded,
+because those are the runs that matter. The *generator* plays both ends of every flow, and the *checker* looks at what comes out.
+Their work is split over threads, called *shards*.
 
 ## What was chosen
 
@@ -15,31 +15,35 @@ byte for byte with what that entry implies. A counter for each flow and directio
 *when* a lost packet was sent, and the excuses depend on that. It also cannot tell a reroute from a reordering. In the ledger
 each entry points at its predecessor, and a packet that comes out marks those that it has overtaken. (Reasoned, not measured.)
 
-**Shards by slot.** A shard opens only flows whose slot leaves its index as remainder, and the tier picks next hops by the
-same remainder. So shards share nothing, and a packet is timed by the clock that sent it. Finding such a flow costs a few
-hashes. Flows are ranked by how busy they are, the ranks are dealt to the shards in turn, and each shard offers its ranks' share of the packets. So the hottest flow is as
-hot as with one shard. Port conflicts between shards need no exchange: a port belongs to one slot, so the checker reports any
-port from outside the flow's slot, and every other conflict is then local.
+**Shards by slot.** A shard opens only flows whose slot leaves its index as remainder, and the tier picks next hops by the same
+remainder. So shards share nothing, and a packet is timed by the clock that sent it. Finding such a flow costs a few hashes. Flows
+are ranked by how busy they are, the ranks are dealt to the shards in turn, and each shard offers its ranks' share of the packets.
+So the hottest flow is as hot as with one shard. Port conflicts between shards need no exchange: a port belongs to one slot, so
+the checker reports any port from outside the flow's slot, and every other conflict is then local.
 
-**Seats, not timers.** There is a fixed row of seats, one for each live flow, and a new flow takes the seat of one that ends. A seat's position gives its share of packets, and its flow's chance of being the next
-to end. That chance varies a thousandfold and so gives lifetimes a heavy tail. No flow has a timer, and `flows` is steady by construction.
+**Seats, not timers.** There is a fixed row of seats, one for each live flow, and a new flow takes the seat of one that ends. A
+seat's position gives its share of packets, and its flow's chance of being the next to end. That chance varies a thousandfold and
+so gives lifetimes a heavy tail. No flow has a timer, and `flows` is steady by construction.
 
 **Delays by slot and phase, slow packets one by one.** Which slots moved is known only afterwards. A histogram for each slot,
-switch and moment would be too large, so for a prompt packet we keep only its slot and its *phase*, the time between two steps. A prompt packet through a faulted
-switch therefore stays in the ordinary percentiles. It cannot hide a slow one.
+switch and moment would be too large, so for a prompt packet we keep only its slot and its *phase*, the time between two steps. A
+prompt packet through a faulted switch therefore stays in the ordinary percentiles. It cannot hide a slow one.
 
 ## What went wrong
 
 - Overdue packets were first found by binary search. When one worker was offered 8 Mpps and fell behind, that search took 77% of
   the shards' time, and they offered 3.3 Mpps. With a bitmap and a count for each 64 serials (and huge pages, in the same change)
-  they offered 7.2 Mpps. A checker must not slow down when packets are late. It still does somewhat, since late entries are out of the cache.
-- A shard that was behind sent up to 1,024 packets for each 512 datagrams that it read, and so could overflow its own socket. It now reads first.
-- A port's rest after a close (`port_hold_down`) was first counted when the last FIN came out. A FIN that the tier had processed and our socket had dropped then made a
-  rightful reuse look like a conflict. It is now counted from when the FIN goes in.
+  they offered 7.2 Mpps. A checker must not slow down when packets are late. It still does somewhat, since late entries are out of
+  the cache.
+- A shard that was behind sent up to 1,024 packets for each 512 datagrams that it read, and so could overflow its own socket. It
+  now reads first.
+- A port's rest after a close (`port_hold_down`) was first counted when the last FIN came out. A FIN that the tier had processed
+  and our socket had dropped then made a rightful reuse look like a conflict. It is now counted from when the FIN goes in.
 - With a switch frozen for longer than `udp_timeout`, mappings rightly expired while their servers kept sending, and replies reached the
   port's next holder. Servers now fall silent when their clients have, and a reply that outlasts its flow counts as lost, not corrupted.
 - A sudden step in `flows` sent its handshakes at once, 8% over the packets asked for in one test. They now stay within `pps`.
-- Foreseen, not met: a reset sent on a flow whose owner has died can be neither delivered nor answered. So an end resets only in answer to a packet.
+- Foreseen, not met: a reset sent on a flow whose owner has died can be neither delivered nor answered. So an end resets only in
+  answer to a packet.
 
 ## What it costs
 
@@ -60,8 +64,8 @@ the machine. Twelve million flows fill in 3 to 5 s (8 and 18 s before), are swep
 
 ### Making it cheaper
 
-To see the shards' own work, one was run against a stand-in for the tier, in the same thread and on a simulated clock. The same binary varied
-1.7-fold from core to core, so the two versions shared one core. These are ns a packet in the median turn.
+To see the shards' own work, one was run against a stand-in for the tier, in the same thread and on a simulated clock. The same
+binary varied 1.7-fold from core to core, so the two versions shared one core. These are ns a packet in the median turn.
 
 | one shard of | before | after | its fill, before | after |
 | --- | --- | --- | --- | --- |
@@ -81,20 +85,24 @@ The changes were made together, so their shares are known only from profiles.
   3 to 9 ms on end. Why is not known.
 - **Branches** that could not be predicted (on a packet's direction, on NAT or balancing, and inside the weighted draw of a flow) are now
   conditional moves, and a draw takes one random number.
-- **Fewer shards under heavy load**: Harborline has 10, not 16. `eighth` keeps 4. With 2 they are 87% busy, and the tier's cost a packet fell only 3%.
+- **Fewer shards under heavy load**: Harborline has 10, not 16. `eighth` keeps 4. With 2 they are 87% busy, and the tier's cost a
+  packet fell only 3%.
 
 A wrong guess: that spreading prefetches between packets would hide the misses. The time sits on the prefetch instruction itself,
-presumably for the page walk of a virtual machine. Bursts of 4 to 256 are within 6% of each other, and 8 to 16 are best. Prefetches are
-still 30% of the shards' own time, and no other line has more than a few percent. Longer sleeps between turns were only reasoned about: they add to every delay.
+presumably for the page walk of a virtual machine. Bursts of 4 to 256 are within 6% of each other, and 8 to 16 are best.
+Prefetches are still 30% of the shards' own time, and no other line has more than a few percent. Longer sleeps between turns were
+only reasoned about: they add to every delay.
 
 ### Falling behind
 
-- A packet used to be overdue 250 ms after it *should* have gone in. A generator that late sent everything down the slow path, and stayed late.
-  It now counts from the sending, and overdue entries are prefetched like the rest. Delays still count from the schedule.
+- A packet used to be overdue 250 ms after it *should* have gone in. A generator that late sent everything down the slow path, and
+  stayed late. It now counts from the sending, and overdue entries are prefetched like the rest. Delays still count from the
+  schedule.
 - Settled entries counted against the limit of four million overdue. In a saturated Harborline, with delays of 14 s, packets were
-  therefore given up while still on their way: 9.7 million "lost" against 1.0 million that switches had dropped, and 3,509 "corrupted", which were
-  resets for flows that the checker had then let go. Settled entries now make room. In the next such run nothing was corrupted, and the
-  204,964 lost were exactly the 195,903 dropped and 9,061 that the tier had refused and no rule excused.
+  therefore given up while still on their way: 9.7 million "lost" against 1.0 million that switches had dropped, and 3,509
+  "corrupted", which were resets for flows that the checker had then let go. Settled entries now make room. In the next such run
+  nothing was corrupted, and the 204,964 lost were exactly the 195,903 dropped and 9,061 that the tier had refused and no rule
+  excused.
 - Still slow: when a tier drops a third of all packets, marking the overtaken ones follows a chain through cold memory, for a
   third of the shards' time. Such a run has failed already, but it may be called invalid instead.
 
@@ -102,9 +110,11 @@ still 30% of the shards' own time, and no other line has more than a few percent
 
 - Lost data is not sent again, and a receiver acknowledges the highest byte that has reached it, holes or not. SYNs and FINs are sent again.
 - A size below the headers and the serial is raised to them: 52 bytes for TCP, 36 for UDP.
-- A runner that reads seconds late keeps resending a SYN that has already come out. If the owner dies meanwhile, the heir rightly maps a later
-  copy afresh, and the checker calls that a remap. Such a run is invalid anyway, so this has no excuse that could hide a real one. With the
-  runner starved on purpose, all 287 "remaps" were such SYNs, and each flow then shook hands through the heir before it sent anything else.
+- A runner that reads seconds late keeps resending a SYN that has already come out. If the owner dies meanwhile, the heir rightly
+  maps a later copy afresh, and the checker calls that a remap. Such a run is invalid anyway, so this has no excuse that could
+  hide a real one. With the runner starved on purpose, all 287 "remaps" were such SYNs, and each flow then shook hands through the
+  heir before it sent anything else.
 - A flood's SYNs are checked like any packet, but nobody answers them.
 - A removed backend is still accepted, because a late table may rightly pick it.
-- A packet is given up after 60 s, or, with two million or more overdue in its shard, sooner; the finding then says so. A second copy of anything older than that is not noticed.
+- A packet is given up after 60 s, or, with two million or more overdue in its shard, sooner; the finding then says so. A second
+  copy of anything older than that is not noticed.

@@ -25,9 +25,9 @@ Copying wins everywhere. Its price is a bit for each record while a slot is movi
 
 ## What is left in the pause
 
-The pause is three messages (the hand-over, its confirmation and the release), and the time that each waits for its thread. An install is sent
-in *parts*, and pacing those was the only lever that we found. There was one run for each row, on a machine whose idle threads were themselves stalled for 3 to 7 ms now and then, so only the
-large differences mean anything:
+The pause is three messages (the hand-over, its confirmation and the release), and the time that each waits for its thread. An
+install is sent in *parts*, and pacing those was the only lever that we found. There was one run for each row, on a machine whose
+idle threads were themselves stalled for 3 to 7 ms now and then, so only the large differences mean anything:
 
 | records a part | gap between parts | flows a move | pause p50 / p99 | unmoved p99 | slowest operation |
 | --- | --- | --- | --- | --- | --- |
@@ -50,9 +50,9 @@ machine, there were three causes:
 - The confirmation came in a turn just after another message, so the source read datagrams before it released: up to 550 µs.
 - The destination was installing a part of another move: 100 to 340 µs. This is still so.
 
-Routine work now waits until a hand-over is done, and a worker reads messages before datagrams for up to three turns in a row, where it was one. In three runs each, the
-p99 went from 0.89, 0.92 and 1.45 ms to 0.70, 0.86 and 1.03, and the median from 0.44 to 0.37. A run has about 170 moves, so its
-p99 is nearly its worst, and only the medians are clearly apart.
+Routine work now waits until a hand-over is done, and a worker reads messages before datagrams for up to three turns in a row,
+where it was one. In three runs each, the p99 went from 0.89, 0.92 and 1.45 ms to 0.70, 0.86 and 1.03, and the median from 0.44 to
+0.37. A run has about 170 moves, so its p99 is nearly its worst, and only the medians are clearly apart.
 
 ## Copying more slowly on a full machine
 

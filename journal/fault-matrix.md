@@ -1,8 +1,9 @@
 # What the matrix found, and what it did not
 
-`make matrix` strikes five parties, with four kinds of fault, at five moments of a move, on real processes. All hundred scenarios passed at the
-first try, because the [simulator](simulator.md) had been there before. Each strikes twice, for less and for more than a lease, which halves the
-number of runs. What did find defects was `make corners`: faults in pairs, and odd values of a scenario's keys.
+`make matrix` strikes five parties, with four kinds of fault, at five moments of a move, on real processes. All hundred scenarios
+passed at the first try, because the [simulator](simulator.md) had been there before. Each strikes twice, for less and for more
+than a lease, which halves the number of runs. What did find defects was `make corners`: faults in pairs, and odd values of a
+scenario's keys.
 
 **A leader that could not hear the switches** kept its place, since it still wrote to the log, and fenced nobody: with
 one owner dead, 124,810 packets went unanswered for 12 s. Two ways out were only reasoned about. Having followers pass
@@ -10,21 +11,25 @@ on the switches' news would leave the leader unable to send them the fence. Havi
 lead round for ever when the switches are simply gone. So the leader says in the head that it is deaf, and only a
 follower that hears better takes over. That cannot be unsafe, because any coordinator may take over at any time.
 
-**In three cases heirs took over five seconds**, all from waiting for most switches to have the fence. Two were mended: the wait now
-[counts from the last renewal](fencing.md), and a leader gives way when its fence does not arrive. [The third remains](../docs/failures.md#where-five-seconds-is-not-kept).
+**In three cases heirs took over five seconds**, all from waiting for most switches to have the fence. Two were mended: the wait
+now [counts from the last renewal](fencing.md), and a leader gives way when its fence does not arrive. [The third
+remains](../docs/failures.md#where-five-seconds-is-not-kept).
 
-**A switch that is heard and cannot hear** kept every operation from ending. The leader now stops waiting for one that has come no closer to
-the log for two leases, and that scenario's first scale then took 4.06 s and its second 0.04 s. A switch that is merely late keeps getting newer tables, so it
-is still waited for. No safety rests on the wait: a worker forwards for as long as it is sent packets, and in the model a switch may be late for ever.
+**A switch that is heard and cannot hear** kept every operation from ending. The leader now stops waiting for one that has come no
+closer to the log for two leases, and that scenario's first scale then took 4.06 s and its second 0.04 s. A switch that is merely
+late keeps getting newer tables, so it is still waited for. No safety rests on the wait: a worker forwards for as long as it is
+sent packets, and in the model a switch may be late for ever.
 
-**The runner had faults of its own.** It began to open flows before a switch that was 1.5 s late had any table. It called a reply corrupt that had outlasted its mapping in a
-frozen switch.
+**The runner had faults of its own.** It began to open flows before a switch that was 1.5 s late had any table. It called a reply
+corrupt that had outlasted its mapping in a frozen switch.
 
-The runner cuts links to etcd by passing them through *relays*, which must find out which process is dialling. They turned away whoever they
-could not identify within a second, and each read `/proc/net/tcp` for itself to do so. On a busy machine, one run of the log's tests turned away 3,464 connections, each of which
-dialled again. We then turned a dialler away only after whole searches had not found it. Sharing one reading among those who waited
-was not enough: on twelve overloaded cores, two runs at once each had 600 threads searching for diallers that had long
-hung up, and 11 of 14 tests timed out. A relay now asks the kernel for the one socket, and drops it at once if it is closed.
+The runner cuts links to etcd by passing them through *relays*, which must find out which process is dialling. They turned away
+whoever they could not identify within a second, and each read `/proc/net/tcp` for itself to do so. On a busy machine, one run of
+the log's tests turned away 3,464 connections, each of which dialled again. We then turned a dialler away only after whole
+searches had not found it. Sharing one reading among those who waited was not enough: on twelve overloaded cores, two runs at once
+each had 600 threads searching for diallers that had long hung up, and 11 of 14 tests timed out. A relay now asks the kernel for
+the one socket, and drops it at once if it is closed.
 
-**A step at 0 s** comes before the leader has heard of the flows, so `too-little-room` has its scale admitted when it
-should be rejected. The runner was made to wait for the leader's figures. That hid a fault of the tier, so we took it out again, and the fault remains.
+**A step at 0 s** comes before the leader has heard of the flows, so `too-little-room` has its scale admitted when it should be
+rejected. The runner was made to wait for the leader's figures. That hid a fault of the tier, so we took it out again, and the
+fault remains.

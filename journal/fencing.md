@@ -37,14 +37,18 @@ What we learned on the way to that rule:
   alone would start the wait again with each new leader, so the age of the fence bounds them too.
 - *The model's first counterexample* was a request heard before the fence and answered after the expiry. The code already
   checked for the fence as it answered, and the model only as it heard. Under the old, longer wait the difference had not mattered.
-- *A restore* fences the owners in the backup on behalf of whoever holds their slots now. When the old owners were last renewed says nothing of
-  the present owners' leases, so it is not used. That was found by reading, and has a test, but is not in the model.
-- *The price.* Switches have less time to [vouch](../docs/protocol.md#which-ports-an-heir-rests) that a dead owner kept to half of its ports. If one of the first to have the fence has restarted
-  since the death, and the rest are late, the heir rests both halves where it might have rested one. That is safe. Only reasoned.
+- *A restore* fences the owners in the backup on behalf of whoever holds their slots now. When the old owners were last renewed
+  says nothing of the present owners' leases, so it is not used. That was found by reading, and has a test, but is not in the
+  model.
+- *The price.* Switches have less time to [vouch](../docs/protocol.md#which-ports-an-heir-rests) that a dead owner kept to half of
+  its ports. If one of the first to have the fence has restarted since the death, and the rest are late, the heir rests both
+  halves where it might have rested one. That is safe. Only reasoned.
 
-A leader that dies just before the fence still costs a whole wait from the election. When the log's leader died too, heirs took 4.8 s in all.
+A leader that dies just before the fence still costs a whole wait from the election. When the log's leader died too, heirs took
+4.8 s in all.
 
-The simulator's random seeds seldom catch a wait that is too short, so each condition has a scripted race. We broke the code in seven ways, and each failed one of them.
+The simulator's random seeds seldom catch a wait that is too short, so each condition has a scripted race. We broke the code in
+seven ways, and each failed one of them.
 
 A leader that the switches do not hear cannot tell them from late ones. It gives way only when a fence has failed to reach
 enough of them for a whole lease, so mere lag seldom changes the leader.

@@ -12,9 +12,10 @@ entry, under the client's address and port, which also reveals a client that rea
 translated flow has a second, under its public port. A larger index is filled 256 records at a time, while the old
 one answers for the rest. Each chunk knows its earliest deadline, so a slot with nothing due costs one comparison.
 
-A slot moves as a series of *patches*, each with the flows that have been added, changed or removed since the last. Deadlines are readings of
-the slot's own clock, which travels in every patch. Patches name flows by their keys and never by their places in the table, and every removal
-goes before any record. So a copy never holds a port or a key twice, and can refuse a patch that would make it do so.
+A slot moves as a series of *patches*, each with the flows that have been added, changed or removed since the last. Deadlines are
+readings of the slot's own clock, which travels in every patch. Patches name flows by their keys and never by their places in the
+table, and every removal goes before any record. So a copy never holds a port or a key twice, and can refuse a patch that would
+make it do so.
 
 ## Measured
 
@@ -77,9 +78,10 @@ at the servers (3, 2 and 8), as a lost reset would.
 ## A late SYN at an heir
 
 Until the server had answered, every segment passed, since there was no window to check. That let a connection be remapped in
-silence. In the simulator's seed 2865 a SYN waits in a frozen switch, its second copy opens the connection through another, and the owner dies.
-The switch thaws, the first copy opens a flow at the heir, and the client's data behind it leaves from a new port. Had the server
-answered that SYN, the data would mostly have been dropped as outside the window, and the client left waiting for `tcp_transitory`.
+silence. In the simulator's seed 2865 a SYN waits in a frozen switch, its second copy opens the connection through another, and
+the owner dies. The switch thaws, the first copy opens a flow at the heir, and the client's data behind it leaves from a new port.
+Had the server answered that SYN, the data would mostly have been dropped as outside the window, and the client left waiting for
+`tcp_transitory`.
 
 A client in a handshake can acknowledge only the server's SYN, so anything else but a SYN or a reset now gets a reset, as from a
 real end (RFC 9293, section 3.10.7.4). The record stays, since the segment may be forged. Refusing all SYNs for a while would

@@ -3,10 +3,11 @@
 **The problem.** No input from a socket or a file may panic a node, or make it allocate without bound. Most of the
 code behind our parsers is reached only with some state in place, and past a checksum.
 
-**How.** Each target in `fuzz/` is a plain function. Its input is a series of steps for the real machines, with waits
-between. The seeds are recorded from a small tier that moves slots and loses a worker, so they follow the formats.
-Every input must stay under 32 MiB of heap, overflows are checked, and there is no sanitizer, since none of this code
-is unsafe. `make fuzz` runs all under libFuzzer. `make test` runs a *blind sample*, 20,000 random changes to the seeds for each target with no feedback from coverage, and every input in `fuzz/failures`.
+**How.** Each target in `fuzz/` is a plain function. Its input is a series of steps for the real machines, with waits between. The
+seeds are recorded from a small tier that moves slots and loses a worker, so they follow the formats. Every input must stay under
+32 MiB of heap, overflows are checked, and there is no sanitizer, since none of this code is unsafe. `make fuzz` runs all under
+libFuzzer. `make test` runs a *blind sample*, 20,000 random changes to the seeds for each target with no feedback from coverage,
+and every input in `fuzz/failures`.
 
 | target | what it feeds, and what else it asserts | inputs | edges |
 | --- | --- | --- | --- |
@@ -38,9 +39,9 @@ Leaving, health checks and two-step configuration came later still: at first onl
 4. `log`: a snapshot whose last operation had the highest number overflowed. The blind sample found this, and libFuzzer
    did not in 10 million: the largest varints take luck, even with them in its dictionary.
 
-By reading, since inputs are at most 1 KiB: the message that begins a move could name one slot millions of times and get a copy for each, and
-an install could bring any number of flows. Both are now bounded. So are some sums of a peer's counts, and a configuration
-with fewer addresses than the last no longer panics a coordinator.
+By reading, since inputs are at most 1 KiB: the message that begins a move could name one slot millions of times and get a copy
+for each, and an install could bring any number of flows. Both are now bounded. So are some sums of a peer's counts, and a
+configuration with fewer addresses than the last no longer panics a coordinator.
 
 **Wrong guesses.** Two failures were the targets' own. A switch rightly refuses more than a worker does. And libFuzzer
 forged a seal within 23,000 inputs, by watching the comparison of the tags from inside the process.

@@ -6,11 +6,12 @@ Two problems, with different causes. All figures are from a busy machine, which 
 
 **The problem.** Under the audit an instance grew by 1 to 6 MiB in a long life, and once by more than the audit allows.
 
-**The cause.** We read `smaps` and `mallinfo` every ten seconds, and ran `heaptrack` on a second tier. The program's pages,
-the stacks and the descriptors stood still, and no allocation grew with lives, epochs or links: nothing leaked. Buffers had
-grown to fit the worst burst so far, and kept that size. After a freeze, one `recvmmsg` can fill all 2 MiB of a worker's inbox. The buffers for
-what it sends and forwards then grow to carry that, and were 1.3 and 2.0 MiB of the two heaps that we profiled. A burst that is worse than all before it comes
-ever more rarely, which looks like a slow leak. [Earlier](switch-memory.md) we had taken workers to be flat.
+**The cause.** We read `smaps` and `mallinfo` every ten seconds, and ran `heaptrack` on a second tier. The program's pages, the
+stacks and the descriptors stood still, and no allocation grew with lives, epochs or links: nothing leaked. Buffers had grown to
+fit the worst burst so far, and kept that size. After a freeze, one `recvmmsg` can fill all 2 MiB of a worker's inbox. The buffers
+for what it sends and forwards then grow to carry that, and were 1.3 and 2.0 MiB of the two heaps that we profiled. A burst that
+is worse than all before it comes ever more rarely, which looks like a slow leak. [Earlier](switch-memory.md) we had taken workers
+to be flat.
 
 **Measured**, in audits of 18 to 20 minutes on seed 629705. MiB, the median of the last third of each instance's longest life:
 
@@ -23,7 +24,8 @@ ever more rarely, which looks like a slow leak. [Earlier](switch-memory.md) we h
 
 Left to itself, glibc raises that threshold whenever a mapped block is freed, so from then on the bursts went to the heap, and stayed there.
 
-The longest life in each of three runs on that seed, as the median RSS of each two minutes. The last also has the changes of [the next section](#it-was-too-large).
+The longest life in each of three runs on that seed, as the median RSS of each two minutes. The last also has the changes of [the
+next section](#it-was-too-large).
 
 | | MiB |
 | --- | --- |
@@ -50,7 +52,8 @@ Those 13 MiB are shared, so a host pays for them once, and what follows mostly m
 An instance runs 1.4 MB of the program's 11.7 MB of code, and 0.9 once it has started. But the kernel maps 64 KiB around each fault, and
 that code lay everywhere.
 
-**Measured**, on a small tier. Each figure is the KiB of the program and its libraries that one instance has mapped, with the program as the linker wrote it:
+**Measured**, on a small tier. Each figure is the KiB of the program and its libraries that one instance has mapped, with the
+program as the linker wrote it:
 
 | | as it is | start-up's pages unmapped | cost |
 | --- | --- | --- | --- |

@@ -27,7 +27,7 @@ path, but multiply the probes by the number of workers and put a TCP client besi
 coordinators need a route to the backends, and verdicts stand still while none leads. A refusal proves that the path
 works, and always counts. Silence counts only while at least half of the VIP's backends answer.
 
-**Do the tests see it?** Without the wait for the switches, 106 of 2,000 simulator seeds in which the operator changes the configuration fail, and `upkeep` loses 26
-packets on real processes. Without the check at the hand-over, 6 of 2,000 fail. With both, 12,000 passed. `reconfigure` (400,000
-flows, two switches 800 ms late and one cut off) passed on seeds 1 to 3, with longest pauses of 6.4, 5.6 and 7.9 ms, in a debug
-profile on a busy machine.
+**Do the tests see it?** Without the wait for the switches, 106 of 2,000 simulator seeds in which the operator changes the
+configuration fail, and `upkeep` loses 26 packets on real processes. Without the check at the hand-over, 6 of 2,000 fail. With
+both, 12,000 passed. `reconfigure` (400,000 flows, two switches 800 ms late and one cut off) passed on seeds 1 to 3, with longest
+pauses of 6.4, 5.6 and 7.9 ms, in a debug profile on a busy machine.

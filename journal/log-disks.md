@@ -26,7 +26,8 @@ Only the last was built. The others were reasoned about.
 
 ## The rules
 
-They are in `crates/node/src/log/member/plan.rs`. A stopped member's supervisor asks the other two whether they run, and where their disks' logs end. Then it does one of these, or waits.
+They are in `crates/node/src/log/member/plan.rs`. A stopped member's supervisor asks the other two whether they run, and where
+their disks' logs end. Then it does one of these, or waits.
 
 1. **Copy**, if both others run. It has them commit one entry, then takes the leader's database and writes a Raft log
    that starts where that ends. The entry needed both others, so its term is as high as any that the member voted in,

@@ -1,7 +1,8 @@
 # One scenario on many hosts
 
 On one machine the runner has one clock, starts every process and causes every fault. On many it has none of these.
-[scenarios.md](../docs/scenarios.md#on-many-hosts) says how such a run is made. One host, the *director*, takes the steps and judges the run.
+[scenarios.md](../docs/scenarios.md#on-many-hosts) says how such a run is made. One host, the *director*, takes the steps and
+judges the run.
 
 ## Decisions
 
@@ -20,16 +21,16 @@ With a 2 ms round trip the error was 0.8 to 1.7 ms a host; with 115 busy hosts, 
 counted apart, as *undecided*, and neither hidden nor called a violation. One error for a host's whole run was too coarse: an 8 s partition
 made it 4.7 ms, and left 534 and 1,016 changes of owner undecided. Now it grows only inside the partition.
 
-**Outages are learned from the same probes, and the scenario says how many to expect.** Times given by whoever cut the
-power would be by yet another clock; ours took effect 20 to 400 ms after they were asked for. Evidence alone would excuse any
-crash, hence the count. Three hosts that lost power "together" did so over 100 ms, so the traffic's hosts probe too, and see their own links mend.
+**Outages are learned from the same probes, and the scenario says how many to expect.** Times given by whoever cut the power would
+be by yet another clock; ours took effect 20 to 400 ms after they were asked for. Evidence alone would excuse any crash, hence the
+count. Three hosts that lost power "together" did so over 100 ms, so the traffic's hosts probe too, and see their own links mend.
 
 ## Power and partitions
 
-The hosts were virtual machines whose network is a tunnel that uses their own cores: 2 ms round trip at best, and probes that took 20 to 100 ms
-at times in every run. Processors differed between machines. Ten hosts of 8 cores ran 80 instances and 20 switches, three
-ran the log and the coordinators, and four the traffic: 3 million flows, 1 Mpps, a 10 ms egress guard and a 40 ms hold deadline.
-Every run is listed. None had a violation.
+The hosts were virtual machines whose network is a tunnel that uses their own cores: 2 ms round trip at best, and probes that took
+20 to 100 ms at times in every run. Processors differed between machines. Ten hosts of 8 cores ran 80 instances and 20 switches,
+three ran the log and the coordinators, and four the traffic: 3 million flows, 1 Mpps, a 10 ms egress guard and a 40 ms hold
+deadline. Every run is listed. None had a violation.
 
 | scenario, seed | moves open at the power loss, and at the cut | 40 → 64 settled | longest pause | undecided | verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -50,9 +51,10 @@ Every run is listed. None had a violation.
 | `host-faults` 8, both over in 2 s | 77, none (0.12 s early) | 4.8 s | 40 ms | 0 | pass |
 | `log-power` 3 | 44 to 52 | 5.9 s | 46 ms | 0 | pass |
 
-Where no move was open, the brackets say how much too early the fault came. The first two failures were the tier's. After the deaths the leader planned afresh, weighed the heirs' empty slots at nothing,
-and left some instances with far too many. An inherited slot now weighs what a usual one does. Load is still up to 1.43 times the
-mean just afterwards, since the planner cannot know where the dead flows' successors will be busy.
+Where no move was open, the brackets say how much too early the fault came. The first two failures were the tier's. After the
+deaths the leader planned afresh, weighed the heirs' empty slots at nothing, and left some instances with far too many. An
+inherited slot now weighs what a usual one does. Load is still up to 1.43 times the mean just afterwards, since the planner cannot
+know where the dead flows' successors will be busy.
 
 The promised 50 ms is not safe on such a network. A source gives up at its deadline, but a release sent just before it still has to
 arrive. Seed 7 failed for that, or for a stall, and stands as a failure. The 81 ms of seed 2 would fail today too; a probe took 71 ms

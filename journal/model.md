@@ -6,8 +6,9 @@ written from the code as well as from `docs/protocol.md`, and shares none of it.
 
 ## Two holes
 
-Both were found by reading the code closely enough to model it, before the checker first ran. Both are mended, and each old
-rule is kept as a *flaw*: a way to break the model on purpose, which the checker must find unaided. The checker itself has found no further hole.
+Both were found by reading the code closely enough to model it, before the checker first ran. Both are mended, and each old rule
+is kept as a *flaw*: a way to break the model on purpose, which the checker must find unaided. The checker itself has found no
+further hole.
 
 **The lineage stayed behind** (`LineageFromOwnTable`). A destination took the slot's lineage from its own table. A moves the
 slot to B, B dies, and C inherits it. A hears nothing of that, and C moves the slot back to A. A now has the new lineage's
@@ -27,17 +28,19 @@ flips before the release; an owner has every change made in its lineage; packets
 is acknowledged before it has left; and none of an old lineage is processed.
 
 *Never stuck* is checked in every state too. A copy of the state loses all its messages and all its fenced workers, and a new
-leader follows one fixed course: ask, close, expire, inherit, tell. The slot must then be served, and pass all that the
-switches kept and one more packet. This shows that recovery is always possible, not that the real timers get there.
-*Never stuck behind a cut* does the same once a party or an owner is fenced, with the workers cut off from the leader: they hear only what
-[the switches pass on](stranded-workers.md). Leases have a smaller model of their own, which checks that *the switches suffice*: from any state, a worker that is not fenced can come by a lease with no word from a leader.
+leader follows one fixed course: ask, close, expire, inherit, tell. The slot must then be served, and pass all that the switches
+kept and one more packet. This shows that recovery is always possible, not that the real timers get there. *Never stuck behind a
+cut* does the same once a party or an owner is fenced, with the workers cut off from the leader: they hear only what [the switches
+pass on](stranded-workers.md). Leases have a smaller model of their own, which checks that *the switches suffice*: from any state,
+a worker that is not fenced can come by a lease with no word from a leader.
 
 Each set of bounds also names situations that it must reach, such as a packet forwarded twice or a release that is rolled
 back, so that it cannot pass by never getting anywhere.
 
 ## Bounds
 
-Each test allows at most so many of each thing. *Changes* are to a flow's state, and "2 + 1" packets is two at one switch and one at the other.
+Each test allows at most so many of each thing. *Changes* are to a flow's state, and "2 + 1" packets is two at one switch and one
+at the other.
 
 | test | workers | moves | fences | elections | changes | packets | states |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -57,9 +60,10 @@ Each test allows at most so many of each thing. *Changes* are to a flow's state,
 | `more_lineages` | 3 | 2 | 2 | | | 1 + 1 | 9,568,565 |
 | `more_mixed` | 2 | 2 | 1 | 1 | 1 | 1 | 10,396,633 |
 
-These [copy while serving](copy-while-serving.md). When they hold through the log, as the baseline did, `retries` has 93,026 states, `fences` 195,074 and `mixed` 2,009,449. The
-four without changes were run both ways once and gave equal counts, so they now run one way. All but the `more_` tests, flaws
-included, take 174 s of CPU, which was 39 s on at most eight threads of a busy machine. The rest run with `--ignored`.
+These [copy while serving](copy-while-serving.md). When they hold through the log, as the baseline did, `retries` has 93,026
+states, `fences` 195,074 and `mixed` 2,009,449. The four without changes were run both ways once and gave equal counts, so they
+now run one way. All but the `more_` tests, flaws included, take 174 s of CPU, which was 39 s on at most eight threads of a busy
+machine. The rest run with `--ignored`.
 
 ## Flaws
 

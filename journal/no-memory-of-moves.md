@@ -19,6 +19,6 @@ Three more things fell out.
   does its job. The flip in the table is the third proof, and no separate relay through the leader is needed.
 - **A lineage is an epoch**, the one in which the slot last started empty. A packet then needs one number, not two.
 
-The first version had two holes. The destination took the lineage from its own table, which can predate the slot's last death. And the leader
-believed a fenced source that said it had released. Each was found twice, while writing the code and while reading it for the model,
-and [the model's entry](model.md#two-holes) tells both.
+The first version had two holes. The destination took the lineage from its own table, which can predate the slot's last death. And
+the leader believed a fenced source that said it had released. Each was found twice, while writing the code and while reading it
+for the model, and [the model's entry](model.md#two-holes) tells both.

@@ -15,10 +15,10 @@ an election, and a read that proves leadership before a lease is renewed.
 - *One head.* A single small value holds the term, the leader, the index of the last batch and a count of writes. Every write
   replaces the head that the writer last saw, and adds at most one batch of records.
 
-**Why the head.** Whoever knows the head knows every batch, and so every move's step: the comparison of the term,
-the epoch and the step is implied. An election is a write with a higher term. A proof of leadership is a write with
-no batch. A write whose answer is lost is sent again unchanged, and a conflict that shows our own new head means
-that it had landed. All that we need of etcd is one read and one write, which the simulator can stand in for, so it runs the production election.
+**Why the head.** Whoever knows the head knows every batch, and so every move's step: the comparison of the term, the epoch and
+the step is implied. An election is a write with a higher term. A proof of leadership is a write with no batch. A write whose
+answer is lost is sent again unchanged, and a conflict that shows our own new head means that it had landed. All that we need of
+etcd is one read and one write, which the simulator can stand in for, so it runs the production election.
 
 The leader has one write out at a time and decides the next only when that is in, from committed state alone. We
 expected to need a speculative copy of that state to keep moves flowing. We do not: whatever arrives during one

@@ -37,7 +37,8 @@ The 64 → 63 row starts from a layout that had never been evened for load, and 
 
 ## Options tried
 
-All on 16,384 slots, 40 → 64. They differ in which slots count as *giants*. A giant is pinned where it is, and counted as just heavy enough to fill its worker.
+All on 16,384 slots, 40 → 64. They differ in which slots count as *giants*. A giant is pinned where it is, and counted as just
+heavy enough to fill its worker.
 
 | option | zipf | load | moved | pairs | |
 | --- | --- | --- | --- | --- | --- |
@@ -61,9 +62,10 @@ moves nearly everything.
 Each result was planned again with ±3% noise on load and ±2% on flows. In the 90 runs of 16,384 slots and more, that gave
 a second plan once, at 640 workers with giants.
 
-The property tests failed twice. First, a tier 5 to 6% uneven was left alone because the plan did not make it more even by the three percentage points
-then required; two are now enough. Second, the test expected noise never to set off a plan, even for a tier that had been left
-alone just inside the tolerance. No threshold can promise that, so it now expects it only after a plan was made.
+The property tests failed twice. First, a tier 5 to 6% uneven was left alone because the plan did not make it more even by the
+three percentage points then required; two are now enough. Second, the test expected noise never to set off a plan, even for a
+tier that had been left alone just inside the tolerance. No threshold can promise that, so it now expects it only after a plan was
+made.
 
 ## A handful of flows
 
@@ -75,5 +77,6 @@ That scenario still fails 15 runs of 96. It replaces one of its three flows each
 half a second old. With no new connections, 96 of 96 passed. Planning again until fresh figures agree would make every small tier's
 operations wait, for the sake of one flow, so this stays open.
 
-Having a worker report at once when its count changes by an eighth was tried. It failed 5 runs of 96, against 6 of 48 without. It is no cure, probably because the
-flow is replaced on the whole second, just as the operation begins, and so after the plan. It was not kept.
+Having a worker report at once when its count changes by an eighth was tried. It failed 5 runs of 96, against 6 of 48 without. It
+is no cure, probably because the flow is replaced on the whole second, just as the operation begins, and so after the plan. It was
+not kept.

@@ -3,11 +3,12 @@
 **The problem.** Nobody knows which ports a dead owner was using, so its heir rested all of them for 120 s. With one
 of four instances killed, 26% of all new NAT connections were refused for those two minutes, in a pool that was 4% used.
 
-**What we built.** A slot's ports are two halves. An owner keeps to its home half, and the log records ahead of use
-when it may go beyond. An heir of a slot that never did starts on the other half at once. [The protocol](../docs/protocol.md#which-ports-an-heir-rests) has
-the rules. The hard part is that the record must be written while the log may be down. So a worker says in its requests for a lease that it is *spilling*
-into the other half, and a majority of the switches can stand in for the log, as they do for the lease. An heir already waits for a switch of
-every majority to have the fence, so asking those what they saw adds no wait.
+**What we built.** A slot's ports are two halves. An owner keeps to its home half, and the log records ahead of use when it may go
+beyond. An heir of a slot that never did starts on the other half at once. [The
+protocol](../docs/protocol.md#which-ports-an-heir-rests) has the rules. The hard part is that the record must be written while the
+log may be down. So a worker says in its requests for a lease that it is *spilling* into the other half, and a majority of the
+switches can stand in for the log, as they do for the lease. An heir already waits for a switch of every majority to have the
+fence, so asking those what they saw adds no wait.
 
 **Measured**, one run each on real processes, seed 1, on a machine that was busy with other work. Every verdict was a
 pass but for the two fills that were meant to reach a refusal. NAT only, except in `owner-faults`.
@@ -32,8 +33,8 @@ flow runs no new code, and a worker's turn gains a look at an empty set.
 - UDP and echoes are refused as before. That wait is not about ports: an old flow would pass for a new one.
 - A slot opens at 37.5% of its ports, and the first to get there opens all of its worker's. It never closes but by
   a death. A tier that has once used a third of its pool is back to resting whole slots.
-- After a second death within the 120 s, the heir rests the whole slot, as it does after any death of an earlier heir within the first 132 s of a
-  new coordinator.
+- After a second death within the 120 s, the heir rests the whole slot, as it does after any death of an earlier heir within the
+  first 132 s of a new coordinator.
 - An attacker has one bit less of a port to guess while its slot keeps to its home.
 
 **Only reasoned about.**
@@ -53,7 +54,8 @@ port from a half that an owner dead for less than the rest has touched. One ordi
 ports to spill, and all from 10¹² on have. With the switches never told of a spill (`--defect hide-spills`), 11 of 400
 of those fail.
 
-Each rule was then taken out in turn, over 2,000 such seeds. Trusting a half that still rests failed 45; needing no
-switch to vouch for a dead owner, 53; needing only one, 2; spilling without the switches' answer, 4. No seed noticed a hand-over of a spilling
-slot, or a destination that spills before its flip, so each has a script in `crates/sim/tests/races/ports.rs` that fails without its
-rule. Nothing notices if a worker takes "open" from an older lineage's entry in its table: that check rests on reasoning.
+Each rule was then taken out in turn, over 2,000 such seeds. Trusting a half that still rests failed 45; needing no switch to
+vouch for a dead owner, 53; needing only one, 2; spilling without the switches' answer, 4. No seed noticed a hand-over of a
+spilling slot, or a destination that spills before its flip, so each has a script in `crates/sim/tests/races/ports.rs` that fails
+without its rule. Nothing notices if a worker takes "open" from an older lineage's entry in its table: that check rests on
+reasoning.

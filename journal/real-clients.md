@@ -1,7 +1,8 @@
 # Judging real clients by a capture
 
-[The test with real clients](../docs/real-clients.md) sends the kernel's own TCP through a tier. TCP hides loss and reordering, so matching hashes prove little. The test therefore compares captures: each flow's
-packets, less the fields that translation changes, must leave the tier in just the sequence in which they entered.
+[The test with real clients](../docs/real-clients.md) sends the kernel's own TCP through a tier. TCP hides loss and reordering, so
+matching hashes prove little. The test therefore compares captures: each flow's packets, less the fields that translation changes,
+must leave the tier in just the sequence in which they entered.
 
 The difficulty is to keep the kernel's own faults out of it. These were reasoned about in advance, and the test was
 not run without the precautions.

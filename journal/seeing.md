@@ -27,8 +27,8 @@ and after, and judges only slots that stood still; the client asks again for the
 does not know it yet could still misjudge. It notices if any worker has a newer table, which leaves the time until its
 successor's first flip.
 
-A search for a flow could hash its way to one slot if given both ends, but a private address alone can be anywhere. So `ferry flow` reads every record too. One walk over them serves
-both commands, and also finds a flow that is in the wrong slot.
+A search for a flow could hash its way to one slot if given both ends, but a private address alone can be anywhere. So
+`ferry flow` reads every record too. One walk over them serves both commands, and also finds a flow that is in the wrong slot.
 
 Measured: over a million records a step of a check (512 records) takes 18 µs at the median and 55 µs at p99, and a step
 of a search (2,048) takes 38 and 82 µs. Through `scenarios/watch.toml`, with 400,000 flows, six operations and two kills,

@@ -23,7 +23,8 @@ with only the packet threads raised, etcd starved and a rescale took 3 s instead
 threads have filled a core for 950 ms, Linux gives the core to the others for 50 ms. Every operation that lasted
 longer than that, with a compiler running beside it, had a 50 ms stall at 0.95 s. We first blamed page faults.
 
-**Datagrams.** There are 12,800 links from a switch to a worker. Each sends a datagram every `linger`, the time that a packet may wait for others, whatever the packet rate. On 32 slow cores:
+**Datagrams.** There are 12,800 links from a switch to a worker. Each sends a datagram every `linger`, the time that a packet may
+wait for others, whatever the packet rate. On 32 slow cores:
 
 | linger | worker + switch, ns a packet | worst delay in an operation | slowest operation |
 | --- | --- | --- | --- |
@@ -35,15 +36,15 @@ A longer wait gives the shorter tail. That is a fact about a shared machine and 
 scenario runner that sets it, from the links and the cores, and the tier's own default stays at 8 ms at most.
 Acknowledgements went from one in three bundles to one in six, and a gap in the numbers is now acknowledged at once.
 
-**The rescale's own cost.** A profile showed 15.5 cores busy at rest and 30 during an operation, and little of the
-difference was copying. It was waking: a table change to all 264 nodes every 16 ms, each switch then scanning its
-store; 1,700 small parts of installs a second from each source; and each part's timer cutting short its worker's nap, the sleep in which packets gather. Changes
-now go out a quarter as often, except the last; parts grow with `linger`; and a timer ends only a nap that is half
-over. The worst delay went from 130 ms to about 60, and the scenario passed.
+**The rescale's own cost.** A profile showed 15.5 cores busy at rest and 30 during an operation, and little of the difference was
+copying. It was waking: a table change to all 264 nodes every 16 ms, each switch then scanning its store; 1,700 small parts of
+installs a second from each source; and each part's timer cutting short its worker's nap, the sleep in which packets gather.
+Changes now go out a quarter as often, except the last; parts grow with `linger`; and a timer ends only a nap that is half over.
+The worst delay went from 130 ms to about 60, and the scenario passed.
 
-**A window that was too small.** A switch may have only one window of bytes on its way to a worker. Windows were sized so that all 200 switches' fitted a worker's socket, 128 KiB each. Across
-real machines at 25 Mpps packets fell 11 s behind: by arithmetic, the hottest flow alone needs four times that. With
-1 MiB it was 0.94 s. An overflow costs only resends, so the floor is now 1 MiB.
+**A window that was too small.** A switch may have only one window of bytes on its way to a worker. Windows were sized so that all
+200 switches' fitted a worker's socket, 128 KiB each. Across real machines at 25 Mpps packets fell 11 s behind: by arithmetic, the
+hottest flow alone needs four times that. With 1 MiB it was 0.94 s. An overflow costs only resends, so the floor is now 1 MiB.
 
 ## What did not help
 
@@ -83,8 +84,9 @@ A real host has the same trap, so keep the log off one whose cores the packet th
 
 ## Stalls that are not the tier's
 
-The scenario `doubled-and-shuffled`, of `make corners`, once held a packet for 68 ms, which looked like the longest wait for a resend. It was not: no worker
-leaves a packet to be resent in that scenario, and its own reordering adds about 15 ms. On Linux 6.18, beside ordinary work, even a
-thread of real-time priority 50 that mostly sleeps waited up to 50 ms for its core, about twice a second on eight cores. The runs that
-failed there had a runner 18 to 51 ms late. At ordinary priority, eight at a time on an otherwise idle machine, 159 runs
-of 160 passed. The other had a delay of 137 ms. We did not catch its cause, but a later probe saw one core of that machine stop for 132 ms.
+The scenario `doubled-and-shuffled`, of `make corners`, once held a packet for 68 ms, which looked like the longest wait for a
+resend. It was not: no worker leaves a packet to be resent in that scenario, and its own reordering adds about 15 ms. On Linux
+6.18, beside ordinary work, even a thread of real-time priority 50 that mostly sleeps waited up to 50 ms for its core, about twice
+a second on eight cores. The runs that failed there had a runner 18 to 51 ms late. At ordinary priority, eight at a time on an
+otherwise idle machine, 159 runs of 160 passed. The other had a delay of 137 ms. We did not catch its cause, but a later probe saw
+one core of that machine stop for 132 ms.

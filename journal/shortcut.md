@@ -10,9 +10,10 @@ ICMP errors, searched the index twice, and asked at each step about SYNs, closed
 
 ## The choice
 
-Nearly every packet is data or an acknowledgement in an established flow, and comes in its turn to a slot that is not moving.
-So the worker guesses the record from the packet's addresses and ports, prefetches it, and tries a path that knows only that case.
-If anything is unusual it changes nothing, and the packet takes the long way, which no longer needs to be fast. It is TCP's header prediction.
+Nearly every packet is data or an acknowledgement in an established flow, and comes in its turn to a slot that is not moving. So
+the worker guesses the record from the packet's addresses and ports, prefetches it, and tries a path that knows only that case. If
+anything is unusual it changes nothing, and the packet takes the long way, which no longer needs to be fast. It is TCP's header
+prediction.
 
 Two paths can disagree, so they share the window check, the rewrite and the checksums. A property test and the fuzzer
 run both on the same packet and compare the bytes and the slot. The short one trusts the switch on the IP checksum and on fragments,
@@ -34,8 +35,8 @@ We expected the second row to win, since it should hide each wait behind other p
 not retire until its page walk ends, and the processor can run only about one packet past it. Back to back, the walks overlap each other.
 
 In `throughput` itself, with the kernel, single runs: 243 before, 150 to 157 with the third row and 136 to 137 with the last.
-Letting a worker read packets for 250 µs in one turn, in place of 100, gave 128 and 133, and 600 µs gave 136 and 156. A worker now takes 300 µs, unless it is in a move.
-[performance.md](../docs/performance.md) has the final figures.
+Letting a worker read packets for 250 µs in one turn, in place of 100, gave 128 and 133, and 600 µs gave 136 and 156. A worker now
+takes 300 µs, unless it is in a move. [performance.md](../docs/performance.md) has the final figures.
 
 What is left, in a run at 148 ns: the short way 28%, prefetching 20%, the kernel's two copies 10%, the rest of the kernel about 20%,
 reading bundles 5%, our own copies 4%, the long way 4%, and authenticating the bundles 3%.

@@ -7,9 +7,10 @@ and coordinator, with real slots and packets, on one thread, with a seeded netwo
     cargo run --bin simulate seeds 100000
     cargo run --bin simulate replay 3532 --detail messages
 
-A run starts a small tier, and strikes it with faults for 3 to 9 leases, while an operator keeps starting, replacing and cancelling operations. Then the tier is
-healed, and must settle, complete an operation, open a connection in every slot, and account for every packet. From seed 10⁹ on the operator also does
-*chores*, such as SIGTERM and changes of configuration, and from 10¹² on the tier has few ports. A seed's run changes with the code, so those below are of their day.
+A run starts a small tier, and strikes it with faults for 3 to 9 leases, while an operator keeps starting, replacing and
+cancelling operations. Then the tier is healed, and must settle, complete an operation, open a connection in every slot, and
+account for every packet. From seed 10⁹ on the operator also does *chores*, such as SIGTERM and changes of configuration, and from
+10¹² on the tier has few ports. A seed's run changes with the code, so those below are of their day.
 
 The first run of 100,000 seeds took 1.8 billion steps and 26 minutes of CPU on a loaded machine. It reached each of
 the 42 rare situations that we count, its *branches*, in at least 455 seeds, and two seeds failed: defects 8 and 9 below.
@@ -17,14 +18,16 @@ the 42 rare situations that we count, its *branches*, in at least 455 seeds, and
 ## Choices
 
 - *Our own event loop.* turmoil and madsim simulate a Tokio runtime, and the machines have none (reasoned).
-- *A rightful owner, not a comparison of workers.* The simulator works out who should own each slot. That changes only when the log names an heir or a source releases,
-  and no other worker may be willing to serve the slot. That fails at the first wrong step, and not only if two overlap.
+- *A rightful owner, not a comparison of workers.* The simulator works out who should own each slot. That changes only when the
+  log names an heir or a source releases, and no other worker may be willing to serve the slot. That fails at the first wrong
+  step, and not only if two overlap.
 - *Excuses are chained.* A loss is excused only by its switch's crash or its slot's heir; an heir only by an expiry;
   a fence only by faults that could part that worker from both the leader and the switches. Three runs in ten strike
   only the control plane or only the switches, so that few excuses apply.
-- *Aimed faults.* Some faults wait for a given moment of a move, and strike a node when it has sent only part of that turn's output. That was not enough: in 20,000
-  seeds a packet of an old lineage met a worker in 22, and a leader that believed a fenced source survived 6,000.
-  With six scripted series of several faults each, the first is reached in about 500 and the second is caught within 300.
+- *Aimed faults.* Some faults wait for a given moment of a move, and strike a node when it has sent only part of that turn's
+  output. That was not enough: in 20,000 seeds a packet of an old lineage met a worker in 22, and a leader that believed a fenced
+  source survived 6,000. With six scripted series of several faults each, the first is reached in about 500 and the second is
+  caught within 300.
 
 ## Defects of the machines
 

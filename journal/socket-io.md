@@ -63,9 +63,10 @@ own. Its RSS is 10.5–11.1 MB, the rest being the binary's and the C library's 
 
 ## Dead connections
 
-TCP's back-off can keep a connection silent for as long again as the cut lasted. So a connection is closed after
-2.5 s without an acknowledgement, with keep-alives each second, and dialed afresh. After ten cuts of 0.5–15 s, made
-with a packet filter, messages flowed again 0.16–1.06 s after the healing. Connections to coordinators were [later made quicker](stranded-workers.md#getting-back-in-touch).
+TCP's back-off can keep a connection silent for as long again as the cut lasted. So a connection is closed after 2.5 s without an
+acknowledgement, with keep-alives each second, and dialed afresh. After ten cuts of 0.5–15 s, made with a packet filter, messages
+flowed again 0.16–1.06 s after the healing. Connections to coordinators were [later made
+quicker](stranded-workers.md#getting-back-in-touch).
 
-A dead peer must not hold up datagrams for the others either. With an MTU of 1,500, a third of each batch going to a neighbour that never answers and a third to no route, all
-15,000 datagrams for the live peer arrived, and the slowest call took 0.4 ms.
+A dead peer must not hold up datagrams for the others either. With an MTU of 1,500, a third of each batch going to a neighbour
+that never answers and a third to no route, all 15,000 datagrams for the live peer arrived, and the slowest call took 0.4 ms.

@@ -19,10 +19,10 @@ So freeing alone does little. The other options were only reasoned about.
 - *Free and trim on a timer.* A steady switch would fault its working set in again each time.
 - *Another allocator.* It would not free what we hold on to, and changes every node for the sake of one.
 
-**Chosen.** Every 3 s a link frees the spares that nothing has taken since last time, which costs the packet path one `min`
-a bundle. Once a MiB has been freed, the switch shrinks its outgoing buffers and has the heap trimmed. The first version trimmed on the
-packet thread. At the rate above, a few full stores would have stopped that thread for longer than a move may pause, so trimming has a thread of its own.
-A packet can still wait for the allocator's lock, if it needs a new buffer just then.
+**Chosen.** Every 3 s a link frees the spares that nothing has taken since last time, which costs the packet path one `min` a
+bundle. Once a MiB has been freed, the switch shrinks its outgoing buffers and has the heap trimmed. The first version trimmed on
+the packet thread. At the rate above, a few full stores would have stopped that thread for longer than a move may pause, so
+trimming has a thread of its own. A packet can still wait for the allocator's lock, if it needs a new buffer just then.
 
-**Workers** were left alone. What they hold is bounded by the move buffer, and the audit then found them flat, though [they crept too](instance-memory.md). A drained worker's
-heap keeps the room of its flows, which the next fill uses.
+**Workers** were left alone. What they hold is bounded by the move buffer, and the audit then found them flat, though [they crept
+too](instance-memory.md). A drained worker's heap keeps the room of its flows, which the next fill uses.

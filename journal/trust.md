@@ -7,9 +7,9 @@ second, most of them small.
 
 ## Datagrams
 
-Each is *sealed* with 32 bytes: version, sender, counter, and an AES-GMAC tag over the payload. There is a key for each
-direction between two *lives*, derived with HKDF from `fabric.secret`, which all switches and instances share, the tier's id, and both ends' names and
-incarnations. So a datagram is good for one receiver only, dies with either end's life, and needs no handshake.
+Each is *sealed* with 32 bytes: version, sender, counter, and an AES-GMAC tag over the payload. There is a key for each direction
+between two *lives*, derived with HKDF from `fabric.secret`, which all switches and instances share, the tier's id, and both ends'
+names and incarnations. So a datagram is good for one receiver only, dies with either end's life, and needs no handshake.
 
 | option | why not, or why | |
 | --- | --- | --- |
