@@ -19,10 +19,10 @@ live. A late switch is now passed over only if both the leader and the worker he
 
 **What the simulator found.** With SIGTERM among the things that its operator does, 1 of the first 4,000 seeds paused a packet for
 68 ms with only the control plane at fault. A worker had been filled just after it joined, the leader had died before the switches
-heard of it, and so nobody could renew its lease. Any scale could have met this; refilling at once makes it likely. Moves now wait
-until a majority of switches knows the newcomer. We first waived that wait if the leader could not reach a majority, which was a
-wrong guess: 3 of 8,000 seeds still failed, with the leader cut off from the switches. Now it is waived only if no worker reports
-a majority either.
+heard of it, and so nobody could renew its lease. Any scale could have met this; refilling at once makes it likely. Moves were
+made to wait until a majority of switches knew the newcomer. We first waived that wait if the leader could not reach a majority,
+which was a wrong guess: 3 of 8,000 seeds still failed, with the leader cut off from the switches. The wait went when switches
+began to [renew a worker that they do not know yet](stranded-workers.md#a-worker-that-is-too-new-for-a-switch).
 
 **Restoring.** A restored log used to hand out again the epochs and incarnations that followed the backup, and with them the
 [keys](trust.md) that are derived from incarnations. Only the instruction to stop every node made that safe. Counting restores in

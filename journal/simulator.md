@@ -102,8 +102,7 @@ So it is not clean. No seed had two owners, or a packet doubled, reordered or re
   never warns that its store is filling, the old check and the new fail the same one seed of 60,000.
 
 Later, 50512 fenced an heir with no fault to explain it. That worker had heard nothing from the leader since before the switches joined.
-A spare is now an heir only if it knows the switches, and they know it, as for a move. Two scripted races show it.
-[One case is left](stranded-workers.md#still-open).
+A spare is now an heir only if it knows the switches, and they [need not know it](stranded-workers.md#a-worker-that-is-too-new-for-a-switch). Two scripted races show it.
 
 Each branch was reached in this many seeds:
 

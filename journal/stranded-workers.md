@@ -55,8 +55,24 @@ From the end of a cut until the leader had heard every node of `ferry up`, one r
 The price is that a round trip between nodes must be under 0.4 s, and that four losses in a row cost a handshake. Connections between
 workers keep the longer limit: only a move waits on them, and they do fill their windows.
 
-## Still open
+## A worker that is too new for a switch
 
-A spare is an heir only once most switches know it, unless no worker has such a majority. Then it has only the leader's lease, and is fenced if
-it loses the leader too. That is better than leaving the slots with nobody, but the simulator calls it an unexplained fence. Of 100,000 seeds with
-chores, 1000029768 and 1000088913 fail so: in each, one of two switches was cut off from the coordinators when the heir joined.
+Of 100,000 seeds with chores, 1000029768 and 1000088913 fenced an heir that was alive, with no fault between it and any switch. In each,
+one of two switches was cut off from the coordinators when the heir joined, and so refused it a lease. When the heir lost the leader
+too, it had none. The simulator was right: we promise that faults of the coordinators alone end no flow. The options were only reasoned about.
+
+- *Name no such heir.* A dead owner's slots would have nobody for as long as one switch of two is cut off.
+- *Do not fence it.* Its flows would stand still until a cut healed, which breaks the same promise.
+- **Let the switch renew it.** What a switch must refuse is a life that it knows to be fenced. It had also been refusing those that it
+  had not yet heard of. An incarnation is the version that first lists it, so the table tells them apart. The request now says where to answer.
+
+That is safe because an expiry counts only switches that have the fence. A table with the fence is newer than the life, so such a
+switch renews it no more. It dates its last renewal no sooner than when it first listed the worker, or, if it never did, at its report
+of the fence. Both come after every renewal that it gave unlisted. The model's switch has always renewed until it had the fence: the code was stricter, to no purpose.
+
+The switch keeps no record for such a worker, so a long cut costs it no memory. But it must not vouch for one that told it of a spill, on the
+word of an earlier request that arrives late. One number covers that: the newest life that said "spilling" while unlisted. At worst an heir rests
+both halves where it might have rested one.
+
+The leader used to keep moves and heirs waiting until most switches knew a newcomer, unless no worker had such a majority. The exception was
+this hole, and the rule is now gone. A worker must still know the switches, and a switch that has never joined renews nobody.

@@ -123,10 +123,10 @@ impl Tier {
         if self.coordinator.is_none() {
             let head = Head { index: 1, ..Head::default() };
             self.elect(Reply::Read { head, snapshot: None, batches: vec![founding()] });
-            // No move starts until the switch and the destination are known to have the table.
+            // No move starts until the destination is known to have the table, and none settles until the switch is.
             let version = LEDGER.table.version;
             let switch = News::Switch { version, silent: Vec::new(), fences: Vec::new() };
-            let worker = News::Worker { version, asked_at: self.now, leased: true, backed: true };
+            let worker = News::Worker { version, asked_at: self.now, leased: true };
             for (from, news) in [(SWITCH, switch), (WORKERS[1], worker)] {
                 let what = Message::Report(Report::Member(PEERS[from].incarnation, news));
                 self.message(Sent { from, to: LEADER, what });

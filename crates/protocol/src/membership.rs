@@ -83,6 +83,10 @@ impl Membership {
         Some((Peer { incarnation, ..switch }, member.applicant.address))
     }
 
+    pub fn address(&self) -> SocketAddr {
+        self.applicant.address
+    }
+
     pub fn threads(&self) -> u64 {
         self.applicant.threads.into()
     }

@@ -45,7 +45,7 @@ pub enum Header {
     /// To a switch. `mark` is the highest that has arrived from it.
     Acks { mark: u64 },
     /// To a switch: a request for a lease, and whether it has one that is being renewed. `spilling` says that
-    /// the worker may use ports that the log does not know of. The version of its table follows.
+    /// the worker may use ports that the log does not know of. The version of its table follows, and its address.
     Ask { at: Time, leased: bool, spilling: bool },
     /// From a switch: the lease that was asked for then.
     Lease { asked_at: Time },

@@ -62,8 +62,6 @@ pub enum News {
         version: Version,
         asked_at: Time,
         leased: bool,
-        /// Whether a majority of the switches renew it.
-        backed: bool,
     },
     /// The changes that came follow `missed`, and this node has only `version`.
     Behind {

@@ -181,6 +181,11 @@ impl Table {
         self.members.get(&peer.node).filter(|member| member.incarnation == peer.incarnation)
     }
 
+    /// Whether that life is over. One that joined after this version is not listed either, but may be alive.
+    pub fn has_fenced(&self, owner: Owner) -> bool {
+        Version::from(owner.incarnation.0) <= self.version && self.member(owner).is_none()
+    }
+
     /// The workers that are not fenced.
     pub fn workers(&self) -> impl Iterator<Item = (Owner, &Member)> {
         self.members.iter().filter_map(|(node, member)| match *node {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ferry_wire::api::{Operation, OperationId, Outcome};
 use ferry_wire::log::{Abort, Move, Record};
-use ferry_wire::table::{Table, Version};
+use ferry_wire::table::Table;
 use ferry_wire::{Epoch, NodeId, Owner, SlotId, Time};
 
 use super::fleet::{Fleet, needed};
@@ -42,9 +42,6 @@ struct Plan {
     legs: Vec<Leg>,
     /// A stale plan starts no more moves, and is made again once its open ones have closed.
     stale: bool,
-    /// The version in which its last worker joined, until the switches are seen to have it. Before
-    /// that, the worker's lease would end with the leader.
-    newcomer: Option<Version>,
 }
 
 /// All that goes from one worker to another, a move at a time: so a hand-over never queues behind an install.
@@ -157,7 +154,6 @@ impl Course {
             };
             self.plan = Some(Plan {
                 legs: fleet.plan(&workers)?.into_iter().map(leg).collect(),
-                newcomer: workers.iter().map(|worker| worker.incarnation.0.into()).max(),
                 workers,
                 stale: false,
             });
@@ -199,10 +195,6 @@ impl Course {
 
 impl Plan {
     fn start_moves(&mut self, now: Time, ledger: &Ledger, watch: &Watch, records: &mut Vec<Record>) {
-        self.newcomer.take_if(|&mut joined| watch.switches_back(now, joined, ledger));
-        if self.newcomer.is_some() {
-            return;
-        }
         let mut busy = BTreeMap::<Owner, u32>::new();
         for leg in self.legs.iter().filter(|leg| leg.open.is_some()) {
             [leg.source, leg.destination]

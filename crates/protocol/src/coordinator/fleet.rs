@@ -19,7 +19,6 @@ use crate::planner::{self, Item};
 pub type Transfers = BTreeMap<(Owner, Owner), Vec<SlotId>>;
 
 pub struct Fleet<'a> {
-    now: Time,
     ledger: &'a Ledger,
     watch: &'a Watch,
     pub instances: BTreeMap<InstanceId, Instance>,
@@ -60,7 +59,7 @@ impl<'a> Fleet<'a> {
             instance.leaving |= ledger.leaving.contains(&owner);
             instance.slots += ledger.holdings.get(&owner).copied().unwrap_or(0);
         }
-        Self { now, ledger, watch, instances }
+        Self { ledger, watch, instances }
     }
 
     fn serves(&self, id: InstanceId) -> bool {
@@ -195,18 +194,14 @@ impl<'a> Fleet<'a> {
     }
 
     /// Who inherits: the instances that serve or, if none is left, as many spares as served last. Like
-    /// a move's destination, a spare must know the switches and be known to them. Those that are leaving,
-    /// and have not been emptied, come after all others.
+    /// a move's destination, a spare must know the switches. Those that are leaving, and
+    /// have not been emptied, come after all others.
     pub fn heirs(&self) -> Vec<Owner> {
         let reachable = || self.instances.values().filter(|instance| instance.reachable && !instance.leaving);
         let mut heirs: Vec<_> = reachable().filter(|instance| instance.slots > 0).collect();
         if heirs.is_empty() {
             let listed = self.ledger.switches_listed();
-            let is_known =
-                |owner: &Owner| self.watch.switches_back(self.now, owner.incarnation.0.into(), self.ledger);
-            let spares = reachable().filter(|spare| {
-                self.have_version(&spare.workers, listed) && spare.workers.iter().all(is_known)
-            });
+            let spares = reachable().filter(|spare| self.have_version(&spare.workers, listed));
             heirs.extend(spares.take(self.ledger.operations.back().map_or(1, |last| last.instances.into())));
         }
         if heirs.is_empty() {

@@ -42,7 +42,6 @@ struct Contact {
     /// For a worker, whether it last said that it has a lease, and if not, since when it has been sent them.
     leased: bool,
     deaf_since: Option<Time>,
-    backed: bool,
 }
 
 impl Watch {
@@ -57,9 +56,9 @@ impl Watch {
                 contact.silent.clone_from(silent);
                 contact.fences.clone_from(fences);
             }
-            News::Worker { version, leased, backed, .. } => {
+            News::Worker { version, leased, .. } => {
                 contact.version = contact.version.max(version);
-                (contact.leased, contact.backed) = (leased, backed);
+                contact.leased = leased;
                 contact.deaf_since.take_if(|_| leased);
             }
             News::Load(ref loads) => {
@@ -86,7 +85,6 @@ impl Watch {
             fences: Vec::new(),
             leased: false,
             deaf_since: None,
-            backed: false,
         };
         let contact = self.contacts.entry(of.node).or_insert_with(new);
         if contact.incarnation != of.incarnation {
@@ -127,17 +125,6 @@ impl Watch {
     pub fn is_settled(&self, now: Time, ledger: &Ledger) -> bool {
         let pace = ledger.pace();
         !self.switches_without(ledger.placed, ledger).any(|id| self.is_worth_waiting_for(now, id, &pace))
-    }
-
-    /// Whether a worker that joined in this version can count on the switches as much as any other can:
-    /// a majority know of it, or there is no majority to be had.
-    pub fn switches_back(&self, now: Time, joined: Version, ledger: &Ledger) -> bool {
-        let (switches, pace) = (ledger.table.config.switches, ledger.pace());
-        let is_backed = |contact: &Contact| contact.backed && now - contact.heard_at < pace.silence();
-        let late: Vec<_> = self.switches_without(joined, ledger).collect();
-        usize::from(switches) >= late.len() + majority(switches)
-            || !late.into_iter().any(|id| self.is_worth_waiting_for(now, id, &pace))
-                && !self.contacts.values().any(is_backed)
     }
 
     /// The switches in the table that may have an older one than `version`.

@@ -46,8 +46,8 @@ pub struct Link {
     pub heard_at: Time,
     /// The time of the owner's latest request for a lease, and whether it was spilling.
     pub last_ask: Option<(Time, bool)>,
-    /// When the owner's lease was last renewed. At first it is the link's own start, since an earlier life
-    /// of the switch may have renewed until then.
+    /// When the owner's lease was last renewed. At first it is the link's own start, since the switch, or an
+    /// earlier life of it, may have renewed until then.
     pub renewed_at: Time,
     /// When the table was first seen without the owner.
     pub fenced_at: Option<Time>,

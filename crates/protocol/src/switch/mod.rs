@@ -56,6 +56,8 @@ struct Life {
     busy: BTreeSet<u16>,
     /// For each heir, the version in which this switch last saw it inherit.
     heirs: BTreeMap<Owner, Version>,
+    /// The newest life that has said "spilling" while it was too new for the table, and so had no link.
+    spilled_unlisted: Incarnation,
     /// What goes to workers besides bundles.
     notes: Datagrams<(Peer, SocketAddr)>,
     flush_at: Time,
@@ -219,6 +221,7 @@ impl Life {
             link_of: BTreeMap::new(),
             busy: BTreeSet::new(),
             heirs: BTreeMap::new(),
+            spilled_unlisted: Incarnation(0),
             notes: Datagrams::default(),
             flush_at: Time::ZERO,
             report_at: Time::ZERO,
@@ -285,16 +288,19 @@ impl Life {
                 }
             }
             Header::Ask { at, leased, spilling } => {
-                // Only a worker that the table lists has an address: this is where a fence bites.
-                if let Some(link) = own_link.map(|link| &mut self.links[link])
-                    && let Some(address) = link.address
-                {
+                let (version, address) = read_value(body)?;
+                if membership.table().has_fenced(from) {
+                    return Ok(());
+                }
+                if let Some(link) = own_link.map(|link| &mut self.links[link]) {
                     link.heard_at = if leased { now } else { link.heard_at };
                     link.renewed_at = now;
                     link.last_ask = link.last_ask.max(Some((at, spilling)));
-                    self.notes.push((from.into(), address), |out| Header::Lease { asked_at: at }.write(out));
-                    self.tell_heir((from, address), read_value(body)?, membership.table());
+                } else if spilling {
+                    self.spilled_unlisted = self.spilled_unlisted.max(from.incarnation);
                 }
+                self.notes.push((from.into(), address), |out| Header::Lease { asked_at: at }.write(out));
+                self.tell_heir((from, address), version, membership.table());
             }
             Header::Word => {
                 let (epoch, progress) = read_value(body)?;
@@ -396,6 +402,9 @@ impl Life {
                 Origin { switch: self.id, incarnation: self.incarnation, link: index as u16, bundle: 0 };
             self.links.push(Link::new(owner, first, now));
         }
+        // If this life may have said "spilling" already, no request may pass for a later one than that.
+        self.links[index].last_ask =
+            (owner.incarnation <= self.spilled_unlisted).then_some((Time::NEVER, true));
         self.link_of.insert(owner, index as u16);
         index as u16
     }

@@ -125,7 +125,6 @@ impl Lease {
                 version: membership.version(),
                 asked_at: now,
                 leased,
-                backed: self.is_backed(now),
             });
             if spilling {
                 membership.tell_coordinators(News::Spilling);
@@ -143,9 +142,8 @@ impl Lease {
         while let Some(switch) = self.due.pop_first() {
             let life = Peer { node: NodeId::Switch(switch), incarnation: self.greeted_by[switch.index()] };
             if let Some(to) = membership.path_to(life) {
-                out.push(to, |out| {
-                    Header::Ask { at: now, leased, spilling }.write_with(&membership.version(), out)
-                });
+                let asker = (membership.version(), membership.address());
+                out.push(to, |out| Header::Ask { at: now, leased, spilling }.write_with(&asker, out));
             }
         }
         self.ask_leader_at.min(self.ask_switches_at)

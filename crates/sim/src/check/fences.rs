@@ -67,7 +67,7 @@ impl Checker {
         }
         self.branches.reach(Branch::FencedAlive);
         let Troubles { lost_switches, lost_leader, badly_started, .. } = &self.troubles;
-        // A bad start may cost a spare its life, but never a flow: slots go to those that the switches know.
+        // A bad start may cost a spare its life, but never a flow: slots go to those that know the switches.
         let is_spare = !self
             .ledger
             .holdings

@@ -221,3 +221,21 @@ fn nor_is_one_that_the_switches_do_not_know() {
         .expect_of(&["inherited"], s(3), &["log: inherited e2: [0, 1] by 2.0"])
         .end();
 }
+
+/// The only spare joins while one of two switches is cut off from the coordinators. It inherits, and loses them too.
+#[test]
+fn a_switch_renews_an_heir_that_joined_after_its_last_table() {
+    let mut setup = Setup::plain(2);
+    (setup.config.switches, setup.threads) = (2, vec![1; 2]);
+    let mut script = Script::with(setup);
+    script
+        .now(&[SWITCHES[1]], cut(&COORDINATORS), s(60))
+        .now(&[B], Harm::Crash, ms(10))
+        .skip(s(1))
+        .now(&[A], Harm::Crash, s(60))
+        .expect_of(&["serves"], s(5), &[SERVES])
+        .now(&[B], cut(&COORDINATORS), s(60))
+        .expect(s(10), &[]);
+    assert!(!script.reached(Branch::LeaseLapsedUnfenced));
+    script.end();
+}

@@ -1,0 +1,98 @@
+//! Whom a switch gives a lease, and what it says of them once they are fenced.
+
+use std::time::Duration;
+
+use ferry_protocol::{Ledger, Machine, Outbox, Switch};
+use ferry_wire::datagram::Header;
+use ferry_wire::log::Record;
+use ferry_wire::message::{Fence, Message, News, Order, Report};
+use ferry_wire::table::Applicant;
+use ferry_wire::{ConfigFile, CoordinatorId, NodeId, Owner, SwitchId, Time, WorkerId};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A switch, and a worker that has joined since the switch's table.
+struct Bench {
+    ledger: Ledger,
+    switch: Switch,
+    applicant: Applicant,
+    worker: Owner,
+    now: Time,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let address = "127.0.0.1:1".parse().unwrap();
+        let applicant = Applicant { nonce: 0, address, threads: 1, formats: ferry_flows::FORMATS };
+        let ledger = Ledger::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        let switch = Switch::new(SwitchId(0), applicant, 1);
+        let mut bench = Self { ledger, switch, applicant, worker: Owner::default(), now: Time::ZERO };
+        bench.ledger.apply(&Record::Joined { node: NodeId::Switch(SwitchId(0)), applicant }, 0);
+        bench.send_table();
+        bench.ledger.apply(&Record::Joined { node: NodeId::Worker(WorkerId(0)), applicant }, 0);
+        bench.worker = bench.ledger.table.workers().next().unwrap().0;
+        bench
+    }
+
+    /// What the switch sends, a second after its last input.
+    fn turn(&mut self, input: impl FnOnce(&mut Switch, Time)) -> Outbox {
+        let mut out = Outbox::default();
+        self.now = self.now + SECOND;
+        input(&mut self.switch, self.now);
+        self.switch.poll(self.now, &mut out);
+        out
+    }
+
+    fn send_table(&mut self) -> Outbox {
+        let order = Message::Order(Order::Table(Box::new(self.ledger.table.clone())));
+        self.turn(|switch, now| switch.handle_message(now, NodeId::Coordinator(CoordinatorId(0)), order))
+    }
+
+    /// Whether the request that the worker made in this second is granted.
+    fn ask(&mut self, second: u32, spilling: bool) -> bool {
+        let (at, worker, mut ask) = (Time::ZERO + SECOND * second, self.worker.into(), Vec::new());
+        let asker = (self.ledger.table.version, self.applicant.address);
+        Header::Ask { at, leased: true, spilling }.write_with(&asker, &mut ask);
+        let out = self.turn(|switch, now| switch.handle_datagram(now, worker, &ask));
+        out.datagrams.iter().any(|(to, answer)| {
+            to == (worker, asker.1) && Header::read(answer).unwrap().0 == Header::Lease { asked_at: at }
+        })
+    }
+
+    /// Returns what the switch reports of the fence.
+    fn fence(&mut self) -> Option<Fence> {
+        self.ledger.apply(&Record::Fenced { owner: self.worker }, 0);
+        self.send_table().messages.into_iter().find_map(|(.., message)| match message {
+            Message::Report(Report::Member(_, News::Switch { mut fences, .. })) => fences.pop(),
+            _ => None,
+        })
+    }
+}
+
+#[test]
+fn a_worker_that_is_too_new_for_the_table_is_renewed_until_the_table_has_its_fence() {
+    let mut bench = Bench::new();
+    assert!(bench.ask(1, false));
+    assert!(bench.fence().is_none(), "with no age given, the leader waits a whole lease");
+    assert!(!bench.ask(2, false));
+}
+
+#[test]
+fn such_a_renewal_is_dated_when_the_worker_was_listed() {
+    let mut bench = Bench::new();
+    assert!(bench.ask(1, false));
+    bench.send_table();
+    assert_eq!(bench.fence().unwrap().unrenewed_for, SECOND);
+    assert!(!bench.ask(2, false));
+}
+
+#[test]
+fn a_late_request_does_not_hide_that_such_a_worker_was_spilling() {
+    for spilling in [false, true] {
+        let mut bench = Bench::new();
+        assert!(bench.ask(2, spilling));
+        bench.send_table();
+        assert!(bench.ask(1, false));
+        assert_eq!(bench.fence().unwrap().vouched, !spilling);
+    }
+}
