@@ -208,18 +208,22 @@ fn a_spare_that_does_not_know_the_switches_is_no_heir() {
         .end();
 }
 
-/// B starts again while one of two switches is cut off from the coordinators, so only the leader renews its lease.
+/// B starts again while one of two switches is cut off from the coordinators, so that switch does not list it.
 #[test]
-fn nor_is_one_that_the_switches_do_not_know() {
+fn one_that_the_switches_do_not_know_is_an_heir_and_needs_no_leader() {
     let mut setup = Setup::plain(2);
     setup.config.switches = 2;
-    Script::with(setup)
+    let mut script = Script::with(setup);
+    script
         .now(&[SWITCHES[1]], cut(&COORDINATORS), s(60))
         .now(&[B], Harm::Crash, ms(10))
         .skip(s(1))
         .now(&[A], Harm::Crash, s(60))
-        .expect_of(&["inherited"], s(3), &["log: inherited e2: [0, 1] by 2.0"])
-        .end();
+        .expect_of(&["inherited"], s(3), &[INHERITED])
+        .now(&COORDINATORS, Harm::Crash, s(60))
+        .expect(s(10), &[]);
+    assert!(!script.reached(Branch::LeaseLapsedUnfenced));
+    script.end();
 }
 
 /// The only spare joins while one of two switches is cut off from the coordinators. It inherits, and loses them too.
