@@ -5,6 +5,9 @@ use std::time::Duration;
 use ferry_wire::Config;
 use ferry_wire::datagram::ENVELOPE_BYTES;
 
+/// A shorter interruption leaves no backlog to speak of.
+pub const STALL: Duration = Duration::from_millis(50);
+
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
     pub lease: Duration,

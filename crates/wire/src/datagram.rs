@@ -38,8 +38,8 @@ pub enum Malformed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Header {
     /// From a switch. `mark` counts the bytes that it has sent to this worker. With no runs it is a
-    /// probe, which asks for acks at once.
-    Bundle { mark: u64, strain: Strain },
+    /// probe, which asks for acks at once. `unanswered` says that the worker has long owed the switch one.
+    Bundle { mark: u64, strain: Strain, unanswered: bool },
     /// From a worker that no longer owns the packets' slots. It passes on a switch's strain.
     Forwarded { strain: Strain },
     /// To a switch. `mark` is the highest that has arrived from it.
@@ -124,7 +124,9 @@ fn split<T: FromBytes + Immutable + KnownLayout + Unaligned>(bytes: &[u8]) -> Re
 impl Header {
     pub fn write(self, out: &mut Vec<u8>) {
         let (kind, flag, value) = match self {
-            Self::Bundle { mark, strain } => (1, strain as u8, mark),
+            Self::Bundle { mark, strain, unanswered } => {
+                (if unanswered { 11 } else { 1 }, strain as u8, mark)
+            }
             Self::Forwarded { strain } => (2, strain as u8, 0),
             Self::Acks { mark } => (3, 0, mark),
             Self::Ask { at, leased, spilling } => {
@@ -145,7 +147,7 @@ impl Header {
         let (flag, value) = (raw.flag != 0, raw.value.get());
         let strain = [Strain::None, Strain::Pressed, Strain::Surging][usize::from(raw.flag.min(2))];
         let header = match raw.kind {
-            1 => Self::Bundle { mark: value, strain },
+            1 | 11 => Self::Bundle { mark: value, strain, unanswered: raw.kind == 11 },
             2 => Self::Forwarded { strain },
             3 => Self::Acks { mark: value },
             4 | 6 => Self::Ask { at: Time::from_nanos(value), leased: flag, spilling: raw.kind == 6 },
@@ -268,7 +270,7 @@ mod tests {
 
     fn bundle() -> Vec<u8> {
         let mut payload = Vec::new();
-        Header::Bundle { mark: 1 << 40, strain: Strain::Surging }.write(&mut payload);
+        Header::Bundle { mark: 1 << 40, strain: Strain::Surging, unanswered: true }.write(&mut payload);
         ORIGIN.write_run(&mut payload, |out| LABEL.write_entry(out, b"packet"));
         payload
     }
@@ -277,7 +279,7 @@ mod tests {
     fn a_bundle_reads_back() {
         let payload = bundle();
         let (header, mut body) = Header::read(&payload).unwrap();
-        assert_eq!(header, Header::Bundle { mark: 1 << 40, strain: Strain::Surging });
+        assert_eq!(header, Header::Bundle { mark: 1 << 40, strain: Strain::Surging, unanswered: true });
         let (origin, mut entries) = Origin::read_run(&mut body).unwrap();
         assert_eq!(origin, ORIGIN);
         assert_eq!(Label::read_entry(&mut entries), Ok((LABEL, &b"packet"[..])));

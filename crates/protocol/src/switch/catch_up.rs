@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use ferry_wire::Time;
 
-/// A shorter interruption leaves no backlog to speak of.
-pub const STALL: Duration = Duration::from_millis(50);
-/// After a longer one, the worker is told to hand nothing over. Hosts stall for less than this so often that
+use crate::pace::STALL;
+
+/// After a stall this long, the worker is told to hand nothing over. Hosts stall for less than this so often that
 /// among hundreds of switches there might never be a calm moment.
 const LONG_STALL: Duration = Duration::from_millis(250);
 /// How long the backlog of slots that have moved may keep their new owner's other slots waiting.

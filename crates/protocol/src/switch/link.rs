@@ -17,10 +17,10 @@ use ferry_wire::{Owner, Peer, Time};
 use prefetch_index::prefetch_index;
 
 use super::Counts;
-use super::catch_up::{CatchUp, STALL};
+use super::catch_up::CatchUp;
 use super::spares::Spares;
 use crate::Datagrams;
-use crate::pace::Pace;
+use crate::pace::{Pace, STALL};
 
 /// How long a packet that may have arrived is left to be held, forwarded or overtaken, beyond batching.
 const PATIENCE: Duration = Duration::from_millis(4);
@@ -276,7 +276,7 @@ impl Link {
         }
     }
 
-    /// What a silent worker is sent would pile up in its socket, and leave in one burst when it wakes.
+    /// What a silent worker is sent is likely to be lost, or to go stale in its socket.
     pub fn may_send(&self, now: Time, pace: &Pace) -> bool {
         self.mark - self.arrived < pace.window_bytes
             && now >= self.catch_up.next_at
@@ -321,7 +321,7 @@ impl Link {
         } else {
             Strain::None
         };
-        Header::Bundle { mark: self.mark, strain }
+        Header::Bundle { mark: self.mark, strain, unanswered: self.is_silent_for(STALL, turn.now, turn.pace) }
     }
 }
 

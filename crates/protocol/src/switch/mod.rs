@@ -21,10 +21,9 @@ use ferry_wire::table::{Applicant, Table, Version};
 use ferry_wire::{Epoch, Incarnation, NodeId, Owner, Peer, Side, SlotId, SwitchId, Time};
 use prefetch_index::prefetch_index;
 
-use self::catch_up::STALL;
 use self::link::{Link, Turn};
 use crate::membership::{Changed, Heard, Membership};
-use crate::pace::Pace;
+use crate::pace::{Pace, STALL};
 use crate::tally::Tally;
 use crate::{Counter, Datagrams, Machine, Outbox, SHRINK_EVERY};
 

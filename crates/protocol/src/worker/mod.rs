@@ -29,7 +29,7 @@ use self::slots::Slots;
 use crate::machine::SHORT_STRIDE;
 use crate::membership::{Changed, Heard, Membership};
 use crate::moves::{Destination, Party, Source};
-use crate::pace::Pace;
+use crate::pace::{Pace, STALL};
 use crate::tally::Tally;
 use crate::{Counter, Datagrams, Machine, Outbox, SHRINK_EVERY};
 
@@ -70,6 +70,8 @@ struct State {
     acks: Acks,
     /// Answers to the questions that switches have passed on.
     words: Datagrams<(Peer, SocketAddr)>,
+    /// When this worker last ran again after a stall of its own.
+    woke_at: Time,
     /// No chore is done before this.
     chores_at: Time,
     tick_at: Time,
@@ -132,6 +134,9 @@ impl Worker {
 
     fn life(&mut self, now: Time) -> Option<Life<'_>> {
         let state = self.state.as_mut()?;
+        if now >= state.cx.now + STALL {
+            state.woke_at = now;
+        }
         state.cx.now = now;
         state.destination.forget_state = self.forget_state;
         Some(Life { now, state, membership: &mut self.membership, counts: &mut self.counts })
@@ -155,6 +160,7 @@ impl Worker {
             forwards: Forwards::default(),
             acks: Acks::new(config.switches),
             words: Datagrams::default(),
+            woke_at: Time::ZERO,
             chores_at: Time::ZERO,
             tick_at: Time::ZERO,
             measure_at: Time::ZERO,
@@ -422,7 +428,7 @@ impl Life<'_> {
             }
             // To the switches, a worker without a lease is one that is not there.
             _ if !self.state.lease.holds(now) => {}
-            (Header::Bundle { mark, strain }, NodeId::Switch(switch)) => {
+            (Header::Bundle { mark, strain, unanswered }, NodeId::Switch(switch)) => {
                 let delay = if body.is_empty() || strain == Strain::Pressed {
                     Duration::ZERO
                 } else {
@@ -432,7 +438,10 @@ impl Life<'_> {
                 self.state.acks.arrived(now, (switch, from.incarnation), bytes, delay, &pace);
                 self.counts.bundles += 1;
                 self.relieve(strain);
-                self.gather(body, now + delay)?;
+                // These have piled up in the socket. Left to the switch, they come again at the pace of a backlog.
+                if !(unanswered && now - self.state.woke_at < STALL) {
+                    self.gather(body, now + delay)?;
+                }
             }
             (Header::Forwarded { strain }, NodeId::Worker(_)) => {
                 self.relieve(strain);

@@ -78,3 +78,17 @@ fn no_slot_is_handed_over_while_a_long_backlog_may_still_be_queued_beyond_its_ow
     script.wait(s(2)).end();
     assert!(script.reached(Branch::Flipped));
 }
+
+#[test]
+fn what_piled_up_in_a_frozen_workers_socket_is_spread_out_too() {
+    let mut script = Script::new();
+    script.now(&[A], Harm::Freeze, ms(400)).wait(ms(100)).flood(100).wait(ms(290));
+    let mut processed_after = |span| {
+        let mut nodes = script.wait(span).world.nodes.iter();
+        nodes.find(|node| A == node.id.into()).unwrap().counters().get("packets_total")
+    };
+    let totals: Vec<_> = (0..60).map(|_| processed_after(ms(1))).collect();
+    assert!(totals.windows(2).all(|pair| pair[1] - pair[0] < 40), "{totals:?}");
+    assert!(totals[59] - totals[0] > 100, "{totals:?}");
+    script.end();
+}
