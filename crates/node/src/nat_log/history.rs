@@ -182,11 +182,14 @@ impl History {
 
     pub fn at(&self, time: SystemTime) -> Verdict {
         let suspects = self.slot.map_or(0..self.slots_in_tier, |slot| slot.0..slot.0.saturating_add(1));
-        let changed = self.changes.iter().map(|&(at, _)| at).rfind(|&at| at <= time);
+        let holding = self.holding_at(time);
+        // A holder is known only as of its own opening. If another flow has freed the port since, lines are missing.
+        let last_change = self.changes.iter().map(|&(at, _)| at).rfind(|&at| at <= time);
+        let changed = holding.map_or(last_change, |holding| holding.from);
         let unheard_of = SlotHistory::default();
         let gaps = suspects
             .flat_map(|slot| self.slots.get(&SlotId(slot)).unwrap_or(&unheard_of).gaps(changed, time));
-        Verdict { holding: self.holding_at(time), gaps: merge(gaps.collect()) }
+        Verdict { holding, gaps: merge(gaps.collect()) }
     }
 
     fn holding_at(&self, time: SystemTime) -> Option<Holding> {
@@ -201,7 +204,6 @@ impl History {
         for &(at, change) in earlier {
             match change {
                 Change::Opened(flow) => holder = Some((flow, Some(at))),
-                // A frozen worker that wakes may free a port that its heir has since handed out.
                 Change::Freed(flow) => _ = holder.take_if(|holder| holder.0 == flow),
                 Change::Emptied => holder = None,
             }

@@ -112,6 +112,13 @@ fn lost_entries_and_damage_are_gaps() {
 }
 
 #[test]
+fn a_holder_is_not_certain_once_another_flow_has_freed_its_port() {
+    let first_hour = file(&[(1, took(1, true)), (10, opened(1)), (20, has(&[SLOT], 0))]);
+    let third_hour = file(&[(40, has(&[SLOT], 0)), (50, freed(2)), (99, Entry::Alive)]);
+    assert_eq!(ask(&[&first_hour, &third_hour], 60), "1 10.. Unknown, gap 20..40");
+}
+
+#[test]
 fn a_full_queue_keeps_no_worker_waiting_and_the_log_says_what_it_lost() {
     let (queue, entries) = mpsc::sync_channel(2);
     let mut recorder = Recorder::new(queue, Arc::default());
