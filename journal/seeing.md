@@ -42,6 +42,13 @@ waits for. What makes that honest is that the files also say which slots the wor
 nothing is missing. A death, a full queue, a torn file and a file that nobody copied then all look alike to the reader:
 a stretch of time that no log speaks for.
 
+A later reading found three ways to a wrong answer that was given as certain, and each is now a test. A worker that was
+frozen or cut off went on saying that nothing was missing while its heir had the slots, which hid the heir's gaps. One that
+woke to a legacy that had already passed to the next heir logged the slot as emptied, under that heir's flows. So without a
+lease a worker's entries now wait, and a fence drops them. Counting them as lost would be simpler, but every brief lapse would
+then leave a gap. And the reader took any freeing of a port as a moment at which its state was known, even when that was not the
+flow that it took for the holder.
+
 Measured in the same run: 789,514 entries of 178 bytes, none lost. For 150 random ports `ferry who` agreed with what
 `ferry flow` had shown at the time, 33 of them held.
 

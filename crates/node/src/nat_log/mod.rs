@@ -53,6 +53,7 @@ enum Entry {
         slots: Vec<SlotId>,
     },
     /// All the worker's slots, `of` how many, and the number of entries that are missing before this one.
+    /// A fenced worker has none of none, as of its lease's end.
     Has {
         slots: Vec<SlotId>,
         of: u32,

@@ -1,6 +1,10 @@
 //! The NAT log's part on a worker's thread. It never waits: what the queue has no room for is counted.
+//!
+//! Once its lease has lapsed, a worker cannot tell whether an heir has its slots. So its entries wait, as its
+//! packets do, for the next lease or for the fence.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -30,6 +34,9 @@ pub struct Recorder {
     pub troubles: Arc<Troubles>,
     slots: BTreeSet<SlotId>,
     held: BTreeMap<Epoch, Vec<SlotId>>,
+    leased_until: Time,
+    /// The entries since then.
+    unleased: Vec<(Time, Entry)>,
     /// Entries that the log does not yet say are missing. While there are any, nothing else is queued.
     lost: u64,
     alive_at: Time,
@@ -64,12 +71,13 @@ impl Recorder {
     }
 
     pub(super) fn new(queue: SyncSender<(Time, Entry)>, troubles: Arc<Troubles>) -> Self {
-        let (slots, held) = Default::default();
         Self {
             queue,
             troubles,
-            slots,
-            held,
+            slots: BTreeSet::new(),
+            held: BTreeMap::new(),
+            leased_until: Time::ZERO,
+            unleased: Vec::new(),
             lost: 0,
             alive_at: Time::ZERO,
             list_at: Time::ZERO,
@@ -89,7 +97,7 @@ impl Recorder {
         for PortNote { at, slot, flow, opened } in notes {
             self.send(at, if opened { Entry::Opened { slot, flow } } else { Entry::Freed { slot, flow } });
         }
-        if now < self.alive_at {
+        if now < self.alive_at || now >= self.leased_until {
             return;
         }
         self.alive_at = now + ALIVE_EVERY;
@@ -105,11 +113,11 @@ impl Recorder {
 
     fn follow(&mut self, at: Time, event: &Event) {
         match *event {
-            Event::Joined { .. } | Event::Fenced => {
-                self.slots.clear();
-                self.held.clear();
-                (self.alive_at, self.list_at) = (Time::ZERO, Time::ZERO);
+            Event::Leased { until } => {
+                self.leased_until = until;
+                mem::take(&mut self.unleased).into_iter().for_each(|(at, entry)| self.enqueue(at, entry));
             }
+            Event::Fenced => self.end_life(at),
             Event::Serving { epoch, ref slots, inherited } => {
                 self.slots.extend(slots);
                 self.send(at, Entry::Took { epoch, slots: slots.clone(), inherited });
@@ -125,11 +133,33 @@ impl Recorder {
         }
     }
 
-    fn send(&mut self, at: Time, entry: Entry) {
-        if self.lost > 0 || self.queue.try_send((at, entry)).is_err() {
-            self.lost += 1;
-            self.troubles.lost.fetch_add(1, Relaxed);
+    fn end_life(&mut self, at: Time) {
+        if !mem::take(&mut self.slots).is_empty() {
+            self.enqueue(at.min(self.leased_until), Entry::Has { slots: Vec::new(), of: 0, lost: 0 });
         }
+        (self.held, self.unleased) = Default::default();
+        (self.leased_until, self.alive_at, self.list_at) = (Time::ZERO, Time::ZERO, Time::ZERO);
+    }
+
+    fn send(&mut self, at: Time, entry: Entry) {
+        if at < self.leased_until {
+            self.enqueue(at, entry);
+        } else if self.unleased.len() < QUEUED_ENTRIES {
+            self.unleased.push((at, entry));
+        } else {
+            self.count_loss();
+        }
+    }
+
+    fn enqueue(&mut self, at: Time, entry: Entry) {
+        if self.lost > 0 || self.queue.try_send((at, entry)).is_err() {
+            self.count_loss();
+        }
+    }
+
+    fn count_loss(&mut self) {
+        self.lost += 1;
+        self.troubles.lost.fetch_add(1, Relaxed);
     }
 }
 

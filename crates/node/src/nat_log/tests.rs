@@ -118,15 +118,74 @@ fn a_holder_is_not_certain_once_another_flow_has_freed_its_port() {
     assert_eq!(ask(&[&first_hour, &third_hour], 60), "1 10.. Unknown, gap 20..40");
 }
 
+fn at(seconds: u64) -> Time {
+    Time::ZERO + Duration::from_secs(seconds)
+}
+
+/// The file of a worker that has a turn at each of these times, with these events and notes.
+fn recorded(turns: &[(u64, &[Event], Option<PortNote>)]) -> String {
+    let (queue, entries) = mpsc::sync_channel(100);
+    let mut recorder = Recorder::new(queue, Arc::default());
+    for &(now, events, note) in turns {
+        let events: Vec<_> = events.iter().map(|event| (at(now), event.clone())).collect();
+        recorder.record(at(now), &events, note.into_iter(), 1);
+    }
+    file(&Vec::from_iter(entries.try_iter().map(|(at, entry)| ((at - Time::ZERO).as_secs(), entry))))
+}
+
+fn note(seconds: u64, opened: bool) -> Option<PortNote> {
+    Some(PortNote { at: at(seconds), slot: SLOT, flow: flow(1), opened })
+}
+
+fn leased(until: u64) -> Event {
+    Event::Leased { until: at(until) }
+}
+
+fn inherited(epoch: u32) -> Event {
+    Event::Serving { epoch: Epoch(epoch), slots: vec![SLOT], inherited: true }
+}
+
+#[test]
+fn a_worker_that_has_lost_its_lease_does_not_speak_for_its_heir() {
+    let cut_off = recorded(&[
+        (1, &[leased(20), inherited(1)], None),
+        (10, &[], note(10, true)),
+        (50, &[], note(50, false)),
+        (70, &[Event::Fenced], None),
+        (80, &[leased(99)], None),
+    ]);
+    assert_eq!(ask(&[&cut_off], 45), "1 10.. Unknown, gap 20..45");
+    assert_eq!(ask(&[&cut_off], 60), "1 10.. Unknown, gap 20..60");
+}
+
+#[test]
+fn an_heir_that_wakes_too_late_does_not_empty_the_slot() {
+    let frozen =
+        recorded(&[(1, &[leased(20)], None), (50, &[inherited(2)], None), (51, &[Event::Fenced], None)]);
+    let next_heir = file(&[(25, took(3, true)), (40, opened(2)), (99, Entry::Alive)]);
+    assert_eq!(ask(&[&frozen, &next_heir], 60), "2 40.. Unknown");
+}
+
+#[test]
+fn a_lease_that_lapses_and_is_renewed_leaves_no_gap() {
+    let late = recorded(&[
+        (1, &[inherited(1)], None),
+        (2, &[leased(20)], None),
+        (10, &[], note(10, true)),
+        (30, &[], note(30, false)),
+        (50, &[leased(99)], None),
+    ]);
+    assert_eq!([5, 25, 45].map(|time| ask(&[&late], time)), ["nobody", "1 10..30 Freed", "nobody"]);
+}
+
 #[test]
 fn a_full_queue_keeps_no_worker_waiting_and_the_log_says_what_it_lost() {
     let (queue, entries) = mpsc::sync_channel(2);
     let mut recorder = Recorder::new(queue, Arc::default());
-    let at = |seconds| Time::ZERO + Duration::from_secs(seconds);
     let notes =
         |count| (0..count).map(|client| PortNote { at: at(0), slot: SLOT, flow: flow(client), opened: true });
     let drain = || entries.try_iter().map(|(_, entry)| entry).collect::<Vec<_>>();
-    recorder.record(at(0), &[], notes(5), 1);
+    recorder.record(at(0), &[(at(0), leased(99))], notes(5), 1);
     assert_eq!(drain(), [opened(0), opened(1)]);
 
     let serving = Event::Serving { epoch: Epoch(2), slots: vec![SLOT], inherited: false };
