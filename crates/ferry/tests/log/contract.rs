@@ -148,6 +148,7 @@ async fn a_backup_fills_an_empty_log_and_no_other() {
 
     old.read_from(0).await;
     new.read_from(0).await;
+    assert!(!succeeds("backup", &new) && !file.exists(), "an empty log was saved");
     assert!(succeeds("backup", &old));
     assert!(!succeeds("restore", &old));
     assert!(succeeds("restore", &new));

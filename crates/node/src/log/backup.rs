@@ -49,6 +49,7 @@ pub async fn save(options: &Options) -> Result<u64> {
     else {
         bail!("the log answered a read as if it were a write");
     };
+    ensure!(head.index > 0, "--log: it is empty, so there is nothing to save; keep the last backup");
     let snapshot = snapshot.map(|Snapshot { index, bytes }| (index, bytes));
     let body = ferry_wire::encode(&Backup { taken_unix_us: unix_us()?, head, snapshot, batches });
     let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&options.file);
