@@ -39,11 +39,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         println!("These instances would be replaced: {}", print::list(&roll.left));
         return Ok(ExitCode::SUCCESS);
     }
-    let mut terminal = Terminal { client: &client, restart: args.restart };
+    let mut terminal = Terminal { client: &client, restart: args.restart, resumable: args.resume };
     for (done, &id) in (1..).zip(&roll.left) {
         // Not a refusal, whatever the cause: things may have changed by now.
         roll.replace(id, args.join_within, &mut terminal).map_err(|error| {
-            anyhow!("stopped at instance {id}: {error:#}; `ferry roll --resume` carries on")
+            let advice = if terminal.resumable {
+                "`ferry roll --resume` carries on"
+            } else {
+                "`ferry roll` begins again"
+            };
+            anyhow!("stopped at instance {id}: {error:#}; {advice}")
         })?;
         println!("Instance {id} is replaced: {done} of {}.", roll.left.len());
     }
@@ -53,10 +58,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
 struct Terminal<'a> {
     client: &'a Client,
     restart: Option<String>,
+    /// Whether the log has an operation of this roll. Until then, `--resume` would find an earlier roll.
+    resumable: bool,
 }
 
 impl Attendant for Terminal<'_> {
     fn follow(&mut self, operation: &Operation) -> Result<Operation> {
+        self.resumable = true;
         let ended = operation::follow(self.client, operation)?;
         print::operation(&mut io::stdout(), &ended)?;
         Ok(ended)

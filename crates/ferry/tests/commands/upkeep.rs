@@ -59,6 +59,24 @@ fn a_roll_stops_at_the_first_failure_and_resumes_there() {
 }
 
 #[test]
+fn a_roll_that_never_got_going_is_not_taken_for_the_one_before() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = start(&shell, 1, 1);
+    for id in [1, 0] {
+        let line = if id == 1 { "roll --restart false" } else { "roll --resume --restart false" };
+        shell.fails(line, 1, "`ferry roll --resume` carries on");
+        tier.terminate(instance(id), PATIENCE).unwrap();
+        tier.restart(instance(id), Disk::Kept).unwrap();
+        tier.wait_until_joined(PATIENCE).unwrap();
+    }
+    shell.fails("roll --resume", 2, "the last roll has nothing left to do");
+
+    // One instance cannot be drained.
+    tier.terminate(instance(0), PATIENCE).unwrap();
+    shell.fails("roll --restart false", 1, "`ferry roll` begins again");
+}
+
+#[test]
 fn the_only_instance_says_why_it_does_not_exit() {
     let (_turn, shell) = (take_turn(), Shell::new());
     let tier = start(&shell, 1, 1);

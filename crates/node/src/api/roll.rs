@@ -49,6 +49,10 @@ impl<'a> Roll<'a> {
         let (began, size, current) =
             last.ok_or(Error::Rejected("--resume: no recent operation was part of a roll".into()))?;
         let mut roll = Self::new(client, began, size, &client.status()?);
+        if roll.left.is_empty() && roll.is_replaced(current)? && !roll.is_short()? {
+            let reason = "--resume: the last roll has nothing left to do; begin another without it";
+            bail!(Error::Rejected(reason.into()));
+        }
         roll.left.retain(|&id| id != current);
         roll.left.insert(0, current);
         Ok(roll)
@@ -77,7 +81,7 @@ impl<'a> Roll<'a> {
             ensure!(Instant::now() < deadline, "no new process has joined as instance {id} in {patience:?}");
             std::thread::sleep(POLL_EVERY);
         }
-        if self.client.status()?.serving() < self.size {
+        if self.is_short()? {
             self.achieve(Goal::Fill(id), attendant)?;
         }
         Ok(())
@@ -90,6 +94,10 @@ impl<'a> Roll<'a> {
     fn is_replaced(&self, id: InstanceId) -> Result<bool> {
         let instances = self.client.status()?.instances;
         Ok(instances.iter().any(|instance| instance.id == id && instance.ready && !self.is_old(instance)))
+    }
+
+    fn is_short(&self) -> Result<bool> {
+        Ok(self.client.status()?.serving() < self.size)
     }
 
     fn achieve(&self, goal: Goal, attendant: &mut impl Attendant) -> Result<()> {
