@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
+use ferry_node::BadOptions;
 use ferry_wire::survey::{Conflict, Survey};
 use indicatif::HumanCount;
 
@@ -12,7 +13,7 @@ use crate::target::Target;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exit codes:\n  0  no conflict\n  1  a conflict\n  3  none found, but some slots could not be checked"
+    after_help = "Exit codes:\n  0  no conflict\n  1  a conflict\n  2  bad input\n  3  none found, but some slots could not be checked"
 )]
 pub struct Args {
     #[command(flatten)]
@@ -22,7 +23,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let survey = args.target.client()?.audit()?;
+    // Any other error would exit with 1, which is an answer here.
+    let survey = args.target.client().map_err(BadOptions)?.audit()?;
     args.format.print(&survey, print_audit)?;
     Ok(ExitCode::from(match (survey.conflicts.is_empty(), survey.unseen.is_empty()) {
         (false, _) => 1,

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
+use ferry_node::BadOptions;
 use ferry_wire::survey::{FoundFlow, Phase, Survey, Wanted};
 
 use crate::print::{self, Format};
@@ -13,7 +14,7 @@ use crate::target::Target;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exit codes:\n  0  found\n  1  no such flow\n  3  not found, but some slots could not be searched"
+    after_help = "Exit codes:\n  0  found\n  1  no such flow\n  2  bad input\n  3  not found, but some slots could not be searched"
 )]
 pub struct Args {
     /// The flow's private or public address, or that of a VIP's client or backend.
@@ -28,7 +29,8 @@ pub struct Args {
 }
 
 pub fn run(Args { address, remote, format, target }: Args) -> Result<ExitCode> {
-    let survey = target.client()?.find(Wanted { address, remote })?;
+    // Any other error would exit with 1, which is an answer here.
+    let survey = target.client().map_err(BadOptions)?.find(Wanted { address, remote })?;
     format.print(&survey, print_flows)?;
     Ok(ExitCode::from(match (survey.flows.is_empty(), survey.unseen.is_empty()) {
         (false, _) => 0,

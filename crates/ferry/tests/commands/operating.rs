@@ -84,6 +84,13 @@ fn a_node_with_a_bad_option_says_which() {
 }
 
 #[test]
+fn a_tier_that_was_never_asked_is_not_said_to_lack_a_flow_or_to_have_a_conflict() {
+    let shell = Shell::new();
+    shell.fails("flow 10.0.0.1:5000", 2, "ferry up");
+    shell.fails("audit --api 127.0.0.1:1 --keys .", 2, "viewer.token");
+}
+
+#[test]
 fn a_bad_file_starts_nothing() {
     let shell = Shell::new();
     for (text, saying) in [
