@@ -10,7 +10,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use ferry_node::{BadOptions, api, config_file, coordinator, instance, log, switch};
+use ferry_node::{BadInput, api, coordinator, instance, log, switch};
 
 /// Moves live NAT and load-balancer flows between instances, with no packet lost, doubled or reordered.
 #[derive(Parser)]
@@ -132,8 +132,7 @@ fn exit_code(error: &anyhow::Error) -> u8 {
     match error.downcast_ref() {
         Some(api::Error::Unreachable(_)) => 3,
         Some(api::Error::Rejected(_) | api::Error::Denied(_)) => 2,
-        None if error.is::<ferry_wire::ConfigError>() || error.is::<config_file::BadFile>() => 2,
-        None if error.is::<BadOptions>() => 2,
+        None if error.is::<ferry_wire::ConfigError>() || error.is::<BadInput>() => 2,
         None => 1,
     }
 }

@@ -21,7 +21,7 @@ use crate::hooks::Hooks;
 use crate::keys::{self, Keys, Role};
 use crate::log::Store;
 use crate::metrics::{self, Endpoint};
-use crate::{BadOptions, config_file, health, member, sys};
+use crate::{BadInput, config_file, health, member, sys};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -62,9 +62,9 @@ pub fn run(options: Options) -> Result<()> {
     let node = NodeId::Coordinator(id);
     let setup = Setup {
         node,
-        keys: Keys::load(&options.keys, Role::Coordinator).context("--keys").map_err(BadOptions)?,
+        keys: Keys::load(&options.keys, Role::Coordinator).context("--keys").map_err(BadInput)?,
         hooks: Hooks::connect(options.lab.as_deref(), node.into())?,
-        listener: Some(listen(address).map_err(BadOptions)?),
+        listener: Some(listen(address).map_err(BadInput)?),
         coordinators: Vec::new(),
         sockets: None,
     };

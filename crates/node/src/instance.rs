@@ -19,7 +19,7 @@ use crate::keys::{self, Role};
 use crate::member::{self, Member};
 use crate::metrics::{self, Endpoint};
 use crate::nat_log::Recorder;
-use crate::{BadOptions, sys};
+use crate::{BadInput, sys};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -46,7 +46,7 @@ pub fn run(options: Options) -> Result<()> {
     let terminated = Signals::new([SIGTERM])?;
     let instance = InstanceId(options.id);
     let member = Member::new(options.member, Role::Instance, Process::Instance(instance), options.workers)
-        .map_err(BadOptions)?;
+        .map_err(BadInput)?;
     // All ports are taken before any worker asks to join, so that a bad option fences no predecessor.
     let ids = (0..options.workers).map(|thread| WorkerId::new(instance, thread));
     let nat_log = |id| options.nat_log.as_ref().map(|dir| Recorder::start(dir, id)).transpose();
@@ -55,7 +55,7 @@ pub fn run(options: Options) -> Result<()> {
     let metrics = Endpoint::bind(&options.metrics)?;
     let (mut vitals, mut troubles, mut workers) = (Vec::new(), Vec::new(), Vec::new());
     let (ended, ends) = mpsc::sync_channel(options.workers.into());
-    for (id, (setup, applicant), nat_log) in opened.map_err(BadOptions)? {
+    for (id, (setup, applicant), nat_log) in opened.map_err(BadInput)? {
         let driver =
             Driver::new(Worker::new(id, applicant, member.coordinator_count, keys::random()), setup)?;
         vitals.push(driver.vitals());

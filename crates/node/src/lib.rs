@@ -20,10 +20,10 @@ pub mod streams;
 pub mod switch;
 pub mod sys;
 
-/// Marks an error as the fault of a command's options, so that nothing has changed.
+/// Marks an error as the fault of a command's options or files. Nothing has been changed.
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
-pub struct BadOptions(pub anyhow::Error);
+pub struct BadInput(pub anyhow::Error);
 
 /// For the parts that talk HTTP or gRPC. Nothing on the packet path is asynchronous.
 pub fn one_thread_runtime() -> std::io::Result<tokio::runtime::Runtime> {

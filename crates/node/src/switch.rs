@@ -11,7 +11,7 @@ use crate::hooks::protocol::Process;
 use crate::keys::Role;
 use crate::member::{self, Member};
 use crate::metrics::{self, Endpoint};
-use crate::{BadOptions, sys};
+use crate::{BadInput, sys};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -31,9 +31,9 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     let id = SwitchId(options.id);
     let edge = member::resolve("--edge", &options.edge).and_then(|edge| member::bind("--edge", edge));
-    let edge = edge.map_err(BadOptions)?;
-    let member = Member::new(options.member, Role::Switch, Process::Switch(id), 1).map_err(BadOptions)?;
-    let (setup, applicant) = member.open(NodeId::Switch(id), Some(edge)).map_err(BadOptions)?;
+    let edge = edge.map_err(BadInput)?;
+    let member = Member::new(options.member, Role::Switch, Process::Switch(id), 1).map_err(BadInput)?;
+    let (setup, applicant) = member.open(NodeId::Switch(id), Some(edge)).map_err(BadInput)?;
     let driver = Driver::new(Switch::new(id, applicant, member.coordinator_count), setup)?;
     Endpoint::bind(&options.metrics)?.serve(vec![driver.vitals()], |_| Ok(()))?;
     // Giving memory back takes a millisecond for every few MiB, which is too long for packets to wait.

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use ferry_node::BadOptions;
+use ferry_node::BadInput;
 use ferry_wire::survey::{Conflict, Survey};
 use indicatif::HumanCount;
 
@@ -24,7 +24,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     // Any other error would exit with 1, which is an answer here.
-    let survey = args.target.client().map_err(BadOptions)?.audit()?;
+    let survey = args.target.client().map_err(BadInput)?.audit()?;
     args.format.print(&survey, print_audit)?;
     Ok(ExitCode::from(match (survey.conflicts.is_empty(), survey.unseen.is_empty()) {
         (false, _) => 1,

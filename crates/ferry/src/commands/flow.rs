@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use ferry_node::BadOptions;
+use ferry_node::BadInput;
 use ferry_wire::survey::{FoundFlow, Phase, Survey, Wanted};
 
 use crate::print::{self, Format};
@@ -30,7 +30,7 @@ pub struct Args {
 
 pub fn run(Args { address, remote, format, target }: Args) -> Result<ExitCode> {
     // Any other error would exit with 1, which is an answer here.
-    let survey = target.client().map_err(BadOptions)?.find(Wanted { address, remote })?;
+    let survey = target.client().map_err(BadInput)?.find(Wanted { address, remote })?;
     format.print(&survey, print_flows)?;
     Ok(ExitCode::from(match (survey.flows.is_empty(), survey.unseen.is_empty()) {
         (false, _) => 0,

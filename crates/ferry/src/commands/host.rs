@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use ferry_lab::run::share;
+use ferry_node::BadInput;
 
 use crate::scenario;
 
@@ -21,14 +22,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let input = args.input.read().and_then(|(scenario, hosts)| {
-        let hosts = hosts.context("--hosts is missing; give the list that the director has")?;
-        Ok((hosts.find(&args.name)?, hosts, scenario))
-    });
-    let (host, hosts, scenario) = match input {
-        Ok(input) => input,
-        Err(error) => return Ok(scenario::bad_input(&error)),
-    };
+    let (scenario, hosts) = args.input.read().map_err(BadInput)?;
+    let hosts = hosts.context("--hosts is missing; give the list that the director has").map_err(BadInput)?;
+    let host = hosts.find(&args.name).map_err(BadInput)?;
     let interrupted = scenario::catch_signals()?;
     share::run(&scenario, &hosts, host, &args.disk, &args.input.options(&interrupted)?)?;
     Ok(ExitCode::SUCCESS)

@@ -11,6 +11,7 @@ use ferry_lab::judge::judge;
 use ferry_lab::priority::RealTime;
 use ferry_lab::report::{Report, Verdict};
 use ferry_lab::run::Options;
+use ferry_node::BadInput;
 
 use crate::scenario;
 
@@ -39,14 +40,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    let (scenario, hosts) = args.input.read().map_err(BadInput)?;
     // The report's file is opened now, so that a wrong path shows before the run and not after it.
     let create = |path| File::create(path).with_context(|| format!("--report: cannot write {path:?}"));
-    let input =
-        args.input.read().and_then(|input| Ok((input, args.report.as_ref().map(create).transpose()?)));
-    let ((scenario, hosts), file) = match input {
-        Ok(input) => input,
-        Err(error) => return Ok(scenario::bad_input(&error)),
-    };
+    let file = args.report.as_ref().map(create).transpose().map_err(BadInput)?;
     let interrupted = scenario::catch_signals()?;
     let (forget_state, start_at) = (args.forget_state, args.start_at.map(Into::into));
     let options = Options { forget_state, start_at, ..args.input.options(&interrupted)? };

@@ -11,10 +11,11 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use ferry_lab::report::Verdict;
+use ferry_node::BadInput;
 use serde_json::Value;
 
 use super::run::{EXIT_CODES, exit_code};
-use crate::scenario::{bad_input, read_scenario};
+use crate::scenario::read_scenario;
 
 #[derive(clap::Args)]
 #[command(after_help = EXIT_CODES)]
@@ -53,10 +54,7 @@ const COLUMNS: [&str; 8] =
     ["pause ms", "delay ms", "late ms", "settled s", "aborts", "deaths", "excused", "refused"];
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let runs = match list_runs(&args) {
-        Ok(runs) => runs,
-        Err(error) => return Ok(bad_input(&error)),
-    };
+    let runs = list_runs(&args).map_err(BadInput)?;
     let columns = COLUMNS.map(|column| format!("{column:>10}")).concat();
     writeln!(io::stdout(), "{:<8}{:<50}{:>10}{columns}", "verdict", "scenario", "seed")?;
     let next = AtomicUsize::new(0);

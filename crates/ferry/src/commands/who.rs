@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::SystemTime;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use ferry_node::BadInput;
 use ferry_node::nat_log::{Ending, Gap, History, Holding, Verdict};
-use ferry_wire::ConfigError;
 use humantime::format_rfc3339_millis;
 
 use crate::print::Format;
@@ -32,8 +32,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let history = History::read(&args.nat_log, args.port);
-    let verdict = history.map_err(|error| ConfigError::new("--nat-log", format!("{error:#}")))?.at(args.at);
+    let history = History::read(&args.nat_log, args.port).context("--nat-log").map_err(BadInput)?;
+    let verdict = history.at(args.at);
     args.format.print(&verdict, print_verdict)?;
     Ok(ExitCode::from(if verdict.gaps.is_empty() { u8::from(verdict.holding.is_none()) } else { 3 }))
 }

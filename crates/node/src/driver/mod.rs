@@ -24,7 +24,7 @@ use crate::keys::Keys;
 use crate::metrics::{Observer, Vitals};
 use crate::streams::Streams;
 use crate::streams::frame::Hello;
-use crate::{BadOptions, logging, sys};
+use crate::{BadInput, logging, sys};
 
 const MOST_HURRIED_TURNS: u8 = 3;
 const PUBLISH_EVERY: Duration = Duration::from_millis(250);
@@ -204,7 +204,7 @@ impl<M: Machine> Driver<M> {
                 }
                 (Event::Fenced, Some(sockets)) => sockets.seal.end_life(),
                 (Event::Refused { reason }, _) => {
-                    return Err(BadOptions(anyhow!("the tier refused {}: {reason}", self.node)).into());
+                    return Err(BadInput(anyhow!("the tier refused {}: {reason}", self.node)).into());
                 }
                 _ => {}
             }

@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use self::http::Reply;
 pub(crate) use self::sheet::Sheet;
 pub(crate) use self::vitals::{Observer, Vitals};
-use crate::{BadOptions, member};
+use crate::{BadInput, member};
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "metrics options")]
@@ -33,7 +33,7 @@ impl Endpoint {
             let address = member::resolve("--metrics", text)?;
             TcpListener::bind(address).with_context(|| member::cannot_bind("--metrics", address))
         };
-        Ok(Self(options.metrics.as_ref().map(bind).transpose().map_err(BadOptions)?))
+        Ok(Self(options.metrics.as_ref().map(bind).transpose().map_err(BadInput)?))
     }
 
     /// Speaks for these nodes from a thread of its own. `more` adds what they do not count themselves,

@@ -21,7 +21,7 @@ use tracing::{info, warn};
 use self::etcd::Etcd;
 pub use self::etcd::find as find_etcd;
 use self::plan::{Disk, Plan, Standing, plan};
-use crate::BadOptions;
+use crate::BadInput;
 use crate::keys::{Keys, Role};
 
 /// A member uses this many consecutive ports: for coordinators, for etcd's peers, and for supervisors.
@@ -95,8 +95,8 @@ fn supervisor_address(member: SocketAddr) -> SocketAddr {
 
 /// Runs until it is killed, and takes etcd with it.
 pub fn run(options: Options) -> Result<()> {
-    options.check().map_err(BadOptions)?;
-    let keys = Keys::load(&options.keys, Role::Log).context("--keys").map_err(BadOptions)?;
+    options.check().map_err(BadInput)?;
+    let keys = Keys::load(&options.keys, Role::Log).context("--keys").map_err(BadInput)?;
     let etcd = Arc::new(Etcd::new(options.clone())?);
     // One thread, because a child dies with the thread that started it.
     crate::one_thread_runtime()?.block_on(async {
