@@ -11,6 +11,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use ferry_node::{BadInput, api, coordinator, instance, log, switch};
+use ferry_wire::api::Goal;
+use ferry_wire::{ConfigError, InstanceId};
 
 /// Moves live NAT and load-balancer flows between instances, with no packet lost, doubled or reordered.
 #[derive(Parser)]
@@ -36,13 +38,28 @@ enum Command {
     /// Show the instances, the switches and the last operation.
     Status(commands::status::Args),
     /// Grow or shrink the tier to a number of instances.
-    Scale(commands::scale::Args),
+    Scale {
+        /// How many instances are to serve. The rest are spares.
+        instances: u16,
+        #[command(flatten)]
+        args: operation::Args,
+    },
     /// Empty one instance, which becomes a spare.
-    Drain(commands::drain::Args),
+    Drain {
+        /// The instance to empty, as `ferry status` lists it.
+        id: u16,
+        #[command(flatten)]
+        args: operation::Args,
+    },
     /// Give one spare its share of the flows.
-    Fill(commands::fill::Args),
+    Fill {
+        /// The spare to fill, as `ferry status` lists it.
+        id: u16,
+        #[command(flatten)]
+        args: operation::Args,
+    },
     /// Even out the load that is measured now.
-    Rebalance(commands::rebalance::Args),
+    Rebalance(operation::Args),
     /// Replace every instance in turn: drain it, wait for its new process, and fill that.
     Roll(commands::roll::Args),
     /// Stop the running operation. What has moved stays moved.
@@ -96,10 +113,10 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Up(args) => commands::up::run(args),
         Command::Down(args) => commands::down::run(args),
         Command::Status(args) => commands::status::run(args),
-        Command::Scale(args) => commands::scale::run(args),
-        Command::Drain(args) => commands::drain::run(args),
-        Command::Fill(args) => commands::fill::run(args),
-        Command::Rebalance(args) => commands::rebalance::run(args),
+        Command::Scale { instances, args } => operation::run(Goal::Scale(instances), args),
+        Command::Drain { id, args } => operation::run(Goal::Drain(InstanceId(id)), args),
+        Command::Fill { id, args } => operation::run(Goal::Fill(InstanceId(id)), args),
+        Command::Rebalance(args) => operation::run(Goal::Rebalance, args),
         Command::Roll(args) => commands::roll::run(args),
         Command::Cancel(args) => commands::cancel::run(args),
         Command::History(args) => commands::history::run(args),
@@ -132,7 +149,7 @@ fn exit_code(error: &anyhow::Error) -> u8 {
     match error.downcast_ref() {
         Some(api::Error::Unreachable(_)) => 3,
         Some(api::Error::Rejected(_) | api::Error::Denied(_)) => 2,
-        None if error.is::<ferry_wire::ConfigError>() || error.is::<BadInput>() => 2,
+        None if error.is::<ConfigError>() || error.is::<BadInput>() => 2,
         None => 1,
     }
 }

@@ -1,4 +1,4 @@
-//! What `scale`, `drain`, `fill` and `rebalance` share: plan or begin, and follow to the end.
+//! `ferry scale`, `drain`, `fill` and `rebalance`: plan an operation, or begin it and follow it to its end.
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -12,7 +12,6 @@ use crate::print::{self, Format};
 use crate::target::Target;
 
 #[derive(clap::Args)]
-#[group(id = "operation")]
 pub struct Args {
     /// Say what would move, and move nothing.
     #[arg(long)]

@@ -1,4 +1,5 @@
-//! One file a command. Each has its `Args`, and a `run` that gives the exit code.
+//! One file a command, as a rule with its `Args` and a `run` that gives the exit code. Those that only
+//! begin an operation share [`crate::operation`].
 
 pub mod audit;
 pub mod backup;
@@ -6,17 +7,13 @@ pub mod cancel;
 pub mod completions;
 pub mod config;
 pub mod down;
-pub mod drain;
-pub mod fill;
 pub mod flow;
 pub mod forget;
 pub mod history;
 pub mod host;
 pub mod keys;
-pub mod rebalance;
 pub mod roll;
 pub mod run;
-pub mod scale;
 pub mod status;
 pub mod suite;
 pub mod up;
