@@ -127,7 +127,8 @@ fn listen(address: SocketAddr) -> Result<TcpListener> {
     TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))
 }
 
-/// The API's requests that the machine has yet to answer: at most one for each open connection.
+/// The API's requests that the machine has yet to answer: at most one for each open connection, and a
+/// survey's one for each worker.
 #[derive(Clone, Default)]
 struct Waiting(Arc<Mutex<HashMap<u64, oneshot::Sender<Response>>>>);
 

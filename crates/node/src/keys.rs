@@ -227,7 +227,7 @@ fn role_params(role: Role, hosts: &[String]) -> Result<CertificateParams> {
     Ok(params)
 }
 
-fn write_private(path: &Path, text: &str) -> Result<()> {
+pub(crate) fn write_private(path: &Path, text: &str) -> Result<()> {
     let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
     file.and_then(|mut file| writeln!(file, "{}", text.trim_end()))
         .with_context(|| format!("cannot write {}", path.display()))

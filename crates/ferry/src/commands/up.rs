@@ -62,7 +62,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })?;
 
     let layout = tier.layout();
-
     let (page, prometheus) = (tier.folder().page()?, tier.folder().prometheus());
     let started = Started { dir, shape, edges: layout.edges(), apis: layout.apis(), page, prometheus };
     tier.leave_running();

@@ -77,7 +77,7 @@ impl Client {
     }
 
     /// The same, under a key that begins with `label`, by which the history shows whose it is.
-    pub fn begin_as(&self, goal: Goal, label: &str) -> Result<Operation, Error> {
+    pub(super) fn begin_as(&self, goal: Goal, label: &str) -> Result<Operation, Error> {
         self.call_as(Method::POST, "/v1/operations", Some(&goal), label)
     }
 
@@ -126,7 +126,7 @@ impl Client {
         self.survey(|slots| self.call(Method::POST, "/v1/audit", Some(&Audit { slots })))
     }
 
-    /// Asks again for the slots that were not seen, until none has been for as long as our patience lasts.
+    /// Asks again for the slots that were not seen. It gives up once it has seen no more of them for `patience`.
     fn survey(
         &self,
         ask: impl Fn(Option<BTreeSet<SlotId>>) -> Result<Survey, Error>,

@@ -23,8 +23,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::client::{Client, Error};
-pub use self::page::address as page_address;
-pub use self::server::{Question, Server};
+pub(crate) use self::page::address as page_address;
+pub(crate) use self::server::{Question, Server};
 use crate::keys::{Keys, Role};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
@@ -32,7 +32,7 @@ const IDEMPOTENCY_KEY: &str = "idempotency-key";
 const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A coordinator serves the API on the port after the one at which nodes reach it.
-pub fn address_of(coordinator: SocketAddr) -> SocketAddr {
+pub(crate) fn address_of(coordinator: SocketAddr) -> SocketAddr {
     SocketAddr::new(coordinator.ip(), coordinator.port().saturating_add(1))
 }
 

@@ -12,7 +12,7 @@ use super::process::{self, Identity};
 use super::{Layout, Share, prometheus};
 use crate::api::{self, Client};
 use crate::hooks::protocol::Process;
-use crate::keys::{Keys, Token};
+use crate::keys::{self, Keys, Token};
 
 const LAYOUT: &str = "layout.json";
 const PROCESSES: &str = "processes";
@@ -101,9 +101,7 @@ impl Folder {
             Some(share) => symlink(&share.keys, self.keys())?,
             None => Keys::generate(&self.keys(), &[layout.host.to_string()])?,
         }
-        let mut founding = OpenOptions::new();
-        std::os::unix::fs::OpenOptionsExt::mode(founding.write(true).create_new(true), 0o600);
-        founding.open(self.config())?.write_all(toml::to_string(&ConfigFile::from(config))?.as_bytes())?;
+        keys::write_private(&self.config(), &toml::to_string(&ConfigFile::from(config))?)?;
         match share.and_then(|share| share.disks.as_ref()) {
             Some(disks) => fs::create_dir_all(disks).and_then(|()| symlink(disks, self.0.join(DISKS)))?,
             None => fs::create_dir(self.0.join(DISKS))?,
