@@ -592,7 +592,7 @@ SECTIONS { .text.instance : {
 .text*._ZN10ferry_node3sys4send6Sender4send17h*
 .text*._ZN10ferry_node3sys5inbox5Inbox4fill17h*
 .text*._ZN10ferry_node3sys5inbox5Inbox6shrink17h*
-.text*._ZN10ferry_node3sys6memory15forget_start_up5unmap17h*
+.text*._ZN10ferry_node3sys6memory20unmap_start_up_pages5unmap17h*
 .text*._ZN10ferry_node3sys7address128_$LT$impl$u20$core..convert..From$LT$ferry_node..sys..address..RawAddress$GT$$u20$for$u20$core..net..socket_addr..SocketAddr$GT$4from17h*
 .text*._ZN10ferry_node4keys4Role5holds17h*
 .text*._ZN10ferry_node4seal4Seal10begin_life17h*

@@ -58,7 +58,7 @@ pub struct Driver<M> {
     /// Until then, datagrams do not wake the thread.
     nap_until: Time,
     /// How many turns in a row have left the datagrams alone in order to answer a message sooner.
-    hurried: u8,
+    hurried_turns: u8,
     publish_at: Time,
     turns: u64,
     stopped: bool,
@@ -84,7 +84,7 @@ impl<M: Machine> Driver<M> {
             requests,
             deadline: Time::ZERO,
             nap_until: Time::ZERO,
-            hurried: 0,
+            hurried_turns: 0,
             publish_at: Time::ZERO,
             turns: 0,
             stopped: false,
@@ -109,8 +109,10 @@ impl<M: Machine> Driver<M> {
             let until = sys::now() + self.machine.stride();
             let heard = self.take_messages(woken, until)?;
             // A message may be a step of a hand-over, which pauses flows. Datagrams yield to it, for a while.
-            self.hurried = if heard && self.hurried < MOST_HURRIED_TURNS { self.hurried + 1 } else { 0 };
-            if self.hurried == 0 {
+            if heard && self.hurried_turns < MOST_HURRIED_TURNS {
+                self.hurried_turns += 1;
+            } else {
+                self.hurried_turns = 0;
                 self.take_datagrams(until);
             }
             self.deadline = self.machine.poll(sys::now(), &mut self.out);
@@ -214,8 +216,11 @@ impl<M: Machine> Driver<M> {
 
     fn send(&mut self) {
         if let Some(sockets) = &mut self.sockets {
-            let hands_over = self.out.events.iter().any(|(_, event)| matches!(event, Event::Held { .. }));
-            sockets.send_egress(&self.out.egress, hands_over);
+            sockets.send_egress(&self.out.egress);
+            // A hand-over is about to go. On a device with several queues it could pass the slots' last packets.
+            if self.out.events.iter().any(|(_, event)| matches!(event, Event::Held { .. })) {
+                sockets.flush_egress();
+            }
         }
         if let Some(tap) = &mut self.tap {
             tap.network().impair_messages(sys::now(), &mut self.out.messages);

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use ferry_protocol::{Counter, Datagrams, Machine, SHRINK_EVERY};
 use ferry_wire::{NodeId, Peer, Time};
@@ -14,7 +14,7 @@ use crate::keys::FabricSecret;
 use crate::seal::{self, Rejection, Seal};
 use crate::sys::{self, Inbox, Udp};
 
-/// Sending what was read takes its time too, so the clock alone does not bound a turn.
+/// A turn reads no more than this for each microsecond that it has left, since it must send all that too.
 const TURN_BYTES_PER_US: usize = 1 << 10;
 
 /// The UDP sockets of a switch or a worker.
@@ -48,7 +48,7 @@ impl Sockets {
         fabric: Udp,
         edge: Option<Udp>,
     ) -> io::Result<Self> {
-        let unix_ns = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64;
+        let unix_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
         let (seal, inbox) = (Seal::new(secret, node, unix_ns), Inbox::new()?);
         Ok(Self {
             address,
@@ -87,12 +87,12 @@ impl Sockets {
         fabric.max(edge)
     }
 
-    pub(super) fn send_egress(&mut self, egress: &Datagrams<SocketAddr>, hands_over: bool) {
+    pub(super) fn send_egress(&mut self, egress: &Datagrams<SocketAddr>) {
         self.fabric.send(egress.iter());
-        // A device with several queues could let the hand-over pass the slots' last packets.
-        if hands_over {
-            self.fabric.flush();
-        }
+    }
+
+    pub(super) fn flush_egress(&mut self) {
+        self.fabric.flush();
     }
 
     pub(super) fn send_sealed(

@@ -22,9 +22,9 @@ pub struct Inbox {
     filled: usize,
     wanted: usize,
     /// How far into each buffer datagrams have reached since the last shrink.
-    needed: [usize; BUFFERS],
-    /// The same since its memory was last given back.
-    touched: [usize; BUFFERS],
+    needed_bytes: [usize; BUFFERS],
+    /// The same since the buffers' memory was last given back.
+    touched_bytes: [usize; BUFFERS],
 }
 
 /// What the kernel says of one buffer.
@@ -60,16 +60,23 @@ impl Inbox {
         buffers.advise(Advice::NoHugePage).ok();
         // SAFETY: an `Arrival` is all integers.
         let arrivals = unsafe { mem::zeroed() };
-        Ok(Self { buffers, arrivals, filled: 0, wanted: 2, needed: [0; BUFFERS], touched: [0; BUFFERS] })
+        Ok(Self {
+            buffers,
+            arrivals,
+            filled: 0,
+            wanted: 2,
+            needed_bytes: [0; BUFFERS],
+            touched_bytes: [0; BUFFERS],
+        })
     }
 
-    /// Forgets the last batch, and gives its memory back if under half has been needed since the last call.
+    /// Forgets the last batch, and gives the buffers' memory back if under half of it has been needed since the last call.
     pub fn shrink(&mut self) {
-        let needed = mem::take(&mut self.needed);
+        let needed = mem::take(&mut self.needed_bytes);
         self.filled = 0;
-        self.touched = array::from_fn(|buffer| self.touched[buffer].max(needed[buffer]));
-        if self.touched.iter().sum::<usize>() > BATCH_BYTES.max(2 * needed.iter().sum::<usize>()) {
-            self.touched = [0; BUFFERS];
+        self.touched_bytes = array::from_fn(|buffer| self.touched_bytes[buffer].max(needed[buffer]));
+        if self.touched_bytes.iter().sum::<usize>() > BATCH_BYTES.max(2 * needed.iter().sum::<usize>()) {
+            self.touched_bytes = [0; BUFFERS];
             // SAFETY: this zeroes the buffers, and nothing borrows them.
             unsafe { self.buffers.unchecked_advise(UncheckedAdvice::DontNeed) }.ok();
         }
@@ -120,11 +127,10 @@ impl Inbox {
         // states, which nothing else uses until the call returns.
         let filled = unsafe { libc::recvmmsg(fd, headers.as_mut_ptr(), wanted, 0, ptr::null_mut()) };
         let filled = usize::try_from(filled).map_err(|_| io::Error::last_os_error())?;
-        for ((arrival, needed), header) in
-            self.arrivals.iter_mut().zip(&mut self.needed).zip(&headers[..filled])
-        {
-            arrival.bytes = header.msg_len as usize;
-            *needed = arrival.bytes.max(*needed);
+        for (buffer, header) in headers[..filled].iter().enumerate() {
+            let bytes = header.msg_len as usize;
+            self.arrivals[buffer].bytes = bytes;
+            self.needed_bytes[buffer] = self.needed_bytes[buffer].max(bytes);
         }
         Ok(filled)
     }

@@ -32,20 +32,22 @@ pub fn keep_large_blocks_out_of_the_heap() {
     // SAFETY: it takes no pointer, and changes nothing that is allocated.
     #[cfg(target_env = "gnu")]
     unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
+        const LARGE_BLOCK_BYTES: c_int = 128 << 10;
+        libc::mallopt(libc::M_MMAP_THRESHOLD, LARGE_BLOCK_BYTES);
     }
 }
 
 /// Unmaps the code and constants of the program and its libraries, most of which only starting up needs.
 /// What is used again comes back from the page cache.
-pub fn forget_start_up() {
+pub fn unmap_start_up_pages() {
     unsafe extern "C" fn unmap(object: *mut libc::dl_phdr_info, _: usize, _: *mut c_void) -> c_int {
         // SAFETY: the loader describes an object that stays loaded during the call.
         let (base, segments, page_bytes) = unsafe {
             let segments = slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum.into());
             ((*object).dlpi_addr as usize, segments, libc::sysconf(libc::_SC_PAGESIZE) as usize)
         };
-        for segment in segments.iter().filter(|s| s.p_type == libc::PT_LOAD && s.p_flags & libc::PF_W == 0) {
+        let loaded = segments.iter().filter(|segment| segment.p_type == libc::PT_LOAD);
+        for segment in loaded.filter(|segment| segment.p_flags & libc::PF_W == 0) {
             let start = base + segment.p_vaddr as usize;
             let whole_pages = start.next_multiple_of(page_bytes)..start + segment.p_memsz as usize;
             let bytes = whole_pages.len() / page_bytes * page_bytes;

@@ -26,7 +26,7 @@ type Parts<'a> = [&'a [u8]; 2];
 pub(super) struct Sender {
     /// Datagrams of this size or more go one by one. It falls when the kernel refuses a run.
     unsegmented_from_bytes: usize,
-    pub queue: SendQueue,
+    queue: SendQueue,
 }
 
 /// Datagrams to one destination, all of one size except that the last may be shorter.
@@ -80,8 +80,12 @@ impl Sender {
         }
     }
 
+    pub fn flush(&mut self, socket: BorrowedFd<'_>) {
+        self.queue.wait(socket, 0);
+    }
+
     fn send_batch(&mut self, socket: BorrowedFd<'_>, batch: &Batch<'_>, counts: &mut UdpCounts) {
-        let (mut rest, mut waited) = (&batch.runs[..], false);
+        let (mut rest, mut flushed) = (&batch.runs[..], false);
         while let [run, ..] = rest {
             let done = match batch.transmit(socket, rest) {
                 Ok(sent) => {
@@ -89,8 +93,8 @@ impl Sender {
                     counts.bytes_sent += rest[..sent].iter().map(|run| run.bytes as u64).sum::<u64>();
                     sent
                 }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock && !waited => {
-                    self.queue.wait(socket, 0);
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock && !flushed => {
+                    self.flush(socket);
                     0
                 }
                 Err(error) if run.datagrams > 1 && may_be_about_segments(&error) => {
@@ -102,7 +106,7 @@ impl Sender {
                     1
                 }
             };
-            (rest, waited) = (&rest[done..], done == 0);
+            (rest, flushed) = (&rest[done..], done == 0);
         }
     }
 

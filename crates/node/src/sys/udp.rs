@@ -72,9 +72,9 @@ impl Udp {
         self.sender.send(self.socket.as_fd(), datagrams.into_iter(), &mut self.counts);
     }
 
-    /// Waits until what has been sent has left this host.
+    /// Waits until what has been sent has left this host, but for what is stuck, such as datagrams for a dead one.
     pub fn flush(&mut self) {
-        self.sender.queue.wait(self.socket.as_fd(), 0);
+        self.sender.flush(self.socket.as_fd());
     }
 
     /// Costs a system call.
