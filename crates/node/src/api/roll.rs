@@ -3,6 +3,7 @@
 //! It keeps nothing of its own. Its operations' keys say which roll they belong to, so the log has
 //! all that it takes to resume one, from any host.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,16 +13,37 @@ use ferry_wire::table::Version;
 
 use super::{Client, Error};
 
+const KEY_PREFIX: &str = "roll/";
 const POLL_EVERY: Duration = Duration::from_millis(25);
 
 pub struct Roll<'a> {
     client: &'a Client,
-    /// An instance that joined after this version of the table counts as replaced.
+    /// The version of the table when it began.
     began: Version,
     /// How many instances served then.
     size: usize,
+    /// Those that it had drained before it was resumed, as far as the history goes back.
+    drained: BTreeSet<InstanceId>,
     /// Those that are still to be dealt with, in order.
     pub left: Vec<InstanceId>,
+}
+
+/// One operation of some roll.
+struct Step {
+    began: Version,
+    size: usize,
+    instance: InstanceId,
+    drained: bool,
+}
+
+impl Step {
+    fn read(operation: &Operation) -> Option<Self> {
+        let mut fields = operation.key.as_deref()?.strip_prefix(KEY_PREFIX)?.split('/');
+        let (began, size) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+        let (Goal::Drain(instance) | Goal::Fill(instance)) = operation.goal else { return None };
+        let drained = operation.goal == Goal::Drain(instance) && operation.outcome == Some(Outcome::Complete);
+        Some(Self { began, size, instance, drained })
+    }
 }
 
 /// Whoever runs a roll.
@@ -35,21 +57,18 @@ pub trait Attendant {
 impl<'a> Roll<'a> {
     pub fn begin(client: &'a Client) -> Result<Self> {
         let status = client.status()?;
-        Ok(Self::new(client, status.version, status.serving(), &status))
+        Ok(Self::new(client, status.version, status.serving(), BTreeSet::new(), &status))
     }
 
     /// Carries on the last roll, with the instance that it had got to.
     pub fn resume(client: &'a Client) -> Result<Self> {
-        let read = |operation: Operation| {
-            let mut fields = operation.key.as_deref()?.strip_prefix("roll/")?.split('/');
-            let (Goal::Drain(id) | Goal::Fill(id)) = operation.goal else { return None };
-            Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?, id))
-        };
-        let last = client.history()?.operations.into_iter().rev().find_map(read);
-        let (began, size, current) =
-            last.ok_or(Error::Rejected("--resume: no recent operation was part of a roll".into()))?;
-        let mut roll = Self::new(client, began, size, &client.status()?);
-        if roll.left.is_empty() && roll.is_replaced(current)? && !roll.is_short()? {
+        let steps: Vec<_> = client.history()?.operations.iter().filter_map(Step::read).collect();
+        let &Step { began, size, instance: current, .. } =
+            steps.last().ok_or(Error::Rejected("--resume: no recent operation was part of a roll".into()))?;
+        let drained = steps.iter().filter(|step| step.began == began && step.drained);
+        let drained = drained.map(|step| step.instance).collect();
+        let mut roll = Self::new(client, began, size, drained, &client.status()?);
+        if roll.left.is_empty() && roll.has_joined(current, began)? && !roll.is_short()? {
             let reason = "--resume: the last roll has nothing left to do; begin another without it";
             bail!(Error::Rejected(reason.into()));
         }
@@ -59,8 +78,14 @@ impl<'a> Roll<'a> {
     }
 
     /// Spares go first, so that a build that cannot even start is found out where it costs nothing.
-    fn new(client: &'a Client, began: Version, size: usize, status: &Status) -> Self {
-        let mut roll = Self { client, began, size, left: Vec::new() };
+    fn new(
+        client: &'a Client,
+        began: Version,
+        size: usize,
+        drained: BTreeSet<InstanceId>,
+        status: &Status,
+    ) -> Self {
+        let mut roll = Self { client, began, size, drained, left: Vec::new() };
         let mut old: Vec<_> = status.instances.iter().filter(|instance| roll.is_old(instance)).collect();
         old.sort_by_key(|instance| instance.slots > 0);
         roll.left = old.iter().map(|instance| instance.id).collect();
@@ -70,14 +95,18 @@ impl<'a> Roll<'a> {
     /// `patience` is for the new process to join.
     pub fn replace(&self, id: InstanceId, patience: Duration, attendant: &mut impl Attendant) -> Result<()> {
         let status = self.client.status()?;
-        if let Some(old) = status.instances.iter().find(|instance| instance.id == id && self.is_old(instance))
-        {
-            check_health(&status)?;
-            self.achieve(Goal::Drain(id), attendant)?;
-            attendant.restart(old)?;
-        }
+        let after = match status.instances.iter().find(|instance| instance.id == id) {
+            Some(old) if self.is_old(old) => {
+                check_health(&status)?;
+                self.achieve(Goal::Drain(id), attendant)?;
+                attendant.restart(old)?;
+                status.version
+            }
+            None if !self.drained.contains(&id) => bail!("it is no longer in the tier"),
+            _ => self.began,
+        };
         let deadline = Instant::now() + patience;
-        while !self.is_replaced(id)? {
+        while !self.has_joined(id, after)? {
             ensure!(Instant::now() < deadline, "no new process has joined as instance {id} in {patience:?}");
             std::thread::sleep(POLL_EVERY);
         }
@@ -87,13 +116,14 @@ impl<'a> Roll<'a> {
         Ok(())
     }
 
+    /// A new incarnation alone shows no new process: an old one that is fenced joins again too.
     fn is_old(&self, instance: &InstanceStatus) -> bool {
-        Version::from(instance.incarnation.0) <= self.began
+        !self.drained.contains(&instance.id) || Version::from(instance.incarnation.0) <= self.began
     }
 
-    fn is_replaced(&self, id: InstanceId) -> Result<bool> {
+    fn has_joined(&self, id: InstanceId, after: Version) -> Result<bool> {
         let instances = self.client.status()?.instances;
-        Ok(instances.iter().any(|instance| instance.id == id && instance.ready && !self.is_old(instance)))
+        Ok(instances.iter().any(|it| it.id == id && it.ready && Version::from(it.incarnation.0) > after))
     }
 
     fn is_short(&self) -> Result<bool> {
@@ -101,7 +131,7 @@ impl<'a> Roll<'a> {
     }
 
     fn achieve(&self, goal: Goal, attendant: &mut impl Attendant) -> Result<()> {
-        let label = format!("roll/{}/{}/", self.began, self.size);
+        let label = format!("{KEY_PREFIX}{}/{}/", self.began, self.size);
         let Operation { id, outcome, reason, .. } = attendant.follow(&self.client.begin_as(goal, &label)?)?;
         match outcome.context("an operation was left running")? {
             Outcome::Complete => Ok(()),
@@ -118,9 +148,7 @@ fn check_health(status: &Status) -> Result<()> {
         bail!("instance {} is unreachable", lost.id);
     }
     match status.operation.as_ref().filter(|operation| operation.outcome.is_none()) {
-        Some(Operation { id, key, .. }) if !key.as_ref().is_some_and(|key| key.starts_with("roll/")) => {
-            bail!("operation {id} is running")
-        }
+        Some(running) if Step::read(running).is_none() => bail!("operation {} is running", running.id),
         _ => Ok(()),
     }
 }
