@@ -137,7 +137,11 @@ impl Client {
             && progress_at.elapsed() < self.patience
         {
             std::thread::sleep(POLL_EVERY);
-            let more = ask(Some(whole.unseen.iter().copied().collect()))?;
+            let more = match ask(Some(whole.unseen.iter().copied().collect())) {
+                // What has been found stands, whatever became of the rest.
+                Err(_) if !(whole.flows.is_empty() && whole.conflicts.is_empty()) => break,
+                more => more?,
+            };
             if more.slots_seen > 0 {
                 progress_at = Instant::now();
             }

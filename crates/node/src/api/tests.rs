@@ -4,8 +4,10 @@ use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 
-use ferry_wire::CoordinatorId;
 use ferry_wire::api::{Goal, History, Request, Response};
+use ferry_wire::survey::{Answer, Conflict, Sight};
+use ferry_wire::view::{SlotMap, SlotStatus};
+use ferry_wire::{CoordinatorId, Epoch, Incarnation, Owner, SlotId, WorkerId};
 use parking_lot::Mutex;
 use reqwest::Method;
 use tempfile::TempDir;
@@ -87,6 +89,27 @@ fn a_client_gets_past_a_frozen_coordinator() {
     let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
     let addresses = [frozen.local_addr().unwrap(), rig.addresses[1]];
     Client::new(&addresses, rig.keys.path(), rig.token(Token::Viewer)).unwrap().history().unwrap();
+}
+
+#[test]
+fn a_conflict_is_told_even_if_the_leader_is_lost_before_the_audit_is_whole() {
+    const CLAIMANT: Owner = Owner { worker: WorkerId(1), incarnation: Incarnation(1) };
+    const OWNER: Owner = Owner { worker: WorkerId(2), ..CLAIMANT };
+    // The slots, the worker's claims, a walk that gets no answer, and the slots again.
+    let rig = Rig::new(|_, asked| match asked {
+        0 | 3 => {
+            let slot = SlotStatus { owner: Some(OWNER), epoch: Epoch(1), lineage: Epoch(1), moving_to: None };
+            Response::Slots(SlotMap { version: 1, workers: vec![CLAIMANT], slots: vec![slot] })
+        }
+        1 => {
+            let sight = Sight::Claims(vec![SlotId(0)]);
+            Response::Answer(Answer { incarnation: CLAIMANT.incarnation, version: 1, sight })
+        }
+        _ => Response::NotLeading(None),
+    });
+    let audit = rig.client(rig.token(Token::Viewer)).with_patience(Duration::from_secs(1)).audit().unwrap();
+    let conflict = Conflict::SecondOwner { slot: SlotId(0), owner: OWNER, claimant: CLAIMANT };
+    assert_eq!((Vec::from_iter(audit.conflicts), audit.unseen), (vec![conflict], vec![SlotId(0)]));
 }
 
 #[test]
