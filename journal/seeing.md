@@ -23,9 +23,8 @@ worker to read its own table.
 
 Workers answer at different times, so in a rescale a slot seems to have two owners, or none. Waiting for the rescale to
 end would blind the audit when it is most wanted, and a consistent cut would hold packets. Instead it reads the log before
-and after, and judges only slots that stood still; the client asks again for the rest. A leader that has been deposed and
-does not know it yet could still misjudge. It notices if any worker has a newer table, which leaves the time until its
-successor's first flip.
+and after, and judges only slots that stood still; the client asks again for the rest. Each reading waits for a write to the
+log, so a leader that has been deposed and does not know it yet judges nothing.
 
 A search for a flow could hash its way to one slot if given both ends, but a private address alone can be anywhere. So
 `ferry flow` reads every record too. One walk over them serves both commands, and also finds a flow that is in the wrong slot.

@@ -15,7 +15,7 @@ use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::failure::{Failure, NotLeading};
+use super::failure::Failure;
 use super::server::Asker;
 
 /// After this a survey says what is left. With its last queries, it stays within a client's patience.
@@ -53,10 +53,6 @@ pub async fn survey(
     let claims = gather_claims(asker, &before.workers).await;
     let mut walks = walk_all(asker, &before, &slots, purpose, deadline).await;
     let after = asker.slot_map().await?;
-    if claims.values().any(|&(version, _)| version > after.version) {
-        // There is a newer leader, and this one has yet to find out.
-        return Err(Failure::NotLeading(NotLeading(None)));
-    }
 
     let silent =
         after.workers.iter().filter(|worker| before.workers.contains(worker) && !claims.contains_key(worker));
