@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use ferry_wire::api::{Goal, History, OperationId, Plan, PlannedTransfer, Request, Response};
+use ferry_wire::api::{Goal, History, Operation, OperationId, Plan, PlannedTransfer, Request, Response};
 use ferry_wire::log::Record;
-use ferry_wire::{NodeId, Owner};
+use ferry_wire::{Config, NodeId, Owner, SwitchId};
 
 use super::course::Course;
 use super::fleet::{Fleet, Transfers};
@@ -41,75 +41,86 @@ fn recall(ledger: &Ledger, id: OperationId, course: Option<&Course>) -> Response
     }
 }
 
-/// The record that carries out a request, or else the answer to it.
-pub fn record(office: &Office, request: Request) -> Result<Record, Box<Response>> {
-    let ledger = office.ledger;
-    let record = match request {
-        Request::Begin { goal, key } => {
-            if let Some(earlier) =
-                ledger.operations.iter().find(|operation| key.is_some() && operation.key == key)
-            {
-                return Err(Box::new(match earlier.goal == goal {
-                    true => Response::Operation(earlier.clone()),
-                    false => Response::Rejected(format!(
-                        "that key belongs to operation {}, with another goal",
-                        earlier.id
-                    )),
-                }));
-            }
-            plan(office, &goal).map(|(instances, ..)| Record::Began { goal, instances, key })
-        }
-        Request::Configure { expect, config } => {
-            let current = ledger.config();
-            if *config == *current {
-                return Err(Box::new(Response::Config(config)));
-            }
-            match ledger.validate_change(&config) {
-                Err(error) => Err(error.to_string()),
-                Ok(()) if *expect != *current => {
-                    Err("the configuration has changed since it was read; try again".into())
-                }
-                Ok(()) => Ok(Record::Configured { config }),
-            }
-        }
-        Request::Forget(switch) if switch.0 >= ledger.table.config.switches => {
-            let last = ledger.table.config.switches - 1;
-            Err(format!("there is no switch {switch}; this tier's are numbered from 0 to {last}"))
-        }
-        Request::Forget(switch) => {
-            let (node, pace) = (NodeId::Switch(switch), ledger.pace());
-            match ledger.table.members.get(&node) {
-                None => return Err(Box::new(Response::Status(status(office, None)))),
-                Some(_) if office.watch.is_reachable(office.now, node, &pace) => {
-                    Err(format!("{node} is running, or was a moment ago; stop it, and then try again"))
-                }
-                Some(_) => Ok(Record::Forgot { switch }),
-            }
-        }
-        Request::Cancel { key } => {
-            if let Some(&(_, id)) = ledger.cancels.iter().find(|(earlier, _)| Some(earlier) == key.as_ref()) {
-                return Err(Box::new(recall(ledger, id, None)));
-            }
-            ledger.running().map(|_| Record::Cancelled { key }).ok_or("no operation is running".into())
-        }
+/// The record that carries out a change, or else the answer to one that is refused or has been made already.
+type Decision = Result<Record, Box<Response>>;
+
+pub fn record(office: &Office, request: Request) -> Decision {
+    match request {
+        Request::Begin { goal, key } => begin(office, goal, key),
+        Request::Cancel { key } => cancel(office.ledger, key),
+        Request::Configure { expect, config } => configure(office.ledger, &expect, config),
+        Request::Forget(switch) => forget(office, switch),
         _ => unreachable!("what changes nothing has been answered"),
-    };
-    record.map_err(|reason| Box::new(Response::Rejected(reason)))
+    }
+}
+
+fn begin(office: &Office, goal: Goal, key: Option<String>) -> Decision {
+    match office.ledger.operations.iter().find(|operation| key.is_some() && operation.key == key) {
+        Some(earlier) if earlier.goal == goal => Err(Response::Operation(earlier.clone()).into()),
+        Some(Operation { id, .. }) => {
+            Err(rejected(format!("that key belongs to operation {id}, with another goal")))
+        }
+        None => {
+            let (instances, ..) = plan(office, &goal).map_err(rejected)?;
+            Ok(Record::Began { goal, instances, key })
+        }
+    }
+}
+
+fn cancel(ledger: &Ledger, key: Option<String>) -> Decision {
+    match ledger.cancels.iter().find(|(earlier, _)| Some(earlier) == key.as_ref()) {
+        Some(&(_, id)) => Err(recall(ledger, id, None).into()),
+        None if ledger.running().is_none() => Err(rejected("no operation is running")),
+        None => Ok(Record::Cancelled { key }),
+    }
+}
+
+fn configure(ledger: &Ledger, expect: &Config, config: Box<Config>) -> Decision {
+    if *config == *ledger.config() {
+        return Err(Response::Config(config).into());
+    }
+    ledger.validate_change(&config).map_err(rejected)?;
+    if expect != ledger.config() {
+        return Err(rejected("the configuration has changed since it was read; try again"));
+    }
+    Ok(Record::Configured { config })
+}
+
+fn forget(office: &Office, switch: SwitchId) -> Decision {
+    let (ledger, node) = (office.ledger, NodeId::Switch(switch));
+    let last = ledger.table.config.switches - 1;
+    if switch.0 > last {
+        return Err(rejected(format!(
+            "there is no switch {switch}; this tier's are numbered from 0 to {last}"
+        )));
+    }
+    if !ledger.table.members.contains_key(&node) {
+        return Err(Response::Status(status(office, None)).into());
+    }
+    if office.watch.is_reachable(office.now, node, &ledger.pace()) {
+        return Err(rejected(format!("{node} is running, or was a moment ago; stop it, and then try again")));
+    }
+    Ok(Record::Forgot { switch })
+}
+
+fn rejected(reason: impl ToString) -> Box<Response> {
+    Box::new(Response::Rejected(reason.to_string()))
 }
 
 /// The answer to the request whose record is among these, now that the log has them.
 pub fn outcome(office: &Office, records: &[Record]) -> Response {
     let ledger = office.ledger;
-    let configured = records.iter().any(|record| matches!(record, Record::Configured { .. }));
-    match ledger.operations.back() {
-        _ if records.iter().any(|record| matches!(record, Record::Forgot { .. })) => {
-            Response::Status(status(office, None))
+    let answer = records.iter().find_map(|record| match record {
+        Record::Began { .. } | Record::Cancelled { .. } => {
+            ledger.operations.back().cloned().map(Response::Operation)
         }
-        Some(operation) if !configured => Response::Operation(operation.clone()),
-        _ => Response::Config(Box::new(ledger.config().clone())),
-    }
+        Record::Forgot { .. } => Some(Response::Status(status(office, None))),
+        _ => None,
+    });
+    answer.unwrap_or_else(|| Response::Config(Box::new(ledger.config().clone())))
 }
 
+/// How many instances a goal leaves serving, their workers, and what must move.
 pub fn plan(office: &Office, goal: &Goal) -> Result<(u16, Vec<Owner>, Transfers), String> {
     let fleet = Fleet::new(office.now, office.ledger, office.watch);
     let instances = fleet.size_after(goal)?;
@@ -119,22 +130,17 @@ pub fn plan(office: &Office, goal: &Goal) -> Result<(u16, Vec<Owner>, Transfers)
 }
 
 fn dry_run(office: &Office, goal: &Goal) -> Result<Plan, String> {
-    let (_, workers, transfers) = plan(office, goal)?;
+    let (_, workers, mut transfers) = plan(office, goal)?;
     let mut serving: Vec<_> = workers.iter().map(|owner| owner.worker.instance()).collect();
     serving.sort_unstable();
     serving.dedup();
+    // The slots of a dead owner are inherited, and not moved.
+    transfers.retain(|&(source, _), _| office.ledger.is_member(source));
     let mut sums = BTreeMap::new();
-    for ((source, destination), slots) in
-        transfers.into_iter().filter(|((source, _), _)| office.ledger.is_member(*source))
-    {
+    for ((source, destination), slots) in transfers {
         let (from, to) = (source.worker.instance(), destination.worker.instance());
-        let sum = sums.entry((from, to)).or_insert(PlannedTransfer {
-            from,
-            to,
-            slots: 0,
-            flows: 0,
-            packets_per_s: 0,
-        });
+        let nothing = PlannedTransfer { from, to, slots: 0, flows: 0, packets_per_s: 0 };
+        let sum = sums.entry((from, to)).or_insert(nothing);
         for load in slots.into_iter().map(|slot| office.watch.load(slot)) {
             sum.slots += 1;
             sum.flows += u64::from(load.flows);
