@@ -11,7 +11,7 @@ use ferry_wire::table::Table;
 use ferry_wire::{Epoch, NodeId, Owner, SlotId, Time};
 
 use super::fleet::{Fleet, needed};
-use super::ledger::Ledger;
+use super::ledger::{CANCELLED, Ledger};
 use super::watch::Watch;
 
 /// The size of a move. Larger ones need fewer commits, and hold more flows at once for longer.
@@ -80,9 +80,10 @@ impl Course {
         watch: &Watch,
         records: &mut Vec<Record>,
     ) {
-        if let Some((outcome, reason)) = ledger.cancellation() {
+        let ended = |outcome, reason| Record::Ended { operation: operation.id, outcome, reason };
+        if ledger.is_cancelled() {
             if ledger.moves.is_empty() && watch.is_settled(now, ledger) {
-                records.push(Record::Ended { operation: operation.id, outcome, reason });
+                records.push(ended(Outcome::RolledBack, Some(CANCELLED.into())));
             }
             return;
         }
@@ -96,7 +97,8 @@ impl Course {
                 Err(reason) => {
                     self.plan_at = now + PLAN_RETRY;
                     let since = *self.short_since.get_or_insert(now);
-                    end = (now - since >= WAIT_FOR_CAPACITY).then_some((Outcome::RolledBack, Some(reason)));
+                    end =
+                        (now - since >= WAIT_FOR_CAPACITY).then(|| ended(Outcome::RolledBack, Some(reason)));
                 }
             }
         }
@@ -106,19 +108,15 @@ impl Course {
             Some(plan) if at_rest && usize::from(ledger.serving()) < needed(&operation.goal) => {
                 (plan.stale, self.plan_at) = (true, now + PLAN_RETRY);
             }
-            Some(_) if at_rest && watch.is_settled(now, ledger) => end = Some((Outcome::Complete, None)),
+            Some(_) if at_rest && watch.is_settled(now, ledger) => end = Some(ended(Outcome::Complete, None)),
             _ => {}
         }
         if end.is_none() && now - self.progress_at >= WAIT_FOR_PROGRESS {
             let reason =
                 format!("no slot could be moved for {WAIT_FOR_PROGRESS:?}; `ferry history` shows why");
-            end = Some((Outcome::RolledBack, Some(reason)));
+            end = Some(ended(Outcome::RolledBack, Some(reason)));
         }
-        records.extend(end.map(|(outcome, reason)| Record::Ended {
-            operation: operation.id,
-            outcome,
-            reason,
-        }));
+        records.extend(end);
     }
 
     /// A plan goes stale when a worker dies or leaves, and is dropped once no move is open.

@@ -12,7 +12,7 @@ use super::rollout::Rollout;
 use crate::pace::{Pace, majority};
 
 /// The reason of an operation that an operator stopped.
-const CANCELLED: &str = "cancelled";
+pub const CANCELLED: &str = "cancelled";
 const KEPT_OPERATIONS: usize = 256;
 const KEPT_MOVES: usize = 1024;
 /// A node that is further behind than this gets the whole table.
@@ -129,10 +129,9 @@ impl Ledger {
         joined.into_iter().take(majority(self.table.config.switches)).max().unwrap_or(0)
     }
 
-    /// How the running operation is to end, if it has been cancelled.
-    pub fn cancellation(&self) -> Option<(Outcome, Option<String>)> {
-        let reason = self.running()?.reason.clone()?;
-        Some((Outcome::RolledBack, Some(reason)))
+    /// Whether the running operation has been cancelled, and only waits for its open moves.
+    pub fn is_cancelled(&self) -> bool {
+        self.running().is_some_and(|running| running.reason.is_some())
     }
 
     /// The changes since a version, unless that is too long ago.
@@ -170,16 +169,7 @@ impl Ledger {
             }
             Record::Opened { ref slots } => self.change(Change::Opened { slots: slots.clone() }),
             Record::Began { ref goal, instances, ref key } => {
-                let last = self.operations.back().map_or(0, |operation| operation.id);
-                let (outcome, reason) = self.cancellation().unwrap_or((Outcome::Replaced, None));
-                self.end(last, outcome, reason, unix_us);
-                self.keep = match *goal {
-                    Goal::Keep(size) => Some(size),
-                    Goal::Rebalance => self.keep,
-                    Goal::Scale(_) | Goal::Drain(_) | Goal::Fill(_) => self.keep.and(Some(instances)),
-                };
-                let operation = Operation::new(last + 1, goal.clone(), instances, key.clone(), unix_us);
-                push_bounded(&mut self.operations, operation, KEPT_OPERATIONS);
+                self.begin(goal, instances, key.clone(), unix_us)
             }
             Record::Ended { operation, outcome, ref reason } => {
                 self.end(operation, outcome, reason.clone(), unix_us);
@@ -195,6 +185,22 @@ impl Ledger {
             Record::Flipped { epoch, flows, held_us } => self.close(epoch, None, flows, held_us, unix_us),
             Record::RolledBack { epoch, why } => self.close(epoch, Some(why), 0, 0, unix_us),
         }
+    }
+
+    fn begin(&mut self, goal: &Goal, instances: u16, key: Option<String>, unix_us: u64) {
+        let last = self.operations.back().map_or(0, |operation| operation.id);
+        if self.is_cancelled() {
+            self.end(last, Outcome::RolledBack, Some(CANCELLED.into()), unix_us);
+        } else {
+            self.end(last, Outcome::Replaced, None, unix_us);
+        }
+        self.keep = match *goal {
+            Goal::Keep(size) => Some(size),
+            Goal::Rebalance => self.keep,
+            Goal::Scale(_) | Goal::Drain(_) | Goal::Fill(_) => self.keep.and(Some(instances)),
+        };
+        let operation = Operation::new(last + 1, goal.clone(), instances, key, unix_us);
+        push_bounded(&mut self.operations, operation, KEPT_OPERATIONS);
     }
 
     fn cancel(&mut self, key: Option<String>) {
@@ -252,11 +258,8 @@ impl Ledger {
             }
             None => {}
         }
-        push_bounded(
-            &mut self.past_moves,
-            PastMove { of, closed_unix_us: unix_us, aborted, flows, held_us },
-            KEPT_MOVES,
-        );
+        let past = PastMove { of, closed_unix_us: unix_us, aborted, flows, held_us };
+        push_bounded(&mut self.past_moves, past, KEPT_MOVES);
     }
 
     fn end(&mut self, id: OperationId, outcome: Outcome, reason: Option<String>, unix_us: u64) {

@@ -109,8 +109,7 @@ impl Overseer {
 
     /// Gives the orders that are due, and returns when the next is.
     pub fn poll(&mut self, now: Time, ledger: &Ledger, mut order: impl FnMut(NodeId, Order)) -> Time {
-        let running =
-            ledger.running().filter(|_| ledger.cancellation().is_none()).map(|operation| operation.id);
+        let running = ledger.running().filter(|_| !ledger.is_cancelled()).map(|operation| operation.id);
         let mut wake = Time::NEVER;
         for (&epoch, OpenMove { of, granted, operation }) in &ledger.moves {
             // A move that an earlier leader began may be at any step.
