@@ -55,11 +55,11 @@ impl Pace {
     pub fn silence(&self) -> Duration {
         self.lease / 2
     }
+}
 
-    /// A lease by another node's clock, which may run a tenth faster than its holder's.
-    pub fn lease_with_drift(&self) -> Duration {
-        self.lease + self.lease / 10
-    }
+/// How long to wait out a span that another node times. This clock may run a tenth faster than that one.
+pub fn with_drift(span: Duration) -> Duration {
+    span + span / 10
 }
 
 /// How many switches it takes to renew a lease.

@@ -11,6 +11,7 @@ use ferry_wire::{NodeId, Owner, Time};
 
 use super::ledger::Ledger;
 use super::watch::blocking;
+use crate::pace::with_drift;
 
 #[derive(Default)]
 pub struct Expiry {
@@ -44,7 +45,7 @@ impl Expiry {
         self.renewed_at.retain(|&owner, _| !ledger.is_expired(owner));
         self.waits.retain(|owner, _| ledger.fenced.contains_key(owner));
         for &owner in ledger.fenced.keys() {
-            let wait = Wait { since: now, leaders: now + lease(ledger), switches: BTreeMap::new() };
+            let wait = Wait { since: now, leaders: now + longest_lease(ledger), switches: BTreeMap::new() };
             self.waits.entry(owner).or_insert(wait);
         }
     }
@@ -58,7 +59,7 @@ impl Expiry {
         fences: &[Fence],
         ledger: &Ledger,
     ) {
-        let over = |ago| now + lease(ledger).saturating_sub(ago);
+        let over = |ago| now + longest_lease(ledger).saturating_sub(ago);
         for (owner, wait) in &mut self.waits {
             let Some(&fenced) = ledger.fenced.get(owner).filter(|&&fenced| fenced <= version) else {
                 continue;
@@ -83,13 +84,13 @@ impl Expiry {
     pub fn is_due(&self, now: Time, owner: Owner, ledger: &Ledger) -> bool {
         let Some(wait) = self.waits.get(&owner) else { return false };
         let renewed_at = self.renewed_at.get(&owner).map_or(self.elected_at, |&at| at.max(self.elected_at));
-        now >= wait.leaders.min(renewed_at + lease(ledger))
+        now >= wait.leaders.min(renewed_at + longest_lease(ledger))
             && wait.switches.values().filter(|&&until| now >= until).count() >= blocking(ledger)
     }
 }
 
-fn lease(ledger: &Ledger) -> Duration {
-    ledger.pace().lease_with_drift()
+fn longest_lease(ledger: &Ledger) -> Duration {
+    with_drift(ledger.table.config.timing.lease)
 }
 
 #[cfg(test)]
@@ -113,6 +114,6 @@ mod tests {
         expiry.follow(now, &ledger);
         expiry.count_switch(now, NodeId::Switch(SwitchId(0)), ledger.table.version, &[fence], &ledger);
         assert!(!expiry.is_due(now + ledger.table.config.timing.lease, owner, &ledger));
-        assert!(expiry.is_due(now + lease(&ledger), owner, &ledger));
+        assert!(expiry.is_due(now + longest_lease(&ledger), owner, &ledger));
     }
 }

@@ -10,6 +10,7 @@ use ferry_wire::{Epoch, Owner, SlotId, Time};
 
 use super::ledger::Ledger;
 use super::watch::Watch;
+use crate::pace::with_drift;
 
 /// A rest is seen to be over at most this fraction of it late.
 const SAMPLES_PER_REST: u32 = 32;
@@ -28,8 +29,7 @@ impl Rests {
         if self.samples.back().is_none_or(|&(at, _)| now - at >= rest / SAMPLES_PER_REST) {
             self.samples.push_back((now, ledger.next_epoch));
         }
-        // This clock may run a tenth fast.
-        while let Some((_, epoch)) = self.samples.pop_front_if(|&mut (at, _)| now - at >= rest + rest / 10) {
+        while let Some((_, epoch)) = self.samples.pop_front_if(|&mut (at, _)| now - at >= with_drift(rest)) {
             self.over_below = epoch;
         }
     }
