@@ -116,8 +116,9 @@ layouts! {
     struct RawAck { link: U16, bundle: U32, processed: U128 }
 }
 
+/// The fixed part that the bytes begin with.
 #[inline]
-fn split<T: FromBytes + Immutable + KnownLayout + Unaligned>(bytes: &[u8]) -> Result<&T, Malformed> {
+fn peek<T: FromBytes + Immutable + KnownLayout + Unaligned>(bytes: &[u8]) -> Result<&T, Malformed> {
     T::ref_from_prefix(bytes).map(|(raw, _)| raw).map_err(|_| Malformed::Truncated)
 }
 
@@ -143,7 +144,7 @@ impl Header {
 
     /// The header, and what follows it.
     pub fn read(payload: &[u8]) -> Result<(Self, &[u8]), Malformed> {
-        let raw: &RawHeader = split(payload)?;
+        let raw: &RawHeader = peek(payload)?;
         let (flag, value) = (raw.flag != 0, raw.value.get());
         let strain = [Strain::None, Strain::Pressed, Strain::Surging][usize::from(raw.flag.min(2))];
         let header = match raw.kind {
@@ -191,7 +192,7 @@ impl Origin {
 
     /// Takes the first run off `body`, and gives its entries.
     pub fn read_run<'a>(body: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
-        let raw: &RawRun = split(body)?;
+        let raw: &RawRun = peek(body)?;
         let origin = Self {
             switch: SwitchId(raw.switch.get()),
             incarnation: Incarnation(raw.incarnation.get()),
@@ -223,7 +224,7 @@ impl Label {
     /// Takes the first entry off `entries`, and gives its packet.
     #[inline]
     pub fn read_entry<'a>(entries: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
-        let raw: &RawEntry = split(entries)?;
+        let raw: &RawEntry = peek(entries)?;
         let side = *Side::ALL.get(usize::from(raw.side)).ok_or(Malformed::OutOfRange)?;
         if raw.index >= MAX_PACKETS {
             return Err(Malformed::OutOfRange);

@@ -115,7 +115,7 @@ pub enum Order {
         incarnation: Incarnation,
         asked_at: Time,
     },
-    /// In the table of this version every move below `epoch` has flipped or rolled back.
+    /// In the table of this version every move with an epoch below this has flipped or rolled back.
     Closed {
         below: Epoch,
         version: Version,

@@ -75,7 +75,7 @@ impl fmt::Display for Formats {
 pub struct Placement {
     pub owner: Owner,
     pub epoch: Epoch,
-    /// The epoch in which the slot last started empty. Sequence numbers count from there.
+    /// The epoch in which the slot last started empty. The numbers of its packets count from there.
     pub lineage: Epoch,
 }
 

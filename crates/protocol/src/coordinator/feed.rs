@@ -22,9 +22,11 @@ pub struct Feed {
     sent: BTreeMap<NodeId, (Version, Time)>,
     /// The version that each was last brought up to because it was behind.
     caught_up: BTreeMap<NodeId, Version>,
+    /// The version of the latest broadcast.
     broadcast: Version,
+    /// When the next may begin.
     broadcast_at: Time,
-    /// The members that it has yet to go to.
+    /// The members that the latest has yet to go to.
     audience: Vec<NodeId>,
     pub orders: Vec<(NodeId, Order)>,
 }
@@ -68,6 +70,7 @@ impl Feed {
         }
     }
 
+    /// Sends a member the changes that it has not been sent.
     pub fn update(&mut self, now: Time, node: NodeId, ledger: &Ledger, watch: &Watch) {
         let (sent, _) = *self.sent.entry(node).or_insert_with(|| (watch.version(node), now));
         if sent < ledger.table.version {

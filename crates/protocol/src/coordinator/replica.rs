@@ -48,11 +48,10 @@ pub enum Learned {
 
 impl Replica {
     pub fn new(id: CoordinatorId, nonce: u64, now: Time) -> Self {
-        let head = Head::default();
         Self {
             id,
             nonce,
-            head,
+            head: Head::default(),
             ledger: None,
             leading: false,
             moved_at: now,
@@ -126,15 +125,15 @@ impl Replica {
             }
             (Request::Read { .. }, _) => {
                 // The leader cannot write to a log that cannot be read. It gets some time once that is back.
-                self.moved_at =
-                    self.moved_at.max(Time::ZERO + (now - Time::ZERO).saturating_sub(TAKE_OVER_AFTER / 2));
+                let excused = (now - self.moved_at).saturating_sub(TAKE_OVER_AFTER / 2);
+                self.moved_at = self.moved_at + excused;
                 Learned::Nothing
             }
-            // An earlier try landed after all, if the head is the one that only this write could have made.
             (Request::Write { head, .. }, Reply::Conflict { head: found }) if found != head => {
                 (self.moved_at, self.due) = (now, now);
                 if std::mem::take(&mut self.leading) { Learned::Deposed } else { Learned::Nothing }
             }
+            // A conflict with the head that only this write could have made means that an earlier try landed.
             (Request::Write { head, batch, snapshot, .. }, Reply::Written | Reply::Conflict { .. }) => {
                 (self.head, self.moved_at, self.due) = (head, now, now + BEAT_EVERY);
                 self.snapshot_index = snapshot.map_or(self.snapshot_index, |snapshot| snapshot.index);
@@ -183,6 +182,11 @@ impl Replica {
         if head != self.head {
             (self.head, self.moved_at) = (head, now);
         }
+        self.consider_taking_over(now);
+    }
+
+    fn consider_taking_over(&mut self, now: Time) {
+        let head = self.head;
         let patience = if head.term == 0 { Duration::ZERO } else { TAKE_OVER_AFTER };
         // When the switches come back to all at once, the leader gets time to say that it hears them too.
         let hears_better =
