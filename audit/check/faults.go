@@ -15,9 +15,10 @@ const (
 	mendsWithin = 500 * time.Millisecond
 	// An heir waits until the last renewal "is a lease old, plus a tenth for drift".
 	heirWaits = plan.Lease + plan.Lease/10
-	// A worker asks the leader every 250 ms, since a lease of silence may be over "1.75 s into a freeze or a cut". The
-	// answer waits for a write, which comes "at least every 200 ms". We ask as much of the switches, which have no figure.
-	renewedWithin = 250*time.Millisecond + 200*time.Millisecond
+	// A worker asks the leader this often, since a lease of silence may be over "1.75 s into a freeze or a cut".
+	asksEvery = 250 * time.Millisecond
+	// The answer waits for a write, which comes "at least every 200 ms". We ask as much of the switches, which have no figure.
+	renewedWithin = asksEvery + 200*time.Millisecond
 )
 
 // The audit's own figures, where the documents give none.
@@ -93,8 +94,8 @@ type timeline struct {
 	unseen [plan.Instances]spans
 	// For each instance: when it may be unable to answer the leader.
 	away [plan.Instances]spans
-	// For each instance: when it may have had no renewal.
-	unrenewed [plan.Instances]spans
+	// For each instance: when it may have had no renewal, and when the leader may have heard no request for one.
+	unrenewed, unheard [plan.Instances]spans
 	// slow is when packets may wait between a switch and an instance, and apart between two instances.
 	slow   [plan.Switches][plan.Instances]spans
 	apart  [plan.Instances][plan.Instances]spans
@@ -248,6 +249,9 @@ func (t *timeline) traceInstance(instance int) {
 		return m.has(record.Freeze, name) || count(plan.Coordinator, plan.Coordinators, func(_ int, c string) bool { return m.cut(name, c) }) > 0
 	})
 	t.unrenewed[instance] = union(t.leaseless(name, moment.harmed).extended(mendsWithin), t.stalls)
+	t.unheard[instance] = union(t.unsettled, t.stalls, t.starved[name], t.when(func(m moment, _ instant) bool {
+		return m.has(record.Freeze, name) || count(plan.Coordinator, plan.Coordinators, func(_ int, c string) bool { return m.harmed(name, c) }) > 0
+	}).extended(mendsWithin))
 	for _, s := range t.killed(name) {
 		t.perils = append(t.perils, peril{s, instance, true, s.begin})
 	}
@@ -312,8 +316,13 @@ func (t *timeline) heirsDue(p peril, switchID int) instant {
 }
 
 // earliestHeir is when an instance that was killed may have an heir. The wait counts from its last renewal, not its death.
-func (t *timeline) earliestHeir(instance int, killed instant) instant {
-	return t.unrenewed[instance].before(killed, renewedWithin) + heirWaits
+func (t *timeline) earliestHeir(instance int, killed, restarted instant) instant {
+	renewed := t.unrenewed[instance].before(killed, renewedWithin)
+	// The leader answers even the last request, unless a new life or a new leader comes before its next write.
+	if answered := t.stalls.after(killed, mendsWithin); restarted > answered && !t.unsettled.meets(span{killed, answered}) {
+		renewed = max(renewed, t.unheard[instance].before(killed, asksEvery))
+	}
+	return renewed + heirWaits
 }
 
 // mayBeDead is when the life of an instance that was seen at some time may be over.

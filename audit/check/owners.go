@@ -159,7 +159,8 @@ func (c *checker) findDeaths(known map[tier.Party]instant) {
 		}
 		awaitsHeir := func(gap span) bool {
 			// A kill was no sooner than the slot's last packet, which says more than a time with slack in it.
-			return gap.length() >= leastSilence && (!p.killed || gap.end >= c.time.earliestHeir(p.instance, max(p.begin, gap.begin-maxPause)))
+			killed, restarted := max(p.begin, gap.begin-maxPause), p.end-2*c.options.Slack
+			return gap.length() >= leastSilence && (!p.killed || gap.end >= c.time.earliestHeir(p.instance, killed, restarted))
 		}
 		for id := range c.slots {
 			s := &c.slots[id]

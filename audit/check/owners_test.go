@@ -11,6 +11,7 @@ import (
 func TestAnHeirWaitsOutTheLastRenewalThatAKilledOwnerIsSureToHaveHad(t *testing.T) {
 	type faults = []record.Fault
 	kill := killed(10*second, "instance-0")
+	brief := fault(record.Kill, 100*ms, "instance-0")
 	// cut lasts from 9 s until the kill.
 	cut := func(kind record.FaultKind, node string, from ...plan.Kind) record.Fault {
 		f := record.Fault{Begin: start + 9*second, End: kill.Begin, Kind: kind, Nodes: []string{node}}
@@ -31,18 +32,21 @@ func TestAnHeirWaitsOutTheLastRenewalThatAKilledOwnerIsSureToHaveHad(t *testing.
 		return staged(stage{10 * second, fate{}}, stage{heirFrom, passes(heir)})
 	}
 	for _, test := range []changeTest{
-		{"2.2 s after a renewal that was 450 ms old", dies(11750 * ms), faults{kill}, nil, true},
-		{"sooner", dies(11700 * ms), faults{kill}, nil, false},
-		{"sooner, in a slot that had been quiet for a second", quiet(11700 * ms), faults{kill}, nil, false},
-		{"an owner that had been cut off for a second", dies(10750 * ms), faults{kill, isolated}, nil, true},
-		{"sooner than that allows", dies(10700 * ms), faults{kill, isolated}, nil, false},
+		{"2.2 s after a request that was 250 ms old", dies(11950 * ms), faults{kill}, nil, true},
+		{"sooner, as with no tenth for drift", dies(11900 * ms), faults{kill}, nil, false},
+		{"a new life came before the last request was answered", dies(11750 * ms), faults{brief}, nil, true},
+		{"or a new leader", dies(11750 * ms), faults{kill, killed(10100*ms, "coordinator-0")}, nil, true},
+		{"sooner than 2.2 s after the request before", dies(11700 * ms), faults{brief}, nil, false},
+		{"too soon, in a slot that had been quiet for a second", quiet(11900 * ms), faults{kill}, nil, false},
+		{"an owner that had been cut off for a second", dies(10950 * ms), faults{kill, isolated}, nil, true},
+		{"sooner than that allows", dies(10900 * ms), faults{kill, isolated}, nil, false},
 		{"the switches still renewed it", dies(11700 * ms), faults{kill, cut(record.Partition, "instance-0", plan.Coordinator)}, nil, false},
 		{"the leader still did", dies(11700 * ms), faults{kill, cut(record.Partition, "instance-0", plan.Switch)}, nil, false},
 		{"both may have been lost", dies(11700 * ms), faults{kill, cut(record.Loss, "instance-0", plan.Coordinator, plan.Switch)}, nil, true},
 		{"another had been cut off", dies(11700 * ms), faults{kill, cut(record.Partition, "instance-1", plan.Coordinator, plan.Switch)}, nil, false},
 		{"it had been back for a second", dies(11700 * ms), faults{kill, longAgo}, nil, false},
 		{"it served on a lease until the kill", dies(10100 * ms), faults{kill, forLong}, nil, false},
-		{"a short silence with no refusal is no death", unrefused(11750 * ms), faults{kill}, nil, false},
+		{"a short silence with no refusal is no death", unrefused(11750 * ms), faults{brief}, nil, false},
 		{"a whole lease of it is", unrefused(12 * second), faults{kill}, nil, true},
 	} {
 		test.run(t)
