@@ -127,5 +127,6 @@ func (c *checker) checkWorth() {
 	lack(min(r.readings, r.searches, r.audits, r.steered) < c.options.LeastOperations/2, "too few reads, searches, audits or health checks were judged")
 	lack(2*r.holders < r.questions, "the NAT logs answered under half of the questions")
 	lack(2*r.arrived < len(c.packets), "under half of the packets came out")
+	lack(r.undecided > 0, "%d packets were late on a link that the tier itself may have filled", r.undecided)
 	lack(10*union(c.time.blind, stalledLinks).within(r.run) > r.run.length(), "the audit was blind, or a link was stalled, for over a tenth of the run")
 }

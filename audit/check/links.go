@@ -76,6 +76,24 @@ func (c *checker) heldOnLinks(slotID, switchID int, flight span) spans {
 	return union(held)
 }
 
+// ownStalls is those that the tier may have caused, by filling a link: they began while it had more to send than it was
+// being given, which is during an operation, or as a fault mends.
+func (c *checker) ownStalls() (own spans) {
+	var mending spans
+	for _, f := range c.faults {
+		mending = append(mending, span{f.End - 2*c.options.Slack, f.End + mendsWithin})
+	}
+	busy := union(c.running, mending)
+	for _, probes := range c.links {
+		for _, stall := range union(probes.waits) {
+			if busy.meets(span{stall.begin - probeNear, stall.begin + probeNear}) {
+				own = append(own, stall)
+			}
+		}
+	}
+	return union(own)
+}
+
 // stalled is when any link was.
 func (links lateLinks) stalled() spans {
 	var all spans

@@ -96,3 +96,31 @@ func TestStalledLinksMakeARunProveTooLittle(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallThatTheTierMayHaveCausedIsNoPass(t *testing.T) {
+	const sent, pass, tooLittle = 11 * second, 0, 3
+	operation := func(begin, end instant) []record.Note {
+		notes := moved(heir, stranger, end, "deadline")
+		notes[1].Operation.BeganUnixUs = (start + begin).Microseconds()
+		return notes[1:]
+	}
+	for _, test := range []struct {
+		name    string
+		delay   time.Duration
+		faults  []record.Fault
+		history []record.Note
+		want    int
+	}{
+		{"the tier was at rest", 260 * ms, nil, operation(9*second, 10*second), pass},
+		{"it was copying state", 260 * ms, nil, operation(sent-5*ms, sent+300*ms), tooLittle},
+		{"it began to only later", 260 * ms, nil, operation(sent+100*ms, sent+300*ms), pass},
+		{"the packet was in time all the same", 40 * ms, nil, operation(sent-5*ms, sent+300*ms), pass},
+		{"another switch was sending its backlog", 260 * ms, []record.Fault{fault(record.Freeze, 900*ms, "switch-1")}, nil, tooLittle},
+	} {
+		c := follow(except(fate{record.Arrived, 0, test.delay}), test.faults)
+		c.checkPackets(append(late(tested.All(plan.Instance)[0].Host, tested.Client.Addr(), sent, test.delay), test.history...))
+		if c.checkWorth(); c.report.ExitCode() != test.want {
+			t.Errorf("%s:\n%s", test.name, c.report)
+		}
+	}
+}

@@ -85,19 +85,18 @@ func (s *slot) lateHeir(p *packet) *death {
 	return nil
 }
 
-// stalled is for how much of a packet's flight the machine stood still, or on its own path a node waited for a core or a
-// link held it up.
-func (c *checker) stalled(slotID, switchID int, flight span) time.Duration {
-	lists := []spans{c.time.stalls.meeting(flight), c.time.starved[plan.Name(plan.Switch, switchID)].meeting(flight), c.heldOnLinks(slotID, switchID, flight)}
+// stalled is when, in a packet's flight, the machine stood still or a node on its own path waited for a core.
+func (c *checker) stalled(slotID, switchID int, flight span) spans {
+	lists := []spans{c.time.stalls.meeting(flight), c.time.starved[plan.Name(plan.Switch, switchID)].meeting(flight)}
 	for _, instance := range c.path(slotID, switchID, flight) {
 		lists = append(lists, c.time.starved[plan.Name(plan.Instance, instance)].meeting(flight))
 	}
-	return union(lists...).within(flight)
+	return union(lists...)
 }
 
 // checkDelays holds every packet to the longest pause, whether or not its slot was moving.
 func (c *checker) checkDelays() {
-	r := c.report
+	r, ownStalls := c.report, c.ownStalls()
 	for number := range c.packets {
 		p := &c.packets[number]
 		flight := span{p.sent, p.arrived}
@@ -109,7 +108,8 @@ func (c *checker) checkDelays() {
 			continue
 		}
 		f := &c.flows[p.flow]
-		own := flight.length() - c.stalled(f.slot, int(p.switchID), flight)
+		stalled, held := c.stalled(f.slot, int(p.switchID), flight), c.heldOnLinks(f.slot, int(p.switchID), flight)
+		own := flight.length() - union(stalled, held).within(flight)
 		if own <= r.longestDelay && flight.length() <= maxPause {
 			continue
 		}
@@ -124,6 +124,10 @@ func (c *checker) checkDelays() {
 		default:
 			if r.longestDelay = max(r.longestDelay, own); flight.length() > maxPause {
 				r.slowByStall++
+			}
+			held = slices.DeleteFunc(held, func(wait span) bool { return ownStalls.within(wait) > 0 })
+			if flight.length()-union(stalled, held).within(flight) > maxPause {
+				r.undecided++
 			}
 		}
 	}

@@ -62,6 +62,8 @@ type Report struct {
 	stalled, blind time.Duration
 	linksStalled   time.Duration
 	linkStalls     []string
+	// undecided is the packets that were in time only if a link's stall was not the tier's own doing.
+	undecided int
 
 	faults, faultsInOperations, operations, settings, flowsMoved, handOvers, slotDeaths int
 	faultKinds, outcomes, moves, excused                                                map[string]int
