@@ -49,8 +49,8 @@ func (c *checker) serving(during span, asked instant) []int {
 	return slices.Sorted(maps.Keys(instances))
 }
 
-// A leader that runs has read its clock within this time.
-const clockAge = time.Second
+// A leader that runs has read its clock within this time, since it writes "at least every 200 ms".
+const clockAge = 500 * time.Millisecond
 
 // checkOrigins wants each operation to have been asked for, by a command that was neither a dry run nor refused.
 func (c *checker) checkOrigins(notes []record.Note) {
