@@ -124,7 +124,8 @@ func (c *checker) checkWorth() {
 	}
 	lack(r.operations < c.options.LeastOperations, "fewer than %d operations moved a slot", c.options.LeastOperations)
 	lack(r.faults < c.options.LeastFaults, "there were fewer than %d faults", c.options.LeastFaults)
-	lack(min(r.readings, r.searches, r.audits, r.steered) < c.options.LeastOperations/2, "too few reads, searches, audits or health checks were judged")
+	judged := min(r.readings, r.searches, r.audits, r.steered, r.lateSYNs, r.expired)
+	lack(2*judged < c.options.LeastOperations, "too few reads, searches, audits, health checks, late SYNs or idle flows were judged")
 	lack(2*r.holders < r.questions, "the NAT logs answered under half of the questions")
 	lack(2*r.arrived < len(c.packets), "under half of the packets came out")
 	lack(r.undecided > 0, "%d packets were late on a link that the tier itself may have filled", r.undecided)

@@ -146,6 +146,9 @@ func (c *checker) takeArrival(e record.Event, worker int) {
 	if p.flags&record.TooBig != 0 {
 		c.report.errorsTranslated++
 	}
+	if p.late {
+		c.report.lateSYNs++
+	}
 	c.notePassage(p)
 	if newest := f.newest[p.direction]; e.Packet < newest && p.overtakenBy(c.packets[e.Packet+1:newest]) {
 		c.report.add(Reordered, e.At, "packet %d of flow %d %s came out after %d, from %s", e.Packet, p.flow, f, newest-1, workerName(worker))

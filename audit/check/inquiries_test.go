@@ -79,3 +79,21 @@ func TestTheNATLogNamesTheHolderOrAGap(t *testing.T) {
 		}
 	}
 }
+
+func TestEvenTheShortestRunMustJudgeSomeOfEachKind(t *testing.T) {
+	for missing := range 7 {
+		s := served()
+		s.options.LeastOperations = 1
+		s.checkPackets(nil)
+		r := s.report
+		for i, judged := range []*int{&r.readings, &r.searches, &r.audits, &r.steered, &r.lateSYNs, &r.expired} {
+			if i != missing {
+				*judged = 1
+			}
+		}
+		r.operations = 1
+		if s.checkWorth(); (len(r.lacks) > 0) != (missing < 6) {
+			t.Errorf("without kind %d: lacks %v", missing, r.lacks)
+		}
+	}
+}

@@ -72,7 +72,7 @@ type Report struct {
 	sent, arrived, errorsTranslated, sentOnWaking, slowByFault, slowByStall int
 	streamsWhole, streamsExcused, streamBytes                               int
 
-	readings, readingsInFaults, searches, audits, questions, holders, steered int
+	readings, readingsInFaults, searches, audits, questions, holders, steered, lateSYNs int
 
 	delays [maxPause/delayStep + 1]int
 	// longestDelay leaves out harmed paths, and the time for which the machine stood still.
