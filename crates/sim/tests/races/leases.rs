@@ -1,7 +1,7 @@
 //! When a worker is fenced, when it is not, and how long its heir waits.
 
 use ferry_sim::fault::{Cue, Fault, Harm, Site};
-use ferry_sim::{Branch, Detail, Dice, Setup, World, ms};
+use ferry_sim::{Detail, Dice, Setup, World, ms};
 use ferry_wire::api::{Goal, Request};
 use ferry_wire::{NodeId, SwitchId};
 
@@ -47,9 +47,8 @@ fn so_does_a_new_life_of_a_switch_that_the_worker_has_not_been_told_of() {
         .now(&[A], cut(&COORDINATORS), s(6))
         .now(&[SWITCHES[0]], Harm::Freeze, s(6))
         .now(&[SWITCHES[1]], Harm::Crash, ms(500))
-        .expect(s(8), &["log: joined switch 1"]);
-    assert!(!script.reached(Branch::LeaseLapsedUnfenced));
-    script.end();
+        .expect(s(8), &["log: joined switch 1"])
+        .end_with_no_lapse();
 }
 
 #[test]
@@ -90,9 +89,10 @@ fn no_heir_is_named_while_most_switches_can_renew_the_fenced() {
 fn a_dead_owner_and_most_switches_look_like_living_ones_until_an_operator_vouches() {
     let lost = [A, SWITCHES[0], SWITCHES[1]];
     let mut parted = Script::new();
-    parted.now(&lost, cut(&[&COORDINATORS[..], &SWITCHES].concat()), s(60)).expect(s(10), &[]);
-    assert!(!parted.reached(Branch::LeaseLapsedUnfenced));
-    parted.end();
+    parted
+        .now(&lost, cut(&[&COORDINATORS[..], &SWITCHES].concat()), s(60))
+        .expect(s(10), &[])
+        .end_with_no_lapse();
 
     Script::new()
         .now(&lost, Harm::Crash, s(60))
@@ -221,9 +221,8 @@ fn one_that_the_switches_do_not_know_is_an_heir_and_needs_no_leader() {
         .now(&[A], Harm::Crash, s(60))
         .expect_of(&["inherited"], s(3), &[INHERITED])
         .now(&COORDINATORS, Harm::Crash, s(60))
-        .expect(s(10), &[]);
-    assert!(!script.reached(Branch::LeaseLapsedUnfenced));
-    script.end();
+        .expect(s(10), &[])
+        .end_with_no_lapse();
 }
 
 /// The only spare joins while one of two switches is cut off from the coordinators. It inherits, and loses them too.
@@ -239,7 +238,6 @@ fn a_switch_renews_an_heir_that_joined_after_its_last_table() {
         .now(&[A], Harm::Crash, s(60))
         .expect_of(&["serves"], s(5), &[SERVES])
         .now(&[B], cut(&COORDINATORS), s(60))
-        .expect(s(10), &[]);
-    assert!(!script.reached(Branch::LeaseLapsedUnfenced));
-    script.end();
+        .expect(s(10), &[])
+        .end_with_no_lapse();
 }

@@ -156,4 +156,11 @@ impl Script {
         self.wait(ms(100));
         assert_eq!(conclude(&mut self.world), Ok(()));
     }
+
+    /// A lapse shows only once the lease is back, so not before the tier has healed.
+    #[track_caller]
+    pub fn end_with_no_lapse(&mut self) {
+        self.end();
+        assert!(!self.reached(Branch::LeaseLapsedUnfenced), "a lease lapsed");
+    }
 }
