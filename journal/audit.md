@@ -63,3 +63,32 @@ All were of f2be10e, on fresh seeds, on a machine that was busy with compilers. 
 | at the leader | 451563 | 5 | pass |
 | at random | 314140 | 4 | pass |
 | at random | 164870 | 4 | pass |
+
+## The silence after a kill
+
+**The problem.** The checker wanted a killed owner's slots silent for 2 s. Three runs failed on heirs that came after 1.99 s.
+
+**The bound.** An heir waits 2.2 s from the last renewal. A fence may come 1.75 s into a cut, after 2 s of silence, so a worker asks every 250 ms.
+The answer waits for a write, which comes every 200 ms. So an owner that was in touch had a renewal in its last 450 ms, and an heir may come 1.75 s after the kill.
+One that was out of touch had it earlier by that much: in one run an owner was cut off 0.6 s before its kill, and its heir came 1.58 s after.
+
+**What it costs.** An heir that comes after 1.75 to 2 s now passes even if the renewal was fresh, since renewals cannot be seen from outside. So the
+report gives the quickest heir. In return the wait counts from the kill, and not from the slot's last packet, which let a quiet slot's heir come early.
+A silence under 2 s also needs a refusal from the heir. Of five records of 15 minutes, the one that had failed in this way passed, and the other four still did.
+
+**A hole that this showed.** In one of them 22 slots seemed to have heirs after 1.79 s, though a new leader should have waited longer. They had not died.
+Their source was killed just after the release, and they waited for the flip. The checker had always called such a silence a death if it was long enough, and so
+would have excused the loss of the very flows that a move must save. Now a slot that flips away from the life that failed has no such excuse.
+That took 313 of the five records' 15,759 deaths away, and nothing had been lost or reset in them.
+
+## Links that stand still
+
+**The problem.** Two runs across machines failed on delay alone, and we could only say that it was very likely the network or the host.
+
+**Options.** Taking off every moment at which some probe was late was only reasoned about: a queue that holds each probe for 20 ms would then excuse
+a pause of any length. So a packet gets the wait of one probe for each link. A probe's wait is its time over the least of the last 10 to 20 s,
+which needs no common clock. The client's own probes tell each host how far its clock is out.
+
+**Does it work?** We delayed all that the client's host sent by 260, 120 and 260 ms, for up to a second each, in a run of two minutes with no other fault.
+The probes saw 266 ms, and the longest delay that was left was 31 ms. With their notes taken out of the record, it had 26,519 pauses, and 115
+resets so late that their packets counted as lost.
