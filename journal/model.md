@@ -60,10 +60,9 @@ at the other.
 | `more_lineages` | 3 | 2 | 2 | | | 1 + 1 | 9,568,565 |
 | `more_mixed` | 2 | 2 | 1 | 1 | 1 | 1 | 10,396,633 |
 
-These [copy while serving](copy-while-serving.md). When they hold through the log, as the baseline did, `retries` has 93,026
-states, `fences` 195,074 and `mixed` 2,009,449. The four without changes were run both ways once and gave equal counts, so they
-now run one way. All but the `more_` tests, flaws included, take 174 s of CPU, which was 39 s on at most eight threads of a busy
-machine. The rest run with `--ignored`.
+The model once also had the [baseline's](baseline.md) way of holding through the log, in which `retries` had 93,026 states,
+`fences` 195,074 and `mixed` 2,009,449. With those three, all but the `more_` tests, flaws included, took 174 s of CPU, which
+was 39 s on at most eight threads of a busy machine. The `more_` tests run with `--ignored`.
 
 ## Flaws
 

@@ -7,7 +7,7 @@ use std::fmt::Debug;
 use std::hash::Hash;
 
 use ferry_sim::model::lease::{self, Grantors, Leases};
-use ferry_sim::model::{Flaw, Hold, Protocol};
+use ferry_sim::model::{Flaw, Protocol};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const THREADS: usize = 4;
@@ -132,10 +132,6 @@ const MIXED: Protocol = Protocol {
     ..Protocol::ONE_MOVE
 };
 
-const fn through_the_log(protocol: Protocol) -> Protocol {
-    Protocol { hold: Hold::ThroughTheLog, ..protocol }
-}
-
 macro_rules! bounds {
     ($($(#[$attribute:meta])* $name:ident: $protocol:expr;)*) => {$(
         #[test]
@@ -146,19 +142,15 @@ macro_rules! bounds {
     )*};
 }
 
-// Where no flow changes, the two ways of holding lead to the same states, so one run does for both.
 bounds! {
     retries: RETRIES;
-    retries_through_the_log: through_the_log(RETRIES);
     changes: CHANGES;
     fences: FENCES;
-    fences_through_the_log: through_the_log(FENCES);
     elections: ELECTIONS;
     late_switches: LATE_SWITCHES;
     lineages: LINEAGES;
     lapses_and_restarts: LAPSES_AND_RESTARTS;
     mixed: MIXED;
-    mixed_through_the_log: through_the_log(MIXED);
 
     #[ignore = "slow"] more_retries: Protocol { moves: 4, ..RETRIES };
     #[ignore = "slow"] more_fences: Protocol { moves: 3, ..FENCES };

@@ -51,18 +51,9 @@ impl Placement {
     const FIRST: Self = Self { owner: Name::A, epoch: 1, lineage: 1 };
 }
 
-/// From when the source holds the slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Hold {
-    ThroughTheLog,
-    /// It copies while serving.
-    ForTheHandOver,
-}
-
 /// The protocol, and how much may happen to it.
 #[derive(Clone, Copy, Debug)]
 pub struct Protocol {
-    pub hold: Hold,
     /// Two or three. The slot starts at the first.
     pub workers: usize,
     /// Attempts, whether they flip or roll back. With `fences`, at most five.
@@ -87,7 +78,6 @@ pub struct Protocol {
 impl Protocol {
     /// One move between two workers, over a bad network, and nothing else.
     pub const ONE_MOVE: Self = Self {
-        hold: Hold::ForTheHandOver,
         workers: 2,
         moves: 1,
         fences: 0,

@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 use super::log::Move;
 use super::network::{Cursor, Flows, HandOver, Message, Network, Packet, Progress, Transfer};
 use super::promises::Witness;
-use super::{EPOCHS, Epoch, Flaw, Hold, Name, Placement, Protocol, SWITCHES};
+use super::{EPOCHS, Epoch, Flaw, Name, Placement, Protocol, SWITCHES};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Worker {
@@ -196,14 +196,12 @@ impl Turn<'_> {
             return;
         }
         let free = self.admit(epoch, source) && self.worker.sending.is_none();
-        let Some(owned) = self.worker.owned.as_mut().filter(|_| free) else {
+        let Some(Owned { flows, .. }) = self.worker.owned.filter(|_| free) else {
             if self.worker.placement.epoch < epoch {
                 self.tell_leader(epoch, Progress::Aborted);
             }
             return;
         };
-        owned.held = self.protocol.hold == Hold::ThroughTheLog;
-        let flows = owned.flows;
         self.worker.sending = Some(Sending { epoch, destination, stage: Stage::Installing, exported: flows });
         self.tell(destination, epoch, Transfer::Install { source, flows });
     }
