@@ -12,15 +12,21 @@ use stateright::{Checker, HasDiscoveries, Model};
 
 const THREADS: usize = 4;
 
-/// Visits every state. No promise may break, and every situation must be reached.
-fn holds<M>(model: M)
-where
-    M: Model<
-            State: Clone + Debug + Hash + PartialEq + Send + Sync,
-            Action: Clone + Debug + PartialEq + Send + Sync,
-        >,
-    M: Send + Sync + 'static,
+trait Checkable:
+    Model<
+        State: Clone + Debug + Hash + PartialEq + Send + Sync,
+        Action: Clone + Debug + PartialEq + Send + Sync,
+    > + Send
+    + Sync
+    + 'static
 {
+}
+
+impl Checkable for Protocol {}
+impl Checkable for Leases {}
+
+/// Visits every state. No promise may break, and every situation must be reached.
+fn holds(model: impl Checkable) {
     let checker =
         model.checker().threads(THREADS).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
@@ -35,14 +41,7 @@ where
 }
 
 /// Finds a short trace that breaks the promise.
-fn breaks<M>(model: M, promise: &'static str)
-where
-    M: Model<
-            State: Clone + Debug + Hash + PartialEq + Send + Sync,
-            Action: Clone + Debug + PartialEq + Send + Sync,
-        >,
-    M: Send + Sync + 'static,
-{
+fn breaks(model: impl Checkable, promise: &'static str) {
     let checker = model.checker().finish_when(HasDiscoveries::AnyOf([promise].into())).spawn_bfs().join();
     let trace =
         checker.discovery(promise).unwrap_or_else(|| panic!("{promise:?} still holds")).into_actions();
