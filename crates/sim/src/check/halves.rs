@@ -8,7 +8,7 @@ use std::net::SocketAddrV4;
 use ferry_wire::config::{FIRST_PORT, PORTS_PER_ADDRESS};
 use ferry_wire::{SlotId, Time};
 
-use super::{Checker, Promise};
+use super::{Checker, Promise, by_any_clock};
 use crate::Branch;
 
 #[derive(Default)]
@@ -27,7 +27,9 @@ impl Usage {
     pub fn inherited(&mut self, now: Time, slots: &[SlotId]) {
         for &slot in slots {
             let generations = self.generations.entry(slot).or_default();
-            generations.last_mut().into_iter().for_each(|last| last.ended_at = now);
+            if let Some(last) = generations.last_mut() {
+                last.ended_at = now;
+            }
             generations.push(Generation { used: [false; 2], ended_at: Time::NEVER });
         }
     }
@@ -51,8 +53,7 @@ impl Checker {
             let logged = table.halves[slot.index()].open;
             self.branches.reach(if logged { Branch::SpilledOnceLogged } else { Branch::SpilledUnlogged });
         }
-        // Not even the fastest clock can have seen the whole rest pass.
-        let rest = table.config.timeouts.inherited_ports * 100 / 105;
+        let rest = by_any_clock(table.config.timeouts.inherited_ports);
         let mut resting =
             generations[..generation - 1].iter().filter(|dead| now < dead.ended_at + rest).peekable();
         if resting.peek().is_some() {

@@ -7,10 +7,11 @@ mod fences;
 mod halves;
 mod owners;
 mod packets;
-mod rest;
+mod peace;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use ferry_protocol::Ledger;
 use ferry_wire::api::{Outcome, Response};
@@ -23,7 +24,7 @@ use self::fences::Troubles;
 use self::halves::Usage;
 use self::owners::Owners;
 use self::packets::Packets;
-pub use self::rest::{drained, settled};
+pub use self::peace::{drained, settled};
 use crate::branch::{Branch, Branches};
 use crate::setup::Setup;
 use crate::transcript::seconds;
@@ -85,8 +86,13 @@ pub struct Checker {
 }
 
 struct Loosest {
-    hold_deadline: std::time::Duration,
+    hold_deadline: Duration,
     move_buffer_bytes: u64,
+}
+
+/// The true time in which not even the fastest clock can see `wait` pass.
+fn by_any_clock(wait: Duration) -> Duration {
+    wait * 100 / 105
 }
 
 impl Checker {
@@ -99,7 +105,7 @@ impl Checker {
             packets: Packets::new(&setup.config),
             usage: Usage::default(),
             troubles: Troubles::default(),
-            loosest: Loosest { hold_deadline: Default::default(), move_buffer_bytes: 0 },
+            loosest: Loosest { hold_deadline: Duration::ZERO, move_buffer_bytes: 0 },
             crowded: false,
             unanswered: BTreeMap::new(),
             broken: None,

@@ -267,7 +267,9 @@ impl Checker {
             (!self.ledger.is_member(destination), Branch::FlippedToFenced),
             (self.ledger.table.slots[slot.index()].lineage != Table::FIRST_EPOCH, Branch::InheritanceMoved),
         ] {
-            reached.then(|| self.branches.reach(branch));
+            if reached {
+                self.branches.reach(branch);
+            }
         }
         require(released, "there was no release")
     }

@@ -13,12 +13,14 @@ use ferry_wire::packet::tcp::Flags;
 use ferry_wire::table::Version;
 use ferry_wire::{Config, Owner, Side, SlotId, SwitchId, Time};
 
-use super::{Checker, Promise};
+use super::{Checker, Promise, by_any_clock};
 use crate::traffic::{CLIENT, Flow, Seen, Sent};
 use crate::world::node::Counters;
 use crate::{Branch, ms};
 
 const LONGEST_PAUSE: Duration = ms(50);
+
+type Broken = (Promise, String);
 
 pub struct Packets {
     timeouts: Timeouts,
@@ -125,9 +127,8 @@ impl History {
 }
 
 impl Binding {
-    /// Whether not even the fastest clock can have seen `wait` pass since its renewal.
     fn is_within(&self, wait: Duration, now: Time) -> bool {
-        now < self.renewed_at + wait * 100 / 105
+        now < self.renewed_at + by_any_clock(wait)
     }
 
     fn is_fresh(&self, now: Time) -> bool {
@@ -211,12 +212,7 @@ impl Checker {
             Seen::Refusal { flow, to } => self.judge_refusal(now, from, flow, to),
             Seen::Passed { stamp, side, source, destination } => {
                 self.judge_turn(now, stamp).and_then(|packet| {
-                    let bound_to = translation(&packet.sent, side, source, destination);
-                    self.judge_binding(
-                        now,
-                        &packet,
-                        bound_to.ok_or((Promise::Stable, "it is mistranslated".into()))?,
-                    )
+                    self.judge_binding(now, &packet, translation(&packet.sent, side, source, destination)?)
                 })
             }
         };
@@ -262,7 +258,7 @@ impl Checker {
         history.open_syns -= u32::from(opens);
         history.check_handshake(packet)?;
         history.reopened |= opens && history.binding.is_some_and(|binding| binding.closing);
-        match (&mut history.binding, to) {
+        let to = match (&mut history.binding, to) {
             // A worker that froze just before sending can be late with a dead flow's last packets.
             (Some(old), _) if packet.generation < old.generation => {
                 history.reopened |= to.is_some_and(|to| to != old.to);
@@ -277,16 +273,16 @@ impl Checker {
             (_, None) => {
                 return Err((Promise::Stable, "its client has not opened it with this owner".into()));
             }
-            (Some(old), _) => {
+            (Some(old), Some(to)) => {
                 let starts_over = packet.generation > old.generation && opens;
                 if old.is_fresh(now) && !starts_over && !(flow.tcp && history.reopened) {
                     return Err((Promise::Stable, format!("{flow:?} was bound to {}", old.to)));
                 }
                 history.reopened = true;
+                to
             }
-            (None, _) => {}
-        }
-        let Some(to) = to else { return Ok(()) };
+            (None, Some(to)) => to,
+        };
         let lifetime = if flow.tcp { timeouts.tcp_transitory } else { timeouts.udp };
         let generation = packet.generation;
         history.binding = Some(Binding { to, generation, renewed_at: packet.at, lifetime, closing: false });
@@ -362,21 +358,20 @@ impl Checker {
     }
 }
 
-type Broken = (Promise, String);
-
-/// What a client's packet shows its flow to be bound to, and None for a server's. None at all if the
-/// parts that no binding explains are wrong.
+/// What a client's packet shows its flow to be bound to, and None for a server's.
 fn translation(
     sent: &Sent,
     side: Side,
     source: SocketAddrV4,
     destination: SocketAddrV4,
-) -> Option<Option<SocketAddrV4>> {
+) -> Result<Option<SocketAddrV4>, Broken> {
     let Sent { flow, from, .. } = *sent;
     let (right, bound_to) = match (from, flow.nat) {
         (CLIENT, true) => (destination == flow.target && source != flow.client, Some(source)),
         (CLIENT, false) => (source == flow.client && destination != flow.target, Some(destination)),
         _ => ((source, destination) == (flow.target, flow.client), None),
     };
-    (right && side == flow.side_of(from ^ 1)).then_some(bound_to)
+    (right && side == flow.side_of(from ^ 1))
+        .then_some(bound_to)
+        .ok_or_else(|| (Promise::Stable, "it is mistranslated".into()))
 }

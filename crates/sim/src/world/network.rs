@@ -163,7 +163,9 @@ impl World {
 
     pub(super) fn land(&mut self, from: NodeId, ticket: Option<u64>, request: Box<Request>) {
         if let Some(fate) = self.cut(from.into(), Site::Log, Medium::Log) {
-            ticket.into_iter().for_each(|ticket| self.give_up(from, ticket));
+            if let Some(ticket) = ticket {
+                self.give_up(from, ticket);
+            }
             if fate == Connections::Stall {
                 let storm = Storm { lateness: ms(300), ..Storm::default() };
                 self.straggle(self.now, storm, Happening::Land { from, ticket: None, request });
