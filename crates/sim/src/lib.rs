@@ -1,11 +1,10 @@
 //! The state machines on a seeded network and clock, and a model of the protocol.
 
-pub mod model;
-
 mod branch;
 mod check;
 mod dice;
 pub mod fault;
+pub mod model;
 mod nemesis;
 pub mod operator;
 mod run;
@@ -18,9 +17,9 @@ mod world;
 use std::time::Duration;
 
 pub use branch::{Branch, Branches};
-pub use check::{Promise, Violation, settled};
+pub use check::{Promise, Violation};
 pub use dice::Dice;
-pub use run::{FEW_PORTS_FROM, Run, Survey, conclude, run, survey};
+pub use run::{CHORES_FROM, FEW_PORTS_FROM, Run, Survey, conclude, run, survey};
 pub use setup::{Defect, Setup};
 pub use transcript::{Detail, Transcript};
 pub use world::World;

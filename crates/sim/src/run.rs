@@ -23,6 +23,8 @@ use crate::{ms, upkeep, us};
 /// An operation that finds no room tries for half a minute before it gives up.
 const PATIENCE_WHEN_CROWDED: Duration = Duration::from_secs(45);
 
+/// In every seed from this one on, the operator also does the chores of [`upkeep`].
+pub const CHORES_FROM: u64 = 1_000_000_000;
 /// In every seed from this one on, slots have so few ports that they spill. Of those below, one in fifty.
 pub const FEW_PORTS_FROM: u64 = 1_000_000_000_000;
 
@@ -37,11 +39,8 @@ pub struct Run {
 /// The same arguments give the same run.
 pub fn run(seed: u64, defect: Option<Defect>, detail: Detail) -> Run {
     let mut dice = Dice::new(seed);
-    let mut setup = Setup {
-        defect,
-        chores: seed >= upkeep::FIRST_SEED,
-        ..Setup::draw(seed >= FEW_PORTS_FROM, &mut dice)
-    };
+    let mut setup =
+        Setup { defect, chores: seed >= CHORES_FROM, ..Setup::draw(seed >= FEW_PORTS_FROM, &mut dice) };
     if setup.chores {
         upkeep::narrow_routes(&mut setup.config);
     }

@@ -6,15 +6,12 @@ use ferry_wire::config::{Backend, Route};
 use ferry_wire::{Config, InstanceId, Side};
 use ipnet::Ipv4Net;
 
-use crate::check::Violation;
+use crate::check::{Violation, settled};
 use crate::dice::Dice;
 use crate::ms;
 use crate::operator::{PATIENCE, configure};
 use crate::setup::public_address;
 use crate::world::World;
-
-/// The runs of this seed and all later ones have chores, besides all else.
-pub const FIRST_SEED: u64 = 1_000_000_000;
 
 /// Routes only the backends that a tier starts with.
 pub fn narrow_routes(config: &mut Config) {
@@ -53,14 +50,11 @@ pub fn do_chore(world: &mut World, dice: &mut Dice) {
 
 /// Waits for every instance that had SIGTERM to exit and come back.
 pub fn finish(world: &mut World) -> Result<(), Violation> {
-    world.run_until(PATIENCE, |world| {
-        world
-            .terminated
-            .keys()
-            .next()
-            .map_or(Ok(()), |instance| Err(format!("instance {instance} has not exited")))
+    world.run_until(PATIENCE, |world| match world.terminated.keys().next() {
+        Some(instance) => Err(format!("instance {instance} has not exited")),
+        None => Ok(()),
     })?;
-    world.run_until(PATIENCE, |world| crate::settled(world))
+    world.run_until(PATIENCE, |world| settled(world))
 }
 
 fn backend_network(number: u8) -> Ipv4Net {

@@ -1,7 +1,6 @@
 //! A sample of seeds, and the evidence that passing it means something.
 
-use ferry_sim::upkeep::FIRST_SEED;
-use ferry_sim::{Defect, Detail, FEW_PORTS_FROM, Promise, run, survey};
+use ferry_sim::{CHORES_FROM, Defect, Detail, FEW_PORTS_FROM, Promise, run, survey};
 
 const SAMPLE: u64 = 6000;
 
@@ -59,7 +58,7 @@ fn each_planted_defect_breaks_the_promise_that_it_should() {
 
 #[test]
 fn a_sample_of_seeds_with_chores_passes() {
-    assert_eq!(survey(FIRST_SEED..FIRST_SEED + SAMPLE / 2, None, threads()).failures, [].into());
+    assert_eq!(survey(CHORES_FROM..CHORES_FROM + SAMPLE / 2, None, threads()).failures, [].into());
 }
 
 #[test]
