@@ -172,8 +172,9 @@ impl Checker {
         let packets = counters.get("packets_total");
         if std::mem::replace(&mut switch.packets, packets) == packets {
             let rose = |seen: &mut u64, count| std::mem::replace(seen, count) != count;
-            let unready = rose(&mut switch.unready, counters.get("not_joined") + counters.get("no_owner"));
-            let full = rose(&mut switch.full, counters.get("store_full"));
+            let unready =
+                rose(&mut switch.unready, counters.of_reason("not_joined") + counters.of_reason("no_owner"));
+            let full = rose(&mut switch.full, counters.of_reason("store_full"));
             // A move must abort before a store fills, unless the packets' own path is at fault.
             let excused = || self.troubles.on_data_path || self.is_swamped(now, sent.switch, counters);
             if !(unready || full && excused()) {

@@ -72,7 +72,11 @@ fn agrees(world: &World, node: &Node) -> Result<(), String> {
 /// No switch or worker keeps a packet.
 pub fn drained(world: &World) -> Result<(), String> {
     world.nodes.iter().try_for_each(|node| {
-        let gauge = if matches!(node.id, NodeId::Switch(_)) { "stored_bytes" } else { "held_bytes" };
+        let gauge = match node.id {
+            NodeId::Switch(_) => "stored_bytes",
+            NodeId::Worker(_) => "held_bytes",
+            NodeId::Coordinator(_) => return Ok(()),
+        };
         match node.counters().get(gauge) {
             0 => Ok(()),
             bytes => Err(format!("{} still keeps {bytes} bytes of packets", node.id)),

@@ -227,9 +227,18 @@ fn without_spilling(payload: &[u8]) -> Vec<u8> {
 pub struct Counters(pub Vec<Counter>);
 
 impl Counters {
-    /// Zero if the node has no such counter, or is down.
-    pub fn get(&self, name_or_reason: &str) -> u64 {
-        let named = |counter: &&Counter| counter.reason.unwrap_or(counter.name) == name_or_reason;
-        self.0.iter().find(named).map_or(0, |counter| counter.value)
+    /// Zero if the node is down.
+    ///
+    /// # Panics
+    /// If it has no such counter. A check that read zero in its place could never fail.
+    pub fn get(&self, name: &str) -> u64 {
+        let counter = self.0.iter().find(|counter| counter.name == name);
+        assert!(counter.is_some() || self.0.is_empty(), "there is no counter called {name:?}");
+        counter.map_or(0, |counter| counter.value)
+    }
+
+    /// A reason may be missing until it is first counted.
+    pub fn of_reason(&self, reason: &str) -> u64 {
+        self.0.iter().find(|counter| counter.reason == Some(reason)).map_or(0, |counter| counter.value)
     }
 }
