@@ -1,9 +1,11 @@
 //! When a worker is fenced, when it is not, and how long its heir waits.
 
-use ferry_sim::fault::{Cue, Fault, Harm, Site};
+use std::time::Duration;
+
+use ferry_sim::fault::{Cue, Fault, Harm};
 use ferry_sim::{Detail, Dice, Setup, World, ms};
+use ferry_wire::SwitchId;
 use ferry_wire::api::{Goal, Request};
-use ferry_wire::{NodeId, SwitchId};
 
 use crate::script::*;
 
@@ -20,13 +22,12 @@ fn a_dead_owner_has_an_heir_within_three_seconds() {
 #[test]
 fn a_leader_that_hears_no_switch_gives_way_in_time_for_the_heir() {
     let mut script = Script::new();
-    let leader = Site::Node(NodeId::Coordinator(script.world.leader()));
-    script.now(&[leader], cut(&SWITCHES), s(60)).now(&[A], Harm::Crash, s(60));
+    script.now(&[LEADER], cut(&SWITCHES), s(60)).now(&[A], Harm::Crash, s(60));
     script.expect_of(&["serves"], s(5), &[SERVES]).end();
 }
 
 #[test]
-fn so_does_a_leader_that_no_switch_hears() {
+fn a_leader_that_no_switch_hears_gives_way_in_time_for_the_heir() {
     let mut script = Script::new();
     script.now(&[LEADER], mute(&SWITCHES, STALLS), s(60)).now(&[A], Harm::Crash, s(60));
     script.expect_of(&["serves"], s(5), &[SERVES]).end();
@@ -34,14 +35,11 @@ fn so_does_a_leader_that_no_switch_hears() {
 
 #[test]
 fn the_switches_alone_keep_a_worker_serving() {
-    Script::new()
-        .now(&[&COORDINATORS[..], &[Site::Log]].concat(), Harm::Crash, s(60))
-        .expect(s(10), &[])
-        .end();
+    Script::new().now(&CONTROL_PLANE, Harm::Crash, s(60)).expect(s(10), &[]).end();
 }
 
 #[test]
-fn so_does_a_new_life_of_a_switch_that_the_worker_has_not_been_told_of() {
+fn a_new_life_of_a_switch_renews_a_worker_that_has_not_been_told_of_it() {
     let mut script = Script::new();
     script
         .now(&[A], cut(&COORDINATORS), s(6))
@@ -71,19 +69,6 @@ fn a_worker_that_thaws_just_before_its_fence_is_spared() {
     assert!(in_time.contains(&true) && in_time.contains(&false), "no freeze ends just before the fence");
 }
 
-#[test]
-fn no_heir_is_named_while_most_switches_can_renew_the_fenced() {
-    Script::new()
-        .now(&[A], Harm::Freeze, s(60))
-        .now(&[A], cut(&COORDINATORS), s(60))
-        .at(Cue::FenceLogged, A, Harm::Thaw, s(0))
-        .at(Cue::FenceLogged, SWITCHES[0], cut(&COORDINATORS), s(60))
-        .at(Cue::FenceLogged, SWITCHES[1], cut(&COORDINATORS), s(8))
-        .expect(s(10), &[FENCED])
-        .expect(s(3), &[EXPIRED, INHERITED, SERVES])
-        .end();
-}
-
 /// The coordinators and switch 2 hear the same in both halves of this test. In the first, A still serves.
 #[test]
 fn a_dead_owner_and_most_switches_look_like_living_ones_until_an_operator_vouches() {
@@ -103,26 +88,35 @@ fn a_dead_owner_and_most_switches_look_like_living_ones_until_an_operator_vouche
 }
 
 /// A is fenced and does not know it. Switches 0 and 1 do not either, and renew its lease.
-fn zombie() -> Script {
+fn zombie(switch_1_cut_for: Duration) -> Script {
     let mut script = Script::new();
     script
         .now(&[A], Harm::Freeze, s(60))
         .now(&[A], cut(&COORDINATORS), s(60))
         .at(Cue::FenceLogged, A, Harm::Thaw, s(0))
         .at(Cue::FenceLogged, SWITCHES[0], cut(&COORDINATORS), s(60))
-        .at(Cue::FenceLogged, SWITCHES[1], cut(&COORDINATORS), s(6))
-        .expect(ms(7800), &[FENCED]);
+        .at(Cue::FenceLogged, SWITCHES[1], cut(&COORDINATORS), switch_1_cut_for);
     script
 }
 
 #[test]
+fn no_heir_is_named_while_most_switches_can_renew_the_fenced() {
+    zombie(s(8)).expect(s(10), &[FENCED]).expect(s(3), &[EXPIRED, INHERITED, SERVES]).end();
+}
+
+#[test]
 fn the_heir_waits_out_the_last_renewal_by_a_switch() {
-    zombie().expect(ms(1800), &[]).expect(s(2), &[EXPIRED, INHERITED, SERVES]).end();
+    zombie(s(6))
+        .expect(ms(7800), &[FENCED])
+        .expect(ms(1800), &[])
+        .expect(s(2), &[EXPIRED, INHERITED, SERVES])
+        .end();
 }
 
 #[test]
 fn the_heir_waits_out_a_renewal_by_an_earlier_life_of_a_switch() {
-    zombie()
+    zombie(s(6))
+        .expect(ms(7800), &[FENCED])
         .now(&[SWITCHES[1]], Harm::Crash, ms(10))
         .expect_of(&["expired"], ms(1800), &[])
         .expect_of(&["expired"], s(2), &[EXPIRED])
@@ -162,7 +156,7 @@ fn switches_that_are_late_with_the_fence_do_not_start_the_wait_again() {
 }
 
 #[test]
-fn nor_do_coordinators_that_have_all_started_again() {
+fn coordinators_that_have_all_started_again_do_not_start_the_wait_again() {
     Script::new()
         .now(&[A], Harm::Crash, ms(10))
         .expect(s(1), &["log: joined worker 0.0"])
@@ -182,7 +176,7 @@ fn an_heir_that_the_leader_cannot_tell_is_told_by_a_switch() {
 }
 
 #[test]
-fn but_not_if_it_has_missed_a_configuration_that_the_dead_owner_may_have_had() {
+fn no_switch_starts_an_heir_that_has_missed_a_configuration_that_the_dead_owner_may_have_had() {
     let mut script = Script::new();
     script.now(&COORDINATORS, mute(&[B], BREAKS), s(60));
     script.configure(|config| config.timeouts.udp *= 2).skip(ms(100));

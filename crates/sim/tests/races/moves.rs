@@ -156,7 +156,7 @@ fn stranding(party: Site, cue: Cue) -> Script {
 fn a_stranded_destination_says_no_by_way_of_the_switches() {
     stranding(B, Cue::Confirming)
         .at(Cue::Confirming, A, Harm::Crash, s(60))
-        // Without this, the answer and the expiry are due in the same millisecond.
+        // Without this, the answer and the expiry are due together.
         .at(Cue::FenceLogged, B, Harm::Freeze, ms(300))
         .grow()
         .expect(s(1), &[BEGAN, PLANNED, GRANTED])
@@ -176,7 +176,7 @@ fn a_stranded_destination_says_no_by_way_of_the_switches() {
 }
 
 #[test]
-fn and_is_as_bound_by_that_as_if_the_leader_had_asked() {
+fn a_stranded_destination_is_as_bound_by_its_no_as_if_the_leader_had_asked() {
     stranding(B, Cue::Released)
         .at(Cue::Released, A, mute(&[&COORDINATORS[..], &SWITCHES, &[B]].concat(), STALLS), s(3))
         .grow()

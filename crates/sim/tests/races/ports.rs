@@ -11,7 +11,6 @@ use crate::script::*;
 /// It has 31 ports, and is the first to move.
 const SLOT: SlotId = SlotId(2047);
 const DRAIN_A: Goal = Goal::Drain(InstanceId(0));
-const CONTROL_PLANE: [Site; 4] = [COORDINATORS[0], COORDINATORS[1], COORDINATORS[2], Site::Log];
 
 /// A serves a tier with no traffic but the test's, and in which ports rest for 20 s.
 fn quiet() -> Script {

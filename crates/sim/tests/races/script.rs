@@ -12,6 +12,7 @@ pub const B: Site = worker(1);
 pub const COORDINATORS: [Site; 3] = [coordinator(0), coordinator(1), coordinator(2)];
 pub const SWITCHES: [Site; 3] = [switch(0), switch(1), switch(2)];
 pub const LEADER: Site = COORDINATORS[0];
+pub const CONTROL_PLANE: [Site; 4] = [coordinator(0), coordinator(1), coordinator(2), Site::Log];
 
 pub const STALLS: Severs = Severs::Everything(Connections::Stall);
 pub const BREAKS: Severs = Severs::Everything(Connections::Break);
@@ -73,6 +74,11 @@ impl Script {
         self.request(Request::Begin { goal, key: None })
     }
 
+    /// Begins to move one of A's slots to B.
+    pub fn grow(&mut self) -> &mut Self {
+        self.begin(Goal::Scale(2))
+    }
+
     pub fn request(&mut self, request: Request) -> &mut Self {
         self.world.request(self.world.leader(), request);
         self
@@ -87,22 +93,6 @@ impl Script {
     pub fn terminate(&mut self, instance: u16, restart_after: Duration) -> &mut Self {
         self.world.terminate(InstanceId(instance), restart_after);
         self
-    }
-
-    /// Runs on for `span`. Of the lines that contain any of `words`, there must be just these.
-    #[track_caller]
-    pub fn expect_of(&mut self, words: &[&str], span: Duration, expected: &[&str]) -> &mut Self {
-        self.wait(span)
-            .world
-            .transcript
-            .lines
-            .retain(|(_, line)| words.iter().any(|word| line.contains(word)));
-        self.expect(Duration::ZERO, expected)
-    }
-
-    /// Begins to move one of A's slots to B.
-    pub fn grow(&mut self) -> &mut Self {
-        self.begin(Goal::Scale(2))
     }
 
     #[track_caller]
@@ -147,6 +137,17 @@ impl Script {
         assert!(seen == expected, "the transcript is\n{}", self.world.transcript);
         self.world.transcript.lines.clear();
         self
+    }
+
+    /// Runs on for `span`. Of the lines that contain any of `words`, there must be just these.
+    #[track_caller]
+    pub fn expect_of(&mut self, words: &[&str], span: Duration, expected: &[&str]) -> &mut Self {
+        self.wait(span)
+            .world
+            .transcript
+            .lines
+            .retain(|(_, line)| words.iter().any(|word| line.contains(word)));
+        self.expect(Duration::ZERO, expected)
     }
 
     /// Heals the tier, and accounts for every packet.
