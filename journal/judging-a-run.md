@@ -6,7 +6,7 @@ measured against another.
 
 **Record first, judge later.** Judging as the run goes would need the checker to hear of each release within
 microseconds, on the packet path. Instead the run yields a `Recording`, which is plain data, and the judge is a pure
-function of it. A test can plant any defect in a few lines, and recordings from several hosts can be put together.
+function of it. A test can plant any defect in a few lines, and what several hosts saw can be put together in one.
 
 **Traps, not polling.** A step must strike "between the grant and the release", which lasts well under a millisecond.
 Watching events and then acting misses that window. So the runner sets a *trap*: the node stops at the moment itself, until the runner has

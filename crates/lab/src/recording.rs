@@ -13,7 +13,7 @@ use crate::check::Span;
 use crate::scenario::Scenario;
 use crate::traffic::Outcome;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Recording {
     pub scenario: Scenario,
     pub config: Config,
@@ -39,7 +39,7 @@ impl Recording {
 }
 
 /// One of many hosts, as the director's probes found it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Host {
     pub name: String,
     pub processes: BTreeSet<Process>,
@@ -66,7 +66,7 @@ impl Host {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outage {
     PowerLoss,
@@ -74,7 +74,7 @@ pub enum Outage {
 }
 
 /// What the nodes said of themselves.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Trace {
     /// In order for each node, and in no order between them.
     pub events: Vec<(Time, NodeId, Event)>,
@@ -87,7 +87,7 @@ pub struct Trace {
 pub type Counters = Vec<(String, Option<String>, u64)>;
 
 /// What became of the scenario's steps.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Steps {
     /// Indexes of steps, in the order in which they took effect.
     pub fired: Vec<(usize, Time)>,
@@ -99,7 +99,7 @@ pub struct Steps {
 }
 
 /// A step that asked the tier for an operation.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Request {
     pub step: usize,
     /// From the command until the runner knew that it was over.
@@ -112,13 +112,13 @@ pub struct Request {
 }
 
 /// Something that a step did to the tier. One that was never undone lasts until [`Time::NEVER`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Fault {
     pub harm: Harm,
     pub span: Span,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Harm {
     Killed(Process),
     Frozen(Process),
@@ -126,7 +126,7 @@ pub enum Harm {
 }
 
 /// The links between two sets of processes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Links {
     pub near: BTreeSet<Process>,
     pub far: BTreeSet<Process>,
@@ -159,7 +159,7 @@ impl Links {
 }
 
 /// The leader's view of the instances at one moment.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Census {
     pub at: Time,
     pub instances: Vec<InstanceStatus>,

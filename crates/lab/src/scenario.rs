@@ -23,7 +23,7 @@ pub use ferry_node::local::{Disk, LOG_MEMBERS};
 pub use read::ScenarioError;
 
 /// A scenario that has been read and found possible.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Scenario {
     pub name: String,
     pub seed: u64,
@@ -182,7 +182,7 @@ pub enum Expected {
     Replaced,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Step {
     pub trigger: Trigger,
     pub action: Action,
@@ -190,7 +190,7 @@ pub struct Step {
     pub outcome: Option<Expected>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub enum Trigger {
     At(Duration),
     When { moment: Moment, after: Duration },
@@ -203,7 +203,7 @@ impl Trigger {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub enum Action {
     Scale {
         to: u16,

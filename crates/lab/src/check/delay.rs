@@ -36,7 +36,7 @@ pub struct Sample {
 }
 
 /// The packets that were scheduled in one [`INTERVAL`].
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Point {
     pub start: Time,
     pub packets: u64,

@@ -5,14 +5,13 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use ferry_wire::config::{FIRST_PORT, PORTS_PER_ADDRESS};
 use ferry_wire::{Config, SlotId};
-use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
 use super::{Service, Tuple};
 
 /// One part of the traffic: the flows whose slot leaves `index` when divided by `count`. The tier
 /// picks a next hop by the same remainder, so all of a flow's packets return to the shard that sent them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ShardId {
     pub index: u32,
     pub count: u32,

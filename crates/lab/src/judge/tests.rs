@@ -360,13 +360,3 @@ fn a_run_that_the_runner_spoiled_is_invalid() {
     stage.recording.traffic.totals.socket_drops = 1;
     assert_eq!(stage.judge().verdict, Verdict::Invalid);
 }
-
-#[test]
-fn a_recording_is_judged_the_same_after_a_journey() {
-    let mut stage = Stage::rescale();
-    stage.harm(KILL_A, 3000, None);
-    stage.finds(Kind::Lost, 3, 3500..=3500, 1);
-    let before = stage.judge().to_string();
-    stage.recording = ferry_wire::decode(&ferry_wire::encode(&stage.recording)).unwrap();
-    assert_eq!(stage.judge().to_string(), before);
-}

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::check::{Expected, MEMORY_MARGIN, ShardId};
 use crate::scenario::{Action, Edge, Scenario, Traffic};
 
@@ -21,7 +19,7 @@ const SHARD_FLOWS: u64 = 3_000_000;
 /// The most slots that a shard can tell apart.
 const SHARD_SLOTS: u32 = 1 << 16;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
     pub traffic: Traffic,
