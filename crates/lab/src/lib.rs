@@ -1,6 +1,8 @@
 //! Scenarios, traffic, faults, the checker and the report.
+//!
+//! [`run`] takes a real tier through a [`scenario`] and records what happens. [`judge`] makes a [`report`] of that.
 
-pub mod check;
+mod check;
 mod history;
 pub mod judge;
 pub mod priority;
@@ -10,4 +12,4 @@ pub mod report;
 pub mod run;
 pub mod scenario;
 mod summary;
-pub mod traffic;
+mod traffic;

@@ -15,15 +15,13 @@ mod packet;
 mod refusal;
 mod span;
 
-pub use delay::{Delays, INTERVAL, Point, Sample};
+pub use checker::{Arrival, Checker, Expected, Passage, Verdict};
+pub use delay::{Delays, INTERVAL, Sample};
 pub use findings::{Finding, Findings, Kind};
-pub use layout::ShardId;
+pub use flow::{Direction, Flow, FlowId, MEMORY_MARGIN, Service, Tuple};
+pub use holders::{mix, scramble};
+pub use layout::{Layout, LocalSlot, ShardId};
+pub use ledger::OVERDUE_AFTER;
+pub use memory::{resident, staggered};
+pub use packet::{Flags, Packet, Protocol, Segment, Stamp, WINDOW, WINDOW_SCALE};
 pub use span::Span;
-
-pub(crate) use checker::{Arrival, Checker, Expected, Passage, Verdict};
-pub(crate) use flow::{Direction, Flow, FlowId, MEMORY_MARGIN, Service, Tuple};
-pub(crate) use holders::{mix, scramble};
-pub(crate) use layout::{Layout, LocalSlot};
-pub(crate) use ledger::OVERDUE_AFTER;
-pub(crate) use memory::{resident, staggered};
-pub(crate) use packet::{Flags, Packet, Protocol, Segment, Stamp, WINDOW, WINDOW_SCALE};
