@@ -5,9 +5,9 @@
 
 pub mod addresses;
 mod callers;
+mod crowd;
 mod ends;
 mod garbage;
-mod hosts;
 mod ingress;
 mod outcome;
 mod plan;

@@ -7,8 +7,8 @@ use ferry_wire::{Config, SwitchId, Time};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use super::crowd::{BATCH, Crowd};
 use super::ends::Stage;
-use super::hosts::{BATCH, Hosts};
 use super::ingress::Datagram;
 use super::plan::Plan;
 use super::schedule::{Demand, Pace};
@@ -44,7 +44,7 @@ pub enum Phase {
 pub struct Shard {
     pub id: ShardId,
     phase: Phase,
-    hosts: Hosts,
+    crowd: Crowd,
     demand: Demand,
     /// Of all shards: the flows that take no share of `pps`.
     fixed_flows: f64,
@@ -77,7 +77,7 @@ struct Paces {
 
 impl Shard {
     pub fn new(plan: &Plan, config: &Config, id: ShardId, now: Time) -> Self {
-        let hosts = Hosts::new(plan, config, id, now);
+        let crowd = Crowd::new(plan, config, id, now);
         // A switch's socket can take this much, even with no more room than Linux gives by default.
         let (each_switch, most) = if plan.traffic.edge == Edge::Vxlan { (256, 1024) } else { (1024, 32_768) };
         Self {
@@ -85,8 +85,8 @@ impl Shard {
             phase: Phase::Filling,
             demand: Demand::new(&plan.traffic),
             fixed_flows: plan.fixed_flows().iter().sum::<u64>() as f64,
-            elephant_pps: hosts.seats.elephants().len() as f64 * plan.traffic.elephants.pps_each as f64,
-            hosts,
+            elephant_pps: crowd.seats.elephants().len() as f64 * plan.traffic.elephants.pps_each as f64,
+            crowd,
             floods: Vec::new(),
             window: (each_switch * usize::from(config.switches) / id.count as usize).clamp(16, most),
             fill_retries: id.dealt(plan.traffic.flows) as u32 / 2 + 100,
@@ -111,26 +111,26 @@ impl Shard {
 
     /// The open flows in the slots of this shard, in order.
     pub fn open_by_slot(&self) -> &[u64] {
-        &self.hosts.open_by_slot
+        &self.crowd.open_by_slot
     }
 
     pub fn handle_command(&mut self, command: &Command, at: Time) {
         match command {
-            Command::Mark if self.phase == Phase::Measuring => self.hosts.checker.delays.mark(at),
+            Command::Mark if self.phase == Phase::Measuring => self.crowd.checker.delays.mark(at),
             Command::Mark => {}
             Command::Ramp(ramp) => self.demand.ramp(ramp, at),
-            Command::ShiftHotFlows => self.hosts.seats.begin_shuffle(),
-            Command::Reroute { share } => self.hosts.ingress.reroute(*share),
+            Command::ShiftHotFlows => self.crowd.seats.begin_shuffle(),
+            Command::Reroute { share } => self.crowd.ingress.reroute(*share),
             Command::SynFlood { pps, lasts } => self.floods.push((*pps as f64, at + *lasts)),
-            Command::Reconfigure(config) => self.hosts.checker.layout.extend(config),
+            Command::Reconfigure(config) => self.crowd.checker.layout.extend(config),
         }
     }
 
     pub fn measure(&mut self, at: Time) {
         (self.phase, self.last_turn, self.reshape_at) = (Phase::Measuring, at, at);
-        (self.hosts.totals, self.paced_packets, self.paces) = Default::default();
-        self.hosts.checker.delays.mark(at);
-        self.measured.flows_at_start = self.hosts.open_flows();
+        (self.crowd.totals, self.paced_packets, self.paces) = Default::default();
+        self.crowd.checker.delays.mark(at);
+        self.measured.flows_at_start = self.crowd.open_flows();
     }
 
     pub fn stop_measuring(&mut self, at: Time) {
@@ -142,11 +142,11 @@ impl Shard {
             asked_packets: (packets.asked + elephants.asked + flood.asked) as u64,
             asked_opens: opens.asked as u64,
             flows_at_start: self.measured.flows_at_start,
-            flows_at_end: self.hosts.open_flows(),
-            ..self.hosts.totals
+            flows_at_end: self.crowd.open_flows(),
+            ..self.crowd.totals
         };
-        self.hosts.checker.delays.stop(at);
-        (self.phase, self.hosts.reconnects) = (Phase::Waiting, false);
+        self.crowd.checker.delays.stop(at);
+        (self.phase, self.crowd.reconnects) = (Phase::Waiting, false);
     }
 
     pub fn sweep(&mut self, at: Time) {
@@ -156,14 +156,14 @@ impl Shard {
     }
 
     pub fn handle_datagrams<'a>(&mut self, datagrams: impl Iterator<Item = &'a [u8]>, now: Time) {
-        self.hosts.handle_datagrams(datagrams.inspect(|_| self.last_arrival = now), now);
+        self.crowd.handle_datagrams(datagrams.inspect(|_| self.last_arrival = now), now);
     }
 
     /// Does some of what is due. True if more is.
     pub fn advance(&mut self, now: Time) -> bool {
         let elapsed = now - self.last_turn;
         self.last_turn = self.last_turn.max(now);
-        self.hosts.handle_timeouts(now);
+        self.crowd.handle_timeouts(now);
         let keep_alives_due =
             !matches!(self.phase, Phase::Draining | Phase::Done) && self.keep_alive(elapsed, now);
         let more = match self.phase {
@@ -181,42 +181,42 @@ impl Shard {
 
     /// Hands `send` the datagrams that should go now.
     pub fn flush(&mut self, now: Time, send: impl FnOnce(&[(SwitchId, Datagram)])) {
-        self.hosts.ingress.flush(now, send);
+        self.crowd.ingress.flush(now, send);
     }
 
     pub fn finish(self) -> Outcome {
-        let Verdict { findings, delays, refused_packets, refused_spoofed } = self.hosts.checker.finish();
+        let Verdict { findings, delays, refused_packets, refused_spoofed } = self.crowd.checker.finish();
         let totals = Totals { refused_packets, refused_spoofed, ..self.measured };
-        Outcome { findings, delays, totals, opens: self.hosts.opens }
+        Outcome { findings, delays, totals, opens: self.crowd.opens }
     }
 
     fn wanted_seats(&self, now: Time) -> u32 {
-        self.hosts.seats.needed(self.id.dealt(self.demand.flows.at(now) as u64) as u32)
+        self.crowd.seats.needed(self.id.dealt(self.demand.flows.at(now) as u64) as u32)
     }
 
     fn window_room(&self) -> usize {
-        self.window.saturating_sub(self.hosts.checker.awaited().0)
+        self.window.saturating_sub(self.crowd.checker.awaited().0)
     }
 
     /// A closed loop: a connection begins when the tier has room, so the fill is as fast as the tier.
     fn fill(&mut self, now: Time) -> bool {
         for _ in 0..self.window_room().min(TURN_FLOWS) {
-            let seat = if self.hosts.seats.len() < self.wanted_seats(now) {
-                self.hosts.seats.add()
+            let seat = if self.crowd.seats.len() < self.wanted_seats(now) {
+                self.crowd.seats.add()
             } else if self.fill_retries > 0
-                && let Some(seat) = self.hosts.seats.take_vacant()
+                && let Some(seat) = self.crowd.seats.take_vacant()
             {
                 self.fill_retries -= 1;
                 seat
             } else {
-                let (recent, overdue) = self.hosts.checker.awaited();
-                let all_open = self.hosts.open_flows() == u64::from(self.hosts.seats.len());
+                let (recent, overdue) = self.crowd.checker.awaited();
+                let all_open = self.crowd.open_flows() == u64::from(self.crowd.seats.len());
                 if all_open || (recent == 0 && (overdue == 0 || now - self.last_arrival > QUIET_IF_NOT)) {
                     self.phase = Phase::Waiting;
                 }
                 return false;
             };
-            self.hosts.open(seat, now);
+            self.crowd.open(seat, now);
         }
         self.window_room() > 0
     }
@@ -225,44 +225,44 @@ impl Shard {
         self.reshape(now);
         self.accrue(elapsed, now);
         self.resize(now);
-        let (hosts, paces) = (&mut self.hosts, &mut self.paces);
-        hosts.seats.shuffle(TURN_FLOWS as u32, &mut hosts.rng);
-        offer_batch(hosts, &mut paces.opens, Seats::draw_ending, Hosts::replace);
+        let (crowd, paces) = (&mut self.crowd, &mut self.paces);
+        crowd.seats.shuffle(TURN_FLOWS as u32, &mut crowd.rng);
+        offer_batch(crowd, &mut paces.opens, Seats::draw_ending, Crowd::replace);
         while paces.refills.take().is_some() {
-            hosts.seats.take_vacant().inspect(|&seat| hosts.open(seat, now));
+            crowd.seats.take_vacant().inspect(|&seat| crowd.open(seat, now));
         }
         // Handshakes and keep-alives are part of `pps`.
-        paces.packets.skip(hosts.totals.offered_packets - self.paced_packets);
+        paces.packets.skip(crowd.totals.offered_packets - self.paced_packets);
         for scheduled in std::iter::from_fn(|| paces.flood.take()).take(TURN_FLOWS) {
-            hosts.spoof(scheduled);
+            crowd.spoof(scheduled);
         }
-        send_due(hosts, &mut paces.elephants, |seats, rng| rng.random_range(seats.elephants()));
+        send_due(crowd, &mut paces.elephants, |seats, rng| rng.random_range(seats.elephants()));
         if let Some(first) = paces.packets.clone().take() {
-            hosts.totals.worst_lateness = hosts.totals.worst_lateness.max(now - first);
+            crowd.totals.worst_lateness = crowd.totals.worst_lateness.max(now - first);
         }
-        send_due(hosts, &mut paces.packets, Seats::draw_busy);
-        self.paced_packets = hosts.totals.offered_packets;
+        send_due(crowd, &mut paces.packets, Seats::draw_busy);
+        self.paced_packets = crowd.totals.offered_packets;
         [paces.packets, paces.elephants, paces.flood, paces.opens].iter().any(Pace::is_due)
     }
 
     /// Follows a ramp of `flows`.
     fn resize(&mut self, now: Time) {
-        let (wanted, hosts) = (self.wanted_seats(now), &mut self.hosts);
+        let (wanted, crowd) = (self.wanted_seats(now), &mut self.crowd);
         // However sudden the step, its handshakes stay within `pps`.
         let room = if self.paces.packets.is_ahead() { 1 } else { TURN_FLOWS as u32 };
-        for _ in 0..wanted.abs_diff(hosts.seats.len()).min(room) {
-            if hosts.seats.len() < wanted {
-                let seat = hosts.seats.add();
-                hosts.open(seat, now);
-            } else if let Some(id) = hosts.seats.remove() {
-                hosts.close(id, now);
+        for _ in 0..wanted.abs_diff(crowd.seats.len()).min(room) {
+            if crowd.seats.len() < wanted {
+                let seat = crowd.seats.add();
+                crowd.open(seat, now);
+            } else if let Some(id) = crowd.seats.remove() {
+                crowd.close(id, now);
             }
         }
     }
 
     fn reshape(&mut self, now: Time) {
         if now >= self.reshape_at {
-            self.hosts
+            self.crowd
                 .seats
                 .shape(self.demand.flows.at(now) - self.fixed_flows, self.demand.flow_zipf.at(now));
             self.reshape_at = now + RESHAPE_EVERY;
@@ -270,7 +270,7 @@ impl Shard {
     }
 
     fn accrue(&mut self, elapsed: Duration, now: Time) {
-        let (shards, seats) = (f64::from(self.id.count), &self.hosts.seats);
+        let (shards, seats) = (f64::from(self.id.count), &self.crowd.seats);
         self.floods.retain(|&(_, until)| now < until);
         let opens = self.demand.new_per_second.at(now) / shards;
         let refills =
@@ -288,16 +288,16 @@ impl Shard {
 
     /// Visits every flow four times in a UDP timeout, and has a client speak if 40% of it has run.
     fn keep_alive(&mut self, elapsed: Duration, now: Time) -> bool {
-        let ids = self.hosts.checker.flows.ids();
+        let ids = self.crowd.checker.flows.ids();
         self.paces.keep_alive.advance(4.0 * f64::from(ids) / self.udp_timeout.as_secs_f64(), elapsed, now);
         let soon = now + self.udp_timeout.mul_f64(0.6);
         for _ in std::iter::from_fn(|| self.paces.keep_alive.take()).take(4 * TURN_PACKETS) {
             self.next_to_keep_alive = (self.next_to_keep_alive + 1) % ids;
-            let (id, flows) = (FlowId(self.next_to_keep_alive), &self.hosts.checker.flows);
+            let (id, flows) = (FlowId(self.next_to_keep_alive), &self.crowd.checker.flows);
             let is_live_udp =
                 flows[id].tuple.protocol == Protocol::Udp && flows[id].ends.stage == Stage::Open;
             if is_live_udp && flows.held_until(id) < soon {
-                self.hosts.send_something(id, Direction::Request, now);
+                self.crowd.send_something(id, Direction::Request, now);
             }
         }
         self.paces.keep_alive.is_due()
@@ -308,17 +308,17 @@ impl Shard {
         self.paces.packets.advance(self.demand.pps.at(now) / f64::from(self.id.count) / 4.0, elapsed, now);
         let paced = std::iter::from_fn(|| self.paces.packets.take()).count();
         let seats = paced.max(self.window_room() / 2).min(TURN_FLOWS) as u32;
-        let end = (next_seat + seats).min(self.hosts.seats.len());
+        let end = (next_seat + seats).min(self.crowd.seats.len());
         let seats: ArrayVec<_, TURN_FLOWS> = (next_seat..end).map(|seat| (seat, now)).collect();
-        self.hosts.visit(&seats, |hosts, seat, now| {
-            if let Some(id) = hosts.open_flow(seat) {
-                hosts.send_something(id, Direction::Request, now);
-                hosts.send_something(id, Direction::Reply, now);
+        self.crowd.visit(&seats, |crowd, seat, now| {
+            if let Some(id) = crowd.open_flow(seat) {
+                crowd.send_something(id, Direction::Request, now);
+                crowd.send_something(id, Direction::Reply, now);
             }
         });
         self.phase = Phase::Sweeping { next_seat: end };
-        if end == self.hosts.seats.len() {
-            (self.phase, self.hosts.resends, self.last_arrival) = (Phase::Draining, false, now);
+        if end == self.crowd.seats.len() {
+            (self.phase, self.crowd.resends, self.last_arrival) = (Phase::Draining, false, now);
         }
         self.window_room() > 1
     }
@@ -328,30 +328,30 @@ impl Shard {
         if elapsed >= QUIET_IF_COMPLETE {
             self.last_arrival = now;
         }
-        let quiet = if self.hosts.checker.awaited() == (0, 0) { QUIET_IF_COMPLETE } else { QUIET_IF_NOT };
+        let quiet = if self.crowd.checker.awaited() == (0, 0) { QUIET_IF_COMPLETE } else { QUIET_IF_NOT };
         if now - self.last_arrival >= quiet {
             self.phase = Phase::Done;
         }
     }
 }
 
-fn send_due(hosts: &mut Hosts, pace: &mut Pace, draw: impl Fn(&Seats, &mut SmallRng) -> u32) {
-    (0..TURN_PACKETS / BATCH).for_each(|_| offer_batch(hosts, pace, &draw, Hosts::send_from));
+fn send_due(crowd: &mut Crowd, pace: &mut Pace, draw: impl Fn(&Seats, &mut SmallRng) -> u32) {
+    (0..TURN_PACKETS / BATCH).for_each(|_| offer_batch(crowd, pace, &draw, Crowd::send_from));
 }
 
 /// Draws a seat for some of what is due, and does `work` there.
 #[inline(always)]
 fn offer_batch(
-    hosts: &mut Hosts,
+    crowd: &mut Crowd,
     pace: &mut Pace,
     draw: impl Fn(&Seats, &mut SmallRng) -> u32,
-    work: impl Fn(&mut Hosts, u32, Time),
+    work: impl Fn(&mut Crowd, u32, Time),
 ) {
     let mut batch = ArrayVec::<_, BATCH>::new();
     while !batch.is_full()
         && let Some(scheduled) = pace.take()
     {
-        batch.push((draw(&hosts.seats, &mut hosts.rng), scheduled));
+        batch.push((draw(&crowd.seats, &mut crowd.rng), scheduled));
     }
-    hosts.visit(&batch, work);
+    crowd.visit(&batch, work);
 }

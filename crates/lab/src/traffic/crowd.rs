@@ -31,7 +31,7 @@ const RESET_SHARE: f64 = 0.2;
 /// How often a draw is repeated before the search widens, and how often after that.
 const DRAWS: u32 = 8;
 
-pub struct Hosts {
+pub struct Crowd {
     pub checker: Checker<Ends>,
     pub seats: Seats,
     pub ingress: Ingress,
@@ -53,7 +53,7 @@ pub struct Hosts {
     unanswered: VecDeque<(Time, FlowId, Stage)>,
 }
 
-impl Hosts {
+impl Crowd {
     pub fn new(plan: &Plan, config: &Config, shard: ShardId, now: Time) -> Self {
         let traffic = &plan.traffic;
         let mut rng = SmallRng::seed_from_u64(plan.seed ^ u64::from(shard.index) << 48);
@@ -118,9 +118,9 @@ impl Hosts {
         staggered(
             self,
             seats,
-            |hosts, &(seat, _)| hosts.seats.prefetch(seat),
-            |hosts, &(seat, _)| _ = hosts.seats.flow(seat).inspect(|&id| hosts.checker.flows.prefetch(id)),
-            |hosts, &(seat, scheduled)| work(hosts, seat, scheduled),
+            |crowd, &(seat, _)| crowd.seats.prefetch(seat),
+            |crowd, &(seat, _)| _ = crowd.seats.flow(seat).inspect(|&id| crowd.checker.flows.prefetch(id)),
+            |crowd, &(seat, scheduled)| work(crowd, seat, scheduled),
         );
     }
 
@@ -216,11 +216,11 @@ impl Hosts {
         staggered(
             self,
             packets,
-            |hosts, &(.., stamp)| _ = stamp.inspect(|&stamp| hosts.checker.prefetch_entry(stamp)),
-            |hosts, &(_, bytes, stamp)| _ = stamp.inspect(|&stamp| hosts.checker.prefetch_flow(stamp, bytes)),
-            |hosts, &(vni, bytes, stamp)| match hosts.checker.receive(vni, bytes, stamp, now) {
-                Some(Arrival::Delivered(passage)) => hosts.handle_delivery(&passage, now),
-                Some(Arrival::Refused(id)) => hosts.handle_refusal(id, now),
+            |crowd, &(.., stamp)| _ = stamp.inspect(|&stamp| crowd.checker.prefetch_entry(stamp)),
+            |crowd, &(_, bytes, stamp)| _ = stamp.inspect(|&stamp| crowd.checker.prefetch_flow(stamp, bytes)),
+            |crowd, &(vni, bytes, stamp)| match crowd.checker.receive(vni, bytes, stamp, now) {
+                Some(Arrival::Delivered(passage)) => crowd.handle_delivery(&passage, now),
+                Some(Arrival::Refused(id)) => crowd.handle_refusal(id, now),
                 None => {}
             },
         );
