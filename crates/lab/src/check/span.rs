@@ -21,6 +21,11 @@ impl Span {
         Self { first, last }
     }
 
+    /// The time of this length that leads up to `last`.
+    pub fn before(last: Time, length: Duration) -> Self {
+        Self::at(last).widened(length, Duration::ZERO)
+    }
+
     /// A span that has begun and not yet ended.
     pub fn since(first: Time) -> Self {
         Self { first, last: Time::NEVER }

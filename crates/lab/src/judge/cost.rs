@@ -10,6 +10,15 @@ use crate::recording::{Recording, Usage};
 use crate::report::{Cost, Report};
 
 pub(super) fn judge(recording: &Recording, report: &mut Report) {
+    add_up_counters(recording, report);
+    report.cost = cost(recording);
+    let (held, buffer) = (report.cost.peak_held_bytes, recording.config.limits.move_buffer.as_u64());
+    if held > buffer {
+        report.reasons.push(format!("an instance held {held} bytes, and `move_buffer` is {buffer}"));
+    }
+}
+
+fn add_up_counters(recording: &Recording, report: &mut Report) {
     for (node, name, reason, value) in counters(recording) {
         let kind = match node {
             NodeId::Coordinator(_) => "coordinators",
@@ -24,17 +33,24 @@ pub(super) fn judge(recording: &Recording, report: &mut Report) {
     report
         .counters
         .insert("endpoints", endpoints.map(|(way, n)| (format!("datagrams_{way}_total"), n)).into());
+}
+
+fn cost(recording: &Recording) -> Cost {
+    let totals = recording.traffic.totals;
     let usage =
         |wanted: fn(&Process) -> bool| recording.usage.iter().filter(move |usage| wanted(&usage.process));
     let instances = || usage(|process| matches!(process, Process::Instance(_)));
     let per_packet = |nanos: u128| ratio(nanos as f64, totals.delivered_packets as f64);
     let cpu = |usage: &Usage| usage.cpu.as_nanos();
-    let switched =
-        |name| report.counters.get("switches").and_then(|all| all.get(name)).map_or(0.0, |&n| n as f64);
+    let switched = |wanted| {
+        let named = counters(recording)
+            .filter(|&(node, name, ..)| matches!(node, NodeId::Switch(_)) && name == wanted);
+        named.map(|(.., value)| value).sum::<u64>() as f64
+    };
     let coordinator_peaks =
-        usage(|process| matches!(process, Process::Coordinator(_))).map(|u| u.peak_rss_bytes);
+        usage(|process| matches!(process, Process::Coordinator(_))).map(|usage| usage.peak_rss_bytes);
     let instance_peaks = largest_of_each(instances().map(|usage| (usage.process, usage.peak_rss_bytes)));
-    report.cost = Cost {
+    Cost {
         instance_cpu_ns_per_packet: per_packet(instances().map(cpu).sum()),
         switch_cpu_ns_per_packet: per_packet(
             usage(|process| matches!(process, Process::Switch(_))).map(cpu).sum(),
@@ -46,19 +62,14 @@ pub(super) fn judge(recording: &Recording, report: &mut Report) {
         ),
         coordinator_peak_rss_mib: ratio(coordinator_peaks.max().unwrap_or(0) as f64, f64::from(1 << 20)),
         peak_held_bytes: peak_held_bytes(recording),
-    };
-    let (held, buffer) = (report.cost.peak_held_bytes, recording.config.limits.move_buffer.as_u64());
-    if held > buffer {
-        report.reasons.push(format!("an instance held {held} bytes, and `move_buffer` is {buffer}"));
     }
 }
 
 /// How many new connections the workers say that they refused for want of room or ports.
 pub(super) fn refusals_while_full(recording: &Recording) -> u64 {
-    let full = |name: &str, reason: Option<&str>| {
-        name == "refused_total" && reason.is_some_and(|r| r.contains("full"))
-    };
-    counters(recording).filter(|&(_, name, reason, _)| full(name, reason)).map(|(.., value)| value).sum()
+    let full = counters(recording)
+        .filter(|counter| matches!(counter, (_, "refused_total", Some("table_full" | "ports_full"), _)));
+    full.map(|(.., value)| value).sum()
 }
 
 pub(super) fn overflowed(recording: &Recording, switch: SwitchId) -> bool {

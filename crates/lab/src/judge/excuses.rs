@@ -135,7 +135,7 @@ impl<'a> Excuses<'a> {
             let fatal = |fault: &&Fault| fault.harm == frozen && fault.span.first == death.at;
             self.recording.faults.iter().filter(fatal).any(|fault| {
                 let window = match finding.kind {
-                    Kind::Duplicated => Span::at(fault.span.last).widened(Duration::ZERO, PROMISED_PAUSE),
+                    Kind::Duplicated => Span::between(fault.span.last, fault.span.last + PROMISED_PAUSE),
                     _ => Span::between(self.caught_since[&death.at], death.at),
                 };
                 window.includes(finding.sent.first)
@@ -203,9 +203,9 @@ fn isolates(links: &Links, instance: Process) -> bool {
 
 /// A packet may have been inside the tier for as long as any that came out in the second before.
 fn oldest_in_flight(recording: &Recording, struck: Time) -> Time {
-    let before = Span::at(struck).widened(Duration::from_secs(1), Duration::ZERO);
+    let before = Span::before(struck, Duration::from_secs(1));
     let slow = recording.traffic.delays.samples.iter().filter(|sample| sample.switch.is_some());
     let lately = slow.filter(|sample| before.includes(sample.scheduled.first + sample.delay));
     let slowest = lately.map(|sample| sample.delay).max().unwrap_or_default();
-    Span::at(struck).widened(PROMISED_PAUSE + slowest, Duration::ZERO).first
+    Span::before(struck, PROMISED_PAUSE + slowest).first
 }

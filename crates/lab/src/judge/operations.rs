@@ -125,10 +125,10 @@ pub(super) fn on_every_switch(case: &Case, commit: Commit) -> Time {
                     && Span::between(fault.span.first, back).meets(Span::between(commit.at, learned))
             }
             Harm::Links(links) => {
-                let coordinators =
+                let mut coordinators =
                     links.near.union(&links.far).filter(|p| matches!(p, Process::Coordinator(_)));
                 fault.span.meets(Span::between(commit.at, learned))
-                    && coordinators.into_iter().any(|&coordinator| links.cut(switch, coordinator))
+                    && coordinators.any(|&coordinator| links.cut(switch, coordinator))
             }
         });
         (!out_of_reach).then_some(learned)
@@ -221,7 +221,7 @@ fn packets_by_slot(case: &Case, operation: Span) -> Vec<u64> {
     let window = Span::between(operation.first, next_step.unwrap_or(Time::NEVER));
     let mut packets = vec![0; case.recording.config.slots as usize];
     for sample in &case.recording.traffic.delays.samples {
-        if window.includes(super::waits::middle(sample.scheduled)) {
+        if window.includes(sample.scheduled.middle()) {
             packets[sample.slot.index()] += sample.count;
         }
     }

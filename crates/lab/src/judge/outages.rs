@@ -1,7 +1,6 @@
 //! What the steps took away: the owners that died, and the times with no coordinator or log.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use ferry_node::hooks::protocol::Process;
 use ferry_wire::{CoordinatorId, Owner, SlotId, SwitchId, Time};
@@ -12,7 +11,7 @@ use crate::check::Span;
 use crate::recording::{Fault, Harm, Recording};
 use crate::scenario::LOG_MEMBERS;
 
-/// A worker that was killed or fenced while it owned slots.
+/// A worker that was killed or fenced. One with no slots counts too, because it may have been forwarding.
 pub struct Death {
     pub owner: Owner,
     /// When the step that brought it about took effect; with no such step, when it was fenced.
@@ -21,7 +20,6 @@ pub struct Death {
     pub slots: BTreeSet<SlotId>,
 }
 
-/// Workers that died with no slots are here too, because they may have been forwarding.
 pub fn deaths(recording: &Recording, timeline: &Timeline, service: &Service) -> Vec<Death> {
     let death = |(&owner, life): (&Owner, &Life)| {
         let fenced = timeline.history.fenced.get(&owner).copied();
@@ -47,17 +45,16 @@ fn cause_of_fence(recording: &Recording, owner: Owner, fenced: Time) -> Option<T
             links.near.union(&links.far).filter(vouches).any(|&other| links.cut(instance, other))
         }
     };
-    let shortly_before = Span::at(fenced).widened(recording.config.timing.lease, Duration::ZERO);
+    let shortly_before = Span::before(fenced, recording.config.timing.lease);
     let causes = recording.faults.iter().filter(silences).filter(|fault| fault.span.meets(shortly_before));
     causes.map(|fault| fault.span.first).max()
 }
 
 /// Those that it never released, and those whose release died with it.
 fn slots_lost(owner: Owner, timeline: &Timeline, slots: u32) -> BTreeSet<SlotId> {
-    let kept = (0..slots)
-        .map(SlotId)
-        .filter(|&slot| timeline.tenures(slot).last().is_some_and(|t| t.owner == owner));
-    let unflipped = (0..slots).map(SlotId).filter(|&slot| {
+    let all = || (0..slots).map(SlotId);
+    let kept = all().filter(|&slot| timeline.tenures(slot).last().is_some_and(|last| last.owner == owner));
+    let unflipped = all().filter(|&slot| {
         timeline.tenures(slot).windows(2).any(|pair| pair[0].owner == owner && pair[1].restarted)
     });
     let inherited = timeline.history.inheritances.iter().flat_map(|inheritance| &inheritance.slots);

@@ -115,11 +115,9 @@ fn tenures(history: &History, releases: &BTreeMap<Epoch, Time>, slots: u32) -> V
     }
     for (epoch, logged) in &history.moves {
         let Some(&at) = releases.get(epoch) else { continue };
-        logged
-            .of
-            .slots
-            .iter()
-            .for_each(|&slot| start(slot, *epoch, logged.of.destination, at, false, logged.flipped));
+        for &slot in &logged.of.slots {
+            start(slot, *epoch, logged.of.destination, at, false, logged.flipped);
+        }
     }
     starts.into_iter().map(|starts| end_each_at_the_next(starts.into_values().collect())).collect()
 }

@@ -9,6 +9,8 @@ use super::excuses::{Hop, PROMISED_PAUSE};
 use super::service::Pause;
 use super::{Case, milliseconds};
 use crate::check::{Sample, Span};
+use crate::history::LoggedMove;
+use crate::recording::Steps;
 use crate::report::{DelayPoint, Delays, Percentiles, Report};
 
 pub(super) fn judge(case: &Case, report: &mut Report) {
@@ -75,7 +77,8 @@ fn delays(case: &Case) -> [Waits; 4] {
     let operations = moved_slots(case);
     let mut path = Vec::new();
     for &Sample { slot, switch, scheduled, delay, count } in &case.recording.traffic.delays.samples {
-        let sent = middle(scheduled);
+        // Prompt packets are known only by their phase, and nothing that matters here changes within one.
+        let sent = scheduled.middle();
         let wait = if switch.is_some() { Span::between(sent, sent + delay) } else { Span::at(sent) };
         path.clear();
         if !case.recording.faults.is_empty() {
@@ -98,27 +101,19 @@ fn delays(case: &Case) -> [Waits; 4] {
 
 /// When each operation ran, and for each slot whether it tried to move it.
 fn moved_slots(case: &Case) -> Vec<(Span, Vec<bool>)> {
-    let operations = case.recording.steps.requests.iter().map(|request| {
-        let mut moves = vec![false; case.recording.config.slots as usize];
-        if let Some(Ok(id)) = request.answer {
-            let slots = case.timeline.history.moves_of(id).flat_map(|logged| &logged.of.slots);
-            slots.for_each(|slot| moves[slot.index()] = true);
-        }
-        (request.span, moves)
-    });
+    let slots_of = |wanted: &dyn Fn(&LoggedMove) -> bool| {
+        let mut moved = vec![false; case.recording.config.slots as usize];
+        let moves = case.timeline.history.moves.values().filter(|logged| wanted(logged));
+        moves.flat_map(|logged| &logged.of.slots).for_each(|slot| moved[slot.index()] = true);
+        moved
+    };
+    let Steps { requests, upkeep, .. } = &case.recording.steps;
+    let asked = requests
+        .iter()
+        .map(|request| (request.span, slots_of(&|logged| request.answer == Some(Ok(logged.operation)))));
     // The leader begins operations of its own for instances that leave.
-    let upkeep = case.recording.steps.upkeep.iter().map(|&(_, span)| {
-        let mut moves = vec![false; case.recording.config.slots as usize];
-        let during = case.timeline.history.moves.values().filter(|logged| span.includes(logged.planned));
-        during.flat_map(|logged| &logged.of.slots).for_each(|slot| moves[slot.index()] = true);
-        (span, moves)
-    });
-    operations.chain(upkeep).collect()
-}
-
-/// Prompt packets are known only by their phase, and nothing that matters here changes within one.
-pub(super) fn middle(scheduled: Span) -> Time {
-    scheduled.middle()
+    let unasked = upkeep.iter().map(|&(_, span)| (span, slots_of(&|logged| span.includes(logged.planned))));
+    asked.chain(unasked).collect()
 }
 
 struct Waits {

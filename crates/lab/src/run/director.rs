@@ -96,10 +96,7 @@ impl<'scope, 'a> Director<'scope, 'a> {
             match step.trigger {
                 Trigger::At(_) => director.plan(at, Task::Take(index, None)),
                 Trigger::When { moment, .. } => {
-                    director.plan(
-                        Span::at(at).widened(ARM_AHEAD, Duration::ZERO).first,
-                        Task::Arm(index, moment, at),
-                    );
+                    director.plan(Span::before(at, ARM_AHEAD).first, Task::Arm(index, moment, at));
                 }
             }
         }
