@@ -16,7 +16,7 @@ use ferry_node::hooks::protocol::Impairment;
 use ferry_node::local::Shape;
 use ferry_wire::config::{Limits, Timeouts, Timing};
 use ferry_wire::event::Moment;
-use ferry_wire::{InstanceId, SwitchId};
+use ferry_wire::{ConfigFile, InstanceId, SwitchId};
 use serde::{Deserialize, Serialize};
 
 pub use ferry_node::local::{Disk, LOG_MEMBERS};
@@ -64,7 +64,7 @@ pub struct Tier {
     pub udp_timeout: Duration,
     #[serde(default = "seconds::<2>", with = "humantime_serde")]
     pub port_hold_down: Duration,
-    #[serde(default = "jumbo")]
+    #[serde(default = "default_mtu")]
     pub mtu: u16,
     #[serde(default)]
     pub timing: Timing,
@@ -421,8 +421,8 @@ fn one() -> u16 {
     1
 }
 
-fn jumbo() -> u16 {
-    8900
+fn default_mtu() -> u16 {
+    ConfigFile::default().mtu
 }
 
 fn seconds<const N: u64>() -> Duration {

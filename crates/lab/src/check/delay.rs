@@ -122,7 +122,7 @@ struct Phase {
 }
 
 impl Recorder {
-    /// `phases` are expected.
+    /// Makes room for this many `phases` at once. More only cost time.
     pub fn new(slots: usize, slow_from: Duration, phases: usize) -> Self {
         let slow_from_us = slow_from.as_micros() as u32;
         let unused = (0..phases.min(MAX_UNUSED_PHASES)).map(|_| Phase::new(slots, bucket(slow_from_us) + 1));

@@ -167,8 +167,9 @@ impl<'scope, 'a> Director<'scope, 'a> {
                 self.mend(step, blow)?;
                 let rig = self.rig;
                 self.scope.spawn(move || {
-                    let trouble = dying.restart(rig, disk).err();
-                    trouble.map(|error| rig.notify.send(Notice::Trouble(format!("step {step}: {error:#}"))))
+                    if let Err(error) = dying.restart(rig, disk) {
+                        rig.notify.send(Notice::trouble(step, &error)).ok();
+                    }
                 });
             }
         }
@@ -319,13 +320,10 @@ impl<'scope, 'a> Director<'scope, 'a> {
         self.steps.upkeep.push((step, Span::since(at)));
         let rig = self.rig;
         self.scope.spawn(move || {
-            let trouble =
-                work(Supervisor(rig)).err().map(|error| Notice::Trouble(format!("step {step}: {error:#}")));
-            trouble
-                .into_iter()
-                .chain([Notice::Supervised(step)])
-                .try_for_each(|notice| rig.notify.send(notice))
-                .ok();
+            if let Err(error) = work(Supervisor(rig)) {
+                rig.notify.send(Notice::trouble(step, &error)).ok();
+            }
+            rig.notify.send(Notice::Supervised(step)).ok();
         });
     }
 

@@ -87,6 +87,12 @@ enum Notice {
     Crashed,
 }
 
+impl Notice {
+    fn trouble(step: usize, error: &anyhow::Error) -> Self {
+        Self::Trouble(format!("step {step}: {error:#}"))
+    }
+}
+
 /// Fails only if there is nothing to judge. However it returns, nothing that it started is left.
 /// With `hosts` this only directs, and each of them runs its [`share`].
 pub fn run(scenario: &Scenario, hosts: Option<&Hosts>, options: &Options) -> Result<Recording> {

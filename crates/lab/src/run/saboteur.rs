@@ -119,13 +119,12 @@ impl<'a> Saboteur<'a> {
         let all: Vec<_> = processes.map(|from| (from, self.links_from(from))).collect();
         let flat = all.iter().flat_map(|(from, links)| links.iter().map(|&(to, how)| (*from, to, how)));
         self.rig.relays.impair(flat.filter(|&(from, to, _)| is_log(from) || is_log(to)));
-        self.rig.hub.set_faults(all.into_iter().filter(|&(from, _)| !is_log(from)).map(
-            |(from, mut links)| {
-                links.retain(|&(to, _)| !is_log(to));
-                let armed = self.armed.iter().copied().filter(|&moment| can_reach(from, moment)).collect();
-                (from, Faults { links, armed, ..self.rig.standing_faults(from) })
-            },
-        ));
+        let of_nodes = all.into_iter().filter(|&(from, _)| !is_log(from)).map(|(from, mut links)| {
+            links.retain(|&(to, _)| !is_log(to));
+            let armed = self.armed.iter().copied().filter(|&moment| can_reach(from, moment)).collect();
+            (from, Faults { links, armed, ..self.rig.standing_faults(from) })
+        });
+        self.rig.hub.set_faults(of_nodes);
     }
 
     fn links_from(&self, from: Process) -> Vec<(Process, Impairment)> {
@@ -151,10 +150,11 @@ impl Dying {
 
     pub fn restart(mut self, rig: &Rig, disk: Disk) -> Result<()> {
         self.bury()?;
-
-        self.0
-            .iter()
-            .try_for_each(|&(process, _)| rig.tier.restart(process, disk).map(|()| rig.admit(process)))
+        for (process, _) in self.0 {
+            rig.tier.restart(process, disk)?;
+            rig.admit(process);
+        }
+        Ok(())
     }
 }
 

@@ -40,7 +40,8 @@ impl<'a> Meter<'a> {
 
     /// The share of the whole machine's processor time that has not been idle.
     pub fn busy(&self) -> f64 {
-        let [busy, idle] = [0, 1].map(|kind| ticks()[kind].saturating_sub(self.ticks_before[kind]) as f64);
+        let ticks = ticks();
+        let [busy, idle] = [0, 1].map(|kind| ticks[kind].saturating_sub(self.ticks_before[kind]) as f64);
         busy / (busy + idle).max(1.0)
     }
 }

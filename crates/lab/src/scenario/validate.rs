@@ -7,9 +7,8 @@ use std::time::Duration;
 use ferry_wire::validate::{ConfigError, MAX_SWITCHES};
 
 use super::{Action, Disk, LOG_MEMBERS, Ramp, Scenario, Step, Target, Tier, Traffic, Trigger};
+use crate::traffic::addresses::MAX_BACKENDS;
 
-/// The most backends that a VIP may ever have had.
-const MAX_BACKENDS: u32 = 4096;
 const MAX_FLOWS: u64 = 1_000_000_000;
 const MAX_PER_SECOND: u64 = 1_000_000_000;
 
@@ -31,7 +30,7 @@ impl Flaw {
 
 pub(super) fn validate(scenario: &Scenario) -> Result<(), Flaw> {
     let Scenario { duration, tier, traffic, fabric, steps, .. } = scenario;
-    lasting("duration", *duration)?;
+    require(!duration.is_zero(), "duration", "is zero; give a time such as \"10s\"")?;
     validate_tier(tier)?;
     validate_traffic(traffic, tier)?;
     let [least, most] = fabric.switch_update_lag;
@@ -120,8 +119,8 @@ fn validate_step(step: &Step, scenario: &Scenario) -> Result<(), Flaw> {
 fn validate_action(action: &Action, tier: &Tier) -> Result<(), Flaw> {
     match *action {
         // Whether a scale fits is for the tier to say.
-        Action::Scale { .. } | Action::Rebalance | Action::Cancel | Action::ShiftHotFlows => Ok(()),
-        Action::Replace { .. } => Ok(()),
+        Action::Scale { .. } => Ok(()),
+        Action::Rebalance | Action::Cancel | Action::ShiftHotFlows | Action::Replace { .. } => Ok(()),
         Action::Addresses { add, retire } => {
             within("add", add, 0..=4096).and(within("retire", retire, 0..=4096))
         }
@@ -213,8 +212,4 @@ fn share(key: &str, value: f64) -> Result<(), Flaw> {
 
 fn skew(key: &str, value: f64) -> Result<(), Flaw> {
     within(key, value, 0.0..=10.0)
-}
-
-fn lasting(key: &str, span: Duration) -> Result<(), Flaw> {
-    require(!span.is_zero(), key, "is zero; give a time such as \"10s\"")
 }

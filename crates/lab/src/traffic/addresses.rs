@@ -11,7 +11,8 @@ const SPOOFED: Ipv4Addr = Ipv4Addr::new(128, 0, 0, 1);
 const BACKENDS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 const PUBLIC: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 const VIPS: Ipv4Addr = Ipv4Addr::new(203, 0, 0, 1);
-const BACKENDS_PER_VIP: u32 = 4096;
+/// The most backends that a VIP may ever have had.
+pub const MAX_BACKENDS: u32 = 4096;
 
 fn nth(first: Ipv4Addr, number: u32) -> Ipv4Addr {
     Ipv4Addr::from_bits(first.to_bits().wrapping_add(number))
@@ -28,7 +29,7 @@ pub fn vip(number: u32, backends: u32) -> Vip {
 }
 
 pub fn backend(vip: u32, number: u32) -> Backend {
-    let address = nth(BACKENDS, vip.wrapping_mul(BACKENDS_PER_VIP).wrapping_add(number));
+    let address = nth(BACKENDS, vip.wrapping_mul(MAX_BACKENDS).wrapping_add(number));
     Backend { address: SocketAddrV4::new(address, 8443), weight: 1 }
 }
 
