@@ -12,18 +12,19 @@ const US: Process = Process::Coordinator(CoordinatorId(0));
 const MEMBER: Process = Process::Log(1);
 const A_WHILE: Duration = Duration::from_millis(200);
 
-/// A relay, the listener behind it, and a connection to it.
-fn dial() -> (Relays, TcpListener, TcpStream) {
+/// A relay, the listener behind it, and the address to dial.
+fn start() -> (Relays, TcpListener, SocketAddr) {
     let [a, b, c] = ferry_node::keys::random().map(|byte| 1 + byte % 254);
     let host = Ipv4Addr::new(127, a, b, c);
     let route = Relay { member: 1, listen: (host, 13_000).into(), target: (host, 13_010).into() };
     let relays = Relays::start(&[route], 1).unwrap();
-    (relays, TcpListener::bind(route.target).unwrap(), TcpStream::connect(route.listen).unwrap())
+    (relays, TcpListener::bind(route.target).unwrap(), route.listen)
 }
 
 fn connect() -> (Relays, TcpStream, TcpStream) {
-    let (relays, listener, near) = dial();
+    let (relays, listener, address) = start();
     relays.admit(US, std::process::id());
+    let near = TcpStream::connect(address).unwrap();
     (relays, near, listener.accept().unwrap().0)
 }
 
@@ -57,8 +58,8 @@ fn a_delay_holds_bytes_back() {
 
 #[test]
 fn a_stranger_is_turned_away() {
-    let (_relays, listener, mut near) = dial();
-    assert_eq!(near.read(&mut [0]).unwrap(), 0);
+    let (_relays, listener, address) = start();
+    assert_eq!(TcpStream::connect(address).unwrap().read(&mut [0]).unwrap(), 0);
     listener.set_nonblocking(true).unwrap();
     assert!(listener.accept().is_err());
 }
