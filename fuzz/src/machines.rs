@@ -22,15 +22,16 @@ pub const EDGE: Target = Target { name: "edge", run: edge, seeds: edge_seeds };
 pub const FABRIC: Target = Target { name: "fabric", run: fabric, seeds: fabric_seeds };
 pub const MESSAGES: Target = Target { name: "messages", run: messages, seeds: message_seeds };
 
-/// The lowest four bits of a choice are the sender and the receiver. With this one, the receiver is first
-/// given something to do.
+/// With this bit of a choice, the receiver is first given something to do.
 const BUSY: u8 = 16;
+/// With this one, the packet in an edge datagram is given the right length and checksums.
+const MENDED: u8 = 1;
 
 fn edge(input: &[u8]) {
     let mut tier = Tier::default();
     for step in steps(input) {
         let mut datagram = step.bytes.to_vec();
-        if let Some(packet) = datagram.get_mut(VXLAN_OVERHEAD..).filter(|_| step.choice & 1 == 1) {
+        if let Some(packet) = datagram.get_mut(VXLAN_OVERHEAD..).filter(|_| step.choice & MENDED != 0) {
             mend(packet);
         }
         tier.now = tier.now + step.wait;
@@ -47,13 +48,13 @@ fn edge_seeds() -> Vec<Vec<u8>> {
     let vxlan = openings().map(|(side, packet)| {
         let mut datagram = Vec::new();
         edge::write_vxlan(&mut datagram, config().edge.vni(side), [2; 6], &packet);
-        script([(1, datagram)])
+        script([(MENDED, datagram)])
     });
     vxlan.into_iter().chain([script([(0, TRAFFIC.clone())])]).collect()
 }
 
 fn address<T>(step: &Step, what: T) -> Sent<T> {
-    Sent { from: usize::from(step.choice >> 2 & 3), to: usize::from(step.choice & 3), what }
+    Sent { from: step.sender(), to: step.receiver(), what }
 }
 
 fn choice<T>(sent: &Sent<T>) -> u8 {

@@ -17,6 +17,17 @@ pub struct Step<'a> {
     pub bytes: &'a [u8],
 }
 
+impl Step<'_> {
+    /// Of what passes between machines, the lowest four bits of the choice are the positions of its two ends.
+    pub fn sender(&self) -> usize {
+        usize::from(self.choice >> 2 & 3)
+    }
+
+    pub fn receiver(&self) -> usize {
+        usize::from(self.choice & 3)
+    }
+}
+
 pub fn steps(mut input: &[u8]) -> impl Iterator<Item = Step<'_>> {
     let next = move || {
         let (&control, rest) = input.split_first()?;

@@ -104,6 +104,7 @@ pub struct Tier {
 }
 
 /// Something that one machine sent to another.
+#[derive(Clone)]
 pub struct Sent<T> {
     pub from: usize,
     pub to: usize,
@@ -187,7 +188,7 @@ impl Tier {
         let datagrams = (out.datagrams.iter())
             .filter_map(|((to, _), what)| Some(Sent { from, to: position(to.node)?, what: what.to_vec() }));
         let datagrams: Vec<_> = datagrams.collect();
-        datagrams.iter().for_each(|sent| self.datagram(Sent { what: sent.what.clone(), ..*sent }));
+        datagrams.iter().for_each(|sent| self.datagram(sent.clone()));
         let messages = out.messages.into_iter();
         (
             datagrams,
@@ -227,7 +228,7 @@ pub fn record() -> Recording {
         }
         for from in (0..PEERS.len()).filter(|&from| growing || from != WORKERS[0]) {
             let (datagrams, messages) = tier.turn(from);
-            messages.iter().for_each(|sent| tier.message(Sent { what: sent.what.clone(), ..*sent }));
+            messages.iter().for_each(|sent| tier.message(sent.clone()));
             recording.datagrams.extend(datagrams);
             recording.messages.extend(messages);
         }

@@ -7,11 +7,18 @@ use ferry_wire::message::Message;
 use ferry_wire::{Peer, decode, encode};
 
 use crate::script::{script, steps};
-use crate::tier::{LEADER, PEERS, SWITCH, WORKERS};
+use crate::tier::{PEERS, SWITCH, WORKERS};
 use crate::{MESSAGES, Target};
 
 pub const SEAL: Target = Target { name: "seal", run: seal, seeds: seal_seeds };
 pub const FRAMES: Target = Target { name: "frames", run: frames, seeds: frame_seeds };
+
+/// What a step is: a datagram from a stranger,
+const FOREIGN: u8 = 0;
+/// the last real one with these bytes XORed in,
+const TAMPERED: u8 = 1;
+/// or a real one, whose counter is its first bytes. The other bits pick its sender, and its life.
+const REAL: u8 = 2;
 
 const COUNTER_AT: usize = 8;
 const RECEIVER: Peer = PEERS[WORKERS[0]];
@@ -22,8 +29,7 @@ fn living(peer: Peer, first_counter: u64) -> Seal {
     seal
 }
 
-/// A step is a datagram from a stranger, or the last real one with these bytes XORed in, or a real one
-/// whose counter is its first bytes. Only what a holder of the key would have sealed may open, and only once.
+/// Only what a holder of the key would have sealed may open, and only once.
 /// That can be a stranger's datagram here, since libFuzzer sees the tags that are compared.
 fn seal(input: &[u8]) {
     let mut receiver = living(RECEIVER, 0);
@@ -32,8 +38,8 @@ fn seal(input: &[u8]) {
     for step in steps(input) {
         let mut datagram = step.bytes.to_vec();
         match step.choice & 3 {
-            0 => {}
-            1 => {
+            FOREIGN => {}
+            TAMPERED => {
                 datagram.resize(datagram.len().max(last.len()), 0);
                 datagram.iter_mut().zip(&last).for_each(|(byte, real)| *byte ^= real);
             }
@@ -61,9 +67,12 @@ fn seal(input: &[u8]) {
 }
 
 fn seal_seeds() -> Vec<Vec<u8>> {
-    let real = |counter: u64| (2, counter.to_le_bytes().to_vec());
+    let real = |counter: u64| (REAL, counter.to_le_bytes().to_vec());
     let stranger = living(PEERS[SWITCH], 0).seal(PEERS[WORKERS[1]], &[]).expect("it lives");
-    vec![script([real(5000), (1, vec![]), real(4990), (1, vec![0, 0, 0, 1])]), script([(0, stranger.into())])]
+    vec![
+        script([real(5000), (TAMPERED, vec![]), real(4990), (TAMPERED, vec![0, 0, 0, 1])]),
+        script([(FOREIGN, stranger.into())]),
+    ]
 }
 
 /// A step is what one read of the connection gave.
@@ -78,7 +87,7 @@ fn frames(input: &[u8]) {
                 peer = Some(hello);
                 continue;
             };
-            let Ok(message) = read_message(frame, node, PEERS[usize::from(step.choice & 3)].node) else {
+            let Ok(message) = read_message(frame, node, PEERS[step.receiver()].node) else {
                 return;
             };
             assert_eq!(decode::<Message>(&encode(&message)).ok(), Some(message));
@@ -91,7 +100,7 @@ fn frame_seeds() -> Vec<Vec<u8>> {
     let mut seeds = Vec::new();
     for seed in (MESSAGES.seeds)() {
         for step in steps(&seed) {
-            let hello = Hello::new(PEERS[usize::from(step.choice >> 2) & LEADER].node, None);
+            let hello = Hello::new(PEERS[step.sender()].node, None);
             seeds.push(script([frame(&hello.encode()), frame(step.bytes)].map(|read| (step.choice, read))));
         }
     }
