@@ -59,4 +59,7 @@ outcome = "complete"
 refusals = false
 min_aborted_moves = 0
 END
+    for line; do
+        grep -qxF "$line" "$folder/$name.toml" || { echo "$name: add the key of '$line' to small.sh" >&2; exit 1; }
+    done
 }
