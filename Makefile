@@ -22,7 +22,6 @@ test: packages lint audit-test $(ETCD) $(SCHEMATHESIS)
 
 # A small tier needs about two cores. Four leave room for its bursts.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
-LARGE_FAULTS = control-faults owner-faults buffer-blowup eighth-leader-killed eighth-log-frozen
 
 # `make matrix` is every party under every fault at every moment of a move, and `make corners` is the
 # steps in odd combinations. `make limits` fails: docs/failures.md says why. All use fresh seeds.
@@ -32,10 +31,11 @@ matrix corners limits: build
 
 # The fault scenarios, on five fresh seeds each. Runs that share the machine have ordinary priority, so
 # leave it otherwise idle: see journal/sharing-a-machine.md.
-# Those of `make large-faults` need 32 cores to themselves.
 faults: build
 	target/release/ferry suite --seeds 5 --jobs $(JOBS) scenarios/faults/*.toml
 
+# Likewise, but these need 32 cores to themselves.
+LARGE_FAULTS = control-faults owner-faults buffer-blowup eighth-leader-killed eighth-log-frozen
 large-faults: build
 	target/release/ferry suite --seeds 5 $(patsubst %,scenarios/%.toml,$(LARGE_FAULTS))
 

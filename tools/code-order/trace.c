@@ -1,4 +1,4 @@
-// Preloaded into `ferry`, it notes which functions an instance runs once it has started up.
+// Preloaded into `ferry`, it notes which functions an instance runs, except on its main thread while it starts up.
 // Each begins with a breakpoint, which its first call removes. For x86-64.
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -14,12 +14,14 @@
 enum { BREAKPOINT = 0xCC, PAGE = 4096, MAX_PROGRAM_BYTES = 64 << 20 };
 
 static unsigned char *program, first_bytes[MAX_PROGRAM_BYTES];
-static int called = -1, started;
+// The file that gets the offset of each function that is called.
+static int notes = -1;
+static int started;
 
 static void note_call(int signal, siginfo_t *info, void *context) {
   long offset = --((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] - (long)program;
   program[offset] = first_bytes[offset];
-  if (started || gettid() != getpid()) write(called, &offset, sizeof offset);
+  if (started || gettid() != getpid()) write(notes, &offset, sizeof offset);
 }
 
 static void set_breakpoints(void) {
@@ -34,7 +36,7 @@ static void set_breakpoints(void) {
 
 // Starting up ends when the main thread unmaps the code, which would remove the breakpoints too.
 int madvise(void *start, size_t bytes, int advice) {
-  if (called < 0 || advice != MADV_DONTNEED || gettid() != getpid())
+  if (notes < 0 || advice != MADV_DONTNEED || gettid() != getpid())
     return syscall(SYS_madvise, start, bytes, advice);
   if (!started++) set_breakpoints();
   return 0;
@@ -43,7 +45,7 @@ int madvise(void *start, size_t bytes, int advice) {
 __attribute__((constructor)) static void begin(int count, char **arguments) {
   if (count < 2 || strcmp(arguments[1], "instance")) return;
   program = (unsigned char *)_r_debug.r_map->l_addr;
-  called = open(getenv("CALLED"), O_CREAT | O_WRONLY | O_APPEND, 0644);
+  notes = open(getenv("CALLED"), O_CREAT | O_WRONLY | O_APPEND, 0644);
   sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = note_call, .sa_flags = SA_SIGINFO}, NULL);
   set_breakpoints();
 }
