@@ -27,6 +27,6 @@ fn a_leader_that_wakes_tells_no_old_history() {
 }
 
 #[test]
-fn nor_does_it_reject_a_change_for_old_reasons() {
+fn a_leader_that_wakes_rejects_no_change_for_old_reasons() {
     ask_a_leader_that_wakes(&Request::Forget(SwitchId(0)));
 }

@@ -204,7 +204,7 @@ fn a_spare_that_does_not_know_the_switches_is_no_heir() {
 
 /// B starts again while one of two switches is cut off from the coordinators, so that switch does not list it.
 #[test]
-fn one_that_the_switches_do_not_know_is_an_heir_and_needs_no_leader() {
+fn a_spare_that_the_switches_do_not_know_is_an_heir_and_needs_no_leader() {
     let mut setup = Setup::plain(2);
     setup.config.switches = 2;
     let mut script = Script::with(setup);
