@@ -36,7 +36,9 @@ pub fn change(change: &Change, config: &Config) -> bool {
 
 pub fn record(record: &Record, config: &Config) -> bool {
     match record {
-        Record::Founded { config: new, .. } | Record::Configured { config: new } => successor(new, config),
+        Record::Founded { config: new, .. } | Record::Configured { config: new, .. } => {
+            successor(new, config)
+        }
         Record::Inherited { epoch, slots, .. } => placing(slots, *epoch, config),
         Record::Planned(of) => placing(&of.slots, of.epoch, config),
         _ => true,

@@ -75,7 +75,7 @@ impl Transcript {
         let mut step = |line: fmt::Arguments| self.say(now, Detail::Steps, format_args!("log: {line}"));
         match record {
             Record::Founded { .. } => step(format_args!("founded")),
-            Record::Configured { config } => step(format_args!("configured {:?}", config.limits)),
+            Record::Configured { config, .. } => step(format_args!("configured {:?}", config.limits)),
             Record::Cancelled { .. } => step(format_args!("cancelled")),
             Record::Spread => step(format_args!("spread")),
             Record::Health { down } => step(format_args!("down: {down:?}")),

@@ -37,10 +37,12 @@ pub enum Request {
     /// Passed on to that worker. If it does not answer, nobody does.
     Query(WorkerId, Query),
     Config,
-    /// Replaces the configuration, if it is still `expect`.
+    /// Replaces the configuration, if it is still `expect`. With a `key` that a recent change had, it
+    /// answers as it did then, and changes nothing.
     Configure {
         expect: Box<Config>,
         config: Box<Config>,
+        key: Option<String>,
     },
     /// Takes a switch out of the table, on the operator's word that it is not running. Answers with the status.
     Forget(SwitchId),

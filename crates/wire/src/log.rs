@@ -51,6 +51,7 @@ pub enum Record {
     /// What would open flows that some switch could not carry waits for [`Record::Spread`].
     Configured {
         config: Box<Config>,
+        key: Option<String>,
     },
     /// Every switch has the public addresses and the peers.
     Spread,

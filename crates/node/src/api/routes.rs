@@ -1,5 +1,6 @@
 //! The endpoints. Each turns HTTP into one question for the coordinator's state machine.
 
+use aws_lc_rs::digest::{SHA256, digest};
 use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
@@ -122,6 +123,8 @@ async fn config(State(asker): State<Asker>) -> Answer<ConfigFile> {
 /// Replace the configuration.
 #[utoipa::path(
     put, path = "/v1/config", request_body = Reconfiguration,
+    params(("Idempotency-Key" = Option<String>, Header, min_length = 1, max_length = 128,
+        description = "A configuration that was recently logged with this key is not logged again")),
     responses(
         (status = 200, body = Object, description = "It is in force everywhere"),
         (status = 202, body = Object, description = "The log has it, and the status shows which nodes are awaited"),
@@ -129,21 +132,23 @@ async fn config(State(asker): State<Asker>) -> Answer<ConfigFile> {
 )]
 async fn configure(
     State(asker): State<Asker>,
+    headers: HeaderMap,
     change: Body<Reconfiguration>,
 ) -> Result<(StatusCode, Json<ConfigFile>), Failure> {
-    let Json(Reconfiguration { expect, config }) = change?;
-    let mut running = ask!(asker, Request::Config => Config)?;
-    let config = Box::new(config.resolve_change(&running)?);
-    // If they are equal this may be a second try, which `expect` would turn away.
-    if config != running {
-        let expect = match expect {
-            Some(expect) => Box::new(expect.resolve(running.hash_key)?),
-            None => running,
-        };
-        running = ask!(asker, Request::Configure { expect, config } => Config)?;
-    }
+    let (key, Json(Reconfiguration { expect, mut config })) = (key(&headers)?, change?);
+    let running = ask!(asker, Request::Config => Config)?;
+    // Whether it can follow the running one is for the leader to say, since this may be a second try.
+    config.slots.get_or_insert(running.slots);
+    let config = Box::new(config.resolve(running.hash_key)?);
+    let expect = match expect {
+        Some(expect) => Box::new(expect.resolve(running.hash_key)?),
+        None => running,
+    };
+    // Another configuration under the same key is another request.
+    let key = Some(format!("{key} {:?}", digest(&SHA256, &ferry_wire::encode(&config))));
+    let logged = ask!(asker, Request::Configure { expect, config, key } => Config)?;
     let in_force = ask!(asker, Request::Status => Status)?.awaited.is_empty();
-    Ok((if in_force { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(ConfigFile::from(&*running))))
+    Ok((if in_force { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(ConfigFile::from(&*logged))))
 }
 
 /// Take a switch out of the table. It must not be running anywhere, even out of the coordinators' reach.

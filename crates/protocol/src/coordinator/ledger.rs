@@ -41,6 +41,8 @@ pub struct Ledger {
     pub operations: VecDeque<Operation>,
     /// The keys of recent cancels, each with the operation that it stopped.
     pub cancels: VecDeque<(String, OperationId)>,
+    /// The keys of recent changes of configuration.
+    pub configurations: VecDeque<String>,
     pub past_moves: VecDeque<PastMove>,
     #[serde(skip)]
     pub(super) changes: VecDeque<Change>,
@@ -69,6 +71,7 @@ impl Ledger {
             rollout: None,
             operations: VecDeque::new(),
             cancels: VecDeque::new(),
+            configurations: VecDeque::new(),
             past_moves: VecDeque::new(),
             changes: VecDeque::new(),
         }
@@ -144,7 +147,12 @@ impl Ledger {
     pub fn apply(&mut self, record: &Record, unix_us: u64) {
         match *record {
             Record::Founded { .. } => {}
-            Record::Configured { ref config } => self.configure(config),
+            Record::Configured { ref config, ref key } => {
+                self.configure(config);
+                if let Some(key) = key {
+                    push_bounded(&mut self.configurations, key.clone(), KEPT_OPERATIONS);
+                }
+            }
             Record::Spread => self.finish_rollout(),
             Record::Health { ref down } => self.change(Change::Health { down: down.clone() }),
             Record::Joined { node, applicant } => {

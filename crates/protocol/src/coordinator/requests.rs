@@ -48,7 +48,7 @@ pub fn record(office: &Office, request: Request) -> Decision {
     match request {
         Request::Begin { goal, key } => begin(office, goal, key),
         Request::Cancel { key } => cancel(office.ledger, key),
-        Request::Configure { expect, config } => configure(office.ledger, &expect, config),
+        Request::Configure { expect, config, key } => configure(office.ledger, &expect, config, key),
         Request::Forget(switch) => forget(office, switch),
         _ => unreachable!("what changes nothing has been answered"),
     }
@@ -75,15 +75,15 @@ fn cancel(ledger: &Ledger, key: Option<String>) -> Decision {
     }
 }
 
-fn configure(ledger: &Ledger, expect: &Config, config: Box<Config>) -> Decision {
-    if *config == *ledger.config() {
+fn configure(ledger: &Ledger, expect: &Config, config: Box<Config>, key: Option<String>) -> Decision {
+    if *config == *ledger.config() || key.as_ref().is_some_and(|key| ledger.configurations.contains(key)) {
         return Err(Response::Config(config).into());
     }
     ledger.validate_change(&config).map_err(rejected)?;
     if expect != ledger.config() {
         return Err(rejected("the configuration has changed since it was read; try again"));
     }
-    Ok(Record::Configured { config })
+    Ok(Record::Configured { config, key })
 }
 
 fn forget(office: &Office, switch: SwitchId) -> Decision {
