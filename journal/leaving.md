@@ -10,10 +10,10 @@ instance. The options were only reasoned about:
 - *The log remembers the size.* The leader begins an operation, `keep N`, which fills a spare at once, or else the next that
   joins. This was built. Leaving is a state of the worker and not an operation, so any number can leave during any operation.
 
-`ferry roll` keeps no state either. The idempotency keys of its operations carry the table's version when the roll began. So
-`--resume` can find that version in the log, and knows that an instance has been replaced if the roll has drained it and its
-incarnation is above that version. At first the incarnation was enough, but a process that is fenced joins again under a new one,
-and so kept its old build. That can still happen to one that is fenced between its drain and its restart.
+`ferry roll` keeps no state either. The idempotency keys of its operations carry the table's version when the roll began. They
+also name the process that is being replaced, by a number that each draws as it starts. So `--resume` finds the roll in the log, and knows
+that an instance has been replaced if the roll has drained it and it is another process now. At first we took a new incarnation as
+proof of that, but a process that is fenced joins again under a new one, and so kept its old build.
 
 **When may it exit?** The first rule was "when it has forwarded nothing for a second". An idle switch that is cut off from the
 coordinators passes that test, and its next packet would go nowhere. But the worker asks every switch for a lease, so it knows which

@@ -69,6 +69,7 @@ pub fn config() -> Config {
 fn applicant(position: usize) -> Applicant {
     Applicant {
         nonce: 0,
+        process: 0,
         address: (Ipv4Addr::LOCALHOST, 1 + position as u16).into(),
         threads: 1,
         formats: FORMATS,

@@ -46,6 +46,7 @@ pub(crate) struct Member {
     advertise: Option<SocketAddr>,
     keys: Keys,
     secret: FabricSecret,
+    process: u32,
     threads: u16,
 }
 
@@ -66,6 +67,7 @@ impl Member {
             advertise,
             keys: Keys::load(&options.keys, role).context("--keys")?,
             secret: FabricSecret::load(&options.keys).context("--keys")?,
+            process: u32::from_ne_bytes(keys::random()),
             threads,
             hooks: Hooks::connect(options.lab.as_deref(), process)?,
         })
@@ -92,6 +94,7 @@ impl Member {
             setup,
             Applicant {
                 nonce: u64::from_ne_bytes(keys::random()),
+                process: self.process,
                 address,
                 threads: self.threads,
                 formats: ferry_flows::FORMATS,

@@ -26,7 +26,8 @@ struct Bench {
 impl Bench {
     fn new() -> Self {
         let address = "127.0.0.1:1".parse().unwrap();
-        let applicant = Applicant { nonce: 0, address, threads: 1, formats: ferry_flows::FORMATS };
+        let applicant =
+            Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS };
         let mut ledger = Ledger::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
         for node in [NodeId::Switch(SWITCH), NodeId::Worker(WorkerId(0))] {
             ledger.apply(&Record::Joined { node, applicant }, 0);

@@ -23,7 +23,8 @@ struct Bench {
 impl Bench {
     fn new() -> Self {
         let address = "127.0.0.1:1".parse().unwrap();
-        let applicant = Applicant { nonce: 0, address, threads: 1, formats: ferry_flows::FORMATS };
+        let applicant =
+            Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS };
         let ledger = Ledger::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
         let switch = Switch::new(SwitchId(0), applicant, 1);
         let mut bench = Self { ledger, switch, applicant, worker: Owner::default(), now: Time::ZERO };

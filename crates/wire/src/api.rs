@@ -202,6 +202,8 @@ pub struct InstanceStatus {
     pub incarnation: Incarnation,
     #[schema(value_type = String)]
     pub address: SocketAddr,
+    /// A number that each process draws as it starts. One that is fenced keeps it, under a new incarnation.
+    pub process: u32,
     pub workers: u16,
     pub reachable: bool,
     /// All its workers have joined and are reachable, and it is not leaving.

@@ -40,6 +40,8 @@ pub struct Member {
 pub struct Applicant {
     /// Random for each life, so that a node can tell its own entry from a predecessor's.
     pub nonce: u64,
+    /// Random for each process. A worker that is fenced joins again with the same.
+    pub process: u32,
     /// Takes datagrams, and on a worker state connections too.
     pub address: SocketAddr,
     /// How many workers share its instance; 1 for a switch.

@@ -80,18 +80,23 @@ fn a_roll_that_never_got_going_is_not_taken_for_the_one_before() {
 fn an_instance_that_was_fenced_and_has_joined_again_is_not_taken_for_a_new_process() {
     let (_turn, shell) = (take_turn(), Shell::new());
     let tier = start(&shell, 2, 1);
+    let fence = |id| {
+        tier.freeze(instance(id)).unwrap();
+        eventually("it is fenced", || status(&shell).instances.iter().all(|it| it.id != InstanceId(id)));
+        tier.thaw(instance(id)).unwrap();
+        eventually("the tier is whole and at rest", || {
+            let now = status(&shell);
+            let at_rest = now.operation.is_some_and(|operation| operation.outcome.is_some());
+            at_rest && now.orphaned_slots == 0 && now.instances.iter().filter(|it| it.ready).count() == 3
+        });
+    };
     shell.fails("roll --restart false", 1, "stopped at instance 2");
+    fence(2);
+    shell.fails("roll --resume --restart false", 1, "stopped at instance 2");
     tier.terminate(instance(2), PATIENCE).unwrap();
     tier.restart(instance(2), Disk::Kept).unwrap();
 
-    tier.freeze(instance(0)).unwrap();
-    eventually("it is fenced", || status(&shell).instances.iter().all(|it| it.id != InstanceId(0)));
-    tier.thaw(instance(0)).unwrap();
-    eventually("the tier is whole and at rest", || {
-        let now = status(&shell);
-        let at_rest = now.operation.is_some_and(|operation| operation.outcome.is_some());
-        at_rest && now.orphaned_slots == 0 && now.instances.iter().filter(|it| it.ready).count() == 3
-    });
+    fence(0);
     shell.fails("roll --resume --restart false", 1, "stopped at instance 0");
 }
 

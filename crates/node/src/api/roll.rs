@@ -3,7 +3,7 @@
 //! It keeps nothing of its own. Its operations' keys say which roll they belong to, so the log has
 //! all that it takes to resume one, from any host.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,12 +18,12 @@ const POLL_EVERY: Duration = Duration::from_millis(25);
 
 pub struct Roll<'a> {
     client: &'a Client,
-    /// The version of the table when it began.
+    /// The version of the table when it began, which names it.
     began: Version,
     /// How many instances served then.
     size: usize,
-    /// Those that it had drained before it was resumed, as far as the history goes back.
-    drained: BTreeSet<InstanceId>,
+    /// The processes that it had drained before it was resumed, as far as the history goes back.
+    drained: BTreeMap<InstanceId, u32>,
     /// Those that are still to be dealt with, in order.
     pub left: Vec<InstanceId>,
 }
@@ -33,6 +33,8 @@ struct Step {
     began: Version,
     size: usize,
     instance: InstanceId,
+    /// The old one.
+    process: u32,
     drained: bool,
 }
 
@@ -40,9 +42,10 @@ impl Step {
     fn read(operation: &Operation) -> Option<Self> {
         let mut fields = operation.key.as_deref()?.strip_prefix(KEY_PREFIX)?.split('/');
         let (began, size) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+        let process = fields.next()?.parse().ok()?;
         let (Goal::Drain(instance) | Goal::Fill(instance)) = operation.goal else { return None };
         let drained = operation.goal == Goal::Drain(instance) && operation.outcome == Some(Outcome::Complete);
-        Some(Self { began, size, instance, drained })
+        Some(Self { began, size, instance, process, drained })
     }
 }
 
@@ -57,18 +60,18 @@ pub trait Attendant {
 impl<'a> Roll<'a> {
     pub fn begin(client: &'a Client) -> Result<Self> {
         let status = client.status()?;
-        Ok(Self::new(client, status.version, status.serving(), BTreeSet::new(), &status))
+        Ok(Self::new(client, status.version, status.serving(), BTreeMap::new(), &status))
     }
 
     /// Carries on the last roll, with the instance that it had got to.
     pub fn resume(client: &'a Client) -> Result<Self> {
         let steps: Vec<_> = client.history()?.operations.iter().filter_map(Step::read).collect();
-        let &Step { began, size, instance: current, .. } =
+        let &Step { began, size, instance: current, process, .. } =
             steps.last().ok_or(Error::Rejected("--resume: no recent operation was part of a roll".into()))?;
         let drained = steps.iter().filter(|step| step.began == began && step.drained);
-        let drained = drained.map(|step| step.instance).collect();
+        let drained = drained.map(|step| (step.instance, step.process)).collect();
         let mut roll = Self::new(client, began, size, drained, &client.status()?);
-        if roll.left.is_empty() && roll.has_joined(current, began)? && !roll.is_short()? {
+        if roll.left.is_empty() && roll.has_joined(current, process)? && !roll.is_short()? {
             let reason = "--resume: the last roll has nothing left to do; begin another without it";
             bail!(Error::Rejected(reason.into()));
         }
@@ -82,7 +85,7 @@ impl<'a> Roll<'a> {
         client: &'a Client,
         began: Version,
         size: usize,
-        drained: BTreeSet<InstanceId>,
+        drained: BTreeMap<InstanceId, u32>,
         status: &Status,
     ) -> Self {
         let mut roll = Self { client, began, size, drained, left: Vec::new() };
@@ -95,43 +98,41 @@ impl<'a> Roll<'a> {
     /// `patience` is for the new process to join.
     pub fn replace(&self, id: InstanceId, patience: Duration, attendant: &mut impl Attendant) -> Result<()> {
         let status = self.client.status()?;
-        let after = match status.instances.iter().find(|instance| instance.id == id) {
+        let old = match status.instances.iter().find(|instance| instance.id == id) {
             Some(old) if self.is_old(old) => {
                 check_health(&status)?;
-                self.achieve(Goal::Drain(id), attendant)?;
+                self.achieve(Goal::Drain(id), old.process, attendant)?;
                 attendant.restart(old)?;
-                status.version
+                old.process
             }
-            None if !self.drained.contains(&id) => bail!("it is no longer in the tier"),
-            _ => self.began,
+            _ => *self.drained.get(&id).context("it is no longer in the tier")?,
         };
         let deadline = Instant::now() + patience;
-        while !self.has_joined(id, after)? {
+        while !self.has_joined(id, old)? {
             ensure!(Instant::now() < deadline, "no new process has joined as instance {id} in {patience:?}");
             std::thread::sleep(POLL_EVERY);
         }
         if self.is_short()? {
-            self.achieve(Goal::Fill(id), attendant)?;
+            self.achieve(Goal::Fill(id), old, attendant)?;
         }
         Ok(())
     }
 
-    /// A new incarnation alone shows no new process: an old one that is fenced joins again too.
     fn is_old(&self, instance: &InstanceStatus) -> bool {
-        !self.drained.contains(&instance.id) || Version::from(instance.incarnation.0) <= self.began
+        self.drained.get(&instance.id).is_none_or(|&old| instance.process == old)
     }
 
-    fn has_joined(&self, id: InstanceId, after: Version) -> Result<bool> {
+    fn has_joined(&self, id: InstanceId, old: u32) -> Result<bool> {
         let instances = self.client.status()?.instances;
-        Ok(instances.iter().any(|it| it.id == id && it.ready && Version::from(it.incarnation.0) > after))
+        Ok(instances.iter().any(|it| it.id == id && it.ready && it.process != old))
     }
 
     fn is_short(&self) -> Result<bool> {
         Ok(self.client.status()?.serving() < self.size)
     }
 
-    fn achieve(&self, goal: Goal, attendant: &mut impl Attendant) -> Result<()> {
-        let label = format!("{KEY_PREFIX}{}/{}/", self.began, self.size);
+    fn achieve(&self, goal: Goal, old: u32, attendant: &mut impl Attendant) -> Result<()> {
+        let label = format!("{KEY_PREFIX}{}/{}/{old}/", self.began, self.size);
         let Operation { id, outcome, reason, .. } = attendant.follow(&self.client.begin_as(goal, &label)?)?;
         match outcome.context("an operation was left running")? {
             Outcome::Complete => Ok(()),

@@ -72,6 +72,7 @@ fn idle_instances(&Office { now, ledger, ref watch, .. }: &Office) -> BTreeMap<I
             id,
             incarnation: first.incarnation,
             address: first.applicant.address,
+            process: first.applicant.process,
             workers: instance.workers.len() as u16,
             reachable: instance.reachable,
             ready: instance.is_ready(),

@@ -109,7 +109,7 @@ impl Node {
         let nonce = dice.any();
         let applicant = |network, host, port, threads| {
             let address = SocketAddr::from((Ipv4Addr::new(10, network, 0, host as u8), port));
-            Applicant { nonce, address, threads, formats: FORMATS }
+            Applicant { nonce, process: nonce as u32, address, threads, formats: FORMATS }
         };
         let role = match self.id {
             NodeId::Coordinator(id) => Role::Coordinator(

@@ -128,7 +128,7 @@ impl Dupe {
         };
         let worker = Worker::new(
             id,
-            Applicant { nonce: 1, address, threads: 1, formats: ferry_flows::FORMATS },
+            Applicant { nonce: 1, process: 1, address, threads: 1, formats: ferry_flows::FORMATS },
             3,
             [0; 32],
         );
