@@ -3,8 +3,8 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
-use ferry_node::api::Client;
+use anyhow::{Context, Result, bail};
+use ferry_node::api::{Client, Error};
 use ferry_wire::api::{Goal, Operation, Outcome, Plan};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 
@@ -49,7 +49,12 @@ pub fn follow(client: &Client, operation: &Operation) -> Result<Operation> {
         bar.set_message(HumanCount(now.flows_moved).to_string());
     });
     bar.finish_and_clear();
-    ended.with_context(|| format!("lost sight of operation {}; see `ferry status`", operation.id))
+    let lost = || format!("lost sight of operation {}; see `ferry status`", operation.id);
+    match ended {
+        // Not a refusal: it has begun.
+        Err(Error::Rejected(why) | Error::Denied(why)) => bail!("{}: {why}", lost()),
+        ended => ended.with_context(lost),
+    }
 }
 
 fn print_plan(out: &mut dyn Write, plan: &Plan) -> io::Result<()> {

@@ -1,19 +1,26 @@
 //! Which tier a command talks to.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, bail};
+use ferry_node::BadInput;
 use ferry_node::api::Client;
 use ferry_node::keys::Token;
 use ferry_node::local::Folder;
 
 #[derive(clap::Args)]
 pub struct Dir {
-    /// The folder of a tier on this machine.
-    #[arg(long, global = true, env = "FERRY_DIR", default_value = ".ferry")]
-    pub dir: PathBuf,
+    /// The folder of a tier on this machine [default: .ferry]
+    #[arg(long, global = true, env = "FERRY_DIR")]
+    dir: Option<PathBuf>,
+}
+
+impl Dir {
+    pub fn path(&self) -> &Path {
+        self.dir.as_deref().unwrap_or(Path::new(".ferry"))
+    }
 }
 
 #[derive(clap::Args)]
@@ -44,10 +51,15 @@ pub struct Target {
 
 impl Target {
     pub fn client(self) -> Result<Client> {
+        if self.local.dir.is_some() && !self.api.is_empty() {
+            bail!(BadInput(anyhow!(
+                "--dir and --api name two tiers; leave one out, or unset FERRY_DIR or FERRY_API"
+            )));
+        }
         let (apis, keys) = match self.keys {
             Some(keys) if !self.api.is_empty() => (self.api, keys),
             _ => {
-                let folder = Folder::new(&self.local.dir)?;
+                let folder = Folder::new(self.local.path())?;
                 (folder.layout()?.apis(), folder.keys())
             }
         };

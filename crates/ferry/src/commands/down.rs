@@ -14,8 +14,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    match Folder::new(&args.local.dir)?.stop()? {
-        0 => println!("No tier was running in {}.", args.local.dir.display()),
+    match Folder::new(args.local.path())?.stop()? {
+        0 => println!("No tier was running in {}.", args.local.path().display()),
         stopped => println!("Stopped {stopped} processes."),
     }
     Ok(ExitCode::SUCCESS)

@@ -2,7 +2,8 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
+use ferry_node::api::Error;
 use ferry_wire::SwitchId;
 
 use crate::target::Target;
@@ -19,8 +20,12 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let client = args.target.client()?;
-    for id in args.switches {
-        client.forget(SwitchId(id))?;
+    for (done, id) in args.switches.into_iter().enumerate() {
+        match client.forget(SwitchId(id)) {
+            // A refusal would say that nothing was changed.
+            Err(Error::Rejected(why)) if done > 0 => bail!("stopped at switch {id}: {why}"),
+            answer => answer?,
+        };
         println!("Switch {id} is out of the table. It may join again, from any address.");
     }
     Ok(ExitCode::SUCCESS)

@@ -131,6 +131,8 @@ fn a_new_address_waits_for_a_dead_switch_and_nothing_else_does() {
     shell.fails("forget 70", 2, "there is no switch 70");
     eventually("the switch is missed", || !status(&shell).switches[1].reachable);
     shell.ok("forget 1");
+    shell.fails("forget 1 0", 1, "stopped at switch 0");
+    shell.fails("status --dir .ferry --api 127.0.0.1:1 --keys .ferry/keys", 2, "name two tiers");
     shell.ok("config add-public 192.0.2.7");
     assert_eq!(status(&shell).ports, ports + 64_000);
 }
