@@ -5,6 +5,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::table::Version;
+
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident($repr:ty)) => {
         $(#[$doc])*
@@ -35,7 +37,7 @@ number! {
     Epoch(u32)
 }
 number! {
-    /// Names one life of a switch or a worker. The log hands them out, in rising order, from 1.
+    /// Names one life of a switch or a worker. A later life has a higher number.
     Incarnation(u32)
 }
 number! {
@@ -49,6 +51,14 @@ number! {
 number! {
     /// A position in the list of coordinators that every node is given.
     CoordinatorId(u8)
+}
+
+impl Incarnation {
+    /// A life is named for the first version of the table that lists it, so any table shows whether it is
+    /// recent enough to know of one.
+    pub const fn listed_in(self) -> Version {
+        self.0 as Version
+    }
 }
 
 /// One thread of an instance. Workers share nothing, so each owns slots and holds a lease for itself.
@@ -121,6 +131,11 @@ impl Peer {
 pub struct Owner {
     pub worker: WorkerId,
     pub incarnation: Incarnation,
+}
+
+impl Owner {
+    /// Has every slot of a new tier, until they are dealt out.
+    pub const NOBODY: Self = Self { worker: WorkerId(0), incarnation: Incarnation(0) };
 }
 
 impl From<Owner> for Peer {

@@ -185,13 +185,21 @@ impl Table {
 
     /// Whether that life is over. One that joined after this version is not listed either, but may be alive.
     pub fn has_fenced(&self, owner: Owner) -> bool {
-        Version::from(owner.incarnation.0) <= self.version && self.member(owner).is_none()
+        owner.incarnation.listed_in() <= self.version && self.member(owner).is_none()
     }
 
     /// The workers that are not fenced.
     pub fn workers(&self) -> impl Iterator<Item = (Owner, &Member)> {
         self.members.iter().filter_map(|(node, member)| match *node {
             NodeId::Worker(worker) => Some((Owner { worker, incarnation: member.incarnation }, member)),
+            _ => None,
+        })
+    }
+
+    /// The switches that have joined, and have not been forgotten.
+    pub fn switches(&self) -> impl Iterator<Item = (SwitchId, &Member)> {
+        self.members.iter().filter_map(|(node, member)| match *node {
+            NodeId::Switch(switch) => Some((switch, member)),
             _ => None,
         })
     }

@@ -137,9 +137,9 @@ impl Course {
         records: &mut Vec<Record>,
     ) -> Result<(), String> {
         let workers = fleet.choose(&operation.goal, operation.instances)?;
-        if ledger.holdings.contains_key(&Owner::default()) {
+        if ledger.holdings.contains_key(&Owner::NOBODY) {
             if fleet.can_lean_on_switches(&workers, now - self.progress_at) {
-                fleet.bequeath(&[Owner::default()], &workers, Table::FIRST_EPOCH, records);
+                fleet.bequeath(&[Owner::NOBODY], &workers, Table::FIRST_EPOCH, records);
             }
         } else if !ledger.has_orphans() {
             let leg = |((source, destination), slots)| Leg {

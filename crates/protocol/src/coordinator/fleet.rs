@@ -184,7 +184,7 @@ impl<'a> Fleet<'a> {
     /// joined within a lease may never come, and are not waited for.
     pub fn can_lean_on_switches(&self, workers: &[Owner], waited: Duration) -> bool {
         let (table, listed) = (&self.ledger.table, self.ledger.switches_listed());
-        let joined = table.members.len() - table.workers().count();
+        let joined = table.switches().count();
         (joined >= majority(table.config.switches) || waited >= table.config.timing.lease)
             && self.have_version(workers, listed)
     }

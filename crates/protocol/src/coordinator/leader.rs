@@ -80,7 +80,7 @@ impl Leader {
                     table.config.switches
                 ));
             }
-            (_, Some(old)) if old.applicant == applicant || version < old.incarnation.0.into() => {
+            (_, Some(old)) if old.applicant == applicant || version < old.incarnation.listed_in() => {
                 self.feed.send_table(office.now, node, office.ledger);
             }
             // The address is what shows that the old life is over, and can renew no more leases.
@@ -183,7 +183,7 @@ impl Leader {
     fn find_heirs(&self, office: &Office, records: &mut Vec<Record>) {
         let ledger = office.ledger;
         let dead =
-            ledger.holdings.keys().filter(|&&owner| owner != Owner::default() && ledger.is_expired(owner));
+            ledger.holdings.keys().filter(|&&owner| owner != Owner::NOBODY && ledger.is_expired(owner));
         let dead: Vec<_> = dead.copied().collect();
         if !dead.is_empty() {
             let fleet = Fleet::new(office.now, ledger, office.watch);

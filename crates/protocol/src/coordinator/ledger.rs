@@ -58,7 +58,7 @@ pub struct OpenMove {
 impl Ledger {
     pub fn new(tier: u64, config: Config) -> Self {
         Self {
-            holdings: BTreeMap::from([(Owner::default(), config.slots)]),
+            holdings: BTreeMap::from([(Owner::NOBODY, config.slots)]),
             table: Table::new(tier, config),
             next_epoch: Epoch(Table::FIRST_EPOCH.0 + 1),
             moves: BTreeMap::new(),
@@ -126,8 +126,8 @@ impl Ledger {
     /// The first version to list a majority of the switches as they now live, or all if there are fewer.
     /// A worker with an older table cannot ask them for its lease.
     pub fn switches_listed(&self) -> Version {
-        let switches = self.table.members.iter().filter(|(node, _)| matches!(node, NodeId::Switch(_)));
-        let mut joined: Vec<_> = switches.map(|(_, member)| member.incarnation.0.into()).collect();
+        let mut joined: Vec<_> =
+            self.table.switches().map(|(_, member)| member.incarnation.listed_in()).collect();
         joined.sort_unstable();
         joined.into_iter().take(majority(self.table.config.switches)).max().unwrap_or(0)
     }
@@ -159,7 +159,7 @@ impl Ledger {
                 if let (NodeId::Worker(worker), Some(old)) = (node, self.table.members.get(&node)) {
                     self.fence(Owner { worker, incarnation: old.incarnation });
                 }
-                // The version that lists a life names it, so a table shows whether it is old enough to know of one.
+                // A life is named for the version that this change makes.
                 let incarnation = Incarnation(self.table.version as u32 + 1);
                 self.change(Change::Joined { node, member: Member { incarnation, applicant } });
             }

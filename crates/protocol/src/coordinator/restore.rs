@@ -40,7 +40,7 @@ impl Ledger {
         self.table.version += u64::from(skip);
         self.next_epoch = Epoch(self.next_epoch.0 + skip);
         // Workers that the backup does not know lose their leases by the same table.
-        let owners = self.holdings.keys().filter(|&&owner| owner != Owner::default());
+        let owners = self.holdings.keys().filter(|&&owner| owner != Owner::NOBODY);
         self.fenced = owners.map(|&owner| (owner, self.table.version)).collect();
         self.restored = self.table.version;
         self.keep = Some(serving).filter(|&serving| serving > 0);

@@ -6,7 +6,7 @@ use ferry_wire::api::{InstanceStatus, Operation, PastMove, Status, SwitchStatus}
 use ferry_wire::config::PORTS_PER_ADDRESS;
 use ferry_wire::table::{Member, Placement};
 use ferry_wire::view::{MoveSummary, Overview, SlotMap, SlotStatus};
-use ferry_wire::{InstanceId, NodeId, Owner, SlotId};
+use ferry_wire::{InstanceId, NodeId, Owner, SlotId, SwitchId};
 
 use super::course::Course;
 use super::fleet::{Fleet, Instance};
@@ -41,10 +41,10 @@ pub fn status(office: &Office, course: Option<&Course>) -> Status {
             None => orphaned_slots += 1,
         }
     }
-    let switch = |(&node, member): (&NodeId, &Member)| {
-        let NodeId::Switch(id) = node else { return None };
+    let switch = |(id, member): (SwitchId, &Member)| {
+        let node = NodeId::Switch(id);
         let (address, reachable) = (member.applicant.address, watch.is_reachable(now, node, &pace));
-        Some(SwitchStatus { id, address, reachable, version: watch.version(node) })
+        SwitchStatus { id, address, reachable, version: watch.version(node) }
     };
     let in_use = table.config.public.iter().filter(|public| !public.retired).count() as u64;
     Status {
@@ -56,7 +56,7 @@ pub fn status(office: &Office, course: Option<&Course>) -> Status {
         ports: in_use * u64::from(PORTS_PER_ADDRESS),
         ports_used,
         instances: instances.into_values().collect(),
-        switches: table.members.iter().filter_map(switch).collect(),
+        switches: table.switches().map(switch).collect(),
         moves: ledger.moves.values().map(|open| open.of.clone()).collect(),
         awaited: rollout::awaited(ledger, watch),
         down: table.down.iter().copied().collect(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ferry_wire::log::Record;
 use ferry_wire::message::{Fence, News, SlotLoad};
-use ferry_wire::table::Version;
+use ferry_wire::table::{Member, Version};
 use ferry_wire::{Incarnation, NodeId, Owner, Peer, SlotId, SwitchId, Time};
 
 use super::expiry::Expiry;
@@ -129,10 +129,16 @@ impl Watch {
 
     /// The switches in the table that may have an older one than `version`.
     pub fn switches_without(&self, version: Version, ledger: &Ledger) -> impl Iterator<Item = SwitchId> {
-        ledger.table.members.iter().filter_map(move |(&node, member)| match node {
-            NodeId::Switch(id) if self.version(node).max(member.incarnation.0.into()) < version => Some(id),
-            _ => None,
-        })
+        let late = ledger
+            .table
+            .switches()
+            .filter(move |&(id, member)| self.least_version(NodeId::Switch(id), member) < version);
+        late.map(|(id, _)| id)
+    }
+
+    /// A life has never had a table older than the one that lists it, even if it has not been heard.
+    fn least_version(&self, switch: NodeId, member: &Member) -> Version {
+        self.version(switch).max(member.incarnation.listed_in())
     }
 
     /// Brings suspicions and fences up to date, and returns when to do so again.
@@ -151,9 +157,9 @@ impl Watch {
                 contact.stuck_since.get_or_insert(now);
             }
         }
-        let joined = switches(ledger).filter(|node| ledger.table.members.contains_key(node));
-        self.hears_switches =
-            joined.filter(|&node| self.is_reachable(now, node, &pace)).count() >= witnesses(ledger);
+        let heard =
+            ledger.table.switches().filter(|&(id, _)| self.is_reachable(now, NodeId::Switch(id), &pace));
+        self.hears_switches = heard.count() >= witnesses(ledger);
         self.suspect(now, ledger, &pace);
         self.count_fences(now, ledger);
         self.rests.poll(now, ledger);
@@ -173,9 +179,9 @@ impl Watch {
     fn count_fences(&mut self, now: Time, ledger: &Ledger) {
         self.expiry.follow(now, ledger);
         for node in switches(ledger) {
-            // A life has never had a table older than the one that lists it, and one yet to join will have the latest.
-            let joined = ledger.table.members.get(&node).map(|member| member.incarnation.0.into());
-            let version = joined.map_or(ledger.table.version, |joined| self.version(node).max(joined));
+            // One that has yet to join will have the latest.
+            let member = ledger.table.members.get(&node);
+            let version = member.map_or(ledger.table.version, |member| self.least_version(node, member));
             let fences = self.contacts.get(&node).map_or(&[][..], |contact| &contact.fences);
             self.expiry.count_switch(now, node, version, fences, ledger);
         }
@@ -210,6 +216,7 @@ impl Watch {
     }
 }
 
+/// Every switch that the tier should have, whether or not it has joined.
 fn switches(ledger: &Ledger) -> impl Iterator<Item = NodeId> {
     (0..ledger.table.config.switches).map(|id| NodeId::Switch(SwitchId(id)))
 }

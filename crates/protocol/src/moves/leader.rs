@@ -144,7 +144,8 @@ fn ask(of: &Move, ledger: &Ledger, mut order: impl FnMut(NodeId, Order)) {
     // Heirs may be waiting for the answer. A party that the leader can neither reach nor fence has its
     // lease from most switches, and those can reach it.
     if ledger.is_member(asked) && !ledger.is_member(other) {
-        let switches = ledger.table.members.keys().filter(|node| matches!(node, NodeId::Switch(_)));
-        switches.for_each(|&switch| order(switch, Order::PassOn(asked, of.clone())));
+        for (switch, _) in ledger.table.switches() {
+            order(NodeId::Switch(switch), Order::PassOn(asked, of.clone()));
+        }
     }
 }

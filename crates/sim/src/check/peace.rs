@@ -19,7 +19,7 @@ pub fn settled(world: &World) -> Result<(), String> {
         return Err(format!("{} has not expired", Life(owner)));
     }
     if let Some(&dead) =
-        ledger.holdings.keys().find(|&&owner| owner != Owner::default() && !ledger.is_member(owner))
+        ledger.holdings.keys().find(|&&owner| owner != Owner::NOBODY && !ledger.is_member(owner))
     {
         return Err(format!("the slots of {} have no heir", Life(dead)));
     }
