@@ -10,7 +10,7 @@ use ferry_wire::log::{Abort, Move, Record};
 use ferry_wire::table::Table;
 use ferry_wire::{Epoch, NodeId, Owner, SlotId, Time};
 
-use super::fleet::{Fleet, needed};
+use super::fleet::{Fleet, least_instances};
 use super::ledger::{CANCELLED, Ledger};
 use super::watch::Watch;
 
@@ -105,7 +105,7 @@ impl Course {
         match self.plan.as_mut().filter(|plan| !plan.stale) {
             Some(plan) if !plan.legs.is_empty() => plan.start_moves(now, ledger, watch, records),
             // It has made do without an instance that is leaving, and waits for the replacement.
-            Some(plan) if at_rest && usize::from(ledger.serving()) < needed(&operation.goal) => {
+            Some(plan) if at_rest && usize::from(ledger.serving()) < least_instances(&operation.goal) => {
                 (plan.stale, self.plan_at) = (true, now + PLAN_RETRY);
             }
             Some(_) if at_rest && watch.is_settled(now, ledger) => end = Some(ended(Outcome::Complete, None)),
@@ -194,20 +194,15 @@ impl Course {
 impl Plan {
     fn start_moves(&mut self, now: Time, ledger: &Ledger, watch: &Watch, records: &mut Vec<Record>) {
         let mut busy = BTreeMap::<Owner, u32>::new();
-        for leg in self.legs.iter().filter(|leg| leg.open.is_some()) {
-            [leg.source, leg.destination]
-                .into_iter()
-                .for_each(|worker| *busy.entry(worker).or_default() += 1);
+        for worker in self.legs.iter().filter(|leg| leg.open.is_some()).flat_map(Leg::parties) {
+            *busy.entry(worker).or_default() += 1;
         }
         let mut epoch = ledger.next_epoch;
         let listed = ledger.switches_listed();
         let knows_switches = |leg: &Leg| watch.version(NodeId::Worker(leg.destination.worker)) >= listed;
-        for leg in self
-            .legs
-            .iter_mut()
-            .filter(|leg| leg.open.is_none() && now >= leg.not_before && knows_switches(leg))
-        {
-            let parties = [leg.source, leg.destination];
+        let is_ready = |leg: &Leg| leg.open.is_none() && now >= leg.not_before && knows_switches(leg);
+        for leg in self.legs.iter_mut().filter(|leg| is_ready(leg)) {
+            let parties = leg.parties();
             if parties.iter().all(|worker| busy.get(worker).is_none_or(|&moves| moves < MOVES_PER_WORKER)) {
                 parties.into_iter().for_each(|worker| *busy.entry(worker).or_default() += 1);
                 records.push(Record::Planned(leg.next_move(epoch, watch)));
@@ -218,6 +213,10 @@ impl Plan {
 }
 
 impl Leg {
+    fn parties(&self) -> [Owner; 2] {
+        [self.source, self.destination]
+    }
+
     fn next_move(&mut self, epoch: Epoch, watch: &Watch) -> Move {
         let mut flows = 0;
         let fits = |slot: &&SlotId| {

@@ -94,27 +94,22 @@ impl<'a> Fleet<'a> {
             .filter(|&(&id, instance)| *goal != Goal::Drain(id) && instance.can_serve())
             .collect();
         candidates.sort_by_key(|&(&id, instance)| (*goal != Goal::Fill(id), Reverse(instance.slots)));
-        let needed = needed(goal);
+        let needed = least_instances(goal);
         // One that is leaving is expected back, and is emptied meanwhile.
         let expected = self.instances.values().filter(|instance| instance.leaving).count();
         if candidates.is_empty() {
             return Err("there is no instance to take the flows; start one".into());
         }
         if candidates.len() + expected < needed {
-            return Err(format!(
-                "{needed} instances are needed and only {} can serve; start more",
-                candidates.len()
-            ));
+            let able = candidates.len();
+            return Err(format!("{needed} instances are needed and only {able} can serve; start more"));
         }
         candidates.truncate(size.into());
         let workers: Vec<_> =
             candidates.iter().flat_map(|(_, instance)| &instance.workers).copied().collect();
-        if workers.len() > self.ledger.table.slots.len() {
-            return Err(format!(
-                "{} workers cannot share {} slots",
-                workers.len(),
-                self.ledger.table.slots.len()
-            ));
+        let slots = self.ledger.table.slots.len();
+        if workers.len() > slots {
+            return Err(format!("{} workers cannot share {slots} slots", workers.len()));
         }
         Ok(workers)
     }
@@ -194,8 +189,8 @@ impl<'a> Fleet<'a> {
     }
 
     /// Who inherits: the instances that serve or, if none is left, as many spares as served last. Like
-    /// a move's destination, a spare must know the switches. Those that are leaving, and
-    /// have not been emptied, come after all others.
+    /// a move's destination, a spare must know the switches. Those that are leaving, and have not been
+    /// emptied, come after all others.
     pub fn heirs(&self) -> Vec<Owner> {
         let reachable = || self.instances.values().filter(|instance| instance.reachable && !instance.leaving);
         let mut heirs: Vec<_> = reachable().filter(|instance| instance.slots > 0).collect();
@@ -232,7 +227,7 @@ impl<'a> Fleet<'a> {
 }
 
 /// Only a scale asks for a number. The other goals can be reached with fewer than were expected.
-pub fn needed(goal: &Goal) -> usize {
+pub fn least_instances(goal: &Goal) -> usize {
     if let Goal::Scale(instances) = *goal { instances.into() } else { 1 }
 }
 

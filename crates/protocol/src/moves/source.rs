@@ -19,7 +19,7 @@ const HAND_OVER_RECORDS: usize = 96;
 /// Slots that change as fast as they are copied are held all the same after this many more passes.
 const MAX_CATCH_UPS: u8 = 3;
 /// How long the destination may leave a part unconfirmed.
-const STALL: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_millis(500);
 /// How long the queues beyond this worker are given to empty after a switch's backlog.
 const CALM_AFTER: Duration = Duration::from_millis(100);
 
@@ -290,7 +290,7 @@ impl Sending {
             return Err(End::Abort(Abort::Deadline));
         }
         // Without a lease the last packets cannot be sent, and nothing may overtake them.
-        if !party.leased || self.confirmed < self.sent && party.now - self.progress_at >= STALL {
+        if !party.leased || self.confirmed < self.sent && party.now - self.progress_at >= PATIENCE {
             return Err(End::Abort(Abort::Stalled));
         }
         if party.membership.table().member(self.of.destination).is_none() {

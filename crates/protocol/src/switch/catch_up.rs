@@ -9,14 +9,15 @@ use ferry_wire::Time;
 
 use crate::pace::STALL;
 
-/// After a stall this long, the worker is told to hand nothing over. Hosts stall for less than this so often that
-/// among hundreds of switches there might never be a calm moment.
+/// After a stall this long, the worker is told to hand nothing over. Hosts stall for less than this so often
+/// that among hundreds of switches there might never be a calm moment.
 const LONG_STALL: Duration = Duration::from_millis(250);
 /// How long the backlog of slots that have moved may keep their new owner's other slots waiting.
-const BRIEFLY: Duration = Duration::from_millis(15);
-/// A backlog leaves this many times as fast as it came, but within `LONGEST`, since fresh packets wait behind it.
+const TAKE_OVER_WITHIN: Duration = Duration::from_millis(15);
+/// A backlog leaves this many times as fast as it came,
 const SPEED_UP: u32 = 12;
-const LONGEST: Duration = Duration::from_millis(400);
+/// but within this, since fresh packets wait behind it.
+const LONGEST_SPREAD: Duration = Duration::from_millis(400);
 /// No network needs packets further apart than this.
 const WIDEST_GAP: Duration = Duration::from_micros(200);
 /// A turn that comes this late may still send all that fell due.
@@ -24,6 +25,7 @@ const SLACK: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct CatchUp {
+    /// By when the backlog is to have left.
     until: Time,
     surging_until: Time,
     /// When the next bundle may go.
@@ -33,7 +35,7 @@ pub struct CatchUp {
 impl CatchUp {
     pub fn begin(&mut self, now: Time, stalled_for: Duration) {
         if stalled_for >= STALL {
-            self.until = self.until.max(now + (stalled_for / SPEED_UP).min(LONGEST));
+            self.until = self.until.max(now + (stalled_for / SPEED_UP).min(LONGEST_SPREAD));
         }
         if stalled_for >= LONG_STALL {
             self.surging_until = self.until;
@@ -41,8 +43,8 @@ impl CatchUp {
     }
 
     /// For a link that takes over a part of another's backlog.
-    pub fn share(&mut self, now: Time) {
-        self.until = self.until.max(now + BRIEFLY);
+    pub fn take_over(&mut self, now: Time) {
+        self.until = self.until.max(now + TAKE_OVER_WITHIN);
         self.surging_until = self.until;
     }
 

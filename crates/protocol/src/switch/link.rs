@@ -56,6 +56,7 @@ pub struct Link {
     bundles: VecDeque<Bundle>,
     /// How many of `bundles` have been sent.
     sent: usize,
+    /// The last mark to be sent, and the highest that is known to have arrived.
     mark: u64,
     arrived: u64,
     /// Since when an ack has been due.
@@ -251,6 +252,7 @@ impl Link {
         let due = |link: &Self| link.quiet_since.max(link.probed_at) + probe_after(turn.pace);
         if turn.now >= due(self) {
             self.probed_at = turn.now;
+            // It takes a mark of its own, so that an ack of it shows that all before it has had its chance.
             let header = self.header(1, turn);
             turn.out.push(to, |out| header.write(out));
         }
@@ -283,10 +285,12 @@ impl Link {
             && !self.is_silent_for(LONGEST_ROUND_TRIP, now, pace)
     }
 
+    /// Counted from when two probes would have drawn an answer.
     fn is_silent_for(&self, span: Duration, now: Time, pace: &Pace) -> bool {
         self.arrived < self.mark && now - self.quiet_since >= probe_after(pace) * 2 + span
     }
 
+    /// Whether what it stores is a backlog, which must stay paced if it goes to another link.
     pub fn is_behind(&self, now: Time, pace: &Pace) -> bool {
         self.is_silent_for(STALL, now, pace) || self.catch_up.is_surging(now)
     }
@@ -309,6 +313,7 @@ impl Link {
         });
     }
 
+    /// The header of the next datagram, which moves the mark on by this much.
     fn header(&mut self, bytes: usize, turn: &Turn) -> Header {
         if self.arrived == self.mark {
             self.quiet_since = turn.now;

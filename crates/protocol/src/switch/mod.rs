@@ -428,7 +428,7 @@ impl Life {
             let link = &mut self.links[usize::from(to)];
             link.push(label, packet, &self.pace);
             if behind {
-                link.catch_up.share(now);
+                link.catch_up.take_over(now);
             }
         }
     }
