@@ -2,48 +2,43 @@
 
 mod acks;
 mod batch;
+mod chores;
+mod datagrams;
 mod egress;
+mod follow;
 mod lease;
 mod leaving;
 mod packets;
+mod party;
 mod queries;
 pub(crate) mod slots;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_flows::{Context, Policy, Slot, Start};
-use ferry_wire::datagram::{Header, Malformed, Strain, read_value};
-use ferry_wire::event::Event;
-use ferry_wire::log::{Abort, Move};
-use ferry_wire::message::{Cursor, Message, News, Order, Progress, Transfer};
-use ferry_wire::table::{Applicant, Legacy, Placement, Table};
-use ferry_wire::{Epoch, NodeId, Owner, Peer, SlotId, Time, WorkerId};
+use ferry_flows::{Context, Policy, Slot};
+use ferry_wire::message::{Message, Order};
+use ferry_wire::table::Applicant;
+use ferry_wire::{CoordinatorId, NodeId, Owner, Peer, SlotId, Time, WorkerId};
 
 use self::acks::Acks;
 use self::batch::Batch;
+use self::chores::Chores;
 use self::egress::{Egress, Forwards};
 use self::lease::Lease;
 use self::leaving::Leaving;
 use self::slots::Slots;
 use crate::machine::SHORT_STRIDE;
 use crate::membership::{Changed, Heard, Membership};
-use crate::moves::{Destination, Party, Source};
+use crate::moves::{Destination, Source};
 use crate::pace::{Pace, STALL};
 use crate::tally::Tally;
-use crate::{Counter, Datagrams, Machine, Outbox, SHRINK_EVERY};
+use crate::{Counter, Datagrams, Machine, Outbox};
 
-/// Every slot is visited for expiry once in this many ticks.
-const TICKS_PER_LAP: usize = 16;
-const TICK: Duration = Duration::from_millis(20);
 /// Waking less often than this would save a worker next to nothing.
 const LONGEST_NAP: Duration = Duration::from_millis(4);
 /// For a worker that is in no move, and so has no hand-over to answer.
 const LONG_STRIDE: Duration = Duration::from_micros(300);
-/// What a hand-over usually takes at most.
-const HAND_OVER: Duration = Duration::from_millis(1);
-const LONGEST_PUT_OFF: Duration = Duration::from_millis(100);
-const LOAD_WINDOW: Duration = Duration::from_millis(500);
 
 pub struct Worker {
     id: WorkerId,
@@ -72,11 +67,7 @@ struct State {
     words: Datagrams<(Peer, SocketAddr)>,
     /// When this worker last ran again after a stall of its own.
     woke_at: Time,
-    /// No chore is done before this.
-    chores_at: Time,
-    tick_at: Time,
-    measure_at: Time,
-    shrink_at: Time,
+    chores: Chores,
 }
 
 impl State {
@@ -161,27 +152,29 @@ impl Worker {
             acks: Acks::new(config.switches),
             words: Datagrams::default(),
             woke_at: Time::ZERO,
-            chores_at: Time::ZERO,
-            tick_at: Time::ZERO,
-            measure_at: Time::ZERO,
-            shrink_at: Time::ZERO,
+            chores: Chores::default(),
         }));
     }
 
-    fn handle_order(&mut self, now: Time, from: NodeId, heard: Heard) {
-        let heard = match heard {
-            Heard::Joined => {
-                self.begin_life();
-                Heard::Changed(Changed::everything(self.membership.table()))
-            }
+    fn handle_order(&mut self, now: Time, from: CoordinatorId, order: Order) {
+        let changed = match self.membership.handle_order(now, from, order) {
+            Heard::Nothing => return,
             Heard::Fenced => return self.state = None,
             Heard::Order(Order::Stay(delay)) => return self.handle_delay(now, delay),
-            other => other,
+            Heard::Order(order) => {
+                if let Some(mut life) = self.life(now) {
+                    life.handle_order(from, order);
+                }
+                return;
+            }
+            Heard::Changed(changed) => changed,
+            Heard::Joined => {
+                self.begin_life();
+                Changed::everything(self.membership.table())
+            }
         };
-        match (self.life(now), heard) {
-            (Some(mut life), Heard::Changed(changed)) => life.follow(&changed),
-            (Some(mut life), Heard::Order(order)) => life.obey(from, order),
-            _ => {}
+        if let Some(mut life) = self.life(now) {
+            life.follow(&changed);
         }
     }
 }
@@ -194,8 +187,7 @@ impl Machine for Worker {
         }
         match (from, message) {
             (NodeId::Coordinator(coordinator), Message::Order(order)) => {
-                let heard = self.membership.handle_order(now, coordinator, order);
-                self.handle_order(now, from, heard);
+                self.handle_order(now, coordinator, order)
             }
             (NodeId::Worker(worker), Message::Transfer { epoch, from: incarnation, transfer }) => {
                 if let Some(mut life) = self.life(now) {
@@ -264,202 +256,13 @@ impl Machine for Worker {
 }
 
 impl Life<'_> {
-    /// This worker as a party to moves.
-    fn parties(&mut self) -> (&mut Source, &mut Destination, Party<'_>) {
-        let State { me, pace, lease, slots, cx, source, destination, .. } = &mut *self.state;
-        let (now, leased) = (self.now, lease.holds(self.now));
-        (
-            source,
-            destination,
-            Party { now, me: *me, leased, pace, slots, policy: &cx.policy, membership: self.membership },
-        )
-    }
-
-    fn follow(&mut self, changed: &Changed) {
-        if changed.config {
-            let (state, config) = (&mut *self.state, &self.membership.table().config);
-            state.pace = Pace::new(config);
-            state.cx.policy = Policy::new(config);
-            state.cx.policy.avoid(&self.membership.table().down, config);
-            state.slots.configure(config, self.membership.threads());
-            state.egress.configure(&config.edge, state.pace.payload_bytes);
-        }
-        let mut legacies = Vec::new();
-        for &slot in &changed.slots {
-            let placement = self.membership.table().slots[slot.index()];
-            if self.state.slots.placement(slot).is_none_or(|known| known.epoch >= placement.epoch) {
-                continue;
-            }
-            if placement.owner != self.state.me {
-                self.state.slots.place(slot, placement);
-            } else if let Some(legacy) = self.membership.table().legacy(slot, self.state.me) {
-                legacies.push(legacy);
-            } else {
-                // The log has the flip, so there was a release, even if it never came.
-                self.take_over(placement.epoch);
-            }
-        }
-        self.inherit(legacies);
-    }
-
-    /// Starts these slots empty. The table and any switch may each tell of one, so only the first counts.
-    fn inherit(&mut self, mut legacies: Vec<Legacy>) {
-        let State { me, slots, cx, .. } = &mut *self.state;
-        let switches = self.membership.table().config.switches.into();
-        legacies.retain(|&Legacy { slot, epoch, halves }| {
-            let is_news = slots.placement(slot).is_some_and(|known| known.epoch < epoch);
-            if is_news {
-                let start = if epoch == Table::FIRST_EPOCH { Start::Fresh } else { Start::Inherited(halves) };
-                let placement = Placement { owner: *me, epoch, lineage: epoch };
-                let flows = Slot::new(slot, start, &cx.policy, self.now);
-                slots.take(self.now, slot, placement, flows, vec![Cursor::default(); switches]);
-            }
-            is_news
-        });
-        for heritage in legacies.chunk_by(|a, b| a.epoch == b.epoch) {
-            let slots = heritage.iter().map(|legacy| legacy.slot).collect();
-            self.membership
-                .note(self.now, Event::Serving { epoch: heritage[0].epoch, slots, inherited: true });
-        }
-    }
-
-    /// A slot is spilling until the table has it as open. Meanwhile the switches can stand in for the log.
-    fn follow_spills(&mut self) {
-        let (State { cx, slots, lease, pace, .. }, table) = (&mut *self.state, self.membership.table());
-        cx.spilling.retain(|&slot| {
-            // A slot that has just moved here can be of a later lineage than the table knows.
-            let current =
-                slots.placement(slot).is_some_and(|own| own.lineage == table.slots[slot.index()].lineage);
-            let Some(owned) = slots.get_mut(slot) else { return false };
-            if current && table.halves[slot.index()].open {
-                owned.flows.open_halves();
-            }
-            owned.flows.is_spilling()
-        });
-        cx.may_spill = lease.set_spilling(self.now, !cx.spilling.is_empty(), pace);
-    }
-
-    fn take_over(&mut self, epoch: Epoch) -> bool {
-        let (_, destination, mut party) = self.parties();
-        destination.handle_release(&mut party, epoch)
-    }
-
-    fn obey(&mut self, from: NodeId, order: Order) {
-        if let Order::Lease { incarnation, asked_at } = order
-            && incarnation == self.state.me.incarnation
-        {
-            return self.state.lease.handle_renewal(from, asked_at, self.state.pace.lease);
-        }
-        let (source, destination, mut party) = self.parties();
+    fn handle_order(&mut self, from: CoordinatorId, order: Order) {
+        let State { me, lease, pace, .. } = &mut *self.state;
         match order {
-            Order::Install(of) if of.source == party.me => source.handle_install(&mut party, of),
-            Order::Grant(epoch) => source.handle_grant(epoch),
-            Order::Ask(of) => {
-                if let Some(progress) = self.answer(&of) {
-                    self.membership.tell_leader(News::Move(of.epoch, progress));
-                }
+            Order::Lease { incarnation, asked_at } if incarnation == me.incarnation => {
+                lease.handle_renewal(NodeId::Coordinator(from), asked_at, pace.lease)
             }
-            Order::Closed { below, version } if version <= party.membership.version() => {
-                destination.forget_below(&mut party, below);
-            }
-            _ => {}
-        }
-    }
-
-    /// Says whether there was a release, having first made sure that if there was none, there never will be.
-    /// None if this worker is no party to the move.
-    fn answer(&mut self, of: &Move) -> Option<Progress> {
-        let (source, destination, mut party) = self.parties();
-        if ![of.source, of.destination].contains(&party.me) {
-            return None;
-        }
-        source.abort(&mut party, of.epoch, Abort::Asked);
-        destination.forget(&mut party, of.epoch);
-        party.slots.rule_out(of);
-        Some(match party.slots.saw_release(of) {
-            true => Progress::Released { flows: 0, held_us: 0 },
-            false => Progress::Aborted(Abort::Asked),
-        })
-    }
-
-    /// The same question, from a leader that may have no other way here. The answer goes back as it came.
-    fn answer_through(&mut self, switch: Peer, of: &Move) {
-        self.dispatch_batch();
-        if let Some(progress) = self.answer(of)
-            && let Some(to) = self.membership.path_to(switch)
-        {
-            self.state.words.push(to, |out| Header::Word.write_with(&(of.epoch, progress), out));
-        }
-        self.dispatch_stirred();
-    }
-
-    fn handle_transfer(&mut self, from: Owner, epoch: Epoch, transfer: Transfer) {
-        if matches!(transfer, Transfer::HandOver { .. }) {
-            self.put_off_chores();
-        }
-        let (source, destination, mut party) = self.parties();
-        if source.sends_to(epoch, from) {
-            source.handle_transfer(&mut party, epoch, &transfer);
-        } else {
-            destination.handle_transfer(&mut party, from, epoch, transfer);
-        }
-    }
-
-    fn handle_datagram(&mut self, from: Peer, payload: &[u8]) -> Result<(), Malformed> {
-        let (header, body) = Header::read(payload)?;
-        let (now, pace) = (self.now, self.state.pace);
-        match (header, from.node) {
-            (Header::Lease { asked_at }, _) => {
-                self.state.lease.handle_renewal(from.node, asked_at, pace.lease)
-            }
-            (Header::Greeting, NodeId::Switch(switch)) => {
-                self.state.lease.handle_greeting(switch, from.incarnation)
-            }
-            (Header::Question, NodeId::Switch(_)) => self.answer_through(from, &read_value(body)?),
-            (Header::Inherit, NodeId::Switch(_)) => {
-                self.dispatch_batch();
-                self.inherit(read_value(body)?);
-            }
-            // A probe shows that a cut has healed, and packets are waiting: the lease should not wait for its round.
-            (Header::Bundle { .. }, NodeId::Switch(switch))
-                if body.is_empty() && !self.state.lease.holds(now) =>
-            {
-                self.state.lease.handle_greeting(switch, from.incarnation)
-            }
-            // To the switches, a worker without a lease is one that is not there.
-            _ if !self.state.lease.holds(now) => {}
-            (Header::Bundle { mark, strain, unanswered }, NodeId::Switch(switch)) => {
-                let delay = if body.is_empty() || strain == Strain::Pressed {
-                    Duration::ZERO
-                } else {
-                    pace.ack_delay
-                };
-                let bytes = mark.saturating_sub(body.len() as u64)..mark;
-                self.state.acks.arrived(now, (switch, from.incarnation), bytes, delay, &pace);
-                self.counts.bundles += 1;
-                self.relieve(strain);
-                // These have piled up in the socket. Left to the switch, they come again at the pace of a backlog.
-                if !(unanswered && now - self.state.woke_at < STALL) {
-                    self.gather(body, now + delay)?;
-                }
-            }
-            (Header::Forwarded { strain }, NodeId::Worker(_)) => {
-                self.relieve(strain);
-                self.gather(body, now + pace.linger)?;
-            }
-            _ => return Err(Malformed::OutOfRange),
-        }
-        Ok(())
-    }
-
-    /// A switch's store fills with what is held, whether here or by a later owner that it has not heard of.
-    fn relieve(&mut self, strain: Strain) {
-        self.state.forwards.strain = self.state.forwards.strain.max(strain);
-        if strain == Strain::Surging {
-            self.state.source.handle_surge(self.now);
-        }
-        if strain != Strain::None {
-            self.abort_holds(|_| true);
+            other => self.obey(other),
         }
     }
 
@@ -472,19 +275,14 @@ impl Life<'_> {
         let was_holding = source.is_holding();
         let move_wake = source.poll(&mut party);
         if was_holding || source.is_holding() {
-            self.put_off_chores();
+            self.state.chores.put_off(now);
         }
         self.dispatch_stirred();
-
-        let state = &mut *self.state;
-        if !state.words.is_empty() {
-            out.datagrams.append(&mut state.words);
+        if !self.state.words.is_empty() {
+            out.datagrams.append(&mut self.state.words);
         }
-        if now >= state.chores_at {
-            self.do_chores(out);
-        }
+        let wake = lease_wake.min(move_wake).min(self.do_chores(out));
         let state = &mut *self.state;
-        let wake = lease_wake.min(move_wake).min(state.tick_at.max(state.chores_at));
 
         // What was processed under a lease that has since lapsed waits for the next one, or for the fence.
         if !state.lease.holds(now) {
@@ -493,31 +291,5 @@ impl Life<'_> {
         state.egress.flush(&mut out.egress);
         state.forwards.flush(&mut out.datagrams);
         wake.min(state.acks.poll(now, self.membership.table(), &state.pace, &mut out.datagrams))
-    }
-
-    /// Some chores take as long as a whole hand-over, so they make way for one, though not for ever.
-    fn put_off_chores(&mut self) {
-        self.state.chores_at = (self.now + HAND_OVER).min(self.state.tick_at + LONGEST_PUT_OFF);
-    }
-
-    fn do_chores(&mut self, out: &mut Outbox) {
-        let (now, state) = (self.now, &mut *self.state);
-        if now >= state.tick_at {
-            state.tick_at = now + TICK;
-            state.slots.retired.clear();
-            state.slots.expire(&mut state.cx, state.slots.count().div_ceil(TICKS_PER_LAP));
-        }
-        if (now >= state.measure_at || state.slots.has_outgrown_measure()) && state.slots.count() > 0 {
-            state.measure_at = now + LOAD_WINDOW;
-            self.membership.tell_coordinators(News::Load(state.slots.measure(now)));
-        }
-        if now >= state.shrink_at {
-            state.shrink_at = now + SHRINK_EVERY;
-            state.egress.shrink();
-            state.forwards.shrink();
-            state.words.shrink();
-            out.egress.shrink();
-            out.datagrams.shrink();
-        }
     }
 }

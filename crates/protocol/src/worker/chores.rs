@@ -1,0 +1,60 @@
+//! What a worker does from time to time: it ends flows that are due, reports its load, and frees memory.
+
+use std::time::Duration;
+
+use ferry_wire::Time;
+use ferry_wire::message::News;
+
+use super::{Life, State};
+use crate::{Outbox, SHRINK_EVERY};
+
+const TICK: Duration = Duration::from_millis(20);
+/// Every slot is visited for expiry once in this many ticks.
+const TICKS_PER_LAP: usize = 16;
+const LOAD_WINDOW: Duration = Duration::from_millis(500);
+/// What a hand-over usually takes at most.
+const HAND_OVER: Duration = Duration::from_millis(1);
+const LONGEST_PUT_OFF: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Chores {
+    not_before: Time,
+    tick_at: Time,
+    measure_at: Time,
+    shrink_at: Time,
+}
+
+impl Chores {
+    /// Some chores take as long as a whole hand-over, so they make way for one, though not for ever.
+    pub fn put_off(&mut self, now: Time) {
+        self.not_before = (now + HAND_OVER).min(self.tick_at + LONGEST_PUT_OFF);
+    }
+}
+
+impl Life<'_> {
+    /// Does those that are due, and returns when to look again.
+    pub fn do_chores(&mut self, out: &mut Outbox) -> Time {
+        let (now, State { chores, slots, cx, egress, forwards, words, .. }) = (self.now, &mut *self.state);
+        if now < chores.not_before {
+            return chores.tick_at.max(chores.not_before);
+        }
+        if now >= chores.tick_at {
+            chores.tick_at = now + TICK;
+            slots.retired.clear();
+            slots.expire(cx, slots.count().div_ceil(TICKS_PER_LAP));
+        }
+        if (now >= chores.measure_at || slots.has_outgrown_measure()) && slots.count() > 0 {
+            chores.measure_at = now + LOAD_WINDOW;
+            self.membership.tell_coordinators(News::Load(slots.measure(now)));
+        }
+        if now >= chores.shrink_at {
+            chores.shrink_at = now + SHRINK_EVERY;
+            egress.shrink();
+            forwards.shrink();
+            words.shrink();
+            out.egress.shrink();
+            out.datagrams.shrink();
+        }
+        chores.tick_at
+    }
+}

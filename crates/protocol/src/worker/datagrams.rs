@@ -1,0 +1,67 @@
+//! What a worker makes of each datagram from a switch or another worker.
+
+use std::time::Duration;
+
+use ferry_wire::datagram::{Header, Malformed, Strain, read_value};
+use ferry_wire::{NodeId, Peer};
+
+use super::Life;
+use crate::pace::STALL;
+
+impl Life<'_> {
+    pub fn handle_datagram(&mut self, from: Peer, payload: &[u8]) -> Result<(), Malformed> {
+        let (header, body) = Header::read(payload)?;
+        let (now, pace) = (self.now, self.state.pace);
+        match (header, from.node) {
+            (Header::Lease { asked_at }, _) => {
+                self.state.lease.handle_renewal(from.node, asked_at, pace.lease)
+            }
+            (Header::Greeting, NodeId::Switch(switch)) => {
+                self.state.lease.handle_greeting(switch, from.incarnation)
+            }
+            (Header::Question, NodeId::Switch(_)) => self.answer_through(from, &read_value(body)?),
+            (Header::Inherit, NodeId::Switch(_)) => {
+                self.dispatch_batch();
+                self.inherit(read_value(body)?);
+            }
+            // A probe shows that a cut has healed, and packets are waiting: the lease should not wait for its round.
+            (Header::Bundle { .. }, NodeId::Switch(switch))
+                if body.is_empty() && !self.state.lease.holds(now) =>
+            {
+                self.state.lease.handle_greeting(switch, from.incarnation)
+            }
+            // To the switches, a worker without a lease is one that is not there.
+            _ if !self.state.lease.holds(now) => {}
+            (Header::Bundle { mark, strain, unanswered }, NodeId::Switch(switch)) => {
+                let is_urgent = body.is_empty() || strain == Strain::Pressed;
+                let delay = if is_urgent { Duration::ZERO } else { pace.ack_delay };
+                let marks = mark.saturating_sub(body.len() as u64)..mark;
+                self.state.acks.arrived(now, (switch, from.incarnation), marks, delay, &pace);
+                self.counts.bundles += 1;
+                self.relieve(strain);
+                // Left to the switch, what has piled up in the socket comes again at the pace of a backlog.
+                let has_piled_up = unanswered && now - self.state.woke_at < STALL;
+                if !has_piled_up {
+                    self.gather(body, now + delay)?;
+                }
+            }
+            (Header::Forwarded { strain }, NodeId::Worker(_)) => {
+                self.relieve(strain);
+                self.gather(body, now + pace.linger)?;
+            }
+            _ => return Err(Malformed::OutOfRange),
+        }
+        Ok(())
+    }
+
+    /// A switch's store fills with what is held, whether here or by a later owner that it has not heard of.
+    fn relieve(&mut self, strain: Strain) {
+        self.state.forwards.strain = self.state.forwards.strain.max(strain);
+        if strain == Strain::Surging {
+            self.state.source.handle_surge(self.now);
+        }
+        if strain != Strain::None {
+            self.abort_holds(|_| true);
+        }
+    }
+}

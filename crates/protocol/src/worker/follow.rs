@@ -1,0 +1,76 @@
+//! What a worker does as the table changes: it takes up configurations, placements and inheritances.
+
+use ferry_flows::{Policy, Slot, Start};
+use ferry_wire::event::Event;
+use ferry_wire::message::Cursor;
+use ferry_wire::table::{Legacy, Placement, Table};
+
+use super::{Life, State};
+use crate::membership::Changed;
+use crate::pace::Pace;
+
+impl Life<'_> {
+    pub fn follow(&mut self, changed: &Changed) {
+        if changed.config {
+            let (state, config) = (&mut *self.state, &self.membership.table().config);
+            state.pace = Pace::new(config);
+            state.cx.policy = Policy::new(config);
+            state.cx.policy.avoid(&self.membership.table().down, config);
+            state.slots.configure(config, self.membership.threads());
+            state.egress.configure(&config.edge, state.pace.payload_bytes);
+        }
+        let mut legacies = Vec::new();
+        for &slot in &changed.slots {
+            let placement = self.membership.table().slots[slot.index()];
+            if self.state.slots.placement(slot).is_none_or(|known| known.epoch >= placement.epoch) {
+                continue;
+            }
+            if placement.owner != self.state.me {
+                self.state.slots.place(slot, placement);
+            } else if let Some(legacy) = self.membership.table().legacy(slot, self.state.me) {
+                legacies.push(legacy);
+            } else {
+                // The log has the flip, so there was a release, even if it never came.
+                self.take_over(placement.epoch);
+            }
+        }
+        self.inherit(legacies);
+    }
+
+    /// Starts these slots empty. The table and any switch may each tell of one, so only the first counts.
+    pub fn inherit(&mut self, mut legacies: Vec<Legacy>) {
+        let State { me, slots, cx, .. } = &mut *self.state;
+        let switches = self.membership.table().config.switches.into();
+        legacies.retain(|&Legacy { slot, epoch, halves }| {
+            let is_news = slots.placement(slot).is_some_and(|known| known.epoch < epoch);
+            if is_news {
+                let start = if epoch == Table::FIRST_EPOCH { Start::Fresh } else { Start::Inherited(halves) };
+                let placement = Placement { owner: *me, epoch, lineage: epoch };
+                let flows = Slot::new(slot, start, &cx.policy, self.now);
+                slots.take(self.now, slot, placement, flows, vec![Cursor::default(); switches]);
+            }
+            is_news
+        });
+        for heritage in legacies.chunk_by(|a, b| a.epoch == b.epoch) {
+            let slots = heritage.iter().map(|legacy| legacy.slot).collect();
+            self.membership
+                .note(self.now, Event::Serving { epoch: heritage[0].epoch, slots, inherited: true });
+        }
+    }
+
+    /// A slot is spilling until the table has it as open. Meanwhile the switches can stand in for the log.
+    pub fn follow_spills(&mut self) {
+        let (State { cx, slots, lease, pace, .. }, table) = (&mut *self.state, self.membership.table());
+        cx.spilling.retain(|&slot| {
+            // A slot that has just moved here can be of a later lineage than the table knows.
+            let current =
+                slots.placement(slot).is_some_and(|own| own.lineage == table.slots[slot.index()].lineage);
+            let Some(owned) = slots.get_mut(slot) else { return false };
+            if current && table.halves[slot.index()].open {
+                owned.flows.open_halves();
+            }
+            owned.flows.is_spilling()
+        });
+        cx.may_spill = lease.set_spilling(self.now, !cx.spilling.is_empty(), pace);
+    }
+}

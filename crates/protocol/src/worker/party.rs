@@ -1,0 +1,81 @@
+//! A worker as a party to moves: what it hears goes to its source or its destination.
+
+use ferry_wire::datagram::Header;
+use ferry_wire::log::{Abort, Move};
+use ferry_wire::message::{News, Order, Progress, Transfer};
+use ferry_wire::{Epoch, Owner, Peer};
+
+use super::{Life, State};
+use crate::moves::{Destination, Party, Source};
+
+impl Life<'_> {
+    pub fn parties(&mut self) -> (&mut Source, &mut Destination, Party<'_>) {
+        let State { me, pace, lease, slots, cx, source, destination, .. } = &mut *self.state;
+        let (now, leased) = (self.now, lease.holds(self.now));
+        let party =
+            Party { now, me: *me, leased, pace, slots, policy: &cx.policy, membership: self.membership };
+        (source, destination, party)
+    }
+
+    /// Serves the slots of a move, on proof of its release. False if none was handed over in this epoch.
+    pub fn take_over(&mut self, epoch: Epoch) -> bool {
+        let (_, destination, mut party) = self.parties();
+        destination.handle_release(&mut party, epoch)
+    }
+
+    pub fn obey(&mut self, order: Order) {
+        let (source, destination, mut party) = self.parties();
+        match order {
+            Order::Install(of) if of.source == party.me => source.handle_install(&mut party, of),
+            Order::Grant(epoch) => source.handle_grant(epoch),
+            Order::Ask(of) => {
+                if let Some(progress) = self.answer(&of) {
+                    self.membership.tell_leader(News::Move(of.epoch, progress));
+                }
+            }
+            Order::Closed { below, version } if version <= party.membership.version() => {
+                destination.forget_below(&mut party, below);
+            }
+            _ => {}
+        }
+    }
+
+    /// Says whether there was a release, having first made sure that if there was none, there never will be.
+    /// None if this worker is no party to the move.
+    fn answer(&mut self, of: &Move) -> Option<Progress> {
+        let (source, destination, mut party) = self.parties();
+        if ![of.source, of.destination].contains(&party.me) {
+            return None;
+        }
+        source.abort(&mut party, of.epoch, Abort::Asked);
+        destination.forget(&mut party, of.epoch);
+        party.slots.rule_out(of);
+        Some(match party.slots.saw_release(of) {
+            true => Progress::Released { flows: 0, held_us: 0 },
+            false => Progress::Aborted(Abort::Asked),
+        })
+    }
+
+    /// The same question, from a leader that may have no other way here. The answer goes back as it came.
+    pub fn answer_through(&mut self, switch: Peer, of: &Move) {
+        self.dispatch_batch();
+        if let Some(progress) = self.answer(of)
+            && let Some(to) = self.membership.path_to(switch)
+        {
+            self.state.words.push(to, |out| Header::Word.write_with(&(of.epoch, progress), out));
+        }
+        self.dispatch_stirred();
+    }
+
+    pub fn handle_transfer(&mut self, from: Owner, epoch: Epoch, transfer: Transfer) {
+        if matches!(transfer, Transfer::HandOver { .. }) {
+            self.state.chores.put_off(self.now);
+        }
+        let (source, destination, mut party) = self.parties();
+        if source.sends_to(epoch, from) {
+            source.handle_transfer(&mut party, epoch, &transfer);
+        } else {
+            destination.handle_transfer(&mut party, from, epoch, transfer);
+        }
+    }
+}
