@@ -1,7 +1,9 @@
 //! An ingress switch: numbers each packet within its slot, and keeps it until the owner has processed it.
 
 mod catch_up;
+mod ingress;
 mod link;
+mod routes;
 mod spares;
 mod stranded;
 
@@ -9,26 +11,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use arrayvec::ArrayVec;
 use ferry_flows::Policy;
 use ferry_wire::config::Edge;
-use ferry_wire::datagram::{
-    Ack, FIRST_NUMBER, Header, Label, MAX_PACKET_BYTES, Malformed, Origin, read_value,
-};
-use ferry_wire::edge::{self, EdgeError};
+use ferry_wire::datagram::{Ack, Header, Malformed, read_value};
 use ferry_wire::message::{Message, News, Order};
-use ferry_wire::table::{Applicant, Table, Version};
-use ferry_wire::{Epoch, Incarnation, NodeId, Owner, Peer, Side, SlotId, SwitchId, Time};
-use prefetch_index::prefetch_index;
+use ferry_wire::table::{Applicant, Version};
+use ferry_wire::{Incarnation, NodeId, Owner, Peer, SwitchId, Time};
 
 use self::link::{Link, Turn};
+use self::routes::Route;
 use crate::membership::{Changed, Heard, Membership};
 use crate::pace::{Pace, STALL};
 use crate::tally::Tally;
 use crate::{Counter, Datagrams, Machine, Outbox, SHRINK_EVERY};
 
-/// How many packets take each step together, so that their cache misses overlap.
-const BATCH_PACKETS: usize = 32;
 /// Less than this is not worth the page faults of taking it again.
 const SURPLUS_BYTES: usize = 1 << 20;
 
@@ -66,21 +62,6 @@ struct Life {
     wake_at: Time,
     /// Since the last surplus.
     freed_bytes: usize,
-}
-
-/// Where a slot's packets go. In epoch 0 they go nowhere.
-#[derive(Clone, Copy, Default)]
-struct Route {
-    link: u16,
-    epoch: Epoch,
-    lineage: Epoch,
-    next: u32,
-}
-
-struct Steered<'a> {
-    slot: SlotId,
-    side: Side,
-    packet: &'a [u8],
 }
 
 #[derive(Default)]
@@ -140,26 +121,7 @@ impl Machine for Switch {
 
     fn handle_edge(&mut self, _now: Time, from: SocketAddr, datagram: &[u8]) {
         let Some(life) = &mut self.life else { return self.counts.dropped.count("not_joined") };
-        if !life.edge.admits(from.ip().to_canonical()) {
-            return self.counts.dropped.count("unknown_peer");
-        }
-        let mut packets = edge::packets(datagram).peekable();
-        while packets.peek().is_some() {
-            let mut steered = ArrayVec::<_, BATCH_PACKETS>::new();
-            for packet in packets.by_ref().take(BATCH_PACKETS) {
-                match packet.map_err(edge_reason).and_then(|(vni, packet)| life.steer(vni, packet)) {
-                    Ok(packet) => steered.push(packet),
-                    Err(reason) => self.counts.dropped.count(reason),
-                }
-            }
-            steered.iter().for_each(|packet| life.prefetch_link(packet));
-            for packet in &steered {
-                match life.accept(packet) {
-                    Ok(()) => self.counts.packets += 1,
-                    Err(reason) => self.counts.dropped.count(reason),
-                }
-            }
-        }
+        life.handle_edge(from, datagram, &mut self.counts);
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
@@ -198,13 +160,6 @@ impl Machine for Switch {
     }
 }
 
-fn edge_reason(error: EdgeError) -> &'static str {
-    match error {
-        EdgeError::Truncated | EdgeError::UnknownFormat => "not_vxlan",
-        EdgeError::NotIpv4 => "not_ipv4",
-    }
-}
-
 impl Life {
     fn new(id: SwitchId, membership: &Membership) -> Self {
         let config = &membership.table().config;
@@ -228,43 +183,6 @@ impl Life {
             wake_at: Time::NEVER,
             freed_bytes: 0,
         }
-    }
-
-    #[inline]
-    fn steer<'a>(&self, vni: u32, packet: &'a [u8]) -> Result<Steered<'a>, &'static str> {
-        let side = self.edge.side(vni).ok_or("unknown_vni")?;
-        let slot = self.policy.steer(side, packet).map_err(|discard| discard.name())?;
-        prefetch_index(&self.routes, slot.index());
-        Ok(Steered { slot, side, packet })
-    }
-
-    #[inline]
-    fn prefetch_link(&self, steered: &Steered) {
-        if let Some(link) = self.links.get(usize::from(self.routes[steered.slot.index()].link)) {
-            link.prefetch();
-        }
-    }
-
-    /// A packet is dropped before it has a number, or not at all: a gap would stall its slot for ever.
-    #[inline]
-    fn accept(&mut self, &Steered { slot, side, packet }: &Steered) -> Result<(), &'static str> {
-        let route = &mut self.routes[slot.index()];
-        if route.epoch == Epoch(0) {
-            return Err("no_owner");
-        }
-        if packet.len() > MAX_PACKET_BYTES {
-            return Err("too_long");
-        }
-        let link = &mut self.links[usize::from(route.link)];
-        if link.stored_bytes() >= self.store_bytes {
-            return Err("store_full");
-        }
-        if link.stored_bytes() == 0 {
-            self.busy.insert(route.link);
-        }
-        link.push(Label { slot, epoch: route.epoch, number: route.next, side, index: 0 }, packet, &self.pace);
-        route.next = route.next.wrapping_add(1);
-        Ok(())
     }
 
     fn handle_datagram(
@@ -346,90 +264,5 @@ impl Life {
         let silent = self.links.iter().filter(silent).map(|link| link.owner).collect();
         let fences = self.links.iter().filter_map(|link| link.fence(now)).collect();
         News::Switch { version: membership.version(), silent, fences }
-    }
-
-    fn follow(&mut self, now: Time, table: &Table, changed: &Changed, counts: &mut Counts) {
-        if changed.config {
-            self.policy = Policy::new(&table.config);
-            self.edge = table.config.edge.clone();
-            self.pace = Pace::new(&table.config);
-            self.store_bytes = table.config.limits.switch_store.as_u64() as usize;
-        }
-        let mut left = BTreeSet::new();
-        for slot in &changed.slots {
-            let (old, new) = (self.routes[slot.index()], table.slots[slot.index()]);
-            if new.epoch > old.epoch {
-                let link = self.link_for(now, new.owner, table);
-                self.links[usize::from(link)].slots += 1;
-                if old.epoch != Epoch(0) {
-                    self.links[usize::from(old.link)].slots -= 1;
-                    left.insert(old.link);
-                }
-                if new.epoch == new.lineage {
-                    self.heirs.insert(new.owner, table.version);
-                }
-                let next = if new.lineage == old.lineage { old.next } else { FIRST_NUMBER };
-                self.routes[slot.index()] = Route { link, epoch: new.epoch, lineage: new.lineage, next };
-            }
-        }
-        left.into_iter().for_each(|link| self.reroute(now, link, counts));
-        if changed.members {
-            self.heirs.retain(|&heir, _| table.member(heir).is_some());
-            for (owner, _) in table.workers() {
-                self.link_for(now, owner, table);
-            }
-            for link in &mut self.links {
-                link.address = table.member(link.owner).map(|member| member.applicant.address);
-                link.fenced_at = link.address.is_none().then(|| link.fenced_at.unwrap_or(now));
-            }
-        }
-    }
-
-    /// Each life of a worker has a link of its own, so that what is kept for the dead crowds out nobody.
-    fn link_for(&mut self, now: Time, owner: Owner, table: &Table) -> u16 {
-        if let Some(&link) = self.link_of.get(&owner) {
-            return link;
-        }
-        let done =
-            |link: &Link| link.slots == 0 && link.stored_bytes() == 0 && table.member(link.owner).is_none();
-        let index = self.links.iter().position(done).unwrap_or(self.links.len());
-        if let Some(link) = self.links.get_mut(index) {
-            self.link_of.remove(&link.owner);
-            link.reuse(owner, now);
-        } else {
-            let first =
-                Origin { switch: self.id, incarnation: self.incarnation, link: index as u16, bundle: 0 };
-            self.links.push(Link::new(owner, first, now));
-        }
-        // If this life may have said "spilling" already, no request may pass for a later one than that.
-        self.links[index].last_ask =
-            (owner.incarnation <= self.spilled_unlisted).then_some((Time::NEVER, true));
-        self.link_of.insert(owner, index as u16);
-        index as u16
-    }
-
-    /// Takes off a link the packets of the slots that have left it: to the new owner, or away with their lineage.
-    fn reroute(&mut self, now: Time, from: u16, counts: &mut Counts) {
-        let behind = self.links[usize::from(from)].is_behind(now, &self.pace);
-        let mut moving = Vec::new();
-        self.links[usize::from(from)].give_up(|label, packet| {
-            let route = self.routes[label.slot.index()];
-            if label.epoch < route.lineage {
-                counts.dropped.count("owner_died");
-            } else if label.epoch < route.epoch {
-                Label { epoch: route.epoch, ..label }.write_entry(&mut moving, packet);
-            }
-            label.epoch < route.epoch
-        });
-        let mut moving = &moving[..];
-        while let Ok((label, packet)) = Label::read_entry(&mut moving) {
-            let to = self.routes[label.slot.index()].link;
-            self.busy.insert(to);
-            let link = &mut self.links[usize::from(to)];
-            link.push(label, packet, &self.pace);
-            if behind {
-                link.catch_up.take_over(now);
-            }
-        }
     }
 }

@@ -1,0 +1,89 @@
+//! A switch's packet path: each packet from the edge is steered to its slot, numbered, and stored.
+
+use std::net::SocketAddr;
+
+use arrayvec::ArrayVec;
+use ferry_wire::datagram::{Label, MAX_PACKET_BYTES};
+use ferry_wire::edge::{self, EdgeError};
+use ferry_wire::{Epoch, Side, SlotId};
+use prefetch_index::prefetch_index;
+
+use super::{Counts, Life};
+
+/// How many packets take each step together, so that their cache misses overlap.
+const BATCH_PACKETS: usize = 32;
+
+struct Steered<'a> {
+    slot: SlotId,
+    side: Side,
+    packet: &'a [u8],
+}
+
+impl Life {
+    pub(super) fn handle_edge(&mut self, from: SocketAddr, datagram: &[u8], counts: &mut Counts) {
+        if !self.edge.admits(from.ip().to_canonical()) {
+            return counts.dropped.count("unknown_peer");
+        }
+        let mut packets = edge::packets(datagram).peekable();
+        while packets.peek().is_some() {
+            let mut steered = ArrayVec::<_, BATCH_PACKETS>::new();
+            for packet in packets.by_ref().take(BATCH_PACKETS) {
+                match packet.map_err(edge_reason).and_then(|(vni, packet)| self.steer(vni, packet)) {
+                    Ok(packet) => steered.push(packet),
+                    Err(reason) => counts.dropped.count(reason),
+                }
+            }
+            steered.iter().for_each(|packet| self.prefetch_link(packet));
+            for packet in &steered {
+                match self.accept(packet) {
+                    Ok(()) => counts.packets += 1,
+                    Err(reason) => counts.dropped.count(reason),
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn steer<'a>(&self, vni: u32, packet: &'a [u8]) -> Result<Steered<'a>, &'static str> {
+        let side = self.edge.side(vni).ok_or("unknown_vni")?;
+        let slot = self.policy.steer(side, packet).map_err(|discard| discard.name())?;
+        prefetch_index(&self.routes, slot.index());
+        Ok(Steered { slot, side, packet })
+    }
+
+    #[inline]
+    fn prefetch_link(&self, steered: &Steered) {
+        if let Some(link) = self.links.get(usize::from(self.routes[steered.slot.index()].link)) {
+            link.prefetch();
+        }
+    }
+
+    /// A packet is dropped before it has a number, or not at all: a gap would stall its slot for ever.
+    #[inline]
+    fn accept(&mut self, &Steered { slot, side, packet }: &Steered) -> Result<(), &'static str> {
+        let route = &mut self.routes[slot.index()];
+        if route.epoch == Epoch(0) {
+            return Err("no_owner");
+        }
+        if packet.len() > MAX_PACKET_BYTES {
+            return Err("too_long");
+        }
+        let link = &mut self.links[usize::from(route.link)];
+        if link.stored_bytes() >= self.store_bytes {
+            return Err("store_full");
+        }
+        if link.stored_bytes() == 0 {
+            self.busy.insert(route.link);
+        }
+        link.push(Label { slot, epoch: route.epoch, number: route.next, side, index: 0 }, packet, &self.pace);
+        route.next = route.next.wrapping_add(1);
+        Ok(())
+    }
+}
+
+fn edge_reason(error: EdgeError) -> &'static str {
+    match error {
+        EdgeError::Truncated | EdgeError::UnknownFormat => "not_vxlan",
+        EdgeError::NotIpv4 => "not_ipv4",
+    }
+}

@@ -1,0 +1,110 @@
+//! Which link each slot's packets take, and what becomes of those that are stored when that changes.
+
+use std::collections::BTreeSet;
+
+use ferry_flows::Policy;
+use ferry_wire::datagram::{FIRST_NUMBER, Label, Origin};
+use ferry_wire::table::Table;
+use ferry_wire::{Epoch, Owner, Time};
+
+use super::link::Link;
+use super::{Counts, Life};
+use crate::membership::Changed;
+use crate::pace::Pace;
+
+/// Where a slot's packets go. In epoch 0 they go nowhere.
+#[derive(Clone, Copy, Default)]
+pub struct Route {
+    pub link: u16,
+    pub epoch: Epoch,
+    lineage: Epoch,
+    /// The number that the next packet gets.
+    pub next: u32,
+}
+
+impl Life {
+    pub(super) fn follow(&mut self, now: Time, table: &Table, changed: &Changed, counts: &mut Counts) {
+        if changed.config {
+            self.policy = Policy::new(&table.config);
+            self.edge = table.config.edge.clone();
+            self.pace = Pace::new(&table.config);
+            self.store_bytes = table.config.limits.switch_store.as_u64() as usize;
+        }
+        let mut left = BTreeSet::new();
+        for slot in &changed.slots {
+            let (old, new) = (self.routes[slot.index()], table.slots[slot.index()]);
+            if new.epoch > old.epoch {
+                let link = self.link_for(now, new.owner, table);
+                self.links[usize::from(link)].slots += 1;
+                if old.epoch != Epoch(0) {
+                    self.links[usize::from(old.link)].slots -= 1;
+                    left.insert(old.link);
+                }
+                if new.epoch == new.lineage {
+                    self.heirs.insert(new.owner, table.version);
+                }
+                let next = if new.lineage == old.lineage { old.next } else { FIRST_NUMBER };
+                self.routes[slot.index()] = Route { link, epoch: new.epoch, lineage: new.lineage, next };
+            }
+        }
+        left.into_iter().for_each(|link| self.reroute(now, link, counts));
+        if changed.members {
+            self.heirs.retain(|&heir, _| table.member(heir).is_some());
+            for (owner, _) in table.workers() {
+                self.link_for(now, owner, table);
+            }
+            for link in &mut self.links {
+                link.address = table.member(link.owner).map(|member| member.applicant.address);
+                link.fenced_at = link.address.is_none().then(|| link.fenced_at.unwrap_or(now));
+            }
+        }
+    }
+
+    /// Each life of a worker has a link of its own, so that what is kept for the dead crowds out nobody.
+    fn link_for(&mut self, now: Time, owner: Owner, table: &Table) -> u16 {
+        if let Some(&link) = self.link_of.get(&owner) {
+            return link;
+        }
+        let done =
+            |link: &Link| link.slots == 0 && link.stored_bytes() == 0 && table.member(link.owner).is_none();
+        let index = self.links.iter().position(done).unwrap_or(self.links.len());
+        if let Some(link) = self.links.get_mut(index) {
+            self.link_of.remove(&link.owner);
+            link.reuse(owner, now);
+        } else {
+            let first =
+                Origin { switch: self.id, incarnation: self.incarnation, link: index as u16, bundle: 0 };
+            self.links.push(Link::new(owner, first, now));
+        }
+        // If this life may have said "spilling" already, no request may pass for a later one than that.
+        self.links[index].last_ask =
+            (owner.incarnation <= self.spilled_unlisted).then_some((Time::NEVER, true));
+        self.link_of.insert(owner, index as u16);
+        index as u16
+    }
+
+    /// Takes off a link the packets of the slots that have left it: to the new owner, or away with their lineage.
+    fn reroute(&mut self, now: Time, from: u16, counts: &mut Counts) {
+        let behind = self.links[usize::from(from)].is_behind(now, &self.pace);
+        let mut moving = Vec::new();
+        self.links[usize::from(from)].give_up(|label, packet| {
+            let route = self.routes[label.slot.index()];
+            if label.epoch < route.lineage {
+                counts.dropped.count("owner_died");
+            } else if label.epoch < route.epoch {
+                Label { epoch: route.epoch, ..label }.write_entry(&mut moving, packet);
+            }
+            label.epoch < route.epoch
+        });
+        let mut moving = &moving[..];
+        while let Ok((label, packet)) = Label::read_entry(&mut moving) {
+            let to = self.routes[label.slot.index()].link;
+            self.busy.insert(to);
+            let link = &mut self.links[usize::from(to)];
+            link.push(label, packet, &self.pace);
+            if behind {
+                link.catch_up.take_over(now);
+            }
+        }
+    }
+}
