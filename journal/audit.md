@@ -72,7 +72,10 @@ All were of f2be10e, on fresh seeds, on a machine that was busy with compilers. 
 The answer waits for a write, which comes every 200 ms. So an owner that was in touch had a renewal in its last 450 ms, and an heir may come 1.75 s after the kill.
 One that was out of touch had it earlier by that much: in one run an owner was cut off 0.6 s before its kill, and its heir came 1.58 s after.
 
-**What it costs.** An heir that comes after 1.75 to 2 s now passes even if the renewal was fresh, since renewals cannot be seen from outside. So the
+That would let a tier pass that left out the tenth for drift. A write only makes a renewal later, so the 200 ms count only if the last request goes
+unanswered, because a new life or a new leader comes first. Otherwise the bound is 1.95 s.
+
+**What it costs.** An heir that comes after 1.95 to 2 s now passes even if the renewal was fresh, since renewals cannot be seen from outside. So the
 report gives the quickest heir. In return the wait counts from the kill, and not from the slot's last packet, which let a quiet slot's heir come early.
 A silence under 2 s also needs a refusal from the heir. Of five records of 15 minutes, the one that had failed in this way passed, and the other four still did.
 
