@@ -7,6 +7,9 @@ use ferry_wire::datagram::ENVELOPE_BYTES;
 
 /// A shorter interruption leaves no backlog to speak of.
 pub const STALL: Duration = Duration::from_millis(50);
+/// The backlog of one this long puts off hand-overs. Hosts stall for less than this so often that among
+/// hundreds of switches there might never be a calm moment.
+pub const LONG_STALL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {

@@ -48,9 +48,10 @@ impl Destination {
             (Some(receiving), Transfer::Part { number, patches }) => {
                 receiving.install(party, number, &patches, None)
             }
-            // The flows may need a route or an address that this worker has not heard of yet.
+            // The flows may need a route or an address that this worker has not heard of yet. Or their
+            // packets would wait behind its backlog.
             (Some(Receiving { numbering: None, .. }), Transfer::HandOver { configured, .. })
-                if configured > party.membership.version() =>
+                if configured > party.membership.version() || party.now < party.calm_at =>
             {
                 Err(Abort::Stalled)
             }

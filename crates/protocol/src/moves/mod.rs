@@ -33,6 +33,8 @@ pub struct Party<'a> {
     pub now: Time,
     pub me: Owner,
     pub leased: bool,
+    /// Until then it is working off a long backlog, and takes part in no hand-over.
+    pub calm_at: Time,
     pub pace: &'a Pace,
     pub slots: &'a mut Slots,
     pub policy: &'a Policy,

@@ -20,16 +20,12 @@ const HAND_OVER_RECORDS: usize = 96;
 const MAX_CATCH_UPS: u8 = 3;
 /// How long the destination may leave a part unconfirmed.
 const PATIENCE: Duration = Duration::from_millis(500);
-/// How long the queues beyond this worker are given to empty after a switch's backlog.
-const CALM_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Source {
     moves: BTreeMap<Epoch, Sending>,
     /// No part is sent before this.
     part_at: Time,
-    /// No hand-over begins before this.
-    calm_at: Time,
 }
 
 struct Sending {
@@ -113,11 +109,6 @@ impl Source {
         }
     }
 
-    /// Puts off hand-overs: what this worker sends now may stand in a queue, for the destination to overtake.
-    pub fn handle_surge(&mut self, now: Time) {
-        self.calm_at = now + CALM_AFTER;
-    }
-
     pub fn handle_transfer(&mut self, party: &mut Party, epoch: Epoch, transfer: &Transfer) {
         let Some(sending) = self.moves.get_mut(&epoch) else { return };
         let outcome = match *transfer {
@@ -152,7 +143,7 @@ impl Source {
         let mut ended = Vec::new();
         let mut wake = Time::NEVER;
         for (&epoch, sending) in &mut self.moves {
-            match sending.advance(party, self.calm_at) {
+            match sending.advance(party) {
                 Ok(at) => wake = wake.min(at),
                 Err(end) => ended.push((epoch, end)),
             }
@@ -282,7 +273,7 @@ impl Sending {
     }
 
     /// Takes whatever step is due, and says when to look again, or how the move ends.
-    fn advance(&mut self, party: &mut Party, calm_at: Time) -> Result<Time, End> {
+    fn advance(&mut self, party: &mut Party) -> Result<Time, End> {
         let timing = &party.membership.table().config.timing;
         let (hold_deadline, egress_guard) = (timing.hold_deadline, timing.egress_guard);
         let deadline = |sending: &Self| sending.held_since.map_or(Time::NEVER, |since| since + hold_deadline);
@@ -304,8 +295,11 @@ impl Sending {
                 party.membership.tell_leader(News::Move(self.of.epoch, Progress::Installed));
             }
             Stage::Installed => {}
+            // What this worker has just sent may stand in a queue, for the destination to overtake.
+            Stage::Granted | Stage::Installing { .. } if party.now < party.calm_at => {
+                return Ok(party.calm_at);
+            }
             // A catch-up comes only after the grant, so one that has ended is back at that stage.
-            Stage::Granted | Stage::Installing { .. } if party.now < calm_at => return Ok(calm_at),
             Stage::Granted | Stage::Installing { .. } => self.catch_up_or_hand_over(party),
             // Only the confirmation shows that the last packets have left: a thread can stall before it sends.
             Stage::HandedOver { .. } if party.now < self.progress_at + egress_guard => {

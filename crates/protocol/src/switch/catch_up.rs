@@ -7,11 +7,8 @@ use std::time::Duration;
 
 use ferry_wire::Time;
 
-use crate::pace::STALL;
+use crate::pace::{LONG_STALL, STALL};
 
-/// After a stall this long, the worker is told to hand nothing over. Hosts stall for less than this so often
-/// that among hundreds of switches there might never be a calm moment.
-const LONG_STALL: Duration = Duration::from_millis(250);
 /// How long the backlog of slots that have moved may keep their new owner's other slots waiting.
 const TAKE_OVER_WITHIN: Duration = Duration::from_millis(15);
 /// A backlog leaves this many times as fast as it came,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferry_wire::datagram::{Header, Malformed, Strain, read_value};
 use ferry_wire::{NodeId, Peer};
 
-use super::Life;
+use super::{CALM_AFTER, Life};
 use crate::pace::STALL;
 
 impl Life<'_> {
@@ -58,7 +58,7 @@ impl Life<'_> {
     fn relieve(&mut self, strain: Strain) {
         self.state.forwards.strain = self.state.forwards.strain.max(strain);
         if strain == Strain::Surging {
-            self.state.source.handle_surge(self.now);
+            self.state.calm_at = self.now + CALM_AFTER;
         }
         if strain != Strain::None {
             self.abort_holds(|_| true);

@@ -31,7 +31,7 @@ use self::slots::Slots;
 use crate::machine::SHORT_STRIDE;
 use crate::membership::{Changed, Heard, Membership};
 use crate::moves::{Destination, Source};
-use crate::pace::{Pace, STALL};
+use crate::pace::{LONG_STALL, Pace, STALL};
 use crate::tally::Tally;
 use crate::{Counter, Datagrams, Machine, Outbox};
 
@@ -39,6 +39,8 @@ use crate::{Counter, Datagrams, Machine, Outbox};
 const LONGEST_NAP: Duration = Duration::from_millis(4);
 /// For a worker that is in no move, and so has no hand-over to answer.
 const LONG_STRIDE: Duration = Duration::from_micros(300);
+/// How long the queues beyond this worker are given to empty after a switch's backlog.
+const CALM_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Worker {
     id: WorkerId,
@@ -67,6 +69,8 @@ struct State {
     words: Datagrams<(Peer, SocketAddr)>,
     /// When this worker last ran again after a stall of its own.
     woke_at: Time,
+    /// It takes part in no hand-over before this.
+    calm_at: Time,
     chores: Chores,
 }
 
@@ -127,23 +131,29 @@ impl Worker {
         let state = self.state.as_mut()?;
         if now >= state.cx.now + STALL {
             state.woke_at = now;
+            // The switches will tell of their backlogs, but a step of a move may be read first.
+            if now >= state.cx.now + LONG_STALL {
+                state.calm_at = now + CALM_AFTER;
+            }
         }
         state.cx.now = now;
         state.destination.forget_state = self.forget_state;
         Some(Life { now, state, membership: &mut self.membership, counts: &mut self.counts })
     }
 
-    fn begin_life(&mut self) {
+    fn begin_life(&mut self, now: Time) {
         let (config, incarnation) = (&self.membership.table().config, self.membership.incarnation());
         let pace = Pace::new(config);
         let mut seed = self.seed;
         seed.iter_mut().zip(incarnation.0.to_le_bytes()).for_each(|(byte, life)| *byte ^= life);
+        let mut cx = Context::new(Policy::new(config), seed);
+        cx.now = now;
         self.state = Some(Box::new(State {
             me: Owner { worker: self.id, incarnation },
             pace,
             lease: Lease::new(config.switches),
             slots: Slots::new(config, self.membership.threads()),
-            cx: Context::new(Policy::new(config), seed),
+            cx,
             source: Source::default(),
             destination: Destination::default(),
             batch: Batch::default(),
@@ -152,6 +162,7 @@ impl Worker {
             acks: Acks::new(config.switches),
             words: Datagrams::default(),
             woke_at: Time::ZERO,
+            calm_at: Time::ZERO,
             chores: Chores::default(),
         }));
     }
@@ -169,7 +180,7 @@ impl Worker {
             }
             Heard::Changed(changed) => changed,
             Heard::Joined => {
-                self.begin_life();
+                self.begin_life(now);
                 Changed::everything(self.membership.table())
             }
         };

@@ -10,10 +10,18 @@ use crate::moves::{Destination, Party, Source};
 
 impl Life<'_> {
     pub fn parties(&mut self) -> (&mut Source, &mut Destination, Party<'_>) {
-        let State { me, pace, lease, slots, cx, source, destination, .. } = &mut *self.state;
+        let State { me, pace, lease, slots, cx, source, destination, calm_at, .. } = &mut *self.state;
         let (now, leased) = (self.now, lease.holds(self.now));
-        let party =
-            Party { now, me: *me, leased, pace, slots, policy: &cx.policy, membership: self.membership };
+        let party = Party {
+            now,
+            me: *me,
+            leased,
+            calm_at: *calm_at,
+            pace,
+            slots,
+            policy: &cx.policy,
+            membership: self.membership,
+        };
         (source, destination, party)
     }
 

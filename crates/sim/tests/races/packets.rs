@@ -92,3 +92,14 @@ fn what_piled_up_in_a_frozen_workers_socket_is_spread_out_too() {
     assert!(totals[59] - totals[0] > 100, "{totals:?}");
     script.end();
 }
+
+#[test]
+fn no_slot_is_handed_to_a_worker_whose_backlog_its_packets_would_wait_behind() {
+    for harm in [Harm::Freeze, cut(&SWITCHES)] {
+        let mut script = Script::new();
+        script.grow().skip(s(2)).now(&[B], harm, ms(800)).flood(100).skip(ms(810));
+        script.begin(Goal::Drain(InstanceId(0))).expect_of(&["serves"], ms(100), &[]).wait(s(2));
+        assert_eq!(script.world.ledger().serving(), 1);
+        script.end();
+    }
+}
