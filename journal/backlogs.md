@@ -59,7 +59,41 @@ The room was needed only because a worker whose lease had lapsed waited for its 
 
 At first a worker got only probes after 66 ms of silence. But until it answers, one that is frozen looks like one that is far away:
 `slow-switches`, with a round trip of 160 ms, then held packets up for 96 ms more, against 12 ms before. The price of half a second
-is that a frozen worker finds that much in its socket, and only the wait for its own device slows it. The runs above were made with 66 ms.
+is that a frozen worker finds [that much in its socket](#a-worker-that-wakes). The runs above were made with 66 ms.
 
 A backlog of more than 4.8 s leaves faster than twelve times, and a network that cannot carry twelve times one switch's traffic
 may still drop. A network that stalls one host's packets for longer than a round trip and `egress_guard` may still reorder a moved flow.
+
+## A worker that wakes
+
+A worker that was frozen sent its socket's half second on as fast as it could. We froze one of two for a second and captured what
+it sent, twice at each rate, on a busy machine. *Queued* is the most that would have stood before a link twelve times as fast as
+the traffic, which is what we ask of the network. The queue that lost packets above held 1.5 MB.
+
+| the worker's traffic | fastest 5 ms, before | after | queued, before | after |
+| --- | --- | --- | --- | --- |
+| 1.1 MB/s | 77 and 80 times as fast | 19 and 18 | 0.49 and 0.52 MB | 0.09 and 0.09 |
+| 5.5 MB/s | 34 and 37 | 27 and 27 | 2.2 and 2.2 | 0.56 and 1.0 |
+| 17.5 MB/s, in edge bundles | 47 and 52 | 31 and 27 | 7.5 and 7.9 | 4.6 and 4.4 |
+
+A cut needed nothing: its packets are lost, and the switch spreads out their resends (15 times as fast at 5.5 MB/s, though 29 and
+34 in two runs without real-time priority). So a freeze now looks like a cut. The switch flags each bundle that it sends over 66
+ms into a silence. A worker that has itself just stalled acknowledges the marks of those, and leaves their packets to the switch.
+That costs one comparison for each datagram. The other options were only reasoned about.
+
+- *The flag alone* would drop the packets of a worker that is only far away.
+- *The stall alone* cannot tell where the stale bundles end, and a worker that stalled again and again would process nothing.
+- *A pace of the worker's own* would be a second mechanism, with no knowledge of the backlog's size.
+
+The first 66 ms still leave at once. And resends gather in the socket while the worker reads through the stale bundles, which took
+15 ms at the highest rate, so the gain is least there. We did not measure this across machines.
+
+**Nor may a slot move to it.** Trying this showed an older defect: the fault matrix's freezes failed in 3 runs of 10, and in 1 of
+6 on the code before. A move to the frozen worker was tried again as it woke, and the healthy slot's packets then waited behind
+the backlog. A destination now refuses a hand-over for as long as a source puts one off, and a long stall of its own begins that
+time too. With such a move, the longest delay was 52 to 59 ms in three runs before, and 14 to 20 ms in nine after. The rescale
+took 0.15 s longer.
+
+Twenty fault scenarios were then run four at a time, at ordinary priority, on a machine with twice as much work as cores. Six
+failed on a delay of 56 to 204 ms, with the runner itself up to 125 ms late. With real-time priority the same six seeds passed,
+within 21 ms.
