@@ -74,3 +74,14 @@ model's `WaitWithTooFewSwitches` is the counterexample. What else could be done 
 So it takes knowledge from outside, which is what `ferry forget` is. That did not work at first: a forgotten switch counted towards
 the expiry, but cast no vote for the fence. Now one that the table does not list counts as having lost every worker. One real
 vote is still needed, or a leader that was itself cut off would fence everyone.
+
+## Flows that were moved to the doomed
+
+The [audit](../docs/audit.md) cut an instance off for 1.88 s. The leader kept retrying its moves, and 10 ms after the cut ended two of them
+went through, on the last of the instance's lease. The switches' reports were a quarter of a second old, so it was then fenced, and the flows
+of two healthy instances died with it. A destination already refused a move if it had no lease, but a fence can come before the lease is out.
+
+The documents allowed this, so the checker could have been told to excuse it. But nothing forced the leader to give flows to a worker that it was
+about to fence. Sparing a worker because a source has just heard it would mend only this case, and not one that stays cut off from everyone else.
+So the leader now plans and grants no move to a worker that it suspects. Suspicion must last 0.75 s before a fence, which is longer than a
+granted move stays open. We ask that the leader has lost touch as well: in a tier of two switches, one that hears no worker makes suspects of them all.

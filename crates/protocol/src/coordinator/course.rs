@@ -199,8 +199,12 @@ impl Plan {
         }
         let mut epoch = ledger.next_epoch;
         let listed = ledger.switches_listed();
-        let knows_switches = |leg: &Leg| watch.version(NodeId::Worker(leg.destination.worker)) >= listed;
-        let is_ready = |leg: &Leg| leg.open.is_none() && now >= leg.not_before && knows_switches(leg);
+        let is_safe_with = |destination: Owner| {
+            watch.version(NodeId::Worker(destination.worker)) >= listed
+                && !watch.is_in_peril(now, destination, ledger)
+        };
+        let is_ready =
+            |leg: &Leg| leg.open.is_none() && now >= leg.not_before && is_safe_with(leg.destination);
         for leg in self.legs.iter_mut().filter(|leg| is_ready(leg)) {
             let parties = leg.parties();
             if parties.iter().all(|worker| busy.get(worker).is_none_or(|&moves| moves < MOVES_PER_WORKER)) {

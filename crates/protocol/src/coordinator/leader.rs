@@ -250,8 +250,9 @@ impl Leader {
     /// Gives the orders that are due, and returns when the next are.
     pub fn poll(&mut self, office: &Office) -> Time {
         let Office { now, ledger, ref watch, .. } = *office;
-        let wake =
-            self.overseer.poll(now, ledger, |to, order| self.feed.order(now, to, order, ledger, watch));
+        let wake = self
+            .overseer
+            .poll(now, ledger, watch, |to, order| self.feed.order(now, to, order, ledger, watch));
         wake.min(self.feed.poll(now, ledger, watch))
     }
 }

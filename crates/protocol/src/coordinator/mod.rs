@@ -14,7 +14,7 @@ mod requests;
 mod restore;
 mod rollout;
 mod view;
-mod watch;
+pub(crate) mod watch;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;

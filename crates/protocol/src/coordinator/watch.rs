@@ -114,6 +114,14 @@ impl Watch {
         self.contacts.get(&node).is_none_or(|contact| now - contact.heard_at < pace.silence())
     }
 
+    /// Whether a worker is on its way to a fence, which would end any flows that it was given now. It may
+    /// be back in touch with a source already: what the switches say of it is always a little old.
+    pub fn is_in_peril(&self, now: Time, owner: Owner, ledger: &Ledger) -> bool {
+        let node = NodeId::Worker(owner.worker);
+        let is_deaf = || self.contacts.get(&node).is_some_and(|contact| contact.deaf_since.is_some());
+        self.suspects.contains_key(&owner) && (!self.is_reachable(now, node, &ledger.pace()) || is_deaf())
+    }
+
     /// Whether a switch that is behind may be about to catch up. One that is heard may yet be unable to hear.
     fn is_worth_waiting_for(&self, now: Time, switch: SwitchId, pace: &Pace) -> bool {
         let node = NodeId::Switch(switch);

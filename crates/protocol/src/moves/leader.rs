@@ -9,6 +9,7 @@ use ferry_wire::message::{Order, Progress};
 use ferry_wire::{Epoch, NodeId, Owner, Time};
 
 use crate::coordinator::ledger::{Ledger, OpenMove};
+use crate::coordinator::watch::Watch;
 
 /// How long an order may go unanswered before it is repeated or, if it was the grant, the source is asked.
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -108,7 +109,13 @@ impl Overseer {
     }
 
     /// Gives the orders that are due, and returns when the next is.
-    pub fn poll(&mut self, now: Time, ledger: &Ledger, mut order: impl FnMut(NodeId, Order)) -> Time {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        ledger: &Ledger,
+        watch: &Watch,
+        mut order: impl FnMut(NodeId, Order),
+    ) -> Time {
         let running = ledger.running().filter(|_| !ledger.is_cancelled()).map(|operation| operation.id);
         let mut wake = Time::NEVER;
         for (&epoch, OpenMove { of, granted, operation }) in &ledger.moves {
@@ -116,7 +123,8 @@ impl Overseer {
             let heard = self.moves.entry(epoch).or_insert(Heard { asking: true, ..Heard::default() });
             let wanted = running == Some(*operation)
                 && ledger.is_member(of.source)
-                && ledger.is_member(of.destination);
+                && ledger.is_member(of.destination)
+                && !watch.is_in_peril(now, of.destination, ledger);
             if !wanted && !heard.asking {
                 (heard.asking, heard.order_at) = (true, Time::ZERO);
             }

@@ -238,3 +238,16 @@ fn a_cancel_that_is_sent_again_spares_a_later_operation() {
         .expect_of(&["cancelled", "ended"], ms(300), &[COMPLETE])
         .end();
 }
+
+#[test]
+fn no_slot_moves_to_a_worker_that_is_about_to_be_fenced() {
+    // Each time, B is back in touch with A while it still has a lease.
+    for apart_ms in (1300..1800).step_by(50) {
+        Script::new()
+            .now(&[B], cut(&[COORDINATORS, SWITCHES].concat()), s(4))
+            .now(&[B], cut(&[A]), ms(apart_ms))
+            .grow()
+            .expect_of(&["1.0 serves", "fenced"], s(3), &["log: fenced 1.0"])
+            .end();
+    }
+}
