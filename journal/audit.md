@@ -55,14 +55,31 @@ found 12 operations that nobody had asked for, 28 answers with wrong weights, an
 
 ## Runs of the newer checks
 
-All were of f2be10e, on fresh seeds, on a machine that was busy with compilers. The first had no health checks.
+All had fresh seeds, on a machine that was busy with compilers. The first three had no health checks.
 
-| faults | seed | minutes | verdict |
-| --- | --- | --- | --- |
-| at the leader | 685841 | 5 | pass |
-| at the leader | 451563 | 5 | pass |
-| at random | 314140 | 4 | pass |
-| at random | 164870 | 4 | pass |
+| commit | faults | seed | minutes | verdict |
+| --- | --- | --- | --- | --- |
+| f2be10e | at the leader | 685841 | 5 | pass |
+| f2be10e | at random | 302580 | 20 | pass |
+| f2be10e | at random | 255647 | 20 | pass |
+| f2be10e | at random | 314140 | 4 | pass |
+| f2be10e | at random | 164870 | 4 | pass |
+| f2be10e | at random | 40701 | 16 | **fail**: a coordinator grew |
+| f2be10e | at the release | 43143 | 16 | **fail**: slots moved to a worker that was then fenced |
+| f2be10e | at the leader | 451563 | 5 | pass |
+| f2be10e | at the leader | 969114 | 10 | pass |
+| f2be10e | at the leader | 831927 | 10 | proves too little |
+| 0296adf | at random | 664606 | 8 | pass |
+| 0296adf | at random | 14957 | 8 | pass |
+
+- **The coordinator** went from 21,628 to 24,272 KiB in a life of 13 minutes, up and down by as much as 2 MiB at a time. The readers
+  add about 4 MiB to every coordinator. Nine other long lives stayed under 22 MiB, two of them through nearly 60 terms as leader,
+  so it is no leak for each term. We suspect the allocator, and have not shown it.
+- **The fence.** An instance was cut off for 1.88 s. Moves gave it 21 slots within 15 ms of the cut's end, and it was then fenced for that
+  cut. So flows of two healthy instances died, and the checker, which knew of no fault while it had them, called that a second owner.
+  3690b08 moves no slot to such a worker. The checker was left as it is.
+- **Too little** was judged of the health checks: 27 flows, where 33 are asked for. Faults at the leader leave few moments at
+  which an owner is sure to have heard of a verdict. That run also had `MALLOC_ARENA_MAX=1`, which saved a coordinator 1 MiB at most.
 
 ## The silence after a kill
 
