@@ -7,6 +7,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ferry_protocol::Coordinator;
@@ -22,6 +23,8 @@ use crate::keys::{self, Keys, Role};
 use crate::log::Store;
 use crate::metrics::{self, Endpoint};
 use crate::{BadInput, config_file, health, member, sys};
+
+const TRIM_EVERY: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -78,6 +81,7 @@ pub fn run(options: Options) -> Result<()> {
     let log = start_log_client(&options, driver.remote())?;
     let waiting = start_api(&options, api::address_of(address), driver.remote())?;
     health::start(driver.remote())?;
+    start_trimming()?;
     tracing::info!(%address, "{node} is running");
     driver.run(|_, out| {
         if let Some(request) = out.log.take() {
@@ -87,6 +91,18 @@ pub fn run(options: Options) -> Result<()> {
             waiting.answer(token, response);
         }
     })
+}
+
+/// A burst of requests, each with a copy of the history, would otherwise leave the heap at its largest.
+fn start_trimming() -> Result<()> {
+    sys::keep_large_blocks_out_of_the_heap();
+    thread::Builder::new().name("memory".into()).spawn(|| {
+        loop {
+            thread::sleep(TRIM_EVERY);
+            sys::return_free_memory();
+        }
+    })?;
+    Ok(())
 }
 
 fn start_log_client(options: &Options, remote: Remote<Coordinator>) -> Result<mpsc::Sender<log::Request>> {
