@@ -75,6 +75,18 @@ pub fn plan(items: &[Item], capacities: &[u64]) -> Result<Vec<(usize, usize)>, S
     Ok(if worthwhile { layout.moves() } else { Vec::new() })
 }
 
+/// The swaps that would spread the flows of a tier that is nearly idle, and none for any other tier.
+///
+/// There one new flow can undo a plan while it is carried out, and [`plan`] would see nothing amiss.
+pub fn touch_up(items: &[Item], capacities: &[u64]) -> Vec<(usize, usize)> {
+    if items.is_empty() || !weight::is_nearly_idle(items, capacities.len()) {
+        return Vec::new();
+    }
+    let mut layout = Layout::new(items, capacities);
+    spread::spread(&mut layout);
+    layout.moves()
+}
+
 fn total(counts: impl Iterator<Item = u64>) -> u64 {
     counts.fold(0, u64::saturating_add)
 }

@@ -10,7 +10,7 @@ use ferry_wire::log::{Abort, Move, Record};
 use ferry_wire::table::Table;
 use ferry_wire::{Epoch, NodeId, Owner, SlotId, Time};
 
-use super::fleet::{Fleet, least_instances};
+use super::fleet::{Fleet, Transfers, least_instances};
 use super::ledger::{CANCELLED, Ledger};
 use super::watch::Watch;
 
@@ -27,6 +27,8 @@ const PLAN_RETRY: Duration = Duration::from_millis(100);
 const WAIT_FOR_CAPACITY: Duration = Duration::from_secs(5);
 /// How long it goes on trying without one slot moving.
 const WAIT_FOR_PROGRESS: Duration = Duration::from_secs(30);
+/// Flows may come and go faster than slots can follow them, and an operation must end all the same.
+const MAX_TOUCH_UPS: u8 = 3;
 
 pub struct Course {
     pub operation: OperationId,
@@ -42,6 +44,7 @@ struct Plan {
     legs: Vec<Leg>,
     /// A stale plan starts no more moves, and is made again once its open ones have closed.
     stale: bool,
+    touch_ups: u8,
 }
 
 /// All that goes from one worker to another, a move at a time: so a hand-over never queues behind an install.
@@ -108,7 +111,11 @@ impl Course {
             Some(plan) if at_rest && usize::from(ledger.serving()) < least_instances(&operation.goal) => {
                 (plan.stale, self.plan_at) = (true, now + PLAN_RETRY);
             }
-            Some(_) if at_rest && watch.is_settled(now, ledger) => end = Some(ended(Outcome::Complete, None)),
+            Some(plan) if at_rest && watch.is_settled(now, ledger) => {
+                plan.touch_up(&Fleet::new(now, ledger, watch));
+                plan.start_moves(now, ledger, watch, records);
+                end = plan.legs.is_empty().then(|| ended(Outcome::Complete, None));
+            }
             _ => {}
         }
         if end.is_none() && now - self.progress_at >= WAIT_FOR_PROGRESS {
@@ -142,18 +149,11 @@ impl Course {
                 fleet.bequeath(&[Owner::NOBODY], &workers, Table::FIRST_EPOCH, records);
             }
         } else if !ledger.has_orphans() {
-            let leg = |((source, destination), slots)| Leg {
-                source,
-                destination,
-                slots,
-                open: None,
-                failures: 0,
-                not_before: Time::ZERO,
-            };
             self.plan = Some(Plan {
-                legs: fleet.plan(&workers)?.into_iter().map(leg).collect(),
+                legs: legs(fleet.plan(&workers)?),
                 workers,
                 stale: false,
+                touch_ups: 0,
             });
         }
         Ok(())
@@ -191,7 +191,26 @@ impl Course {
     }
 }
 
+fn legs(transfers: Transfers) -> Vec<Leg> {
+    let leg = |((source, destination), slots)| Leg {
+        source,
+        destination,
+        slots,
+        open: None,
+        failures: 0,
+        not_before: Time::ZERO,
+    };
+    transfers.into_iter().map(leg).collect()
+}
+
 impl Plan {
+    fn touch_up(&mut self, fleet: &Fleet) {
+        if self.touch_ups < MAX_TOUCH_UPS {
+            self.touch_ups += 1;
+            self.legs = legs(fleet.touch_up(&self.workers));
+        }
+    }
+
     fn start_moves(&mut self, now: Time, ledger: &Ledger, watch: &Watch, records: &mut Vec<Record>) {
         let mut busy = BTreeMap::<Owner, u32>::new();
         for worker in self.legs.iter().filter(|leg| leg.open.is_some()).flat_map(Leg::parties) {

@@ -127,7 +127,9 @@ impl Life<'_> {
             Err(why) => Verdict::Discard(why),
         };
         let after = owned.flows.flows();
-        state.slots.flows = state.slots.flows + u64::from(after) - u64::from(before);
+        if after != before {
+            state.slots.recount(label.slot, before, after);
+        }
 
         let sent = match verdict {
             Verdict::Forward(side) => state.egress.send(side, label.slot, packet),
