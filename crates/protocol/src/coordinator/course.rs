@@ -149,12 +149,7 @@ impl Course {
                 fleet.bequeath(&[Owner::NOBODY], &workers, Table::FIRST_EPOCH, records);
             }
         } else if !ledger.has_orphans() {
-            self.plan = Some(Plan {
-                legs: legs(fleet.plan(&workers)?),
-                workers,
-                stale: false,
-                touch_ups: 0,
-            });
+            self.plan = Some(Plan { legs: legs(fleet.plan(&workers)?), workers, stale: false, touch_ups: 0 });
         }
         Ok(())
     }

@@ -70,6 +70,8 @@ impl fmt::Display for Violation {
 
 pub struct Checker {
     pub branches: Branches,
+    /// The longest that a packet has been inside the tier, whatever was wrong with its path.
+    pub longest_delay: std::time::Duration,
     setup: Setup,
     ledger: Ledger,
     owners: Owners,
@@ -99,6 +101,7 @@ impl Checker {
     pub fn new(setup: &Setup) -> Self {
         let mut checker = Self {
             branches: Branches::default(),
+            longest_delay: Default::default(),
             setup: setup.clone(),
             ledger: Ledger::new(0, setup.config.clone()),
             owners: Owners::new(setup.config.slots),

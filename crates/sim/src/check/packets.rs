@@ -241,6 +241,7 @@ impl Checker {
         if history.last_order.insert((sent.from, sent.switch, generation), order) > Some(order) {
             return Err((Promise::InOrder, format!("a later packet has overtaken {sent:?}")));
         }
+        self.longest_delay = self.longest_delay.max(now - at);
         if now - at > LONGEST_PAUSE && !self.troubles.on_data_path {
             return Err((Promise::BoundedPause, format!("{sent:?} took {:?}", now - at)));
         }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod configuration;
+mod delays;
 mod departures;
 mod leases;
 mod moves;

@@ -53,11 +53,17 @@ impl Script {
     }
 
     pub fn with(setup: Setup) -> Self {
-        let mut script = Self { world: World::new(setup, Dice::new(0), Detail::Steps) };
-        operator::start(&mut script.world, 1).unwrap();
+        let mut script = Self::silent(setup, 0);
         script.world.talking = true;
         script.skip(s(1));
         script
+    }
+
+    /// A serves every slot, and has no traffic.
+    pub fn silent(setup: Setup, seed: u64) -> Self {
+        let mut world = World::new(setup, Dice::new(seed), Detail::Steps);
+        operator::start(&mut world, 1).unwrap();
+        Self { world }
     }
 
     pub fn now(&mut self, victims: &[Site], harm: Harm, lasts: Duration) -> &mut Self {

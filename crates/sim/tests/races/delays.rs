@@ -1,0 +1,49 @@
+//! Faults on the packets' own path, under which promise 5 must hold all the same. A seeded run excuses them.
+
+use std::time::Duration;
+
+use ferry_sim::fault::{Cue, Harm, Medium, Storm};
+use ferry_sim::{Setup, ms, us};
+use ferry_wire::api::Goal;
+
+use crate::script::*;
+
+const SEEDS: u64 = 4;
+
+/// Grows a busy tier and shrinks it again, each time after `strike`. The time that packets take is that of
+/// the protocol alone, since no simulated thread waits for a core.
+fn longest_delay(strike: fn(&mut Script)) -> Duration {
+    let run = |seed| {
+        let mut script = Script::silent(Setup { packet_gap: us(200), ..Setup::plain(16) }, seed);
+        script.world.talking = true;
+        for instances in [3, 1] {
+            strike(script.wait(ms(100)));
+            script.begin(Goal::Scale(instances)).wait(ms(600));
+            assert_eq!(script.world.ledger().serving(), instances);
+        }
+        script.world.checker.longest_delay
+    };
+    (0..SEEDS).map(run).max().unwrap_or_default()
+}
+
+#[test]
+fn datagrams_that_are_doubled_and_shuffled_delay_a_packet_by_little_more_than_their_lateness() {
+    let delay = longest_delay(|script| {
+        let storm = Storm { lost_percent: 0, doubled_percent: 50, late_percent: 50, lateness: ms(10) };
+        let victims = [&SWITCHES[..], &[B]].concat();
+        script.now(&victims, Harm::Storm(Medium::Datagrams, storm), ms(600));
+    });
+    assert!((ms(10)..ms(25)).contains(&delay), "{delay:?}");
+}
+
+#[test]
+fn a_cut_between_the_parties_delays_a_packet_by_little_more_than_the_deadline() {
+    let before_the_release = longest_delay(|script| {
+        script.at(Cue::Confirming, B, mute(&[A], BREAKS), ms(200));
+    });
+    let after_the_release = longest_delay(|script| {
+        script.at(Cue::Released, A, cut(&[B]), ms(200));
+    });
+    assert!((ms(15)..ms(25)).contains(&before_the_release), "{before_the_release:?}");
+    assert!(after_the_release < ms(25), "{after_the_release:?}");
+}
