@@ -73,10 +73,26 @@ With a few flows the planner evens out slots, and used to leave the flows where 
 three flows, failed 55 runs of 96, with up to all of them on one instance. A last pass now swaps slots until they are spread. The judge was
 wrong too, since three flows on two instances cannot come within 1.25 times the mean, and it now allows the mean rounded up.
 
-That scenario still fails 15 runs of 96. It replaces one of its three flows each second, and the leader plans from figures up to
-half a second old. With no new connections, 96 of 96 passed. Planning again until fresh figures agree would make every small tier's
-operations wait, for the sake of one flow, so this stays open.
+That scenario still failed about one run in six. It replaces one of its three flows each second, and the leader planned from
+figures up to half a second old. Having a worker report at once was no cure by itself (5 runs of 96 failed, against 6 of 48
+without), because the new flow often opens after the plan is made. Waiting for the next regular figures would have slowed every
+small tier's operations, and was not tried.
 
-Having a worker report at once when its count changes by an eighth was tried. It failed 5 runs of 96, against 6 of 48 without. It
-is no cure, probably because the flow is replaced on the whole second, just as the operation begins, and so after the plan. It was
-not kept.
+So there are two parts. A worker with at most 16 flows reports a slot as soon as its count changes, up to 16 times between two
+regular reports. And before the leader ends an operation on a nearly idle tier, it *touches up*: it runs the last pass again on the
+latest figures, three times at most. Nothing waits, and a tier with real traffic does neither.
+
+| | runs | failed on balance |
+| --- | --- | --- |
+| before, on a busy machine | 200 | 33 |
+| after, on the same | 240 | 8 |
+| after, on a quiet machine | 272 | 2 |
+
+What is left has two causes, which we inferred from the runs' counts and times:
+
+- **A UDP flow ends by going silent**, so the tier holds it for two more minutes while the judge has stopped counting it. Seven of
+  the ten failures were on two instances, with four or five flows in the tier's last count against the judge's three. Three and
+  two is even, but the three may be the live ones. Swapping slots that have had packets for those that have not would help only
+  with flows that fell silent a second ago or more, and would chase noise on a tier with a few dozen. It was not tried.
+- **A flow can open after the last look**, while the end of the operation is being logged. The other three were in the first
+  operation, which the change of leader brings to its end at about the time of a replacement.

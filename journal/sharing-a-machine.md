@@ -90,3 +90,40 @@ resend. It was not: no worker leaves a packet to be resent in that scenario, and
 a second on eight cores. The runs that failed there had a runner 18 to 51 ms late. At ordinary priority, eight at a time on an
 otherwise idle machine, 159 runs of 160 passed. The other had a delay of 137 ms. We did not catch its cause, but a later probe saw
 one core of that machine stop for 132 ms.
+
+## Three delays that looked like the back-off
+
+Beside that 137 ms, `source-cut-from-destination` once showed 196 ms, and `port-split`, three at a time, 70 ms. A packet that is
+sent again and again goes after about 4, 13, 30, 65, 134 and 203 ms, so all three figures fit the back-off uncannily well. And a
+seeded simulation excuses any delay once a fault is on the packets' path, so it had never looked.
+
+**The protocol alone** is now timed under both faults, in `crates/sim/tests/races/delays.rs`, and stays under 25 ms. The back-off
+delays only a packet that was lost, or that a worker left to its switch. A held packet is kept, and a flip starts the count again.
+
+**Real runs** were made with a temporary probe. Each packet thread, the runner's too, logged any turn that lost 15 ms, with the
+kernel's count of its time on a core and in the queue for one. A real-time thread on each core watched for stops of the machine.
+All runs had ordinary priority, on 32 cores. "Worst" is the longest delay during an operation.
+
+| scenario | side by side | runs | failed | worst |
+| --- | --- | --- | --- | --- |
+| `source-cut-from-destination` | 8 | 120 | 0 | 22 ms |
+| | 13 | 117 | 0 | 49 ms |
+| | 18 | 54 | 42 | 309 ms |
+| | 2, beside compilers | 30 | 16 | 501 ms |
+| `doubled-and-shuffled` | 8 | 195 | 0 | 30 ms |
+| | 13 | 144 | 17 | 136 ms |
+| | 2, beside compilers | 39 | 28, and 2 invalid | 1.2 s |
+| `port-split`, about half with the seed that had failed | 3 | 21 | 0 | 24 ms |
+| | 5 | 53 | 49, and 1 invalid | 3.3 s |
+
+So delays of those sizes come readily, but only when cores are short. We went through the 46 runs beside compilers that did not
+pass. In none had a worker left a packet to its switch, so the back-off had no part. In none was a thread blocked at the time: the
+lost time was spent ready to run. Waits of 15 ms or more covered most of the delay in 40, and a fifth to a half in the other six;
+shorter ones were not logged. The thread that waited most was usually the runner's own, which both sends and receives. Its waits add
+up, so `worst_lateness_ms` can be a third of the delay, and a low figure there does not clear the machine. No core stopped for 50 ms.
+
+The three original runs had no probe, so their cause is inferred and not shown. We changed nothing in the tier for them.
+
+**Five `port-split` at once also lost packets**, in five runs, all with delays of over 1.3 s. That scenario rests a port for only
+1 s. In the three valid runs that we looked into, the lost packets (5, 12 and 87) were exactly as many as were refused as
+`wrong_remote`: the last packets of a closed connection had come after its port was given to another.
