@@ -74,7 +74,7 @@ All had fresh seeds, on a machine that was busy with compilers. The first three 
 
 - **The coordinator** went from 21,628 to 24,272 KiB in a life of 13 minutes, up and down by as much as 2 MiB at a time. The readers
   add about 4 MiB to every coordinator. Nine other long lives stayed under 22 MiB, two of them through nearly 60 terms as leader,
-  so it is no leak for each term. We suspect the allocator, and have not shown it.
+  so it is no leak for each term. d5e11ed has it [give its free memory back](switch-memory.md).
 - **The fence.** An instance was cut off for 1.88 s. Moves gave it 21 slots within 15 ms of the cut's end, and it was then fenced for that
   cut. So flows of two healthy instances died, and the checker, which knew of no fault while it had them, called that a second owner.
   3690b08 moves no slot to such a worker. The checker was left as it is.
@@ -112,3 +112,115 @@ which needs no common clock. The client's own probes tell each host how far its 
 **Does it work?** We delayed all that the client's host sent by 260, 120 and 260 ms, for up to a second each, in a run of two minutes with no other fault.
 The probes saw 266 ms, and the longest delay that was left was 31 ms. With their notes taken out of the record, it had 26,519 pauses, and 115
 resets so late that their packets counted as lost.
+
+## The last runs
+
+These are the [failures at ba92dea](../docs/audit.md#the-runs-that-failed). Where we judged a record again with a truer list of faults, that was only to
+find the cause. The checker was not changed.
+
+**A. The log came back slowly** (seeds 185537 and 188050). In both, two members were killed while the third was frozen, and all came back together
+under 2 s later. Both chose to copy the log from the one that woke, which could not commit alone. They gave up after 3.2 s, and 2.1 s later one of them
+chose to resume from its own disk. So the log was down for 5.5 s with all its members up, and an instance that died meanwhile had no heirs.
+They came 8.4 s after the kill in one run. In the other the coordinators were then cut off for 4 s, and they came after 9.7.
+
+**B. An heir that nobody saw** (185537). Instance 0 inherited 4.45 s after the owner's fault, and was cut off from the switches at most 18 ms later.
+`history` shows the slot moving from it to instance 2 after another 1.4 s, which is when the packets came out. The checker learns of owners from
+packets and from the destinations of moves, and not from their sources.
+
+**C. A cut that was read as none** (304235). The fault was listed as from all five instances to instance 1. In reading a list, the checker drops
+from the second side any node that is on the first, which left none. Slots had just been released to instance 1 and two members of the log were
+dead, so their packets waited 1.2 s for the flip. With instance 1 taken off the first side, the record passes.
+
+**D. Slack** (110937). The last packet passed at 26.17 s, and the heirs served at 31.01. The cut was listed at 26.2, and so taken to begin at 25.9. With
+that start put right, the record passes.
+
+The heirs were that near to being late because the leader was frozen 1.6 s into the cut. A fence takes up to 2 s, a takeover about 0.85, and a new leader
+waits 2.2 from its election. So we killed an owner with `ferry run`, and then the leader, once for each of these gaps:
+
+| the leader died after, s | 1.5 | 1.7 | 1.8 | 1.85 | 1.9 | 1.95 | 2.0 | 2.1 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| heirs served after, s | 4.73 | 4.74 | 4.77 | 4.82 | 4.99 | 4.80 | **5.05** | 2.04 |
+
+**E and F. A slow mend, and a reset** (448880). Faults across machines are listed by when each command began. One mend took 1.6 s where the others took 0.3,
+and the host's own counters show that it received nothing until 1.3 s after the listed end. With the true end, 7 of the 2,052 losses remain.
+They are copies of one reset, which was first sent 4 ms after the last packet to leave that flow's host. The cut was one-way, and the switch and the
+owner were both on that host. We infer that the reset closed the flow, and that the flow was gone 2 s later.
+
+**G. A starved host** (199843). Its hypervisor took 2.6 of its 8 cores, against 0.1 to 0.8 on the others. It sent 2.9 MB/s at the median and 10 at p99,
+as in the run before, when links stalled for 2% of the time.
+In four minutes of probes just afterwards, with no Ferry running, links stalled for 11% of the time, and for up to 54 ms.
+
+## Every earlier run
+
+The numbered defects, and the table's columns, are those of [the audit](../docs/audit.md#defects-found). All runs had fresh seeds.
+[Twelve more](#runs-of-the-newer-checks) are listed above.
+
+| commit | where | seed | minutes | operations | faults | packets | stalled | longest delay | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c2a74e6 | one machine | 180494 | 18 | 933 | 365 | 11.2 M | 1.1% | 20 ms | pass |
+| c2a74e6 | at the release | 186596 | 9 | 370 | 159 | 5.4 M | 1.0% | 21 ms | pass |
+| c2a74e6 | at the release | 336062 | 18 | 719 | 378 | 11.0 M | 1.1% | 21 ms | pass |
+| c2a74e6 | one machine | 369561 | 18 | 922 | 357 | 11.2 M | 1.9% | 20 ms | pass |
+| c2a74e6 | at the release | 406879 | 9 | 331 | 150 | 5.5 M | 3.7% | 16 ms | pass |
+| c2a74e6 | at the leader | 40860 | 9 | 467 | 145 | 5.6 M | 1.2% | 12 ms | pass |
+| c2a74e6 | one machine | 820518 | 9 | 456 | 164 | 5.6 M | 1.0% | 18 ms | pass |
+| c2a74e6 | one machine | 931550 | 18 | 935 | 371 | 11.2 M | 1.4% | 19 ms | pass |
+| c2a74e6 | at the leader | 962378 | 18 | 845 | 288 | 11.2 M | 4.1% | 15 ms | pass |
+| c2a74e6 | five machines | 282148 | 9 | 380 | 80 | 5.6 M | 5.1% | 33 ms | passed then; now proves too little: d |
+| f2be10e | at the release | 17141 | 30 | 1,210 | 658 | 18.2 M | 1.4% | 21 ms | pass |
+| f2be10e | one machine | 41112 | 30 | 1,539 | 590 | 18.5 M | 1.1% | 20 ms | pass |
+| f2be10e | one machine | 995281 | 30 | 1,489 | 641 | 18.5 M | 1.8% | 20 ms | pass |
+| f2be10e | five machines | 362142 | 2 | 119 | 0 | 1.3 M | 6.2% | 31 ms | pass, with [planted stalls](#links-that-stand-still) |
+| 9d3aa01 | one machine | 191263 | 15 | 734 | 283 | 9.1 M | 5.9% | 19 ms | pass |
+| 9d3aa01 | at the release | 262414 | 15 | 595 | 265 | 8.9 M | 0.8% | 19 ms | pass |
+| 9d3aa01 | one machine | 652466 | 15 | 782 | 261 | 9.1 M | 0.9% | 21 ms | **fail**: a |
+| 9d3aa01 | at the release | 676181 | 15 | 529 | 280 | 8.9 M | 2.3% | 19 ms | pass |
+| 9d3aa01 | one machine | 824625 | 15 | 785 | 278 | 9.1 M | 0.5% | 20 ms | pass |
+| 9d3aa01 | five machines | 703138 | 9 | 384 | 84 | 5.5 M | 7.3% | 39 ms | pass |
+| 81d8cb0 | one machine | 431627 | 30 | 1,596 | 515 | 18.3 M | 0.9% | 23 ms | pass |
+| 81d8cb0 | one machine | 386809 | 30 | 1,405 | 550 | 18.3 M | 5.2% | 32 ms | pass |
+| 81d8cb0 | one machine | 270915 | 30 | 1,479 | 528 | 18.2 M | 1.0% | 21 ms | **fail**: defect 14 |
+| 81d8cb0 | at the release | 741595 | 20 | 734 | 330 | 11.7 M | 7.5% | 21 ms | pass |
+| 81d8cb0 | five machines | 180216 | 8 | 416 | 87 | 4.8 M | 3.4% | 245 ms | **fail**: b |
+| 70609bf | one machine | 557178 | 30 | 1,470 | 540 | 18.3 M | 0.6% | 20 ms | pass |
+| 70609bf | one machine | 764346 | 30 | 1,562 | 536 | 18.2 M | 0.6% | 20 ms | pass |
+| 70609bf | one machine | 864787 | 30 | 1,457 | 539 | 18.2 M | 0.9% | 23 ms | pass |
+| 70609bf | at the release | 816245 | 20 | 725 | 344 | 11.8 M | 2.5% | 21 ms | **fail**: a |
+| 70609bf | five machines | 461046 | 8 | 402 | 82 | 4.8 M | 9.0% | 38 ms | pass |
+| b99e21b | one machine | 589290 | 12 | 618 | 201 | 7.3 M | 0.6% | 20 ms | pass |
+| b99e21b | one machine | 589987 | 12 | 620 | 208 | 7.3 M | 0.6% | 19 ms | pass |
+| b99e21b | one machine | 455805 | 12 | 616 | 208 | 7.3 M | 0.5% | 21 ms | **fail**: a |
+| b99e21b | at the release | 279565 | 12 | 410 | 206 | 7.1 M | 10.6% | 20 ms | pass |
+| 0311565 | five machines | 22493 | 6 | 326 | 32 | 3.6 M | 4.3% | 46 ms | pass |
+| 0311565 | five machines | 182538 | 8 | 397 | 75 | 4.8 M | 8.3% | 61 ms | **fail**: c |
+
+Four more runs at 0311565 could not go on past their first seconds, for want of `nft`. Until 81d8cb0 the faults across machines came by the
+clock, so at most 15 in a run began during an operation, and whole hosts were frozen too.
+
+- **a. The silence after a kill.** The checker took a slot to have died with a killed owner only if it was then silent for a whole
+  lease, 2 s. The protocol counts 2.2 s from the last *renewal*, which is before the kill. In each of these runs a slot was silent for 1.99 s,
+  so the checker reported a second owner, and the dead flows as lost or wrongly reset. The verdicts stand. b2b1394
+  [replaced the limit](#the-silence-after-a-kill) with the protocol's.
+- **b. One path stood still for 266 ms**, from the client to one switch, with no move open. The instance on that switch's host served the other
+  switches on time. The packets then came out within about 5 ms, and a switch that had itself been late would have spread them over 22.
+  In 12 minutes of plain UDP afterwards, with no Ferry running, the link between the same two machines stood still once, for 259 ms, in the other direction.
+- **c. A slow host.** 370 packets took over 50 ms within a second or so, as a `scale 1` put all the traffic on a virtual machine that
+  lost a fifth of its time to others. Every path through that host was slow before the moves began, and no other was. Later runs used other machines.
+- **d. Late on a link that the tier may have filled.** The run passed, and was judged again after 9fffc37. 24 packets took up to 64 ms, as two links into one
+  host stood still together for 54 and 64 ms. An operation was running, and an instance on that host had just been frozen. We did not then record what the
+  hosts sent, so we cannot say whose doing the stall was.
+
+Before those:
+
+| commit | runs | passed | the others |
+| --- | --- | --- | --- |
+| 896ac7a to f8416ea | 12, of 2 to 16 minutes, on a loaded machine | 1, before defect 3 was looked for | Defects 2 to 7, and pauses under that load. One was too blind. |
+| 6e8f1aa | 3 of 30 minutes | 1 | Seed 134142: defect 8. Seed 629705: 9 and 10. |
+| 6e8f1aa | 1 on five machines, and a rehearsal before it | 0 | Seed 865096: defect 11. |
+| 6e8f1aa | 3 aimed at defect 5 | 3 | |
+| 5ad264e | 3 of 20 minutes | 1 | Seeds 109839 and 222682: changes of owner that the checker [did not yet know](#what-the-log-does-not-know). Two were traced, and a third was not. |
+| 87ee005 | 4 at the release | 1 | Defect 8, five times in two runs. One was too blind. |
+| 6022a92 | 3 at the release | 3 | One passed only once the checker was mended. |
+| 87ee005, 6022a92 | 8, of 4 to 14 minutes | 7 | One was too blind. |
+
+The runs that tried the fix of defect 11 are in [its journal](backlogs.md).
