@@ -118,8 +118,12 @@ impl<'a> Fleet<'a> {
         self.transfers(workers, planner::plan)
     }
 
-    /// What is left to do once a plan for these workers has been carried out.
+    /// What is left to do once a plan for these workers has been carried out. The goal is reached without
+    /// it, so it is not worth a move that would stay open until a worker is back in touch.
     pub fn touch_up(&self, workers: &[Owner]) -> Transfers {
+        if !workers.iter().all(|owner| self.instances[&owner.worker.instance()].reachable) {
+            return Transfers::new();
+        }
         self.transfers(workers, |items, capacities| Ok(planner::touch_up(items, capacities)))
             .unwrap_or_default()
     }

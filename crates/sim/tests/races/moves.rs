@@ -4,7 +4,7 @@ use ferry_sim::fault::{Connections, Cue, Harm, Severs, Site, Way};
 use ferry_sim::{Setup, ms};
 use ferry_wire::api::{Goal, Request};
 use ferry_wire::event::Moment;
-use ferry_wire::{Epoch, SlotId};
+use ferry_wire::{Epoch, InstanceId, SlotId};
 
 use crate::script::*;
 
@@ -263,4 +263,20 @@ fn a_handful_of_flows_that_open_after_the_plan_is_spread_before_the_operation_en
     let owner = |slot: &SlotId| script.world.ledger().table.slots[slot.index()].owner;
     assert_eq!(staying.iter().filter(|slot| owner(slot).worker.instance().0 == 1).count(), 2);
     script.end();
+}
+
+#[test]
+fn an_operation_that_has_reached_its_goal_does_not_wait_to_spread_flows_that_are_out_of_reach() {
+    let mut script = Script::silent(Setup::plain(16), 0);
+    script.grow().wait(s(1));
+    let on_b = script.world.ledger().table.placements().filter(|(_, at)| at.owner.worker.instance().0 == 1);
+    let on_b: Vec<_> = on_b.map(|(slot, _)| slot).take(4).collect();
+    on_b.iter().for_each(|&slot| _ = script.world.traffic.open(slot, true, true));
+    script
+        .wait(s(1))
+        .now(&[B], cut(&COORDINATORS), s(10))
+        .skip(s(2))
+        .begin(Goal::Drain(InstanceId(2)))
+        .expect_of(&["planned", "ended"], s(1), &[COMPLETE])
+        .end();
 }
