@@ -50,20 +50,20 @@ impl Expiry {
         }
     }
 
-    /// Takes what a switch has said, at any time before `now`.
+    /// Takes what a switch has said, at any time before `now`. It has no `version` if it is not listed.
     pub fn count_switch(
         &mut self,
         now: Time,
         switch: NodeId,
-        version: Version,
+        version: Option<Version>,
         fences: &[Fence],
         ledger: &Ledger,
     ) {
         let over = |ago| now + longest_lease(ledger).saturating_sub(ago);
         for (owner, wait) in &mut self.waits {
-            let Some(&fenced) = ledger.fenced.get(owner).filter(|&&fenced| fenced <= version) else {
-                continue;
-            };
+            // One that has yet to join will have every fence. But it may have joined the log that was lost.
+            let has = |fenced| version.map_or(fenced > ledger.restored, |version| fenced <= version);
+            let Some(&fenced) = ledger.fenced.get(owner).filter(|&&fenced| has(fenced)) else { continue };
             // A restore's fences also stand for workers that the backup does not know, whose leases may be newer.
             let fence = fences.iter().find(|fence| fence.owner == *owner && fenced > ledger.restored);
             let (known_for, unrenewed_for) =
@@ -112,7 +112,7 @@ mod tests {
         let fence = Fence { owner, known_for: hour, unrenewed_for: hour, vouched: true };
         let (mut expiry, now) = (Expiry::default(), Time::ZERO + hour);
         expiry.follow(now, &ledger);
-        expiry.count_switch(now, NodeId::Switch(SwitchId(0)), ledger.table.version, &[fence], &ledger);
+        expiry.count_switch(now, NodeId::Switch(SwitchId(0)), Some(ledger.table.version), &[fence], &ledger);
         assert!(!expiry.is_due(now + ledger.table.config.timing.lease, owner, &ledger));
         assert!(expiry.is_due(now + longest_lease(&ledger), owner, &ledger));
     }

@@ -187,9 +187,7 @@ impl Watch {
     fn count_fences(&mut self, now: Time, ledger: &Ledger) {
         self.expiry.follow(now, ledger);
         for node in switches(ledger) {
-            // One that has yet to join will have the latest.
-            let member = ledger.table.members.get(&node);
-            let version = member.map_or(ledger.table.version, |member| self.least_version(node, member));
+            let version = ledger.table.members.get(&node).map(|member| self.least_version(node, member));
             let fences = self.contacts.get(&node).map_or(&[][..], |contact| &contact.fences);
             self.expiry.count_switch(now, node, version, fences, ledger);
         }
@@ -240,4 +238,39 @@ fn witnesses(ledger: &Ledger) -> usize {
 pub fn blocking(ledger: &Ledger) -> usize {
     let switches = ledger.table.config.switches;
     usize::from(switches) - majority(switches) + 1
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::table::Applicant;
+    use ferry_wire::{ConfigFile, Epoch};
+
+    use super::*;
+
+    #[test]
+    fn a_switch_that_the_backup_does_not_list_may_still_be_renewing_leases() {
+        let config = ConfigFile { slots: Some(1), switches: 3, ..ConfigFile::default() };
+        let mut ledger = Ledger::new(0, config.resolve([1, 2]).unwrap());
+        let (address, formats) = ("127.0.0.1:1".parse().unwrap(), ferry_flows::FORMATS);
+        let applicant = Applicant { nonce: 0, process: 0, address, threads: 1, formats };
+        for node in switches(&ledger).take(2).collect::<Vec<_>>() {
+            ledger.apply(&Record::Joined { node, applicant }, 0);
+        }
+        let owner = Owner { incarnation: Incarnation(1), ..Owner::default() };
+        ledger.apply(&Record::Inherited { epoch: Epoch(1), heir: owner, slots: vec![SlotId(0)] }, 0);
+        ledger.restore(Duration::ZERO, 0).unwrap();
+
+        let mut watch = Watch::default();
+        let mut expires_with = |switch: u16, seconds: u64| {
+            let (now, hour) = (Time::ZERO + Duration::from_secs(seconds), Duration::from_hours(1));
+            let node = NodeId::Switch(SwitchId(switch));
+            let news = News::Switch { version: ledger.table.version, silent: Vec::new(), fences: Vec::new() };
+            let from = Peer { node, incarnation: ledger.table.members[&node].incarnation };
+            watch.handle_news(now, from, &news, &ledger);
+            watch.poll(now, &ledger);
+            watch.expiry.is_due(now + hour, owner, &ledger)
+        };
+        assert!(!expires_with(0, 1), "switches 1 and 2 are a majority");
+        assert!(expires_with(1, 2));
+    }
 }
