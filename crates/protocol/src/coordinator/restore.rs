@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use ferry_wire::api::Outcome;
 use ferry_wire::log::{Abort, Record};
-use ferry_wire::{Epoch, Owner, SlotId};
+use ferry_wire::table::Table;
+use ferry_wire::{Epoch, Incarnation, Owner, SlotId};
 
 use super::ledger::Ledger;
 
@@ -33,18 +34,37 @@ impl Ledger {
             reason: Some("the log was restored from a backup".into()),
         }));
         records.extend(self.table.workers().map(|(owner, _)| Record::Fenced { owner }));
+        let slots: Vec<_> = (0..self.table.config.slots).map(SlotId).collect();
+        // The lost log may have dealt them out, so they must be inherited: from a life that is over.
+        if self.holdings.contains_key(&Owner::NOBODY) {
+            let heir = Owner { incarnation: Incarnation(1), ..Owner::NOBODY };
+            records.push(Record::Inherited { epoch: Table::FIRST_EPOCH, heir, slots: slots.clone() });
+        }
         // The lost log may have opened any slot, or given it another home.
-        records.push(Record::Opened { slots: (0..self.table.config.slots).map(SlotId).collect() });
+        records.push(Record::Opened { slots });
         records.iter().for_each(|record| self.apply(record, unix_us));
 
         self.table.version += u64::from(skip);
         self.next_epoch = Epoch(self.next_epoch.0 + skip);
         // Workers that the backup does not know lose their leases by the same table.
-        let owners = self.holdings.keys().filter(|&&owner| owner != Owner::NOBODY);
-        self.fenced = owners.map(|&owner| (owner, self.table.version)).collect();
+        self.fenced = self.holdings.keys().map(|&owner| (owner, self.table.version)).collect();
         self.restored = self.table.version;
         self.keep = Some(serving).filter(|&serving| serving > 0);
         self.changes.clear();
         Some(skip)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::ConfigFile;
+
+    use super::*;
+
+    #[test]
+    fn slots_that_the_backup_has_not_dealt_out_wait_for_heirs_like_any_others() {
+        let mut ledger = Ledger::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        ledger.restore(Duration::ZERO, 0).unwrap();
+        assert!(ledger.holdings.keys().all(|&owner| owner != Owner::NOBODY && !ledger.is_expired(owner)));
     }
 }
