@@ -60,6 +60,28 @@ async fn a_majority_returns_while_the_third_runs_on() {
     }
 }
 
+/// The third wakes in the belief that it leads, and both others could take it for one to copy from.
+#[tokio::test]
+async fn a_majority_returns_as_the_third_wakes() {
+    let (members, writer) = start().await;
+    for disk in DISKS {
+        let leader = members.leader().await;
+        let [first, second] = besides(leader);
+        members.tier.freeze(Process::Log(leader)).unwrap();
+        members.kill(&[first, second]);
+        members.restart(first, disk);
+        members.restart(second, Disk::Kept);
+        sleep(Duration::from_millis(500)).await;
+        members.tier.thaw(Process::Log(leader)).unwrap();
+        writer.progress().await;
+        writer.check(&members).await;
+    }
+    for member in ALL {
+        let said = std::fs::read_to_string(members.tier.folder().output(Process::Log(member))).unwrap();
+        assert!(!said.contains("did not commit"), "{said}");
+    }
+}
+
 #[tokio::test]
 async fn all_three_return_at_once() {
     let (members, writer) = start().await;

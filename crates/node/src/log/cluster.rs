@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::rpc::{Connection, Status};
+use super::rpc::{Connection, Op, Status, Txn};
 use crate::keys::Role;
 
 const SURVEY_PATIENCE: Duration = Duration::from_secs(2);
@@ -75,4 +75,12 @@ async fn ask((member, connection): (usize, Connection)) -> Contact {
 pub async fn leader(members: &[SocketAddr], keys: &Path) -> Result<Option<usize>> {
     let best = Cluster::new(members, keys, Role::Log)?.survey().await;
     Ok(best.filter(|contact| contact.leads).map(|contact| contact.member))
+}
+
+/// The same, but only if a majority answers that member now. One that has just woken may lead nobody.
+pub async fn followed_leader(members: &[SocketAddr], keys: &Path) -> Result<Option<usize>> {
+    let cluster = Cluster::new(members, keys, Role::Log)?;
+    let Some(best) = cluster.survey().await.filter(|contact| contact.leads) else { return Ok(None) };
+    let read = cluster.connection(best).txn(Txn { success: vec![Op::get(b"any")], ..Txn::default() });
+    Ok(matches!(timeout(SURVEY_PATIENCE, read).await, Ok(Ok(_))).then_some(best.member))
 }

@@ -21,6 +21,7 @@ use tracing::{info, warn};
 use self::etcd::Etcd;
 pub use self::etcd::find as find_etcd;
 use self::plan::{Disk, Plan, Standing, plan};
+use super::cluster::followed_leader;
 use crate::BadInput;
 use crate::keys::{Keys, Role};
 
@@ -172,13 +173,25 @@ impl Supervisor {
                 self.stopped.send_replace(None);
                 Ok(plan(self.options.id, disk, &self.ask_others().await) == chosen)
             }
+            // It stands down only once the others have a quorum: without one, either may need it stopped, to resume.
             Plan::Copy => {
                 let others: Vec<_> = self.options.others().map(|(_, address)| address).collect();
-                let Some(leader) = super::leader(&others, &self.options.keys).await? else {
-                    return Ok(false);
+                let leader = tokio::select! {
+                    leader = followed_leader(&others, &self.options.keys) => leader?,
+                    () = self.until_plan_changes(chosen, disk) => None,
                 };
+                let Some(leader) = leader else { return Ok(false) };
                 self.stopped.send_replace(None);
                 self.etcd.copy_disk(others[leader]).await.map(|()| true)
+            }
+        }
+    }
+
+    async fn until_plan_changes(&self, chosen: Plan, disk: &Disk) {
+        loop {
+            sleep(LONGEST_RETRY).await;
+            if plan(self.options.id, disk, &self.ask_others().await) != chosen {
+                return;
             }
         }
     }
