@@ -15,8 +15,9 @@ use crate::pace::with_drift;
 
 #[derive(Default)]
 pub struct Expiry {
-    /// An earlier leader renews only what was asked before a write of its own, and so before this.
     elected_at: Time,
+    /// An earlier leader renews only what was asked before a write of its own, and so before this.
+    earlier_writes_by: Time,
     /// When this coordinator last renewed each lease.
     renewed_at: BTreeMap<Owner, Time>,
     waits: BTreeMap<Owner, Wait>,
@@ -32,8 +33,8 @@ struct Wait {
 }
 
 impl Expiry {
-    pub fn note_election(&mut self, now: Time) {
-        self.elected_at = now;
+    pub fn note_election(&mut self, now: Time, earlier_writes_by: Time) {
+        (self.elected_at, self.earlier_writes_by) = (now, earlier_writes_by);
     }
 
     pub fn note_renewal(&mut self, now: Time, of: Owner) {
@@ -83,7 +84,7 @@ impl Expiry {
     /// Only for the leader to ask: to a follower, the last election and renewal are not the last that there were.
     pub fn is_due(&self, now: Time, owner: Owner, ledger: &Ledger) -> bool {
         let Some(wait) = self.waits.get(&owner) else { return false };
-        let renewed_at = self.renewed_at.get(&owner).map_or(self.elected_at, |&at| at.max(self.elected_at));
+        let renewed_at = self.renewed_at.get(&owner).copied().unwrap_or_default().max(self.earlier_writes_by);
         now >= wait.leaders.min(renewed_at + longest_lease(ledger))
             && wait.switches.values().filter(|&&until| now >= until).count() >= blocking(ledger)
     }

@@ -69,9 +69,9 @@ impl Coordinator {
     pub fn handle_log(&mut self, now: Time, reply: Reply) {
         match self.replica.handle_reply(now, reply, &mut self.events) {
             Learned::Nothing => {}
-            Learned::Elected => {
+            Learned::Elected(earlier_writes_by) => {
                 self.leader = Some(Leader::default());
-                self.watch.expiry.note_election(now);
+                self.watch.expiry.note_election(now, earlier_writes_by);
                 self.events.push((now, Event::Leading { term: self.replica.head().term }));
             }
             Learned::Committed(records) => {

@@ -27,7 +27,7 @@ pub struct Replica {
     /// None until the tier is founded.
     pub ledger: Option<Ledger>,
     leading: bool,
-    /// When the head was last seen to move.
+    /// When the head was last seen to move, or later.
     moved_at: Time,
     /// The request that has no final answer yet.
     request: Option<Request>,
@@ -41,7 +41,8 @@ pub struct Replica {
 /// What a reply meant.
 pub enum Learned {
     Nothing,
-    Elected,
+    /// With a time by which every earlier leader had made its last write.
+    Elected(Time),
     Committed(Vec<Record>),
     Deposed,
 }
@@ -135,6 +136,7 @@ impl Replica {
             }
             // A conflict with the head that only this write could have made means that an earlier try landed.
             (Request::Write { head, batch, snapshot, .. }, Reply::Written | Reply::Conflict { .. }) => {
+                let replaced_seen_at = self.moved_at;
                 (self.head, self.moved_at, self.due) = (head, now, now + BEAT_EVERY);
                 self.snapshot_index = snapshot.map_or(self.snapshot_index, |snapshot| snapshot.index);
                 let records =
@@ -142,7 +144,7 @@ impl Replica {
                 if std::mem::replace(&mut self.leading, true) {
                     Learned::Committed(records)
                 } else {
-                    Learned::Elected
+                    Learned::Elected(replaced_seen_at)
                 }
             }
             (write, _) => {

@@ -20,6 +20,15 @@ fn a_dead_owner_has_an_heir_within_three_seconds() {
 }
 
 #[test]
+fn a_leader_that_dies_just_before_the_fence_leaves_slack_in_the_five_seconds() {
+    for later_ms in (1500..2100).step_by(50) {
+        let mut script = Script::new();
+        script.now(&[A], Harm::Crash, s(60)).wait(ms(later_ms)).now(&[LEADER], Harm::Crash, s(60));
+        script.expect_of(&["serves"], ms(4400 - later_ms), &[SERVES]);
+    }
+}
+
+#[test]
 fn a_leader_that_hears_no_switch_gives_way_in_time_for_the_heir() {
     let mut script = Script::new();
     script.now(&[LEADER], cut(&SWITCHES), s(60)).now(&[A], Harm::Crash, s(60));
