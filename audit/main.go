@@ -68,7 +68,7 @@ func parse() {
 	}
 }
 
-func load() (*plan.Plan, error) {
+func loadPlan() (*plan.Plan, error) {
 	parse()
 	return plan.Load(*dir)
 }
@@ -150,7 +150,7 @@ func runPlan() error {
 
 func runHost() error {
 	disks := flag.String("disks", "target/audit/disks", "the folder of the log's disks")
-	p, err := load()
+	p, err := loadPlan()
 	if err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func runClient() error {
 	duration, offered := loadFlags()
 	canaries := flag.Bool("canaries", true, "note when this machine is starved, or a link to it stands still")
 	kernel := flag.Bool("kernel", true, "run the kernel's TCP too, which needs root and its VXLAN device")
-	p, err := load()
+	p, err := loadPlan()
 	if err != nil {
 		return err
 	}
@@ -234,7 +234,7 @@ func runCheck() error {
 	flag.DurationVar(&options.Slack, "slack", 0, "how far the faults' times and the hosts' clocks may be out")
 	flag.IntVar(&options.LeastOperations, "least-operations", 1, "a run with fewer proves too little")
 	flag.IntVar(&options.LeastFaults, "least-faults", 1, "likewise")
-	p, err := load()
+	p, err := loadPlan()
 	if err != nil {
 		return err
 	}

@@ -33,8 +33,9 @@ type checker struct {
 	refusals, reopenings []ending
 	holdings             map[netip.AddrPort][]holding
 	slots                [plan.Slots]slot
-	passed               [plan.Switches]spans
-	links                lateLinks
+	// passed is when the packets that came out by way of each switch were sent.
+	passed [plan.Switches]spans
+	links  lateLinks
 	// operations is in the order in which they began, and running is when any did.
 	operations []*tier.Operation
 	running    spans
@@ -95,6 +96,7 @@ func (c *checker) checkPackets(notes []record.Note) {
 func newChecker(p *plan.Plan, faults []record.Fault, options Options) *checker {
 	c := &checker{plan: p, options: options, faults: slices.Clone(faults), report: newReport(p.Seed),
 		workers: map[netip.AddrPort]int{}, holdings: map[netip.AddrPort][]holding{}}
+	// Each fault is widened both ways, so it truly began, or ended, within twice the slack of the time that it now has.
 	for i := range c.faults {
 		c.faults[i].Begin -= options.Slack
 		c.faults[i].End += options.Slack

@@ -13,9 +13,9 @@ const (
 	maxPause    = 50 * time.Millisecond
 	heirsWithin = 5 * time.Second
 	mendsWithin = 500 * time.Millisecond
-	// An heir waits until the last renewal "is a lease old, plus a tenth for drift".
+	// An heir waits until the last renewal "is a lease old, plus a tenth for the drift of clocks".
 	heirWaits = plan.Lease + plan.Lease/10
-	// A worker asks the leader this often, since a lease of silence may be over "1.75 s into a freeze or a cut".
+	// A worker "asks the leader eight times a lease".
 	asksEvery = 250 * time.Millisecond
 	// The answer waits for a write, which comes "at least every 200 ms". We ask as much of the switches, which have no figure.
 	renewedWithin = asksEvery + 200*time.Millisecond
@@ -31,42 +31,6 @@ const (
 	longStall = 500 * time.Millisecond
 )
 
-// A moment is the faults that are in force at some time.
-type moment []record.Fault
-
-func (m moment) has(kind record.FaultKind, node string) bool {
-	return slices.ContainsFunc(m, func(f record.Fault) bool { return f.Kind == kind && slices.Contains(f.Nodes, node) })
-}
-
-func (m moment) down(node string) bool { return m.has(record.Kill, node) || m.has(record.Freeze, node) }
-
-// link says whether a fault of one of the kinds is between two nodes, in either direction.
-func (m moment) link(a, b string, kinds ...record.FaultKind) bool {
-	return slices.ContainsFunc(m, func(f record.Fault) bool {
-		joins := func(a, b string) bool { return slices.Contains(f.Nodes, a) && slices.Contains(f.Others, b) }
-		return a != b && slices.Contains(kinds, f.Kind) && (joins(a, b) || joins(b, a))
-	})
-}
-
-func (m moment) cut(a, b string) bool { return m.link(a, b, record.Partition, record.OneWay) }
-
-func (m moment) harmed(a, b string) bool { return m.cut(a, b) || m.link(a, b, record.Loss) }
-
-func (m moment) reaches(a, b string) bool { return !m.down(a) && !m.down(b) && !m.harmed(a, b) }
-
-func count(kind plan.Kind, of int, holds func(id int, name string) bool) (total int) {
-	for id := range of {
-		if holds(id, plan.Name(kind, id)) {
-			total++
-		}
-	}
-	return total
-}
-
-func most(kind plan.Kind, of int, holds func(id int, name string) bool) bool {
-	return 2*count(kind, of, holds) > of
-}
-
 // A peril is a time in which an instance may have died.
 type peril struct {
 	span
@@ -79,7 +43,9 @@ type peril struct {
 // A timeline says what the faults can excuse, and when. It knows nothing of slots.
 type timeline struct {
 	faults []record.Fault
-	edges  []instant
+	// edges are the times at which anything that `when` is asked about can change.
+	edges []instant
+	// stalls is when some machine stood still.
 	stalls spans
 	// starved is when each node waited for a core. That slows only the packets that pass it, and excuses nothing else.
 	starved map[string]spans
@@ -174,12 +140,17 @@ func (t *timeline) killed(node string) spans {
 	return t.when(func(m moment, _ instant) bool { return m.has(record.Kill, node) })
 }
 
+// outOfTouch is when a node may not be following the leader, because it misses some coordinator or lately did.
+func (t *timeline) outOfTouch(node string) spans {
+	return t.when(func(m moment, _ instant) bool { return m.partedFromACoordinator(node, moment.misses) }).extended(electionWithin)
+}
+
 // voteless is when each member of the log has no vote: "A restarted member votes again only when both others are up."
 func (t *timeline) voteless() (lists [plan.Members]spans) {
 	for id := range lists {
 		name := plan.Name(plan.Log, id)
 		lonely := t.when(func(m moment, _ instant) bool {
-			return count(plan.Log, plan.Members, func(_ int, other string) bool { return m.reaches(name, other) }) < plan.Members
+			return some(plan.Log, func(_ int, other string) bool { return m.misses(name, other) })
 		})
 		for _, s := range t.killed(name) {
 			lists[id] = append(lists[id], span{s.begin, lonely.after(s.end, mendsWithin)})
@@ -189,28 +160,29 @@ func (t *timeline) voteless() (lists [plan.Members]spans) {
 	return lists
 }
 
+// traceControl finds when there may be no leader, and what that and their own faults mean for the switches.
 func (t *timeline) traceControl(passed [plan.Switches]spans) {
 	voteless := t.voteless()
 	leads := func(m moment, now instant, coordinator string) bool {
 		votes := func(id int, name string) bool { return !voteless[id].meets(at(now)) && m.reaches(coordinator, name) }
-		return count(plan.Log, plan.Members, func(id int, name string) bool {
-			return votes(id, name) && most(plan.Log, plan.Members, func(id int, other string) bool { return votes(id, other) && m.reaches(name, other) })
-		}) > 0
+		return some(plan.Log, func(id int, name string) bool {
+			return votes(id, name) && most(plan.Log, func(id int, other string) bool { return votes(id, other) && m.reaches(name, other) })
+		})
 	}
 	t.unsettled = t.edged(t.when(func(m moment, _ instant) bool {
-		return count(plan.Log, plan.Members, func(_ int, member string) bool {
-			return count(plan.Coordinator, plan.Coordinators, func(_ int, other string) bool { return !m.reaches(member, other) })+
-				count(plan.Log, plan.Members, func(_ int, other string) bool { return !m.reaches(member, other) }) > 0
-		}) > 0
+		return some(plan.Log, func(_ int, member string) bool {
+			missed := func(_ int, other string) bool { return m.misses(member, other) }
+			return some(plan.Coordinator, missed) || some(plan.Log, missed)
+		})
 	}).extended(electionWithin))
 
 	var uncontrolled [plan.Switches]spans
 	for id := range plan.Switches {
 		name := plan.Name(plan.Switch, id)
 		uncontrolled[id] = t.when(func(m moment, now instant) bool {
-			return count(plan.Coordinator, plan.Coordinators, func(_ int, c string) bool { return m.reaches(name, c) && leads(m, now, c) }) == 0
+			return !some(plan.Coordinator, func(_ int, c string) bool { return m.reaches(name, c) && leads(m, now, c) })
 		})
-		t.out[id] = t.when(func(m moment, _ instant) bool { return !m.reaches(name, plan.ClientName) })
+		t.out[id] = t.when(func(m moment, _ instant) bool { return m.misses(name, plan.ClientName) })
 		for _, s := range t.killed(name) {
 			// It has a table by the time that a packet passes. No document says how soon; we allow what an heir gets.
 			joined := union(uncontrolled[id], t.stalls).after(s.end, heirsWithin)
@@ -220,13 +192,11 @@ func (t *timeline) traceControl(passed [plan.Switches]spans) {
 			t.out[id] = append(t.out[id], span{s.begin, joined})
 		}
 		t.out[id] = t.edged(union(t.out[id]))
-		t.stale[id] = union(t.unsettled, t.out[id].extended(mendsWithin), t.when(func(m moment, _ instant) bool {
-			return count(plan.Coordinator, plan.Coordinators, func(_ int, c string) bool { return !m.reaches(name, c) }) > 0
-		}).extended(electionWithin))
+		t.stale[id] = union(t.unsettled, t.out[id].extended(mendsWithin), t.outOfTouch(name))
 	}
-	// A fence counts only once "enough switches to meet every majority" have it.
+	// A fence counts only once so many switches have it that "every majority includes one of them".
 	unfenceable := t.when(func(_ moment, now instant) bool {
-		return most(plan.Switch, plan.Switches, func(id int, _ string) bool { return uncontrolled[id].meets(at(now)) || t.out[id].meets(at(now)) })
+		return most(plan.Switch, func(id int, _ string) bool { return uncontrolled[id].meets(at(now)) || t.out[id].meets(at(now)) })
 	})
 	for id := range plan.Switches {
 		t.noHeirs[id] = union(uncontrolled[id], unfenceable, t.stalls)
@@ -236,8 +206,8 @@ func (t *timeline) traceControl(passed [plan.Switches]spans) {
 // leaseless is when neither the leader nor most switches are sure to renew the instance's leases, if `parted` links fail.
 func (t *timeline) leaseless(name string, parted func(m moment, a, b string) bool) spans {
 	return t.when(func(m moment, now instant) bool {
-		noSwitches := most(plan.Switch, plan.Switches, func(id int, s string) bool { return parted(m, name, s) || t.out[id].meets(at(now)) })
-		noLeader := t.unsettled.meets(at(now)) || count(plan.Coordinator, plan.Coordinators, func(_ int, c string) bool { return parted(m, name, c) }) > 0
+		noSwitches := most(plan.Switch, func(id int, s string) bool { return parted(m, name, s) || t.out[id].meets(at(now)) })
+		noLeader := t.unsettled.meets(at(now)) || m.partedFromACoordinator(name, parted)
 		return m.has(record.Freeze, name) || noSwitches && noLeader
 	})
 }
@@ -246,11 +216,11 @@ func (t *timeline) traceInstance(instance int) {
 	name := plan.Name(plan.Instance, instance)
 	t.unseen[instance] = t.when(func(m moment, _ instant) bool { return m.harmed(name, plan.ClientName) })
 	t.away[instance] = t.when(func(m moment, _ instant) bool {
-		return m.has(record.Freeze, name) || count(plan.Coordinator, plan.Coordinators, func(_ int, c string) bool { return m.cut(name, c) }) > 0
+		return m.has(record.Freeze, name) || m.partedFromACoordinator(name, moment.cut)
 	})
 	t.unrenewed[instance] = union(t.leaseless(name, moment.harmed).extended(mendsWithin), t.stalls)
 	t.unheard[instance] = union(t.unsettled, t.stalls, t.starved[name], t.when(func(m moment, _ instant) bool {
-		return m.has(record.Freeze, name) || count(plan.Coordinator, plan.Coordinators, func(_ int, c string) bool { return m.harmed(name, c) }) > 0
+		return m.has(record.Freeze, name) || m.partedFromACoordinator(name, moment.harmed)
 	}).extended(mendsWithin))
 	for _, s := range t.killed(name) {
 		t.perils = append(t.perils, peril{s, instance, true, s.begin})

@@ -131,7 +131,7 @@ func (c *checker) takeArrival(e record.Event, worker int) {
 	p := &c.packets[e.Packet]
 	f := &c.flows[p.flow]
 	if c.slots[f.slot].superseded(worker, p.sent) && c.wakes(worker, p.sent, e.At) {
-		// The one exception that the documents make.
+		// The documents excuse one thing: the last batch of a fenced worker, which it may send as it wakes.
 		c.report.sentOnWaking++
 		p.arrived = max(p.arrived, e.At)
 		return
@@ -158,9 +158,11 @@ func (c *checker) takeArrival(e record.Event, worker int) {
 		c.report.add(Unexpired, e.At, "flow %d %s still passed a reply after %s of silence", p.flow, f, p.sent-f.seen)
 	}
 	f.seen = e.At
-	if f.over = f.over || f.mayHaveExpired(e.At); !f.over {
+	f.over = f.over || f.mayHaveExpired(e.At)
+	if !f.over {
 		c.checkTranslation(f, p, e)
-		if f.doubted = p.late || f.doubted && p.direction == record.Back; !f.doubted {
+		f.doubted = p.late || f.doubted && p.direction == record.Back
+		if !f.doubted {
 			f.refresh(p)
 		}
 	}
@@ -184,7 +186,8 @@ func (c *checker) notePassage(p *packet) {
 }
 
 func (f *flow) refresh(p *packet) {
-	if f.last = p.arrived; f.first == 0 {
+	f.last = p.arrived
+	if f.first == 0 {
 		f.first = p.arrived
 	}
 	// RFC 4787 REQ-6 requires only outbound packets to keep a mapping alive. An ICMP error keeps none.

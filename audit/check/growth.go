@@ -46,7 +46,8 @@ func (c *checker) checkGrowth(notes []record.Note) {
 				c.judgeLife(process)
 			}
 			for _, part := range unfenced {
-				if c.judgeLife(part); part.length() > longest.length() {
+				c.judgeLife(part)
+				if part.length() > longest.length() {
 					longest = part
 				}
 			}
@@ -61,7 +62,8 @@ func (c *checker) checkGrowth(notes []record.Note) {
 			continue
 		}
 		lack := fmt.Sprintf("no %s had a life of %s, so their growth is not judged", kind, JudgedLife)
-		if c.report.usage = append(c.report.usage, lack); c.report.run.length() >= longRun {
+		c.report.usage = append(c.report.usage, lack)
+		if c.report.run.length() >= longRun {
 			c.report.lacks = append(c.report.lacks, lack)
 		}
 	}

@@ -33,10 +33,7 @@ func knownDown(notes []record.Note) map[netip.AddrPort]spans {
 func (c *checker) checkHealth(notes []record.Note) {
 	var deaf [plan.Instances]spans
 	for instance := range deaf {
-		name := plan.Name(plan.Instance, instance)
-		deaf[instance] = union(c.time.unsettled, c.time.blind, c.time.when(func(m moment, _ instant) bool {
-			return count(plan.Coordinator, plan.Coordinators, func(_ int, c string) bool { return !m.reaches(name, c) }) > 0
-		}).extended(electionWithin))
+		deaf[instance] = union(c.time.unsettled, c.time.blind, c.time.outOfTouch(plan.Name(plan.Instance, instance)))
 	}
 	for backend, known := range knownDown(notes) {
 		for number := range c.flows {
@@ -46,7 +43,8 @@ func (c *checker) checkHealth(notes []record.Note) {
 				slices.ContainsFunc(c.slots[f.slot].owners(opening), func(instance int) bool { return deaf[instance].meets(opening) }) {
 				continue
 			}
-			if c.report.steered++; f.mapping == backend {
+			c.report.steered++
+			if f.mapping == backend {
 				c.report.add(Retired, f.first, "new flow %d %s got %s, which `status` had listed as down", number, f, backend)
 			}
 		}

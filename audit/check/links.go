@@ -30,7 +30,8 @@ func findLateLinks(notes []record.Note) lateLinks {
 	for _, note := range notes {
 		if note.Link != nil {
 			probes, wait := links[*note.Link], span{note.Begin, note.End}
-			if probes.waits = append(probes.waits, wait); wait.length() > probes.longest.length() {
+			probes.waits = append(probes.waits, wait)
+			if wait.length() > probes.longest.length() {
 				probes.longest = wait
 			}
 			links[*note.Link] = probes

@@ -8,7 +8,6 @@ import (
 	"sort"
 	"time"
 
-	"ferry/audit/plan"
 	"ferry/audit/record"
 	"ferry/audit/tier"
 )
@@ -42,7 +41,7 @@ func (c *checker) checkHistory(notes []record.Note) {
 	c.checkOperations(slices.Collect(maps.Values(operations)))
 	for _, move := range moves {
 		if closed := fromMicroseconds(move.ClosedUnixUs); move.Aborted == "" && !c.running.meets(at(closed)) && !c.leftOpen(move.Of, closed) {
-			c.report.add(Unasked, closed, "epoch %d flipped %d slots when every operation had ended", move.Of.Epoch, len(move.Of.Slots))
+			c.report.add(MovedAfterEnd, closed, "epoch %d flipped %d slots when every operation had ended", move.Of.Epoch, len(move.Of.Slots))
 		}
 	}
 }
@@ -59,7 +58,8 @@ func (c *checker) checkOperations(operations []*tier.Operation) {
 		}
 		c.report.outcomes[operation.Outcome]++
 		c.report.flowsMoved += operation.FlowsMoved
-		if running = append(running, life); operation.SlotsMoved > 0 {
+		running = append(running, life)
+		if operation.SlotsMoved > 0 {
 			c.report.operations++
 		}
 	}
@@ -77,8 +77,8 @@ func (c *checker) begunBy(t instant) int {
 	return sort.Search(len(c.operations), func(i int) bool { return fromMicroseconds(c.operations[i].BeganUnixUs) >= t })
 }
 
-// leftOpen says that the last operation gave up, which "ends at once", and that the move flipped as soon as it could be
-// asked after. One that completes, or is cancelled, must wait for its moves.
+// leftOpen says that the last operation gave up, which "ends at once", and that the move's flip was logged by the
+// time that it was due. An operation that completes, or is cancelled, must wait for its moves.
 func (c *checker) leftOpen(move tier.Move, closed instant) bool {
 	begun := c.begunBy(closed)
 	if begun == 0 {
@@ -99,34 +99,4 @@ func (c *checker) takeMove(move *tier.PastMove) {
 			c.slots[id].releases = append(c.slots[id].releases, r)
 		}
 	}
-}
-
-func (c *checker) checkCommands(notes []record.Note) {
-	var final *tier.Status
-	for _, note := range notes {
-		switch command := note.Command; {
-		case note.Exit != nil && note.Exit.Overdue:
-			c.report.add(Unfinished, note.Begin, "%s had not exited a minute after SIGTERM", note.Exit.Node)
-		case note.Exit != nil && note.Begin < c.report.run.end && !c.time.killed(note.Exit.Node).meets(at(note.Begin)):
-			c.report.add(Crashed, note.Begin, "%s ended, and no fault had killed it: %s", note.Exit.Node, note.Exit.How)
-		case note.Final != nil:
-			final = note.Final
-		case command == nil:
-		case command.Uncredentialed && command.Code < 2:
-			c.report.add(Uncredentialed, note.Begin, "%v was carried out without an operator's token: %s", command.Words, command.Said)
-		case command.Code < 0 || command.Code > 3 || command.Code != 0 && c.mustSucceed(command, span{note.Begin, note.End}):
-			c.report.add(Unfinished, note.Begin, "%v ended with %d after %s: %s", command.Words, command.Code, note.End-note.Begin, command.Said)
-		}
-	}
-	isSpare := func(instance tier.Member) bool { return instance.Slots == 0 }
-	if final == nil || !final.Whole() || len(final.Moves) > 0 || slices.ContainsFunc(final.Instances, isSpare) {
-		c.report.add(Unfinished, c.report.run.end, "the tier was to end with %d instances serving and no move open, and its status is %+v", plan.Instances, final)
-	}
-}
-
-// mustSucceed says that a command had no reason to fail: it is a scale or a change of configuration, and no fault was near.
-func (c *checker) mustSucceed(command *record.Command, life span) bool {
-	near := span{life.begin - 2*heirsWithin, life.end}
-	calm := !c.time.blind.meets(near) && !slices.ContainsFunc(c.faults, func(f record.Fault) bool { return near.meets(span{f.Begin, f.End}) })
-	return command.Last || calm && (command.Words[0] == "scale" || command.Settings != nil) && !command.Uncredentialed && life.begin > c.report.run.begin
 }

@@ -22,7 +22,7 @@ func TestOnlyAnOperationThatGivesUpMayLeaveAMoveToFlip(t *testing.T) {
 		history := moved(0, sibling, 19*second, "")
 		ended := history[1].Operation
 		ended.Outcome, ended.Reason, ended.EndedUnixUs = test.outcome, test.reason, (start + 12*second).Microseconds()
-		if got := judge(staged(stage{10 * second, passes(sibling)}), test.faults, history); slices.Contains(got, Unasked) != test.unasked {
+		if got := judge(staged(stage{10 * second, passes(sibling)}), test.faults, history); slices.Contains(got, MovedAfterEnd) != test.unasked {
 			t.Errorf("%+v: found %v", test, got)
 		}
 	}
@@ -68,7 +68,7 @@ func TestOnlyACommandThatIsMeantBeginsAnOperation(t *testing.T) {
 		history[1].Operation.Goal = map[string]any{"scale": 2.0}
 		command := record.Note{Begin: start - 2*second, End: start + test.ended, Command: &record.Command{Words: test.words, Code: test.code}}
 		got := judge(staged(stage{10 * second, passes(stranger)}), nil, append(history, command))
-		if slices.Contains(got, Unbidden) != test.unbidden {
+		if slices.Contains(got, BegunUnasked) != test.unbidden {
 			t.Errorf("%+v: found %v", test, got)
 		}
 	}

@@ -129,20 +129,21 @@ func (c *checker) findTaken(s *slot) {
 
 // escaped says that the slot was silent only because its source failed after the release. It then waits for the flip, which
 // may take as long as an heir would, but its flows are at the destination and must all go on.
-func (c *checker) escaped(s *slot, p peril, gap span, known map[tier.Party]instant) bool {
+func (c *checker) escaped(s *slot, p peril, gap span, firstMoved map[tier.Party]instant) bool {
 	turns, _ := s.around(at(gap.begin))
 	for _, r := range slices.Backward(s.releases[s.firstRelease(gap.begin):s.firstRelease(gap.end+c.options.Slack)]) {
 		if r.flipped || r.taken {
 			// Another worker, or a later life of this one, may have had the slot as an heir.
 			lastServed := turns[0].worker == r.Source.Worker || turns[0].worker == r.Destination.Worker
-			return r.flipped && lastServed && known[r.Source] < p.begin &&
+			return r.flipped && lastServed && firstMoved[r.Source] < p.begin &&
 				r.Source.Instance() == p.instance && r.Destination.Instance() != p.instance
 		}
 	}
 	return false
 }
 
-func (c *checker) findDeaths(known map[tier.Party]instant) {
+// findDeaths decides which slots died in each peril: those that its instance held, and that then waited for an heir.
+func (c *checker) findDeaths(firstMoved map[tier.Party]instant) {
 	for id := range c.slots {
 		c.findTaken(&c.slots[id])
 		c.slots[id].refusals = union(c.slots[id].refusals)
@@ -167,10 +168,11 @@ func (c *checker) findDeaths(known map[tier.Party]instant) {
 			gap, found := s.silence(silent, awaitsHeir)
 			// Short of a kill and a whole lease of silence, the slot may have lived. Its heir would have refused something.
 			inherited := p.killed && gap.length() >= plan.Lease || s.refusals.meets(span{p.begin, silent.end + plan.UDPTimeout})
-			if found && inherited && slices.Contains(s.owners(held), p.instance) && !c.escaped(s, p, gap, known) {
+			if found && inherited && slices.Contains(s.owners(held), p.instance) && !c.escaped(s, p, gap, firstMoved) {
 				d.over = gap.end
 				s.deaths = append(s.deaths, d)
-				if c.report.slotDeaths++; p.killed {
+				c.report.slotDeaths++
+				if p.killed {
 					c.report.quickestHeir = min(c.report.quickestHeir, gap.end-p.begin-c.options.Slack)
 				}
 			}

@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"time"
 
 	"ferry/audit/plan"
 	"ferry/audit/record"
@@ -122,7 +121,8 @@ func (c *checker) checkDelays() {
 				number, p.flow, f, p.switchID, flight.length(), own, c.path(f.slot, int(p.switchID), flight))
 			r.longestDelay = max(r.longestDelay, own)
 		default:
-			if r.longestDelay = max(r.longestDelay, own); flight.length() > maxPause {
+			r.longestDelay = max(r.longestDelay, own)
+			if flight.length() > maxPause {
 				r.slowByStall++
 			}
 			held = slices.DeleteFunc(held, func(wait span) bool { return ownStalls.within(wait) > 0 })
@@ -130,43 +130,5 @@ func (c *checker) checkDelays() {
 				r.undecided++
 			}
 		}
-	}
-}
-
-func (c *checker) checkStreams(notes []record.Note) {
-	for _, note := range notes {
-		if note.Stream != nil {
-			c.checkStream(note.Stream, span{note.Begin, note.End})
-		}
-	}
-}
-
-func (c *checker) checkStream(stream *record.Stream, life span) {
-	balanced := stream.Server == plan.KernelVIP
-	slotID := c.plan.Slot(plan.TCP, balanced, stream.Client, stream.Server)
-	s, r := &c.slots[slotID], c.report
-	r.streamBytes += stream.Bytes
-	if stream.SentHash != stream.ReadHash {
-		r.add(Corrupted, life.end, "the kernel's stream from %s came back with another hash", stream.Client)
-	}
-	if stream.Connected != 0 && (balanced && stream.SeenAs != stream.Client || !balanced && plan.SlotOfPort(stream.SeenAs) != slotID) {
-		r.add(Mistranslated, life.begin, "the kernel's stream from %s, of slot %d, was seen as %s", stream.Client, slotID, stream.SeenAs)
-	}
-	if !balanced && stream.LastRead != 0 {
-		// The reader may have woken late, so only a stream that it read for a while is known to have lived that long.
-		held := span{stream.Connected, max(stream.Connected, stream.LastRead-time.Second)}
-		c.holdings[stream.SeenAs] = append(c.holdings[stream.SeenAs], holding{held, held.end, "the kernel's stream from " + stream.Client.String()})
-	}
-	harmed := false
-	for switchID := range plan.Switches {
-		harmed = harmed || len(c.harms(slotID, switchID, life)) > 0
-	}
-	switch {
-	case stream.Failure == "":
-		r.streamsWhole++
-	case s.diedDuring(life), stream.Connected == 0 && s.mayRefuseNew(plan.TCP, balanced, life), stream.TimedOut && harmed:
-		r.streamsExcused++
-	default:
-		r.add(WronglyReset, life.end, "the kernel's stream from %s, of slot %d, failed after %s: %s", stream.Client, slotID, life.length(), stream.Failure)
 	}
 }

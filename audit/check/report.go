@@ -18,8 +18,8 @@ const (
 	HistoryChanged Kind = "history changed"
 	Stale          Kind = "stale answer"
 	Misreported    Kind = "misreported"
-	Unbidden       Kind = "begun unasked"
-	Unasked        Kind = "moved after the end"
+	BegunUnasked   Kind = "begun unasked"
+	MovedAfterEnd  Kind = "moved after the end"
 	GoalMissed     Kind = "goal missed"
 	Remapped       Kind = "remapped"
 	PortConflict   Kind = "port conflict"
@@ -106,10 +106,11 @@ func (r *Report) ExitCode() int {
 	return 0
 }
 
-func (r *Report) delayAt(share float64) string {
+func (r *Report) medianDelay() string {
 	seen := 0
 	for step, count := range r.delays[:len(r.delays)-1] {
-		if seen += count; float64(seen) >= share*float64(r.arrived) {
+		seen += count
+		if 2*seen >= r.arrived {
 			return (time.Duration(step+1) * delayStep).String()
 		}
 	}
@@ -147,7 +148,7 @@ func (r *Report) String() string {
 	line("kernel TCP", "%d streams whole, %d excused, %d MiB hashed", r.streamsWhole, r.streamsExcused, r.streamBytes>>20)
 	line("answers", "%d reads, %d of them asked of a coordinator during its fault; %d searches for live flows; %d whole audits\n"+
 		"the NAT logs named the holder for %d of %d questions", r.readings, r.readingsInFaults, r.searches, r.audits, r.holders, r.questions)
-	line("delay", "median %s; at most %s where no fault or stall was in the way", r.delayAt(0.5), r.longestDelay)
+	line("delay", "median %s; at most %s where no fault or stall was in the way", r.medianDelay(), r.longestDelay)
 	line("left out", "of the packets that took over %s, %d had a fault on their path and %d met a stall\n"+
 		"some core was stalled for %.1f%% of the run, and the audit was blind for %.1f%%",
 		maxPause, r.slowByFault, r.slowByStall, percent(r.stalled), percent(r.blind))

@@ -6,6 +6,7 @@ import (
 
 	"ferry/audit/plan"
 	"ferry/audit/record"
+	"ferry/audit/tier"
 )
 
 // A setting may be in force from when it is asked for, until a later one is said to be in force everywhere.
@@ -21,7 +22,7 @@ func (c *checker) settings(notes []record.Note) []setting {
 		if note.Command == nil || note.Command.Settings == nil {
 			continue
 		}
-		for i := len(list) - 1; i >= 0 && list[i].end == forever && note.Command.Code == 0; i-- {
+		for i := len(list) - 1; i >= 0 && list[i].end == forever && note.Command.Code == tier.Done; i-- {
 			list[i].end = note.End
 		}
 		list = append(list, setting{span{note.Begin, forever}, *note.Command.Settings})

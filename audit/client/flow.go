@@ -50,7 +50,8 @@ func newFlow(number uint32, random *rand.Rand, now record.Time) *flow {
 	if f.isTCP() {
 		// The last two steps show the tier each end's scaled window, before any burst relies on it.
 		f.steps = []step{{record.Forth, record.SYN}, {record.Back, record.SYN | record.ACK}, {record.Forth, record.ACK}, {record.Back, record.ACK}}
-		if f.quiet = random.IntN(5) == 0; f.quiet {
+		f.quiet = random.IntN(5) == 0
+		if f.quiet {
 			lifetime = min(3*lifetime, patience/2)
 		}
 	}
@@ -86,7 +87,8 @@ func (f *flow) talks() bool { return len(f.steps) == 0 && !f.closing && !f.ended
 // close ends TCP with FINs or a reset, from either end. Other flows just fall silent.
 func (f *flow) close(random *rand.Rand) {
 	first := uint8(random.IntN(2))
-	switch f.closing = true; {
+	f.closing = true
+	switch {
 	case !f.isTCP():
 		f.ended = true
 	case f.sent == f.heard && random.IntN(4) == 0:

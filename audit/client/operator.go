@@ -43,7 +43,7 @@ func NewOperator(p *plan.Plan, ferry, out string, notes record.Notes) (*Operator
 		noted: map[string]bool{}, settings: p.FirstSettings()}
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(200 * time.Millisecond) {
 		status, err := api.Status()
-		if err == nil && len(status.Instances) == plan.Instances && o.run(record.Command{Words: []string{"scale", "3"}}) == 0 && status.Whole() {
+		if err == nil && len(status.Instances) == plan.Instances && o.run(record.Command{Words: []string{"scale", "3"}}) == tier.Done && status.Whole() {
 			return o, nil
 		}
 		if time.Now().After(deadline) {

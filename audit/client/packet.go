@@ -173,7 +173,8 @@ func tupleOf(side plan.Side, ip []byte) tuple {
 	transport := ip[ipBytes:]
 	from, to := be.Uint16(transport), be.Uint16(transport[2:])
 	if ip[9] == plan.ICMP {
-		if from, to = be.Uint16(transport[4:]), 0; transport[0] == echoReply {
+		from, to = be.Uint16(transport[4:]), 0
+		if transport[0] == echoReply {
 			from, to = to, from
 		}
 	}

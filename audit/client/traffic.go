@@ -51,13 +51,15 @@ type traffic struct {
 	// seats holds the flows. One that has ended is replaced when its seat is next free to open.
 	seats          []*flow
 	flows, packets uint32
-	// recent finds the sender of a packet by its number, and byTuple that of a packet that was refused.
+	// recent finds the sender of a packet by its number, and byTuple that of a packet that was refused. The latter has
+	// two generations, so that old tuples can be forgotten.
 	recent  [1 << 20]end
 	byTuple [2]map[tuple]end
 	buffer  []byte
 	// idle holds flows that have fallen silent, oldest first.
 	idle []*flow
 
+	// visited and opening are how far the sweep, and the search for a free seat, have got.
 	visited, opening int
 }
 
@@ -191,8 +193,9 @@ func (t *traffic) visit(f *flow, now record.Time) {
 	case now > f.closeAt:
 		f.close(t.random)
 		t.begin(f)
+		f.closeAt = now
 		// A backend's reply shows whether the flow has expired. One to a public port might find another flow there.
-		if f.closeAt = now; !f.isTCP() && f.tuples[record.Forth].side == plan.Outside {
+		if !f.isTCP() && f.tuples[record.Forth].side == plan.Outside {
 			t.idle = append(t.idle, f)
 		}
 	case !f.quiet:

@@ -28,6 +28,9 @@ type blow struct {
 	disk disk
 }
 
+// strikesProcesses is false for a blow at links.
+func (b blow) strikesProcesses() bool { return b.others == nil }
+
 // A scene is what the blows of one episode are aimed at.
 type scene struct {
 	plan *plan.Plan

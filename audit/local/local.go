@@ -31,7 +31,8 @@ type driver struct {
 	network *network
 	api     *tier.API
 	faults  *os.File
-	// Blows that overlap never kill, freeze or terminate the same node, so each entry has one user at a time.
+	// A restart writes through an entry and leaves the map alone, so it needs no lock: blows that overlap never kill,
+	// freeze or terminate the same node.
 	processes map[plan.Node]**host.Process
 }
 
@@ -85,7 +86,8 @@ func Run(dir, ferry string, options Options, clientArguments []string) (err erro
 		}
 		scene := d.awaitMove(wanted)
 		blows := draw(random, scene)
-		if blows = append(blows, drawLeaver(leavers, scene, blows)...); sparing {
+		blows = append(blows, drawLeaver(leavers, scene, blows)...)
+		if sparing {
 			blows = scene.spare(blows)
 		}
 		if err := d.deal(blows); err != nil {
@@ -143,9 +145,9 @@ func (d *driver) keepOldDisks() error {
 				return fmt.Errorf("%s has not come back in a minute: %w", member.Name(), err)
 			}
 		}
-		if copy := d.Disk(member) + ".old"; !exists(copy) {
+		if oldDisk := d.Disk(member) + ".old"; !exists(oldDisk) {
 			(*d.processes[member]).Freeze()
-			err := host.Namespace{}.Run("cp -a %s %s", d.Disk(member), copy)
+			err := host.Namespace{}.Run("cp -a %s %s", d.Disk(member), oldDisk)
 			(*d.processes[member]).Thaw()
 			if err != nil {
 				return err

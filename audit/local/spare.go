@@ -16,7 +16,7 @@ const harmless = 900 * time.Millisecond
 func (s scene) spare(drawn []blow) (blows []blow) {
 	var struck []plan.Node
 	for _, b := range drawn {
-		if b.others == nil {
+		if b.strikesProcesses() {
 			struck = append(struck, b.nodes...)
 		}
 	}
@@ -34,7 +34,7 @@ func (s scene) spare(drawn []blow) (blows []blow) {
 		} else {
 			b.nodes = slices.DeleteFunc(slices.Clone(b.nodes), func(node plan.Node) bool { return node == spared })
 		}
-		if b.others == nil {
+		if b.strikesProcesses() {
 			struck = append(struck, b.nodes...)
 		}
 		if len(b.nodes) > 0 {

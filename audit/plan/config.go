@@ -64,7 +64,8 @@ func KernelSwitch(side Side) int { return int(side) % Switches }
 func (p *Plan) Config(s Settings) string {
 	var public, retired, backends, checked, routes strings.Builder
 	for position, inUse := range s.InUse {
-		if fmt.Fprintf(&public, "%q, ", Pool[position]); !inUse {
+		fmt.Fprintf(&public, "%q, ", Pool[position])
+		if !inUse {
 			fmt.Fprintf(&retired, "%q, ", Pool[position])
 		}
 	}

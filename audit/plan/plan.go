@@ -36,6 +36,11 @@ const (
 	WorkerStride = 16
 )
 
+// Count is how many nodes of this kind the tier has.
+func (k Kind) Count() int {
+	return map[Kind]int{Log: Members, Coordinator: Coordinators, Switch: Switches, Instance: Instances}[k]
+}
+
 // The waits are shorter than the defaults, or a tier that loses an owner twice a minute would do nothing but refuse.
 const (
 	Lease          = 2 * time.Second
@@ -84,9 +89,8 @@ type Plan struct {
 // New deals the nodes out over the hosts in turn.
 func New(seed uint64, client netip.Addr, hosts []netip.Addr) *Plan {
 	p := &Plan{Seed: seed, Client: netip.AddrPortFrom(client, 14789), MTU: 8900}
-	counts := map[Kind]int{Log: Members, Coordinator: Coordinators, Switch: Switches, Instance: Instances}
 	for _, kind := range []Kind{Instance, Switch, Coordinator, Log} {
-		for id := range counts[kind] {
+		for id := range kind.Count() {
 			p.Nodes = append(p.Nodes, Node{kind, id, hosts[len(p.Nodes)%len(hosts)]})
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"ferry/audit/tier"
 )
 
-// A Note is anything seen that is not a packet. It has a time, and one of the other fields.
+// A Note is anything seen that is not a packet. It has its times, and says one thing.
 type Note struct {
 	Begin, End Time
 	// Stall: a core of some host, or the client's sender, did not run when it should have.

@@ -25,6 +25,9 @@ type Survey struct {
 	Conflicts []any       `json:",omitempty"`
 }
 
+// The exit codes of the commands that change something. A refusal changes nothing.
+const Done, Failed, Refused, Unreachable = 0, 1, 2, 3
+
 // The exit codes of `ferry flow`, `ferry audit` and `ferry who`.
 const Yes, No, Unsure = 0, 1, 3
 
