@@ -79,8 +79,17 @@ func parseFault(words []string, p *plan.Plan) (f Fault, err error) {
 		return f, fmt.Errorf("a fault on links needs OTHERS, which may be `others`")
 	}
 	f.Others, err = resolve(words[4], p)
-	f.Others = slices.DeleteFunc(f.Others, func(name string) bool { return slices.Contains(f.Nodes, name) })
+	// `others` is whatever the far side does not name. A node that both sides name is cut off from the rest of each.
+	if words[3] == "others" {
+		f.Nodes = without(f.Nodes, f.Others)
+	} else if slices.Contains(strings.Split(words[4], ","), "others") {
+		f.Others = without(f.Others, f.Nodes)
+	}
 	return f, err
+}
+
+func without(names, unwanted []string) []string {
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(unwanted, name) })
 }
 
 // resolve takes names of nodes, addresses of hosts, `client` and `others`.
