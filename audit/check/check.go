@@ -83,6 +83,9 @@ func (c *checker) checkPackets(notes []record.Note) {
 	c.time, c.links = newTimeline(c.faults, notes, c.passed), findLateLinks(notes)
 	c.checkHistory(notes)
 	c.findDeaths(firstMoves(notes))
+	for id := range c.slots {
+		c.slots[id].findHeirs()
+	}
 
 	c.checkOwners()
 	c.checkGoals(notes)

@@ -46,6 +46,8 @@ type slot struct {
 	turns    []turn
 	releases []release
 	deaths   []death
+	// heirs is those that the log names, each with the part of a silence in which it may have had the slot.
+	heirs []turn
 	// refusals is when the slot reset or refused something.
 	refusals spans
 }
@@ -90,6 +92,11 @@ func (s *slot) owners(during span) (instances []int) {
 		}
 		if r.flipped || r.taken {
 			instances = append(instances, r.Destination.Instance())
+		}
+	}
+	for _, heir := range s.heirs {
+		if heir.meets(during) {
+			instances = append(instances, instanceOf(heir.worker))
 		}
 	}
 	slices.Sort(instances)
@@ -178,6 +185,34 @@ func (c *checker) findDeaths(firstMoved map[tier.Party]instant) {
 			}
 		}
 	}
+}
+
+// findHeirs finds the heirs that gave the slot away, perhaps before they had sent anything. Only an heir can be the
+// source of a move without the move before having left the slot with it.
+func (s *slot) findHeirs() {
+	for i, r := range s.releases {
+		if i > 0 && r.Source == s.releases[i-1].leftWith() {
+			continue
+		}
+		for _, d := range s.deaths {
+			if d.begin < r.closed && !s.diedAgain(d, r.closed) && (i == 0 || s.releases[i-1].closed < d.over) {
+				s.heirs = append(s.heirs, turn{span{d.begin, min(d.over, r.closed)}, r.Source.Worker})
+			}
+		}
+	}
+}
+
+// leftWith is the owner, as the log has it, once the move was closed.
+func (r *release) leftWith() tier.Party {
+	if r.flipped {
+		return r.Destination
+	}
+	return r.Source
+}
+
+// diedAgain says that the slot came back from a death, and had another by t.
+func (s *slot) diedAgain(first death, t instant) bool {
+	return slices.ContainsFunc(s.deaths, func(d death) bool { return d.over > first.over && d.begin < t })
 }
 
 // diedDuring says whether the slot may have lost its flows in the span.

@@ -88,3 +88,50 @@ func TestASlotThatWasReleasedDoesNotDieWithItsSource(t *testing.T) {
 		}
 	}
 }
+
+func TestAnHeirThatSentNothingIsOnThePathIfAMoveNamesIt(t *testing.T) {
+	type kinds = []Kind
+	const flip = 16 * second
+	// The packets from `inherited` on wait at the heir, and are refused by the worker that it gives the slot to.
+	waitFrom := func(inherited instant) func(instant) fate {
+		return func(t instant) fate {
+			if t < inherited {
+				return dies(inherited)(t)
+			}
+			return fate{record.Refused, stranger, max(0, flip-t) + ms}
+		}
+	}
+	deaf := func(instance string) record.Fault {
+		return record.Fault{Begin: start + 14*second, End: start + 20*second, Kind: record.OneWay, Nodes: []string{"switch-0"}, Others: []string{instance}}
+	}
+	slowLater := func(t instant) fate {
+		if t == 18*second {
+			return fate{record.Refused, stranger, 80 * ms}
+		}
+		return waitFrom(14 * second)(t)
+	}
+	given := moved(heir, stranger, flip, "")
+	for _, test := range []struct {
+		name    string
+		fateAt  func(instant) fate
+		cut     record.Fault
+		history []record.Note
+		broken  bool
+	}{
+		{"it was cut off as it inherited", waitFrom(14 * second), deaf("instance-2"), given, false},
+		{"the flip was logged after the first packet", waitFrom(14 * second), deaf("instance-2"), moved(heir, stranger, flip+20*ms, ""), false},
+		{"no move names it", waitFrom(14 * second), deaf("instance-2"), nil, true},
+		{"another instance was cut off", waitFrom(14 * second), deaf("instance-3"), given, true},
+		{"it had the slot only later", waitFrom(14 * second), deaf("instance-2"), append(moved(stranger, heir, 22*second, ""), moved(heir, stranger, 23*second, "")...), true},
+		{"it came late, so packets went unanswered", waitFrom(15500 * ms), deaf("instance-2"), given, true},
+		{"it is off the path once it has given the slot away", slowLater, deaf("instance-2"), given, true},
+	} {
+		var want kinds
+		if test.broken {
+			want = kinds{LateHeir}
+		}
+		if got := judge(test.fateAt, []record.Fault{killed(10*second, "instance-0"), test.cut}, test.history); !slices.Equal(got, want) {
+			t.Errorf("%s: found %v, and not %v", test.name, got, want)
+		}
+	}
+}
