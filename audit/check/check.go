@@ -80,7 +80,7 @@ func (c *checker) checkPackets(notes []record.Note) {
 	for id := range c.passed {
 		c.passed[id] = union(c.passed[id])
 	}
-	c.time, c.links = newTimeline(c.faults, notes, c.passed), findLateLinks(notes)
+	c.time, c.links = newTimeline(c.faults, 2*c.options.Slack, notes, c.passed), findLateLinks(notes)
 	c.checkHistory(notes)
 	c.findDeaths(firstMoves(notes))
 	for id := range c.slots {

@@ -59,7 +59,11 @@ func outcome(number uint32, sent instant, f fate) record.Event {
 
 // follow records one flow, which sends through switch 0 every 50 ms.
 func follow(fateAt func(instant) fate, faults []record.Fault) *checker {
-	c := newChecker(tested, faults, Options{})
+	return followWith(Options{}, fateAt, faults)
+}
+
+func followWith(options Options, fateAt func(instant) fate, faults []record.Fault) *checker {
+	c := newChecker(tested, faults, options)
 	c.take(record.Event{What: record.Opened, Protocol: plan.TCP, Side: plan.Outside, Source: testedFlow, Destination: plan.VIP})
 	for number := range uint32(500) {
 		t := time.Duration(number) * 50 * time.Millisecond
@@ -120,6 +124,28 @@ func TestFaultsExcuseOnlyWhatTheDocumentsSay(t *testing.T) {
 	} {
 		if got := judge(test.fateAt, test.faults, test.notes); !slices.Equal(got, test.want) {
 			t.Errorf("%s: found %v, and not %v", test.name, got, test.want)
+		}
+	}
+}
+
+func TestAnHeirHasFiveSecondsFromWhenTheFaultHadSurelyBegun(t *testing.T) {
+	for _, kind := range []record.FaultKind{record.Kill, record.Freeze} {
+		for _, test := range []struct {
+			slack, heirAfter time.Duration
+			late             bool
+		}{
+			{0, 5050 * ms, false},
+			{0, 5100 * ms, true},
+			{300 * ms, 4850 * ms, false},
+			{300 * ms, 5350 * ms, false},
+			{300 * ms, 5400 * ms, true},
+		} {
+			// The flow's last unanswered packet is sent 50 ms before its first refusal.
+			c := followWith(Options{Slack: test.slack}, dies(10*second+test.heirAfter), []record.Fault{fault(kind, 9*second, "instance-0")})
+			c.checkPackets(nil)
+			if found := c.report.Broken; test.late != (found[LateHeir] > 0) || !test.late && len(found) > 0 {
+				t.Errorf("%s, %+v: found %v", kind, test, found)
+			}
 		}
 	}
 }

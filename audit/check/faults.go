@@ -36,13 +36,15 @@ type peril struct {
 	span
 	instance int
 	killed   bool
-	// since is when the last fault that could have caused it began.
+	// since is when the last fault that could have caused it had surely begun. An heir's time counts from then.
 	since instant
 }
 
 // A timeline says what the faults can excuse, and when. It knows nothing of slots.
 type timeline struct {
 	faults []record.Fault
+	// doubt is how long after its Begin a fault may truly have begun.
+	doubt time.Duration
 	// edges are the times at which anything that `when` is asked about can change.
 	edges []instant
 	// stalls is when some machine stood still.
@@ -69,8 +71,8 @@ type timeline struct {
 }
 
 // newTimeline takes `passed`: when the packets that came through each switch were sent.
-func newTimeline(faults []record.Fault, notes []record.Note, passed [plan.Switches]spans) *timeline {
-	t := &timeline{faults: faults, starved: map[string]spans{}}
+func newTimeline(faults []record.Fault, doubt time.Duration, notes []record.Note, passed [plan.Switches]spans) *timeline {
+	t := &timeline{faults: faults, doubt: doubt, starved: map[string]spans{}}
 	for _, f := range faults {
 		t.edges = append(t.edges, f.Begin, f.End)
 	}
@@ -223,16 +225,16 @@ func (t *timeline) traceInstance(instance int) {
 		return m.has(record.Freeze, name) || m.partedFromACoordinator(name, moment.harmed)
 	}).extended(mendsWithin))
 	for _, s := range t.killed(name) {
-		t.perils = append(t.perils, peril{s, instance, true, s.begin})
+		t.perils = append(t.perils, peril{s, instance, true, s.begin + t.doubt})
 	}
 	for _, s := range union(t.leaseless(name, moment.cut), t.blind) {
 		if s.length() < fencedAfter {
 			continue
 		}
-		p := peril{s, instance, false, s.begin}
+		p := peril{s, instance, false, s.begin + t.doubt}
 		for _, f := range t.faults {
 			if s.meets(at(f.Begin)) && (slices.Contains(f.Nodes, name) || slices.Contains(f.Others, name)) {
-				p.since = max(p.since, f.Begin)
+				p.since = max(p.since, f.Begin+t.doubt)
 			}
 		}
 		t.perils = append(t.perils, p)

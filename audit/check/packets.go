@@ -36,7 +36,7 @@ func (c *checker) checkLosses() {
 			c.report.excused["answered by a reset or an ICMP error"]++
 		} else if d := c.slots[f.slot].lateHeir(p); d != nil {
 			c.report.add(LateHeir, p.sent, "packet %d of flow %d %s through switch-%d got no answer, %s after instance-%d died and %s after its heir was due",
-				number, p.flow, f, p.switchID, p.sent-d.begin, d.instance, p.sent-d.due[p.switchID])
+				number, p.flow, f, p.switchID, p.sent-d.begin-c.options.Slack, d.instance, p.sent-d.due[p.switchID])
 		} else {
 			c.report.add(Lost, p.sent, "packet %d (flags %02x) of flow %d %s through switch-%d; its path was instances %v",
 				number, p.flags, p.flow, f, p.switchID, c.path(f.slot, int(p.switchID), at(p.sent)))
