@@ -89,3 +89,40 @@ func TestAnIdleFlowExpires(t *testing.T) {
 		}
 	}
 }
+
+func TestAResetThatPassedUnseenMayHaveClosedItsFlow(t *testing.T) {
+	const reset, fin = record.RST | record.ACK, record.FIN | record.ACK
+	mute := func(nodes ...string) record.Fault {
+		cut := fault(record.OneWay, 500*ms, nodes...)
+		cut.Others = []string{plan.ClientName}
+		return cut
+	}
+	for _, test := range []struct {
+		name          string
+		fault         record.Fault
+		first, second uint8
+		after         time.Duration
+		goesOn        bool
+		want          []Kind
+	}{
+		{"its copy finds no flow", mute("instance-0"), reset, reset, plan.PortHoldDown, false, nil},
+		{"its switch was behind the same cut", mute("instance-0", "switch-0"), reset, reset, plan.PortHoldDown, false, nil},
+		{"the flow was still held", mute("instance-0"), reset, reset, plan.PortHoldDown - 100*ms, false, []Kind{Lost}},
+		{"the flow was seen to go on", mute("instance-0"), reset, reset, plan.PortHoldDown, true, []Kind{Lost}},
+		{"it was lost before its owner", fault(record.Freeze, 500*ms, "switch-0"), reset, reset, plan.PortHoldDown, false, []Kind{Lost}},
+		{"it was no reset", mute("instance-0"), fin, reset, plan.PortHoldDown, false, []Kind{Lost}},
+		{"anything but a reset must be answered", mute("instance-0"), reset, record.ACK, plan.PortHoldDown, false, []Kind{Lost}},
+	} {
+		const sent = 10100 * ms
+		s := newScript(plan.TCP, test.fault)
+		s.send(9*second, record.Forth, record.ACK, passes(0), 0)
+		s.send(sent, record.Forth, test.first, fate{}, 0)
+		s.send(sent+test.after, record.Forth, test.second, fate{}, 0)
+		if test.goesOn {
+			s.send(15*second, record.Forth, record.ACK, passes(0), 0)
+		}
+		if s.checkPackets(nil); !slices.Equal(s.found(), test.want) {
+			t.Errorf("%s: found %v", test.name, s.found())
+		}
+	}
+}

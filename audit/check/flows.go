@@ -25,7 +25,9 @@ type flow struct {
 	// seen is when a packet last came out, even after the flow was over.
 	seen instant
 	// closed is when the latest FIN or reset that came out was sent.
-	closed      instant
+	closed instant
+	// resetUnseen is when a reset was sent that may have closed the flow where the client could not see it come out.
+	resetUnseen instant
 	established bool
 	// doubted: a late SYN has come out, and nothing of the client's since. An heir may have opened a flow for it.
 	doubted bool
@@ -68,6 +70,10 @@ func (f *flow) lifetime() time.Duration {
 
 func (f *flow) mayHaveExpired(now instant) bool {
 	return f.first != 0 && now >= f.refreshed+f.lifetime()
+}
+
+func (f *flow) mayHaveClosedUnseen(now instant) bool {
+	return f.resetUnseen != 0 && now >= f.resetUnseen+plan.PortHoldDown
 }
 
 func (f *flow) mustHaveExpired(now instant) bool {

@@ -25,6 +25,10 @@ func (c *checker) checkLosses() {
 		}
 		f, w := &c.flows[p.flow], way{p.flow, p.direction}
 		inside := c.inside(p, f)
+		// Nothing of the flow may have come out since, for that shows what became of it.
+		if p.flags&record.RST != 0 && f.resetUnseen == 0 && f.last <= inside.end && (c.ownerUnseen(f, inside) || c.time.blind.meets(inside)) {
+			f.resetUnseen = p.sent
+		}
 		inTime := func(answered instant) bool {
 			flight := span{p.sent, answered}
 			return inside.meets(at(answered)) || answered > p.sent && answered-c.heldOnLinks(f.slot, int(p.switchID), flight).within(flight) <= inside.end
@@ -64,14 +68,19 @@ func (c *checker) excuse(p *packet, f *flow, inside span) string {
 		return "its switch was down"
 	case slices.ContainsFunc(s.deaths, func(d death) bool { return inside.meets(span{d.begin, d.due[p.switchID]}) }):
 		return "its owner was dead, and no heir was due yet"
-	case slices.ContainsFunc(s.owners(inside), func(instance int) bool { return c.time.unseen[instance].meets(inside) }):
+	case c.ownerUnseen(f, inside):
 		return "its owner was cut off from the client"
-	case p.flags&(record.RST|record.TooBig) != 0 && (s.diedDuring(span{f.last, p.sent}) || f.mayHaveExpired(inside.end)):
+	case p.flags&(record.RST|record.TooBig) != 0 && (s.diedDuring(span{f.last, p.sent}) || f.mayHaveExpired(inside.end) || f.mayHaveClosedUnseen(inside.end)):
 		return "a reset or an ICMP error for a flow that is gone, which nobody may answer"
 	case c.time.blind.meets(inside):
 		return "not judged: the audit was blind"
 	}
 	return ""
+}
+
+// ownerUnseen says that the flow's owner may have sent a packet on, and the client not have got it.
+func (c *checker) ownerUnseen(f *flow, inside span) bool {
+	return slices.ContainsFunc(c.slots[f.slot].owners(inside), func(instance int) bool { return c.time.unseen[instance].meets(inside) })
 }
 
 // lateHeir is the death, if any, that a packet was lost to after its time was up.
