@@ -14,6 +14,9 @@ import (
 // A packet crosses its first link as it is sent, and its last as it arrives. A probe this near in time went with it.
 const probeNear = 4 * record.ProbeEvery
 
+// A switch spreads a backlog over "400 ms at most", from when the worker is back in touch.
+const backlogWithin = 400 * time.Millisecond
+
 const linkStallsShown = 3
 
 // lateProbes is when each late probe was held up on one link. They may overlap.
@@ -82,7 +85,7 @@ func (c *checker) heldOnLinks(slotID, switchID int, flight span) spans {
 func (c *checker) ownStalls() (own spans) {
 	var mending spans
 	for _, f := range c.faults {
-		mending = append(mending, span{f.End - 2*c.options.Slack, f.End + mendsWithin})
+		mending = append(mending, span{f.End - 2*c.options.Slack, f.End + mendsWithin + backlogWithin})
 	}
 	busy := union(c.running, mending)
 	for _, probes := range c.links {

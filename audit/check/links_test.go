@@ -116,6 +116,8 @@ func TestAStallThatTheTierMayHaveCausedIsNoPass(t *testing.T) {
 		{"it began to only later", 260 * ms, nil, operation(sent+100*ms, sent+300*ms), pass},
 		{"the packet was in time all the same", 40 * ms, nil, operation(sent-5*ms, sent+300*ms), pass},
 		{"another switch was sending its backlog", 260 * ms, []record.Fault{fault(record.Freeze, 900*ms, "switch-1")}, nil, tooLittle},
+		{"or the end of it, 850 ms after the mend", 260 * ms, []record.Fault{fault(record.Freeze, 150*ms, "switch-1")}, nil, tooLittle},
+		{"it had sent it, 950 ms after", 260 * ms, []record.Fault{fault(record.Freeze, 50*ms, "switch-1")}, nil, pass},
 	} {
 		c := follow(except(fate{record.Arrived, 0, test.delay}), test.faults)
 		c.checkPackets(append(late(tested.All(plan.Instance)[0].Host, tested.Client.Addr(), sent, test.delay), test.history...))
