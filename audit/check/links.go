@@ -98,6 +98,11 @@ func (c *checker) ownStalls() (own spans) {
 	return union(own)
 }
 
+// apartFrom is those of the waits that have no part in any of the stalls.
+func (waits spans) apartFrom(stalls spans) spans {
+	return slices.DeleteFunc(slices.Clone(waits), func(wait span) bool { return stalls.within(wait) > 0 })
+}
+
 // stalled is when any link was.
 func (links lateLinks) stalled() spans {
 	var all spans

@@ -85,6 +85,14 @@ func TestARefusalMayBeHeldUpOnALinkToo(t *testing.T) {
 	if got := judge(fateAt, faults, late(client, tested.All(plan.Switch)[1].Host, last, 255*ms)); !slices.Equal(got, []Kind{Lost}) {
 		t.Errorf("on another: found %v", got)
 	}
+	for mended, undecided := range map[instant]int{last - second: 0, last - 100*ms: 1} {
+		backlog := record.Fault{Begin: start + mended - 100*ms, End: start + mended, Kind: record.Freeze, Nodes: []string{"switch-1"}}
+		c := follow(fateAt, append(faults, backlog))
+		c.checkPackets(late(client, tested.All(plan.Switch)[0].Host, last, 255*ms))
+		if len(c.report.Broken) > 0 || c.report.undecided != undecided {
+			t.Errorf("%s after a mend: %d undecided, and found %v", last-mended, c.report.undecided, c.report.Broken)
+		}
+	}
 }
 
 func TestStalledLinksMakeARunProveTooLittle(t *testing.T) {

@@ -14,7 +14,7 @@ type way struct {
 
 // checkLosses wants, for each packet that never came out, an excuse or a refusal of its own.
 func (c *checker) checkLosses() {
-	answers := map[way][]instant{}
+	answers, ownStalls := map[way][]instant{}, c.ownStalls()
 	for _, r := range c.refusals {
 		answers[way{r.Flow, r.Direction}] = append(answers[way{r.Flow, r.Direction}], r.At)
 	}
@@ -29,13 +29,13 @@ func (c *checker) checkLosses() {
 		if p.flags&record.RST != 0 && f.resetUnseen == 0 && f.last <= inside.end && (c.ownerUnseen(f, inside) || c.time.blind.meets(inside)) {
 			f.resetUnseen = p.sent
 		}
-		inTime := func(answered instant) bool {
-			flight := span{p.sent, answered}
-			return inside.meets(at(answered)) || answered > p.sent && answered-c.heldOnLinks(f.slot, int(p.switchID), flight).within(flight) <= inside.end
-		}
+		inTime := func(answered instant) bool { return c.answeredInTime(p, inside, answered, nil) }
 		if excuse := c.excuse(p, f, inside); excuse != "" {
 			c.report.excused[excuse]++
 		} else if index := slices.IndexFunc(answers[w], inTime); index >= 0 && p.flags&record.TooBig == 0 {
+			if !c.answeredInTime(p, inside, answers[w][index], ownStalls) {
+				c.report.undecided++
+			}
 			answers[w] = answers[w][index+1:]
 			c.report.excused["answered by a reset or an ICMP error"]++
 		} else if d := c.slots[f.slot].lateHeir(p); d != nil {
@@ -46,6 +46,15 @@ func (c *checker) checkLosses() {
 				number, p.flags, p.flow, f, p.switchID, c.path(f.slot, int(p.switchID), at(p.sent)))
 		}
 	}
+}
+
+// answeredInTime takes the waits on a packet's links off the delay of its refusal, but for those in the `uncounted` stalls.
+func (c *checker) answeredInTime(p *packet, inside span, answered instant, uncounted spans) bool {
+	if answered <= inside.end {
+		return answered >= p.sent
+	}
+	flight := span{p.sent, answered}
+	return answered-c.heldOnLinks(c.flows[p.flow].slot, int(p.switchID), flight).apartFrom(uncounted).within(flight) <= inside.end
 }
 
 // inside is how long a packet may have been in the tier: a pause, and longer while its path or the machine stood still.
@@ -134,8 +143,7 @@ func (c *checker) checkDelays() {
 			if flight.length() > maxPause {
 				r.slowByStall++
 			}
-			held = slices.DeleteFunc(held, func(wait span) bool { return ownStalls.within(wait) > 0 })
-			if flight.length()-union(stalled, held).within(flight) > maxPause {
+			if flight.length()-union(stalled, held.apartFrom(ownStalls)).within(flight) > maxPause {
 				r.undecided++
 			}
 		}
