@@ -150,6 +150,26 @@ owner were both on that host. We infer that the reset closed the flow, and that 
 as in the run before, when links stalled for 2% of the time.
 In four minutes of probes just afterwards, with no Ferry running, links stalled for 11% of the time, and for up to 54 ms.
 
+## Mending the checker
+
+Findings B, C, D and F were the checker's. Each check was replaced afterwards, with a test that the old one fails. The verdicts stand.
+
+- **C.** A node may be on both sides of a cut. Only the word `others` leaves out the far side.
+- **B.** If a move's source is not whom the move before left the slot with, it is an heir. It counts as an owner during the silence before that move,
+  and at no other time. Counting every source would be simpler, but a source's faults would then excuse losses after it had released the slot.
+  A late heir is still caught, because the packets from before it inherited get no answer.
+- **D.** The five seconds count from the listed time plus the slack. The price is that with `--slack 300ms` an heir that took up to 5.6 s may pass,
+  so only runs on one machine hold the figure exactly. We thought of dating the fault by the first lost packet, but another fault may have lost that one.
+- **F.** A reset that was sent while its owner was cut off from the client, or the audit was blind, may have closed its flow. Its copies need no answer
+  once the hold-down is over, unless the flow was seen again. A reset that was lost at a switch closes nothing.
+
+Two rules became stricter. A refusal that is in time only by a stall that the tier may have caused now makes a run prove too little, as a packet
+does. And a stall may be the tier's for 900 ms after a mend, not 500: half a second to get back in touch, and 400 ms for the backlog.
+
+Of B and C we had kept 18 s of packets. The old checker finds their late heirs and pauses there, and the new one does not. Both find the same late
+heirs in the two cases of A. The packets of D and F were not kept, so those rest on the documents and on made-up records, and F's cause is still an inference.
+Three whole records, two that pass and one that fails, give the same reports as before, with the NAT logs left out.
+
 ## Every earlier run
 
 The numbered defects, and the table's columns, are those of [the audit](../docs/audit.md#defects-found). All runs had fresh seeds.
