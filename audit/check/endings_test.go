@@ -93,10 +93,12 @@ func TestAnIdleFlowExpires(t *testing.T) {
 func TestAResetThatPassedUnseenMayHaveClosedItsFlow(t *testing.T) {
 	const reset, fin = record.RST | record.ACK, record.FIN | record.ACK
 	mute := func(nodes ...string) record.Fault {
-		cut := fault(record.OneWay, 500*ms, nodes...)
+		cut := fault(record.OneWay, second, nodes...)
 		cut.Others = []string{plan.ClientName}
 		return cut
 	}
+	parted, deaf := mute("instance-0", "switch-0"), mute("instance-0", "switch-0")
+	parted.Kind, deaf.Nodes, deaf.Others = record.Partition, deaf.Others, deaf.Nodes
 	for _, test := range []struct {
 		name          string
 		fault         record.Fault
@@ -110,6 +112,8 @@ func TestAResetThatPassedUnseenMayHaveClosedItsFlow(t *testing.T) {
 		{"the flow was still held", mute("instance-0"), reset, reset, plan.PortHoldDown - 100*ms, false, []Kind{Lost}},
 		{"the flow was seen to go on", mute("instance-0"), reset, reset, plan.PortHoldDown, true, []Kind{Lost}},
 		{"it was lost before its owner", fault(record.Freeze, 500*ms, "switch-0"), reset, reset, plan.PortHoldDown, false, []Kind{Lost}},
+		{"or at a partition of both", parted, reset, reset, plan.PortHoldDown, false, []Kind{Lost}},
+		{"or at a cut that let nothing in", deaf, reset, reset, plan.PortHoldDown, false, []Kind{Lost}},
 		{"it was no reset", mute("instance-0"), fin, reset, plan.PortHoldDown, false, []Kind{Lost}},
 		{"anything but a reset must be answered", mute("instance-0"), reset, record.ACK, plan.PortHoldDown, false, []Kind{Lost}},
 	} {

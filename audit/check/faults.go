@@ -142,6 +142,16 @@ func (t *timeline) killed(node string) spans {
 	return t.when(func(m moment, _ instant) bool { return m.has(record.Kill, node) })
 }
 
+// shutOut says that a packet surely never reached its switch, which was dead or could not hear the client.
+func (t *timeline) shutOut(switchID int, sent instant) bool {
+	name := plan.Name(plan.Switch, switchID)
+	return slices.ContainsFunc(t.faults, func(f record.Fault) bool {
+		m, surely := moment{f}, span{f.Begin + t.doubt + maxPause, f.End - t.doubt - mendsWithin}
+		deaf := f.Kind == record.OneWay && slices.Contains(f.Nodes, plan.ClientName) && slices.Contains(f.Others, name)
+		return surely.meets(at(sent)) && (deaf || m.has(record.Kill, name) || m.link(name, plan.ClientName, record.Partition))
+	})
+}
+
 // outOfTouch is when a node may not be following the leader, because it misses some coordinator or lately did.
 func (t *timeline) outOfTouch(node string) spans {
 	return t.when(func(m moment, _ instant) bool { return m.partedFromACoordinator(node, moment.misses) }).extended(electionWithin)

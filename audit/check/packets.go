@@ -26,7 +26,7 @@ func (c *checker) checkLosses() {
 		f, w := &c.flows[p.flow], way{p.flow, p.direction}
 		inside := c.inside(p, f)
 		// Nothing of the flow may have come out since, for that shows what became of it.
-		if p.flags&record.RST != 0 && f.resetUnseen == 0 && f.last <= inside.end && (c.ownerUnseen(f, inside) || c.time.blind.meets(inside)) {
+		if p.flags&record.RST != 0 && f.resetUnseen == 0 && f.last <= inside.end && c.mayHavePassedUnseen(p, f, inside) {
 			f.resetUnseen = p.sent
 		}
 		inTime := func(answered instant) bool { return c.answeredInTime(p, inside, answered, nil) }
@@ -90,6 +90,10 @@ func (c *checker) excuse(p *packet, f *flow, inside span) string {
 // ownerUnseen says that the flow's owner may have sent a packet on, and the client not have got it.
 func (c *checker) ownerUnseen(f *flow, inside span) bool {
 	return slices.ContainsFunc(c.slots[f.slot].owners(inside), func(instance int) bool { return c.time.unseen[instance].meets(inside) })
+}
+
+func (c *checker) mayHavePassedUnseen(p *packet, f *flow, inside span) bool {
+	return (c.ownerUnseen(f, inside) || c.time.blind.meets(inside)) && !c.time.shutOut(int(p.switchID), p.sent)
 }
 
 // lateHeir is the death, if any, that a packet was lost to after its time was up.
