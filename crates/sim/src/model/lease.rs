@@ -54,7 +54,9 @@ pub struct World {
     by_leader: Renewal,
     /// Sorted, since they are alike.
     switches: [Switch; SWITCHES],
-    /// The leader's wait since its election, or its own last renewal.
+    /// What is left of a lease since the last write landed. No successor can have seen that head sooner.
+    since_write: u8,
+    /// The leader's wait since it saw the head that it replaced, or since its own last renewal.
     office_wait: u8,
     /// Its wait since the earliest time at which it knows that the log had the fence.
     fence_wait: Option<u8>,
@@ -160,7 +162,10 @@ impl Leases {
                 write.get_or_insert(Write { request: *request, landed: false });
             }
             // Only the current leader's write finds the head that it expects.
-            Action::LandWrite => world.leaders[0].write.as_mut()?.landed = true,
+            Action::LandWrite => {
+                world.leaders[0].write.as_mut()?.landed = true;
+                world.since_write = LEASE_TICKS;
+            }
             Action::HearOfWrite(leader) => {
                 let Leader { knows_fence, request, ref mut write } = world.leaders[leader];
                 let write = write.take_if(|write| write.landed)?;
@@ -207,7 +212,8 @@ impl Leases {
     fn elect(&self, world: &mut World) {
         let successor = Leader { knows_fence: world.fenced, ..Leader::default() };
         world.leaders = [successor, world.leaders[0]];
-        world.office_wait = if self.has(Flaw::LeaderForgetsPredecessor) { 0 } else { LEASE_TICKS };
+        world.office_wait = if self.has(Flaw::LeaderForgetsPredecessor) { 0 } else { world.since_write };
+        world.since_write = LEASE_TICKS;
     }
 
     fn report(&self, world: &mut World, switch: usize) -> Option<()> {
@@ -253,7 +259,7 @@ impl Leases {
             in_flight.take_if(|left| left <= arrived && !self.has(Flaw::CountFromAnswer));
         }
         if self.grantors == Grantors::Switches {
-            (world.leaders, world.office_wait, world.fence_wait) = Default::default();
+            (world.leaders, world.since_write, world.office_wait, world.fence_wait) = Default::default();
             world.switches.iter_mut().for_each(|switch| switch.since_fence = 0);
         }
         world.switches.sort();
@@ -292,7 +298,7 @@ impl World {
         for Switch { since_fence, since_renewal, wait, .. } in &mut self.switches {
             wait.iter_mut().chain([since_fence, since_renewal]).for_each(tick);
         }
-        self.fence_wait.iter_mut().chain([&mut self.office_wait]).for_each(tick);
+        self.fence_wait.iter_mut().chain([&mut self.office_wait, &mut self.since_write]).for_each(tick);
     }
 }
 
