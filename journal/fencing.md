@@ -85,3 +85,11 @@ The documents allowed this, so the checker could have been told to excuse it. Bu
 about to fence. Sparing a worker because a source has just heard it would mend only this case, and not one that stays cut off from everyone else.
 So the leader now plans and grants no move to a worker that it suspects. Suspicion must last 0.75 s before a fence, which is longer than a
 granted move stays open. We ask that the leader has lost touch as well: in a tier of two switches, one that hears no worker makes suspects of them all.
+
+## A leader that dies just before the fence
+
+A new leader used to wait 2.2 s from its election, for whatever its predecessor had renewed. If that one died just before it would have fenced a
+dead owner, the waits added up: 2 s of silence, 0.85 s to take over, and 2.2 s. The auditor aimed eight runs at this, and heirs came after as much as
+5.05 s. But a leader renews only what was asked before a write of its own, and the election proves that the head which it replaced was the last such
+write. So the wait now counts from when the new leader first saw that head, and the time to take over is not added. In the simulator, heirs
+serve within 4.4 s wherever the leader's death falls. The model has the new rule too.

@@ -68,3 +68,14 @@ These tests kill processes and do not drop unsynced writes, so for a true power 
   nothing, so one failover in nine sat out the whole 2 s. It now keeps asking.
 - That client was to use `etcd-client`, whose build needs `protoc` on the machine. Two calls did not justify that, so
   `crates/node/src/log/rpc.rs` states their fields for `tonic`.
+
+## Two that copied from a leader with no followers
+
+The [audit](../docs/audit.md) twice found the log down for 5.5 s after all three members were back. Two had been killed while the
+third was frozen. It woke believing that it led, each of the two saw the other about to vote, and so both chose to copy from it.
+That took 3 s to fail, and the next look for a leader took 2 s more. The audit had shown us this before, and we had put it down to a slow start.
+
+Shorter timeouts would only have shortened it, and would starve a log with long round trips. Killing a copy that cannot finish would leave
+a moment in which nobody knows what the disk holds. So a member now stays *stopped* until a linearizable read shows that the other two have a
+quorum, and gives that read up if they come to stand otherwise. The rules of safety are as they were. In `a_majority_returns_as_the_third_wakes`,
+the first write after the thaw took 5.5 s in 2 of 15 trials. It now took 0.38 s at most in 96.

@@ -26,3 +26,8 @@ trimming has a thread of its own. A packet can still wait for the allocator's lo
 
 **Workers** were left alone. What they hold is bounded by the move buffer, and the audit then found them flat, though [they crept
 too](instance-memory.md). A drained worker's heap keeps the room of its flows, which the next fill uses.
+
+**Coordinators** crept as well, once the audit had twelve slow readers on each: one went from 21 to 24 MiB in 13 minutes. We took it for
+glibc's heap again, since each answer of `history` is a large block, but did not profile it. A coordinator now keeps large blocks out of the heap, and
+trims it every 3 s. In two audits side by side with that seed, the three longest lives ended at 17.3 to 18.2 MiB with this, and at 18.6 to 20.1
+without. Those lives were of only 3 to 4 minutes. In the 30-minute audits that followed, no coordinator grew.
