@@ -52,7 +52,7 @@ at the other.
 | `lineages` | 3 | 2 | 1 | | | 2 | 718,162 |
 | `lapses_and_restarts` | 2 | 2 | | | | 2, late output, a restart | 70,636 |
 | `mixed` | 2 | 1 | 1 | 1 | 1 | 1 + 1 | 2,453,273 |
-| `leases_end_before_expiry` | 1 | | 1 | any | | three switches; the leaders' renewals, then the switches' | 57,756 and 68,989 |
+| `leases_end_before_expiry` | 1 | | 1 | any | | three switches; the leaders' renewals, then the switches' | 113,091 and 68,989 |
 | `more_retries` | 3 | 4 | | | 1 | | 3,633,341 |
 | `more_fences` | 3 | 3 | 2 | | 1 | | 6,677,393 |
 | `more_elections` | 3 | 2 | 2 | 2 | | | 22,418,862 |
