@@ -113,29 +113,46 @@ which needs no common clock. The client's own probes tell each host how far its 
 The probes saw 266 ms, and the longest delay that was left was 31 ms. With their notes taken out of the record, it had 26,519 pauses, and 115
 resets so late that their packets counted as lost.
 
-## The last runs
+## The runs at ba92dea
 
-These are the [failures at ba92dea](../docs/audit.md#the-runs-that-failed). Where we judged a record again with a truer list of faults, that was only to
-find the cause. The checker was not changed.
+Six of twelve passed. The columns are those of [the audit](../docs/audit.md#runs), and the verdicts those of that commit's checker.
+
+| where | seed | minutes | operations | faults | packets | stalled | longest delay | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| one machine | 123767 | 30 | 1,456 | 617 | 18.7 M | 0.9% | 20 ms | pass |
+| one machine | 139635 | 30 | 1,425 | 617 | 18.7 M | 1.4% | 21 ms | pass |
+| one machine | 185537 | 30 | 1,502 | 607 | 18.5 M | 0.9% | 388 ms | **fail**: A, B |
+| one machine | 188050 | 30 | 1,459 | 614 | 18.6 M | 1.9% | 20 ms | **fail**: A |
+| one machine | 304235 | 30 | 1,435 | 622 | 18.7 M | 0.9% | 1,196 ms | **fail**: C |
+| one machine | 521239 | 30 | 1,494 | 616 | 18.7 M | 1.0% | 21 ms | pass |
+| at the release | 678090 | 30 | 1,167 | 637 | 18.4 M | 1.7% | 21 ms | pass |
+| at the release | 358627 | 15 | 553 | 239 | 9.0 M | 1.3% | 19 ms | pass |
+| at the leader | 895466 | 12 | 564 | 200 | 7.5 M | 1.1% | 10 ms | pass |
+| five machines | 110937 | 9 | 411 | 80 | 5.6 M | 5.7% | 34 ms | **fail**: D |
+| five machines | 199843 | 9 | 360 | 81 | 5.6 M | 20.8% | 35 ms | proves too little: G |
+| five machines | 448880 | 9 | 406 | 80 | 5.6 M | 4.9% | 43 ms | **fail**: E, F |
+
+A was Ferry's (defect 6). B, C, D and F were the checker's, E the list of faults', and G the machine's. Where we judged a record again with a truer
+list of faults, that was only to find the cause.
 
 **A. The log came back slowly** (seeds 185537 and 188050). In both, two members were killed while the third was frozen, and all came back together
 under 2 s later. Both chose to copy the log from the one that woke, which could not commit alone. They gave up after 3.2 s, and 2.1 s later one of them
 chose to resume from its own disk. So the log was down for 5.5 s with all its members up, and an instance that died meanwhile had no heirs.
 They came 8.4 s after the kill in one run. In the other the coordinators were then cut off for 4 s, and they came after 9.7.
 
-**B. An heir that nobody saw** (185537). Instance 0 inherited 4.45 s after the owner's fault, and was cut off from the switches at most 18 ms later.
-`history` shows the slot moving from it to instance 2 after another 1.4 s, which is when the packets came out. The checker learns of owners from
+**B. An heir that nobody saw** (185537: a late heir, and 9 packets up to 388 ms late). Instance 0 inherited 4.45 s after the owner's fault, and was cut off from the switches at most 18 ms later.
+`history` shows the slot moving from it to instance 2 after another 1.4 s, which is when the packets came out. The checker learned of owners from
 packets and from the destinations of moves, and not from their sources.
 
-**C. A cut that was read as none** (304235). The fault was listed as from all five instances to instance 1. In reading a list, the checker drops
-from the second side any node that is on the first, which left none. Slots had just been released to instance 1 and two members of the log were
+**C. A cut that was read as none** (304235: 595 packets up to 1.2 s late, and 2 lost). The fault was listed as from all five instances to instance 1. In reading a list, the checker dropped
+from the second side any node that was on the first, which left none. Slots had just been released to instance 1 and two members of the log were
 dead, so their packets waited 1.2 s for the flip. With instance 1 taken off the first side, the record passes.
 
-**D. Slack** (110937). The last packet passed at 26.17 s, and the heirs served at 31.01. The cut was listed at 26.2, and so taken to begin at 25.9. With
+**D. Slack** (110937: a late heir, for 13 packets). The last packet passed at 26.17 s, and the heirs served at 31.01. The cut was listed at 26.2, and so taken to begin at 25.9. With
 that start put right, the record passes.
 
 The heirs were that near to being late because the leader was frozen 1.6 s into the cut. A fence takes up to 2 s, a takeover about 0.85, and a new leader
-waits 2.2 from its election. So we killed an owner with `ferry run`, and then the leader, once for each of these gaps:
+then waited 2.2 from its election (defect 17). So we killed an owner with `ferry run`, and then the leader, once for each of these gaps:
 
 | the leader died after, s | 1.5 | 1.7 | 1.8 | 1.85 | 1.9 | 1.95 | 2.0 | 2.1 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -169,6 +186,30 @@ does. And a stall may be the tier's for 900 ms after a mend, not 500: half a sec
 Of B and C we had kept 18 s of packets. The old checker finds their late heirs and pauses there, and the new one does not. Both find the same late
 heirs in the two cases of A. The packets of D and F were not kept, so those rest on the documents and on made-up records, and F's cause is still an inference.
 Three whole records, two that pass and one that fails, give the same reports as before, with the NAT logs left out.
+
+**A second look**, by someone who had written none of this and had seen no new result. The old checker fails each of the six new tests.
+Of eight late heirs, pauses and losses that we planted round an heir that sent nothing, none got through. Of five lost resets, three did: where the first
+reset's switch was dead or could not hear the client, and its owner was cut off from the client too. Such a reset never went in, so ca1726e lets it close nothing.
+In one run of d8808e3 with `--slack`, the later deadline also made the checker count 1,577 deaths of slots in place of 1,567. The run passes either way.
+
+## A death that the checker missed
+
+Seed 427666, at d8808e3. The times are seconds, and the slot is 61.
+
+| | |
+| --- | --- |
+| 7.39 to 9.64 | Instance 1 can hear nobody. Its worker 1.1 has the slot. |
+| 9.82 | The slot's last packet from 1.1, which is fenced by 9.86. Worker 1.0 survives. |
+| 11.84 | Worker 0.1 inherits the slot, 4.45 s after the cut began. It is moved on at once, and the first refusal comes at 11.88. |
+| 12.29 | A `scale` moves it to 1.0. |
+| 13.56 to 14.21 | None of its packets comes out. At 13.80 it is moved from 1.0 to 0.1. |
+
+For a cut, the checker takes the *last* gap of 200 ms or more before the heirs are due as the wait for an heir. Here that was the one at 13.56. A slot that flips
+away from the struck instance in its silence has escaped, so it counted no death, and called the dead flows lost and wrongly reset. The other 30 slots of 1.1 were
+judged rightly. A scratch copy that was told the gap from 9.82 to 11.88, for this slot and this cut alone, finds nothing in the whole record.
+
+The same rule errs the other way too: a quiet slot's death may be taken to last until a later gap, and so excuse a reset in those few seconds. We did not count how often.
+The rule was left as it is, since we had seen the result.
 
 ## Every earlier run
 
