@@ -209,7 +209,29 @@ away from the struck instance in its silence has escaped, so it counted no death
 judged rightly. A scratch copy that was told the gap from 9.82 to 11.88, for this slot and this cut alone, finds nothing in the whole record.
 
 The same rule errs the other way too: a quiet slot's death may be taken to last until a later gap, and so excuse a reset in those few seconds. We did not count how often.
-The rule was left as it is, since we had seen the result.
+The run's verdict stands.
+
+### The wait for an heir
+
+Someone else then replaced the rule. Taking the *first* gap would be wrong too: here the owner served again, from 9.63 to 9.82, before it was fenced.
+The wait is now the last gap of 200 ms or more before an heir was seen, with three conditions.
+
+- The struck instance may have had the slot in that gap, and the slot did not escape in it. An escape also shows that its owner's idle gap before was no death.
+- It ends no sooner than 2.2 s after the last renewal that the owner is sure to have had. Only kills were held to that before.
+- An heir is *seen* when another instance serves, or when a live flow is refused that the struck instance served from a lease before the fault on. A later gap
+  then counts only if the slot is back with that instance while the fault lasts.
+
+On the 45 s of packets that were kept, less the flows that opened before them, the old rule fails and the new one passes. It finds 31 deaths in that cut, and the heirs' logs
+say that they inherited 31. Three whole records keep their verdicts, and the one that fails has the same counts of broken promises.
+
+| verdict | deaths before | after | slots inherited, by the logs | deaths that now end sooner |
+| --- | --- | --- | --- | --- |
+| pass | 1,127 | 1,073 | 1,055 | 412 |
+| pass | 1,284 | 1,213 | 1,192 | 445 |
+| fail | 5,344 | 5,296 | 5,105 | 1,674 |
+
+None was added, and none ends later. Those that went were gaps in which the struck instance no longer had the slot, or that ended too soon for an heir.
+If the heir is on the struck instance and has yet to refuse a recent flow, a later idle gap can still be taken for the wait.
 
 ## Every earlier run
 

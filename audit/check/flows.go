@@ -114,6 +114,9 @@ func (c *checker) takeRefusal(e record.Event, worker int) {
 	if !f.mustHaveExpired(e.At) {
 		c.slots[f.slot].refusals = append(c.slots[f.slot].refusals, at(e.At))
 	}
+	if f.first != 0 && !f.over && !f.mayHaveExpired(e.At) {
+		c.slots[f.slot].forgotten = append(c.slots[f.slot].forgotten, span{f.last, e.At})
+	}
 	c.refusals = append(c.refusals, ending{e, *f})
 	f.over = true
 }

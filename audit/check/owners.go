@@ -50,6 +50,8 @@ type slot struct {
 	heirs []turn
 	// refusals is when the slot reset or refused something.
 	refusals spans
+	// forgotten has, for each live flow that was refused, the time from its last packet to the refusal.
+	forgotten []span
 }
 
 func instanceOf(worker int) int { return worker / plan.WorkerStride }
@@ -103,19 +105,23 @@ func (s *slot) owners(during span) (instances []int) {
 	return slices.Compact(instances)
 }
 
-// silence is the last time in the span at which the slot fell silent in a way that fits.
-func (s *slot) silence(during span, fits func(gap span) bool) (gap span, found bool) {
+// A silence is the time between two turns, and the workers on either side of it.
+type silence struct {
+	span
+	last, next int
+}
+
+// silences is those that meet the span. One that never ends has the same worker on both sides.
+func (s *slot) silences(during span) (list []silence) {
 	turns, wider := s.around(during)
 	for i, turn := range turns {
-		next := wider.end
+		gap := silence{span{turn.end, wider.end}, turn.worker, turn.worker}
 		if i+1 < len(turns) {
-			next = turns[i+1].begin
+			gap.end, gap.next = turns[i+1].begin, turns[i+1].worker
 		}
-		if fits(span{turn.end, next}) {
-			gap, found = span{turn.end, next}, true
-		}
+		list = append(list, gap)
 	}
-	return gap, found
+	return list
 }
 
 // findTaken marks the rollbacks whose destination may have died owning the slot, before it sent anything. Both parties
@@ -149,6 +155,40 @@ func (c *checker) escaped(s *slot, p peril, gap span, firstMoved map[tier.Party]
 	return false
 }
 
+// heirSeen says that an heir had shown itself between a silence and t: another instance served, or the struck one no
+// longer knew a flow. Only a flow that it had just served counts, for it may be an heir itself, and be refusing older ones.
+func (s *slot) heirSeen(p peril, wait silence, t instant) bool {
+	return instanceOf(wait.next) != p.instance || slices.ContainsFunc(s.forgotten, func(flow span) bool {
+		if flow.begin < p.begin-plan.Lease || flow.end < wait.end || flow.end > t {
+			return false
+		}
+		turns, _ := s.around(at(flow.begin))
+		return instanceOf(turns[0].worker) == p.instance
+	})
+}
+
+// waitForHeir is the silence in which a slot died, if it did. A quiet slot has many that fit, and its owner may serve
+// between them until it is fenced. So it is the last that the struck instance had a part in, before an heir was seen.
+func (c *checker) waitForHeir(s *slot, p peril, during span, fits func(gap span) bool, firstMoved map[tier.Party]instant) (wait silence, found bool) {
+	for _, gap := range s.silences(during) {
+		if !fits(gap.span) || !slices.Contains(s.owners(gap.span), p.instance) {
+			continue
+		}
+		inherited := found && s.heirSeen(p, wait, gap.begin)
+		// Only while the peril lasts can a slot that came back to the instance die again.
+		if inherited && gap.begin > p.end {
+			break
+		}
+		if !c.escaped(s, p, gap.span, firstMoved) {
+			wait, found = gap, true
+		} else if !inherited && wait.last == wait.next && wait.next == gap.last {
+			// The life that was struck gave the slot away, so it had only been idle before.
+			found = false
+		}
+	}
+	return wait, found
+}
+
 // findDeaths decides which slots died in each peril: those that its instance held, and that then waited for an heir.
 func (c *checker) findDeaths(firstMoved map[tier.Party]instant) {
 	for id := range c.slots {
@@ -166,16 +206,19 @@ func (c *checker) findDeaths(firstMoved map[tier.Party]instant) {
 			silent = span{p.begin, held.end + maxPause}
 		}
 		awaitsHeir := func(gap span) bool {
+			if !p.killed {
+				return gap.length() >= leastSilence && gap.end >= c.time.earliestHeir(p.instance, p.begin, p.begin)
+			}
 			// A kill was no sooner than the slot's last packet, which says more than a time with slack in it.
 			killed, restarted := max(p.begin, gap.begin-maxPause), p.end-2*c.options.Slack
-			return gap.length() >= leastSilence && (!p.killed || gap.end >= c.time.earliestHeir(p.instance, killed, restarted))
+			return gap.length() >= leastSilence && gap.end >= c.time.earliestHeir(p.instance, killed, restarted)
 		}
 		for id := range c.slots {
 			s := &c.slots[id]
-			gap, found := s.silence(silent, awaitsHeir)
+			gap, found := c.waitForHeir(s, p, silent, awaitsHeir, firstMoved)
 			// Short of a kill and a whole lease of silence, the slot may have lived. Its heir would have refused something.
 			inherited := p.killed && gap.length() >= plan.Lease || s.refusals.meets(span{p.begin, silent.end + plan.UDPTimeout})
-			if found && inherited && slices.Contains(s.owners(held), p.instance) && !c.escaped(s, p, gap, firstMoved) {
+			if found && inherited && slices.Contains(s.owners(held), p.instance) {
 				d.over = gap.end
 				s.deaths = append(s.deaths, d)
 				c.report.slotDeaths++

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"testing"
 
@@ -46,6 +48,8 @@ func TestAnHeirWaitsOutTheLastRenewalThatAKilledOwnerIsSureToHaveHad(t *testing.
 		{"another had been cut off", dies(11700 * ms), faults{kill, cut(record.Partition, "instance-1", plan.Coordinator, plan.Switch)}, nil, false},
 		{"it had been back for a second", dies(11700 * ms), faults{kill, longAgo}, nil, false},
 		{"it served on a lease until the kill", dies(10100 * ms), faults{kill, forLong}, nil, false},
+		{"a frozen owner's last renewal counts too", dies(11750 * ms), faults{fault(record.Freeze, 3*second, "instance-0")}, nil, true},
+		{"and its heir may be no sooner", dies(11700 * ms), faults{fault(record.Freeze, 3*second, "instance-0")}, nil, false},
 		{"a short silence with no refusal is no death", unrefused(11750 * ms), faults{brief}, nil, false},
 		{"a whole lease of it is", unrefused(12 * second), faults{kill}, nil, true},
 	} {
@@ -132,6 +136,64 @@ func TestAnHeirThatSentNothingIsOnThePathIfAMoveNamesIt(t *testing.T) {
 		}
 		if got := judge(test.fateAt, []record.Fault{killed(10*second, "instance-0"), test.cut}, test.history); !slices.Equal(got, want) {
 			t.Errorf("%s: found %v, and not %v", test.name, got, want)
+		}
+	}
+}
+
+func TestAQuietSlotDiesInItsWaitForAnHeirAndInNoOtherSilence(t *testing.T) {
+	type kinds = []Kind
+	// A step is one packet of a flow. The slot is idle between steps.
+	type step struct {
+		at   instant
+		flow uint32
+		fate fate
+	}
+	// Instance 0 is frozen from 10 s to 12.25 s. It serves flow 0 once more, which is then reset if there is an heir.
+	served := []step{{9900 * ms, 0, passes(0)}, {12300 * ms, 0, passes(0)}}
+	inherits := func(worker int) []step {
+		return []step{{13 * second, 0, refuses(worker)}, {13050 * ms, 1, passes(worker)}}
+	}
+	then := func(steps []step, more ...step) []step { return slices.Concat(steps, more) }
+	leaves := func(source int) []record.Note { return moved(source, stranger, 14*second, "") }
+	returns := slices.Concat(moved(heir, sibling, 13100*ms, ""), leaves(sibling))
+	returned := then(inherits(heir), step{13150 * ms, 1, passes(sibling)})
+	for _, test := range []struct {
+		name    string
+		steps   []step
+		history []record.Note
+		want    kinds
+	}{
+		{"it comes back to the instance, and leaves while idle", then(returned, step{14500 * ms, 1, passes(stranger)}), returns, nil},
+		{"that move may end no flow", then(returned, step{14500 * ms, 1, refuses(stranger)}), returns, kinds{WronglyReset}},
+		{"nor may the instance, once it is back", then(returned, step{13500 * ms, 1, refuses(sibling)}), returns, kinds{WronglyReset}},
+		{"the heir keeps its own flow", then(inherits(heir), step{14500 * ms, 1, passes(heir)}), nil, nil},
+		{"it resets it after an idle moment", then(inherits(heir), step{14500 * ms, 1, refuses(heir)}), nil, kinds{WronglyReset}},
+		{"the next life is the heir", then(inherits(0), step{14500 * ms, 1, passes(0)}), nil, nil},
+		{"and resets its own flow", then(inherits(0), step{14500 * ms, 1, refuses(0)}), nil, kinds{WronglyReset}},
+		{"the other worker is the heir, and gives it away", then(inherits(sibling), step{14500 * ms, 1, passes(stranger)}), leaves(sibling), nil},
+		{"the owner is idle again before its fence", then([]step{{12600 * ms, 0, passes(0)}}, inherits(heir)...), nil, nil},
+		{"the owner lives, and gives it away", []step{{14500 * ms, 0, passes(stranger)}}, leaves(0), nil},
+		{"so its silences end no flow", []step{{9950 * ms, 1, passes(0)}, {14500 * ms, 1, refuses(stranger)}}, leaves(0), kinds{WronglyReset}},
+	} {
+		c := newChecker(tested, []record.Fault{fault(record.Freeze, 2250*ms, "instance-0")}, Options{})
+		steps := then(served, test.steps...)
+		slices.SortFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+		// From the last step on, a third flow keeps the slot busy.
+		for last := steps[len(steps)-1]; last.at < 16*second; last.at += 50 * ms {
+			steps = append(steps, step{last.at + ms, 2, passes(last.fate.worker)})
+		}
+		for number, s := range steps {
+			for int(s.flow) >= len(c.flows) {
+				c.take(record.Event{What: record.Opened, Protocol: plan.TCP, Side: plan.Outside, Source: testedFlow, Destination: plan.VIP})
+			}
+			c.take(record.Event{What: record.Sent, At: start + s.at, Flow: s.flow, Flags: record.ACK})
+			e := outcome(uint32(number), s.at, s.fate)
+			e.Flow = s.flow
+			c.take(e)
+		}
+		c.checkPackets(slices.Concat(moved(heir, sibling, second, ""), moved(sibling, 0, 2*second, ""), test.history))
+		if got := slices.Sorted(maps.Keys(c.report.Broken)); !slices.Equal(got, test.want) {
+			t.Errorf("%s: found %v, and not %v", test.name, got, test.want)
 		}
 	}
 }
