@@ -233,6 +233,14 @@ say that they inherited 31. Three whole records keep their verdicts, and the one
 None was added, and none ends later. Those that went were gaps in which the struck instance no longer had the slot, or that ended too soon for an heir.
 If the heir is on the struck instance and has yet to refuse a recent flow, a later idle gap can still be taken for the wait.
 
+**A second look**, by someone who had written none of this and had seen no new result. The new rule can excuse more than the old in one way only: the old
+denied a death if the slot escaped in its last gap, and the new may find one in an earlier gap. We planted four defects there, each in a slot whose owner outlived a freeze:
+a reset by the owner, a reset after a move by way of its other worker, a loss, and a second owner. The old rule caught all four, and the new one none.
+So an escape now also undoes an earlier wait if the log has no room for an heir: every move since the fault began is from the very life that the move before
+had left the slot with. That catches the four. The 45 s still pass, and the three whole records give the same reports, but for one death fewer in the first.
+
+Neither rule catches a living owner that resets a flow just after a fault that could have fenced it, if the slot does not then escape. From outside that looks like its next life.
+
 ## Every earlier run
 
 The numbered defects, and the table's columns, are those of [the audit](../docs/audit.md#defects-found). All runs had fresh seeds.

@@ -167,6 +167,17 @@ func (s *slot) heirSeen(p peril, wait silence, t instant) bool {
 	})
 }
 
+// handedOn says that each of the slot's moves in the span was from the very life that the move before had left it with.
+// The log then has no room for an heir before the last of them.
+func (s *slot) handedOn(during span) bool {
+	for i := s.firstRelease(during.begin); i < s.firstRelease(during.end); i++ {
+		if i == 0 || s.releases[i].Source != s.releases[i-1].leftWith() {
+			return false
+		}
+	}
+	return true
+}
+
 // waitForHeir is the silence in which a slot died, if it did. A quiet slot has many that fit, and its owner may serve
 // between them until it is fenced. So it is the last that the struck instance had a part in, before an heir was seen.
 func (c *checker) waitForHeir(s *slot, p peril, during span, fits func(gap span) bool, firstMoved map[tier.Party]instant) (wait silence, found bool) {
@@ -175,15 +186,13 @@ func (c *checker) waitForHeir(s *slot, p peril, during span, fits func(gap span)
 			continue
 		}
 		inherited := found && s.heirSeen(p, wait, gap.begin)
-		// Only while the peril lasts can a slot that came back to the instance die again.
-		if inherited && gap.begin > p.end {
-			break
-		}
-		if !c.escaped(s, p, gap.span, firstMoved) {
+		if c.escaped(s, p, gap.span, firstMoved) {
+			// If the life that was struck gave the slot away, or no heir ever had it, it had only been idle before.
+			sameLife := !inherited && wait.last == wait.next && wait.next == gap.last
+			found = found && !sameLife && !s.handedOn(span{p.begin, gap.end + c.options.Slack})
+		} else if !inherited || gap.begin <= p.end {
+			// Only while the peril lasts can a slot that came back to the instance die again.
 			wait, found = gap, true
-		} else if !inherited && wait.last == wait.next && wait.next == gap.last {
-			// The life that was struck gave the slot away, so it had only been idle before.
-			found = false
 		}
 	}
 	return wait, found

@@ -174,6 +174,13 @@ func TestAQuietSlotDiesInItsWaitForAnHeirAndInNoOtherSilence(t *testing.T) {
 		{"the owner is idle again before its fence", then([]step{{12600 * ms, 0, passes(0)}}, inherits(heir)...), nil, nil},
 		{"the owner lives, and gives it away", []step{{14500 * ms, 0, passes(stranger)}}, leaves(0), nil},
 		{"so its silences end no flow", []step{{9950 * ms, 1, passes(0)}, {14500 * ms, 1, refuses(stranger)}}, leaves(0), kinds{WronglyReset}},
+		{"nor is a reset of its own an heir's", then(inherits(0), step{14500 * ms, 1, passes(stranger)}), leaves(0), kinds{WronglyReset}},
+		{"it gives it away by way of the other worker", []step{{9950 * ms, 1, passes(0)}, {13150 * ms, 0, passes(sibling)}, {14500 * ms, 1, refuses(stranger)}},
+			slices.Concat(moved(0, sibling, 13100*ms, ""), leaves(sibling)), kinds{WronglyReset}},
+		{"a slot that no heir had excuses no loss", then(inherits(0), step{11 * second, 0, fate{}}, step{14500 * ms, 1, passes(stranger)}),
+			leaves(0), kinds{Lost, WronglyReset}},
+		{"and no second owner", []step{{12800 * ms, 0, refuses(heir)}, {13150 * ms, 1, passes(sibling)}, {14500 * ms, 1, passes(stranger)}},
+			slices.Concat(moved(0, sibling, 13100*ms, ""), leaves(sibling)), kinds{TwoOwners, WronglyReset}},
 	} {
 		c := newChecker(tested, []record.Fault{fault(record.Freeze, 2250*ms, "instance-0")}, Options{})
 		steps := then(served, test.steps...)
@@ -188,8 +195,9 @@ func TestAQuietSlotDiesInItsWaitForAnHeirAndInNoOtherSilence(t *testing.T) {
 			}
 			c.take(record.Event{What: record.Sent, At: start + s.at, Flow: s.flow, Flags: record.ACK})
 			e := outcome(uint32(number), s.at, s.fate)
-			e.Flow = s.flow
-			c.take(e)
+			if e.Flow = s.flow; s.fate != (fate{}) {
+				c.take(e)
+			}
 		}
 		c.checkPackets(slices.Concat(moved(heir, sibling, second, ""), moved(sibling, 0, 2*second, ""), test.history))
 		if got := slices.Sorted(maps.Keys(c.report.Broken)); !slices.Equal(got, test.want) {
