@@ -211,17 +211,21 @@ fn a_spare_that_does_not_know_the_switches_is_no_heir() {
         .end();
 }
 
-/// B starts again while one of two switches is cut off from the coordinators, so that switch does not list it.
-#[test]
-fn a_spare_that_the_switches_do_not_know_is_an_heir_and_needs_no_leader() {
-    let mut setup = Setup::plain(2);
+/// B starts again while one of two switches is cut off from the coordinators, so that switch does not list it. Then A dies.
+fn owner_dies_beside_an_unlisted_spare(mut setup: Setup) -> Script {
     setup.config.switches = 2;
     let mut script = Script::with(setup);
+    script.now(&[SWITCHES[1]], cut(&COORDINATORS), s(60)).now(&[B], Harm::Crash, ms(10)).skip(s(1)).now(
+        &[A],
+        Harm::Crash,
+        s(60),
+    );
     script
-        .now(&[SWITCHES[1]], cut(&COORDINATORS), s(60))
-        .now(&[B], Harm::Crash, ms(10))
-        .skip(s(1))
-        .now(&[A], Harm::Crash, s(60))
+}
+
+#[test]
+fn a_spare_that_the_switches_do_not_know_is_an_heir_and_needs_no_leader() {
+    owner_dies_beside_an_unlisted_spare(Setup::plain(2))
         .expect_of(&["inherited"], s(3), &[INHERITED])
         .now(&COORDINATORS, Harm::Crash, s(60))
         .expect(s(10), &[])
@@ -231,14 +235,7 @@ fn a_spare_that_the_switches_do_not_know_is_an_heir_and_needs_no_leader() {
 /// The only spare joins while one of two switches is cut off from the coordinators. It inherits, and loses them too.
 #[test]
 fn a_switch_renews_an_heir_that_joined_after_its_last_table() {
-    let mut setup = Setup::plain(2);
-    (setup.config.switches, setup.threads) = (2, vec![1; 2]);
-    let mut script = Script::with(setup);
-    script
-        .now(&[SWITCHES[1]], cut(&COORDINATORS), s(60))
-        .now(&[B], Harm::Crash, ms(10))
-        .skip(s(1))
-        .now(&[A], Harm::Crash, s(60))
+    owner_dies_beside_an_unlisted_spare(Setup { threads: vec![1; 2], ..Setup::plain(2) })
         .expect_of(&["serves"], s(5), &[SERVES])
         .now(&[B], cut(&COORDINATORS), s(60))
         .expect(s(10), &[])
