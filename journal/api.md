@@ -32,3 +32,10 @@ that its successor had finished. Refusals had the same fault, and so had the ans
 
 Only the last was built. It costs each request one commit, and a change two. The simulator now checks every answer against the log
 as it was when the request came. That is stricter than the audit, and the old code failed it at seeds 11, 22, 31, 35 and 40.
+
+## A configuration that is sent twice
+
+We thought that `expect` made a second try harmless. But if the first answer was lost and somebody else made a change, the second try was refused
+though the log had it, or undid a revert. The ledger now keeps the keys of recent configurations, each with a digest, so that another configuration
+under the same key is another request. Logging the key of every request, refused ones too, was reasoned about and not built. So a long-delayed copy
+of a refused request, or of a `forget`, could still act.

@@ -32,6 +32,12 @@ every message would be exact, but would change every format. Skipping ahead need
 with themselves fenced, and the rules for a dead owner do the rest. It assumes fewer than 2²⁴ changes since the backup, plus 32 a
 second, and 32-bit epochs allow about 250 restores, or a backup of four years' age.
 
+A later reading found two wrong assumptions in that. We counted a switch that the table does not list as having every fence, but it may have joined
+the lost log and still be renewing leases, so a slot could have had two owners. It now does not count towards a restore's expiry. The price is that
+heirs wait for enough real switches, and `ferry forget` cannot shorten that. And we took slots that a backup had not dealt out for unused, though the
+lost log may have dealt them. They are now inherited like any others. A warning in the runbook was the other option for both. Each has a unit test,
+and neither was run end to end.
+
 **Runs.** `replace` (400,000 flows, 400,000 packets a second, six instances of two workers, one switch 200 ms late) passed on
 seeds 1 to 3, with longest pauses of 23.2, 5.6 and 13.4 ms, in a debug profile on a busy machine. On seed 1 the roll took 3.9 s,
 and SIGTERM alone 2.3 s.
