@@ -88,3 +88,14 @@ comes along, which doubles it.
 
 **A copy of the program** counts for more than the linker's file, for as long as it stays in the page cache. `cp` leaves it there in
 large folios, and this kernel maps those whole. One run took 158 bytes a flow, between the 155 and the 153.
+
+## The list is gone
+
+All of the section above served one figure: the sum of the instances' RSS, which counts the program's shared pages once for each
+instance. The host holds them once. With the unmapping turned off an idle instance's RSS was 12.4 MB against 7.9, and its private
+memory was 1.7 MB either way. So no operator ever saved a byte, and the price was 1,700 lines, some `unsafe`, and a generated file
+that five later commits had to touch. Splitting the program in two would have made it stale again.
+
+The figure was the mistake: a flow's cost is private memory. The list, its tool and the unmapping are deleted, and `b04e135` is the
+last commit that has them. The `libm` crate stays, for a better reason than it came for: every host must choose the same backend, and
+two C libraries need not round a logarithm alike. That is reasoned, and was not seen to happen.

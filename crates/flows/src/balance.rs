@@ -25,7 +25,7 @@ pub fn choose(
         if 1.0 - uniform > shortest * weight {
             continue;
         }
-        // Not the C library's, which would map 400 KiB of it into every instance.
+        // Not the C library's, whose last bit may differ from host to host.
         let wait = -libm::log(uniform) / weight;
         if wait < shortest && usable(backend.address) {
             (best, shortest) = (Some(backend.address), wait);

@@ -72,7 +72,6 @@ pub fn run(options: Options) -> Result<()> {
         Ok(())
     })?;
     thread::Builder::new().name("signals".into()).spawn(move || leave_on(terminated, &workers))?;
-    sys::unmap_start_up_pages();
     ends.into_iter().collect::<Result<()>>()?;
     info!("left the tier");
     Ok(())
