@@ -9,11 +9,11 @@ include audit/audit.mk
 SCHEMATHESIS := target/schemathesis/bin/schemathesis
 
 build: $(ETCD)
-	cargo build --release --locked --package ferry
+	cargo build --release --locked --package ferry --package ferry-lab
 
 # Needs no root, and fits two cores.
 demo: build
-	target/release/ferry run scenarios/demo.toml
+	target/release/ferry-lab run scenarios/demo.toml
 
 # Cargo runs one test binary at a time, and the tests that start real tiers take turns within theirs,
 # so no tier has to share its cores with another test.
@@ -27,17 +27,17 @@ JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 # steps in odd combinations. `make limits` fails: docs/failures.md says why. All use fresh seeds.
 matrix corners limits: build
 	rm -rf target/$@ && tools/scenarios/$@ target/$@
-	target/release/ferry suite --seeds 1 --jobs $(JOBS) target/$@/*.toml
+	target/release/ferry-lab suite --seeds 1 --jobs $(JOBS) target/$@/*.toml
 
 # The fault scenarios, on five fresh seeds each. Runs that share the machine have ordinary priority, so
 # leave it otherwise idle: see journal/sharing-a-machine.md.
 faults: build
-	target/release/ferry suite --seeds 5 --jobs $(JOBS) scenarios/faults/*.toml
+	target/release/ferry-lab suite --seeds 5 --jobs $(JOBS) scenarios/faults/*.toml
 
 # Likewise, but these need 32 cores to themselves.
 LARGE_FAULTS = control-faults owner-faults buffer-blowup eighth-leader-killed eighth-log-frozen
 large-faults: build
-	target/release/ferry suite --seeds 5 $(patsubst %,scenarios/%.toml,$(LARGE_FAULTS))
+	target/release/ferry-lab suite --seeds 5 $(patsubst %,scenarios/%.toml,$(LARGE_FAULTS))
 
 # Needs a nightly Rust and cargo-fuzz. `make fuzz FUZZ_INPUTS=100000` is a quick look.
 fuzz:
@@ -49,8 +49,8 @@ BENCH = target/bench
 bench: build
 	rm -rf $(BENCH) && tools/scenarios/growth $(BENCH)/growth
 	cc -O2 -pthread tools/limits.c -o $(BENCH)/limits && $(BENCH)/limits
-	-target/release/ferry suite --seeds 5 --out $(BENCH)/runs $(patsubst %,scenarios/%.toml,eighth harborline-5mpps throughput)
-	-target/release/ferry suite --seeds 1 --out $(BENCH)/growth $(BENCH)/growth/*.toml
+	-target/release/ferry-lab suite --seeds 5 --out $(BENCH)/runs $(patsubst %,scenarios/%.toml,eighth harborline-5mpps throughput)
+	-target/release/ferry-lab suite --seeds 1 --out $(BENCH)/growth $(BENCH)/growth/*.toml
 	tools/figures table $(BENCH)/runs/*/report.json
 	tools/figures delay $(BENCH)/delay.svg $(BENCH)/runs/[eh]*/report.json
 	tools/figures growth $(BENCH)/growth.svg $(BENCH)/growth/*/report.json

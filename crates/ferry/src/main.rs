@@ -3,16 +3,16 @@
 mod commands;
 mod operation;
 mod print;
-mod scenario;
 mod target;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use ferry_node::{BadInput, api, coordinator, instance, log, switch};
+use ferry_node::program::{self, serve};
+use ferry_node::{coordinator, instance, log, switch};
+use ferry_wire::InstanceId;
 use ferry_wire::api::Goal;
-use ferry_wire::{ConfigError, InstanceId};
 
 /// Moves live NAT and load-balancer flows between instances, with no packet lost, doubled or reordered.
 #[derive(Parser)]
@@ -84,12 +84,6 @@ enum Command {
     Instance(instance::Options),
     /// Run one coordinator.
     Coordinator(coordinator::Options),
-    /// Run a scenario on a tier of its own, and check every packet against the promises.
-    Run(commands::run::Args),
-    /// Run many scenarios, or one on many seeds, and give a table of the results.
-    Suite(commands::suite::Args),
-    /// Run this host's share of a scenario that `run --hosts` directs.
-    Host(commands::host::Args),
     /// Run one member of the replicated log.
     LogMember(log::member::Options),
     /// Save the replicated log to a file, while the tier runs.
@@ -101,14 +95,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    run(Cli::parse().command).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::from(exit_code(&error))
-    })
+    let command = Cli::parse().command;
+    program::main(|| run(command))
 }
 
 fn run(command: Command) -> Result<ExitCode> {
-    ferry_node::local::die_with_parent_if_asked()?;
     match command {
         Command::Up(args) => commands::up::run(args),
         Command::Down(args) => commands::down::run(args),
@@ -126,30 +117,12 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Config(args) => commands::config::run(args),
         Command::Forget(args) => commands::forget::run(args),
         Command::Keys(args) => commands::keys::run(args),
-        Command::Switch(options) => serve(switch::run, options),
-        Command::Instance(options) => serve(instance::run, options),
-        Command::Coordinator(options) => serve(coordinator::run, options),
-        Command::Run(args) => commands::run::run(args),
-        Command::Suite(args) => commands::suite::run(args),
-        Command::Host(args) => commands::host::run(args),
-        Command::LogMember(options) => serve(log::member::run, options),
+        Command::Switch(options) => serve(|| switch::run(options, &())),
+        Command::Instance(options) => serve(|| instance::run(options, &())),
+        Command::Coordinator(options) => serve(|| coordinator::run(options, &())),
+        Command::LogMember(options) => serve(|| log::member::run(options)),
         Command::Backup(options) => commands::backup::save(options),
         Command::Restore(options) => commands::backup::restore(options),
         Command::Completions(args) => commands::completions::run(args),
-    }
-}
-
-/// Runs a node, until it has left the tier or cannot go on.
-fn serve<Options>(node: fn(Options) -> Result<()>, options: Options) -> Result<ExitCode> {
-    let _logging = ferry_node::logging::init();
-    node(options).map(|()| ExitCode::SUCCESS)
-}
-
-fn exit_code(error: &anyhow::Error) -> u8 {
-    match error.downcast_ref() {
-        Some(api::Error::Unreachable(_)) => 3,
-        Some(api::Error::Rejected(_) | api::Error::Denied(_)) => 2,
-        None if error.is::<ConfigError>() || error.is::<BadInput>() => 2,
-        None => 1,
     }
 }

@@ -4,6 +4,7 @@
 
 mod check;
 mod history;
+pub mod hooks;
 pub mod judge;
 pub mod priority;
 pub mod recording;

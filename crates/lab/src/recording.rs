@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ferry_node::hooks::protocol::{Impairment, Process};
+use ferry_node::local::Process;
 use ferry_wire::api::{InstanceStatus, OperationId};
 use ferry_wire::event::Event;
 use ferry_wire::{Config, InstanceId, NodeId, Time, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::check::Span;
+use crate::hooks::protocol::Impairment;
 use crate::scenario::Scenario;
 use crate::traffic::Outcome;
 

@@ -12,12 +12,13 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use ferry_node::hooks::protocol::Impairment;
 use ferry_node::local::Shape;
 use ferry_wire::config::{Limits, Timeouts, Timing};
 use ferry_wire::event::Moment;
 use ferry_wire::{ConfigFile, InstanceId, SwitchId};
 use serde::{Deserialize, Serialize};
+
+use crate::hooks::protocol::Impairment;
 
 pub use ferry_node::local::{Disk, LOG_MEMBERS};
 pub use read::ScenarioError;

@@ -17,8 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::api::{self, Question};
-use crate::driver::{Driver, Remote, Setup};
-use crate::hooks::Hooks;
+use crate::driver::{Driver, Hooks, Remote, Setup};
 use crate::keys::{self, Keys, Role};
 use crate::log::Store;
 use crate::metrics::{self, Endpoint};
@@ -48,14 +47,11 @@ pub struct Options {
     /// Holds ca.pem, coordinator.pem, coordinator.key, operator.token and viewer.token.
     #[arg(long, value_name = "DIR")]
     pub keys: PathBuf,
-    /// Let the scenario runner at this address inject faults. Never in production.
-    #[arg(long, value_name = "HOST:PORT")]
-    pub lab: Option<String>,
     #[command(flatten)]
     pub metrics: metrics::Options,
 }
 
-pub fn run(options: Options) -> Result<()> {
+pub fn run(options: Options, hooks: &impl Hooks) -> Result<()> {
     let id = CoordinatorId(options.id);
     let reached_at = options.coordinators.get(id.index()).ok_or_else(|| {
         ConfigError::new("--id", format!("--coordinators has no position {id}; count from 0"))
@@ -66,14 +62,13 @@ pub fn run(options: Options) -> Result<()> {
     let setup = Setup {
         node,
         keys: Keys::load(&options.keys, Role::Coordinator).context("--keys").map_err(BadInput)?,
-        hooks: Hooks::connect(options.lab.as_deref(), node.into())?,
         listener: Some(listen(address).map_err(BadInput)?),
         coordinators: Vec::new(),
         sockets: None,
     };
     let unix_us = sys::unix_us()?;
     let machine = Coordinator::new(id, founding, u64::from_le_bytes(keys::random()), sys::now(), unix_us);
-    let driver = Driver::new(machine, setup)?;
+    let driver = Driver::new(machine, setup, hooks)?;
     let remote = driver.remote();
     Endpoint::bind(&options.metrics)?
         .serve(vec![driver.vitals()], move |sheet| metrics::tier::gather(&remote, sheet))?;

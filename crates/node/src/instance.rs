@@ -12,9 +12,7 @@ use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::Signals;
 use tracing::info;
 
-use crate::driver::{Driver, Remote};
-use crate::hooks::Hooks;
-use crate::hooks::protocol::Process;
+use crate::driver::{Driver, Hooks, Remote, Tap};
 use crate::keys::{self, Role};
 use crate::member::{self, Member};
 use crate::metrics::{self, Endpoint};
@@ -40,13 +38,12 @@ pub struct Options {
 }
 
 /// Returns once SIGTERM has had every worker leave the tier, or as soon as any has an error.
-pub fn run(options: Options) -> Result<()> {
+pub fn run(options: Options, hooks: &impl Hooks) -> Result<()> {
     // A switch trims its heap instead. Here that could keep a worker from its allocator for too long.
     sys::keep_large_blocks_out_of_the_heap();
     let terminated = Signals::new([SIGTERM])?;
     let instance = InstanceId(options.id);
-    let member = Member::new(options.member, Role::Instance, Process::Instance(instance), options.workers)
-        .map_err(BadInput)?;
+    let member = Member::new(options.member, Role::Instance, options.workers).map_err(BadInput)?;
     // All ports are taken before any worker asks to join, so that a bad option fences no predecessor.
     let ids = (0..options.workers).map(|thread| WorkerId::new(instance, thread));
     let nat_log = |id| options.nat_log.as_ref().map(|dir| Recorder::start(dir, id)).transpose();
@@ -56,15 +53,15 @@ pub fn run(options: Options) -> Result<()> {
     let (mut vitals, mut troubles, mut workers) = (Vec::new(), Vec::new(), Vec::new());
     let (ended, ends) = mpsc::sync_channel(options.workers.into());
     for (id, (setup, applicant), nat_log) in opened.map_err(BadInput)? {
-        let driver =
-            Driver::new(Worker::new(id, applicant, member.coordinator_count, keys::random()), setup)?;
+        let worker = Worker::new(id, applicant, member.coordinator_count, keys::random());
+        let driver = Driver::new(worker, setup, hooks)?;
         vitals.push(driver.vitals());
         troubles.extend(nat_log.as_ref().map(|nat_log| nat_log.troubles.clone()));
         workers.push(driver.remote());
-        let (hooks, ended) = (member.hooks.clone(), ended.clone());
+        let ended = ended.clone();
         thread::Builder::new()
             .name(format!("worker {id}"))
-            .spawn(move || ended.send(serve(driver, nat_log, hooks)))?;
+            .spawn(move || ended.send(serve(driver, nat_log)))?;
     }
     drop(ended);
     metrics.serve(vitals, move |sheet| {
@@ -78,15 +75,12 @@ pub fn run(options: Options) -> Result<()> {
 }
 
 /// A worker's thread. It ends once the worker has left the tier.
-fn serve(driver: Driver<Worker>, mut nat_log: Option<Recorder>, hooks: Hooks) -> Result<()> {
+fn serve(driver: Driver<Worker, impl Tap>, mut nat_log: Option<Recorder>) -> Result<()> {
     let remote = driver.remote();
     driver.run(move |worker, out| {
         if let Some(nat_log) = &mut nat_log {
             let slots = worker.slots_in_tier();
             nat_log.record(sys::now(), &out.events, worker.port_notes(), slots);
-        }
-        if hooks.forget_state() {
-            worker.forget_state();
         }
         if worker.has_left() {
             remote.try_stop();

@@ -9,8 +9,6 @@ use ferry_wire::table::Applicant;
 use tracing::{info, warn};
 
 use crate::driver::{Setup, Sockets};
-use crate::hooks::Hooks;
-use crate::hooks::protocol::Process;
 use crate::keys::{self, FabricSecret, Keys, Role};
 use crate::sys::Udp;
 
@@ -32,14 +30,10 @@ pub struct Options {
     /// The directory with the tier's keys
     #[arg(long, value_name = "DIR")]
     pub keys: PathBuf,
-    /// Let the scenario runner at this address inject faults. Never in production
-    #[arg(long, value_name = "HOST:PORT")]
-    pub lab: Option<String>,
 }
 
 /// A process whose options have been checked, and whose keys are loaded.
 pub(crate) struct Member {
-    pub hooks: Hooks,
     pub coordinator_count: u8,
     coordinators: Vec<String>,
     listen: SocketAddr,
@@ -51,7 +45,7 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    pub fn new(options: Options, role: Role, process: Process, threads: u16) -> Result<Self> {
+    pub fn new(options: Options, role: Role, threads: u16) -> Result<Self> {
         let listen = resolve("--listen", &options.listen)?;
         let advertise = options.advertise.map(|text| resolve("--advertise", &text)).transpose()?;
         ensure!(
@@ -69,7 +63,6 @@ impl Member {
             secret: FabricSecret::load(&options.keys).context("--keys")?,
             process: u32::from_ne_bytes(keys::random()),
             threads,
-            hooks: Hooks::connect(options.lab.as_deref(), process)?,
         })
     }
 
@@ -85,7 +78,6 @@ impl Member {
         let setup = Setup {
             node,
             keys: self.keys.clone(),
-            hooks: self.hooks.clone(),
             listener,
             coordinators: self.coordinators.clone(),
             sockets: Some(Sockets::new(node, &self.secret, address, fabric, edge)?),

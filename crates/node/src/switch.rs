@@ -6,8 +6,7 @@ use anyhow::Result;
 use ferry_protocol::Switch;
 use ferry_wire::{NodeId, SwitchId};
 
-use crate::driver::Driver;
-use crate::hooks::protocol::Process;
+use crate::driver::{Driver, Hooks};
 use crate::keys::Role;
 use crate::member::{self, Member};
 use crate::metrics::{self, Endpoint};
@@ -28,13 +27,13 @@ pub struct Options {
 }
 
 /// Returns only with an error.
-pub fn run(options: Options) -> Result<()> {
+pub fn run(options: Options, hooks: &impl Hooks) -> Result<()> {
     let id = SwitchId(options.id);
     let edge = member::resolve("--edge", &options.edge).and_then(|edge| member::bind("--edge", edge));
     let edge = edge.map_err(BadInput)?;
-    let member = Member::new(options.member, Role::Switch, Process::Switch(id), 1).map_err(BadInput)?;
+    let member = Member::new(options.member, Role::Switch, 1).map_err(BadInput)?;
     let (setup, applicant) = member.open(NodeId::Switch(id), Some(edge)).map_err(BadInput)?;
-    let driver = Driver::new(Switch::new(id, applicant, member.coordinator_count), setup)?;
+    let driver = Driver::new(Switch::new(id, applicant, member.coordinator_count), setup, hooks)?;
     Endpoint::bind(&options.metrics)?.serve(vec![driver.vitals()], |_| Ok(()))?;
     // Giving memory back takes a millisecond for every few MiB, which is too long for packets to wait.
     let trimmer = thread::Builder::new().name("memory".into()).spawn(|| {

@@ -16,5 +16,6 @@ mod worker;
 
 pub use coordinator::{Coordinator, Ledger, Probe};
 pub use machine::{Counter, Datagrams, Machine, Outbox, SHRINK_EVERY};
+pub use moves::digest;
 pub use switch::Switch;
 pub use worker::Worker;

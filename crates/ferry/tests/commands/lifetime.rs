@@ -6,8 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use ferry_node::config_file;
-use ferry_node::hooks::protocol::Process;
-use ferry_node::local::{Disk, Folder, Options, Tier, Transport};
+use ferry_node::local::{Disk, Folder, Options, Process, Tier, Transport};
 use ferry_wire::ConfigFile;
 use ferry_wire::api::{Goal, Outcome};
 
@@ -41,19 +40,6 @@ fn an_interrupted_up_leaves_nothing() {
     assert!(Command::new("sh").args(["-c", &format!("kill -INT {}", up.id())]).status().unwrap().success());
     assert!(!up.wait().unwrap().success());
     assert_eq!((shell.processes(), shell.files()), (0, vec![]));
-}
-
-#[test]
-fn a_killed_runner_takes_its_tier_with_it() {
-    let (_turn, shell) = (take_turn(), Shell::new());
-    shell.write("demo.toml", include_str!("../../../../scenarios/demo.toml"));
-    let mut run = shell.command("run demo.toml");
-    let mut runner = run.env("TMPDIR", shell.dir()).stderr(Stdio::null()).spawn().unwrap();
-    // Eleven nodes, three members of the log with an etcd each, and the shell that removes the folder.
-    eventually("the whole tier runs", || shell.processes() == 18);
-    runner.kill().unwrap();
-    runner.wait().unwrap();
-    eventually("the tier is gone", || shell.processes() == 0);
 }
 
 #[test]

@@ -3,5 +3,6 @@
 mod lifetime;
 mod operating;
 mod rig;
+mod shipped;
 mod upkeep;
 mod watching;

@@ -4,8 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::time::Duration;
 
-use ferry_node::hooks::protocol::Process;
-use ferry_node::local::{Disk, Options, Shape, Tier};
+use ferry_node::local::{Disk, Options, Process, Shape, Tier};
 use ferry_wire::api::Status;
 use ferry_wire::{ConfigFile, InstanceId, SwitchId};
 

@@ -6,8 +6,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use ferry_node::hooks::protocol::{Impairment, Process};
+use ferry_lab::hooks::protocol::Impairment;
 use ferry_node::keys::{Keys, Role};
+use ferry_node::local::Process;
 use ferry_node::log::Store;
 use ferry_protocol::Ledger;
 use ferry_wire::log::{Batch, Head, Record, Reply, Request, Snapshot};

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_node::hooks::protocol::Process;
-use ferry_node::local::Disk;
+use ferry_node::local::{Disk, Process};
 use ferry_wire::log::{Reply, Request};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use ferry_lab::hooks::protocol::Impairment;
 use ferry_lab::relay::Relays;
-use ferry_node::hooks::protocol::{Impairment, Process};
-use ferry_node::local::{Disk, Options, Tier};
+use ferry_node::local::{Disk, Options, Process, Tier};
 use ferry_node::log::{self, Store};
 use ferry_wire::CoordinatorId;
 use ferry_wire::config_file::ConfigFile;

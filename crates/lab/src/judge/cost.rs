@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ferry_node::hooks::protocol::Process;
+use ferry_node::local::Process;
 use ferry_wire::{NodeId, SwitchId};
 
 use super::ratio;

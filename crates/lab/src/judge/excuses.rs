@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ferry_node::hooks::protocol::Process;
+use ferry_node::local::Process;
 use ferry_wire::{Owner, SlotId, SwitchId, Time};
 
 use super::cost;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_node::hooks::protocol::Process;
+use ferry_node::local::Process;
 use ferry_wire::api::OperationId;
 use ferry_wire::{InstanceId, SlotId, SwitchId, Time};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ferry_node::hooks::protocol::Process;
+use ferry_node::local::Process;
 use ferry_wire::event::Event;
 use ferry_wire::{CoordinatorId, Epoch, NodeId, Owner, SlotId, Time};
 

@@ -4,13 +4,14 @@ mod stage;
 
 use std::time::Duration;
 
-use ferry_node::hooks::protocol::{Impairment, Process};
+use ferry_node::local::Process;
 use ferry_wire::event::Event;
 use ferry_wire::log::{Abort, Record};
 use ferry_wire::{Epoch, InstanceId, NodeId, SwitchId};
 
 use self::stage::{A, B, C, Stage, ms};
 use crate::check::{Kind, Span};
+use crate::hooks::protocol::Impairment;
 use crate::recording::{Harm, Outage};
 use crate::report::{Outcome, Report, Verdict, Violations};
 

@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::Path;
 
-use ferry_node::hooks::protocol::Process;
+use ferry_node::local::Process;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::Pids;

@@ -12,14 +12,14 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use ferry_node::hooks::protocol::{Impairment, Process};
-use ferry_node::local::Relay;
+use ferry_node::local::{Process, Relay};
 use ferry_node::log::member::PORTS;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use self::pipe::{Link, Links};
+use crate::hooks::protocol::Impairment;
 
 /// A process that has just started has this many searches in which to be admitted.
 const MAX_SEARCHES: u32 = 20;

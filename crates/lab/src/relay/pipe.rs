@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use ferry_node::hooks::protocol::{Impairment, Process};
+use ferry_node::local::Process;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::hooks::protocol::Impairment;
 
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNKS_IN_FLIGHT: usize = 256;

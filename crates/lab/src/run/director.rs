@@ -6,8 +6,7 @@ use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::Duration;
 
 use anyhow::Result;
-use ferry_node::hooks::protocol::{Impairment, Process};
-use ferry_node::local::Transport;
+use ferry_node::local::{Process, Transport};
 use ferry_node::sys::now;
 use ferry_wire::api::{Goal, OperationId};
 use ferry_wire::event::Moment;
@@ -24,6 +23,7 @@ use super::targets::Targets;
 use super::watch::Watch;
 use super::words;
 use crate::check::Span;
+use crate::hooks::protocol::Impairment;
 use crate::recording::{Fault, Links, Request, Steps, Usage};
 use crate::scenario::{Action, Disk, Target, Trigger};
 use crate::traffic::{Command, addresses};

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use ferry_node::hooks::protocol::{Faults, Process, ToProcess, ToRunner, frame, read_frame};
+use ferry_node::local::Process;
 use ferry_wire::event::Event;
 use ferry_wire::log::Record;
 use ferry_wire::{CoordinatorId, NodeId, Time};
@@ -17,6 +17,7 @@ use parking_lot::{Condvar, Mutex};
 
 use super::Notice;
 use crate::history::{Commit, History};
+use crate::hooks::protocol::{Faults, ToProcess, ToRunner, frame, read_frame};
 use crate::recording::{Counters, Trace};
 
 /// How long a node may take to answer. Another may be standing in a trap meanwhile.

@@ -41,7 +41,7 @@ use crate::traffic::{Cue, Endpoints};
 const MAX_NOTICES: usize = 1024;
 
 pub struct Options<'a> {
-    /// The `ferry` binary.
+    /// The `ferry-lab` binary.
     pub binary: PathBuf,
     /// A folder in which to leave each process's log lines.
     pub logs: Option<PathBuf>,

@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ferry_node::api::Client;
-use ferry_node::hooks::protocol::{Faults, Process};
-use ferry_node::local::{self, Share, Tier};
+use ferry_node::local::{self, Process, Share, Tier};
 use ferry_wire::Config;
 use ferry_wire::api::{Goal, Outcome};
 use ferry_wire::config::{Edge, Route};
@@ -20,6 +19,7 @@ use super::hosts::{Hosts, Roster};
 use super::hub::Hub;
 use super::scratch::Scratch;
 use super::{Notice, Options};
+use crate::hooks::protocol::Faults;
 use crate::relay::Relays;
 use crate::scenario::{Action, Disk, LOG_MEMBERS, Scenario};
 use crate::traffic::addresses;
@@ -167,7 +167,7 @@ pub fn local_options(
 ) -> local::Options {
     local::Options {
         shape: scenario.tier.shape(),
-        lab: Some(hub),
+        node_flags: vec![("lab", hub.to_string().into())],
         log_relays: scenario.steps.iter().any(|step| step.action.harms_the_logs_links()),
         share,
         ..local::Options::new(scratch.path(), &options.binary, config.clone())

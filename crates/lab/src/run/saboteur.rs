@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::process::Child;
 
 use anyhow::Result;
-use ferry_node::hooks::protocol::{Faults, Impairment, Process};
+use ferry_node::local::Process;
 use ferry_node::sys::now;
 use ferry_wire::event::Moment;
 
 use super::rig::Rig;
 use super::usage::Meter;
 use crate::check::Span;
+use crate::hooks::protocol::{Faults, Impairment};
 use crate::recording::{Fault, Harm, Links, Usage};
 use crate::scenario::Disk;
 

@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use ferry_node::api::roll::{Attendant, Roll};
-use ferry_node::hooks::protocol::Process;
-use ferry_node::local::Disk;
+use ferry_node::local::{Disk, Process};
 use ferry_wire::api::{InstanceStatus, Operation, Status};
 
 use super::rig::Rig;

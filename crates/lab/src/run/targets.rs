@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ferry_node::hooks::protocol::Process;
+use ferry_node::local::Process;
 use ferry_wire::InstanceId;
 use ferry_wire::log::Move;
 

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ferry_node::hooks::protocol::Process;
-use ferry_node::local::Tier;
+use ferry_node::local::{Process, Tier};
 use procfs::{CurrentSI, KernelStats};
 
 use crate::recording::Usage;

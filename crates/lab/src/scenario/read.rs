@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use ferry_node::hooks::protocol::Impairment;
 use ferry_wire::event::Moment;
 use serde::{Deserialize, Serialize};
 use toml::de::DeTable;
@@ -11,6 +10,7 @@ use super::validate::{Flaw, validate};
 use super::{
     Action, Disk, Expect, Expected, Fabric, Means, Ramp, Scenario, Step, Target, Tier, Traffic, Trigger,
 };
+use crate::hooks::protocol::Impairment;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ScenarioError {

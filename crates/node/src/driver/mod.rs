@@ -1,5 +1,6 @@
 //! The loop that runs a [`Machine`] on real sockets: wait, read a little, poll, send. One thread each.
 
+mod hooks;
 mod remote;
 mod sockets;
 
@@ -14,12 +15,12 @@ use ferry_protocol::{Counter, Machine, Outbox};
 use ferry_wire::event::Event;
 use ferry_wire::{NodeId, Time};
 
+pub use self::hooks::{Hooks, Tap};
 pub use self::remote::Remote;
 use self::remote::Request;
 use self::sockets::Found;
 pub use self::sockets::Sockets;
-use crate::counters::Snapshot;
-use crate::hooks::{Hooks, Tap};
+pub use crate::counters::Snapshot;
 use crate::keys::Keys;
 use crate::metrics::{Observer, Vitals};
 use crate::streams::Streams;
@@ -34,7 +35,6 @@ const QUEUED_REQUESTS: usize = 1024;
 pub struct Setup {
     pub node: NodeId,
     pub keys: Keys,
-    pub hooks: Hooks,
     /// Where other nodes dial this one. A switch has none.
     pub listener: Option<TcpListener>,
     /// `HOST:PORT` of each, in the order of their ids. A coordinator has none.
@@ -43,13 +43,13 @@ pub struct Setup {
     pub sockets: Option<Sockets>,
 }
 
-pub struct Driver<M> {
+pub struct Driver<M, T> {
     node: NodeId,
     machine: M,
     out: Outbox,
     streams: Streams,
     sockets: Option<Sockets>,
-    tap: Option<Tap>,
+    tap: T,
     observer: Observer,
     remote: Remote<M>,
     requests: Receiver<Request<M>>,
@@ -64,9 +64,9 @@ pub struct Driver<M> {
     stopped: bool,
 }
 
-impl<M: Machine> Driver<M> {
-    pub fn new(machine: M, setup: Setup) -> Result<Self> {
-        let Setup { node, keys, hooks, listener, coordinators, sockets } = setup;
+impl<M: Machine, T: Tap> Driver<M, T> {
+    pub fn new(machine: M, setup: Setup, hooks: &impl Hooks<Tap = T>) -> Result<Self> {
+        let Setup { node, keys, listener, coordinators, sockets } = setup;
         sys::raise_descriptor_limit();
         let hello = Hello::new(node, sockets.as_ref().map(|sockets| sockets.address));
         let streams = Streams::new(hello, keys, listener, &coordinators)?;
@@ -128,8 +128,7 @@ impl<M: Machine> Driver<M> {
 
     /// Sleeps until there is something to do. True if a connection or another thread has some of it.
     fn wait(&mut self) -> bool {
-        let held = self.tap.as_mut().map_or(Time::NEVER, |tap| tap.network().deadline());
-        let deadline = self.deadline.min(held).min(self.publish_at);
+        let deadline = self.deadline.min(self.tap.deadline()).min(self.publish_at);
         while !self.streams.has_more() {
             let now = sys::now();
             let (until, [fabric, edge]) = match &self.sockets {
@@ -152,17 +151,15 @@ impl<M: Machine> Driver<M> {
             heard = true;
             self.machine.handle_message(sys::now(), from, message);
         };
-        match self.tap.as_mut().map(Tap::network) {
-            Some(network) => {
-                if woken {
-                    self.streams.receive(until, |from, message| network.hear(sys::now(), from, message))?;
+        if woken {
+            self.streams.receive(until, |from, message| {
+                if let Some(message) = self.tap.hear(from, message) {
+                    deliver(from, message);
                 }
-                let now = sys::now();
-                std::iter::from_fn(|| network.next_heard(now))
-                    .for_each(|(from, message)| deliver(from, message));
-            }
-            None if woken => self.streams.receive(until, deliver)?,
-            None => {}
+            })?;
+        }
+        while let Some((from, message)) = self.tap.next_heard() {
+            deliver(from, message);
         }
         if woken {
             self.take_requests();
@@ -194,9 +191,7 @@ impl<M: Machine> Driver<M> {
     }
 
     fn announce(&mut self) -> Result<()> {
-        if let Some(tap) = &mut self.tap {
-            tap.report(&self.out.events);
-        }
+        self.tap.polled(&self.out);
         for (at, event) in &self.out.events {
             logging::event(self.node, event);
             self.observer.note(*at, event);
@@ -222,12 +217,10 @@ impl<M: Machine> Driver<M> {
                 sockets.flush_egress();
             }
         }
-        if let Some(tap) = &mut self.tap {
-            tap.network().impair_messages(sys::now(), &mut self.out.messages);
-        }
+        self.tap.send_messages(&mut self.out.messages);
         self.streams.send(self.out.messages.drain(..));
         if let Some(sockets) = &mut self.sockets {
-            sockets.send_sealed(&self.out.datagrams, self.tap.as_mut().map(Tap::network));
+            sockets.send_sealed(&self.out.datagrams, &mut self.tap);
         }
         self.out.egress.clear();
         self.out.datagrams.clear();

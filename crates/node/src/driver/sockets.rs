@@ -8,8 +8,8 @@ use std::time::UNIX_EPOCH;
 use ferry_protocol::{Counter, Datagrams, Machine, SHRINK_EVERY};
 use ferry_wire::{NodeId, Peer, Time};
 
+use super::Tap;
 use crate::counters::Tally;
-use crate::hooks::Network;
 use crate::keys::FabricSecret;
 use crate::seal::{self, Rejection, Seal};
 use crate::sys::{self, Inbox, Udp};
@@ -95,36 +95,24 @@ impl Sockets {
         self.fabric.flush();
     }
 
-    pub(super) fn send_sealed(
-        &mut self,
-        datagrams: &Datagrams<(Peer, SocketAddr)>,
-        lab: Option<&mut Network>,
-    ) {
+    pub(super) fn send_sealed(&mut self, datagrams: &Datagrams<(Peer, SocketAddr)>, tap: &mut impl Tap) {
         self.headers.clear();
-        for ((to, _), payload) in datagrams.iter() {
+        for ((to, address), payload) in datagrams.iter() {
             let header = self.seal.seal(to, payload);
             if header.is_none() {
                 self.tally.add("datagrams_unsent_total", Rejection::NotJoined);
             }
-            self.headers.push(header);
+            self.headers.push(header.filter(|header| tap.passes(to.node, address, [header, payload])));
         }
-        if let Some(network) = lab {
-            self.impair(datagrams, network);
+        let late = tap.due_datagrams();
+        if !late.is_empty() {
+            self.fabric.send(late.iter().map(|(address, bytes)| (*address, &bytes[..])));
         }
         let sealed = self.headers.iter().zip(datagrams.iter());
         self.fabric
             .send_parts(sealed.filter_map(|(header, ((_, address), payload))| {
                 Some((address, [header.as_ref()?, payload]))
             }));
-    }
-
-    /// Comes after sealing, as a real network does.
-    fn impair(&mut self, datagrams: &Datagrams<(Peer, SocketAddr)>, network: &mut Network) {
-        let now = sys::now();
-        for (header, ((to, address), payload)) in self.headers.iter_mut().zip(datagrams.iter()) {
-            header.take_if(|header| !network.passes(now, to.node, address, [header, payload]));
-        }
-        self.fabric.send(network.due_datagrams(now).iter().map(|(address, bytes)| (*address, &bytes[..])));
     }
 
     pub(super) fn counters(&self, counters: &mut Vec<Counter>) {

@@ -3,9 +3,8 @@
 use std::ffi::OsString;
 use std::net::SocketAddr;
 
-use super::Tier;
 use super::layout::LOG_MEMBERS;
-use crate::hooks::protocol::Process;
+use super::{Process, Tier};
 
 impl Tier {
     pub(super) fn arguments(&self, process: Process) -> Vec<OsString> {
@@ -32,7 +31,7 @@ impl Tier {
         flags.push(("metrics", text(layout.metrics(process))));
         if !matches!(process, Process::Log(_)) {
             flags.push(("coordinators", list(layout.coordinators().map(|id| layout.coordinator(id)))));
-            flags.extend(self.options.lab.map(|lab| ("lab", text(lab))));
+            flags.extend(self.options.node_flags.iter().cloned());
         }
         let flags = flags.into_iter().flat_map(|(name, value)| [format!("--{name}").into(), value]);
         [command.into()].into_iter().chain(flags).collect()

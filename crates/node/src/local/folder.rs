@@ -9,9 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use ferry_wire::{Config, ConfigFile};
 
 use super::process::{self, Identity};
-use super::{Layout, Share, prometheus};
+use super::{Layout, Process, Share, prometheus};
 use crate::api::{self, Client};
-use crate::hooks::protocol::Process;
 use crate::keys::{self, Keys, Token};
 
 const LAYOUT: &str = "layout.json";

@@ -7,7 +7,7 @@ use ferry_wire::config_file::Shape;
 use ferry_wire::{CoordinatorId, InstanceId, SwitchId};
 use serde::{Deserialize, Serialize};
 
-use crate::hooks::protocol::Process;
+use super::Process;
 use crate::log::member;
 use crate::{api, keys};
 

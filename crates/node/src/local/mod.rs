@@ -3,12 +3,14 @@
 mod arguments;
 mod folder;
 mod layout;
+mod name;
 mod process;
 mod prometheus;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::fs::{self, File};
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -27,17 +29,17 @@ use serde::{Deserialize, Serialize};
 
 pub use self::folder::Folder;
 pub use self::layout::{LOG_MEMBERS, Layout, Listener, Placement, Relay, Transport};
+pub use self::name::Process;
 pub use self::process::die_with_parent_if_asked;
 use self::process::{Identity, Spawner};
 use crate::api::Client;
-use crate::hooks::protocol::Process;
 
 /// What tier to start, and where.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// Holds the keys, the log's disks and each process's output. Made if it is missing.
     pub dir: PathBuf,
-    /// The `ferry` binary.
+    /// `ferry`, or a program with the same commands for nodes.
     pub binary: PathBuf,
     pub config: Config,
     pub shape: Shape,
@@ -46,15 +48,15 @@ pub struct Options {
     /// Whether the processes may outlive this one, after [`Tier::leave_running`]. If not, they die
     /// with it, however it dies.
     pub detached: bool,
-    /// The scenario runner that every process dials.
-    pub lab: Option<SocketAddr>,
+    /// Further flags for each switch, instance and coordinator, by name and value.
+    pub node_flags: Vec<(&'static str, OsString)>,
     /// Whether the log is reached through [`Layout::relays`], which the caller then serves.
     pub log_relays: bool,
     pub share: Option<Share>,
 }
 
 impl Options {
-    /// A whole tier of the default shape, which dies with this process and has no hooks.
+    /// A whole tier of the default shape, which dies with this process.
     pub fn new(dir: impl Into<PathBuf>, binary: impl Into<PathBuf>, config: Config) -> Self {
         Self {
             dir: dir.into(),
@@ -63,7 +65,7 @@ impl Options {
             shape: Shape::default(),
             host: None,
             detached: false,
-            lab: None,
+            node_flags: Vec::new(),
             log_relays: false,
             share: None,
         }

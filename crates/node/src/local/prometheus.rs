@@ -2,8 +2,7 @@
 
 use serde_json::{Value, json};
 
-use super::Layout;
-use crate::hooks::protocol::Process;
+use super::{Layout, Process};
 
 /// The rules, to be kept beside the configuration under [`RULES_FILE`].
 pub const RULES: &str = include_str!("../../../../deploy/alerts.yml");

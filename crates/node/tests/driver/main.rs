@@ -1,7 +1,6 @@
 //! Drivers on loopback, talking to each other and to intruders.
 
 mod datagrams;
-mod hooks;
 mod intruders;
 mod messages;
 mod probe;

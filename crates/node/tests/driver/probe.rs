@@ -5,8 +5,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use ferry_node::driver::{Driver, Remote, Setup, Sockets};
-use ferry_node::hooks::Hooks;
+use ferry_node::driver::{Driver, Hooks, Remote, Setup, Sockets};
 use ferry_node::keys::{FabricSecret, Keys};
 use ferry_node::sys::Udp;
 use ferry_protocol::{Counter, Machine, Outbox};
@@ -85,14 +84,13 @@ impl Machine for Probe {
 pub struct Tier {
     pub dir: TempDir,
     pub coordinators: Vec<String>,
-    pub hooks: Hooks,
 }
 
 impl Tier {
     pub fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
         Keys::generate(dir.path(), &[]).unwrap();
-        Self { dir, coordinators: Vec::new(), hooks: Hooks::default() }
+        Self { dir, coordinators: Vec::new() }
     }
 
     /// A tier, and its one coordinator.
@@ -115,8 +113,12 @@ impl Tier {
         self.start_on(node, TcpListener::bind(ANY_PORT).unwrap())
     }
 
-    /// Each socket has a port of its own, so that none can be taken already.
     pub fn start_on(&self, node: NodeId, listener: TcpListener) -> Node {
+        self.start_with(node, listener, &())
+    }
+
+    /// Each socket has a port of its own, so that none can be taken already.
+    pub fn start_with(&self, node: NodeId, listener: TcpListener, hooks: &impl Hooks) -> Node {
         let address = listener.local_addr().unwrap();
         let sockets = [(); 2].map(|()| Udp::bind(ANY_PORT.parse().unwrap()).unwrap());
         let [fabric, edge] = sockets.each_ref().map(|socket| socket.local_addr().unwrap());
@@ -124,7 +126,6 @@ impl Tier {
         let setup = Setup {
             node,
             keys: self.keys(node),
-            hooks: self.hooks.clone(),
             listener: Some(listener),
             coordinators: if node == COORDINATOR { Vec::new() } else { self.coordinators.clone() },
             sockets: Some(
@@ -133,7 +134,8 @@ impl Tier {
         };
         let (sender, heard) = mpsc::channel();
         let driver =
-            Driver::new(Probe { heard: sender, outputs: Vec::new(), nap: Duration::ZERO }, setup).unwrap();
+            Driver::new(Probe { heard: sender, outputs: Vec::new(), nap: Duration::ZERO }, setup, hooks)
+                .unwrap();
         let remote = driver.remote();
         let thread = Some(thread::spawn(|| driver.run(|_, _| {})));
         Node { address, fabric, edge, remote, heard, thread }

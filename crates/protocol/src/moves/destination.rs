@@ -16,8 +16,6 @@ const MAX_COPIES_PER_SLOT: usize = 4;
 #[derive(Default)]
 pub struct Destination {
     moves: BTreeMap<Epoch, Receiving>,
-    /// See [`Worker::forget_state`](crate::Worker::forget_state).
-    pub forget_state: bool,
 }
 
 struct Receiving {
@@ -100,12 +98,9 @@ impl Destination {
         let Some(receiving) = handed_over.then(|| self.remove(party, epoch)).flatten() else { return false };
         let flows = receiving.flows();
         let Receiving { of, copies, numbering, .. } = receiving;
-        for ((&slot, mut copy), Numbering { lineage, cursors }) in
+        for ((&slot, copy), Numbering { lineage, cursors }) in
             of.slots.iter().zip(copies).zip(numbering.into_iter().flatten())
         {
-            if self.forget_state {
-                copy = Slot::new(slot, Start::Fresh, party.policy, party.now);
-            }
             party.slots.take(party.now, slot, Placement { owner: party.me, epoch, lineage }, copy, cursors);
         }
         party.membership.note(party.now, Event::Serving { epoch, slots: of.slots, inherited: false });

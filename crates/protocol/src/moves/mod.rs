@@ -42,7 +42,7 @@ pub struct Party<'a> {
 }
 
 /// Continues the digest of all the state that one move has carried.
-fn digest(so_far: u64, patches: &[Patch]) -> u64 {
+pub fn digest(so_far: u64, patches: &[Patch]) -> u64 {
     let add = |digest, patch: &Patch| {
         xxhash_rust::xxh3::xxh3_64_with_seed(&patch.bytes, digest ^ u64::from(patch.slot.0))
     };

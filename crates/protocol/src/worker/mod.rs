@@ -49,7 +49,6 @@ pub struct Worker {
     state: Option<Box<State>>,
     counts: Counts,
     leaving: Option<Leaving>,
-    forget_state: bool,
 }
 
 /// All that a worker has only while it is a member. A fence drops it whole.
@@ -105,20 +104,7 @@ impl Worker {
     /// `seed` is for the choice of ports, and must be unguessable.
     pub fn new(id: WorkerId, applicant: Applicant, coordinators: u8, seed: [u8; 32]) -> Self {
         let membership = Membership::new(NodeId::Worker(id), applicant, coordinators);
-        Self {
-            id,
-            seed,
-            membership,
-            state: None,
-            counts: Counts::default(),
-            leaving: None,
-            forget_state: false,
-        }
-    }
-
-    /// Plants a defect, to prove that a checker sees it: slots that move here arrive without their flows.
-    pub fn forget_state(&mut self) {
-        self.forget_state = true;
+        Self { id, seed, membership, state: None, counts: Counts::default(), leaving: None }
     }
 
     /// The slot, if this worker would process a packet for it now.
@@ -137,7 +123,6 @@ impl Worker {
             }
         }
         state.cx.now = now;
-        state.destination.forget_state = self.forget_state;
         Some(Life { now, state, membership: &mut self.membership, counts: &mut self.counts })
     }
 

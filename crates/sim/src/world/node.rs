@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ferry_flows::FORMATS;
 use ferry_protocol::{Coordinator, Counter, Machine, Outbox, Switch, Worker};
+use ferry_tamper::ForgetState;
 use ferry_wire::datagram::Header;
 use ferry_wire::message::Message;
 use ferry_wire::table::{Applicant, Formats};
@@ -46,6 +47,7 @@ pub struct Process {
     pub unsent: VecDeque<Output>,
     /// Turns in a row that had no input, and asked for another at once.
     pub spins: u32,
+    pub forget_state: Option<ForgetState>,
 }
 
 pub enum Role {
@@ -125,11 +127,7 @@ impl Node {
                 if setup.foreign_builds.contains(&id.instance()) {
                     applicant.formats = Formats { oldest: FORMATS.newest + 1, newest: FORMATS.newest + 2 };
                 }
-                let mut worker = Worker::new(id, applicant, setup.coordinators, [nonce as u8; 32]);
-                if setup.defect == Some(Defect::ForgetState) {
-                    worker.forget_state();
-                }
-                Role::Worker(worker.into())
+                Role::Worker(Worker::new(id, applicant, setup.coordinators, [nonce as u8; 32]).into())
             }
         };
         self.process = Some(Box::new(Process {
@@ -143,6 +141,7 @@ impl Node {
             sockets: VecDeque::new(),
             unsent: VecDeque::new(),
             spins: 0,
+            forget_state: (setup.defect == Some(Defect::ForgetState)).then(ForgetState::default),
         }));
     }
 
@@ -205,6 +204,9 @@ impl Process {
     /// Lines up all but the events, in the order in which a driver must send them.
     pub fn line_up(&mut self, out: &mut Outbox, defect: Option<Defect>) {
         self.unsent.extend(out.egress.iter().map(|(_, bytes)| Output::Egress(bytes.to_vec())));
+        if let Some(defect) = &self.forget_state {
+            out.messages.iter_mut().for_each(|(_, _, message)| defect.outgoing(message));
+        }
         self.unsent.extend(out.messages.drain(..).map(|(to, _, message)| Output::Message(to, message)));
         let copy = if defect == Some(Defect::HideSpills) { without_spilling } else { <[u8]>::to_vec };
         self.unsent.extend(out.datagrams.iter().map(|((to, _), bytes)| Output::Datagram(to, copy(bytes))));

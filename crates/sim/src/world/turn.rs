@@ -64,7 +64,10 @@ impl World {
         let (id, now) = (*id, process.clock.read(self.now));
         let mut proof = None;
         match (input, &mut process.role) {
-            (Input::Message(from, message), _) => {
+            (Input::Message(from, mut message), _) => {
+                if let Some(defect) = &mut process.forget_state {
+                    defect.incoming(&mut message);
+                }
                 self.transcript.say(
                     self.now,
                     Detail::Messages,

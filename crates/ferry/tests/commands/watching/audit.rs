@@ -5,7 +5,6 @@ use std::thread;
 
 use ferry_flows::{Context, Policy, Slot, Start};
 use ferry_node::driver::{Driver, Remote, Setup, Sockets};
-use ferry_node::hooks::Hooks;
 use ferry_node::keys::{FabricSecret, Keys, Role};
 use ferry_node::sys::Udp;
 use ferry_protocol::{Machine, Worker};
@@ -117,7 +116,6 @@ impl Dupe {
         let setup = Setup {
             node,
             keys: Keys::load(&keys, Role::Instance).unwrap(),
-            hooks: Hooks::connect(None, node.into()).unwrap(),
             listener: Some(TcpListener::bind(address).unwrap()),
             coordinators: scene
                 .layout
@@ -132,7 +130,7 @@ impl Dupe {
             3,
             [0; 32],
         );
-        let driver = Driver::new(worker, setup).unwrap();
+        let driver = Driver::new(worker, setup, &()).unwrap();
         let (remote, client) = (driver.remote(), scene.folder.client().unwrap());
         thread::spawn(move || driver.run(|_, _| {}));
         let me = || client.slots().unwrap().workers.into_iter().find(|owner| owner.worker == id);

@@ -2,7 +2,7 @@
 
 use std::process::{Command, Stdio};
 
-use ferry_node::hooks::protocol::Process;
+use ferry_node::local::Process;
 use ferry_wire::api::History;
 use ferry_wire::{CoordinatorId, InstanceId, SwitchId};
 use nix::sys::signal::Signal;

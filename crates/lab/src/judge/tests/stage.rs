@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use ferry_node::hooks::protocol::{Impairment, Process};
+use ferry_node::local::Process;
 use ferry_wire::api::{Goal, Outcome};
 use ferry_wire::event::Event;
 use ferry_wire::log::{Move, Record};
@@ -14,6 +14,7 @@ use ferry_wire::{
 };
 
 use crate::check::{Finding, Kind, Sample, Span};
+use crate::hooks::protocol::Impairment;
 use crate::recording::{Fault, Harm, Host, Links, Recording, Request};
 use crate::report::Report;
 use crate::scenario::tests::plain_with;

@@ -6,12 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use ferry_node::hooks::protocol::{Impairment, Process};
+use ferry_node::local::Process;
 use ferry_wire::Time;
 
 use super::clock::Clock;
 use super::probe::{Echo, OUTAGE_PROBES, PROBE_EVERY, cuts, missed};
 use crate::check::Span;
+use crate::hooks::protocol::Impairment;
 use crate::recording::{Fault, Harm, Host, Links, Outage};
 
 const OUTAGE: Duration = PROBE_EVERY.saturating_mul(OUTAGE_PROBES as u32);

@@ -55,7 +55,9 @@ fn dial(hosts: &Hosts, options: &Options) -> Result<TcpStream> {
         match TcpStream::connect((hosts.director, ROSTER_PORT)) {
             Ok(stream) => return Ok(stream.set_nodelay(true).map(|()| stream)?),
             Err(_) if Instant::now() < deadline => thread::sleep(LONGEST_SLEEP),
-            Err(error) => return Err(error).context("the director does not answer; start `ferry run` there"),
+            Err(error) => {
+                return Err(error).context("the director does not answer; start `ferry-lab run` there");
+            }
         }
     }
 }

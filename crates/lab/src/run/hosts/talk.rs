@@ -4,12 +4,12 @@ use std::io::{BufReader, Write};
 use std::net::{IpAddr, TcpStream};
 
 use anyhow::Result;
-use ferry_node::hooks::protocol::{frame, read_frame_within};
 use ferry_wire::Time;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::check::Span;
+use crate::hooks::protocol::{frame, read_frame_within};
 use crate::recording::Usage;
 use crate::traffic::{Cue, Outcome};
 

@@ -1,4 +1,4 @@
-//! `ferry suite` runs many scenarios, each in a process of its own.
+//! `ferry-lab suite` runs many scenarios, each in a process of its own.
 
 use std::fmt::{self, Display, Formatter};
 use std::fs::{self, File};
@@ -14,8 +14,8 @@ use ferry_lab::report::Verdict;
 use ferry_node::BadInput;
 use serde_json::Value;
 
+use super::input::read_scenario;
 use super::run::{EXIT_CODES, exit_code};
-use crate::scenario::read_scenario;
 
 #[derive(clap::Args)]
 #[command(after_help = EXIT_CODES)]
@@ -97,7 +97,7 @@ fn list_runs(args: &Args) -> Result<Vec<Run<'_>>> {
 }
 
 impl Run<'_> {
-    /// Each run is a process of its own, so that it is just what `ferry run --seed` repeats.
+    /// Each run is a process of its own, so that it is just what `ferry-lab run --seed` repeats.
     fn perform(&self, args: &Args) -> Result<Row<'_>> {
         let stem = self.scenario.file_stem().unwrap_or_default().display();
         let folder = args.out.join(format!("{stem}-{}", self.seed));

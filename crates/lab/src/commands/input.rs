@@ -1,4 +1,4 @@
-//! What `ferry run` and `ferry host` have in common.
+//! What `ferry-lab run` and `ferry-lab host` have in common.
 
 use std::fs;
 use std::io::{self, Write};

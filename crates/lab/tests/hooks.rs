@@ -1,13 +1,18 @@
 //! The lab's hooks into a driver: traps, partitions and hanging up.
 
+#[path = "../../node/tests/driver/probe.rs"]
+#[expect(dead_code, reason = "the driver's own tests use the rest")]
+mod probe;
+
 use std::io::Write;
 use std::mem::ManuallyDrop;
 use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::thread;
 
-use ferry_node::hooks::Hooks;
-use ferry_node::hooks::protocol::{Faults, Impairment, Process, ToProcess, ToRunner, frame, read_frame};
+use ferry_lab::hooks::Hooks;
+use ferry_lab::hooks::protocol::{Faults, Impairment, ToProcess, ToRunner, frame, read_frame};
+use ferry_node::local::Process;
 use ferry_wire::event::{Event, Moment};
 use ferry_wire::log::Move;
 use ferry_wire::{Epoch, Owner, Time};
@@ -42,12 +47,11 @@ impl Runner {
 
 #[test]
 fn a_partition_set_during_a_trap_stops_what_follows_from_the_moment() {
-    let (mut tier, listener) = (Tier::new(), TcpListener::bind(ANY_PORT).unwrap());
+    let (tier, listener) = (Tier::new(), TcpListener::bind(ANY_PORT).unwrap());
     let (b, lab) = (tier.start(B), listener.local_addr().unwrap().to_string());
-    let hooks = thread::spawn(move || Hooks::connect(Some(&lab), A.into()).unwrap());
+    let hooks = thread::spawn(move || Hooks::connect(&lab, A.into()).unwrap());
     let mut runner = Runner::greet(&listener, Faults { armed: vec![Moment::Granted], ..Faults::default() });
-    tier.hooks = hooks.join().unwrap();
-    let a = tier.start(A);
+    let a = tier.start_with(A, TcpListener::bind(ANY_PORT).unwrap(), &hooks.join().unwrap());
     b.join(2);
     a.join(1);
     assert!(matches!(runner.read(), ToRunner::Events(A, _)));
@@ -67,8 +71,7 @@ fn a_partition_set_during_a_trap_stops_what_follows_from_the_moment() {
     assert_eq!(reach(Moment::Granted, 1), runner.read());
     assert_eq!(runner.read(), ToRunner::Trapped(A, Moment::Granted, of.clone()));
     let cut = (Process::from(B), Impairment::CUT);
-    runner.set(Faults { links: vec![cut], forget_state: true, ..Faults::default() });
-    assert!(tier.hooks.forget_state());
+    runner.set(Faults { links: vec![cut], ..Faults::default() });
     runner.write(&ToProcess::Count);
     assert!(
         matches!(runner.read(), ToRunner::Counters(A, rows) if rows.contains(&("probes".into(), None, 1)))
@@ -89,7 +92,7 @@ fn a_partition_set_during_a_trap_stops_what_follows_from_the_moment() {
 fn a_process_ends_when_its_runner_hangs_up() {
     const LAB: &str = "FERRY_TEST_LAB";
     if let Ok(lab) = std::env::var(LAB) {
-        let _hooks = Hooks::connect(Some(&lab), A.into()).unwrap();
+        let _hooks = Hooks::connect(&lab, A.into()).unwrap();
         return thread::sleep(PATIENCE);
     }
     let listener = TcpListener::bind(ANY_PORT).unwrap();

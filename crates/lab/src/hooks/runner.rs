@@ -4,24 +4,24 @@ use std::collections::BTreeSet;
 use std::io::Write;
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use anyhow::Result;
+use ferry_node::driver::Snapshot;
+use ferry_node::local::Process;
 use ferry_wire::NodeId;
 use ferry_wire::event::Moment;
 use ferry_wire::log::Move;
 use parking_lot::{Condvar, Mutex};
 
-use super::protocol::{Faults, Process, ToProcess, ToRunner, frame, read_frame};
-use crate::counters::Snapshot;
+use super::protocol::{Faults, ToProcess, ToRunner, frame, read_frame};
 
 pub(super) struct Runner {
     writer: Mutex<TcpStream>,
     faults: Mutex<Faults>,
     /// Rises with each change of the faults, so that a node need not take the lock to look.
     revision: AtomicU64,
-    forget_state: AtomicBool,
     trapped: Mutex<BTreeSet<NodeId>>,
     continued: Condvar,
     nodes: Mutex<Vec<(NodeId, Arc<Snapshot>)>>,
@@ -35,7 +35,6 @@ impl Runner {
             writer: Mutex::new(reader.try_clone()?),
             faults: Mutex::default(),
             revision: AtomicU64::new(0),
-            forget_state: AtomicBool::new(false),
             trapped: Mutex::default(),
             continued: Condvar::new(),
             nodes: Mutex::default(),
@@ -64,10 +63,6 @@ impl Runner {
         (seen != *revision).then(|| self.faults.lock().clone())
     }
 
-    pub fn forget_state(&self) -> bool {
-        self.forget_state.load(Ordering::Relaxed)
-    }
-
     pub fn send(&self, word: &ToRunner) {
         let frame = frame(word);
         if self.writer.lock().write_all(&frame).is_err() {
@@ -84,7 +79,6 @@ impl Runner {
     fn obey(&self, command: ToProcess) {
         match command {
             ToProcess::Faults(faults) => {
-                self.forget_state.store(faults.forget_state, Ordering::Relaxed);
                 *self.faults.lock() = faults;
                 self.revision.fetch_add(1, Ordering::Release);
                 self.send(&ToRunner::FaultsSet);

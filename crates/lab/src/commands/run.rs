@@ -1,4 +1,4 @@
-//! `ferry run` runs one scenario, and reports on the promises.
+//! `ferry-lab run` runs one scenario, and reports on the promises.
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -13,7 +13,7 @@ use ferry_lab::report::{Report, Verdict};
 use ferry_lab::run::Options;
 use ferry_node::BadInput;
 
-use crate::scenario;
+use super::input;
 
 /// What a shell reports for Ctrl-C.
 const INTERRUPTED: u8 = 130;
@@ -24,7 +24,7 @@ pub(super) const EXIT_CODES: &str =
 #[command(after_help = EXIT_CODES)]
 pub struct Args {
     #[command(flatten)]
-    input: scenario::Args,
+    input: input::Args,
     /// Write the report here, as JSON.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -44,7 +44,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // The report's file is opened now, so that a wrong path shows before the run and not after it.
     let create = |path| File::create(path).with_context(|| format!("--report: cannot write {path:?}"));
     let file = args.report.as_ref().map(create).transpose().map_err(BadInput)?;
-    let interrupted = scenario::catch_signals()?;
+    let interrupted = input::catch_signals()?;
     let (forget_state, start_at) = (args.forget_state, args.start_at.map(Into::into));
     let options = Options { forget_state, start_at, ..args.input.options(&interrupted)? };
     // Spread over hosts, this only directs, and each host's own set-up decides its priorities.

@@ -5,12 +5,13 @@ use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferry_node::local::Process;
 use ferry_wire::message::Message;
 use ferry_wire::{NodeId, Time};
 use foldhash::quality::FixedState;
 use rand::prelude::*;
 
-use super::protocol::{Faults, Impairment, Process};
+use super::protocol::{Faults, Impairment};
 
 /// The most losses of one segment that are played. Each doubles the stall.
 const RETRANSMISSIONS: u32 = 4;
@@ -21,7 +22,7 @@ const LINE_ITEMS: usize = 1 << 16;
 
 type Addressed = (NodeId, Option<SocketAddr>, Message);
 
-pub(crate) struct Network {
+pub(super) struct Network {
     node: NodeId,
     seed: Option<u64>,
     random: SmallRng,
@@ -60,6 +61,10 @@ impl Network {
     /// When something that is held back is due.
     pub fn deadline(&self) -> Time {
         self.datagrams.first_due().min(self.messages.first_due()).min(self.orders.first_due())
+    }
+
+    pub fn impairs(&self, to: NodeId) -> bool {
+        self.links.contains_key(&to.into())
     }
 
     /// Whether a sealed datagram goes out untouched. If not, it is lost or comes from [`Self::due_datagrams`].

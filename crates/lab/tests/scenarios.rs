@@ -1,8 +1,8 @@
-//! `ferry run`, as a user calls it.
+//! `ferry-lab run`, as a user calls it.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -12,8 +12,12 @@ use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
 
-const FERRY: &str = env!("CARGO_BIN_EXE_ferry");
 const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
+
+/// Not by `env!`: a compiler's wrapper that is a shell script loses a variable with a hyphen in its name.
+fn program() -> String {
+    std::env::var("CARGO_BIN_EXE_ferry-lab").expect("run this by `cargo test`")
+}
 
 /// A run is judged by the clock too, so it has the machine to itself.
 static MACHINE: Mutex<()> = Mutex::new(());
@@ -36,7 +40,7 @@ impl Bench {
     }
 
     fn command(&self, scenario: &str) -> Command {
-        let mut command = Command::new(FERRY);
+        let mut command = Command::new(program());
         command.arg("run").arg(PathBuf::from(SCENARIOS).join(scenario)).arg("--report").arg(self.report());
         command.env("TMPDIR", self.scratch.path());
         command
@@ -67,13 +71,20 @@ impl Bench {
         ([format!("--hosts={}", list.display()), format!("--keys={}", keys.display())], hosts)
     }
 
-    fn left_behind(&self) -> Vec<String> {
-        let paths = |folder| fs::read_dir(folder).unwrap().flatten().map(|entry| entry.path());
+    fn processes(&self) -> Vec<String> {
         let scratch = self.scratch.path().to_str().unwrap();
         let commands = paths("/proc").filter_map(|process| fs::read_to_string(process.join("cmdline")).ok());
-        let files = paths(scratch).map(|path| path.display().to_string());
-        commands.filter(|command| command.contains(scratch)).chain(files).collect()
+        commands.filter(|command| command.contains(scratch)).collect()
     }
+
+    fn left_behind(&self) -> Vec<String> {
+        let files = paths(self.scratch.path()).map(|path| path.display().to_string());
+        self.processes().into_iter().chain(files).collect()
+    }
+}
+
+fn paths(folder: impl AsRef<Path>) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(folder).unwrap().flatten().map(|entry| entry.path())
 }
 
 #[test]
@@ -116,7 +127,7 @@ fn a_sample_of_the_fault_matrix_passes() {
         "log_leader-partition-state_in_transit",
         "switch-kill-logged_not_on_all_switches",
     ];
-    let mut suite = Command::new(FERRY);
+    let mut suite = Command::new(program());
     suite.arg("suite").arg("--out").arg(folder).args(cells.map(|cell| folder.join(format!("{cell}.toml"))));
     let output = suite.output().unwrap();
     let table = String::from_utf8_lossy(&output.stdout);
@@ -130,7 +141,7 @@ fn hosts_with_unrelated_clocks_give_one_report_and_one_may_lose_power() {
     let (flags, [a, b, c]) = bench.three_hosts();
     let host = |name: &str, wrapper: &[&str]| {
         let mut command = Command::new(wrapper[0]);
-        command.args(&wrapper[1..]).args([FERRY, "host", &format!("{SCENARIOS}/host-smoke.toml")]);
+        command.args(&wrapper[1..]).args([&program(), "host", &format!("{SCENARIOS}/host-smoke.toml")]);
         command.args(&flags).args(["--as", name, "--disk"]).arg(bench.files.path());
         command.env("TMPDIR", bench.scratch.path()).spawn().unwrap()
     };
@@ -195,4 +206,22 @@ fn nothing_outlives_the_runner() {
             std::thread::sleep(Duration::from_millis(50));
         }
     }
+}
+
+#[test]
+fn a_runner_that_is_killed_as_its_tier_starts_takes_the_tier_with_it() {
+    let bench = Bench::new();
+    let await_processes = |count| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while bench.processes().len() != count {
+            assert!(Instant::now() < deadline, "not {count}: {:?}", bench.processes());
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
+    let mut runner = bench.command("demo.toml").stderr(Stdio::null()).spawn().unwrap();
+    // Eleven nodes, three members of the log with an etcd each, and the shell that removes the folder.
+    await_processes(18);
+    runner.kill().unwrap();
+    runner.wait().unwrap();
+    await_processes(0);
 }

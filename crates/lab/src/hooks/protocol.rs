@@ -2,54 +2,17 @@
 //!
 //! The process dials the runner. Each frame is a little-endian `u32` length and a [`ferry_wire::encode`]d value.
 
-use std::fmt;
 use std::io::Read;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use ferry_node::local::Process;
+use ferry_node::streams::frame::MAX_FRAME_BYTES;
 use ferry_wire::event::{Event, Moment};
 use ferry_wire::log::Move;
-use ferry_wire::{CoordinatorId, InstanceId, NodeId, Owner, SwitchId, Time};
+use ferry_wire::{NodeId, Time};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use crate::streams::frame::MAX_FRAME_BYTES;
-
-/// A process of the tier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Process {
-    Log(u8),
-    Coordinator(CoordinatorId),
-    Switch(SwitchId),
-    Instance(InstanceId),
-}
-
-impl From<NodeId> for Process {
-    fn from(node: NodeId) -> Self {
-        match node {
-            NodeId::Coordinator(id) => Self::Coordinator(id),
-            NodeId::Switch(id) => Self::Switch(id),
-            NodeId::Worker(id) => Self::Instance(id.instance()),
-        }
-    }
-}
-
-impl From<Owner> for Process {
-    fn from(owner: Owner) -> Self {
-        Self::Instance(owner.worker.instance())
-    }
-}
-
-impl fmt::Display for Process {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Log(id) => write!(f, "log-{id}"),
-            Self::Coordinator(id) => write!(f, "coordinator-{id}"),
-            Self::Switch(id) => write!(f, "switch-{id}"),
-            Self::Instance(id) => write!(f, "instance-{id}"),
-        }
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToRunner {
@@ -83,7 +46,8 @@ pub struct Faults {
     /// A switch hears each order after a delay from this range, in order.
     pub update_lag: (Duration, Duration),
     pub armed: Vec<Moment>,
-    /// A destination throws away the flows that it is sent: the defect that proves the checker sees one.
+    /// A destination loses the flows that it is sent: the defect that proves the checker sees one. It is read
+    /// only when a node starts.
     pub forget_state: bool,
 }
 

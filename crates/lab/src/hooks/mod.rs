@@ -1,0 +1,119 @@
+//! What a scenario may do to a node from inside. Only `ferry-lab`'s nodes have these.
+
+mod network;
+pub mod protocol;
+mod runner;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use ferry_node::driver::{self, Snapshot};
+use ferry_node::local::Process;
+use ferry_node::sys;
+use ferry_protocol::Outbox;
+use ferry_tamper::ForgetState;
+use ferry_wire::event::Event;
+use ferry_wire::message::Message;
+use ferry_wire::{NodeId, Time};
+
+use self::network::Network;
+use self::protocol::{Faults, ToRunner};
+use self::runner::Runner;
+
+/// A process's line to the scenario's runner.
+pub struct Hooks(Arc<Runner>);
+
+impl Hooks {
+    /// Dials the runner at `lab`, and waits for the first faults. The process ends when the runner hangs up.
+    pub fn connect(lab: &str, process: Process) -> Result<Self> {
+        Runner::connect(lab, process).map(Self).with_context(|| format!("--lab: no runner at {lab}"))
+    }
+}
+
+impl driver::Hooks for Hooks {
+    type Tap = Tap;
+
+    fn attach(&self, node: NodeId, counters: Arc<Snapshot>) -> Tap {
+        self.0.attach(node, counters);
+        let (runner, faults, network) = (self.0.clone(), Faults::default(), Network::new(node));
+        let mut tap = Tap { node, runner, revision: 0, faults, network, forget_state: None };
+        tap.refresh();
+        tap.forget_state = tap.faults.forget_state.then(ForgetState::default);
+        tap
+    }
+}
+
+/// The hooks on one node's thread.
+pub struct Tap {
+    node: NodeId,
+    runner: Arc<Runner>,
+    revision: u64,
+    faults: Faults,
+    network: Network,
+    forget_state: Option<ForgetState>,
+}
+
+impl Tap {
+    /// The node's links, under the faults that are in force at this instant.
+    fn network(&mut self) -> &mut Network {
+        self.refresh();
+        &mut self.network
+    }
+
+    fn refresh(&mut self) {
+        if let Some(faults) = self.runner.faults_after(&mut self.revision) {
+            self.network.set_faults(&faults);
+            self.faults = faults;
+        }
+    }
+}
+
+impl driver::Tap for Tap {
+    fn deadline(&mut self) -> Time {
+        self.network().deadline()
+    }
+
+    fn hear(&mut self, from: NodeId, mut message: Message) -> Option<Message> {
+        if let Some(defect) = &mut self.forget_state {
+            defect.incoming(&mut message);
+        }
+        self.network().hear(sys::now(), from, message);
+        None
+    }
+
+    fn next_heard(&mut self) -> Option<(NodeId, Message)> {
+        self.network().next_heard(sys::now())
+    }
+
+    /// Tells the runner, and stands still at each armed moment until it says to go on.
+    fn polled(&mut self, out: &Outbox) {
+        if !out.events.is_empty() {
+            self.runner.send(&ToRunner::Events(self.node, out.events.clone()));
+        }
+        for (_, event) in &out.events {
+            if let Event::Reached(moment, of) = event {
+                self.refresh();
+                if self.faults.armed.contains(moment) {
+                    self.runner.trap(self.node, *moment, of.clone());
+                }
+            }
+        }
+    }
+
+    fn send_messages(&mut self, messages: &mut Vec<(NodeId, Option<SocketAddr>, Message)>) {
+        if let Some(defect) = &self.forget_state {
+            messages.iter_mut().for_each(|(_, _, message)| defect.outgoing(message));
+        }
+        self.network().impair_messages(sys::now(), messages);
+    }
+
+    fn passes(&mut self, to: NodeId, address: SocketAddr, parts: [&[u8]; 2]) -> bool {
+        let network = self.network();
+        !network.impairs(to) || network.passes(sys::now(), to, address, parts)
+    }
+
+    fn due_datagrams(&mut self) -> Vec<(SocketAddr, Vec<u8>)> {
+        self.network.due_datagrams(sys::now())
+    }
+}
