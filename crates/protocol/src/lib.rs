@@ -15,7 +15,7 @@ mod tally;
 mod worker;
 
 pub use coordinator::{Coordinator, Ledger, Probe};
-pub use machine::{Counter, Datagrams, Machine, Outbox, SHRINK_EVERY};
+pub use machine::{Counter, Datagrams, Machine, Outbox, SHRINK_EVERY, Work};
 pub use moves::digest;
 pub use switch::Switch;
 pub use worker::Worker;

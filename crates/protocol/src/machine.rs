@@ -26,6 +26,9 @@ pub trait Machine {
     /// A datagram from the edge, which may be anything at all.
     fn handle_edge(&mut self, _now: Time, _from: SocketAddr, _datagram: &[u8]) {}
 
+    /// A turn that had something to do is over, and its output has been sent.
+    fn handle_work(&mut self, _work: Work) {}
+
     /// Runs timers and yields output. Returns when to poll again if no input comes sooner.
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time;
 
@@ -40,6 +43,15 @@ pub trait Machine {
     }
 
     fn counters(&self) -> Vec<Counter>;
+}
+
+/// The time that one turn took. Waiting for input is no part of it, and nor is looking for some in vain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Work {
+    pub began: Time,
+    pub ended: Time,
+    /// The part that went on moving state: making, sending, reading and installing it.
+    pub on_moves: Duration,
 }
 
 /// A machine's output. The driver must act on the fields in the order in which they are declared:

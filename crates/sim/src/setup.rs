@@ -26,6 +26,8 @@ pub struct Setup {
     pub busy_slots: Vec<SlotId>,
     /// The mean time between two packets, apart from those that are aimed at a move.
     pub packet_gap: Duration,
+    /// How long a worker takes over each packet that it processes.
+    pub packet_cost: Duration,
     /// Quiet connections in one slot, enough that it moves in several parts.
     pub crowd: usize,
     /// How often a hold draws a flood of large packets.
@@ -80,6 +82,7 @@ impl Setup {
             threads: vec![1; 3],
             busy_slots: (0..slots).map(SlotId).collect(),
             packet_gap: ms(5),
+            packet_cost: Duration::ZERO,
             crowd: 0,
             flood_percent: 0,
             other_port_percent: 0,
@@ -116,6 +119,7 @@ impl Setup {
             threads,
             busy_slots,
             packet_gap: ms(if slots == WIDE_SLOTS { 3 } else { dice.pick(&[5, 10, 20]) }),
+            packet_cost: Duration::ZERO,
             crowd: if dice.percent(3) && slots != WIDE_SLOTS { dice.pick(&[1100, 1100, 5200]) } else { 0 },
             flood_percent: dice.pick(&[0, 0, 5, 20]),
             other_port_percent: 15,

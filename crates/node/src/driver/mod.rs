@@ -11,8 +11,9 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use ferry_protocol::{Counter, Machine, Outbox};
+use ferry_protocol::{Counter, Machine, Outbox, Work};
 use ferry_wire::event::Event;
+use ferry_wire::message::Message;
 use ferry_wire::{NodeId, Time};
 
 pub use self::hooks::{Hooks, Tap};
@@ -59,6 +60,8 @@ pub struct Driver<M, T> {
     nap_until: Time,
     /// How many turns in a row have left the datagrams alone in order to answer a message sooner.
     hurried_turns: u8,
+    /// How much of this turn has gone on moving state.
+    on_moves: Duration,
     publish_at: Time,
     turns: u64,
     stopped: bool,
@@ -85,6 +88,7 @@ impl<M: Machine, T: Tap> Driver<M, T> {
             deadline: Time::ZERO,
             nap_until: Time::ZERO,
             hurried_turns: 0,
+            on_moves: Duration::ZERO,
             publish_at: Time::ZERO,
             turns: 0,
             stopped: false,
@@ -106,21 +110,27 @@ impl<M: Machine, T: Tap> Driver<M, T> {
         sys::sharpen_timers();
         while !self.stopped {
             let woken = self.wait();
-            let until = sys::now() + self.machine.stride();
+            let began = sys::now();
+            let until = began + self.machine.stride();
             let heard = self.take_messages(woken, until)?;
+            let mut worked = heard || began >= self.deadline;
             // A message may be a step of a hand-over, which pauses flows. Datagrams yield to it, for a while.
             if heard && self.hurried_turns < MOST_HURRIED_TURNS {
                 self.hurried_turns += 1;
             } else {
                 self.hurried_turns = 0;
-                self.take_datagrams(until);
+                worked |= self.take_datagrams(until) != Found::Nothing;
             }
-            self.deadline = self.machine.poll(sys::now(), &mut self.out);
+            self.poll();
             self.announce()?;
             self.send();
             finish(&mut self.machine, &mut self.out);
             self.out.events.clear();
             self.turns += 1;
+            let work = Work { began, ended: sys::now(), on_moves: std::mem::take(&mut self.on_moves) };
+            if worked {
+                self.machine.handle_work(work);
+            }
             self.publish();
         }
         Ok(())
@@ -146,9 +156,10 @@ impl<M: Machine, T: Tap> Driver<M, T> {
 
     /// True if the machine was given a message.
     fn take_messages(&mut self, woken: bool, until: Time) -> Result<bool> {
-        let mut heard = false;
+        let (began, mut heard, mut moving) = (sys::now(), false, false);
         let mut deliver = |from, message| {
             heard = true;
+            moving |= is_transfer(&message);
             self.machine.handle_message(sys::now(), from, message);
         };
         if woken {
@@ -160,6 +171,9 @@ impl<M: Machine, T: Tap> Driver<M, T> {
         }
         while let Some((from, message)) = self.tap.next_heard() {
             deliver(from, message);
+        }
+        if moving {
+            self.on_moves += sys::now() - began;
         }
         if woken {
             self.take_requests();
@@ -177,17 +191,31 @@ impl<M: Machine, T: Tap> Driver<M, T> {
         }
     }
 
-    fn take_datagrams(&mut self, until: Time) {
-        let Some(sockets) = &mut self.sockets else { return };
+    fn take_datagrams(&mut self, until: Time) -> Found {
         // A timer cuts short a nap that is half over, so that a flush takes along what has come.
         let now = sys::now();
-        if now >= self.nap_until || now >= self.deadline && now + self.machine.nap() / 2 >= self.nap_until {
-            match sockets.receive(&mut self.machine, until) {
-                Found::Nothing => {}
-                Found::Emptied => self.nap_until = sys::now() + self.machine.nap(),
-                Found::More => self.nap_until = Time::ZERO,
-            }
+        let is_awake =
+            now >= self.nap_until || now >= self.deadline && now + self.machine.nap() / 2 >= self.nap_until;
+        let Some(sockets) = self.sockets.as_mut().filter(|_| is_awake) else { return Found::Nothing };
+        let found = sockets.receive(&mut self.machine, until);
+        match found {
+            Found::Nothing => {}
+            Found::Emptied => self.nap_until = sys::now() + self.machine.nap(),
+            Found::More => self.nap_until = Time::ZERO,
         }
+        found
+    }
+
+    fn poll(&mut self) {
+        let now = sys::now();
+        self.deadline = self.machine.poll(now, &mut self.out);
+        if self.has_transfers() {
+            self.on_moves += sys::now() - now;
+        }
+    }
+
+    fn has_transfers(&self) -> bool {
+        self.out.messages.iter().any(|(.., message)| is_transfer(message))
     }
 
     fn announce(&mut self) -> Result<()> {
@@ -218,7 +246,9 @@ impl<M: Machine, T: Tap> Driver<M, T> {
             }
         }
         self.tap.send_messages(&mut self.out.messages);
+        let moving_since = self.has_transfers().then(sys::now);
         self.streams.send(self.out.messages.drain(..));
+        self.on_moves += moving_since.map_or(Duration::ZERO, |since| sys::now() - since);
         if let Some(sockets) = &mut self.sockets {
             sockets.send_sealed(&self.out.datagrams, &mut self.tap);
         }
@@ -238,4 +268,8 @@ impl<M: Machine, T: Tap> Driver<M, T> {
             self.observer.note_publication(now);
         }
     }
+}
+
+fn is_transfer(message: &Message) -> bool {
+    matches!(message, Message::Transfer { .. })
 }

@@ -40,6 +40,9 @@ pub fn of(name: &str) -> Option<&'static str> {
         "slots" => "Slots owned.",
         "leased" => "1 while the worker may serve.",
         "leaving" => "1 once the worker has had SIGTERM.",
+        "busy_microseconds_total" => {
+            "Time spent on packets, and on moves. Waiting for either is not counted."
+        }
         "open_moves" => "Moves that have begun and not ended.",
         "pause_seconds" => {
             "How long each move held its slots at this source, whether it was released or aborted."

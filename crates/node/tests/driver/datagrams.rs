@@ -1,7 +1,7 @@
 //! Datagrams between real sockets: what reaches the machine, and when.
 
 use std::net::UdpSocket;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ferry_node::keys::FabricSecret;
 use ferry_node::seal::Seal;
@@ -81,4 +81,20 @@ fn a_nap_keeps_datagrams_waiting_but_not_messages() {
     assert_eq!(a.hear(), Heard::Message(B, part(1, 1)));
     a.await_count("messages_received_total", "", 1);
     assert!(a.heard.try_recv().is_err());
+}
+
+#[test]
+fn the_machine_is_told_its_time_on_packets_and_on_moves_and_not_its_waits() {
+    let tier = Tier::new();
+    let (a, b, socket) = (tier.start(A), tier.start(B), UdpSocket::bind(ANY_PORT).unwrap());
+    a.remote.call(|probe, _| probe.cost = Duration::from_millis(20));
+    a.join(1);
+    let started = Instant::now();
+    std::thread::sleep(Duration::from_millis(200));
+    socket.send_to(b"packet", a.edge).unwrap();
+    a.await_count("busy_ms", "", 20);
+    assert_eq!(a.count("on_moves_ms", None), 0);
+    b.say(A, Some(a.address), part(1, 1));
+    a.await_count("on_moves_ms", "", 20);
+    assert!(u128::from(a.count("busy_ms", None)) < started.elapsed().as_millis() - 100);
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use ferry_node::driver::{Driver, Hooks, Remote, Setup, Sockets};
 use ferry_node::keys::{FabricSecret, Keys};
 use ferry_node::sys::Udp;
-use ferry_protocol::{Counter, Machine, Outbox};
+use ferry_protocol::{Counter, Machine, Outbox, Work};
 use ferry_wire::event::Event;
 use ferry_wire::message::{Message, News, Order, Patch, Report, Transfer};
 use ferry_wire::{CoordinatorId, Epoch, Incarnation, NodeId, Peer, SlotId, SwitchId, Time, WorkerId};
@@ -52,10 +52,15 @@ pub struct Probe {
     heard: Sender<Heard>,
     outputs: Vec<Output>,
     pub nap: Duration,
+    /// How long it takes over each message or datagram.
+    pub cost: Duration,
+    busy: Duration,
+    on_moves: Duration,
 }
 
 impl Machine for Probe {
     fn handle_message(&mut self, _: Time, from: NodeId, message: Message) {
+        thread::sleep(self.cost);
         self.heard.send(Heard::Message(from, message)).ok();
     }
 
@@ -64,7 +69,13 @@ impl Machine for Probe {
     }
 
     fn handle_edge(&mut self, _: Time, _: SocketAddr, datagram: &[u8]) {
+        thread::sleep(self.cost);
         self.heard.send(Heard::Edge(datagram.to_vec())).ok();
+    }
+
+    fn handle_work(&mut self, work: Work) {
+        self.busy += work.ended - work.began;
+        self.on_moves += work.on_moves;
     }
 
     fn poll(&mut self, _: Time, out: &mut Outbox) -> Time {
@@ -77,7 +88,9 @@ impl Machine for Probe {
     }
 
     fn counters(&self) -> Vec<Counter> {
-        vec![Counter::new("probes", 1)]
+        let times = [("busy_ms", self.busy), ("on_moves_ms", self.on_moves)];
+        let times = times.map(|(name, time)| Counter::new(name, time.as_millis() as u64));
+        [Counter::new("probes", 1)].into_iter().chain(times).collect()
     }
 }
 
@@ -133,9 +146,9 @@ impl Tier {
             ),
         };
         let (sender, heard) = mpsc::channel();
-        let driver =
-            Driver::new(Probe { heard: sender, outputs: Vec::new(), nap: Duration::ZERO }, setup, hooks)
-                .unwrap();
+        let [nap, cost, busy, on_moves] = [Duration::ZERO; 4];
+        let probe = Probe { heard: sender, outputs: Vec::new(), nap, cost, busy, on_moves };
+        let driver = Driver::new(probe, setup, hooks).unwrap();
         let remote = driver.remote();
         let thread = Some(thread::spawn(|| driver.run(|_, _| {})));
         Node { address, fabric, edge, remote, heard, thread }

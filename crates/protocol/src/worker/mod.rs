@@ -2,6 +2,7 @@
 
 mod acks;
 mod batch;
+mod busy;
 mod chores;
 mod datagrams;
 mod egress;
@@ -23,6 +24,7 @@ use ferry_wire::{CoordinatorId, NodeId, Owner, Peer, SlotId, Time, WorkerId};
 
 use self::acks::Acks;
 use self::batch::Batch;
+use self::busy::Busy;
 use self::chores::Chores;
 use self::egress::{Egress, Forwards};
 use self::lease::Lease;
@@ -33,7 +35,7 @@ use crate::membership::{Changed, Heard, Membership};
 use crate::moves::{Destination, Source};
 use crate::pace::{LONG_STALL, Pace, STALL};
 use crate::tally::Tally;
-use crate::{Counter, Datagrams, Machine, Outbox};
+use crate::{Counter, Datagrams, Machine, Outbox, Work};
 
 /// Waking less often than this would save a worker next to nothing.
 const LONGEST_NAP: Duration = Duration::from_millis(4);
@@ -94,6 +96,7 @@ struct Counts {
     duplicates: u64,
     forwarded: u64,
     peak_held_bytes: u64,
+    busy: Busy,
     dropped: Tally,
     /// Dropped, and answered with a reset or an ICMP error.
     refused: Tally,
@@ -111,6 +114,11 @@ impl Worker {
     pub fn serving(&self, now: Time, slot: SlotId) -> Option<&Slot> {
         let state = self.state.as_ref().filter(|state| state.lease.holds(now))?;
         state.slots.get(slot).filter(|owned| !owned.held).map(|owned| &owned.flows)
+    }
+
+    /// How many packets it has processed.
+    pub fn packets(&self) -> u64 {
+        self.counts.packets
     }
 
     fn life(&mut self, now: Time) -> Option<Life<'_>> {
@@ -210,6 +218,10 @@ impl Machine for Worker {
         }
     }
 
+    fn handle_work(&mut self, work: Work) {
+        self.counts.busy.add(work);
+    }
+
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         let wake = self.life(now).map_or(Time::NEVER, |mut life| life.poll(out));
         self.poll_leaving(now);
@@ -244,6 +256,7 @@ impl Machine for Worker {
             gauge("open_moves", |state| state.open_moves() as u64),
             gauge("leased", |state| state.lease.holds(state.cx.now).into()),
         ];
+        counters.extend(self.counts.busy.counters());
         counters.extend(self.counts.dropped.counters("dropped_total"));
         counters.extend(self.counts.refused.counters("refused_total"));
         counters.extend(self.counts.left_to_switch.counters("left_to_switch_total"));

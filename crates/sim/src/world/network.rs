@@ -102,7 +102,8 @@ impl World {
                 };
                 process.queue(input);
                 if !node.frozen {
-                    node.due = node.due.min(self.now + self.dice.up_to(nap + TURN * 4));
+                    let woken = self.now + self.dice.up_to(nap + TURN * 4);
+                    node.due = node.due.min(woken.max(process.busy_until));
                 }
             }
         }

@@ -45,6 +45,8 @@ pub struct Process {
     pub streams: VecDeque<Input>,
     pub sockets: VecDeque<Input>,
     pub unsent: VecDeque<Output>,
+    /// When its last turn is over. Nothing wakes it sooner.
+    pub busy_until: Time,
     /// Turns in a row that had no input, and asked for another at once.
     pub spins: u32,
     pub forget_state: Option<ForgetState>,
@@ -140,6 +142,7 @@ impl Node {
             streams: VecDeque::new(),
             sockets: VecDeque::new(),
             unsent: VecDeque::new(),
+            busy_until: Time::ZERO,
             spins: 0,
             forget_state: (setup.defect == Some(Defect::ForgetState)).then(ForgetState::default),
         }));
@@ -176,6 +179,11 @@ impl Process {
             Role::Switch(machine) => &mut **machine,
             Role::Worker(machine) => &mut **machine,
         }
+    }
+
+    /// How many packets it has processed, if it is a worker.
+    pub fn packets(&self) -> u64 {
+        if let Role::Worker(worker) = &self.role { worker.packets() } else { 0 }
     }
 
     pub fn queue(&mut self, input: Input) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ferry_protocol::Work;
 use ferry_wire::edge::VXLAN_OVERHEAD;
 use ferry_wire::event::Event;
 use ferry_wire::log::Record;
@@ -18,6 +19,8 @@ use crate::{Branch, ms, us};
 
 /// The least time from one turn to the next.
 pub const TURN: Duration = us(5);
+/// How long a turn goes on reading.
+const STRIDE: Duration = us(300);
 const MOST_SPINS: u32 = 1000;
 
 impl World {
@@ -33,7 +36,7 @@ impl World {
         self.send(at, usize::MAX);
 
         // A driver stops reading when its time is up, so timers can fire with inputs still unread.
-        let mut inputs = 0;
+        let (mut inputs, packets_before) = (0, self.packets(at));
         for streams in [true, false] {
             for _ in 0..self.dice.pick(&[1, 4, 64, 64]) {
                 let Some(process) = self.nodes[at].process.as_mut() else { return };
@@ -41,6 +44,9 @@ impl World {
                 let Some(input) = queue.pop_front() else { break };
                 self.handle(at, input);
                 inputs += 1;
+                if self.time_spent(at, packets_before) > STRIDE {
+                    break;
+                }
             }
         }
         if inputs > 0 && self.nodes[at].owner().is_some() {
@@ -50,8 +56,31 @@ impl World {
             self.poll(at, inputs);
         }
         if self.is_running(at) {
+            self.spend(at, self.time_spent(at, packets_before));
+        }
+        if self.is_running(at) {
             self.send(at, usize::MAX);
             self.reap(at);
+        }
+    }
+
+    fn packets(&self, at: usize) -> u64 {
+        self.nodes[at].process.as_ref().map_or(0, |process| process.packets())
+    }
+
+    /// In this turn so far. Only packets take time.
+    fn time_spent(&self, at: usize, packets_before: u64) -> Duration {
+        self.setup.packet_cost * self.packets(at).saturating_sub(packets_before) as u32
+    }
+
+    /// A turn happens in an instant, and the node then pays for it by taking no other.
+    fn spend(&mut self, at: usize, time: Duration) {
+        let Node { process: Some(process), due, .. } = &mut self.nodes[at] else { return };
+        if !time.is_zero() {
+            process.busy_until = self.now + time;
+            *due = process.busy_until.max(*due);
+            let [began, ended] = [self.now, process.busy_until].map(|at| process.clock.read(at));
+            process.machine().handle_work(Work { began, ended, on_moves: Duration::ZERO });
         }
     }
 
