@@ -69,6 +69,9 @@ pub struct Tier {
     pub mtu: u16,
     #[serde(default)]
     pub timing: Timing,
+    /// What each packet costs a worker on top of what it would, so that any machine can overload a tier.
+    #[serde(default, with = "humantime_serde")]
+    pub extra_work: Duration,
 }
 
 impl Tier {

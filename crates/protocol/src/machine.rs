@@ -42,6 +42,11 @@ pub trait Machine {
         SHORT_STRIDE
     }
 
+    /// How many packets it has put through their flows so far.
+    fn processed_packets(&self) -> u64 {
+        0
+    }
+
     fn counters(&self) -> Vec<Counter>;
 }
 

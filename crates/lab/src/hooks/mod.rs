@@ -37,7 +37,7 @@ impl driver::Hooks for Hooks {
     fn attach(&self, node: NodeId, counters: Arc<Snapshot>) -> Tap {
         self.0.attach(node, counters);
         let (runner, faults, network) = (self.0.clone(), Faults::default(), Network::new(node));
-        let mut tap = Tap { node, runner, revision: 0, faults, network, forget_state: None };
+        let mut tap = Tap { node, runner, revision: 0, faults, network, forget_state: None, packets: 0 };
         tap.refresh();
         tap.forget_state = tap.faults.forget_state.then(ForgetState::default);
         tap
@@ -52,6 +52,8 @@ pub struct Tap {
     faults: Faults,
     network: Network,
     forget_state: Option<ForgetState>,
+    /// Those whose extra work has been done.
+    packets: u64,
 }
 
 impl Tap {
@@ -84,6 +86,14 @@ impl driver::Tap for Tap {
 
     fn next_heard(&mut self) -> Option<(NodeId, Message)> {
         self.network().next_heard(sys::now())
+    }
+
+    fn processed(&mut self, packets: u64) {
+        let work = self.faults.extra_work * (packets - std::mem::replace(&mut self.packets, packets)) as u32;
+        if !work.is_zero() {
+            let until = sys::now() + work;
+            while sys::now() < until {}
+        }
     }
 
     /// Tells the runner, and stands still at each armed moment until it says to go on.

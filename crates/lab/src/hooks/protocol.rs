@@ -45,6 +45,8 @@ pub struct Faults {
     pub links: Vec<(Process, Impairment)>,
     /// A switch hears each order after a delay from this range, in order.
     pub update_lag: (Duration, Duration),
+    /// What each packet that a worker processes costs it, on top of what it would.
+    pub extra_work: Duration,
     pub armed: Vec<Moment>,
     /// A destination loses the flows that it is sent: the defect that proves the checker sees one. It is read
     /// only when a node starts.

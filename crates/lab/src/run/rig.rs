@@ -136,7 +136,8 @@ impl<'a> Rig<'a> {
             Process::Log(id) => (3, id.into(), Default::default()),
         };
         let seed = self.scenario.seed ^ (kind << 62) ^ (u64::from(number) << 46);
-        Faults { seed, update_lag, forget_state: self.options.forget_state, ..Faults::default() }
+        let (extra_work, forget_state) = (self.scenario.tier.extra_work, self.options.forget_state);
+        Faults { seed, update_lag, extra_work, forget_state, ..Faults::default() }
     }
 }
 

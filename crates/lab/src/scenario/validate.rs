@@ -10,6 +10,8 @@ use super::{Action, Disk, LOG_MEMBERS, Ramp, Scenario, Step, Target, Tier, Traff
 use crate::traffic::addresses::MAX_BACKENDS;
 
 const MAX_FLOWS: u64 = 1_000_000_000;
+/// A worker takes a bundle whole, and with more than this one bundle could outlast a hold.
+const MAX_EXTRA_WORK: Duration = Duration::from_micros(100);
 const MAX_PER_SECOND: u64 = 1_000_000_000;
 
 /// A key, and the rest of a sentence that begins with it.
@@ -53,6 +55,7 @@ fn validate_tier(tier: &Tier) -> Result<(), Flaw> {
     tier.timeouts().validate().map_err(of_tier)?;
     tier.limits().validate().map_err(of_tier)?;
     tier.timing.validate().map_err(|error| of_tier(error.inside("timing")))?;
+    require(tier.extra_work <= MAX_EXTRA_WORK, "tier.extra_work", "is too long; give \"100us\" at most")?;
     within("tier.switches", tier.switches, 1..=MAX_SWITCHES)?;
     within("tier.public_ips", tier.public_ips, 0..=4096)?;
     within("tier.vips", tier.vips, 0..=4096)?;

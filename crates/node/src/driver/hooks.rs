@@ -36,6 +36,9 @@ pub trait Tap: Send + 'static {
         None
     }
 
+    /// The machine has had a datagram, or a poll, and has processed this many packets in all.
+    fn processed(&mut self, _packets: u64) {}
+
     /// The machine has been polled, and nothing of its output has left yet.
     fn polled(&mut self, _out: &Outbox) {}
 

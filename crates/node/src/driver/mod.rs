@@ -197,7 +197,7 @@ impl<M: Machine, T: Tap> Driver<M, T> {
         let is_awake =
             now >= self.nap_until || now >= self.deadline && now + self.machine.nap() / 2 >= self.nap_until;
         let Some(sockets) = self.sockets.as_mut().filter(|_| is_awake) else { return Found::Nothing };
-        let found = sockets.receive(&mut self.machine, until);
+        let found = sockets.receive(&mut self.machine, &mut self.tap, until);
         match found {
             Found::Nothing => {}
             Found::Emptied => self.nap_until = sys::now() + self.machine.nap(),
@@ -212,6 +212,7 @@ impl<M: Machine, T: Tap> Driver<M, T> {
         if self.has_transfers() {
             self.on_moves += sys::now() - now;
         }
+        self.tap.processed(self.machine.processed_packets());
     }
 
     fn has_transfers(&self) -> bool {

@@ -68,7 +68,7 @@ impl Sockets {
 
     /// The fabric comes first, because its acknowledgements make room for what the edge brings.
     /// Each socket gets one batch however late it is, so a flood at one cannot shut the other.
-    pub(super) fn receive(&mut self, machine: &mut impl Machine, until: Time) -> Found {
+    pub(super) fn receive(&mut self, machine: &mut impl Machine, tap: &mut impl Tap, until: Time) -> Found {
         if until >= self.shrink_at {
             self.shrink_at = until + SHRINK_EVERY;
             self.inbox.shrink();
@@ -78,6 +78,7 @@ impl Sockets {
                 Ok((from, payload)) => machine.handle_datagram(now, from, payload),
                 Err(rejection) => self.tally.add("datagrams_rejected_total", rejection),
             }
+            tap.processed(machine.processed_packets());
         });
         let edge = self.edge.as_mut().map_or(Found::Nothing, |edge| {
             drain(edge, &mut self.inbox, until, |now, from, datagram| {

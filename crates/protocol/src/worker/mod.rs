@@ -116,11 +116,6 @@ impl Worker {
         state.slots.get(slot).filter(|owned| !owned.held).map(|owned| &owned.flows)
     }
 
-    /// How many packets it has processed.
-    pub fn packets(&self) -> u64 {
-        self.counts.packets
-    }
-
     fn life(&mut self, now: Time) -> Option<Life<'_>> {
         let state = self.state.as_mut()?;
         if now >= state.cx.now + STALL {
@@ -238,6 +233,10 @@ impl Machine for Worker {
         } else {
             LONG_STRIDE
         }
+    }
+
+    fn processed_packets(&self) -> u64 {
+        self.counts.packets
     }
 
     fn counters(&self) -> Vec<Counter> {

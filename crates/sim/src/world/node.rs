@@ -183,7 +183,7 @@ impl Process {
 
     /// How many packets it has processed, if it is a worker.
     pub fn packets(&self) -> u64 {
-        if let Role::Worker(worker) = &self.role { worker.packets() } else { 0 }
+        if let Role::Worker(worker) = &self.role { worker.processed_packets() } else { 0 }
     }
 
     pub fn queue(&mut self, input: Input) {
