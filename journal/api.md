@@ -36,6 +36,20 @@ as it was when the request came. That is stricter than the audit, and the old co
 ## A configuration that is sent twice
 
 We thought that `expect` made a second try harmless. But if the first answer was lost and somebody else made a change, the second try was refused
-though the log had it, or undid a revert. The ledger now keeps the keys of recent configurations, each with a digest, so that another configuration
-under the same key is another request. Logging the key of every request, refused ones too, was reasoned about and not built. So a long-delayed copy
-of a refused request, or of a `forget`, could still act.
+though the log had it, or undid a revert. So the ledger kept the keys of recent configurations, beside those of operations and of cancels.
+
+## One receipt for every request
+
+Three lists of keys left four holes. A configuration that changed nothing logged no key, so its retry undid a later change. The same key with
+another configuration counted as another request. `forget` had no key, so a retry could take out a later life of the switch that was only cut
+off. And a refusal logged nothing, so a copy that had been stuck at a frozen coordinator could act after its sender had been told "nothing
+was changed". A race in `answers.rs` shows each.
+
+- *Mend each list.* It leaves the next kind of request to remember the rule by itself.
+- *Forget refusals*, as some payment APIs do for requests that fail validation. A client could then start a spare and ask again under
+  the same key. But our own relay and client both send copies that can overtake each other, so a 409 would promise nothing.
+- **One receipt for each key, whatever the verdict**: digests of the key and of the request, and the verdict. The first answer and
+  every later one are made from it by the same function. This was built; the others were only reasoned about.
+
+A refusal now costs a second commit, as a change does. Receipts go last in a batch, because an operation plans only in a batch that is otherwise
+empty, and a client that asked in a loop would have starved it. For the same client's sake, requests that changed nothing have a queue of their own.

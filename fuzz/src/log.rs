@@ -59,7 +59,6 @@ fn log_seeds() -> Vec<Vec<u8>> {
         let public = |host| PublicAddress { address: [203, 0, 113, host].into(), retired: false };
         Record::Configured {
             config: Box::new(Config { public: (1..=addresses).map(public).collect(), ..config() }),
-            key: None,
         }
     };
     let mut seeds =

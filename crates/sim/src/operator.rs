@@ -48,7 +48,11 @@ fn changed_config(world: &World, dice: &mut Dice) -> Config {
 }
 
 pub fn configure(world: &World, config: Config) -> Request {
-    Request::Configure { expect: world.ledger().config().clone().into(), config: config.into(), key: None }
+    Request::Configure {
+        expect: Some(world.ledger().config().clone().into()),
+        config: config.into(),
+        key: None,
+    }
 }
 
 /// Repeats a request until a leader has carried it out.

@@ -76,7 +76,8 @@ impl Transcript {
         match record {
             Record::Founded { .. } => step(format_args!("founded")),
             Record::Configured { config, .. } => step(format_args!("configured {:?}", config.limits)),
-            Record::Cancelled { .. } => step(format_args!("cancelled")),
+            Record::Cancelled => step(format_args!("cancelled")),
+            Record::Answered(receipt) => step(format_args!("answered {:?}", receipt.verdict)),
             Record::Spread => step(format_args!("spread")),
             Record::Health { down } => step(format_args!("down: {down:?}")),
             Record::Leaving { owner } => step(format_args!("leaving {}", Life(*owner))),

@@ -14,10 +14,11 @@ use crate::{Config, CoordinatorId, Incarnation, InstanceId, SwitchId, WorkerId};
 /// Operations are numbered from 1.
 pub type OperationId = u64;
 
-#[derive(Clone, Debug, PartialEq)]
+/// Each that asks for a change has an idempotency `key`. Sent again with that, it gets the same verdict and
+/// changes nothing more. Any other request with that key is rejected.
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub enum Request {
-    /// Starts an operation in place of any that runs, and answers once the log has it. A `key` that a
-    /// recent operation had answers with that operation instead, so that a request can be sent twice.
+    /// Starts an operation in place of any that runs, and answers once the log has it.
     Begin {
         goal: Goal,
         key: Option<String>,
@@ -25,7 +26,6 @@ pub enum Request {
     /// Says what `Begin` would move.
     DryRun(Goal),
     /// Has the running operation start no more moves, and answers with it. It ends once its open ones close.
-    /// A `key` that a recent cancel had answers with the operation that it was for, and stops no other.
     Cancel {
         key: Option<String>,
     },
@@ -37,15 +37,36 @@ pub enum Request {
     /// Passed on to that worker. If it does not answer, nobody does.
     Query(WorkerId, Query),
     Config,
-    /// Replaces the configuration, if it is still `expect`. With a `key` that a recent change had, it
-    /// answers as it did then, and changes nothing.
+    /// Replaces the configuration, if it is still `expect`.
     Configure {
-        expect: Box<Config>,
+        expect: Option<Box<Config>>,
         config: Box<Config>,
         key: Option<String>,
     },
     /// Takes a switch out of the table, on the operator's word that it is not running. Answers with the status.
-    Forget(SwitchId),
+    Forget {
+        switch: SwitchId,
+        key: Option<String>,
+    },
+}
+
+impl Request {
+    pub fn key(&self) -> Option<&str> {
+        match self {
+            Self::Begin { key, .. }
+            | Self::Cancel { key }
+            | Self::Configure { key, .. }
+            | Self::Forget { key, .. } => key.as_deref(),
+            Self::DryRun(_)
+            | Self::Operation(_)
+            | Self::Status
+            | Self::History
+            | Self::Slots
+            | Self::Overview
+            | Self::Query(..)
+            | Self::Config => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -51,7 +51,6 @@ pub enum Record {
     /// What would open flows that some switch could not carry waits for [`Record::Spread`].
     Configured {
         config: Box<Config>,
-        key: Option<String>,
     },
     /// Every switch has the public addresses and the peers.
     Spread,
@@ -100,9 +99,9 @@ pub enum Record {
         reason: Option<String>,
     },
     /// The running operation starts no more moves, and ends once its open ones have closed.
-    Cancelled {
-        key: Option<String>,
-    },
+    Cancelled,
+    /// In the same batch as what the request did, if it did anything.
+    Answered(Receipt),
     Planned(Move),
     Granted {
         epoch: Epoch,
@@ -120,6 +119,25 @@ pub enum Record {
     Opened {
         slots: Vec<SlotId>,
     },
+}
+
+/// What became of a request that had an idempotency key. It has only digests of the two.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub key: u128,
+    pub request: u128,
+    pub verdict: Verdict,
+}
+
+/// What a leader made of a request for a change.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// It began this operation, or cancelled it.
+    Operation(OperationId),
+    Done,
+    /// Things were already as it asked.
+    Needless,
+    Refused(String),
 }
 
 /// The records of one commit.

@@ -133,10 +133,8 @@ async fn a_backup_fills_an_empty_log_and_no_other() {
     let config = ConfigFile::default().resolve([1, 2]).unwrap();
     let snapshot = Snapshot { index: 2, bytes: ferry_wire::encode(&Ledger::new(9, config.clone())) };
     let config = Config { mtu: 1500, ..config };
-    let batch = Some(Batch {
-        unix_us: 0,
-        records: vec![Record::Configured { config: config.clone().into(), key: None }],
-    });
+    let batch =
+        Some(Batch { unix_us: 0, records: vec![Record::Configured { config: config.clone().into() }] });
     let last = Request::Write { expect: head(3), head: head(4), batch, snapshot: None };
     let mut store = old.store();
     for request in [append(1, None), append(2, None), append(3, Some(snapshot)), last] {

@@ -1,6 +1,5 @@
 //! The endpoints. Each turns HTTP into one question for the coordinator's state machine.
 
-use aws_lc_rs::digest::{SHA256, digest};
 use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
@@ -8,9 +7,9 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use ferry_wire::api::{Goal, History, Operation, OperationId, Plan, Request, Response, Status};
 use ferry_wire::{ConfigFile, SwitchId};
-use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa::{IntoParams, OpenApi};
 
 use super::failure::{Failure, NotLeading, Problem};
 use super::server::Asker;
@@ -51,23 +50,35 @@ pub fn router(asker: Asker) -> Router {
 /// Start an operation, in place of any that runs.
 #[utoipa::path(
     post, path = "/v1/operations", request_body = Goal,
-    params(("Idempotency-Key" = Option<String>, Header, min_length = 1, max_length = 128,
-        description = "A key that a recent operation had answers with that operation, and starts none")),
+    params(Keyed),
     responses((status = 200, body = Operation, description = "The log has it")),
 )]
 async fn begin(State(asker): State<Asker>, headers: HeaderMap, goal: Body<Goal>) -> Answer<Operation> {
-    let key = Some(key(&headers)?);
+    let key = key(&headers)?;
     ask!(asker, Request::Begin { goal: goal?.0, key } => Operation).map(Json)
 }
 
-fn key(headers: &HeaderMap) -> Result<String, Failure> {
+/// The header of every request for a change, for the document.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "it is only described")]
+struct Keyed {
+    /// A request that comes again with this key gets the same verdict, even a refusal, and changes nothing
+    /// more. Any other request with this key gets 409.
+    #[param(rename = "Idempotency-Key", min_length = 1, max_length = 128, nullable = false)]
+    key: Option<String>,
+}
+
+fn key(headers: &HeaderMap) -> Result<Option<String>, Failure> {
     let key = headers.get(IDEMPOTENCY_KEY).and_then(|key| key.to_str().ok());
-    key.filter(|key| (1..=MAX_KEY_BYTES).contains(&key.len())).map(str::to_owned).ok_or_else(|| {
-        Failure::new(
-            StatusCode::BAD_REQUEST,
-            format!("Idempotency-Key: use 1 to {MAX_KEY_BYTES} ASCII characters"),
-        )
-    })
+    key.filter(|key| (1..=MAX_KEY_BYTES).contains(&key.len())).map(|key| Some(key.to_owned())).ok_or_else(
+        || {
+            Failure::new(
+                StatusCode::BAD_REQUEST,
+                format!("Idempotency-Key: use 1 to {MAX_KEY_BYTES} ASCII characters"),
+            )
+        },
+    )
 }
 
 /// Follow a recent operation.
@@ -94,12 +105,11 @@ async fn plan(State(asker): State<Asker>, goal: Body<Goal>) -> Answer<Plan> {
 /// Stop the running operation where it is.
 #[utoipa::path(
     post, path = "/v1/cancel",
-    params(("Idempotency-Key" = Option<String>, Header, min_length = 1, max_length = 128,
-        description = "A key that a recent cancel had answers with the operation that it stopped, and stops no other")),
+    params(Keyed),
     responses((status = 200, body = Operation, description = "What is being stopped. It ends once its open moves have closed")),
 )]
 async fn cancel(State(asker): State<Asker>, headers: HeaderMap) -> Answer<Operation> {
-    ask!(asker, Request::Cancel { key: Some(key(&headers)?) } => Operation).map(Json)
+    ask!(asker, Request::Cancel { key: key(&headers)? } => Operation).map(Json)
 }
 
 /// Show the instances, the switches and the open moves.
@@ -123,8 +133,7 @@ async fn config(State(asker): State<Asker>) -> Answer<ConfigFile> {
 /// Replace the configuration.
 #[utoipa::path(
     put, path = "/v1/config", request_body = Reconfiguration,
-    params(("Idempotency-Key" = Option<String>, Header, min_length = 1, max_length = 128,
-        description = "A configuration that was recently logged with this key is not logged again")),
+    params(Keyed),
     responses(
         (status = 200, body = Object, description = "It is in force everywhere"),
         (status = 202, body = Object, description = "The log has it, and the status shows which nodes are awaited"),
@@ -140,12 +149,7 @@ async fn configure(
     // Whether it can follow the running one is for the leader to say, since this may be a second try.
     config.slots.get_or_insert(running.slots);
     let config = Box::new(config.resolve(running.hash_key)?);
-    let expect = match expect {
-        Some(expect) => Box::new(expect.resolve(running.hash_key)?),
-        None => running,
-    };
-    // Another configuration under the same key is another request.
-    let key = Some(format!("{key} {:?}", digest(&SHA256, &ferry_wire::encode(&config))));
+    let expect = expect.map(|expect| expect.resolve(running.hash_key)).transpose()?.map(Box::new);
     let logged = ask!(asker, Request::Configure { expect, config, key } => Config)?;
     let in_force = ask!(asker, Request::Status => Status)?.awaited.is_empty();
     Ok((if in_force { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(ConfigFile::from(&*logged))))
@@ -153,11 +157,15 @@ async fn configure(
 
 /// Take a switch out of the table. It must not be running anywhere, even out of the coordinators' reach.
 #[utoipa::path(
-    post, path = "/v1/switches/{id}/forget", params(("id" = u16, Path, maximum = 65535)),
+    post, path = "/v1/switches/{id}/forget", params(("id" = u16, Path, maximum = 65535), Keyed),
     responses((status = 200, body = Status, description = "The log has it")),
 )]
-async fn forget(State(asker): State<Asker>, id: Result<Path<u16>, PathRejection>) -> Answer<Status> {
-    ask!(asker, Request::Forget(SwitchId(id?.0)) => Status).map(Json)
+async fn forget(
+    State(asker): State<Asker>,
+    headers: HeaderMap,
+    id: Result<Path<u16>, PathRejection>,
+) -> Answer<Status> {
+    ask!(asker, Request::Forget { switch: SwitchId(id?.0), key: key(&headers)? } => Status).map(Json)
 }
 
 #[derive(OpenApi)]
@@ -175,7 +183,10 @@ pub fn document() -> openapi::OpenApi {
         ("400", "The request is malformed. Nothing was changed"),
         ("401", "The token is missing or wrong"),
         ("403", "This needs the operator's token"),
-        ("409", "The tier cannot do this as it stands. Nothing was changed"),
+        (
+            "409",
+            "The tier cannot do this as it stands, or the key was another request's. Nothing was changed",
+        ),
         (
             "503",
             "No coordinator leads. A change may or may not be in the log: send it again, with the same key",

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ferry_wire::api::{Request, Response};
 use ferry_wire::event::Event;
-use ferry_wire::log::{Head, Record};
+use ferry_wire::log::{Head, Record, Verdict};
 use ferry_wire::message::{News, Order};
 use ferry_wire::table::{Applicant, Version};
 use ferry_wire::{Incarnation, NodeId, Owner, Peer, Time};
@@ -19,7 +19,7 @@ use super::fleet::Fleet;
 use super::health::Health;
 use super::ledger::Ledger;
 use super::watch::Watch;
-use super::{halves, requests, rollout};
+use super::{halves, receipts, requests, rollout};
 use crate::moves::Overseer;
 
 const MAX_WAITING_REQUESTS: usize = 256;
@@ -52,8 +52,15 @@ struct Writing {
     since: Time,
     asks: BTreeMap<Owner, Time>,
     requests: Vec<(u64, Request)>,
-    /// Of the change whose record is in it.
-    token: Option<u64>,
+    /// The requests for changes whose verdicts are in it.
+    decided: Vec<(u64, Request, Verdict)>,
+}
+
+impl Writing {
+    /// If so, that request must wait until the ledger has the receipt.
+    fn has_key_of(&self, request: &Request) -> bool {
+        request.key().is_some() && self.decided.iter().any(|(_, other, _)| other.key() == request.key())
+    }
 }
 
 /// The coordinator around its leader.
@@ -128,14 +135,15 @@ impl Leader {
 
     /// Whether a request waits for a write, even one with no records.
     pub fn needs_a_write(&self) -> bool {
-        !self.requests.is_empty()
+        !(self.requests.is_empty() && self.writing.decided.is_empty())
     }
 
     /// Tells those who wait that this leader cannot say what became of their requests.
     pub fn drop_requests(&mut self, responses: &mut Vec<(u64, Response)>) {
         let waiting =
             self.changes.drain(..).chain(self.writing.requests.drain(..)).chain(self.requests.drain(..));
-        let tokens = self.writing.token.take().into_iter().chain(waiting.map(|(token, _)| token));
+        let tokens =
+            self.writing.decided.drain(..).map(|(token, ..)| token).chain(waiting.map(|(token, _)| token));
         responses.extend(tokens.map(|token| (token, Response::NotLeading(None))));
     }
 
@@ -177,6 +185,10 @@ impl Leader {
                 records.push(Record::Joined { node, applicant });
             }
         }
+        // These come last, so that requests that change nothing keep nothing else out of the batch.
+        let decided = self.writing.decided.iter();
+        let receipts = decided.filter_map(|(_, request, verdict)| receipts::receipt(request, verdict));
+        records.extend(receipts.map(Record::Answered));
         records
     }
 
@@ -191,14 +203,19 @@ impl Leader {
         }
     }
 
+    /// Decides requests in their order, up to the first that changes something.
     fn take_change(&mut self, office: &mut Office, records: &mut Vec<Record>) {
-        while let Some((token, request)) = self.changes.pop_front() {
-            match requests::record(office, request) {
-                Ok(record) => {
-                    self.writing.token = Some(token);
-                    return records.push(record);
-                }
-                Err(response) => office.responses.push((token, *response)),
+        let before = records.len();
+        while records.len() == before
+            && let Some((token, request)) =
+                self.changes.pop_front_if(|(_, next)| !self.writing.has_key_of(next))
+        {
+            if let Some(verdict) = office.ledger.receipts.recall(&request) {
+                let response = requests::answer(office, self.course.as_ref(), request, verdict);
+                office.responses.push((token, response));
+            } else {
+                let verdict = requests::decide(office, &request, records);
+                self.writing.decided.push((token, request, verdict));
             }
         }
     }
@@ -211,7 +228,7 @@ impl Leader {
 
     pub fn handle_commit(&mut self, office: &mut Office, records: &[Record]) {
         let (now, ledger) = (office.now, office.ledger);
-        let Writing { since, asks, requests, token } = std::mem::take(&mut self.writing);
+        let Writing { since, asks, requests, decided } = std::mem::take(&mut self.writing);
         for record in records {
             self.overseer.handle_commit(now, record, ledger, office.events);
             if let Record::Joined { node, .. } = *record {
@@ -226,8 +243,8 @@ impl Leader {
         {
             course.excuse(now - since);
         }
-        if let Some(token) = token {
-            let response = requests::outcome(office, records);
+        for (token, request, verdict) in decided {
+            let response = requests::answer(office, self.course.as_ref(), request, verdict);
             office.responses.push((token, response));
         }
         for (token, request) in requests {

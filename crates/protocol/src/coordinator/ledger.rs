@@ -8,6 +8,7 @@ use ferry_wire::table::{Change, Member, Table, Version};
 use ferry_wire::{Config, Epoch, Incarnation, NodeId, Owner, SlotId};
 use serde::{Deserialize, Serialize};
 
+use super::receipts::Receipts;
 use super::rollout::Rollout;
 use crate::pace::{Pace, majority};
 
@@ -39,10 +40,7 @@ pub struct Ledger {
     pub keep: Option<u16>,
     pub(super) rollout: Option<Rollout>,
     pub operations: VecDeque<Operation>,
-    /// The keys of recent cancels, each with the operation that it stopped.
-    pub cancels: VecDeque<(String, OperationId)>,
-    /// The keys of recent changes of configuration.
-    pub configurations: VecDeque<String>,
+    pub(super) receipts: Receipts,
     pub past_moves: VecDeque<PastMove>,
     #[serde(skip)]
     pub(super) changes: VecDeque<Change>,
@@ -70,8 +68,7 @@ impl Ledger {
             keep: None,
             rollout: None,
             operations: VecDeque::new(),
-            cancels: VecDeque::new(),
-            configurations: VecDeque::new(),
+            receipts: Receipts::default(),
             past_moves: VecDeque::new(),
             changes: VecDeque::new(),
         }
@@ -119,6 +116,11 @@ impl Ledger {
         self.operations.back().filter(|operation| operation.outcome.is_none())
     }
 
+    /// The id of the one that runs or else of the last, or 0.
+    pub(super) fn last_operation(&self) -> OperationId {
+        self.operations.back().map_or(0, |operation| operation.id)
+    }
+
     fn running_mut(&mut self) -> Option<&mut Operation> {
         self.operations.back_mut().filter(|operation| operation.outcome.is_none())
     }
@@ -147,12 +149,7 @@ impl Ledger {
     pub fn apply(&mut self, record: &Record, unix_us: u64) {
         match *record {
             Record::Founded { .. } => {}
-            Record::Configured { ref config, ref key } => {
-                self.configure(config);
-                if let Some(key) = key {
-                    push_bounded(&mut self.configurations, key.clone(), KEPT_OPERATIONS);
-                }
-            }
+            Record::Configured { ref config } => self.configure(config),
             Record::Spread => self.finish_rollout(),
             Record::Health { ref down } => self.change(Change::Health { down: down.clone() }),
             Record::Joined { node, applicant } => {
@@ -183,10 +180,11 @@ impl Ledger {
                 self.end(operation, outcome, reason.clone(), unix_us);
                 self.review_keep();
             }
-            Record::Cancelled { ref key } => self.cancel(key.clone()),
+            Record::Cancelled => self.cancel(),
+            Record::Answered(ref receipt) => self.receipts.add(receipt.clone()),
             Record::Planned(ref of) => {
                 self.next_epoch = self.next_epoch.max(Epoch(of.epoch.0 + 1));
-                let operation = self.operations.back().map_or(0, |operation| operation.id);
+                let operation = self.last_operation();
                 self.moves.insert(of.epoch, OpenMove { of: of.clone(), granted: false, operation });
             }
             Record::Granted { epoch } => _ = self.moves.entry(epoch).and_modify(|open| open.granted = true),
@@ -196,7 +194,7 @@ impl Ledger {
     }
 
     fn begin(&mut self, goal: &Goal, instances: u16, key: Option<String>, unix_us: u64) {
-        let last = self.operations.back().map_or(0, |operation| operation.id);
+        let last = self.last_operation();
         if self.is_cancelled() {
             self.end(last, Outcome::RolledBack, Some(CANCELLED.into()), unix_us);
         } else {
@@ -211,12 +209,9 @@ impl Ledger {
         push_bounded(&mut self.operations, operation, KEPT_OPERATIONS);
     }
 
-    fn cancel(&mut self, key: Option<String>) {
-        let Some(running) = self.running_mut() else { return };
-        running.reason = Some(CANCELLED.into());
-        let id = running.id;
-        if let Some(key) = key {
-            push_bounded(&mut self.cancels, (key, id), KEPT_OPERATIONS);
+    fn cancel(&mut self) {
+        if let Some(running) = self.running_mut() {
+            running.reason = Some(CANCELLED.into());
         }
     }
 
@@ -300,7 +295,7 @@ impl Ledger {
     }
 }
 
-fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, most: usize) {
+pub(super) fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, most: usize) {
     if queue.len() == most {
         queue.pop_front();
     }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use ferry_wire::api::{Goal, History, Operation, OperationId, Plan, PlannedTransfer, Request, Response};
-use ferry_wire::log::Record;
+use ferry_wire::api::{Goal, History, OperationId, Plan, PlannedTransfer, Request, Response};
+use ferry_wire::log::{Record, Verdict};
 use ferry_wire::{Config, NodeId, Owner, SwitchId};
 
 use super::course::Course;
@@ -28,7 +28,10 @@ pub fn read(office: &Office, course: Option<&Course>, request: Request) -> Resul
         }),
         Request::Query(..) => unreachable!("the coordinator passes queries on"),
         Request::Config => Response::Config(Box::new(ledger.config().clone())),
-        Request::Begin { .. } | Request::Cancel { .. } | Request::Configure { .. } | Request::Forget(_) => {
+        Request::Begin { .. }
+        | Request::Cancel { .. }
+        | Request::Configure { .. }
+        | Request::Forget { .. } => {
             return Err(request);
         }
     })
@@ -41,83 +44,74 @@ fn recall(ledger: &Ledger, id: OperationId, course: Option<&Course>) -> Response
     }
 }
 
-/// The record that carries out a change, or else the answer to one that is refused or has been made already.
-type Decision = Result<Record, Box<Response>>;
+/// The record that carries out a change, if it needs one, or else why it is refused.
+type Decision = Result<Option<Record>, String>;
 
-pub fn record(office: &Office, request: Request) -> Decision {
-    match request {
-        Request::Begin { goal, key } => begin(office, goal, key),
-        Request::Cancel { key } => cancel(office.ledger, key),
-        Request::Configure { expect, config, key } => configure(office.ledger, &expect, config, key),
-        Request::Forget(switch) => forget(office, switch),
+/// Decides a request for a change, and adds its record to a batch.
+pub fn decide(office: &Office, request: &Request, records: &mut Vec<Record>) -> Verdict {
+    let ledger = office.ledger;
+    let decision = match request {
+        Request::Begin { goal, key } => begin(office, goal, key.clone()),
+        Request::Cancel { .. } => cancel(ledger),
+        Request::Configure { expect, config, .. } => configure(ledger, expect.as_deref(), config),
+        Request::Forget { switch, .. } => forget(office, *switch),
         _ => unreachable!("what changes nothing has been answered"),
-    }
+    };
+    let verdict = match &decision {
+        Ok(Some(Record::Began { .. })) => Verdict::Operation(ledger.last_operation() + 1),
+        Ok(Some(Record::Cancelled)) => Verdict::Operation(ledger.last_operation()),
+        Ok(Some(_)) => Verdict::Done,
+        Ok(None) => Verdict::Needless,
+        Err(reason) => Verdict::Refused(reason.clone()),
+    };
+    records.extend(decision.ok().flatten());
+    verdict
 }
 
-fn begin(office: &Office, goal: Goal, key: Option<String>) -> Decision {
-    match office.ledger.operations.iter().find(|operation| key.is_some() && operation.key == key) {
-        Some(earlier) if earlier.goal == goal => Err(Response::Operation(earlier.clone()).into()),
-        Some(Operation { id, .. }) => {
-            Err(rejected(format!("that key belongs to operation {id}, with another goal")))
-        }
-        None => {
-            let (instances, ..) = plan(office, &goal).map_err(rejected)?;
-            Ok(Record::Began { goal, instances, key })
-        }
-    }
+fn begin(office: &Office, goal: &Goal, key: Option<String>) -> Decision {
+    let (instances, ..) = plan(office, goal)?;
+    Ok(Some(Record::Began { goal: goal.clone(), instances, key }))
 }
 
-fn cancel(ledger: &Ledger, key: Option<String>) -> Decision {
-    match ledger.cancels.iter().find(|(earlier, _)| Some(earlier) == key.as_ref()) {
-        Some(&(_, id)) => Err(recall(ledger, id, None).into()),
-        None if ledger.running().is_none() => Err(rejected("no operation is running")),
-        None => Ok(Record::Cancelled { key }),
-    }
+fn cancel(ledger: &Ledger) -> Decision {
+    ledger.running().ok_or("no operation is running")?;
+    Ok(Some(Record::Cancelled))
 }
 
-fn configure(ledger: &Ledger, expect: &Config, config: Box<Config>, key: Option<String>) -> Decision {
-    if *config == *ledger.config() || key.as_ref().is_some_and(|key| ledger.configurations.contains(key)) {
-        return Err(Response::Config(config).into());
+fn configure(ledger: &Ledger, expect: Option<&Config>, config: &Config) -> Decision {
+    if config == ledger.config() {
+        return Ok(None);
     }
-    ledger.validate_change(&config).map_err(rejected)?;
-    if expect != ledger.config() {
-        return Err(rejected("the configuration has changed since it was read; try again"));
+    ledger.validate_change(config).map_err(|error| error.to_string())?;
+    if expect.is_some_and(|expect| expect != ledger.config()) {
+        return Err("the configuration has changed since it was read; try again".into());
     }
-    Ok(Record::Configured { config, key })
+    Ok(Some(Record::Configured { config: config.clone().into() }))
 }
 
 fn forget(office: &Office, switch: SwitchId) -> Decision {
     let (ledger, node) = (office.ledger, NodeId::Switch(switch));
     let last = ledger.table.config.switches - 1;
     if switch.0 > last {
-        return Err(rejected(format!(
-            "there is no switch {switch}; this tier's are numbered from 0 to {last}"
-        )));
+        return Err(format!("there is no switch {switch}; this tier's are numbered from 0 to {last}"));
     }
     if !ledger.table.members.contains_key(&node) {
-        return Err(Response::Status(status(office, None)).into());
+        return Ok(None);
     }
     if office.watch.is_reachable(office.now, node, &ledger.pace()) {
-        return Err(rejected(format!("{node} is running, or was a moment ago; stop it, and then try again")));
+        return Err(format!("{node} is running, or was a moment ago; stop it, and then try again"));
     }
-    Ok(Record::Forgot { switch })
+    Ok(Some(Record::Forgot { switch }))
 }
 
-fn rejected(reason: impl ToString) -> Box<Response> {
-    Box::new(Response::Rejected(reason.to_string()))
-}
-
-/// The answer to the request whose record is among these, now that the log has them.
-pub fn outcome(office: &Office, records: &[Record]) -> Response {
-    let ledger = office.ledger;
-    let answer = records.iter().find_map(|record| match record {
-        Record::Began { .. } | Record::Cancelled { .. } => {
-            ledger.operations.back().cloned().map(Response::Operation)
-        }
-        Record::Forgot { .. } => Some(Response::Status(status(office, None))),
-        _ => None,
-    });
-    answer.unwrap_or_else(|| Response::Config(Box::new(ledger.config().clone())))
+/// The answer to a request for a change, the first time or any other, once the log has the verdict.
+pub fn answer(office: &Office, course: Option<&Course>, request: Request, verdict: Verdict) -> Response {
+    match (verdict, request) {
+        (Verdict::Refused(reason), _) => Response::Rejected(reason),
+        (Verdict::Operation(id), _) => recall(office.ledger, id, course),
+        (Verdict::Done | Verdict::Needless, Request::Configure { config, .. }) => Response::Config(config),
+        (Verdict::Done | Verdict::Needless, _) => Response::Status(status(office, course)),
+    }
 }
 
 /// How many instances a goal leaves serving, their workers, and what must move.

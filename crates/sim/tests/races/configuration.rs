@@ -37,8 +37,9 @@ fn a_new_address_waits_for_a_switch_that_is_cut_off() {
 fn a_dead_switch_can_be_forgotten_and_a_live_one_cannot() {
     let mut script = Script::new();
     script.now(&[SWITCHES[2]], Harm::Crash, s(60)).configure(replace_the_address).skip(s(5));
-    let [live, _] =
-        [1, 2].map(|id| script.world.request(script.world.leader(), Request::Forget(SwitchId(id))));
+    let [live, _] = [1, 2].map(|id| {
+        script.world.request(script.world.leader(), Request::Forget { switch: SwitchId(id), key: None })
+    });
     script.expect(s(1), &["log: forgot switch 2", "log: spread"]);
     assert!(matches!(script.world.responses[&live], Response::Rejected(_)));
     assert_eq!(retired(&script), [true, false]);

@@ -91,7 +91,7 @@ fn a_dead_owner_and_most_switches_look_like_living_ones_until_an_operator_vouche
     Script::new()
         .now(&lost, Harm::Crash, s(60))
         .expect(s(10), &[])
-        .request(Request::Forget(SwitchId(0)))
+        .request(Request::Forget { switch: SwitchId(0), key: None })
         .expect_of(&["serves"], s(5), &[SERVES])
         .end();
 }

@@ -4,6 +4,7 @@ use std::process::Command;
 
 use ferry_node::keys::{Keys, Token};
 use ferry_node::local::Folder;
+use ferry_wire::ConfigFile;
 use ferry_wire::api::History;
 
 use super::{Scene, curl, output};
@@ -58,4 +59,27 @@ fn without_tls_there_is_only_the_page_and_its_data_needs_a_token() {
         [200, 401, 200]
     );
     assert_eq!([get("/v1/config", &operator), get("/v1/status", &operator)], [403; 2]);
+}
+
+#[test]
+fn a_key_is_good_for_one_request_whichever_coordinator_is_asked() {
+    let scene = Scene::new("");
+    let (client, keys) = (scene.folder.client().unwrap(), scene.folder.keys());
+    let operator = format!("Authorization: Bearer {}", Token::Operator.load(&keys).unwrap());
+    let send = |coordinator: usize, method: &str, path: &str, body: &str| {
+        let url = format!("https://{}{path}", scene.layout.apis()[coordinator]);
+        let mut arguments = vec!["--request", method, &url, "--json", body, "--header", &operator];
+        let authority = Keys::authority_path(&keys);
+        arguments.extend(["--header", "Idempotency-Key: once", "--cacert", authority.to_str().unwrap()]);
+        curl(&arguments).0
+    };
+    let body = || serde_json::json!({"config": ConfigFile::from(&client.config().unwrap())}).to_string();
+    let unchanged = body();
+    assert_eq!(send(0, "PUT", "/v1/config", &unchanged), 200);
+    scene.shell.ok("config add-public 192.0.2.7");
+    let later = body();
+    assert_eq!(send(1, "PUT", "/v1/config", &unchanged), 200);
+    assert_eq!(body(), later);
+    assert_eq!(send(2, "PUT", "/v1/config", &later), 409);
+    assert_eq!(send(2, "POST", "/v1/operations", r#""rebalance""#), 409);
 }
