@@ -3,11 +3,10 @@
 //! A plan is made in two passes. The first *pours* runs of slots from the bins with too many flows into
 //! those with too few, which moves the least and joins few pairs. The second *trades* single slots between
 //! bins until packet load is even too; under even traffic it finds nothing to do. On a tier that is
-//! nearly idle, those two even out slots, and a third *spreads* the few flows.
+//! nearly idle, they even out slots.
 
 mod layout;
 mod pour;
-mod spread;
 mod trade;
 mod weight;
 
@@ -69,22 +68,7 @@ pub fn plan(items: &[Item], capacities: &[u64]) -> Result<Vec<(usize, usize)>, S
     trade::trade(&mut layout);
     pour::seed_empty_bins(&mut layout);
     let worthwhile = forced || layout.unevenness() <= before - LEAST_GAIN;
-    if weight::is_nearly_idle(items, capacities.len()) {
-        spread::spread(&mut layout);
-    }
     Ok(if worthwhile { layout.moves() } else { Vec::new() })
-}
-
-/// The swaps that would spread the flows of a tier that is nearly idle, and none for any other tier.
-///
-/// There one new flow can undo a plan while it is carried out, and [`plan`] would see nothing amiss.
-pub fn touch_up(items: &[Item], capacities: &[u64]) -> Vec<(usize, usize)> {
-    if items.is_empty() || !weight::is_nearly_idle(items, capacities.len()) {
-        return Vec::new();
-    }
-    let mut layout = Layout::new(items, capacities);
-    spread::spread(&mut layout);
-    layout.moves()
 }
 
 fn total(counts: impl Iterator<Item = u64>) -> u64 {

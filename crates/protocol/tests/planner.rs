@@ -138,12 +138,11 @@ fn a_tier_is_left_alone_inside_the_tolerance_and_not_outside() {
 }
 
 #[test]
-fn a_handful_of_flows_is_spread_and_does_not_skew_the_slots() {
+fn a_handful_of_flows_does_not_skew_the_slots() {
     let mut items = tier(&[0; 1024], 1);
     items[..10].iter_mut().for_each(|item| (item.flows, item.load) = (1, 3));
     replan(&mut items, &[ROOMY; 4]);
     assert!(imbalance(&sums(&items, 4, |_| 1)) <= 1.05);
-    assert_eq!(sums(&items, 4, |item| item.flows).into_iter().max(), Some(3));
 }
 
 #[test]

@@ -27,8 +27,6 @@ const PLAN_RETRY: Duration = Duration::from_millis(100);
 const WAIT_FOR_CAPACITY: Duration = Duration::from_secs(5);
 /// How long it goes on trying without one slot moving.
 const WAIT_FOR_PROGRESS: Duration = Duration::from_secs(30);
-/// Flows may come and go faster than slots can follow them, and an operation must end all the same.
-const MAX_TOUCH_UPS: u8 = 3;
 
 pub struct Course {
     pub operation: OperationId,
@@ -44,7 +42,6 @@ struct Plan {
     legs: Vec<Leg>,
     /// A stale plan starts no more moves, and is made again once its open ones have closed.
     stale: bool,
-    touch_ups: u8,
 }
 
 /// All that goes from one worker to another, a move at a time: so a hand-over never queues behind an install.
@@ -111,11 +108,7 @@ impl Course {
             Some(plan) if at_rest && usize::from(ledger.serving()) < least_instances(&operation.goal) => {
                 (plan.stale, self.plan_at) = (true, now + PLAN_RETRY);
             }
-            Some(plan) if at_rest && watch.is_settled(now, ledger) => {
-                plan.touch_up(&Fleet::new(now, ledger, watch));
-                plan.start_moves(now, ledger, watch, records);
-                end = plan.legs.is_empty().then(|| ended(Outcome::Complete, None));
-            }
+            Some(_) if at_rest && watch.is_settled(now, ledger) => end = Some(ended(Outcome::Complete, None)),
             _ => {}
         }
         if end.is_none() && now - self.progress_at >= WAIT_FOR_PROGRESS {
@@ -149,7 +142,7 @@ impl Course {
                 fleet.bequeath(&[Owner::NOBODY], &workers, Table::FIRST_EPOCH, records);
             }
         } else if !ledger.has_orphans() {
-            self.plan = Some(Plan { legs: legs(fleet.plan(&workers)?), workers, stale: false, touch_ups: 0 });
+            self.plan = Some(Plan { legs: legs(fleet.plan(&workers)?), workers, stale: false });
         }
         Ok(())
     }
@@ -199,13 +192,6 @@ fn legs(transfers: Transfers) -> Vec<Leg> {
 }
 
 impl Plan {
-    fn touch_up(&mut self, fleet: &Fleet) {
-        if self.touch_ups < MAX_TOUCH_UPS {
-            self.touch_ups += 1;
-            self.legs = legs(fleet.touch_up(&self.workers));
-        }
-    }
-
     fn start_moves(&mut self, now: Time, ledger: &Ledger, watch: &Watch, records: &mut Vec<Record>) {
         let mut busy = BTreeMap::<Owner, u32>::new();
         for worker in self.legs.iter().filter(|leg| leg.open.is_some()).flat_map(Leg::parties) {

@@ -13,7 +13,7 @@ use super::course::{MOVE_FLOWS, MOVE_SLOTS, MOVES_PER_WORKER};
 use super::ledger::Ledger;
 use super::watch::Watch;
 use crate::pace::majority;
-use crate::planner::{self, Item, Shortfall};
+use crate::planner::{self, Item};
 
 /// The slots that must go from one worker to another, for each such pair.
 pub type Transfers = BTreeMap<(Owner, Owner), Vec<SlotId>>;
@@ -115,24 +115,6 @@ impl<'a> Fleet<'a> {
     }
 
     pub fn plan(&self, workers: &[Owner]) -> Result<Transfers, String> {
-        self.transfers(workers, planner::plan)
-    }
-
-    /// What is left to do once a plan for these workers has been carried out. The goal is reached without
-    /// it, so it is not worth a move that would stay open until a worker is back in touch.
-    pub fn touch_up(&self, workers: &[Owner]) -> Transfers {
-        if !workers.iter().all(|owner| self.instances[&owner.worker.instance()].reachable) {
-            return Transfers::new();
-        }
-        self.transfers(workers, |items, capacities| Ok(planner::touch_up(items, capacities)))
-            .unwrap_or_default()
-    }
-
-    fn transfers(
-        &self,
-        workers: &[Owner],
-        plan: impl Fn(&[Item], &[u64]) -> Result<Vec<(usize, usize)>, Shortfall>,
-    ) -> Result<Transfers, String> {
         let table = &self.ledger.table;
         let bins: BTreeMap<_, _> = workers.iter().zip(0..).collect();
         let item = |&slot: &SlotId| {
@@ -153,7 +135,7 @@ impl<'a> Fleet<'a> {
             .collect();
 
         let mut transfers = Transfers::new();
-        for (item, bin) in plan(&items, &capacities).map_err(|shortfall| shortfall.to_string())? {
+        for (item, bin) in planner::plan(&items, &capacities).map_err(|shortfall| shortfall.to_string())? {
             let slot = order[item];
             transfers.entry((table.slots[slot.index()].owner, workers[bin])).or_default().push(slot);
         }

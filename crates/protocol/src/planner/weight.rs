@@ -2,7 +2,7 @@
 
 use std::ops::{Add, Sub};
 
-use super::{Item, total};
+use super::Item;
 
 /// With fewer than this to a bin, the flows of today say less about tomorrow than the number of slots does.
 const ENOUGH_FLOWS: f64 = 64.0;
@@ -60,12 +60,6 @@ pub fn weigh(items: &[Item], bins: usize) -> (Vec<Weight>, Vec<usize>) {
     normalise(&mut flows, bins, ENOUGH_FLOWS, |_| bins / items.len() as f64);
     normalise(&mut load, bins, ENOUGH_LOAD, |item| flows[item]);
     (flows.into_iter().zip(load).map(|(flows, load)| Weight { flows, load }).collect(), giants)
-}
-
-/// Whether there is too little of flows, and of load, for either to count in full.
-pub fn is_nearly_idle(items: &[Item], bins: usize) -> bool {
-    let mean = |of: fn(&Item) -> u64| total(items.iter().map(of)) as f64 / bins as f64;
-    mean(|item| item.flows) < ENOUGH_FLOWS && mean(|item| item.load) < ENOUGH_LOAD
 }
 
 /// A slot that an heir started empty will fill like any other. Weighed as it is, it would cost a bin nothing,

@@ -47,10 +47,6 @@ impl Life<'_> {
             chores.measure_at = now + LOAD_WINDOW;
             self.membership.tell_coordinators(News::Load(slots.measure(now)));
         }
-        let recounts = slots.take_recounts();
-        if !recounts.is_empty() {
-            self.membership.tell_coordinators(News::Load(recounts));
-        }
         if now >= chores.shrink_at {
             chores.shrink_at = now + SHRINK_EVERY;
             egress.shrink();

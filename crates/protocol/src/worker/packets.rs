@@ -128,7 +128,7 @@ impl Life<'_> {
         };
         let after = owned.flows.flows();
         if after != before {
-            state.slots.recount(label.slot, before, after);
+            state.slots.flows = state.slots.flows + u64::from(after) - u64::from(before);
         }
 
         let sent = match verdict {

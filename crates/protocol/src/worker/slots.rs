@@ -18,9 +18,6 @@ const EXPIRY_BUDGET: usize = 2048;
 const MAX_WAIT: Duration = Duration::from_millis(500);
 /// A rate measured over less than this is noise.
 const MIN_LOAD_WINDOW: Duration = Duration::from_millis(100);
-/// With no more flows than this, a single one can leave an operation uneven. It also bounds the recounts
-/// between two measures.
-const HANDFUL: usize = 16;
 
 pub struct Slots {
     known: Vec<Known>,
@@ -31,9 +28,6 @@ pub struct Slots {
     pub flows: u64,
     /// What the coordinators take `flows` to be.
     measured_flows: u64,
-    /// The slots whose counts the coordinators should hear of before the next measure.
-    recounts: Vec<SlotId>,
-    recounts_left: usize,
     /// Room promised to moves that are coming in.
     pub reserved_flows: u64,
     pub max_flows: u64,
@@ -114,8 +108,6 @@ impl Slots {
             next_visit: SlotId(0),
             flows: 0,
             measured_flows: 0,
-            recounts: Vec::new(),
-            recounts_left: 0,
             reserved_flows: 0,
             max_flows: 0,
             waiting_bytes: 0,
@@ -267,21 +259,6 @@ impl Slots {
         }
     }
 
-    /// Notes that a packet has opened or closed a flow in this slot.
-    pub fn recount(&mut self, slot: SlotId, before: u32, after: u32) {
-        self.flows = self.flows + u64::from(after) - u64::from(before);
-        if self.flows <= HANDFUL as u64 && self.recounts_left > 0 {
-            self.recounts_left -= 1;
-            self.recounts.push(slot);
-        }
-    }
-
-    /// What has changed since the last call, if this worker has only a handful of flows.
-    pub fn take_recounts(&mut self) -> Vec<SlotLoad> {
-        let recounts = std::mem::take(&mut self.recounts);
-        recounts.into_iter().filter_map(|slot| Some(self.get(slot)?.load(slot))).collect()
-    }
-
     /// Whether flows have opened so fast that the leader would admit an operation that cannot fit.
     pub fn has_outgrown_measure(&self) -> bool {
         self.flows > self.measured_flows + self.measured_flows / 32 + 64
@@ -289,7 +266,7 @@ impl Slots {
 
     /// Each slot's flows, and its recent load.
     pub fn measure(&mut self, now: Time) -> Vec<SlotLoad> {
-        (self.measured_flows, self.recounts_left) = (self.flows, HANDFUL);
+        self.measured_flows = self.flows;
         let measure = |&slot: &SlotId| {
             let owned = self.known[slot.index()].owned.as_mut()?;
             let window = now - owned.counted_since;

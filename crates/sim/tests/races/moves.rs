@@ -4,7 +4,7 @@ use ferry_sim::fault::{Connections, Cue, Harm, Severs, Site, Way};
 use ferry_sim::{Setup, ms};
 use ferry_wire::api::{Goal, Request};
 use ferry_wire::event::Moment;
-use ferry_wire::{Epoch, InstanceId, SlotId};
+use ferry_wire::{Epoch, InstanceId};
 
 use crate::script::*;
 
@@ -253,20 +253,7 @@ fn no_slot_moves_to_a_worker_that_is_about_to_be_fenced() {
 }
 
 #[test]
-fn a_handful_of_flows_that_open_after_the_plan_is_spread_before_the_operation_ends() {
-    let mut script = Script::silent(Setup::plain(64), 0);
-    script.skip(s(1)).grow().wait(ms(5));
-    let moving = script.world.ledger().moves.values().next().expect("a move is open").of.slots.clone();
-    let staying: Vec<_> = (0..64).map(SlotId).filter(|slot| !moving.contains(slot)).take(4).collect();
-    staying.iter().for_each(|&slot| _ = script.world.traffic.open(slot, true, true));
-    script.expect_of(&[COMPLETE], ms(200), &[COMPLETE]);
-    let owner = |slot: &SlotId| script.world.ledger().table.slots[slot.index()].owner;
-    assert_eq!(staying.iter().filter(|slot| owner(slot).worker.instance().0 == 1).count(), 2);
-    script.end();
-}
-
-#[test]
-fn an_operation_that_has_reached_its_goal_does_not_wait_to_spread_flows_that_are_out_of_reach() {
+fn an_operation_that_has_reached_its_goal_does_not_wait_for_an_instance_that_is_out_of_reach() {
     let mut script = Script::silent(Setup::plain(16), 0);
     script.grow().wait(s(1));
     let on_b = script.world.ledger().table.placements().filter(|(_, at)| at.owner.worker.instance().0 == 1);
