@@ -12,5 +12,6 @@ pub mod relay;
 pub mod report;
 pub mod run;
 pub mod scenario;
+mod series;
 mod summary;
 mod traffic;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::check::Span;
 use crate::hooks::protocol::Impairment;
 use crate::scenario::Scenario;
+use crate::series::Series;
 use crate::traffic::Outcome;
 
 #[derive(Clone, Debug)]
@@ -25,6 +26,8 @@ pub struct Recording {
     pub faults: Vec<Fault>,
     pub censuses: Vec<Census>,
     pub usage: Vec<Usage>,
+    /// The bytes that all the instances had in memory.
+    pub memory: Series,
     pub traffic: Outcome,
     /// None on one machine. Every time in the recording is by the director's clock.
     pub hosts: Vec<Host>,

@@ -49,7 +49,7 @@ fn cost(recording: &Recording) -> Cost {
     };
     let coordinator_peaks =
         usage(|process| matches!(process, Process::Coordinator(_))).map(|usage| usage.peak_rss_bytes);
-    let instance_peaks = largest_of_each(instances().map(|usage| (usage.process, usage.peak_rss_bytes)));
+    let fullest = recording.memory.peak();
     Cost {
         instance_cpu_ns_per_packet: per_packet(instances().map(cpu).sum()),
         switch_cpu_ns_per_packet: per_packet(
@@ -57,8 +57,8 @@ fn cost(recording: &Recording) -> Cost {
         ),
         packets_per_datagram: ratio(switched("bundled_packets_total"), switched("bundles_sent_total")),
         instance_bytes_per_flow: ratio(
-            instance_peaks.into_values().sum::<u64>() as f64,
-            totals.flows_at_start.max(totals.flows_at_end) as f64,
+            recording.memory.at(fullest) as f64,
+            recording.traffic.live_flows.at(fullest) as f64,
         ),
         coordinator_peak_rss_mib: ratio(coordinator_peaks.max().unwrap_or(0) as f64, f64::from(1 << 20)),
         peak_held_bytes: peak_held_bytes(recording),

@@ -14,6 +14,7 @@ use crate::check::{Kind, Span};
 use crate::hooks::protocol::Impairment;
 use crate::recording::{Harm, Outage};
 use crate::report::{Outcome, Report, Verdict, Violations};
+use crate::series::Series;
 
 const KILL_A: Harm = Harm::Killed(Process::Instance(InstanceId(0)));
 const FREEZE_A: Harm = Harm::Frozen(Process::Instance(InstanceId(0)));
@@ -347,6 +348,15 @@ fn a_few_flows_must_be_as_even_as_whole_flows_can_be() {
     assert_passes(&stage);
     stage.recording.steps.requests[0].flows_by_slot = vec![0, 1, 1, 0, 1, 0];
     assert_fails(&stage, "times the mean");
+}
+
+#[test]
+fn memory_is_taken_at_its_peak_over_the_flows_that_were_live_then() {
+    let mut stage = Stage::new("");
+    stage.recording.memory = Series(vec![100_000, 150_000]);
+    stage.recording.memory.add(&Series(vec![100_000, 150_000, 100_000]));
+    stage.recording.traffic.live_flows = Series(vec![1000, 2000, 5000]);
+    assert_eq!(stage.judge().cost.instance_bytes_per_flow, 150.0);
 }
 
 #[test]

@@ -132,7 +132,9 @@ fn measure(rig: &Rig, traffic: Load, notices: Receiver<Notice>) -> Result<Record
         (rig.options.say)("Sweeping every live flow");
         let traffic = traffic.finish()?;
         rig.options.go_on()?;
-        let account = rig.roster.as_ref().map(|roster| roster.account(rig.tier.layout(), &mut usage));
+        let mut memory = watch.memory();
+        let account =
+            rig.roster.as_ref().map(|roster| roster.account(rig.tier.layout(), &mut usage, &mut memory));
         let account = account.transpose()?.unwrap_or_default();
         faults.extend(account.faults());
         steps.troubles.extend(rig.check_alive().err().map(|crash| format!("{crash:#}")));
@@ -140,6 +142,18 @@ fn measure(rig: &Rig, traffic: Load, notices: Receiver<Notice>) -> Result<Record
         let trace = rig.hub.final_trace(|process, heard, theirs| account.ours(process, heard, theirs));
         account.check_heard(&rig.hub.unheard())?;
         let (censuses, hosts) = (watch.censuses(), account.hosts);
-        Ok(Recording { scenario, config, measured, trace, steps, faults, censuses, usage, traffic, hosts })
+        Ok(Recording {
+            scenario,
+            config,
+            measured,
+            trace,
+            steps,
+            faults,
+            censuses,
+            usage,
+            memory,
+            traffic,
+            hosts,
+        })
     })
 }

@@ -45,6 +45,19 @@ impl<'a> Meter<'a> {
     }
 }
 
+/// The bytes that the instances on this machine have in memory: what is private to each, and once what they share.
+///
+/// They share their program and its libraries. `smaps` would be exact, but reading it stalls the process.
+pub fn instances_memory(tier: &Tier) -> u64 {
+    let instances = tier.processes().filter(|process| matches!(process, Process::Instance(_)));
+    let (mut private_kib, mut shared_kib) = (0, 0);
+    for status in instances.filter_map(|process| open(tier, process)?.status().ok()) {
+        private_kib += status.rssanon.unwrap_or(0) + status.rssshmem.unwrap_or(0);
+        shared_kib = status.rssfile.unwrap_or(0).max(shared_kib);
+    }
+    (private_kib + shared_kib) * 1024
+}
+
 fn open(tier: &Tier, process: Process) -> Option<procfs::process::Process> {
     procfs::process::Process::new(tier.pid(process)?.cast_signed()).ok()
 }

@@ -11,8 +11,10 @@ use parking_lot::{Condvar, Mutex};
 
 use super::Notice;
 use super::rig::Rig;
+use super::usage;
 use crate::recording::Census;
 use crate::scenario::{LOG_MEMBERS, Target};
+use crate::series::Series;
 use crate::summary::grouped;
 
 const CENSUS_EVERY: Duration = Duration::from_millis(250);
@@ -29,6 +31,7 @@ pub struct Watch<'a> {
 #[derive(Default)]
 struct Seen {
     censuses: Vec<Census>,
+    memory: Series,
     log_leader: Option<u8>,
     narrating_from: Option<Time>,
     stopped: bool,
@@ -44,6 +47,7 @@ impl<'a> Watch<'a> {
 
     pub fn start(&'a self, scope: &'a Scope<'a, '_>) -> Stop<'a> {
         scope.spawn(|| self.repeat(CENSUS_EVERY, || self.take_census()));
+        scope.spawn(|| self.repeat(Series::STEP, || self.weigh()));
         scope.spawn(|| self.repeat(COUNT_EVERY, || self.tick()));
         if self.rig.scenario.steps.iter().flat_map(|step| step.action.targets()).any(Target::is_in_the_log) {
             scope.spawn(|| self.follow_the_log());
@@ -73,6 +77,16 @@ impl<'a> Watch<'a> {
 
     pub fn censuses(&self) -> Vec<Census> {
         self.seen.lock().censuses.clone()
+    }
+
+    pub fn memory(&self) -> Series {
+        self.seen.lock().memory.clone()
+    }
+
+    fn weigh(&self) {
+        let Some(start) = self.seen.lock().narrating_from else { return };
+        let bytes = usage::instances_memory(&self.rig.tier);
+        self.seen.lock().memory.note(now() - start, bytes);
     }
 
     fn repeat(&self, every: Duration, work: impl Fn()) {

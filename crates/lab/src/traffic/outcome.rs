@@ -7,6 +7,7 @@ use ferry_wire::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::check::{Delays, Findings};
+use crate::series::Series;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outcome {
@@ -16,6 +17,7 @@ pub struct Outcome {
     pub totals: Totals,
     /// Whole run: the connections begun in each [`INTERVAL`](crate::check::INTERVAL), by its start.
     pub opens: BTreeMap<Time, u64>,
+    pub live_flows: Series,
 }
 
 /// Counts that cover only the measured traffic, unless they say otherwise.
@@ -59,6 +61,7 @@ impl Outcome {
     pub fn merge(&mut self, other: Self) {
         self.findings.merge(other.findings);
         self.delays.merge(other.delays);
+        self.live_flows.add(&other.live_flows);
         other.opens.into_iter().for_each(|(start, count)| *self.opens.entry(start).or_default() += count);
         let (ours, theirs) = (&mut self.totals, other.totals);
         ours.asked_packets += theirs.asked_packets;

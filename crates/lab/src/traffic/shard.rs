@@ -16,6 +16,7 @@ use super::seats::Seats;
 use super::{Command, Outcome, Totals};
 use crate::check::{Direction, FlowId, Protocol, ShardId, Verdict};
 use crate::scenario::Edge;
+use crate::series::Series;
 
 /// The most of each kind of work in one turn, so that what has arrived is not kept waiting.
 const TURN_PACKETS: usize = 1024;
@@ -63,6 +64,8 @@ pub struct Shard {
     last_arrival: Time,
     reshape_at: Time,
     measured: Totals,
+    measured_from: Time,
+    live_flows: Series,
 }
 
 #[derive(Default)]
@@ -98,6 +101,8 @@ impl Shard {
             last_arrival: now,
             reshape_at: now,
             measured: Totals::default(),
+            measured_from: now,
+            live_flows: Series::default(),
         }
     }
 
@@ -130,7 +135,7 @@ impl Shard {
         (self.phase, self.last_turn, self.reshape_at) = (Phase::Measuring, at, at);
         (self.crowd.totals, self.paced_packets, self.paces) = Default::default();
         self.crowd.checker.delays.mark(at);
-        self.measured.flows_at_start = self.crowd.open_flows();
+        (self.measured.flows_at_start, self.measured_from) = (self.crowd.open_flows(), at);
     }
 
     pub fn stop_measuring(&mut self, at: Time) {
@@ -187,7 +192,7 @@ impl Shard {
     pub fn finish(self) -> Outcome {
         let Verdict { findings, delays, refused_packets, refused_spoofed } = self.crowd.checker.finish();
         let totals = Totals { refused_packets, refused_spoofed, ..self.measured };
-        Outcome { findings, delays, totals, opens: self.crowd.opens }
+        Outcome { findings, delays, totals, opens: self.crowd.opens, live_flows: self.live_flows }
     }
 
     fn wanted_seats(&self, now: Time) -> u32 {
@@ -222,6 +227,9 @@ impl Shard {
     }
 
     fn offer(&mut self, elapsed: Duration, now: Time) -> bool {
+        if self.live_flows.lacks(now - self.measured_from) {
+            self.live_flows.note(now - self.measured_from, self.crowd.open_flows());
+        }
         self.reshape(now);
         self.accrue(elapsed, now);
         self.resize(now);

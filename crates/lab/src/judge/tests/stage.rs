@@ -69,6 +69,7 @@ impl Stage {
                 faults: Vec::new(),
                 censuses: Vec::new(),
                 usage: Vec::new(),
+                memory: Default::default(),
                 hosts: Vec::new(),
                 traffic: traffic::Outcome { totals, ..Default::default() },
             },

@@ -22,6 +22,7 @@ use crate::check::Span;
 use crate::recording::Usage;
 use crate::run::Options;
 use crate::scenario::Scenario;
+use crate::series::Series;
 use crate::traffic::{Cue, Outcome};
 
 /// For a person to start every host, and for a host to fill or sweep millions of flows.
@@ -133,7 +134,7 @@ impl<'a> Roster<'a> {
     }
 
     /// What became of each host, and what its processes cost. Waits for one that is still to be heard out.
-    pub fn account(&self, layout: &Layout, usage: &mut Vec<Usage>) -> Result<Account> {
+    pub fn account(&self, layout: &Layout, usage: &mut Vec<Usage>, memory: &mut Series) -> Result<Account> {
         let (mut account, cuts) = (Account::default(), self.state.lock().cuts.clone());
         for (&host, name) in &self.hosts.names {
             let used = self.wait_for(host, "said what it used", |life| {
@@ -148,15 +149,16 @@ impl<'a> Roster<'a> {
                     .filter(|(of, _)| *of == life.id)
                     .map(|&(_, cut)| cut)
                     .collect(),
-                busy: if let Some(ToDirector::Used(_, busy)) = used { Some(busy) } else { None },
+                busy: if let Some(ToDirector::Used(.., busy)) = used { Some(busy) } else { None },
             };
             let lives: Vec<_> = self.state.lock().lives[&host].iter().map(seen).collect();
             let processes = layout.processes().filter(|&process| layout.host_of(process) == host);
             account.add(name, processes.collect(), &lives, used.is_none())?;
             let spared = account.hosts.last().is_some_and(|host| host.outages.is_empty());
             ensure!(spared || !self.hosts.has_traffic(host), "{name} runs traffic, and was cut off");
-            if let Some(ToDirector::Used(theirs, _)) = used {
+            if let Some(ToDirector::Used(theirs, bytes, _)) = used {
                 usage.extend(theirs);
+                memory.add(&bytes);
             }
         }
         Ok(account)

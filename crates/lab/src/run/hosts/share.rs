@@ -15,9 +15,10 @@ use super::probe::{self, Prober};
 use super::talk::{ToDirector, ToHost, hear, say};
 use super::{Hosts, ROSTER_PORT};
 use crate::run::scratch::Scratch;
-use crate::run::usage::Meter;
+use crate::run::usage::{Meter, instances_memory};
 use crate::run::{Options, rig};
 use crate::scenario::Scenario;
+use crate::series::Series;
 use crate::traffic::{Cue, Endpoints, Traffic};
 
 /// For a person to start the director.
@@ -90,11 +91,16 @@ impl Share<'_> {
         let (mut endpoints, mut traffic) = (Some(endpoints), None::<Traffic>);
         // A host that comes back in the middle of a run hears of no beginning.
         let mut meter = Meter::start(tier);
+        let (mut memory, mut weighed_from) = (Series::default(), None::<Instant>);
         let watches = self.hosts.has_traffic(self.host) && self.scenario.expect.partitions > 0;
         let prober = watches.then(|| Prober::start(self.host, self.hosts.names.keys().copied().collect()));
         let prober = prober.transpose()?;
         loop {
-            let answer = match self.next_word(tier)? {
+            if let Some(elapsed) = weighed_from.map(|start| start.elapsed()).filter(|&it| memory.lacks(it)) {
+                memory.note(elapsed, instances_memory(tier));
+            }
+            let Some(word) = self.next_word(tier)? else { continue };
+            let answer = match word {
                 ToHost::Fill => {
                     let endpoints = endpoints.take().context("the director asked for two fills")?;
                     let traffic = traffic.insert(endpoints.start(config, &tier.layout().edges())?);
@@ -106,10 +112,10 @@ impl Share<'_> {
                     match cue {
                         Cue::Command(_) => continue,
                         Cue::Measure => {
-                            meter = Meter::start(tier);
+                            (meter, weighed_from) = (Meter::start(tier), Some(Instant::now()));
                             continue;
                         }
-                        Cue::StopMeasuring => ToDirector::Used(meter.finish(), meter.busy()),
+                        Cue::StopMeasuring => ToDirector::Used(meter.finish(), memory.clone(), meter.busy()),
                     }
                 }
                 ToHost::Tally => ToDirector::Flows(traffic.as_ref().context("no traffic")?.flows_by_slot()),
@@ -124,16 +130,15 @@ impl Share<'_> {
         }
     }
 
-    fn next_word(&self, tier: &Tier) -> Result<ToHost> {
-        loop {
-            self.options.go_on()?;
-            // The nodes end with the director, so what it said last comes before their end.
-            let alive = tier.check_alive();
-            match self.words.recv_timeout(LONGEST_SLEEP) {
-                Ok(word) => return Ok(word),
-                Err(RecvTimeoutError::Disconnected) => bail!("the director is gone"),
-                Err(RecvTimeoutError::Timeout) => alive?,
-            }
+    /// None if the director has said nothing for a moment.
+    fn next_word(&self, tier: &Tier) -> Result<Option<ToHost>> {
+        self.options.go_on()?;
+        // The nodes end with the director, so what it said last comes before their end.
+        let alive = tier.check_alive();
+        match self.words.recv_timeout(LONGEST_SLEEP) {
+            Ok(word) => Ok(Some(word)),
+            Err(RecvTimeoutError::Disconnected) => bail!("the director is gone"),
+            Err(RecvTimeoutError::Timeout) => alive.map(|()| None),
         }
     }
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::check::Span;
 use crate::hooks::protocol::{frame, read_frame_within};
 use crate::recording::Usage;
+use crate::series::Series;
 use crate::traffic::{Cue, Outcome};
 
 /// Enough for the outcome of a host whose every packet was slow.
@@ -24,8 +25,8 @@ pub enum ToDirector {
     Filled,
     /// Answers [`ToHost::Tally`]: the open flows in each slot.
     Flows(Vec<u64>),
-    /// Answers [`Cue::StopMeasuring`], with the share of the host's processor time that was not idle.
-    Used(Vec<Usage>, f64),
+    /// Answers [`Cue::StopMeasuring`], with its instances' memory, and the share of its processor time that was not idle.
+    Used(Vec<Usage>, Series, f64),
     /// Answers [`ToHost::Sweep`], with the times when the life of some other host was out of reach.
     Swept(Box<Outcome>, Vec<(u64, Span)>),
     /// The host cannot go on.
