@@ -15,6 +15,8 @@ use crate::scenario::{Action, Expected};
 
 /// The most that the busiest instance may hold after a complete operation, over the mean.
 const MOST_IMBALANCE: f64 = 1.25;
+/// With fewer flows an instance than this, they come and go faster than slots can follow, so slots are counted.
+const ENOUGH_FLOWS: f64 = 1000.0;
 /// How long an emptied instance may take to forget its flows.
 const FORGETTING: Duration = Duration::from_millis(750);
 
@@ -101,7 +103,7 @@ fn follow(case: &Case, request: &Request, id: OperationId, operation: &mut Opera
     operation.instances = ending.serving.len();
     operation.outcome = ending.outcome.into();
     let balance = Balance::after(case, request, ending);
-    (operation.flow_imbalance, operation.load_imbalance) = (balance.flows.unwrap_or(0.0), balance.load);
+    (operation.flow_imbalance, operation.load_imbalance) = (balance.flows, balance.load);
 
     let mut flaws = Vec::new();
     if settled == Time::NEVER {
@@ -157,9 +159,10 @@ fn what_is_lacking(
     if let Some((instance, flows)) = left_behind(case, ending) {
         lacks.push(format!("instance {instance} has no slots, and still holds {flows} flows"));
     }
-    let least = [balance.divisible_flows, balance.divisible_load].into_iter().flatten().reduce(f64::min);
-    if let Some(imbalance) = least.filter(|&imbalance| imbalance > MOST_IMBALANCE) {
-        lacks.push(format!("by flows and by load, the busiest has at least {imbalance:.2} times the mean"));
+    let least = balance.divisible_load.map_or(balance.holdings, |load| load.min(balance.holdings));
+    if least > MOST_IMBALANCE {
+        let unit = balance.unit;
+        lacks.push(format!("by {unit} and by load, the busiest has at least {least:.2} times the mean"));
     }
     lacks
 }
@@ -182,13 +185,14 @@ fn left_behind(case: &Case, ending: &Ending) -> Option<(InstanceId, u64)> {
     holders.find(|&(instance, _)| !ending.serving.contains_key(&instance) && !fenced(instance))
 }
 
-/// The busiest instance over the mean. None if there was nothing to measure.
+/// The busiest instance over the mean.
 struct Balance {
-    flows: Option<f64>,
-    /// The same, or 1 if the busiest has no more than the mean rounded up: a flow cannot be split.
-    divisible_flows: Option<f64>,
+    flows: f64,
+    /// Of flows or of slots, as `unit` says. It is 1 if the busiest has no more than the mean rounded up.
+    holdings: f64,
+    unit: &'static str,
     load: f64,
-    /// The same, with a slot counted out if it is heavier than any plan could make up for.
+    /// The same, with a slot counted out if it is heavier than any plan could make up for. None with no load.
     divisible_load: Option<f64>,
 }
 
@@ -204,11 +208,14 @@ impl Balance {
             let without = ratio((load - indivisible) as f64, mean - indivisible as f64 / loads.len() as f64);
             without.min(ratio(load as f64, mean))
         });
-        let flows = most_and_mean_flows(request, ending);
+        let flows =
+            most_and_mean(ending, |slot| request.flows_by_slot.get(slot.index()).copied().unwrap_or(0));
+        let (unit, (most, usual)) =
+            if flows.1 < ENOUGH_FLOWS { ("slots", most_and_mean(ending, |_| 1)) } else { ("flows", flows) };
         Self {
-            flows: flows.map(|(most, mean)| ratio(most, mean)),
-            divisible_flows: flows
-                .map(|(most, mean)| if most <= mean.ceil() { 1.0 } else { ratio(most, mean) }),
+            flows: ratio(flows.0, flows.1),
+            holdings: if most <= usual.ceil() { 1.0 } else { ratio(most, usual) },
+            unit,
             load: ratio(loads.iter().map(|&(load, _)| load).max().unwrap_or(0) as f64, mean),
             divisible_load: (mean > 0.0).then(|| divisible.fold(0.0, f64::max)),
         }
@@ -228,11 +235,10 @@ fn packets_by_slot(case: &Case, operation: Span) -> Vec<u64> {
     packets
 }
 
-fn most_and_mean_flows(request: &Request, ending: &Ending) -> Option<(f64, f64)> {
-    let flows_of =
-        |slots: &Vec<SlotId>| slots.iter().filter_map(|slot| request.flows_by_slot.get(slot.index())).sum();
-    let most: u64 = ending.serving.values().map(flows_of).max().filter(|&most| most > 0)?;
-    Some((most as f64, mean(ending.serving.values().map(flows_of))))
+/// Of what the serving instances' slots weigh.
+fn most_and_mean(ending: &Ending, weight: impl Fn(&SlotId) -> u64) -> (f64, f64) {
+    let sums = || ending.serving.values().map(|slots| slots.iter().map(&weight).sum());
+    (sums().max().unwrap_or(0) as f64, mean(sums()))
 }
 
 fn mean(values: impl ExactSizeIterator<Item = u64>) -> f64 {

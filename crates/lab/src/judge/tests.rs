@@ -341,13 +341,26 @@ fn an_operation_is_not_complete_for_saying_so() {
 }
 
 #[test]
-fn a_few_flows_must_be_as_even_as_whole_flows_can_be() {
-    let mut stage = Stage::rescale();
-    stage.recording.traffic.delays.samples.clear();
-    stage.recording.steps.requests[0].flows_by_slot = vec![1, 1, 1, 0, 1, 0];
-    assert_passes(&stage);
-    stage.recording.steps.requests[0].flows_by_slot = vec![0, 1, 1, 0, 1, 0];
-    assert_fails(&stage, "times the mean");
+fn slots_stand_in_for_flows_where_an_instance_has_under_a_thousand() {
+    let with = |flows_by_slot: [u64; 6]| {
+        let mut stage = Stage::rescale();
+        stage.recording.traffic.delays.samples.clear();
+        stage.recording.steps.requests[0].flows_by_slot = flows_by_slot.into();
+        stage
+    };
+    assert_passes(&with([0, 999, 1000, 0, 1000, 0]));
+    assert_fails(&with([0, 1000, 1000, 0, 1000, 0]), "by flows and by load");
+
+    // One slot never leaves A, which so has three of the six, and no more flows than the others.
+    for flows_by_slot in [[0, 0, 9, 9, 9, 0], [0; 6]] {
+        let mut stage = with(flows_by_slot);
+        for (.., event) in &mut stage.recording.trace.events {
+            if let Event::Logged { records, .. } = event {
+                records.retain(|record| !matches!(record, Record::Flipped { epoch: Epoch(2), .. }));
+            }
+        }
+        assert_fails(&stage, "by slots and by load");
+    }
 }
 
 #[test]

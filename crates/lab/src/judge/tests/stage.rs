@@ -95,7 +95,7 @@ impl Stage {
             span,
             drained: None,
             answer: Some(Ok(1)),
-            flows_by_slot: vec![100; 6],
+            flows_by_slot: vec![1000; 6],
         });
         stage.log(1002, [Record::Began { goal: Goal::Scale(3), instances: 3, key: None }]);
         let moves = [(A, 2), (B, 3)].map(|(source, epoch)| Move {
