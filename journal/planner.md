@@ -96,3 +96,7 @@ What is left has two causes, which we inferred from the runs' counts and times:
   with flows that fell silent a second ago or more, and would chase noise on a tier with a few dozen. It was not tried.
 - **A flow can open after the last look**, while the end of the operation is being logged. The other three were in the first
   operation, which the change of leader brings to its end at about the time of a replacement.
+
+**All of that has since been deleted.** It served a rule of our own judge and no user: nobody cares where three flows are, and it put a
+branch in the packet path. The judge now counts slots in a tier with fewer than 1,000 flows an instance, and the planner leans on the
+number of slots up to the same figure, where it had stopped at 64. The last commit that has the touch-up is b04e135.

@@ -5,7 +5,7 @@ use std::ops::{Add, Sub};
 use super::Item;
 
 /// With fewer than this to a bin, the flows of today say less about tomorrow than the number of slots does.
-const ENOUGH_FLOWS: f64 = 64.0;
+const ENOUGH_FLOWS: f64 = 1000.0;
 /// With fewer packets than this to a bin, differences in load are mostly chance.
 const ENOUGH_LOAD: f64 = 1000.0;
 /// How many made-up units stand in for each one that is missing from enough.
