@@ -61,7 +61,7 @@ pub struct Tier {
     pub backends_per_vip: u32,
     pub max_flows_per_instance: Option<u64>,
     pub move_buffer: Option<ByteSize>,
-    #[serde(default = "seconds::<120>", with = "humantime_serde")]
+    #[serde(default = "default_udp_timeout", with = "humantime_serde")]
     pub udp_timeout: Duration,
     #[serde(default = "seconds::<2>", with = "humantime_serde")]
     pub port_hold_down: Duration,
@@ -423,6 +423,10 @@ impl From<Target> for String {
 
 fn one() -> u16 {
     1
+}
+
+fn default_udp_timeout() -> Duration {
+    Timeouts::default().udp
 }
 
 fn default_mtu() -> u16 {

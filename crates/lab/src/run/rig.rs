@@ -182,7 +182,7 @@ pub fn config(scenario: &Scenario, hosts: Option<&Hosts>, routes: Vec<Route>) ->
 
     let mut edge = Edge { routes, ..Edge::default() };
     edge.peers.extend(hosts.into_iter().flat_map(Hosts::edge_peers).map(ipnet::IpNet::from));
-    let mut config = Config {
+    Config {
         slots: Config::default_slots(tier.public_ips as usize).max(least_slots),
         switches: tier.switches,
         hash_key: StdRng::seed_from_u64(scenario.seed).random(),
@@ -193,16 +193,5 @@ pub fn config(scenario: &Scenario, hosts: Option<&Hosts>, routes: Vec<Route>) ->
         timeouts: tier.timeouts(),
         limits: tier.limits(),
         timing: tier.timing.clone(),
-    };
-    if hosts.is_none() && tier.timing.linger.is_none() {
-        config.timing.linger = Some(config.linger().max(shared_linger(workers * u32::from(tier.switches))));
     }
-    config
-}
-
-/// The default linger assumes that each node has a core. Where all the links between switches and
-/// workers share one machine, it is that machine's cores that bound their datagrams.
-fn shared_linger(links: u32) -> Duration {
-    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-    (Duration::from_micros(40) * links / cores).min(Duration::from_millis(16))
 }
