@@ -16,7 +16,9 @@ use ferry_wire::{Epoch, SlotId, decode, encode};
 use crate::Target;
 use crate::packet::{mend, openings};
 use crate::script::{Step, script, steps};
-use crate::tier::{LEADER, PEERS, SWITCH, Sent, TRAFFIC, Tier, WORKERS, config, ledger, owner, record};
+use crate::tier::{
+    IDENTITY, LEADER, PEERS, SWITCH, Sent, TRAFFIC, Tier, WORKERS, config, ledger, owner, record,
+};
 
 pub const EDGE: Target = Target { name: "edge", run: edge, seeds: edge_seeds };
 pub const FABRIC: Target = Target { name: "fabric", run: fabric, seeds: fabric_seeds };
@@ -68,7 +70,7 @@ fn fabric(input: &[u8]) {
         match (to, step.choice & BUSY != 0) {
             (LEADER, _) => continue,
             (SWITCH, true) => tier.edge(&TRAFFIC),
-            (_, true) => tier.message(Sent { from: LEADER, to, what: Message::Order(install()) }),
+            (_, true) => tier.message(Sent { from: LEADER, to, what: Message::Order(IDENTITY, install()) }),
             _ => {}
         }
         tier.poll(to);
@@ -147,17 +149,17 @@ fn message_seeds() -> Vec<Vec<u8>> {
     let messages = record().messages;
     let step = |sent: &Sent<Message>| (choice(sent), encode(&sent.what));
     let kind = |sent: &Sent<Message>| match &sent.what {
-        Message::Order(Order::Changes { changes, .. }) => (None, None, changes.last().map(discriminant)),
-        Message::Order(order) => (Some(discriminant(order)), None, None),
-        Message::Report(Report::Member(_, news)) => (None, Some(discriminant(news)), None),
+        Message::Order(_, Order::Changes { changes, .. }) => (None, None, changes.last().map(discriminant)),
+        Message::Order(_, order) => (Some(discriminant(order)), None, None),
+        Message::Report(_, Report::Member(_, news)) => (None, Some(discriminant(news)), None),
         _ => (None, None, None),
     };
     let of_move = |sent: &&Sent<Message>| {
         matches!(
             sent.what,
             Message::Transfer { .. }
-                | Message::Order(Order::Install(_) | Order::Grant(_) | Order::Changes { .. })
-                | Message::Report(Report::Member(_, News::Move(..)))
+                | Message::Order(_, Order::Install(_) | Order::Grant(_) | Order::Changes { .. })
+                | Message::Report(_, Report::Member(_, News::Move(..)))
         )
     };
     let mut seeds = Vec::new();
@@ -182,11 +184,15 @@ fn message_seeds() -> Vec<Vec<u8>> {
     let orders = [changes, stray].map(|changes| Order::Changes { after, changes });
     for order in orders.into_iter().chain([Order::Table(Box::new(table))]) {
         for to in [SWITCH, WORKERS[0]] {
-            let (choice, bytes) = step(&Sent { from: LEADER, to, what: Message::Order(order.clone()) });
-            seeds.push(script([(choice, bytes), (choice | BUSY, encode(&Message::Order(install())))]));
+            let (choice, bytes) =
+                step(&Sent { from: LEADER, to, what: Message::Order(IDENTITY, order.clone()) });
+            seeds.push(script([
+                (choice, bytes),
+                (choice | BUSY, encode(&Message::Order(IDENTITY, install()))),
+            ]));
         }
     }
     let join = Report::Join(ledger().table.members[&PEERS[SWITCH].node].applicant, after);
-    seeds.push(script([step(&Sent { from: WORKERS[0], to: LEADER, what: Message::Report(join) })]));
+    seeds.push(script([step(&Sent { from: WORKERS[0], to: LEADER, what: Message::Report(IDENTITY, join) })]));
     seeds
 }

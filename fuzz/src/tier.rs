@@ -12,8 +12,8 @@ use ferry_wire::log::{Batch, Head, Record, Reply, Request};
 use ferry_wire::message::{Message, News, Order, Report};
 use ferry_wire::table::{Applicant, Table};
 use ferry_wire::{
-    Config, ConfigFile, CoordinatorId, Incarnation, InstanceId, NodeId, Owner, Peer, Side, SlotId, SwitchId,
-    Time, WorkerId, edge,
+    Config, ConfigFile, CoordinatorId, Identity, Incarnation, InstanceId, NodeId, Owner, Peer, Side, SlotId,
+    SwitchId, Time, WorkerId, edge,
 };
 
 use crate::packet::{VIP, openings};
@@ -29,6 +29,7 @@ pub const PEERS: [Peer; 4] = [
     Peer { node: NodeId::Worker(WorkerId::new(InstanceId(1), 0)), incarnation: Incarnation(4) },
     Peer { node: NodeId::Coordinator(CoordinatorId(0)), incarnation: Incarnation(0) },
 ];
+pub const IDENTITY: Identity = Identity::at_founding(0);
 const NEXT_HOP: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 4789));
 
 static LEDGER: LazyLock<Ledger> = LazyLock::new(|| {
@@ -130,7 +131,7 @@ impl Tier {
             let switch = News::Switch { version, silent: Vec::new(), fences: Vec::new() };
             let worker = News::Worker { version, asked_at: self.now, leased: true };
             for (from, news) in [(SWITCH, switch), (WORKERS[1], worker)] {
-                let what = Message::Report(Report::Member(PEERS[from].incarnation, news));
+                let what = Message::Report(IDENTITY, Report::Member(PEERS[from].incarnation, news));
                 self.message(Sent { from, to: LEADER, what });
             }
         }
@@ -205,7 +206,7 @@ fn member(position: usize, now: Time) -> Box<dyn Machine> {
         _ => Box::new(Switch::new(SwitchId(0), applicant(position), 1)),
     };
     for order in [Order::Table(Box::new(LEDGER.table.clone())), Order::Lease { incarnation, asked_at: now }] {
-        machine.handle_message(now, PEERS[LEADER].node, Message::Order(order));
+        machine.handle_message(now, PEERS[LEADER].node, Message::Order(IDENTITY, order));
     }
     machine.poll(now, &mut Outbox::default());
     machine

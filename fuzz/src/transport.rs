@@ -7,7 +7,7 @@ use ferry_wire::message::Message;
 use ferry_wire::{Peer, decode, encode};
 
 use crate::script::{script, steps};
-use crate::tier::{PEERS, SWITCH, WORKERS};
+use crate::tier::{IDENTITY, PEERS, SWITCH, WORKERS};
 use crate::{MESSAGES, Target};
 
 pub const SEAL: Target = Target { name: "seal", run: seal, seeds: seal_seeds };
@@ -25,7 +25,7 @@ const RECEIVER: Peer = PEERS[WORKERS[0]];
 
 fn living(peer: Peer, first_counter: u64) -> Seal {
     let mut seal = Seal::new(&FabricSecret(b"secret".to_vec()), peer.node, first_counter);
-    seal.begin_life(0, peer.incarnation);
+    seal.begin_life(IDENTITY, peer.incarnation);
     seal
 }
 

@@ -32,7 +32,7 @@ pub fn init() -> WorkerGuard {
 
 pub(crate) fn event(node: NodeId, event: &Event) {
     match event {
-        Event::Joined { tier, incarnation } => info!(%node, tier, %incarnation, "joined"),
+        Event::Joined { identity, incarnation } => info!(%node, %identity, %incarnation, "joined"),
         Event::Applied { version } => debug!(%node, version, "applied the table"),
         Event::Fenced => warn!(%node, "out of the table: any flows here are dropped"),
         Event::Refused { reason } => error!(%node, reason, "refused"),

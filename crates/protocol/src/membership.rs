@@ -7,7 +7,7 @@ use ferry_wire::event::Event;
 use ferry_wire::message::{Message, News, Order, Report, Transfer};
 use ferry_wire::survey::Answer;
 use ferry_wire::table::{Applicant, Change, Table, Version};
-use ferry_wire::{CoordinatorId, Epoch, Incarnation, NodeId, Owner, Peer, SlotId, Time};
+use ferry_wire::{CoordinatorId, Epoch, Identity, Incarnation, NodeId, Owner, Peer, SlotId, Time};
 
 use crate::{Outbox, soundness};
 
@@ -91,12 +91,20 @@ impl Membership {
         self.applicant.threads.into()
     }
 
+    pub fn identity(&self) -> Identity {
+        self.table.as_ref().map(|table| table.identity).unwrap_or_default()
+    }
+
     pub fn version(&self) -> Version {
         self.table.as_ref().map_or(0, |table| table.version)
     }
 
     /// Orders need no check of the leader's term: each states something that the log has committed.
-    pub fn handle_order(&mut self, now: Time, from: CoordinatorId, order: Order) -> Heard {
+    pub fn handle_order(&mut self, now: Time, from: CoordinatorId, of: Identity, order: Order) -> Heard {
+        // A log that was wiped and founded again knows nothing of the flows here, and gets no say over them.
+        if self.table.is_some() && of != self.identity() {
+            return Heard::Nothing;
+        }
         self.leader = from;
         let changed = match order {
             Order::Table(table) => self.replace(*table),
@@ -113,9 +121,8 @@ impl Membership {
     }
 
     fn replace(&mut self, table: Table) -> Option<Changed> {
-        // A log that was wiped and founded again knows nothing of the flows here, and gets no say over them.
         let follows = |own: &Table| {
-            own.tier == table.tier
+            own.identity == table.identity
                 && own.version < table.version
                 && soundness::successor(&table.config, &own.config)
         };
@@ -152,7 +159,7 @@ impl Membership {
 
     fn find_self(&mut self, now: Time, changed: Changed) -> Heard {
         let table = self.table();
-        let (tier, version) = (table.tier, table.version);
+        let (identity, version) = (table.identity, table.version);
         let own = table.members.get(&self.node).filter(|member| member.applicant == self.applicant);
         let listed = own.map(|member| member.incarnation);
         self.note(now, Event::Applied { version });
@@ -160,7 +167,7 @@ impl Membership {
             (None, None) => Heard::Nothing,
             (None, Some(incarnation)) => {
                 self.incarnation = listed;
-                self.note(now, Event::Joined { tier, incarnation });
+                self.note(now, Event::Joined { identity, incarnation });
                 Heard::Joined
             }
             (Some(_), _) if listed == self.incarnation => Heard::Changed(changed),
@@ -184,19 +191,20 @@ impl Membership {
 
     pub fn tell_leader(&mut self, news: News) {
         if let Some(incarnation) = self.incarnation {
-            let message = Message::Report(Report::Member(incarnation, news));
+            let message = Message::Report(self.identity(), Report::Member(incarnation, news));
             self.messages.push((NodeId::Coordinator(self.leader), None, message));
         }
     }
 
     /// Followers listen too, so that a new leader knows at once who is alive and how loaded.
     pub fn tell_coordinators(&mut self, news: News) {
-        self.broadcast(&Report::Member(self.incarnation(), news));
+        self.broadcast(Report::Member(self.incarnation(), news));
     }
 
     pub fn tell_worker(&mut self, to: Owner, epoch: Epoch, transfer: Transfer) {
         if let Some(member) = self.table().member(to) {
-            let message = Message::Transfer { epoch, from: self.incarnation(), transfer };
+            let message =
+                Message::Transfer { identity: self.identity(), epoch, from: self.incarnation(), transfer };
             self.messages.push((NodeId::Worker(to.worker), Some(member.applicant.address), message));
         }
     }
@@ -205,15 +213,16 @@ impl Membership {
         self.messages.push((NodeId::Coordinator(to), None, Message::Answer(token, answer)));
     }
 
-    fn broadcast(&mut self, report: &Report) {
+    fn broadcast(&mut self, report: Report) {
         let all = (0..self.coordinators).map(|id| NodeId::Coordinator(CoordinatorId(id)));
-        self.messages.extend(all.map(|to| (to, None, Message::Report(report.clone()))));
+        let message = Message::Report(self.identity(), report);
+        self.messages.extend(all.map(|to| (to, None, message.clone())));
     }
 
     pub fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         if self.incarnation.is_none() && now >= self.join_at {
             self.join_at = now + JOIN_RETRY;
-            self.broadcast(&Report::Join(self.applicant, self.version()));
+            self.broadcast(Report::Join(self.applicant, self.version()));
         }
         out.events.append(&mut self.events);
         out.messages.append(&mut self.messages);

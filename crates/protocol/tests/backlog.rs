@@ -43,7 +43,8 @@ impl Bench {
         let (heir, _) = self.ledger.table.workers().next().unwrap();
         let slots = (0..self.ledger.table.config.slots).map(SlotId).collect();
         self.ledger.apply(&Record::Inherited { epoch, heir, slots }, 0);
-        let order = Message::Order(Order::Table(Box::new(self.ledger.table.clone())));
+        let order =
+            Message::Order(self.ledger.table.identity, Order::Table(Box::new(self.ledger.table.clone())));
         self.switch.handle_message(self.now, NodeId::Coordinator(CoordinatorId(0)), order);
     }
 

@@ -45,7 +45,8 @@ impl Bench {
     }
 
     fn send_table(&mut self) -> Outbox {
-        let order = Message::Order(Order::Table(Box::new(self.ledger.table.clone())));
+        let order =
+            Message::Order(self.ledger.table.identity, Order::Table(Box::new(self.ledger.table.clone())));
         self.turn(|switch, now| switch.handle_message(now, NodeId::Coordinator(CoordinatorId(0)), order))
     }
 
@@ -64,7 +65,7 @@ impl Bench {
     fn fence(&mut self) -> Option<Fence> {
         self.ledger.apply(&Record::Fenced { owner: self.worker }, 0);
         self.send_table().messages.into_iter().find_map(|(.., message)| match message {
-            Message::Report(Report::Member(_, News::Switch { mut fences, .. })) => fences.pop(),
+            Message::Report(_, Report::Member(_, News::Switch { mut fences, .. })) => fences.pop(),
             _ => None,
         })
     }

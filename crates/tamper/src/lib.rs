@@ -26,8 +26,8 @@ impl ForgetState {
     /// Sees each message before the worker does.
     pub fn incoming(&mut self, message: &mut Message) {
         match message {
-            Message::Order(Order::Table(table)) => self.policy = Some(Policy::new(&table.config)),
-            Message::Order(Order::Closed { below, .. }) => self.moves.retain(|epoch, _| epoch >= below),
+            Message::Order(_, Order::Table(table)) => self.policy = Some(Policy::new(&table.config)),
+            Message::Order(_, Order::Closed { below, .. }) => self.moves.retain(|epoch, _| epoch >= below),
             Message::Transfer {
                 epoch,
                 transfer: Transfer::Part { number, patches } | Transfer::HandOver { number, patches, .. },

@@ -9,7 +9,7 @@ use crate::log::{Abort, Move};
 use crate::survey::{Answer, Query};
 use crate::table::Version;
 use crate::view::{Overview, SlotMap};
-use crate::{Config, CoordinatorId, Incarnation, InstanceId, SwitchId, WorkerId};
+use crate::{Config, CoordinatorId, Identity, Incarnation, InstanceId, SwitchId, WorkerId};
 
 /// Operations are numbered from 1.
 pub type OperationId = u64;
@@ -73,7 +73,7 @@ impl Request {
 pub enum Response {
     Operation(Operation),
     Plan(Plan),
-    Status(Status),
+    Status(Box<Status>),
     History(History),
     Slots(SlotMap),
     Overview(Box<Overview>),
@@ -174,6 +174,7 @@ pub struct PlannedTransfer {
 /// The tier as its leader sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    pub identity: Identity,
     pub leader: CoordinatorId,
     pub term: u64,
     #[schema(value_type = u64)]

@@ -5,12 +5,12 @@ use serde::{Deserialize, Serialize};
 use crate::log::{Abort, Move, Record};
 use crate::message::Delay;
 use crate::table::Version;
-use crate::{Epoch, Incarnation, SlotId, Time};
+use crate::{Epoch, Identity, Incarnation, SlotId, Time};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
     /// A switch or a worker found itself in the table, and begins this life.
-    Joined { tier: u64, incarnation: Incarnation },
+    Joined { identity: Identity, incarnation: Incarnation },
     /// A switch or a worker now has this version of the table.
     Applied { version: Version },
     /// This life is over, and its slots are gone. The node starts a new one.

@@ -53,6 +53,34 @@ number! {
     CoordinatorId(u8)
 }
 
+/// Which tier something belongs to, and which history of it. Versions, epochs and incarnations mean nothing
+/// outside their history, so every message carries this, and every key of the seal is derived from it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
+pub struct Identity {
+    /// Drawn at random when the tier is founded.
+    #[serde(with = "crate::text::hex")]
+    #[schema(value_type = String)]
+    pub tier: u64,
+    /// The same at first, and drawn again each time that the log is restored from a backup.
+    #[serde(with = "crate::text::hex")]
+    #[schema(value_type = String)]
+    pub history: u64,
+}
+
+impl Identity {
+    pub const fn at_founding(tier: u64) -> Self {
+        Self { tier, history: tier }
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "tier {:016x}, history {:016x}", self.tier, self.history)
+    }
+}
+
 impl Incarnation {
     /// A life is named for the first version of the table that lists it, so any table shows whether it is
     /// recent enough to know of one.

@@ -20,7 +20,8 @@ pub mod view;
 pub use config::Config;
 pub use config_file::ConfigFile;
 pub use id::{
-    CoordinatorId, Epoch, Incarnation, InstanceId, NodeId, Owner, Peer, Side, SlotId, SwitchId, WorkerId,
+    CoordinatorId, Epoch, Identity, Incarnation, InstanceId, NodeId, Owner, Peer, Side, SlotId, SwitchId,
+    WorkerId,
 };
 pub use time::Time;
 pub use validate::ConfigError;

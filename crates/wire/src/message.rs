@@ -9,22 +9,24 @@ use serde::{Deserialize, Serialize};
 use crate::log::{Abort, Move};
 use crate::survey::{Answer, Query};
 use crate::table::{Applicant, Change, Table, Version};
-use crate::{Epoch, Incarnation, Owner, SlotId, SwitchId, Time};
+use crate::{Epoch, Identity, Incarnation, Owner, SlotId, SwitchId, Time};
 
+/// The [`Identity`] is that of the sender's table, or the default if it has none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
     /// From a switch or a worker to a coordinator.
-    Report(Report),
+    Report(Identity, Report),
     /// From the leader to a switch or a worker.
-    Order(Order),
+    Order(Identity, Order),
     /// From one worker to another, about the move with this epoch.
     Transfer {
+        identity: Identity,
         epoch: Epoch,
         from: Incarnation,
         transfer: Transfer,
     },
     /// From a coordinator to a worker, which answers under the same token.
-    Query(u64, Query),
+    Query(Identity, u64, Query),
     Answer(u64, Answer),
 }
 

@@ -6,15 +6,14 @@ use std::net::{SocketAddr, SocketAddrV4};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, Epoch, Incarnation, NodeId, Owner, Peer, SlotId, SwitchId};
+use crate::{Config, Epoch, Identity, Incarnation, NodeId, Owner, Peer, SlotId, SwitchId};
 
 /// Counts the changes to a table. Version 0 is no table at all.
 pub type Version = u64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
-    /// Random, and drawn when the tier is founded, so that no two tiers share a key or a history.
-    pub tier: u64,
+    pub identity: Identity,
     pub version: Version,
     pub config: Config,
     /// The version in which the configuration last changed, or 0.
@@ -134,7 +133,7 @@ impl Table {
     pub fn new(tier: u64, config: Config) -> Self {
         let slots = vec![Placement::default(); config.slots as usize];
         Self {
-            tier,
+            identity: Identity::at_founding(tier),
             version: 1,
             config,
             configured: 0,

@@ -24,6 +24,28 @@ pub mod mac {
     }
 }
 
+/// A random number that names something. JSON's numbers have too few bits for it.
+pub mod hex {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(number: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.collect_str(&format_args!("{number:016x}"))
+        } else {
+            number.to_be_bytes().serialize(serializer)
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        if deserializer.is_human_readable() {
+            u64::from_str_radix(&String::deserialize(deserializer)?, 16).map_err(D::Error::custom)
+        } else {
+            Deserialize::deserialize(deserializer).map(u64::from_be_bytes)
+        }
+    }
+}
+
 /// Writes a size so that it reads back the same. `ByteSize` by itself rounds to one decimal.
 pub fn exact_size<S: serde::Serializer>(size: &bytesize::ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
     if serializer.is_human_readable() && size.0.is_multiple_of(bytesize::MIB) {

@@ -158,7 +158,7 @@ async fn a_backup_fills_an_empty_log_and_no_other() {
     assert_eq!((head.index, batches), (restored.index, vec![]));
     // It has both the snapshot and the batches, and is far ahead of anything that came after them.
     let Ledger { table, next_epoch, .. } = ferry_wire::decode(&restored.bytes).unwrap();
-    assert_eq!((table.tier, table.config), (9, config));
+    assert_eq!((table.identity.tier, table.config), (9, config));
     assert!(head.index.min(table.version).min(next_epoch.0.into()) > 1 << 24);
 }
 

@@ -164,7 +164,7 @@ mod tests {
     }
 
     fn numbered(number: u32) -> Message {
-        Message::Order(Order::Grant(Epoch(number)))
+        Message::Order(Default::default(), Order::Grant(Epoch(number)))
     }
 
     fn impaired_towards_worker(link: Impairment) -> Network {

@@ -219,7 +219,7 @@ fn a_mended_switch_is_excused_only_while_it_may_still_be_full() {
     assert_passes(&stage);
 
     stage.harm(Harm::Killed(Process::Switch(switch)), 6000, Some(7000));
-    let joined = Event::Joined { tier: 1, incarnation: A.incarnation };
+    let joined = Event::Joined { identity: Default::default(), incarnation: A.incarnation };
     stage.recording.trace.events.push((ms(7100), NodeId::Switch(switch), joined));
     stage.finds(Kind::Lost, 0, 6000..=7100, 9);
     assert_passes(&stage);

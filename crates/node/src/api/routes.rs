@@ -115,7 +115,7 @@ async fn cancel(State(asker): State<Asker>, headers: HeaderMap) -> Answer<Operat
 /// Show the instances, the switches and the open moves.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status, description = "The leader's view")))]
 async fn status(State(asker): State<Asker>) -> Answer<Status> {
-    ask!(asker, Request::Status => Status).map(Json)
+    ask!(asker, Request::Status => Status).map(|status| Json(*status))
 }
 
 /// List recent operations and moves.
@@ -165,7 +165,8 @@ async fn forget(
     headers: HeaderMap,
     id: Result<Path<u16>, PathRejection>,
 ) -> Answer<Status> {
-    ask!(asker, Request::Forget { switch: SwitchId(id?.0), key: key(&headers)? } => Status).map(Json)
+    ask!(asker, Request::Forget { switch: SwitchId(id?.0), key: key(&headers)? } => Status)
+        .map(|status| Json(*status))
 }
 
 #[derive(OpenApi)]

@@ -225,8 +225,8 @@ impl<M: Machine, T: Tap> Driver<M, T> {
             logging::event(self.node, event);
             self.observer.note(*at, event);
             match (event, &mut self.sockets) {
-                (&Event::Joined { tier, incarnation }, Some(sockets)) => {
-                    sockets.seal.begin_life(tier, incarnation)
+                (&Event::Joined { identity, incarnation }, Some(sockets)) => {
+                    sockets.seal.begin_life(identity, incarnation)
                 }
                 (Event::Fenced, Some(sockets)) => sockets.seal.end_life(),
                 (Event::Refused { reason }, _) => {

@@ -14,7 +14,7 @@ mod window;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::hkdf;
-use ferry_wire::{CoordinatorId, Incarnation, NodeId, Peer, SwitchId, VERSION, WorkerId};
+use ferry_wire::{CoordinatorId, Identity, Incarnation, NodeId, Peer, SwitchId, VERSION, WorkerId};
 use foldhash::HashMap;
 use zerocopy::network_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
@@ -34,7 +34,7 @@ pub enum Rejection {
     NotJoined,
     /// A later life of the sender has been heard.
     OldIncarnation,
-    /// Forged, damaged, or sealed for another node, life or tier.
+    /// Forged, damaged, or sealed for another node, life, history or tier.
     BadTag,
     Replayed,
     /// So late that it can no longer be told from a replay.
@@ -69,7 +69,7 @@ pub struct Seal {
 }
 
 struct Life {
-    tier: u64,
+    identity: Identity,
     me: Peer,
     receivers: HashMap<NodeId, Key>,
     /// Only an authentic datagram adds or replaces an entry.
@@ -84,16 +84,17 @@ struct Key {
 
 impl Seal {
     /// Counters start at `first_counter`. Giving the wall clock's nanoseconds keeps nonces apart
-    /// even if a log that was restored from a backup hands out an incarnation again.
+    /// even if a log whose disks were rewound hands out an incarnation again.
     pub fn new(secret: &FabricSecret, node: NodeId, first_counter: u64) -> Self {
         let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, b"ferry fabric").extract(&secret.0);
         Self { secret, node, life: None, first_counter, next_counters: HashMap::default() }
     }
 
-    pub fn begin_life(&mut self, tier: u64, incarnation: Incarnation) {
+    pub fn begin_life(&mut self, identity: Identity, incarnation: Incarnation) {
         let me = Peer { node: self.node, incarnation };
-        if self.life.as_ref().is_none_or(|life| (life.tier, life.me) != (tier, me)) {
-            self.life = Some(Life { tier, me, receivers: HashMap::default(), senders: HashMap::default() });
+        if self.life.as_ref().is_none_or(|life| (life.identity, life.me) != (identity, me)) {
+            self.life =
+                Some(Life { identity, me, receivers: HashMap::default(), senders: HashMap::default() });
         }
     }
 
@@ -105,7 +106,7 @@ impl Seal {
     pub fn seal(&mut self, to: Peer, payload: &[u8]) -> Option<[u8; OVERHEAD]> {
         let life = self.life.as_mut()?;
         let derive =
-            || Key { incarnation: to.incarnation, gmac: derive(&self.secret, life.tier, life.me, to) };
+            || Key { incarnation: to.incarnation, gmac: derive(&self.secret, life.identity, life.me, to) };
         let key = life.receivers.entry(to.node).or_insert_with(derive);
         if key.incarnation != to.incarnation {
             *key = derive();
@@ -132,7 +133,7 @@ impl Seal {
             }
             Some((key, _)) if key.incarnation > from.incarnation => return Err(Rejection::OldIncarnation),
             _ => {
-                let gmac = derive(&self.secret, life.tier, from, life.me);
+                let gmac = derive(&self.secret, life.identity, from, life.me);
                 header.verify(&gmac, payload)?;
                 let mut window = Box::<Window>::default();
                 window.admit(header.counter.get())?;
@@ -151,9 +152,10 @@ impl Header {
     }
 }
 
-fn derive(secret: &hkdf::Prk, tier: u64, from: Peer, to: Peer) -> LessSafeKey {
-    let (tier, from, to) = (tier.to_be_bytes(), PeerBytes::from(from), PeerBytes::from(to));
-    let context = [&[VERSION], &tier[..], from.as_bytes(), to.as_bytes()];
+fn derive(secret: &hkdf::Prk, identity: Identity, from: Peer, to: Peer) -> LessSafeKey {
+    let [tier, history] = [identity.tier, identity.history].map(u64::to_be_bytes);
+    let (from, to) = (PeerBytes::from(from), PeerBytes::from(to));
+    let context = [&[VERSION], &tier[..], &history, from.as_bytes(), to.as_bytes()];
     let key = secret.expand(&context, &AES_256_GCM).expect("HKDF can yield 32 bytes");
     LessSafeKey::new(UnboundKey::from(key))
 }

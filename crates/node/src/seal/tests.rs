@@ -2,7 +2,7 @@
 
 use super::*;
 
-const TIER: u64 = 7;
+const TIER: Identity = Identity::at_founding(7);
 
 fn switch(id: u16, incarnation: u32) -> Peer {
     Peer { node: NodeId::Switch(SwitchId(id)), incarnation: Incarnation(incarnation) }
@@ -12,7 +12,7 @@ fn worker(id: u16, incarnation: u32) -> Peer {
     Peer { node: NodeId::Worker(WorkerId(id)), incarnation: Incarnation(incarnation) }
 }
 
-fn living_in(secret: &[u8], tier: u64, peer: Peer) -> Seal {
+fn living_in(secret: &[u8], tier: Identity, peer: Peer) -> Seal {
     let mut seal = Seal::new(&FabricSecret(secret.to_vec()), peer.node, 1000);
     seal.begin_life(tier, peer.incarnation);
     seal
@@ -65,11 +65,12 @@ fn no_changed_bit_or_length_passes_or_disturbs_the_real_sender() {
 }
 
 #[test]
-fn a_key_serves_one_secret_tier_receiver_and_direction() {
+fn a_key_serves_one_secret_tier_history_receiver_and_direction() {
     let (from, to) = (worker(0, 1), worker(1, 2));
     let strays = [
         sealed(&mut living_in(b"guess", TIER, from), to),
-        sealed(&mut living_in(b"secret", TIER + 1, from), to),
+        sealed(&mut living_in(b"secret", Identity { tier: 8, ..TIER }, from), to),
+        sealed(&mut living_in(b"secret", Identity { history: 8, ..TIER }, from), to),
         sealed(&mut living(from), worker(2, 2)),
         sealed(&mut living(from), switch(1, 2)),
         sealed(&mut living(from), worker(1, 1)),

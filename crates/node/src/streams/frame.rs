@@ -73,8 +73,8 @@ pub fn read_message(frame: &[u8], from: NodeId, to: NodeId) -> Result<Message, F
 
     let message = ferry_wire::decode(frame).map_err(|_| Failure::Malformed)?;
     match (from, &message, to) {
-        (Switch(_) | Worker(_), Message::Report(_), Coordinator(_))
-        | (Coordinator(_), Message::Order(_), Switch(_) | Worker(_))
+        (Switch(_) | Worker(_), Message::Report(..), Coordinator(_))
+        | (Coordinator(_), Message::Order(..), Switch(_) | Worker(_))
         | (Coordinator(_), Message::Query(..), Worker(_))
         | (Worker(_), Message::Answer(..), Coordinator(_))
         | (Worker(_), Message::Transfer { .. }, Worker(_)) => Ok(message),

@@ -11,11 +11,13 @@ use ferry_node::sys::Udp;
 use ferry_protocol::{Counter, Machine, Outbox, Work};
 use ferry_wire::event::Event;
 use ferry_wire::message::{Message, News, Order, Patch, Report, Transfer};
-use ferry_wire::{CoordinatorId, Epoch, Incarnation, NodeId, Peer, SlotId, SwitchId, Time, WorkerId};
+use ferry_wire::{
+    CoordinatorId, Epoch, Identity, Incarnation, NodeId, Peer, SlotId, SwitchId, Time, WorkerId,
+};
 use tempfile::TempDir;
 
 pub const PATIENCE: Duration = Duration::from_secs(30);
-pub const TIER: u64 = 7;
+pub const TIER: Identity = Identity::at_founding(7);
 pub const ANY_PORT: &str = "127.0.0.1:0";
 pub const COORDINATOR: NodeId = NodeId::Coordinator(CoordinatorId(0));
 pub const SWITCH: NodeId = NodeId::Switch(SwitchId(0));
@@ -23,16 +25,21 @@ pub const A: NodeId = NodeId::Worker(WorkerId(0));
 pub const B: NodeId = NodeId::Worker(WorkerId(16));
 
 pub fn report(version: u64) -> Message {
-    Message::Report(Report::Member(Incarnation(1), News::Behind { version, missed: 0 }))
+    Message::Report(TIER, Report::Member(Incarnation(1), News::Behind { version, missed: 0 }))
 }
 
 pub fn order(epoch: u32) -> Message {
-    Message::Order(Order::Grant(Epoch(epoch)))
+    Message::Order(TIER, Order::Grant(Epoch(epoch)))
 }
 
 pub fn part(number: u32, bytes: usize) -> Message {
     let patches = vec![Patch { slot: SlotId(0), bytes: vec![number as u8; bytes] }];
-    Message::Transfer { epoch: Epoch(1), from: Incarnation(1), transfer: Transfer::Part { number, patches } }
+    Message::Transfer {
+        identity: TIER,
+        epoch: Epoch(1),
+        from: Incarnation(1),
+        transfer: Transfer::Part { number, patches },
+    }
 }
 
 pub fn life(node: NodeId, incarnation: u32) -> Peer {
@@ -184,7 +191,7 @@ impl Node {
     }
 
     pub fn join(&self, incarnation: u32) {
-        self.announce(Event::Joined { tier: TIER, incarnation: Incarnation(incarnation) });
+        self.announce(Event::Joined { identity: TIER, incarnation: Incarnation(incarnation) });
     }
 
     #[track_caller]

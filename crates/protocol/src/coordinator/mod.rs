@@ -25,7 +25,7 @@ use ferry_wire::event::Event;
 use ferry_wire::log::{Record, Reply};
 use ferry_wire::message::{Message, Report};
 use ferry_wire::view::Overview;
-use ferry_wire::{Config, CoordinatorId, NodeId, Peer, Time};
+use ferry_wire::{Config, CoordinatorId, Identity, NodeId, Peer, Time};
 
 pub use self::health::Probe;
 use self::leader::{Leader, Office};
@@ -67,6 +67,10 @@ impl Coordinator {
         self.replica.ledger.as_ref()
     }
 
+    fn identity(&self) -> Identity {
+        self.ledger().map(|ledger| ledger.table.identity).unwrap_or_default()
+    }
+
     pub fn handle_log(&mut self, now: Time, reply: Reply) {
         match self.replica.handle_reply(now, reply, &mut self.events) {
             Learned::Nothing => {}
@@ -90,7 +94,9 @@ impl Coordinator {
     /// The answer appears in the outbox, under `token`.
     pub fn handle_request(&mut self, now: Time, token: u64, request: Request) {
         if let Request::Query(worker, query) = request {
-            return self.queries.push((NodeId::Worker(worker), Message::Query(token, query)));
+            return self
+                .queries
+                .push((NodeId::Worker(worker), Message::Query(self.identity(), token, query)));
         }
         match self.in_office(now) {
             Some((leader, mut office)) => leader.queue_request(&mut office, token, request),
@@ -148,12 +154,13 @@ impl Coordinator {
 impl Machine for Coordinator {
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
         match message {
-            Message::Report(Report::Join(applicant, version)) => {
+            Message::Report(_, Report::Join(applicant, version)) => {
                 if let Some((leader, office)) = self.in_office(now) {
                     leader.handle_join(&office, from, applicant, version);
                 }
             }
-            Message::Report(Report::Member(incarnation, news)) => {
+            Message::Report(of, Report::Member(..)) if of != self.identity() => {}
+            Message::Report(_, Report::Member(incarnation, news)) => {
                 let from = Peer { node: from, incarnation };
                 if let Some(ledger) =
                     self.replica.ledger.as_ref().filter(|ledger| ledger.table.member(from).is_some())
@@ -165,7 +172,7 @@ impl Machine for Coordinator {
                 }
             }
             Message::Answer(token, answer) => self.responses.push((token, Response::Answer(answer))),
-            Message::Order(_) | Message::Transfer { .. } | Message::Query(..) => {}
+            Message::Order(..) | Message::Transfer { .. } | Message::Query(..) => {}
         }
     }
 
@@ -178,8 +185,10 @@ impl Machine for Coordinator {
         self.replica.note_hearing(now, self.watch.hears_switches && !unheard);
         if let Some((leader, office)) = self.in_office(now) {
             wake = wake.min(leader.poll(&office));
-            out.messages
-                .extend(leader.feed.orders.drain(..).map(|(to, order)| (to, None, Message::Order(order))));
+            let identity = office.ledger.table.identity;
+            out.messages.extend(
+                leader.feed.orders.drain(..).map(|(to, order)| (to, None, Message::Order(identity, order))),
+            );
         } else if let Some(leader) = &mut self.leader {
             leader.drop_requests(&mut self.responses);
         }

@@ -19,7 +19,7 @@ pub fn read(office: &Office, course: Option<&Course>, request: Request) -> Resul
     Ok(match request {
         Request::DryRun(goal) => dry_run(office, &goal).map_or_else(Response::Rejected, Response::Plan),
         Request::Operation(id) => recall(ledger, id, course),
-        Request::Status => Response::Status(status(office, course)),
+        Request::Status => Response::Status(status(office, course).into()),
         Request::Slots => Response::Slots(view::slot_map(ledger)),
         Request::Overview => Response::Overview(Box::new(view::overview(office, course))),
         Request::History => Response::History(History {
@@ -110,7 +110,7 @@ pub fn answer(office: &Office, course: Option<&Course>, request: Request, verdic
         (Verdict::Refused(reason), _) => Response::Rejected(reason),
         (Verdict::Operation(id), _) => recall(office.ledger, id, course),
         (Verdict::Done | Verdict::Needless, Request::Configure { config, .. }) => Response::Config(config),
-        (Verdict::Done | Verdict::Needless, _) => Response::Status(status(office, course)),
+        (Verdict::Done | Verdict::Needless, _) => Response::Status(status(office, course).into()),
     }
 }
 

@@ -95,8 +95,8 @@ impl Switch {
 
 impl Machine for Switch {
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
-        let (NodeId::Coordinator(from), Message::Order(order)) = (from, message) else { return };
-        match self.membership.handle_order(now, from, order) {
+        let (NodeId::Coordinator(from), Message::Order(of, order)) = (from, message) else { return };
+        match self.membership.handle_order(now, from, of, order) {
             Heard::Joined => {
                 self.life = Some(Life::new(self.id, &self.membership));
                 self.follow(now, &Changed::everything(self.membership.table()));

@@ -20,7 +20,7 @@ use std::time::Duration;
 use ferry_flows::{Context, Policy, Slot};
 use ferry_wire::message::{Message, Order};
 use ferry_wire::table::Applicant;
-use ferry_wire::{CoordinatorId, NodeId, Owner, Peer, SlotId, Time, WorkerId};
+use ferry_wire::{CoordinatorId, Identity, NodeId, Owner, Peer, SlotId, Time, WorkerId};
 
 use self::acks::Acks;
 use self::batch::Batch;
@@ -133,7 +133,8 @@ impl Worker {
         let (config, incarnation) = (&self.membership.table().config, self.membership.incarnation());
         let pace = Pace::new(config);
         let mut seed = self.seed;
-        seed.iter_mut().zip(incarnation.0.to_le_bytes()).for_each(|(byte, life)| *byte ^= life);
+        let life = self.membership.identity().history ^ u64::from(incarnation.0);
+        seed.iter_mut().zip(life.to_le_bytes()).for_each(|(byte, life)| *byte ^= life);
         let mut cx = Context::new(Policy::new(config), seed);
         cx.now = now;
         self.state = Some(Box::new(State {
@@ -155,8 +156,8 @@ impl Worker {
         }));
     }
 
-    fn handle_order(&mut self, now: Time, from: CoordinatorId, order: Order) {
-        let changed = match self.membership.handle_order(now, from, order) {
+    fn handle_order(&mut self, now: Time, from: CoordinatorId, of: Identity, order: Order) {
+        let changed = match self.membership.handle_order(now, from, of, order) {
             Heard::Nothing => return,
             Heard::Fenced => return self.state = None,
             Heard::Order(Order::Stay(delay)) => return self.handle_delay(now, delay),
@@ -185,15 +186,19 @@ impl Machine for Worker {
             life.dispatch_batch();
         }
         match (from, message) {
-            (NodeId::Coordinator(coordinator), Message::Order(order)) => {
-                self.handle_order(now, coordinator, order)
+            (NodeId::Coordinator(coordinator), Message::Order(of, order)) => {
+                self.handle_order(now, coordinator, of, order)
             }
-            (NodeId::Worker(worker), Message::Transfer { epoch, from: incarnation, transfer }) => {
+            (NodeId::Worker(worker), Message::Transfer { identity, epoch, from: incarnation, transfer })
+                if identity == self.membership.identity() =>
+            {
                 if let Some(mut life) = self.life(now) {
                     life.handle_transfer(Owner { worker, incarnation }, epoch, transfer);
                 }
             }
-            (NodeId::Coordinator(coordinator), Message::Query(token, query)) => {
+            (NodeId::Coordinator(coordinator), Message::Query(identity, token, query))
+                if identity == self.membership.identity() =>
+            {
                 if let Some(mut life) = self.life(now) {
                     life.handle_query(coordinator, token, query);
                 }

@@ -96,7 +96,7 @@ impl Checker {
     /// Follows a message as it is made, and says if it is a moment of a move that no event marks.
     pub fn message(&mut self, to: NodeId, message: &Message) -> Option<(Epoch, Cue)> {
         let (epoch, transfer) = match message {
-            Message::Order(Order::Ask(of)) if to == NodeId::Worker(of.destination.worker) => {
+            Message::Order(_, Order::Ask(of)) if to == NodeId::Worker(of.destination.worker) => {
                 self.branches.reach(Branch::DestinationAsked);
                 return Some((of.epoch, Cue::AskingDestination));
             }

@@ -102,7 +102,7 @@ impl World {
                     Detail::Messages,
                     format_args!("{id} from {from}: {message:?}"),
                 );
-                let ordered = matches!(message, Message::Order(_));
+                let ordered = matches!(message, Message::Order(..));
                 proof = Some(if ordered { Branch::ProofByTable } else { Branch::ProofByMessage });
                 process.machine().handle_message(now, from, message);
             }

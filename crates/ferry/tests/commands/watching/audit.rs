@@ -15,7 +15,7 @@ use ferry_wire::message::{Cursor, Message, Numbering, Patch, Transfer};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::survey::{Conflict, Survey};
 use ferry_wire::table::{Applicant, Table};
-use ferry_wire::{Config, Epoch, InstanceId, NodeId, Owner, Side, SlotId, Time, WorkerId};
+use ferry_wire::{Config, Epoch, Identity, InstanceId, NodeId, Owner, Side, SlotId, Time, WorkerId};
 use nix::sys::signal::Signal;
 
 use super::Scene;
@@ -98,6 +98,7 @@ fn planted_conflicts_are_found() {
 
 /// A real worker in the test's own process, so that it can be told of moves that the log never had.
 struct Dupe {
+    identity: Identity,
     me: Owner,
     remote: Remote<Worker>,
 }
@@ -135,7 +136,7 @@ impl Dupe {
         thread::spawn(move || driver.run(|_, _| {}));
         let me = || client.slots().unwrap().workers.into_iter().find(|owner| owner.worker == id);
         eventually("it joins", || me().is_some());
-        Self { me: me().unwrap(), remote }
+        Self { identity: client.status().unwrap().identity, me: me().unwrap(), remote }
     }
 
     /// Forges a whole move that brings `slot`, with one flow that was opened under `config`.
@@ -165,10 +166,10 @@ impl Dupe {
             },
             Transfer::Release,
         ];
-        let (tell, told) = std::sync::mpsc::channel();
+        let (identity, (tell, told)) = (self.identity, std::sync::mpsc::channel());
         self.remote.call(move |worker, now| {
             for transfer in transfers {
-                let message = Message::Transfer { epoch, from: source.incarnation, transfer };
+                let message = Message::Transfer { identity, epoch, from: source.incarnation, transfer };
                 worker.handle_message(now, NodeId::Worker(source.worker), message);
             }
             tell.send(worker.serving(now, slot).map(Slot::flows)).unwrap();

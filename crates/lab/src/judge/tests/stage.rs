@@ -75,7 +75,11 @@ impl Stage {
             },
         };
         for owner in [A, B, C] {
-            stage.says(owner, 0, Event::Joined { tier: 1, incarnation: owner.incarnation });
+            stage.says(
+                owner,
+                0,
+                Event::Joined { identity: Default::default(), incarnation: owner.incarnation },
+            );
         }
         let epoch = Epoch(1);
         stage.log(1, [A, B].map(|heir| Record::Inherited { epoch, heir, slots: first_slots(heir) }));
