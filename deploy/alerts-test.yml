@@ -13,6 +13,9 @@ tests:
       - {series: 'ferry_tier_switch_lag_versions{switch="1"}', values: 0 0 3 0 0 0 3x9}
       - {series: 'ferry_tier_switch_reachable{switch="1"}', values: 1x5 0x9}
       - {series: 'ferry_switch_dropped_total{switch="1", reason="store_full"}', values: 0x5 9+9x9}
+      - {series: 'ferry_switch_stalled_links{switch="1"}', values: 0x5 1x9}
+      - {series: 'ferry_switch_narrow_paths{switch="1"}', values: 0x15}
+      - {series: 'ferry_worker_narrow_paths{worker="1.0"}', values: 0 0 1 0 0 0 2x9}
       - {series: 'ferry_worker_leased{worker="1.0"}', values: 1x5 0x9}
       - {series: 'ferry_worker_slots{worker="1.0"}', values: 9x15}
       - {series: 'ferry_worker_pause_seconds_count{worker="1.0"}', values: 0+1x15}
@@ -24,4 +27,4 @@ tests:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 5m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 14m
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 15}]

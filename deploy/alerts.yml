@@ -66,6 +66,20 @@ groups:
         annotations:
           summary: "Switch {{ $labels.switch }} drops packets, because a worker does not keep up."
 
+      - alert: FerryLinkStalled
+        expr: ferry_switch_stalled_links > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Switch {{ $labels.switch }} has packets that no worker processes. `ferry status` names the instance."
+
+      - alert: FerryPathNarrow
+        expr: sum(ferry_switch_narrow_paths or ferry_worker_narrow_paths) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} paths between nodes are narrower than `mtu`. `ferry status` lists them. Widen them, or lower it."
+
       - alert: FerryPoolFilling
         expr: max(ferry_tier_fullest_slot_ratio) > 0.85
         for: 5m

@@ -39,6 +39,12 @@ pub(crate) fn event(node: NodeId, event: &Event) {
         Event::Staying(Delay::Draining) => info!(%node, "draining, in order to exit"),
         Event::Staying(Delay::Forwarding) => info!(%node, "forwarding until the switches have moved on"),
         Event::Staying(Delay::Stuck(reason)) => warn!(%node, reason, "cannot drain yet, and keeps serving"),
+        Event::PathMtu { to, mtu, configured } if mtu < configured => {
+            warn!(%node, worker = %to, mtu, configured, "the path is narrower than `mtu`; widen it, or lower that")
+        }
+        Event::PathMtu { to, mtu, .. } => info!(%node, worker = %to, mtu, "the path carries `mtu` again"),
+        Event::Link { to, stalled: true } => warn!(%node, worker = %to, "the link is stalled"),
+        Event::Link { to, stalled: false } => info!(%node, worker = %to, "the link is no longer stalled"),
         Event::Leased { until } => trace!(%node, until_ns = until.as_nanos(), "leased"),
         Event::Serving { epoch, slots, inherited: true } => {
             info!(%node, %epoch, slots = slots.len(), "inherited")

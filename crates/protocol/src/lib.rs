@@ -4,6 +4,7 @@
 //! appear in an [`Outbox`] when the machine is polled. Real nodes and the simulator drive the same code.
 
 mod coordinator;
+mod fabric;
 mod machine;
 mod membership;
 mod moves;

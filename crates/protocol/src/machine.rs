@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
+use ferry_wire::datagram::BASE_MTU;
 use ferry_wire::event::Event;
 use ferry_wire::message::Message;
 use ferry_wire::{NodeId, Peer, Time, api, log};
@@ -45,6 +46,11 @@ pub trait Machine {
     /// How many packets it has put through their flows so far.
     fn processed_packets(&self) -> u64 {
         0
+    }
+
+    /// The largest IP packet that a connection to this peer should use.
+    fn path_mtu(&self, _to: NodeId) -> u16 {
+        BASE_MTU
     }
 
     fn counters(&self) -> Vec<Counter>;

@@ -64,6 +64,9 @@ impl Bench {
             self.now = self.now + MS / 10;
             self.switch.poll(self.now, &mut self.out);
             for ((worker, _), datagram) in self.out.datagrams.iter() {
+                if let Ok((Header::PathProbe { .. }, _)) = Header::read(datagram) {
+                    continue;
+                }
                 let (packets, answer) = acknowledge(datagram);
                 sent += packets;
                 if answers {

@@ -32,6 +32,8 @@ pub enum Harm {
     Cut { others: Vec<Site>, way: Way, severs: Severs },
     /// Troubles all that goes to or from the victims.
     Storm(Medium, Storm),
+    /// Datagrams to or from the victims vanish if they are larger than this MTU. Healing does not end it.
+    Narrow(u16),
 }
 
 /// As the victims see it.
@@ -142,12 +144,18 @@ impl Fault {
         (troubled == medium && (self.victims.contains(&from) || self.victims.contains(&to))).then_some(storm)
     }
 
+    pub fn mtu(&self, from: Site, to: Site) -> Option<u16> {
+        let Harm::Narrow(mtu) = self.harm else { return None };
+        (self.victims.contains(&from) || self.victims.contains(&to)).then_some(mtu)
+    }
+
     /// Whether this fault can keep either of two sites from hearing the other.
     pub fn comes_between(&self, a: Site, b: Site, medium: Medium) -> bool {
         match self.harm {
             Harm::Crash | Harm::Freeze | Harm::Thaw => self.victims.contains(&a) || self.victims.contains(&b),
             Harm::Cut { .. } => self.cuts(a, b, medium).or(self.cuts(b, a, medium)).is_some(),
             Harm::Storm(..) => self.storm(a, b, medium).is_some(),
+            Harm::Narrow(_) => false,
         }
     }
 }

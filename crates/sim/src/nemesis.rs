@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ferry_wire::datagram::BASE_MTU;
 use ferry_wire::event::Moment;
 
 use crate::dice::Dice;
@@ -57,6 +58,8 @@ pub struct Nemesis {
     cues: Vec<Cue>,
     ambush_percent: u8,
     plot_percent: u8,
+    /// How often a path narrows besides.
+    narrow_percent: u8,
     /// How often a fault lasts about as long as it takes to be fenced and succeeded.
     long_percent: u8,
     lease: Duration,
@@ -80,6 +83,7 @@ impl Nemesis {
             ambush_percent: dice.pick(&[20, 60, 90]),
             plot_percent: dice.pick(&[0, 10, 40]),
             long_percent: dice.pick(&[5, 30, 70]),
+            narrow_percent: if reach == Reach::Everything { dice.pick(&[0, 0, 10, 40]) } else { 0 },
             lease: setup.config.timing.lease,
             sites: setup.nodes().into_iter().map(Site::Node).chain([Site::Log]).collect(),
         }
@@ -87,6 +91,9 @@ impl Nemesis {
 
     /// Strikes now, lays a few ambushes for one moment, or follows a plot that chance would seldom hit on.
     pub fn act(&self, world: &mut World, dice: &mut Dice) {
+        if dice.percent(self.narrow_percent) {
+            self.narrow_a_path(world, dice);
+        }
         if self.reach == Reach::Everything && dice.percent(self.plot_percent) {
             let plots = [
                 Self::plot_a_zombie,
@@ -108,6 +115,14 @@ impl Nemesis {
             let victims = if dice.percent(60) { vec![dice.pick(&prey)] } else { dice.some(&prey) };
             world.strike(Fault { victims, harm: self.harm(dice), lasts: self.lasts(dice) });
         }
+    }
+
+    /// Some stay narrow for good, and the tier must recover all the same.
+    fn narrow_a_path(&self, world: &mut World, dice: &mut Dice) {
+        let victims = vec![dice.pick(&self.sites_that(|site| site.is_worker() || site.is_switch()))];
+        let mtu = BASE_MTU + dice.below(1000) as u16;
+        let lasts = if dice.percent(30) { Duration::MAX } else { self.lasts(dice) };
+        world.strike(Fault { victims, harm: Harm::Narrow(mtu), lasts });
     }
 
     /// A worker wakes just as it is fenced, and never hears of it. Nor, for a while, do some switches.

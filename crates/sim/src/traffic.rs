@@ -134,8 +134,13 @@ impl Traffic {
 
     /// One large packet in a slot.
     pub fn flood(&mut self, slot: SlotId) {
+        self.send_payload(slot, FLOOD_BYTES);
+    }
+
+    /// One UDP packet in a slot, with a payload of this size.
+    pub fn send_payload(&mut self, slot: SlotId, bytes: usize) {
         if let Some(flow) = self.pick(|flow| flow.slot == slot && !flow.tcp) {
-            self.send(flow, CLIENT, Flags::default(), FLOOD_BYTES);
+            self.send(flow, CLIENT, Flags::default(), bytes);
         }
     }
 

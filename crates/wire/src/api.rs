@@ -202,6 +202,14 @@ impl Status {
     }
 }
 
+/// The paths to one instance that have the same MTU, which is less than the configured one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NarrowPaths {
+    pub mtu: u16,
+    pub from_switches: Vec<SwitchId>,
+    pub from_instances: Vec<InstanceId>,
+}
+
 /// The nodes that keep the configuration from being wholly in force.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Awaited {
@@ -232,6 +240,9 @@ pub struct InstanceStatus {
     pub ready: bool,
     /// It has had SIGTERM, and will exit once it is empty.
     pub leaving: bool,
+    /// The switches that have long had a packet for it that is not processed.
+    pub stalled_at: Vec<SwitchId>,
+    pub narrow_paths: Vec<NarrowPaths>,
     /// A spare has none.
     pub slots: u32,
     pub flows: u64,

@@ -22,7 +22,7 @@ pub struct Config {
     pub switches: u16,
     /// Keys the hash that sends a flow to its slot. Fixed, and secret from tenants.
     pub hash_key: [u64; 2],
-    /// The largest datagram between nodes, as IP bytes. A single packet that does not fit travels alone.
+    /// The largest datagram between nodes, as IP bytes. A packet that does not fit is split.
     pub mtu: u16,
     pub edge: Edge,
     /// The NAT pool. A port's slot follows from its address's position, so positions never change.

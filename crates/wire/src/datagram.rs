@@ -4,7 +4,11 @@
 //! payload = header, then runs (in a bundle), acks (in acks), or one encoded value
 //! run     = origin, length, entries: packets that a switch once put in the same bundle
 //! entry   = label, length, IP packet
+//! piece   = header, index, count, the whole's length, a share of a payload that its path cannot carry
 //! ```
+
+use std::net::SocketAddr;
+use std::ops::Range;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,10 +25,20 @@ pub const FIRST_NUMBER: u32 = u32::MAX - 31;
 pub const MAX_PACKET_BYTES: usize = 65_000;
 /// What IPv6, UDP and the seal can add to a payload.
 pub const ENVELOPE_BYTES: usize = 40 + 8 + 32;
+/// What every path between nodes must carry: the datagram that any IPv4 host can take (RFC 791).
+pub const BASE_MTU: u16 = 576;
+pub const BASE_PAYLOAD_BYTES: usize = BASE_MTU as usize - ENVELOPE_BYTES;
 pub const HEADER_BYTES: usize = size_of::<RawHeader>();
 pub const RUN_BYTES: usize = size_of::<RawRun>();
 pub const ENTRY_BYTES: usize = size_of::<RawEntry>();
 pub const ACK_BYTES: usize = size_of::<RawAck>();
+
+/// The payload that makes a datagram of `mtu` bytes on its way to this address.
+#[inline]
+pub fn payload_bytes(mtu: u16, to: SocketAddr) -> usize {
+    let unused_by_ipv4 = if to.ip().to_canonical().is_ipv4() { 20 } else { 0 };
+    usize::from(mtu) - ENVELOPE_BYTES + unused_by_ipv4
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
@@ -58,6 +72,21 @@ pub enum Header {
     /// From a switch, to an heir whose table does not say so. A [`Legacy`](crate::table::Legacy)
     /// follows for each slot.
     Inherit,
+    /// A [`Piece`] of the payload that its sender gave this number.
+    Piece { number: u64 },
+    /// To a worker, and padded to `mtu` bytes of IP.
+    PathProbe { round: u32, mtu: u16 },
+    /// From that worker: the probe has arrived.
+    PathAck { round: u32, mtu: u16 },
+}
+
+/// One of the shares into which a payload is split. They are equal, but for the last, so that the kernel can
+/// send many in one run, and no two can overlap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Piece {
+    pub index: u8,
+    pub count: u8,
+    pub whole_bytes: u16,
 }
 
 /// A switch's reason, if it has one, why a worker should hold no slot just now.
@@ -114,6 +143,7 @@ layouts! {
     struct RawRun { switch: U16, incarnation: U32, link: U16, bundle: U32, length: U16 }
     struct RawEntry { slot: U32, epoch: U32, number: U32, side: u8, index: u8, length: U16 }
     struct RawAck { link: U16, bundle: U32, processed: U128 }
+    struct RawPiece { index: u8, count: u8, whole_bytes: U16 }
 }
 
 /// The fixed part that the bytes begin with.
@@ -138,6 +168,9 @@ impl Header {
             Self::Question => (8, 0, 0),
             Self::Word => (9, 0, 0),
             Self::Inherit => (10, 0, 0),
+            Self::Piece { number } => (20, 0, number),
+            Self::PathProbe { round, mtu } => (21, 0, u64::from(round) << 16 | u64::from(mtu)),
+            Self::PathAck { round, mtu } => (22, 0, u64::from(round) << 16 | u64::from(mtu)),
         };
         out.extend_from_slice(RawHeader { kind, flag, value: value.into() }.as_bytes());
     }
@@ -157,6 +190,9 @@ impl Header {
             8 => Self::Question,
             9 => Self::Word,
             10 => Self::Inherit,
+            20 => Self::Piece { number: value },
+            21 => Self::PathProbe { round: (value >> 16) as u32, mtu: value as u16 },
+            22 => Self::PathAck { round: (value >> 16) as u32, mtu: value as u16 },
             _ => return Err(Malformed::OutOfRange),
         };
         Ok((header, &payload[HEADER_BYTES..]))
@@ -240,6 +276,37 @@ impl Label {
     #[inline]
     pub fn bit(self) -> u128 {
         1 << self.index
+    }
+}
+
+impl Piece {
+    /// The fewest pieces that each make a payload of `room` bytes at most, which is no less than the base.
+    pub fn all(whole_bytes: usize, room: usize) -> impl Iterator<Item = Self> {
+        let count = whole_bytes.div_ceil(room - HEADER_BYTES - size_of::<RawPiece>()) as u8;
+        (0..count).map(move |index| Self { index, count, whole_bytes: whole_bytes as u16 })
+    }
+
+    /// Where it lies in the whole.
+    pub fn range(self) -> Range<usize> {
+        let (whole_bytes, index) = (usize::from(self.whole_bytes), usize::from(self.index));
+        let share = whole_bytes.div_ceil(self.count.into());
+        index * share..whole_bytes.min((index + 1) * share)
+    }
+
+    /// Writes the payload that carries this piece of `whole`.
+    pub fn write(self, number: u64, whole: &[u8], out: &mut Vec<u8>) {
+        Header::Piece { number }.write(out);
+        let raw = RawPiece { index: self.index, count: self.count, whole_bytes: self.whole_bytes.into() };
+        out.extend_from_slice(raw.as_bytes());
+        out.extend_from_slice(&whole[self.range()]);
+    }
+
+    /// The piece that follows a header, and its bytes, which fill its range.
+    pub fn read(body: &[u8]) -> Result<(Self, &[u8]), Malformed> {
+        let (raw, bytes) = RawPiece::ref_from_prefix(body).map_err(|_| Malformed::Truncated)?;
+        let piece = Self { index: raw.index, count: raw.count, whole_bytes: raw.whole_bytes.get() };
+        let is_sound = piece.index < piece.count && !bytes.is_empty() && piece.range().len() == bytes.len();
+        is_sound.then_some((piece, bytes)).ok_or(Malformed::OutOfRange)
     }
 }
 

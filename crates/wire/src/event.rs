@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::log::{Abort, Move, Record};
 use crate::message::Delay;
 use crate::table::Version;
-use crate::{Epoch, Identity, Incarnation, SlotId, Time};
+use crate::{Epoch, Identity, Incarnation, SlotId, Time, WorkerId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
@@ -20,6 +20,11 @@ pub enum Event {
 
     /// A worker that wants to exit must wait, for this new reason.
     Staying(Delay),
+
+    /// The path to a worker carries `mtu` bytes. That is less than `configured`, or has been until now.
+    PathMtu { to: WorkerId, mtu: u16, configured: u16 },
+    /// A switch has long had a packet for this worker that is not processed, or has it no longer.
+    Link { to: WorkerId, stalled: bool },
 
     /// A worker may serve until then, and no longer unless another of these follows.
     Leased { until: Time },

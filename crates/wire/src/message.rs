@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::log::{Abort, Move};
 use crate::survey::{Answer, Query};
 use crate::table::{Applicant, Change, Table, Version};
-use crate::{Epoch, Identity, Incarnation, Owner, SlotId, SwitchId, Time};
+use crate::{Epoch, Identity, Incarnation, Owner, SlotId, SwitchId, Time, WorkerId};
 
 /// The [`Identity`] is that of the sender's table, or the default if it has none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +73,12 @@ pub enum News {
     /// A worker wants to exit. These switches have not answered it for a whole lease.
     Leaving {
         silent: Vec<SwitchId>,
+    },
+    /// The node's paths that are narrower than configured, with their MTUs, and a switch's links that are
+    /// stalled. It is said again for as long as there are any.
+    Paths {
+        narrow: Vec<(WorkerId, u16)>,
+        stalled: Vec<WorkerId>,
     },
     Load(Vec<SlotLoad>),
     Move(Epoch, Progress),

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use ferry_wire::api::{InstanceStatus, Status};
+use ferry_wire::api::{InstanceStatus, NarrowPaths, Status};
 use indicatif::HumanCount;
 
 use crate::print::{self, Format};
@@ -39,6 +39,7 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     if !status.down.is_empty() {
         writeln!(out, "backends down\t{}", print::list(&status.down))?;
     }
+    status.instances.iter().try_for_each(|instance| print_paths(out, instance))?;
     writeln!(out, "\nINSTANCE\tSTATE\tSLOTS\tFLOWS\tPACKETS/S\tADDRESS")?;
     for instance in &status.instances {
         let InstanceStatus { id, slots, address, .. } = instance;
@@ -67,9 +68,28 @@ fn print_switches(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     })
 }
 
+fn print_paths(out: &mut dyn Write, instance: &InstanceStatus) -> io::Result<()> {
+    let InstanceStatus { id, narrow_paths, stalled_at, .. } = instance;
+    for NarrowPaths { mtu, from_switches, from_instances } in narrow_paths {
+        let from = [("switches", print::list(from_switches)), ("instances", print::list(from_instances))];
+        let from = from.iter().filter(|(_, ids)| !ids.is_empty()).map(|(role, ids)| format!("{role} {ids}"));
+        let from = from.collect::<Vec<_>>().join(" and ");
+        writeln!(out, "narrow path\tMTU {mtu} to instance {id} from {from}")?;
+    }
+    if !stalled_at.is_empty() {
+        writeln!(
+            out,
+            "stalled\tpackets for instance {id} are stuck at switches {}",
+            print::list(stalled_at)
+        )?;
+    }
+    Ok(())
+}
+
 fn state(instance: &InstanceStatus) -> &'static str {
     match instance {
         InstanceStatus { reachable: false, .. } => "unreachable",
+        InstanceStatus { stalled_at, .. } if !stalled_at.is_empty() => "stalled",
         InstanceStatus { leaving: true, .. } => "leaving",
         InstanceStatus { slots: 0, .. } => "spare",
         _ => "serving",

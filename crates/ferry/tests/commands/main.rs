@@ -1,6 +1,7 @@
 //! The operator's commands, against real local tiers.
 
 mod lifetime;
+mod narrow;
 mod operating;
 mod rig;
 mod shipped;

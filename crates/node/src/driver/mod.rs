@@ -248,7 +248,7 @@ impl<M: Machine, T: Tap> Driver<M, T> {
         }
         self.tap.send_messages(&mut self.out.messages);
         let moving_since = self.has_transfers().then(sys::now);
-        self.streams.send(self.out.messages.drain(..));
+        self.streams.send(self.out.messages.drain(..), |to| self.machine.path_mtu(to));
         self.on_moves += moving_since.map_or(Duration::ZERO, |since| sys::now() - since);
         if let Some(sockets) = &mut self.sockets {
             sockets.send_sealed(&self.out.datagrams, &mut self.tap);

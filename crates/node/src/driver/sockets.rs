@@ -89,7 +89,11 @@ impl Sockets {
     }
 
     pub(super) fn send_egress(&mut self, egress: &Datagrams<SocketAddr>) {
-        self.fabric.send(egress.iter());
+        if !egress.is_empty() {
+            // A route has no MTU, so the kernel is left to make a packet fit the way to its next hop.
+            self.fabric.allow_fragments(true);
+            self.fabric.send(egress.iter());
+        }
     }
 
     pub(super) fn flush_egress(&mut self) {
@@ -106,9 +110,11 @@ impl Sockets {
             self.headers.push(header.filter(|header| tap.passes(to.node, address, [header, payload])));
         }
         let late = tap.due_datagrams();
-        if !late.is_empty() {
-            self.fabric.send(late.iter().map(|(address, bytes)| (*address, &bytes[..])));
+        if late.is_empty() && datagrams.is_empty() {
+            return;
         }
+        self.fabric.allow_fragments(false);
+        self.fabric.send(late.iter().map(|(address, bytes)| (*address, &bytes[..])));
         let sealed = self.headers.iter().zip(datagrams.iter());
         self.fabric
             .send_parts(sealed.filter_map(|(header, ((_, address), payload))| {

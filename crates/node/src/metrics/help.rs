@@ -28,8 +28,13 @@ pub fn of(name: &str) -> Option<&'static str> {
         "receive_errors_total" => "Failed reads of a datagram socket.",
         "send_errors_total" => "Failed writes to a datagram socket.",
         "socket_drops_total" => "Datagrams that the kernel dropped because a socket was full.",
+        "narrow_paths" => "Workers to which the path is narrower than the configured MTU.",
+        "path_mtu_bytes" => "The MTU of the narrowest path from this node to a worker.",
+        "split_datagrams_total" => "Datagrams that were too large for their path, and left in pieces.",
+        "reassembly_failures_total" => "Datagrams of which only some pieces came. They are sent again.",
 
         // Switches.
+        "stalled_links" => "Workers for which a packet has been the oldest unprocessed one for half a lease.",
         "bundles_sent_total" => "Bundles sent to workers.",
         "bundled_packets_total" => "Packets in the bundles sent to workers.",
         "resent_packets_total" => "Packets sent to a worker again.",

@@ -15,6 +15,12 @@ const KEEP_ALIVE: Duration = Duration::from_secs(1);
 /// Past this, TCP's own back-off would keep a connection silent long after the network had healed.
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_millis(2500);
 
+/// What TCP may put in a segment on a path with this MTU, whichever the family. Linux can be told no more than 32,767.
+pub(super) fn max_segment_bytes(mtu: u16) -> u32 {
+    const IPV6_AND_TCP_BYTES: u16 = 40 + 20;
+    (mtu - IPV6_AND_TCP_BYTES).min(32_767).into()
+}
+
 pub(super) struct Connection {
     pub socket: TcpStream,
     pub tls: rustls::Connection,
@@ -30,6 +36,10 @@ impl Connection {
         options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))?;
         tls.set_buffer_limit(Some(SEND_QUEUE_BYTES));
         Ok(Self { socket, tls, frames: Deframer::default(), bytes_read: 0 })
+    }
+
+    pub fn segment_bytes(&self) -> u32 {
+        SockRef::from(&self.socket).tcp_mss().unwrap_or(0)
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {

@@ -18,7 +18,7 @@ use tracing::field::display;
 use tracing::{debug, error, warn};
 
 use super::Failure;
-use super::connection::Connection;
+use super::connection::{Connection, max_segment_bytes};
 use super::frame::Hello;
 use crate::counters::Tally;
 use crate::keys::{Keys, Role};
@@ -48,6 +48,7 @@ pub(super) struct Dial {
     pub to: NodeId,
     /// None if its name has not resolved, which fails like any other dial.
     pub address: Option<SocketAddr>,
+    pub mtu: u16,
     pub not_before: Instant,
 }
 
@@ -193,6 +194,8 @@ impl Doorman {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         // Or the port that this happens to get could keep a node of this host from restarting on it.
         socket.set_reuse_address(true)?;
+        // The SYN tells the other end, which then keeps to it too.
+        socket.set_tcp_mss(max_segment_bytes(dial.mtu))?;
         match socket.connect(&address.into()) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error.into()),
             _ => {}

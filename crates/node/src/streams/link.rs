@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use ferry_wire::{CoordinatorId, NodeId, SwitchId, WorkerId};
 use mio::Token;
 
-use super::connection::Connection;
+use super::connection::{Connection, max_segment_bytes};
 
 /// Which end made a connection. Two workers may dial each other at once, and then both connections stay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,6 +26,7 @@ pub(super) struct Open {
     pub connection: Box<Connection>,
     /// Where the peer listens, if it is a worker.
     pub address: Option<SocketAddr>,
+    pub segment_bytes: u32,
     /// It is in the queue of those to be read.
     pub ready: bool,
     /// The peer's end of file is in the socket, and there will be no further event for it.
@@ -40,6 +41,8 @@ pub(super) struct Link {
     pub dialing: Option<Dialing>,
     /// Dials since the peer was last heard.
     pub attempts: usize,
+    /// Of the path, if both ends are workers.
+    pub mtu: Option<u16>,
 }
 
 /// A dial under way, and the frames that wait for it.
@@ -60,8 +63,10 @@ impl Link {
 
     /// The connection on which to send to the peer at `address`, or wherever it is.
     pub fn route(&mut self, address: Option<SocketAddr>) -> Option<Origin> {
-        let leads_there =
-            |open: &Open| address.is_none() || open.address.is_none() || open.address == address;
+        let leads_there = |open: &Open| {
+            let fits = self.mtu.is_none_or(|mtu| open.segment_bytes <= max_segment_bytes(mtu));
+            fits && (address.is_none() || open.address.is_none() || open.address == address)
+        };
         let choices = [self.sends_on, Origin::Dialed, Origin::Accepted];
         self.sends_on = choices
             .into_iter()

@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use ferry_protocol::Counter;
+use ferry_wire::datagram::BASE_MTU;
 use ferry_wire::message::Message;
 use ferry_wire::{CoordinatorId, NodeId, Time};
 use foldhash::HashMap;
@@ -118,11 +119,21 @@ impl Streams {
     }
 
     /// Sends in order. Neighbours for one peer share a write.
-    pub fn send(&mut self, messages: impl Iterator<Item = (NodeId, Option<SocketAddr>, Message)>) {
+    ///
+    /// TCP learns of a narrow path only by ICMP, and stalls if none comes. So a connection to a coordinator has
+    /// segments that fit any path, and one to a worker is replaced if its segments exceed `path_mtu`.
+    pub fn send(
+        &mut self,
+        messages: impl Iterator<Item = (NodeId, Option<SocketAddr>, Message)>,
+        path_mtu: impl Fn(NodeId) -> u16,
+    ) {
         let mut messages = messages.peekable();
         while let Some((peer, address, message)) = messages.next() {
             let frame = ferry_wire::encode(&message);
             let last = messages.peek().is_none_or(|next| (next.0, next.1) != (peer, address));
+            if let (NodeId::Worker(_), NodeId::Worker(_)) = (self.me, peer) {
+                self.links.entry(peer).or_default().mtu = Some(path_mtu(peer));
+            }
             match self.links.get_mut(&peer).and_then(|link| link.route(address)) {
                 Some(origin) => self.write(Name { peer, origin }, &frame, last),
                 None => self.queue_for_dial(peer, address, frame),
@@ -215,7 +226,7 @@ impl Streams {
     fn dial(&mut self, to: NodeId, address: Option<SocketAddr>, not_before: Instant) {
         self.abandon_dial(to);
         let link = self.links.entry(to).or_default();
-        if self.handshakes.dial(Dial { to, address, not_before }) {
+        if self.handshakes.dial(Dial { to, address, mtu: link.mtu.unwrap_or(BASE_MTU), not_before }) {
             link.dialing = Some(Dialing { address, frames: Vec::new(), bytes: 0 });
             link.attempts += 1;
         }
@@ -266,7 +277,9 @@ impl Streams {
         debug!(node = %self.me, peer = %name.peer, origin = ?name.origin, "connected");
         let registered = connection.register(self.poll.registry(), name.token());
         let link = self.links.entry(name.peer).or_default();
-        *link.open(name.origin) = Some(Open { connection, address, ready: true, ending: false });
+        let segment_bytes = connection.segment_bytes();
+        *link.open(name.origin) =
+            Some(Open { connection, address, segment_bytes, ready: true, ending: false });
         self.ready.push_back(name);
         if let Some(dialing) = link.dialing.as_mut().filter(|dialing| dialing.address == address) {
             let frames = std::mem::take(&mut dialing.frames);

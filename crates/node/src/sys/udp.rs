@@ -17,6 +17,9 @@ pub struct Udp {
     socket: UdpSocket,
     sender: Sender,
     counts: UdpCounts,
+    /// Whether what is sent may be IP-fragmented.
+    fragments: bool,
+    is_ipv6: bool,
 }
 
 /// Totals since the socket was opened.
@@ -50,7 +53,14 @@ impl Udp {
         }
         // Segmentation is older than coalescing, so a kernel that has this has both.
         let offloads = set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, 1).is_ok();
-        Ok(Self { socket, sender: Sender::new(offloads), counts: UdpCounts::default() })
+        let is_ipv6 = socket.local_addr()?.is_ipv6();
+        Ok(Self {
+            socket,
+            sender: Sender::new(offloads),
+            counts: UdpCounts::default(),
+            fragments: true,
+            is_ipv6,
+        })
     }
 
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
@@ -60,6 +70,19 @@ impl Udp {
     /// Replaces what `inbox` holds with the next datagrams, if any. True if the socket may have more.
     pub fn receive(&mut self, inbox: &mut Inbox) -> bool {
         inbox.fill(self.socket.as_fd(), &mut self.counts)
+    }
+
+    /// Says whether the datagrams that follow may be IP-fragmented, as they may at first. If not, they are as large as
+    /// they are given whatever ICMP has said of their path, and one that the device cannot take fails.
+    pub fn allow_fragments(&mut self, allowed: bool) {
+        if std::mem::replace(&mut self.fragments, allowed) != allowed {
+            let mode = if allowed { libc::IP_PMTUDISC_WANT } else { libc::IP_PMTUDISC_PROBE };
+            // An IPv6 socket sends both families, and has the same numbers for its modes.
+            set_option(&self.socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, mode).ok();
+            if self.is_ipv6 {
+                set_option(&self.socket, libc::SOL_IPV6, libc::IPV6_MTU_DISCOVER, mode).ok();
+            }
+        }
     }
 
     /// Sends datagrams, in order for each destination. One that fails is counted, and the rest go on.

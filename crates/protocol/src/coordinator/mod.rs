@@ -9,6 +9,7 @@ mod halves;
 mod health;
 mod leader;
 pub(crate) mod ledger;
+mod paths;
 mod receipts;
 mod replica;
 mod requests;

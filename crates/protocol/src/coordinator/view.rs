@@ -78,6 +78,8 @@ fn idle_instances(&Office { now, ledger, ref watch, .. }: &Office) -> BTreeMap<I
             reachable: instance.reachable,
             ready: instance.is_ready(),
             leaving: instance.leaving,
+            stalled_at: watch.paths.stalled_at(id),
+            narrow_paths: watch.paths.narrow_to(id),
             slots: instance.slots,
             flows: 0,
             packets_per_s: 0,

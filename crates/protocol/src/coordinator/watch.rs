@@ -13,6 +13,7 @@ use ferry_wire::{Incarnation, NodeId, Owner, Peer, SlotId, SwitchId, Time};
 use super::expiry::Expiry;
 use super::halves::Rests;
 use super::ledger::Ledger;
+use super::paths::Paths;
 use crate::pace::{Pace, majority};
 
 const LOOK_EVERY: Duration = Duration::from_millis(25);
@@ -25,6 +26,7 @@ pub struct Watch {
     suspects: BTreeMap<Owner, Time>,
     pub expiry: Expiry,
     pub rests: Rests,
+    pub paths: Paths,
     looked_at: Time,
     /// Whether enough switches are heard to fence a worker.
     pub hears_switches: bool,
@@ -60,6 +62,9 @@ impl Watch {
                 contact.version = contact.version.max(version);
                 contact.leased = leased;
                 contact.deaf_since.take_if(|_| leased);
+            }
+            News::Paths { ref narrow, ref stalled } => {
+                self.paths.handle_news(now, from.node, narrow, stalled)
             }
             News::Load(ref loads) => {
                 self.loads.resize(ledger.table.slots.len(), None);
@@ -168,6 +173,7 @@ impl Watch {
         let heard =
             ledger.table.switches().filter(|&(id, _)| self.is_reachable(now, NodeId::Switch(id), &pace));
         self.hears_switches = heard.count() >= witnesses(ledger);
+        self.paths.expire(now, &pace);
         self.suspect(now, ledger, &pace);
         self.count_fences(now, ledger);
         self.rests.poll(now, ledger);

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_wire::datagram::{
-    ENTRY_BYTES, HEADER_BYTES, Header, Label, MAX_PACKETS, Origin, RUN_BYTES, Strain,
+    BASE_PAYLOAD_BYTES, ENTRY_BYTES, HEADER_BYTES, Header, Label, MAX_PACKETS, Origin, RUN_BYTES, Strain,
 };
 use ferry_wire::message::Fence;
 use ferry_wire::{Owner, Peer, Time};
@@ -20,11 +20,14 @@ use super::Counts;
 use super::catch_up::CatchUp;
 use super::spares::Spares;
 use crate::Datagrams;
+use crate::fabric::Fabric;
 use crate::pace::{Pace, STALL};
 
 /// How long a packet that may have arrived is left to be held, forwarded or overtaken, beyond batching.
 const PATIENCE: Duration = Duration::from_millis(4);
 const MAX_DOUBLINGS: u8 = 4;
+/// The longest between two resends of a bundle that waits behind one that is stuck.
+const LONGEST_BACK_OFF: Duration = Duration::from_secs(2);
 /// How long past the ack delay a worker may be silent before it is probed.
 const PROBE_AFTER: Duration = Duration::from_millis(8);
 /// A worker that has been silent for less than this may only be far away, and its packets must not wait.
@@ -37,6 +40,8 @@ pub struct Link {
     /// The bundle that is filling.
     open: Bundle,
     stored_bytes: usize,
+    /// What its path carried in one datagram when it last sent.
+    payload_bytes: usize,
     pub owner: Owner,
     /// None once the owner is fenced.
     pub address: Option<SocketAddr>,
@@ -63,6 +68,8 @@ pub struct Link {
     quiet_since: Time,
     probed_at: Time,
     resend_at: Time,
+    /// Which bundle was the oldest at the last poll, and since when it has been.
+    oldest: (u32, Time),
     pub catch_up: CatchUp,
     spares: Spares,
 }
@@ -86,6 +93,7 @@ pub(super) struct Turn<'a> {
     pub flush: bool,
     pub store_bytes: usize,
     pub out: &'a mut Datagrams<(Peer, SocketAddr)>,
+    pub fabric: &'a mut Fabric,
     pub counts: &'a mut Counts,
 }
 
@@ -104,11 +112,13 @@ impl Link {
             bundles: VecDeque::new(),
             sent: 0,
             stored_bytes: 0,
+            payload_bytes: usize::MAX,
             mark: 0,
             arrived: 0,
             quiet_since: now,
             probed_at: now,
             resend_at: Time::NEVER,
+            oldest: (first.bundle.wrapping_sub(1), now),
             catch_up: CatchUp::default(),
             spares: Spares::default(),
         }
@@ -147,7 +157,7 @@ impl Link {
     #[inline]
     pub fn push(&mut self, label: Label, packet: &[u8], pace: &Pace) {
         let bytes = ENTRY_BYTES + packet.len();
-        let room = pace.payload_bytes - HEADER_BYTES - RUN_BYTES;
+        let room = pace.payload_bytes.min(self.payload_bytes) - HEADER_BYTES - RUN_BYTES;
         if self.open.count == MAX_PACKETS || self.open.entries.len() + bytes > room {
             self.close();
         }
@@ -230,6 +240,10 @@ impl Link {
     pub(super) fn poll(&mut self, turn: &mut Turn) -> Time {
         let Some(address) = self.address.filter(|_| self.stored_bytes > 0) else { return Time::NEVER };
         let to = (self.owner.into(), address);
+        self.payload_bytes = turn.fabric.payload_bytes(to);
+        if self.oldest.0 != self.first.bundle {
+            self.oldest = (self.first.bundle, turn.now);
+        }
         if turn.now >= self.resend_at.max(self.catch_up.next_at) {
             self.resend(to, turn);
         }
@@ -266,16 +280,34 @@ impl Link {
             if bundle.pending == 0 || bundle.mark > self.arrived {
                 continue;
             }
-            let patience = (PATIENCE + turn.pace.linger * 2) * (1 << bundle.resends);
-            let due = (bundle.sent_at + patience).max(self.catch_up.next_at);
+            let due = (bundle.sent_at + self.patience(position, turn.pace)).max(self.catch_up.next_at);
             if due > turn.now {
                 self.resend_at = self.resend_at.min(due);
             } else if self.may_send(turn.now, turn.pace) {
                 turn.counts.resent_packets += u64::from(bundle.pending.count_ones());
+                if HEADER_BYTES + RUN_BYTES + bundle.entries.len() > BASE_PAYLOAD_BYTES {
+                    turn.fabric.check(to.0);
+                }
                 self.bundles[position].resends = (bundle.resends + 1).min(MAX_DOUBLINGS);
                 self.send(position, to, turn);
             }
         }
+    }
+
+    /// How long after it was last sent a bundle is sent again. While the oldest is stuck, the rest are likely to be
+    /// waiting for it, and there may be a whole store of them: so they back off further, until it is processed.
+    fn patience(&self, position: usize, pace: &Pace) -> Duration {
+        let Bundle { resends, sent_at, .. } = self.bundles[position];
+        let is_held_up = position > 0 && resends == MAX_DOUBLINGS;
+        let back_off =
+            if is_held_up { (sent_at - self.oldest.1).min(LONGEST_BACK_OFF) } else { Duration::ZERO };
+        back_off.max((PATIENCE + pace.linger * 2) * (1 << resends))
+    }
+
+    /// Whether a packet has been the oldest here for so long that neither a loss nor a move explains it.
+    pub fn is_stalled(&self, now: Time, pace: &Pace) -> bool {
+        let (bundle, since) = self.oldest;
+        self.address.is_some() && bundle == self.first.bundle && now - since >= pace.silence()
     }
 
     /// What a silent worker is sent is likely to be lost, or to go stale in its socket.

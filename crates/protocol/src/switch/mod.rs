@@ -14,12 +14,14 @@ use std::time::Duration;
 use ferry_flows::Policy;
 use ferry_wire::config::Edge;
 use ferry_wire::datagram::{Ack, Header, Malformed, read_value};
+use ferry_wire::event::Event;
 use ferry_wire::message::{Message, News, Order};
 use ferry_wire::table::{Applicant, Version};
-use ferry_wire::{Incarnation, NodeId, Owner, Peer, SwitchId, Time};
+use ferry_wire::{Incarnation, NodeId, Owner, Peer, SwitchId, Time, WorkerId};
 
 use self::link::{Link, Turn};
 use self::routes::Route;
+use crate::fabric::Fabric;
 use crate::membership::{Changed, Heard, Membership};
 use crate::pace::{Pace, STALL};
 use crate::tally::Tally;
@@ -55,6 +57,9 @@ struct Life {
     spilled_unlisted: Incarnation,
     /// What goes to workers besides bundles.
     notes: Datagrams<(Peer, SocketAddr)>,
+    fabric: Fabric,
+    /// The workers whose links were stalled at the last report.
+    stalled: BTreeSet<WorkerId>,
     flush_at: Time,
     report_at: Time,
     shrink_at: Time,
@@ -130,12 +135,14 @@ impl Machine for Switch {
             if now >= life.report_at {
                 life.report_at = now + life.pace.report();
                 life.greet();
+                life.report_paths(now, &mut self.membership);
                 self.membership.tell_coordinators(life.news(now, &self.membership));
             }
             if now >= life.shrink_at {
                 self.has_surplus |= life.shrink(now, &mut out.datagrams);
             }
             wake = life.send(now, &mut out.datagrams, &mut self.counts).min(life.report_at);
+            wake = wake.min(life.fabric.poll(now, &mut self.membership, &mut out.datagrams));
             life.wake_at = wake.max(now);
         }
         wake.min(self.membership.poll(now, out))
@@ -153,8 +160,10 @@ impl Machine for Switch {
             Counter::new("bundled_packets_total", self.counts.bundled_packets),
             Counter::new("resent_packets_total", self.counts.resent_packets),
             Counter::new("stored_bytes", stored as u64),
+            Counter::new("stalled_links", self.life.as_ref().map_or(0, |life| life.stalled.len() as u64)),
             Counter::new("table_version", self.membership.version()),
         ];
+        counters.extend(Fabric::counters(self.life.as_ref().map(|life| &life.fabric)));
         counters.extend(self.counts.dropped.counters("dropped_total"));
         counters
     }
@@ -177,6 +186,8 @@ impl Life {
             heirs: BTreeMap::new(),
             spilled_unlisted: Incarnation(0),
             notes: Datagrams::default(),
+            fabric: Fabric::default(),
+            stalled: BTreeSet::new(),
             flush_at: Time::ZERO,
             report_at: Time::ZERO,
             shrink_at: Time::ZERO,
@@ -192,7 +203,10 @@ impl Life {
         payload: &[u8],
         membership: &mut Membership,
     ) -> Result<(), Malformed> {
-        let (header, body) = Header::read(payload)?;
+        let Some(payload) = self.fabric.receive(now, from.into(), payload, membership.table())? else {
+            return Ok(());
+        };
+        let (header, body) = Header::read(&payload)?;
         let own_link = self.link_of.get(&from).map(|&link| usize::from(link));
         match header {
             Header::Acks { mark } => {
@@ -241,7 +255,8 @@ impl Life {
         if flush {
             self.flush_at = now + self.pace.linger;
         }
-        let mut turn = Turn { now, pace: &self.pace, flush, store_bytes: self.store_bytes, out, counts };
+        let (pace, fabric) = (&self.pace, &mut self.fabric);
+        let mut turn = Turn { now, pace, flush, store_bytes: self.store_bytes, out, fabric, counts };
         let wake = busy().map(|link| self.links[link].poll(&mut turn)).min().unwrap_or(Time::NEVER);
         if busy().any(|link| ready(&self.links[link])) { wake.min(self.flush_at) } else { wake }
     }
@@ -251,12 +266,23 @@ impl Life {
         self.shrink_at = now + SHRINK_EVERY;
         out.shrink();
         self.notes.shrink();
+        self.fabric.shrink();
         self.freed_bytes += self.links.iter_mut().map(Link::shrink).sum::<usize>();
         let surplus = self.freed_bytes >= SURPLUS_BYTES;
         if surplus {
             self.freed_bytes = 0;
         }
         surplus
+    }
+
+    fn report_paths(&mut self, now: Time, membership: &mut Membership) {
+        let stalled = self.links.iter().filter(|link| link.is_stalled(now, &self.pace));
+        let stalled: BTreeSet<_> = stalled.map(|link| link.owner.worker).collect();
+        for &to in stalled.symmetric_difference(&self.stalled) {
+            membership.note(now, Event::Link { to, stalled: stalled.contains(&to) });
+        }
+        self.fabric.report(stalled.iter().copied().collect(), membership);
+        self.stalled = stalled;
     }
 
     fn news(&self, now: Time, membership: &Membership) -> News {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ferry_flows::Policy;
 use ferry_wire::datagram::{FIRST_NUMBER, Label, Origin};
 use ferry_wire::table::Table;
-use ferry_wire::{Epoch, Owner, Time};
+use ferry_wire::{Epoch, NodeId, Owner, Time};
 
 use super::link::Link;
 use super::{Counts, Life};
@@ -29,6 +29,9 @@ impl Life {
             self.edge = table.config.edge.clone();
             self.pace = Pace::new(&table.config);
             self.store_bytes = table.config.limits.switch_store.as_u64() as usize;
+        }
+        if changed.config || changed.members {
+            self.fabric.follow(now, NodeId::Switch(self.id), table);
         }
         let mut left = BTreeSet::new();
         for slot in &changed.slots {

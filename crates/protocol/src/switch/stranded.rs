@@ -12,8 +12,8 @@ use ferry_wire::table::{Table, Version};
 use super::Life;
 use super::link::Link;
 
-/// So many fit a datagram at the least MTU.
-const LEGACIES_PER_DATAGRAM: usize = 96;
+/// So many fit a datagram on any path.
+const LEGACIES_PER_DATAGRAM: usize = 40;
 
 impl Life {
     /// Passes on the leader's question, whether there was a release.

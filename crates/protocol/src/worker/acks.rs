@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use ferry_wire::datagram::{ACK_BYTES, Ack, HEADER_BYTES, Header, Origin};
+use ferry_wire::datagram::{ACK_BYTES, Ack, BASE_PAYLOAD_BYTES, HEADER_BYTES, Header, Origin};
 use ferry_wire::table::Table;
 use ferry_wire::{Incarnation, NodeId, Peer, SwitchId, Time};
 
@@ -108,7 +108,7 @@ impl Acks {
             // A switch keeps its address, so even a life that the table does not list yet can be answered.
             if let Some(member) = table.members.get(&node) {
                 let life = Peer { node, incarnation: debt.incarnation };
-                debt.write((life, member.applicant.address), pace, out);
+                debt.write((life, member.applicant.address), out);
             }
             debt.acks.clear();
             (debt.echoed, debt.due) = (debt.mark, Time::NEVER);
@@ -124,8 +124,8 @@ impl Debt {
     }
 
     /// The mark goes in the last datagram: any sooner, and the packets of the others would look lost.
-    fn write(&self, to: (Peer, SocketAddr), pace: &Pace, out: &mut Datagrams<(Peer, SocketAddr)>) {
-        let per_datagram = (pace.payload_bytes - HEADER_BYTES) / ACK_BYTES;
+    fn write(&self, to: (Peer, SocketAddr), out: &mut Datagrams<(Peer, SocketAddr)>) {
+        let per_datagram = (BASE_PAYLOAD_BYTES - HEADER_BYTES) / ACK_BYTES;
         let mut rest = &self.acks[..];
         loop {
             let acks = rest.split_off(..per_datagram.min(rest.len())).unwrap_or_default();

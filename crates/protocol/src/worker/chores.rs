@@ -21,6 +21,7 @@ pub struct Chores {
     not_before: Time,
     tick_at: Time,
     measure_at: Time,
+    report_at: Time,
     shrink_at: Time,
 }
 
@@ -34,7 +35,8 @@ impl Chores {
 impl Life<'_> {
     /// Does those that are due, and returns when to look again.
     pub fn do_chores(&mut self, out: &mut Outbox) -> Time {
-        let (now, State { chores, slots, cx, egress, forwards, words, .. }) = (self.now, &mut *self.state);
+        let (now, State { chores, slots, cx, egress, forwards, words, fabric, pace, .. }) =
+            (self.now, &mut *self.state);
         if now < chores.not_before {
             return chores.tick_at.max(chores.not_before);
         }
@@ -47,11 +49,16 @@ impl Life<'_> {
             chores.measure_at = now + LOAD_WINDOW;
             self.membership.tell_coordinators(News::Load(slots.measure(now)));
         }
+        if now >= chores.report_at {
+            chores.report_at = now + pace.report();
+            fabric.report(Vec::new(), self.membership);
+        }
         if now >= chores.shrink_at {
             chores.shrink_at = now + SHRINK_EVERY;
             egress.shrink();
             forwards.shrink();
             words.shrink();
+            fabric.shrink();
             out.egress.shrink();
             out.datagrams.shrink();
         }

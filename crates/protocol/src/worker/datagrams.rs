@@ -10,7 +10,11 @@ use crate::pace::STALL;
 
 impl Life<'_> {
     pub fn handle_datagram(&mut self, from: Peer, payload: &[u8]) -> Result<(), Malformed> {
-        let (header, body) = Header::read(payload)?;
+        let Some(payload) = self.state.fabric.receive(self.now, from, payload, self.membership.table())?
+        else {
+            return Ok(());
+        };
+        let (header, body) = Header::read(&payload)?;
         let (now, pace) = (self.now, self.state.pace);
         match (header, from.node) {
             (Header::Lease { asked_at }, _) => {

@@ -1,6 +1,7 @@
 //! What a worker does as the table changes: it takes up configurations, placements and inheritances.
 
 use ferry_flows::{Policy, Slot, Start};
+use ferry_wire::NodeId;
 use ferry_wire::event::Event;
 use ferry_wire::message::Cursor;
 use ferry_wire::table::{Legacy, Placement, Table};
@@ -18,6 +19,9 @@ impl Life<'_> {
             state.cx.policy.avoid(&self.membership.table().down, config);
             state.slots.configure(config, self.membership.threads());
             state.egress.configure(&config.edge, state.pace.payload_bytes);
+        }
+        if changed.config || changed.members {
+            self.state.fabric.follow(self.now, NodeId::Worker(self.state.me.worker), self.membership.table());
         }
         let mut legacies = Vec::new();
         for &slot in &changed.slots {

@@ -18,6 +18,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_flows::{Context, Policy, Slot};
+use ferry_wire::datagram::BASE_MTU;
 use ferry_wire::message::{Message, Order};
 use ferry_wire::table::Applicant;
 use ferry_wire::{CoordinatorId, Identity, NodeId, Owner, Peer, SlotId, Time, WorkerId};
@@ -30,6 +31,7 @@ use self::egress::{Egress, Forwards};
 use self::lease::Lease;
 use self::leaving::Leaving;
 use self::slots::Slots;
+use crate::fabric::Fabric;
 use crate::machine::SHORT_STRIDE;
 use crate::membership::{Changed, Heard, Membership};
 use crate::moves::{Destination, Source};
@@ -66,6 +68,7 @@ struct State {
     egress: Egress,
     forwards: Forwards,
     acks: Acks,
+    fabric: Fabric,
     /// Answers to the questions that switches have passed on.
     words: Datagrams<(Peer, SocketAddr)>,
     /// When this worker last ran again after a stall of its own.
@@ -149,6 +152,7 @@ impl Worker {
             egress: Egress::new(&config.edge, pace.payload_bytes),
             forwards: Forwards::default(),
             acks: Acks::new(config.switches),
+            fabric: Fabric::default(),
             words: Datagrams::default(),
             woke_at: Time::ZERO,
             calm_at: Time::ZERO,
@@ -223,7 +227,9 @@ impl Machine for Worker {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        let wake = self.life(now).map_or(Time::NEVER, |mut life| life.poll(out));
+        let wake = self.life(now).map_or(Time::NEVER, |mut life| {
+            life.poll(out).min(life.state.fabric.poll(now, life.membership, &mut out.datagrams))
+        });
         self.poll_leaving(now);
         wake.min(self.membership.poll(now, out))
     }
@@ -244,6 +250,13 @@ impl Machine for Worker {
         self.counts.packets
     }
 
+    fn path_mtu(&self, to: NodeId) -> u16 {
+        match (&self.state, to) {
+            (Some(state), NodeId::Worker(to)) => state.fabric.path_mtu(to),
+            _ => BASE_MTU,
+        }
+    }
+
     fn counters(&self) -> Vec<Counter> {
         let gauge = |name, read: fn(&State) -> u64| Counter::new(name, self.state.as_deref().map_or(0, read));
         let mut counters = vec![
@@ -261,6 +274,7 @@ impl Machine for Worker {
             gauge("leased", |state| state.lease.holds(state.cx.now).into()),
         ];
         counters.extend(self.counts.busy.counters());
+        counters.extend(Fabric::counters(self.state.as_ref().map(|state| &state.fabric)));
         counters.extend(self.counts.dropped.counters("dropped_total"));
         counters.extend(self.counts.refused.counters("refused_total"));
         counters.extend(self.counts.left_to_switch.counters("left_to_switch_total"));

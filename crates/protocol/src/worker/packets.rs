@@ -215,7 +215,9 @@ impl Life<'_> {
         };
         let to = (placement.owner.into(), member.applicant.address);
         let label = Label { epoch: placement.epoch, ..label };
-        self.state.forwards.send(to, origin, label, packet, self.state.pace.payload_bytes);
+        self.state.forwards.send(to, origin, label, packet, self.state.fabric.payload_bytes(to));
+        // Only the switch will hear whether it arrives, so the path is probed for as long as it is in use.
+        self.state.fabric.check(to.0);
         self.counts.forwarded += 1;
         false
     }

@@ -34,7 +34,12 @@ impl Life<'_> {
     pub fn obey(&mut self, order: Order) {
         let (source, destination, mut party) = self.parties();
         match order {
-            Order::Install(of) if of.source == party.me => source.handle_install(&mut party, of),
+            Order::Install(of) if of.source == party.me => {
+                let to = of.destination.into();
+                source.handle_install(&mut party, of);
+                // If the path has narrowed, the move's connection must be made afresh to fit it.
+                self.state.fabric.check(to);
+            }
             Order::Grant(epoch) => source.handle_grant(epoch),
             Order::Ask(of) => {
                 if let Some(progress) = self.answer(&of) {

@@ -7,7 +7,7 @@ use ferry_wire::log::Record;
 
 use super::{Checker, Promise};
 use crate::Branch;
-use crate::fault::{Fault, Medium, Site};
+use crate::fault::{Fault, Harm, Medium, Site};
 use crate::world::node::Node;
 
 #[derive(Default)]
@@ -39,6 +39,7 @@ impl Checker {
         let parted = |site, from: fn(Site) -> bool, medium| {
             sites().any(|other| from(other) && fault.comes_between(site, other, medium))
         };
+        self.troubles.on_data_path |= matches!(fault.harm, Harm::Narrow(_));
         let no_log = parted(Site::Log, Site::is_coordinator, Medium::Log);
         for worker in nodes.iter().map(|node| node.id).filter(|&id| Site::Node(id).is_worker()) {
             if parted(worker.into(), Site::is_switch, Medium::Datagrams) {

@@ -47,6 +47,8 @@ pub enum Promise {
     NotRefused,
     BoundedPause,
     BoundedBuffer,
+    /// No datagram between nodes is larger than the configured MTU.
+    Fits,
     /// A worker is fenced only if it may have lost both the coordinators and the switches.
     JustFence,
     /// Coordinators agree with the log, and answer each request once, knowing all that was logged before it.
@@ -90,6 +92,7 @@ pub struct Checker {
 struct Loosest {
     hold_deadline: Duration,
     move_buffer_bytes: u64,
+    mtu: u16,
 }
 
 /// The true time in which not even the fastest clock can see `wait` pass.
@@ -108,7 +111,7 @@ impl Checker {
             packets: Packets::new(&setup.config),
             usage: Usage::default(),
             troubles: Troubles::default(),
-            loosest: Loosest { hold_deadline: Duration::ZERO, move_buffer_bytes: 0 },
+            loosest: Loosest { hold_deadline: Duration::ZERO, move_buffer_bytes: 0, mtu: 0 },
             crowded: false,
             unanswered: BTreeMap::new(),
             broken: None,
@@ -160,6 +163,7 @@ impl Checker {
         let (config, loosest) = (&self.ledger.table.config, &mut self.loosest);
         loosest.hold_deadline = loosest.hold_deadline.max(config.timing.hold_deadline);
         loosest.move_buffer_bytes = loosest.move_buffer_bytes.max(config.limits.move_buffer.as_u64());
+        loosest.mtu = loosest.mtu.max(config.mtu);
         self.crowded |= config.limits.max_flows_per_instance < Limits::default().max_flows_per_instance;
     }
 
@@ -176,6 +180,12 @@ impl Checker {
                 self.branches.reach(Branch::LeaderChangedMidMove)
             }
             _ => self.judge_worker(node, when, event),
+        }
+    }
+
+    pub fn datagram(&mut self, from: NodeId, bytes: usize) {
+        if bytes > self.loosest.mtu.into() {
+            self.fail(Promise::Fits, format!("{from} sent a datagram of {bytes} bytes"));
         }
     }
 

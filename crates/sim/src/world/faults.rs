@@ -47,6 +47,7 @@ impl World {
             Harm::Freeze => false,
             Harm::Thaw => return self.thaw(victims),
             Harm::Cut { .. } | Harm::Storm(..) => return self.trouble_network(fault),
+            Harm::Narrow(_) => return self.narrows.push((until, fault)),
         };
         for victim in victims {
             match victim.node() {

@@ -58,6 +58,8 @@ pub struct World {
     store: Store,
     /// Cuts and storms, and when each ends.
     faults: Vec<(Time, Fault)>,
+    /// Likewise for narrow paths, which a tier must be able to live with.
+    narrows: Vec<(Time, Fault)>,
     ambushes: Vec<Ambush>,
     /// The move that was heard of last.
     last_move: Option<Move>,
@@ -117,6 +119,7 @@ impl World {
             serial: 0,
             store: Store::new(setup.old_batches, setup.defect != Some(Defect::NoComparison)),
             faults: Vec::new(),
+            narrows: Vec::new(),
             ambushes: Vec::new(),
             last_move: None,
             paths: vec![vec![[Time::ZERO; 2]; nodes.len()]; nodes.len()],

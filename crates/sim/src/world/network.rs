@@ -17,6 +17,7 @@ use crate::{Branch, ms, us};
 
 /// How long a store waits before it answers that it does not know.
 const LOG_PATIENCE: Duration = ms(2000);
+const IPV4_UDP_AND_SEAL_BYTES: usize = 20 + 8 + 32;
 
 impl World {
     /// Sends the first `most` of what a node has lined up.
@@ -31,6 +32,9 @@ impl World {
                     self.carry(at, to, Medium::Messages, Input::Message(id, message))
                 }
                 (Output::Datagram(to, payload), Some(incarnation)) => {
+                    if !self.fits(id, to.node, payload.len() + IPV4_UDP_AND_SEAL_BYTES) {
+                        continue;
+                    }
                     let input =
                         Input::Datagram { from: Peer { node: id, incarnation }, to: to.incarnation, payload };
                     self.carry(at, to.node, Medium::Datagrams, input);
@@ -43,6 +47,13 @@ impl World {
                 }
             }
         }
+    }
+
+    fn fits(&mut self, from: NodeId, to: NodeId, bytes: usize) -> bool {
+        self.checker.datagram(from, bytes);
+        let narrows = self.narrows.iter().filter(|&&(until, _)| self.now < until);
+        let mtu = narrows.filter_map(|(_, fault)| fault.mtu(from.into(), to.into())).min();
+        mtu.is_none_or(|mtu| bytes <= mtu.into())
     }
 
     fn cut(&self, from: Site, to: Site, medium: Medium) -> Option<Connections> {

@@ -7,5 +7,6 @@ mod departures;
 mod leases;
 mod moves;
 mod packets;
+mod paths;
 mod ports;
 mod script;

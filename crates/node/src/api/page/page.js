@@ -27,6 +27,8 @@ function state({ status, unix_us }) {
   const unreachable = instances.filter((instance) => !instance.reachable).map((instance) => instance.id);
   if (orphaned_slots > 0) return [`${count(orphaned_slots)} slots have no living owner`, "bad"];
   if (unreachable.length > 0) return [`Out of reach: instance ${unreachable.join(", ")}`, "bad"];
+  const stalled = instances.filter((instance) => instance.stalled_at.length > 0).map((instance) => instance.id);
+  if (stalled.length > 0) return [`Packets are stuck on their way to instance ${stalled.join(", ")}`, "bad"];
   if (operation && !operation.outcome) {
     const { slots_moved, slots_left } = operation;
     const settling = slots_left === 0 && status.switches.some((it) => it.reachable && it.version < status.version);

@@ -1,0 +1,170 @@
+//! The MTU of one path, found without ICMP (RFC 8899).
+//!
+//! A *round* sends probes of several sizes at once. The smallest fits any path, so its answer tells a path
+//! that is narrow from a peer that is slow, far away or dead, and there is no round trip to estimate.
+
+use std::time::Duration;
+
+use ferry_wire::Time;
+use ferry_wire::datagram::BASE_MTU;
+
+/// How often a path is probed when nothing seems wrong. This finds one that has widened.
+const CHECK_EVERY: Duration = Duration::from_secs(8);
+/// And how often at most when packets seem to be lost on it.
+const RECHECK_AFTER: Duration = Duration::from_millis(100);
+/// A round that has had no answer at all is sent again after this.
+const REPEAT_AFTER: Duration = Duration::from_millis(500);
+/// How long a round waits for more answers after its first.
+const REORDERING: Duration = Duration::from_millis(2);
+/// The size in use is given up once its probe is lost in this many rounds running: RFC 8899's `MAX_PROBES`.
+const MAX_LOSSES: u8 = 3;
+/// A search ends after this many rounds that found nothing wider, so that loss does not pass for narrowness.
+const FRUITLESS_ROUNDS: u8 = 16;
+/// How much wider than the size in use a round tries, besides the configured size.
+const STEPS: [u16; 5] = [1, 8, 64, 512, 4096];
+
+pub struct Discovery {
+    /// The configured MTU. Nothing wider is tried.
+    ceiling: u16,
+    /// The size in use, which changes in the course of a search.
+    pub mtu: u16,
+    /// What the last search came to.
+    pub found: u16,
+    round: u32,
+    /// The largest probe of this round that has been answered.
+    answered: Option<u16>,
+    losses: u8,
+    fruitless_rounds: u8,
+    period: Duration,
+    sent_at: Time,
+    /// When to end this round if it has had an answer, and else when to send it.
+    pub due: Time,
+}
+
+impl Discovery {
+    /// Takes the operator's word until it knows better. `stagger` keeps many paths from falling due together.
+    pub fn new(now: Time, ceiling: u16, stagger: u8) -> Self {
+        Self {
+            ceiling,
+            mtu: ceiling,
+            found: ceiling,
+            round: 0,
+            answered: None,
+            losses: 0,
+            fruitless_rounds: 0,
+            period: CHECK_EVERY + CHECK_EVERY / 1024 * stagger.into(),
+            sent_at: now,
+            due: now,
+        }
+    }
+
+    pub fn configure(&mut self, now: Time, ceiling: u16) {
+        if ceiling != self.ceiling {
+            let found = if self.is_narrow() { self.found.min(ceiling) } else { ceiling };
+            (self.ceiling, self.mtu, self.found) = (ceiling, self.mtu.min(ceiling), found);
+            (self.round, self.answered, self.due) = (self.round.wrapping_add(1), None, now);
+        }
+    }
+
+    pub fn is_narrow(&self) -> bool {
+        self.found < self.ceiling
+    }
+
+    /// Brings the next round forward, because something large may have been lost.
+    pub fn check_soon(&mut self) {
+        if self.answered.is_none() {
+            self.due = self.due.min(self.sent_at + RECHECK_AFTER);
+        }
+    }
+
+    pub fn handle_ack(&mut self, now: Time, round: u32, mtu: u16) {
+        if round == self.round && (BASE_MTU..=self.ceiling).contains(&mtu) {
+            if mtu == self.ceiling {
+                self.due = now;
+            } else if self.answered.is_none() {
+                self.due = now + REORDERING;
+            }
+            self.answered = self.answered.max(Some(mtu));
+        }
+    }
+
+    /// Calls `probe` with the round and the size of each probe that is due, smallest first.
+    pub fn poll(&mut self, now: Time, mut probe: impl FnMut(u32, u16)) {
+        if now < self.due {
+            return;
+        }
+        if let Some(answered) = self.answered.take() {
+            self.conclude(answered);
+            if self.mtu == self.found && self.losses == 0 {
+                self.due = now + self.period;
+                return;
+            }
+        }
+        (self.sent_at, self.due) = (now, now + REPEAT_AFTER);
+        let wider = STEPS.map(|step| self.mtu.saturating_add(step).min(self.ceiling));
+        let mut sizes = [&[BASE_MTU, self.mtu], &wider[..], &[self.ceiling]].concat();
+        sizes.dedup();
+        sizes.into_iter().for_each(|mtu| probe(self.round, mtu));
+    }
+
+    fn conclude(&mut self, answered: u16) {
+        self.round = self.round.wrapping_add(1);
+        self.losses = if answered < self.mtu { self.losses + 1 } else { 0 };
+        if answered > self.mtu || self.losses == MAX_LOSSES {
+            (self.mtu, self.losses, self.fruitless_rounds) = (answered, 0, 0);
+        } else if answered == self.mtu {
+            self.fruitless_rounds = self.fruitless_rounds.saturating_add(1);
+        }
+        if self.mtu == self.ceiling || self.fruitless_rounds >= FRUITLESS_ROUNDS {
+            self.found = self.mtu;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs the next search over a path that `passes` some probes, and returns how many rounds it took.
+    fn search(path: &mut Discovery, mut passes: impl FnMut(u16) -> bool) -> u32 {
+        let first = path.round;
+        loop {
+            let (now, mut probes) = (path.due, Vec::new());
+            path.poll(now, |round, mtu| probes.push((round, mtu)));
+            if probes.is_empty() {
+                return path.round - first;
+            }
+            probes.retain(|&(_, mtu)| passes(mtu));
+            probes.into_iter().for_each(|(round, mtu)| path.handle_ack(now, round, mtu));
+        }
+    }
+
+    #[test]
+    fn every_mtu_is_found_exactly_as_a_path_narrows_and_widens() {
+        let path = &mut Discovery::new(Time::ZERO, 8900, 0);
+        for mtu in (BASE_MTU..=8900).flat_map(|mtu| [mtu, 8900 - (mtu - BASE_MTU)]) {
+            assert!(search(path, |probe| probe <= mtu) < 50);
+            assert_eq!((path.mtu, path.found, path.is_narrow()), (mtu, mtu, mtu < 8900));
+            assert_eq!(search(path, |probe| probe <= mtu), 1, "a path that is as it was takes one round");
+        }
+    }
+
+    #[test]
+    fn loss_does_not_pass_for_narrowness() {
+        let (path, mut state) = (&mut Discovery::new(Time::ZERO, 8900, 0), 1_u64);
+        for _ in 0..10_000 {
+            search(path, |_| {
+                state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+                (state >> 33) % 100 >= 40
+            });
+            assert_eq!((path.mtu, path.found), (8900, 8900));
+        }
+    }
+
+    #[test]
+    fn silence_changes_nothing() {
+        let mut path = Discovery::new(Time::ZERO, 8900, 0);
+        (0..100).for_each(|_| path.poll(path.due, |round, _| assert_eq!(round, 0)));
+        assert_eq!((path.mtu, path.found), (8900, 8900));
+    }
+}

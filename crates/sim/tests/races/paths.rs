@@ -1,0 +1,127 @@
+//! Packets that are larger than the paths between nodes, and paths that are narrower than configured.
+
+use std::time::Duration;
+
+use ferry_sim::fault::{Harm, Site};
+use ferry_sim::{Setup, ms};
+use ferry_wire::api::{NarrowPaths, Request, Response, Status};
+use ferry_wire::datagram::MAX_PACKET_BYTES;
+use ferry_wire::{InstanceId, SlotId, SwitchId};
+
+use crate::script::*;
+
+const FOR_GOOD: Duration = s(1_000_000);
+
+fn jumbo() -> Script {
+    let mut setup = Setup::plain(2);
+    setup.config.mtu = 8900;
+    Script::with(setup)
+}
+
+impl Script {
+    /// Sends IP packets of these sizes in the slot that [`Self::grow`] moves.
+    fn send_sizes(&mut self, sizes: impl IntoIterator<Item = usize>) -> &mut Self {
+        for bytes in sizes {
+            self.world.traffic.send_payload(SlotId(1), bytes - 28);
+            self.wait(ms(1));
+        }
+        self
+    }
+
+    fn status(&mut self) -> Status {
+        let token = self.world.request(self.world.leader(), Request::Status);
+        let Response::Status(status) = &self.wait(ms(50)).world.responses[&token] else {
+            panic!("no status")
+        };
+        *status.clone()
+    }
+
+    fn sum(&self, sites: &[Site], counter: &str) -> u64 {
+        let nodes = self.world.nodes.iter().filter(|node| sites.contains(&node.id.into()));
+        nodes.map(|node| node.counters().get(counter)).sum()
+    }
+}
+
+#[test]
+fn a_packet_of_any_size_crosses_a_fabric_that_is_only_as_wide_as_configured() {
+    let mut script = Script::new();
+    script.send_sizes((1380..=1450).chain([2900, 9000, MAX_PACKET_BYTES])).end();
+    assert_eq!(script.sum(&SWITCHES, "resent_packets_total"), 0);
+}
+
+#[test]
+fn a_path_that_turns_into_a_black_hole_keeps_no_packet_waiting_for_long() {
+    for mtu in [576, 1280, 1500, 8000] {
+        let mut script = jumbo();
+        script.now(&[A], Harm::Narrow(mtu), FOR_GOOD).send_sizes([8500, 100, 1450]).flood(500).end();
+        let waited = script.world.checker.longest_delay;
+        assert!(waited < ms(50), "{waited:?} at {mtu}");
+    }
+}
+
+#[test]
+fn bundles_that_were_stored_before_a_path_narrowed_get_through() {
+    let mut script = jumbo();
+    script.now(&[A], cut(&SWITCHES), ms(700)).flood(2000).now(&[A], Harm::Narrow(1300), FOR_GOOD);
+    script.wait(s(1)).end();
+}
+
+#[test]
+fn forwarded_packets_get_through_a_narrow_path_between_workers() {
+    let mut script = jumbo();
+    script.now(&SWITCHES, cut(&COORDINATORS), s(60)).grow().wait(s(1));
+    script.now(&[B], Harm::Narrow(1300), FOR_GOOD).send_sizes([1450, 8000, 100]).flood(100).wait(ms(200));
+    assert!(script.sum(&[A], "forwarded_packets_total") > 100);
+    assert!(script.sum(&SWITCHES, "stored_bytes") < 1000);
+    script.end();
+}
+
+#[test]
+fn the_packets_behind_one_that_is_stuck_are_not_resent_in_a_storm() {
+    let mut script = Script::new();
+    script.now(&SWITCHES, cut(&COORDINATORS), s(60)).grow().wait(s(1));
+    script.now(&[A], cut(&[B]), s(8)).flood(1000).wait(s(4));
+    let before = script.sum(&SWITCHES, "resent_packets_total");
+    let resent = script.wait(s(3)).sum(&SWITCHES, "resent_packets_total") - before;
+    assert!(resent < 5000, "{resent} packets were resent in 3 s");
+    // Nor does backing off slow the recovery.
+    assert!(script.wait(ms(1200)).sum(&SWITCHES, "stored_bytes") < 1000);
+    script.end();
+}
+
+#[test]
+fn a_narrow_path_is_reported_until_it_widens_though_no_packet_meets_it() {
+    let mut script = jumbo();
+    assert_eq!(script.now(&[B], Harm::Narrow(1437), s(20)).wait(s(11)).sum(&SWITCHES, "narrow_paths"), 3);
+    let paths = |from_switches: &[u16], from_instances: &[u16]| NarrowPaths {
+        mtu: 1437,
+        from_switches: from_switches.iter().copied().map(SwitchId).collect(),
+        from_instances: from_instances.iter().copied().map(InstanceId).collect(),
+    };
+    let expected = [[paths(&[], &[1])], [paths(&[0, 1, 2], &[0, 2])], [paths(&[], &[1])]];
+    let narrow = |status: Status| status.instances.into_iter().map(|it| it.narrow_paths).collect::<Vec<_>>();
+    assert_eq!(narrow(script.status()), expected);
+    assert_eq!(narrow(script.wait(s(21)).status()), [[], [], []]);
+    assert_eq!(script.sum(&SWITCHES, "path_mtu_bytes"), 3 * 8900);
+    script.end();
+}
+
+#[test]
+fn bundles_are_filled_to_fit_a_narrow_path_and_need_no_splitting() {
+    let mut script = jumbo();
+    script.now(&[A], Harm::Narrow(1500), FOR_GOOD).wait(s(11)).flood(500).end();
+    assert_eq!(script.sum(&SWITCHES, "split_datagrams_total"), 0);
+}
+
+#[test]
+fn a_link_is_shown_as_stalled_for_as_long_as_it_is() {
+    let mut script = Script::new();
+    assert_eq!(script.wait(s(3)).status().instances[0].stalled_at, []);
+    // No path may be this narrow. Small datagrams pass, so the worker seems well.
+    script.now(&[A], Harm::Narrow(300), s(3)).flood(100).wait(s(2));
+    let instance = script.status().instances.remove(0);
+    assert!(instance.reachable && !instance.stalled_at.is_empty(), "{instance:?}");
+    assert_eq!(script.sum(&SWITCHES, "stalled_links"), instance.stalled_at.len() as u64);
+    assert_eq!(script.wait(s(3)).status().instances[0].stalled_at, []);
+    script.end();
+}
