@@ -105,7 +105,6 @@ impl Tracker {
     pub fn track(&mut self, from_client: bool, segment: &Segment) -> Result<Effect, Discard> {
         let from = usize::from(!from_client);
         match self.phase {
-            Phase::Closed if segment.flags.any(Flags::FIN | Flags::RST) => Ok(Effect::Renew),
             Phase::Closed => Ok(Effect::Keep),
             Phase::SynSent | Phase::SynReceived if from_client && self.is_of_another_connection(segment) => {
                 Err(Discard::NoFlow)
@@ -152,15 +151,30 @@ impl Tracker {
         if self.phase == Phase::SynReceived && from == CLIENT && self.acknowledges_more(SERVER, segment) {
             self.phase = Phase::Established;
         }
+        let mut finished = [Phase::ClientFinished, Phase::ServerFinished]
+            .map(|alone| self.phase == alone || self.phase == Phase::Closing);
+        finished[from] = self.has_finished(from, finished[from], segment);
         self.follow(from, segment);
-        if segment.flags.any(Flags::FIN) {
-            self.phase = match (self.phase, from) {
-                (Phase::ServerFinished, CLIENT) | (Phase::ClientFinished, SERVER) => Phase::Closed,
-                (_, CLIENT) => Phase::ClientFinished,
-                _ => Phase::ServerFinished,
-            };
-        }
+        self.phase = match finished {
+            [false, false] if self.phase == Phase::SynReceived => Phase::SynReceived,
+            [false, false] => Phase::Established,
+            [true, false] => Phase::ClientFinished,
+            [false, true] => Phase::ServerFinished,
+            [true, true] if self.sent == self.acknowledged => Phase::Closed,
+            [true, true] => Phase::Closing,
+        };
         Ok(Effect::Renew)
+    }
+
+    /// A FIN takes its sender's last number. So one behind that is a guess, and so is one that its supposed
+    /// sender writes over before the other end has acknowledged it.
+    fn has_finished(&self, from: usize, had_finished: bool, segment: &Segment) -> bool {
+        let ahead = segment.end.wrapping_sub(self.sent[from]).cast_signed();
+        if segment.flags.any(Flags::FIN) {
+            return had_finished || ahead >= 0;
+        }
+        let overwrites = ahead > 0 || ahead == 0 && segment.sequence != segment.end;
+        had_finished && !(overwrites && self.in_flight(from) > 0)
     }
 
     /// A segment that was overtaken by more than a window is no news, but no fault of its sender's either.
@@ -205,10 +219,11 @@ impl Tracker {
     }
 
     /// An end believes a reset only at exactly the number that it expects (RFC 5961). So must we, or a
-    /// guess would end a flow that both ends still use.
+    /// guess would end a flow that both ends still use. Only the receiver's own word shows that number:
+    /// whoever can guess a window can set `sent`.
     #[cold]
     fn track_reset(&mut self, from: usize, segment: &Segment) -> Result<Effect, Discard> {
-        if segment.sequence == self.sent[from] || segment.sequence == self.acknowledged[from] {
+        if segment.sequence == self.acknowledged[from] {
             Ok(self.close())
         } else if self.sequence_is_in_window(from, segment) {
             Ok(Effect::Shorten)
@@ -229,7 +244,7 @@ impl Tracker {
         }
         let answers_again = self.phase == Phase::SynReceived
             && segment.sequence != self.acknowledged[SERVER]
-            && self.acknowledges_more(CLIENT, segment);
+            && self.acknowledges_latest(CLIENT, segment);
         match from {
             SERVER if answers_again => self.answer(segment),
             SERVER if self.restarting && !self.is_in_window(SERVER, segment) => {
@@ -253,6 +268,9 @@ impl Tracker {
 
     fn answer(&mut self, syn: &Segment) {
         self.synchronize(SERVER, syn);
+        if self.acknowledges_more(CLIENT, syn) {
+            self.acknowledged[CLIENT] = syn.acknowledgement;
+        }
         // Windows are scaled only if both ends offer it.
         if !syn.opens() && tcp::window_scale(syn.options).is_none() {
             self.scale[CLIENT] = 0;
@@ -300,6 +318,12 @@ impl Tracker {
     fn acknowledges_more(&self, end: usize, segment: &Segment) -> bool {
         let gained = segment.acknowledgement.wrapping_sub(self.acknowledged[end]);
         segment.flags.any(Flags::ACK) & (gained.wrapping_sub(1) < self.in_flight(end))
+    }
+
+    /// The same, or no less than has been acknowledged before.
+    fn acknowledges_latest(&self, end: usize, segment: &Segment) -> bool {
+        segment.flags.any(Flags::ACK)
+            && segment.acknowledgement.wrapping_sub(self.acknowledged[end]) <= self.in_flight(end)
     }
 
     #[inline]

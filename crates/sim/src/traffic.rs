@@ -255,10 +255,11 @@ impl Traffic {
 
         // A SYN has the numbers just before the data, however often it is sent.
         let length = bytes as u32 + u32::from(flags.any(Flags::SYN | Flags::FIN));
-        if !flags.any(Flags::SYN) {
+        if !flags.any(Flags::SYN) && !connection.finished[from] {
             connection.sequence[from] = connection.sequence[from].wrapping_add(length);
         }
-        let end = connection.sequence[from];
+        // Nothing may follow a FIN, so a later stamp takes the place of the last data.
+        let end = connection.sequence[from].wrapping_sub(connection.finished[from].into());
         connection.finished[from] |= flags.any(Flags::FIN);
         let transport = flow.transport(flags, end.wrapping_sub(length), connection.acknowledgement[from]);
 

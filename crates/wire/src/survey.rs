@@ -105,7 +105,9 @@ pub enum Phase {
     /// The client has sent its FIN, and the server has not.
     ClientFinished,
     ServerFinished,
-    /// By two FINs or a reset.
+    /// Both have sent their FINs, and one is not yet acknowledged.
+    Closing,
+    /// By two acknowledged FINs, or a reset.
     Closed,
 }
 

@@ -66,6 +66,7 @@ fn state(phase: Option<Phase>) -> &'static str {
         Some(Phase::Established) => "established",
         Some(Phase::ClientFinished) => "client finished",
         Some(Phase::ServerFinished) => "server finished",
+        Some(Phase::Closing) => "both finished",
         Some(Phase::Closed) => "closed",
     }
 }

@@ -116,16 +116,16 @@ fn a_simultaneous_open_is_established() {
 }
 
 #[test]
-fn late_packets_pass_until_the_hold_down_after_the_last_fin() {
+fn late_packets_pass_until_the_hold_down_after_the_last_fin_is_acknowledged() {
     let mut c = Connection::established();
-    assert_eq!([c.server(FIN_ACK, 1, 1, 0), c.client(FIN_ACK, 1, 2, 0)], [PASSES; 2]);
+    assert_eq!([c.server(FIN_ACK, 1, 1, 0), c.client(FIN_ACK, 1, 2, 9)], [PASSES; 2]);
+    c.tier.wait(HOLD_DOWN * 10);
+    assert_eq!([c.client(FIN_ACK, 1, 2, 9), c.server(ACK, 2, 11, 0)], [PASSES; 2]);
     assert_eq!(c.tier.counts(), (0, 1));
     c.tier.wait(HOLD_DOWN - MILLISECOND);
-    assert_eq!(c.client(FIN_ACK, 1, 2, 0), PASSES);
-    c.tier.wait(HOLD_DOWN - MILLISECOND);
-    assert_eq!(c.server(ACK, 2, 2, 0), PASSES);
+    assert_eq!([c.client(FIN_ACK, 1, 2, 9), c.server(ACK, 2, 11, 0)], [PASSES; 2]);
     c.tier.wait(MILLISECOND);
-    assert_eq!(c.server(ACK, 2, 2, 0), Err(Discard::NoFlow));
+    assert_eq!(c.server(ACK, 2, 11, 0), Err(Discard::NoFlow));
 }
 
 #[test]
@@ -143,7 +143,8 @@ fn a_reset_closes_in_any_state() {
     c.lasts(HOLD_DOWN);
 
     let mut c = Connection::established();
-    assert_eq!([c.client(FIN_ACK, 1, 1, 99), c.client(RST, 101, 0, 0), c.server(ACK, 1, 1, 99)], [PASSES; 3]);
+    assert_eq!([c.client(FIN_ACK, 1, 1, 99), c.server(ACK, 1, 101, 0)], [PASSES; 2]);
+    assert_eq!([c.client(RST, 101, 0, 0), c.server(ACK, 1, 1, 99)], [PASSES; 2]);
     c.lasts(HOLD_DOWN);
 }
 
@@ -157,6 +158,54 @@ fn a_guessed_reset_ends_nothing() {
     let mut c = Connection::established();
     assert_eq!(c.server(RST, 5000, 0, 0), PASSES);
     c.lasts(Timeouts::default().tcp_transitory);
+
+    // A true reset that follows unacknowledged data looks the same.
+    let mut c = Connection::established();
+    assert_eq!([c.server(ACK, 1, 1, 99), c.server(RST, 100, 0, 0)], [PASSES; 2]);
+    c.lasts(Timeouts::default().tcp_transitory);
+}
+
+/// The receiver believes neither packet (RFC 5961), so both ends go on.
+#[test]
+fn a_guessed_segment_does_not_set_the_number_that_a_reset_must_match() {
+    let mut c = Connection::established();
+    assert_eq!([c.server(ACK, 31_000, 1, 0), c.server(RST, 31_000, 0, 0)], [PASSES; 2]);
+    for _ in 0..60 {
+        c.tier.wait(Duration::from_secs(10));
+        assert_eq!([c.client(ACK, 1, 1, 0), c.server(ACK, 1, 1, 0)], [PASSES; 2]);
+    }
+    c.lasts(Timeouts::default().tcp_established);
+}
+
+#[test]
+fn a_guessed_fin_does_not_end_a_download_to_a_client_that_has_finished() {
+    let mut c = Connection::established();
+    assert_eq!([c.client(FIN_ACK, 1, 1, 0), c.server(FIN_ACK, 3000, 2, 0)], [PASSES; 2]);
+    for sent in (1..10_000).step_by(1000) {
+        c.tier.wait(Duration::from_secs(10));
+        assert_eq!([c.server(ACK, sent, 2, 1000), c.client(ACK, 2, sent + 1000, 0)], [PASSES; 2]);
+    }
+    assert_eq!([c.server(FIN_ACK, 10_001, 2, 0), c.client(ACK, 2, 10_002, 0)], [PASSES; 2]);
+    c.lasts(HOLD_DOWN);
+}
+
+#[test]
+fn a_guessed_fin_is_forgotten_once_its_supposed_sender_writes_past_it() {
+    let mut c = Connection::established();
+    assert_eq!([c.server(FIN_ACK, 50, 1, 0), c.server(ACK, 1, 1, 99), c.client(ACK, 1, 100, 0)], [PASSES; 3]);
+    assert_eq!(c.server(FIN_ACK, 50, 1, 0), PASSES, "and one behind the data is never believed");
+    c.lasts(Timeouts::default().tcp_established);
+}
+
+#[test]
+fn nothing_keeps_a_closed_flow_longer() {
+    let mut c = Connection::established();
+    assert_eq!(c.client(RST, 1, 0, 0), PASSES);
+    c.tier.wait(HOLD_DOWN / 2);
+    for (flags, sequence) in [(RST, FAR), (FIN_ACK, FAR), (RST, 1), (FIN_ACK, 1)] {
+        c.server(flags, sequence, 1, 0).ok();
+    }
+    c.lasts(HOLD_DOWN / 2);
 }
 
 #[test]
