@@ -40,7 +40,7 @@ What we learned on the way to that rule:
 - *A restore* fences the owners in the backup on behalf of whoever holds their slots now. When the old owners were last renewed
   says nothing of the present owners' leases, so it is not used. That was found by reading, and has a test, but is not in the
   model.
-- *The price.* Switches have less time to [vouch](../docs/protocol.md#which-ports-an-heir-rests) that a dead owner kept to half of
+- *The price.* Switches have less time to [vouch](port-blocks.md) that a dead owner kept to half of
   its ports. If one of the first to have the fence has restarted since the death, and the rest are late, the heir rests both
   halves where it might have rested one. That is safe. Only reasoned.
 

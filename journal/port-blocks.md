@@ -4,8 +4,8 @@
 of four instances killed, 26% of all new NAT connections were refused for those two minutes, in a pool that was 4% used.
 
 **What we built.** A slot's ports are two halves. An owner keeps to its home half, and the log records ahead of use when it may go
-beyond. An heir of a slot that never did starts on the other half at once. [The
-protocol](../docs/protocol.md#which-ports-an-heir-rests) has the rules. The hard part is that the record must be written while the
+beyond. An heir of a slot that never did starts on the other half at once. `docs/protocol.md` had
+the rules, as of b04e135. The hard part is that the record must be written while the
 log may be down. So a worker says in its requests for a lease that it is *spilling* into the other half, and a majority of the
 switches can stand in for the log, as they do for the lease. An heir already waits for a switch of every majority to have the
 fence, so asking those what they saw adds no wait.

@@ -10,7 +10,7 @@ use ferry_wire::datagram::{HEADER_BYTES, Header, Strain};
 use ferry_wire::edge::{self, VXLAN_OVERHEAD};
 use ferry_wire::log::{Abort, Move};
 use ferry_wire::message::{Message, News, Order, Progress, Report};
-use ferry_wire::table::{Change, Halves, Legacy};
+use ferry_wire::table::{Change, Legacy};
 use ferry_wire::{Epoch, SlotId, decode, encode};
 
 use crate::Target;
@@ -109,7 +109,7 @@ fn fabric_seeds() -> Vec<Vec<u8>> {
 
 /// What passes between a switch and a worker that the leader cannot reach, which a recording lacks.
 fn stranded(worker: usize) -> [Sent<Vec<u8>>; 4] {
-    let legacy = |slot| Legacy { slot, epoch: Epoch(3), halves: Halves::default() };
+    let legacy = |slot| Legacy { slot, epoch: Epoch(3), deaths: 1 };
     let legacies: Vec<_> = a_move().slots.into_iter().map(legacy).collect();
     let [mut greeting, mut question, mut word, mut inherit] = Default::default();
     Header::Greeting.write(&mut greeting);

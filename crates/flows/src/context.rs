@@ -1,6 +1,5 @@
 //! What a worker lends to each of its slots in turn, and what it gets back.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
 
 use ferry_wire::packet::build::{Packet, Transport};
@@ -41,12 +40,6 @@ pub struct Context {
     pub room: bool,
     /// Kept only if it is there. Whoever puts it there empties it.
     pub port_notes: Option<Vec<PortNote>>,
-    /// The slots that need their other half of ports. Each adds itself, and waits for [`Slot::open_halves`].
-    ///
-    /// [`Slot::open_halves`]: crate::Slot::open_halves
-    pub spilling: BTreeSet<SlotId>,
-    /// Whether those may use it meanwhile.
-    pub may_spill: bool,
     pub(crate) random: ChaCha12Rng,
     reply: Vec<u8>,
 }
@@ -59,8 +52,6 @@ impl Context {
             now: Time::ZERO,
             room: true,
             port_notes: None,
-            spilling: BTreeSet::new(),
-            may_spill: false,
             random: ChaCha12Rng::from_seed(seed),
             reply: Vec::new(),
         }

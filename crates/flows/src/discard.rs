@@ -53,7 +53,7 @@ reasons! {
     TableFull = "table_full",
     /// The slot has no free public port.
     PortsFull = "ports_full",
-    /// The slot's last owner died, and this could be one of its flows or take one of its ports.
+    /// The slot's last owner died, and this could be one of its flows.
     Quarantine = "quarantine",
     /// TCP flags that make no sense together.
     TcpFlags = "tcp_flags",

@@ -6,6 +6,7 @@
 use std::hint::select_unpredictable;
 use std::net::SocketAddrV4;
 
+use ferry_wire::SlotId;
 use siphasher::sip::SipHasher13;
 
 use crate::record::{Key, Tuple, Way};
@@ -32,6 +33,11 @@ impl Hasher {
     /// The hash of every key that is addressed to this public port.
     pub fn public_port(&self, port: SocketAddrV4) -> u64 {
         self.mix(bits(port), 0)
+    }
+
+    /// A slot's draw for one remote end.
+    pub fn remote(&self, slot: SlotId, remote: SocketAddrV4) -> u64 {
+        self.mix(bits(remote), slot.0.into())
     }
 
     /// A connection's draw for one backend.

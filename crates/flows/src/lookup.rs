@@ -104,6 +104,13 @@ fn read_icmp(side: Side, ip: &ipv4::Header, message: &[u8], pool: &Pool) -> Resu
     Ok((key, true))
 }
 
+/// The sequence number of the TCP segment that an ICMP error quotes.
+pub fn quoted_sequence(message: &[u8]) -> Result<u32, Discard> {
+    let (_, _, segment) = ipv4::split_quoted(icmp::split(message)?.1)?;
+    let &[.., a, b, c, d] = segment.first_chunk::<8>().ok_or(Discard::Malformed)?;
+    Ok(u32::from_be_bytes([a, b, c, d]))
+}
+
 fn echo_tuple(ip: &ipv4::Header, echo: &icmp::Header) -> Result<Tuple, Discard> {
     match echo.kind {
         icmp::ECHO_REQUEST => Ok(tuple(ip, echo.identifier.get(), 0)),

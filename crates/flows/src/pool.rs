@@ -14,8 +14,6 @@ pub struct Pool {
     /// Sorted. Pools are mostly a few prefixes, so searching these takes a step or two.
     runs: Vec<Run>,
     slots: u64,
-    /// What a slot has on the addresses that are not retired, give or take one for each.
-    pub usable_per_slot: u64,
 }
 
 /// Consecutive addresses at consecutive positions.
@@ -39,13 +37,7 @@ impl Pool {
             }
         }
         runs.sort_by_key(|run| run.first_address);
-        let usable = addresses.iter().filter(|public| !public.retired).count() as u64 * PORTS;
-        Self {
-            usable_per_slot: usable / u64::from(slots),
-            addresses: addresses.to_vec(),
-            runs,
-            slots: slots.into(),
-        }
+        Self { addresses: addresses.to_vec(), runs, slots: slots.into() }
     }
 
     pub fn first_address(&self) -> Option<Ipv4Addr> {

@@ -1,10 +1,10 @@
 //! Which of a slot's public ports are free, and the choice of one that cannot be guessed (RFC 6056).
 
+use std::iter;
 use std::net::SocketAddrV4;
 use std::ops::Range;
 
 use ferry_wire::SlotId;
-use ferry_wire::table::Half;
 use rand_chacha::rand_core::Rng;
 
 use crate::hash::scale;
@@ -12,7 +12,22 @@ use crate::pool::Pool;
 
 /// A scan favours the ports just after taken ones, so it comes only once this many draws have missed.
 const DRAWS: usize = 16;
-const ODD_BITS: u64 = 0xAAAA_AAAA_AAAA_AAAA;
+/// How many free ports may be turned down before a search gives up: of the preferred quarter, and then of all.
+/// Without a bound, each refusal towards a remote end that has worn out the slot would cost a look at every port.
+const CANDIDATES: [usize; 2] = [32, 256];
+const FIRST_QUARTER_BITS: u64 = 0x1111_1111_1111_1111;
+
+/// Every fourth one of a slot's ports, so that each public address adds to all four.
+#[derive(Clone, Copy, Debug)]
+pub struct Quarter(usize);
+
+impl Quarter {
+    /// The one to prefer towards the remote end with this `draw`. Each heir prefers the next, so it seldom
+    /// makes a connection that looks, from outside, like one of a dead owner's.
+    pub fn preferred(draw: u64, deaths: u8) -> Self {
+        Self((scale(draw, 4) as usize + usize::from(deaths)) % 4)
+    }
+}
 
 /// One bit for each port, set while a record has it.
 ///
@@ -46,30 +61,49 @@ impl Ports {
         }
     }
 
-    /// A free port of an address that is not retired, if the slot has any, in `only` that half if given.
-    pub fn choose(&self, only: Option<Half>, pool: &Pool, random: &mut impl Rng) -> Option<SocketAddrV4> {
-        let ports = pool.ports_of(self.slot);
-        let mut drawn = 0;
-        for _ in 0..DRAWS {
-            drawn = scale(random.next_u64(), ports as u64) as usize;
-            drawn = only.map_or(drawn, |half| drawn & !1 | half as usize);
-            if let Some(port) = self.first_free(drawn..ports.min(drawn + 1), only, pool) {
-                return Some(port);
-            }
-        }
-        self.first_free(drawn..ports, only, pool).or_else(|| self.first_free(0..drawn, only, pool))
+    /// A free port that is `allowed`, of an address that is not retired.
+    pub fn choose(
+        &self,
+        preferred: Quarter,
+        pool: &Pool,
+        random: &mut impl Rng,
+        allowed: impl Fn(SocketAddrV4) -> bool,
+    ) -> Option<SocketAddrV4> {
+        iter::zip([Some(preferred), None], CANDIDATES).find_map(|(only, most)| {
+            self.candidates(only, pool, random).take(most).find(|&port| allowed(port))
+        })
     }
 
-    fn first_free(&self, numbers: Range<usize>, only: Option<Half>, pool: &Pool) -> Option<SocketAddrV4> {
-        let barred = match only {
-            None => 0,
-            Some(Half::Even) => ODD_BITS,
-            Some(Half::Odd) => !ODD_BITS,
-        };
-        let mut number = numbers.start;
-        while number < numbers.end {
+    /// Some free ports at random, and then all of them from a random one on.
+    fn candidates(
+        &self,
+        only: Option<Quarter>,
+        pool: &Pool,
+        random: &mut impl Rng,
+    ) -> impl Iterator<Item = SocketAddrV4> {
+        let ports = pool.ports_of(self.slot);
+        let mut draw = move || scale(random.next_u64(), ports as u64) as usize;
+        let start = draw();
+        let drawn = iter::repeat_with(draw).take(DRAWS).map(move |number| {
+            let number = only.map_or(number, |Quarter(quarter)| number & !3 | quarter);
+            number..ports.min(number + 1)
+        });
+        drawn
+            .chain([start..ports, 0..start])
+            .flat_map(move |mut numbers| iter::from_fn(move || self.next_free(&mut numbers, only, pool)))
+    }
+
+    /// Takes from `numbers` up to and including the first that is free.
+    fn next_free(
+        &self,
+        numbers: &mut Range<usize>,
+        only: Option<Quarter>,
+        pool: &Pool,
+    ) -> Option<SocketAddrV4> {
+        let barred = only.map_or(0, |Quarter(quarter)| !(FIRST_QUARTER_BITS << quarter));
+        while let Some(number) = numbers.next() {
             let ahead = (self.taken.get(number / 64).unwrap_or(&0) | barred) >> (number % 64);
-            number = match ahead.trailing_ones() {
+            numbers.start = match ahead.trailing_ones() {
                 0 => match pool.offer(self.slot, number) {
                     Ok(port) => return Some(port),
                     Err(past_retired) => past_retired,

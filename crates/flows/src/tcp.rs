@@ -105,7 +105,7 @@ impl Tracker {
     pub fn track(&mut self, from_client: bool, segment: &Segment) -> Result<Effect, Discard> {
         let from = usize::from(!from_client);
         match self.phase {
-            Phase::Closed => Ok(Effect::Keep),
+            Phase::Closed => self.track_closed(from, segment),
             Phase::SynSent | Phase::SynReceived if from_client && self.is_of_another_connection(segment) => {
                 Err(Discard::NoFlow)
             }
@@ -128,6 +128,24 @@ impl Tracker {
             self.follow(from, segment);
         }
         is_plain
+    }
+
+    /// Whether a segment from the server could be of no earlier connection between the same two ports. A bare SYN
+    /// could, and so could one that passes only as a straggler. The rest is for [`Self::track`] to judge.
+    pub fn is_proof(&self, segment: &Segment) -> bool {
+        match self.phase {
+            _ if segment.opens() => false,
+            Phase::SynSent => true,
+            Phase::Closed if self.acknowledges_latest(CLIENT, segment) => true,
+            _ if self.restarting && segment.flags.any(Flags::SYN | Flags::RST) => true,
+            _ if segment.flags.any(Flags::RST) => self.sequence_is_in_window(SERVER, segment),
+            _ => self.is_in_window(SERVER, segment) || self.answers_again(segment),
+        }
+    }
+
+    /// Whether an ICMP error that quotes this number may be about this connection (RFC 5927).
+    pub fn client_could_have_sent(&self, sequence: u32) -> bool {
+        self.is_near(CLIENT, sequence, 0)
     }
 
     /// Takes in the numbers and the window of a segment that is in the window.
@@ -177,6 +195,23 @@ impl Tracker {
         had_finished && !(overwrites && self.in_flight(from) > 0)
     }
 
+    /// Late segments pass, and renew nothing. If the server never answered, only the client's numbers are known.
+    #[cold]
+    fn track_closed(&mut self, from: usize, segment: &Segment) -> Result<Effect, Discard> {
+        let is_late =
+            if segment.flags.any(Flags::SYN | Flags::RST) && self.acknowledges_latest(CLIENT, segment) {
+                true
+            } else if segment.flags.any(Flags::RST) {
+                self.sequence_is_in_window(from, segment)
+            } else if segment.flags.any(Flags::ACK) && self.is_in_window(from, segment) {
+                self.follow(from, segment);
+                true
+            } else {
+                segment.flags.any(Flags::ACK) && self.judge_straggler(from, segment).is_ok()
+            };
+        if is_late || from == CLIENT { Ok(Effect::Keep) } else { Err(Discard::NoFlow) }
+    }
+
     /// A segment that was overtaken by more than a window is no news, but no fault of its sender's either.
     #[cold]
     fn judge_straggler(&self, from: usize, segment: &Segment) -> Result<Effect, Discard> {
@@ -195,7 +230,8 @@ impl Tracker {
     }
 
     /// Until the server's SYN there is no window to check. A server that still has an old connection
-    /// answers with that one's numbers, and the client's reset to clear it has them too: both must pass.
+    /// answers with that one's numbers. That may have been another client's, so the answer does not pass: it is reset
+    /// here, as the client would have reset it, and the server then takes the client's next SYN.
     #[cold]
     fn track_unanswered(&mut self, from: usize, segment: &Segment) -> Result<Effect, Discard> {
         let answers = from == SERVER && self.acknowledges_more(CLIENT, segment);
@@ -213,6 +249,8 @@ impl Tracker {
             }
             CLIENT if segment.opens() => *self = Self::open(segment),
             SERVER if segment.opens() || answers && segment.flags.any(Flags::SYN) => self.answer(segment),
+            SERVER if answers => return Err(Discard::TcpWindow),
+            SERVER => return Err(Discard::NoFlow),
             _ => return Ok(Effect::Keep),
         }
         Ok(Effect::Renew)
@@ -239,14 +277,12 @@ impl Tracker {
     #[cold]
     fn track_late_syn(&mut self, from: usize, segment: &Segment) -> Result<Effect, Discard> {
         if segment.opens() {
-            self.restarting |= from == CLIENT;
+            let is_copy = self.phase == Phase::SynReceived && segment.end == self.sent[CLIENT];
+            self.restarting |= from == CLIENT && !is_copy;
             return Ok(Effect::Keep);
         }
-        let answers_again = self.phase == Phase::SynReceived
-            && segment.sequence != self.acknowledged[SERVER]
-            && self.acknowledges_latest(CLIENT, segment);
         match from {
-            SERVER if answers_again => self.answer(segment),
+            SERVER if self.answers_again(segment) => self.answer(segment),
             SERVER if self.restarting && !self.is_in_window(SERVER, segment) => {
                 // The new SYN's numbers were not kept: the answer has one, and the scale is at most this.
                 *self = Self::default();
@@ -258,6 +294,14 @@ impl Tracker {
             _ => return self.track_data(from, &Segment { window: 0, ..*segment }),
         }
         Ok(Effect::Renew)
+    }
+
+    /// Whether this is the server's second answer to one SYN, from another number than its first.
+    fn answers_again(&self, segment: &Segment) -> bool {
+        self.phase == Phase::SynReceived
+            && segment.flags.any(Flags::SYN)
+            && segment.sequence != self.acknowledged[SERVER]
+            && self.acknowledges_latest(CLIENT, segment)
     }
 
     fn synchronize(&mut self, end: usize, syn: &Segment) {

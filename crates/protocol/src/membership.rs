@@ -151,7 +151,6 @@ impl Membership {
                     changed.slots.extend(slots)
                 }
                 Change::Configured { .. } | Change::Health { .. } => changed.config = true,
-                Change::Opened { .. } => {}
             }
         }
         (table.version > version).then_some(changed)

@@ -15,7 +15,7 @@ const MAX_COUNT: u32 = u32::MAX - (1 << 20);
 pub fn table(table: &Table) -> bool {
     table.config.validate().is_ok()
         && table.slots.len() == table.config.slots as usize
-        && table.halves.len() == table.slots.len()
+        && table.deaths.len() == table.slots.len()
         && table.version <= MAX_COUNT.into()
 }
 

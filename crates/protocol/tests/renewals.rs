@@ -51,10 +51,10 @@ impl Bench {
     }
 
     /// Whether the request that the worker made in this second is granted.
-    fn ask(&mut self, second: u32, spilling: bool) -> bool {
+    fn ask(&mut self, second: u32) -> bool {
         let (at, worker, mut ask) = (Time::ZERO + SECOND * second, self.worker.into(), Vec::new());
         let asker = (self.ledger.table.version, self.applicant.address);
-        Header::Ask { at, leased: true, spilling }.write_with(&asker, &mut ask);
+        Header::Ask { at, leased: true }.write_with(&asker, &mut ask);
         let out = self.turn(|switch, now| switch.handle_datagram(now, worker, &ask));
         out.datagrams.iter().any(|(to, answer)| {
             to == (worker, asker.1) && Header::read(answer).unwrap().0 == Header::Lease { asked_at: at }
@@ -74,27 +74,16 @@ impl Bench {
 #[test]
 fn a_worker_that_is_too_new_for_the_table_is_renewed_until_the_table_has_its_fence() {
     let mut bench = Bench::new();
-    assert!(bench.ask(1, false));
+    assert!(bench.ask(1));
     assert!(bench.fence().is_none(), "with no age given, the leader waits a whole lease");
-    assert!(!bench.ask(2, false));
+    assert!(!bench.ask(2));
 }
 
 #[test]
 fn such_a_renewal_is_dated_when_the_worker_was_listed() {
     let mut bench = Bench::new();
-    assert!(bench.ask(1, false));
+    assert!(bench.ask(1));
     bench.send_table();
     assert_eq!(bench.fence().unwrap().unrenewed_for, SECOND);
-    assert!(!bench.ask(2, false));
-}
-
-#[test]
-fn a_late_request_does_not_hide_that_such_a_worker_was_spilling() {
-    for spilling in [false, true] {
-        let mut bench = Bench::new();
-        assert!(bench.ask(2, spilling));
-        bench.send_table();
-        assert!(bench.ask(1, false));
-        assert_eq!(bench.fence().unwrap().vouched, !spilling);
-    }
+    assert!(!bench.ask(2));
 }

@@ -63,10 +63,8 @@ pub enum Branch {
     Quarantined,
     DeadFlowReset,
     PortReused,
-    SpilledOnceLogged,
-    /// A slot used its other half on the switches' word.
-    SpilledUnlogged,
-    HeirUsedCleanHalf,
+    /// An heir gave out a port that a dead owner's flow had just had.
+    InheritedPortReused,
 }
 
 impl Branch {

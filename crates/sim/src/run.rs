@@ -25,7 +25,7 @@ const PATIENCE_WHEN_CROWDED: Duration = Duration::from_secs(45);
 
 /// In every seed from this one on, the operator also does the chores of [`upkeep`].
 pub const CHORES_FROM: u64 = 1_000_000_000;
-/// In every seed from this one on, slots have so few ports that they spill. Of those below, one in fifty.
+/// In every seed from this one on, slots have so few ports that they run out. Of those below, one in fifty.
 pub const FEW_PORTS_FROM: u64 = 1_000_000_000_000;
 
 pub struct Run {

@@ -69,8 +69,6 @@ pub enum Defect {
     LoseEgress,
     /// or is sent twice.
     DoubleEgress,
-    /// Requests for a lease never tell the switches that their worker is spilling.
-    HideSpills,
 }
 
 impl Setup {
@@ -184,13 +182,7 @@ fn config(slots: u32, idle: Duration, bundled: bool) -> Config {
         edge: Edge { routes: Side::ALL.map(route).to_vec(), ..Edge::default() },
         public: vec![public_address(0, false)],
         vips: vec![Vip { address: VIP, backends: vec![backend], health_check: false }],
-        timeouts: Timeouts {
-            udp: idle,
-            tcp_transitory: idle,
-            port_hold_down: idle,
-            inherited_ports: idle,
-            ..Timeouts::default()
-        },
+        timeouts: Timeouts { udp: idle, tcp_transitory: idle, port_hold_down: idle, ..Timeouts::default() },
         limits: Limits::default(),
         timing: Timing::default(),
     }

@@ -89,7 +89,6 @@ impl Transcript {
             Record::Inherited { epoch, heir, slots } => {
                 step(format_args!("inherited e{epoch}: {} by {}", Slots(slots), Life(*heir)))
             }
-            Record::Opened { slots } => step(format_args!("opened {} slots", slots.len())),
             Record::Began { goal, .. } => step(format_args!("began {goal:?}")),
             Record::Ended { outcome, reason: None, .. } => step(format_args!("ended {outcome:?}")),
             Record::Ended { outcome, reason: Some(why), .. } => {

@@ -141,13 +141,16 @@ fn one() -> u16 {
     1
 }
 
-/// How long a flow may stay silent, and a port must rest.
+/// How long a flow may stay silent, and a port must rest. An open flow keeps an idle timeout that is lowered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Timeouts {
     /// RFC 4787 REQ-5.
     #[serde(with = "humantime_serde")]
     pub udp: Duration,
+    /// For UDP to ports 53 and 123, if it is shorter than `udp`. RFC 4787 REQ-5a.
+    #[serde(with = "humantime_serde")]
+    pub dns_ntp: Duration,
     /// RFC 5508 REQ-2.
     #[serde(with = "humantime_serde")]
     pub icmp: Duration,
@@ -160,7 +163,7 @@ pub struct Timeouts {
     /// From a flow's last FIN or RST until its port may be reused. RFC 6888 REQ-8.
     #[serde(with = "humantime_serde")]
     pub port_hold_down: Duration,
-    /// How long an heir leaves alone the ports that a dead owner may have been using.
+    /// How long an heir passes only those TCP segments from outside that prove their connection.
     #[serde(with = "humantime_serde")]
     pub inherited_ports: Duration,
 }
@@ -169,11 +172,37 @@ impl Default for Timeouts {
     fn default() -> Self {
         Self {
             udp: Duration::from_secs(120),
+            dns_ntp: Duration::from_secs(5),
             icmp: Duration::from_secs(60),
             tcp_established: Duration::from_mins(124),
             tcp_transitory: Duration::from_mins(4),
             port_hold_down: Duration::from_secs(120),
             inherited_ports: Duration::from_secs(120),
+        }
+    }
+}
+
+impl Timeouts {
+    pub fn connectionless(&self) -> Connectionless {
+        Connectionless { udp: self.udp, dns_ntp: self.dns_ntp.min(self.udp), icmp: self.icmp }
+    }
+}
+
+/// The timeouts of flows that have no handshake. An heir must wait these out, or it would take an old flow for a new one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Connectionless {
+    pub udp: Duration,
+    pub dns_ntp: Duration,
+    pub icmp: Duration,
+}
+
+impl Connectionless {
+    /// The longer of each.
+    pub fn max(self, other: Self) -> Self {
+        Self {
+            udp: self.udp.max(other.udp),
+            dns_ntp: self.dns_ntp.max(other.dns_ntp),
+            icmp: self.icmp.max(other.icmp),
         }
     }
 }

@@ -58,9 +58,8 @@ pub enum Header {
     Forwarded { strain: Strain },
     /// To a switch. `mark` is the highest that has arrived from it.
     Acks { mark: u64 },
-    /// To a switch: a request for a lease, and whether it has one that is being renewed. `spilling` says that
-    /// the worker may use ports that the log does not know of. The version of its table follows, and its address.
-    Ask { at: Time, leased: bool, spilling: bool },
+    /// To a switch: a request for a lease, and whether it has one that is being renewed.
+    Ask { at: Time, leased: bool },
     /// From a switch: the lease that was asked for then.
     Lease { asked_at: Time },
     /// From a life of a switch that the worker has not asked for a lease, and so may not know of.
@@ -160,9 +159,7 @@ impl Header {
             }
             Self::Forwarded { strain } => (2, strain as u8, 0),
             Self::Acks { mark } => (3, 0, mark),
-            Self::Ask { at, leased, spilling } => {
-                (if spilling { 6 } else { 4 }, leased.into(), at.as_nanos())
-            }
+            Self::Ask { at, leased } => (4, leased.into(), at.as_nanos()),
             Self::Lease { asked_at } => (5, 0, asked_at.as_nanos()),
             Self::Greeting => (7, 0, 0),
             Self::Question => (8, 0, 0),
@@ -184,7 +181,7 @@ impl Header {
             1 | 11 => Self::Bundle { mark: value, strain, unanswered: raw.kind == 11 },
             2 => Self::Forwarded { strain },
             3 => Self::Acks { mark: value },
-            4 | 6 => Self::Ask { at: Time::from_nanos(value), leased: flag, spilling: raw.kind == 6 },
+            4 => Self::Ask { at: Time::from_nanos(value), leased: flag },
             5 => Self::Lease { asked_at: Time::from_nanos(value) },
             7 => Self::Greeting,
             8 => Self::Question,

@@ -115,10 +115,6 @@ pub enum Record {
         epoch: Epoch,
         why: Abort,
     },
-    /// These slots may have ports in use outside their home half.
-    Opened {
-        slots: Vec<SlotId>,
-    },
 }
 
 /// What became of a request that had an idempotency key. It has only digests of the two.

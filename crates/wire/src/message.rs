@@ -46,8 +46,6 @@ pub struct Fence {
     pub known_for: Duration,
     /// No life of this switch has renewed the lease for at least this long.
     pub unrenewed_for: Duration,
-    /// Whether the worker has asked here for a lease, and last did so without saying that it was spilling.
-    pub vouched: bool,
 }
 
 /// What a member of the tier tells the coordinators.
@@ -82,8 +80,6 @@ pub enum News {
     },
     Load(Vec<SlotLoad>),
     Move(Epoch, Progress),
-    /// A worker needs the other half of some slot's ports, and its table does not have that slot as open.
-    Spilling,
     /// From a switch: a party's answer to the question that it passed on.
     Word(Owner, Epoch, Progress),
 }

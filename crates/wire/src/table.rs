@@ -6,6 +6,7 @@ use std::net::{SocketAddr, SocketAddrV4};
 
 use serde::{Deserialize, Serialize};
 
+use crate::config::Connectionless;
 use crate::{Config, Epoch, Identity, Incarnation, NodeId, Owner, Peer, SlotId, SwitchId};
 
 /// Counts the changes to a table. Version 0 is no table at all.
@@ -23,8 +24,10 @@ pub struct Table {
     /// The switches and workers that have joined and are not fenced.
     pub members: BTreeMap<NodeId, Member>,
     pub slots: Vec<Placement>,
-    /// One for each slot.
-    pub halves: Vec<Halves>,
+    /// How many owners of each slot have died, modulo 256.
+    pub deaths: Vec<u8>,
+    /// The longest timeouts that have been in force. An open flow may still have them.
+    pub longest: Connectionless,
 }
 
 /// The present life of a switch or a worker.
@@ -80,37 +83,12 @@ pub struct Placement {
     pub lineage: Epoch,
 }
 
-/// Every second one of a slot's ports, so that each public address adds to both halves.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Half {
-    #[default]
-    Even,
-    Odd,
-}
-
-/// Which of a slot's ports may be in use. It is recorded ahead of use, so that an heir need rest no others.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Halves {
-    pub home: Half,
-    /// Whether the other half may be in use too. It stays so for the rest of the lineage.
-    pub open: bool,
-    /// Whether the lineage before was open, so that this one began with no half to trust.
-    pub was_open: bool,
-}
-
-impl Halves {
-    fn of_heir(self) -> Self {
-        let home = if self.home == Half::Even { Half::Odd } else { Half::Even };
-        Self { home, open: false, was_open: self.open }
-    }
-}
-
 /// All that an owner needs in order to start a slot empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Legacy {
     pub slot: SlotId,
     pub epoch: Epoch,
-    pub halves: Halves,
+    pub deaths: u8,
 }
 
 /// What takes a table from one version to the next.
@@ -123,11 +101,10 @@ pub enum Change {
     Configured { config: Box<Config> },
     Health { down: BTreeSet<SocketAddrV4> },
     Forgot { switch: SwitchId },
-    Opened { slots: Vec<SlotId> },
 }
 
 impl Table {
-    /// The epoch under which every slot gets its first owner. No flow came before, so nothing rests.
+    /// The epoch under which every slot gets its first owner. No flow came before, so nothing is in quarantine.
     pub const FIRST_EPOCH: Epoch = Epoch(1);
 
     pub fn new(tier: u64, config: Config) -> Self {
@@ -135,11 +112,12 @@ impl Table {
         Self {
             identity: Identity::at_founding(tier),
             version: 1,
+            longest: config.timeouts.connectionless(),
             config,
             configured: 0,
             down: BTreeSet::new(),
             members: BTreeMap::new(),
-            halves: vec![Halves::default(); slots.len()],
+            deaths: vec![0; slots.len()],
             slots,
         }
     }
@@ -159,14 +137,12 @@ impl Table {
             Change::Inherited { ref slots, owner, epoch } => {
                 update(&mut self.slots, slots, |_| Placement { owner, epoch, lineage: epoch });
                 if epoch != Self::FIRST_EPOCH {
-                    update(&mut self.halves, slots, Halves::of_heir);
+                    update(&mut self.deaths, slots, |deaths| deaths.wrapping_add(1));
                 }
-            }
-            Change::Opened { ref slots } => {
-                update(&mut self.halves, slots, |old| Halves { open: true, ..old })
             }
             Change::Configured { ref config } => {
                 (self.config, self.configured) = (Config::clone(config), self.version);
+                self.longest = self.longest.max(config.timeouts.connectionless());
                 self.down = config.checked_backends().filter(|backend| self.down.contains(backend)).collect();
             }
             Change::Health { ref down } => self.down.clone_from(down),
@@ -206,7 +182,7 @@ impl Table {
     /// Unless the slot is another's, or came to this owner by a move.
     pub fn legacy(&self, slot: SlotId, heir: Owner) -> Option<Legacy> {
         let Placement { owner, epoch, lineage } = self.slots[slot.index()];
-        (owner == heir && epoch == lineage).then(|| Legacy { slot, epoch, halves: self.halves[slot.index()] })
+        (owner == heir && epoch == lineage).then(|| Legacy { slot, epoch, deaths: self.deaths[slot.index()] })
     }
 
     pub fn placements(&self) -> impl Iterator<Item = (SlotId, &Placement)> {

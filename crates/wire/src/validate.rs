@@ -153,6 +153,7 @@ impl Timeouts {
     pub fn validate(&self) -> Checked {
         let (shortest, longest) = (Duration::from_millis(100), Duration::from_hours(7 * 24));
         within("udp", self.udp, shortest..=longest)?;
+        within("dns_ntp", self.dns_ntp, shortest..=longest)?;
         within("icmp", self.icmp, shortest..=longest)?;
         within("tcp_established", self.tcp_established, shortest..=longest)?;
         within("tcp_transitory", self.tcp_transitory, shortest..=longest)?;

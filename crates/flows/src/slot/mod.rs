@@ -1,18 +1,17 @@
 //! A slot, and the path of a packet that belongs to one of its flows.
 
-mod halves;
 mod open;
 mod patch;
+mod quarantine;
 mod shortcut;
 mod walk;
 
+use ferry_wire::config::Connectionless;
 use ferry_wire::packet::{Protocol, ipv4};
-use ferry_wire::table::{Half, Halves};
 use ferry_wire::{SlotId, Time};
 
-use self::halves::Reach;
-use self::open::Quarantine;
 pub use self::patch::{FORMATS, PatchError};
+use self::quarantine::Quarantine;
 pub use self::shortcut::Guess;
 use crate::clock::{Clock, Deadline};
 use crate::policy::Waits;
@@ -21,7 +20,7 @@ use crate::ports::Ports;
 use crate::record::{Flow, Record, Way};
 use crate::table::{Counts, Place, Table};
 use crate::tcp::{Effect, Segment};
-use crate::{Context, Discard, Lookup, Policy, Verdict, rewrite};
+use crate::{Context, Discard, Lookup, Policy, Verdict, lookup, rewrite};
 
 /// A slot may keep this many closed flows without their counting as flows,
 const CLOSED_ALLOWANCE: u32 = 4096;
@@ -33,8 +32,13 @@ const CLOSED_ALLOWANCE_PER_OPEN: u32 = 8;
 pub enum Start {
     /// Nothing: the tier is new, or patches are about to fill the slot.
     Fresh,
-    /// An owner that died, with flows that nobody knows, and ports that are known only so far.
-    Inherited(Halves),
+    /// An owner that died, with flows that nobody knows.
+    Inherited {
+        /// How many owners of the slot have died, modulo 256.
+        deaths: u8,
+        /// The longest timeouts that those flows may have had.
+        longest: Connectionless,
+    },
 }
 
 /// A fixed share of the flow space, with all that its flows need.
@@ -46,15 +50,14 @@ pub struct Slot {
     id: SlotId,
     ports: Ports,
     quarantine: Quarantine,
-    home: Half,
-    reach: Reach,
+    deaths: u8,
 }
 
 impl Slot {
     pub fn new(id: SlotId, start: Start, policy: &Policy, now: Time) -> Self {
-        let (quarantine, home) = match start {
-            Start::Fresh => (Quarantine::default(), Half::default()),
-            Start::Inherited(halves) => (Quarantine::of_heir(halves, &policy.waits), halves.home),
+        let (quarantine, deaths) = match start {
+            Start::Fresh => (Quarantine::default(), 0),
+            Start::Inherited { deaths, longest } => (Quarantine::of_heir(longest, &policy.waits), deaths),
         };
         Self {
             clock: Clock::set(0, now),
@@ -62,8 +65,7 @@ impl Slot {
             id,
             ports: Ports::new(id),
             quarantine,
-            home,
-            reach: Reach::Home,
+            deaths,
         }
     }
 
@@ -105,6 +107,9 @@ impl Slot {
             found => self.place_stranger(found, lookup, payload, now_ns, cx)?,
         };
         let to = self.table.get(place).flow.leaving(way);
+        if way == Way::ToPublic && protocol == Protocol::Tcp {
+            self.check_connection(place, lookup, payload, now_ns)?;
+        }
         if lookup.is_error {
             // Anyone on the path can send one, so it neither renews a flow nor ends it (RFC 5508 REQ-6).
             rewrite::error(ip, payload, protocol, lookup.key.tuple, to)?;
@@ -114,6 +119,23 @@ impl Slot {
             rewrite::packet(ip, payload, protocol, to)?;
         }
         Ok(way)
+    }
+
+    /// An earlier connection may have had this port towards this remote end, and another client.
+    fn check_connection(
+        &self,
+        place: Place,
+        lookup: &Lookup,
+        payload: &[u8],
+        now_ns: u64,
+    ) -> Result<(), Discard> {
+        let tcp = &self.table.get(place).tcp;
+        let is_its_own = if lookup.is_error {
+            tcp.client_could_have_sent(lookup::quoted_sequence(payload)?)
+        } else {
+            !self.quarantine.wants_proof(now_ns) || tcp.is_proof(&Segment::read(payload)?)
+        };
+        is_its_own.then_some(()).ok_or(Discard::TcpWindow)
     }
 
     #[inline]

@@ -3,48 +3,14 @@
 use std::net::SocketAddrV4;
 
 use ferry_wire::packet::Protocol;
-use ferry_wire::table::Halves;
-use serde::{Deserialize, Serialize};
 
-use super::Slot;
+use super::{Slot, end_flow};
 use crate::clock::Deadline;
-use crate::policy::Waits;
+use crate::ports::Quarter;
 use crate::record::{Flow, Key, Record, Way};
 use crate::table::Place;
 use crate::tcp::{Segment, Tracker};
 use crate::{Context, Discard, Lookup, Policy, balance};
-
-/// Until when an heir must allow for flows that it knows nothing of.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Quarantine {
-    /// UDP and echoes have no SYN, so an old flow would pass for a new one, and be remapped.
-    udp: Deadline,
-    echo: Deadline,
-    pub(super) home_ports: Deadline,
-    pub(super) other_ports: Deadline,
-}
-
-impl Quarantine {
-    /// For a slot whose clock starts now.
-    pub fn of_heir(halves: Halves, waits: &Waits) -> Self {
-        let [udp, echo, other_ports] = [waits.udp_ns, waits.echo_ns, waits.inherited_ports_ns]
-            .map(|wait_ns| Deadline::after(0, wait_ns));
-        Self {
-            udp,
-            echo,
-            home_ports: if halves.was_open { other_ports } else { Deadline::default() },
-            other_ports,
-        }
-    }
-
-    fn bars(&self, protocol: Protocol, now_ns: u64) -> bool {
-        match protocol {
-            Protocol::Tcp => false,
-            Protocol::Udp => !self.udp.has_passed(now_ns),
-            Protocol::Icmp => !self.echo.has_passed(now_ns),
-        }
-    }
-}
 
 impl Slot {
     /// Finds or makes a record for a packet whose key `found` none, or one that is closed or due.
@@ -108,7 +74,7 @@ impl Slot {
             _ if key.way == Way::ToVip => self.choose_backend(key, closed, now_ns, &cx.policy)?,
             // The port rests so that no stranger gets the old flow's packets. These are the same two ends.
             Some(port) if !cx.policy.pool.is_retired(port) => port,
-            _ => self.choose_port(now_ns, cx)?,
+            _ => self.choose_port(key, now_ns, cx)?,
         };
         let flow = Flow::new(key.kind, key.tuple, mapping);
         for key in [flow.client_key(), flow.server_key()] {
@@ -119,6 +85,26 @@ impl Slot {
         let deadline = Deadline::after(now_ns, cx.policy.waits.lifetime_ns(key.kind.protocol(), tcp.phase()));
         cx.note_port(self.id, &flow, true);
         Ok(self.insert(Record { flow, deadline, tcp }, &cx.policy.pool))
+    }
+
+    fn choose_port(&mut self, key: &Key, now_ns: u64, cx: &mut Context) -> Result<SocketAddrV4, Discard> {
+        let port = self.unused_port(key, cx).or_else(|| {
+            self.table.expire_all(now_ns, |flow| end_flow(self.id, &mut self.ports, &flow, cx));
+            self.unused_port(key, cx)
+        });
+        port.ok_or(Discard::PortsFull)
+    }
+
+    fn unused_port(&mut self, key: &Key, cx: &mut Context) -> Option<SocketAddrV4> {
+        let Context { policy: Policy { pool, hasher, .. }, random, .. } = cx;
+        let quarter = Quarter::preferred(hasher.remote(self.id, key.tuple.destination), self.deaths);
+        loop {
+            let port = self.ports.choose(quarter, pool, random, |_| true)?;
+            if self.table.find_port(port).is_none() {
+                return Some(port);
+            }
+            self.ports.take(port, pool);
+        }
     }
 
     /// A backend sees the client's address and port, and not the VIP. If those already reach it through

@@ -5,12 +5,12 @@ use std::net::SocketAddrV4;
 
 use ferry_wire::config::FIRST_PORT;
 use ferry_wire::packet::Protocol;
-use ferry_wire::table::{Formats, Half};
+use ferry_wire::table::Formats;
 use ferry_wire::{SlotId, Time};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-use super::{Quarantine, Reach, Slot, free_port};
+use super::{Quarantine, Slot, free_port};
 use crate::Policy;
 use crate::clock::{Clock, Deadline};
 use crate::record::{Flow, Record};
@@ -27,8 +27,7 @@ struct Patch {
     slot: SlotId,
     clock_ns: u64,
     quarantine: Quarantine,
-    home: Half,
-    reach: Reach,
+    deaths: u8,
     /// How large an index the whole slot needs.
     entries: u32,
     removed: Vec<Flow>,
@@ -74,9 +73,9 @@ impl Slot {
         let (removed, records) = self.table.take_changes(max_records);
         out.reserve(size_of::<Patch>() + (removed.len() + records.len()) * size_of::<Record>());
         let (clock_ns, entries) = (self.clock.read_ns(now), self.table.entries());
-        let Self { id: slot, quarantine, home, reach, .. } = *self;
+        let Self { id: slot, quarantine, deaths, .. } = *self;
         out.push(VERSION);
-        append(&Patch { slot, clock_ns, quarantine, home, reach, entries, removed, records }, out);
+        append(&Patch { slot, clock_ns, quarantine, deaths, entries, removed, records }, out);
     }
 
     /// Applies the next patch to a slot that began [fresh](super::Start::Fresh) and has not served.
@@ -87,7 +86,7 @@ impl Slot {
             return Err(PatchError::WrongSlot(patch.slot));
         }
         self.clock = Clock::set(patch.clock_ns, now);
-        (self.quarantine, self.home, self.reach) = (patch.quarantine, patch.home, patch.reach);
+        (self.quarantine, self.deaths) = (patch.quarantine, patch.deaths);
         self.table.reserve(patch.entries);
         for flow in &patch.removed {
             if let Some(place) = self.table.find(&flow.client_key()) {
@@ -136,7 +135,7 @@ impl Slot {
     /// It reads every record.
     pub fn digest(&self) -> u64 {
         let mut buffer = Vec::new();
-        let header = digest_of(&(self.id, self.quarantine, self.home), &mut buffer);
+        let header = digest_of(&(self.id, self.quarantine, self.deaths), &mut buffer);
         self.table.records().fold(header, |sum, record| sum.wrapping_add(digest_of(record, &mut buffer)))
     }
 }

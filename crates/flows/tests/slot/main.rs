@@ -2,6 +2,7 @@
 
 mod balancing;
 mod discards;
+mod heirs;
 mod icmp;
 mod moving;
 mod nat;

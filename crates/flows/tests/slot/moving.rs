@@ -36,7 +36,7 @@ fn moved(mut from: Tier, config: &Config, transit: Duration) -> Tier {
 #[test]
 fn a_lifetime_is_never_shortened_and_a_quarantine_moves_along() {
     let config = config(4);
-    let mut tier = Tier::starting(AFTER_OPEN, &config);
+    let mut tier = Tier::heir(&config);
     tier.balances(&tcp(CLIENT, VIP, SYN, 0, 0));
     tier.wait(config.timeouts.udp - MILLISECOND);
     let mut tier = moved(tier, &config, HOLD_DOWN);
@@ -204,7 +204,7 @@ proptest! {
 
     #[test]
     fn a_finished_copy_behaves_as_the_original(
-        start in prop::sample::select(vec![Start::Fresh, AFTER_OPEN, AFTER_CLOSED]),
+        start in prop::sample::select(vec![Start::Fresh, after_deaths(1, &narrow_config())]),
         (before, during, after) in (any_steps(), any_steps(), any_steps()),
     ) {
         let (mut original, mut copy) = (Node::new(start, Time::ZERO), Node::new(Start::Fresh, Time::ZERO));

@@ -251,7 +251,7 @@ fn a_new_syn_reopens_a_closed_flow_if_there_is_room() {
     assert_eq!(c.client(SYN, FAR, 0, 0), Err(Discard::TableFull));
     c.tier.cx.room = true;
     assert_eq!(c.client(SYN, FAR, 0, 0), PASSES);
-    assert_eq!([c.server(ACK, 1, 1, 0), c.client(RST, 1, 0, 0)], [PASSES; 2], "the server had not heard");
+    assert_eq!(c.server(ACK, 1, 1, 0), Err(Discard::NoFlow), "the server had not heard, and is reset");
     assert_eq!([c.server(SYN_ACK, FAR, FAR + 1, 0), c.client(ACK, FAR + 1, FAR + 1, 9)], [PASSES; 2]);
     c.lasts(Timeouts::default().tcp_established);
 }
@@ -273,7 +273,7 @@ fn a_late_copy_of_its_syn_does_not_carry_a_dead_owners_connection_to_a_new_mappi
     for answer in [None, Some(FAR), Some(5000), Some(1 << 20)] {
         let mut c = Connection::established();
         let old_mapping = c.mapping;
-        c.tier = Tier::starting(AFTER_CLOSED, &config(1));
+        c.tier = Tier::heir(&config(1));
         c.mapping = c.tier.maps(&tcp(TENANT, SERVER, SYN, CLIENT_FIRST, 0));
         assert_ne!(c.mapping, old_mapping);
         if let Some(first) = answer {

@@ -8,7 +8,6 @@ use ferry_flows::{Context, Discard, Policy, Slot, Start, Verdict};
 use ferry_wire::config::{Backend, PublicAddress, Timeouts, Vip};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::tcp::Flags;
-use ferry_wire::table::{Half, Halves};
 use ferry_wire::{Config, Side, SlotId, Time};
 
 pub const TENANT: SocketAddrV4 = end([10, 0, 0, 1], 40_000);
@@ -17,10 +16,6 @@ pub const CLIENT: SocketAddrV4 = end([198, 51, 100, 2], 50_000);
 pub const VIP: SocketAddrV4 = end([192, 0, 2, 1], 80);
 pub const OTHER_VIP: SocketAddrV4 = end([192, 0, 2, 2], 80);
 pub const BACKEND: SocketAddrV4 = backend(1, 1).address;
-
-/// After an owner that may have used any port.
-pub const AFTER_OPEN: Start = Start::Inherited(Halves { home: Half::Odd, open: false, was_open: true });
-pub const AFTER_CLOSED: Start = Start::Inherited(Halves { home: Half::Odd, open: false, was_open: false });
 
 pub const HOLD_DOWN: Duration = Duration::from_secs(1);
 pub const MILLISECOND: Duration = Duration::from_millis(1);
@@ -65,6 +60,11 @@ pub fn config(slots: u32) -> Config {
         limits: Default::default(),
         timing: Default::default(),
     }
+}
+
+/// After this many owners, none of which had longer timeouts than these.
+pub fn after_deaths(deaths: u8, config: &Config) -> Start {
+    Start::Inherited { deaths, longest: config.timeouts.connectionless() }
 }
 
 pub fn packet(
@@ -163,12 +163,14 @@ impl Tier {
         Self::starting(Start::Fresh, config)
     }
 
+    pub fn heir(config: &Config) -> Self {
+        Self::starting(after_deaths(1, config), config)
+    }
+
     pub fn starting(start: Start, config: &Config) -> Self {
         let policy = Policy::new(config);
         let slots = (0..config.slots).map(|id| Slot::new(SlotId(id), start, &policy, Time::ZERO)).collect();
-        let mut cx = Context::new(policy, [7; 32]);
-        cx.may_spill = true;
-        Self { cx, slots }
+        Self { cx: Context::new(policy, [7; 32]), slots }
     }
 
     pub fn configure(&mut self, config: &Config) {

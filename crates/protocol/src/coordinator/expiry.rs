@@ -110,7 +110,7 @@ mod tests {
         ledger.restore(Duration::ZERO, 0).unwrap();
 
         let hour = Duration::from_hours(1);
-        let fence = Fence { owner, known_for: hour, unrenewed_for: hour, vouched: true };
+        let fence = Fence { owner, known_for: hour, unrenewed_for: hour };
         let (mut expiry, now) = (Expiry::default(), Time::ZERO + hour);
         expiry.follow(now, &ledger);
         expiry.count_switch(now, NodeId::Switch(SwitchId(0)), Some(ledger.table.version), &[fence], &ledger);

@@ -114,7 +114,7 @@ mod tests {
     fn one_answer_does_for_every_complaint_that_was_on_its_way() {
         let mut ledger = Ledger::new(1, ConfigFile::default().resolve([1, 2]).unwrap());
         let version = ledger.table.version;
-        (0..3).for_each(|_| ledger.apply(&Record::Opened { slots: Vec::new() }, 0));
+        (0..3).for_each(|_| ledger.apply(&Record::Health { down: Default::default() }, 0));
         let mut feed = Feed::default();
         let answers = [1, 2, 3].map(|lost| {
             feed.catch_up(Time::ZERO, NodeId::Switch(SwitchId(0)), version, version + lost, &ledger);

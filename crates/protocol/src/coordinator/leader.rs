@@ -3,7 +3,7 @@
 //! It has one write out at a time, and decides the next from the ledger once that is in. Whatever
 //! happened meanwhile shares the commit, and nothing is ever decided on a guess about the log.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use ferry_wire::api::{Request, Response};
 use ferry_wire::event::Event;
@@ -19,7 +19,7 @@ use super::fleet::Fleet;
 use super::health::Health;
 use super::ledger::Ledger;
 use super::watch::Watch;
-use super::{halves, receipts, requests, rollout};
+use super::{receipts, requests, rollout};
 use crate::moves::Overseer;
 
 const MAX_WAITING_REQUESTS: usize = 256;
@@ -37,7 +37,6 @@ pub struct Leader {
     joins: BTreeMap<NodeId, (Applicant, Option<Incarnation>)>,
     /// Requests for leases. Each is answered after a write that began after it came.
     asks: BTreeMap<Owner, Time>,
-    spilling: BTreeSet<Owner>,
     /// API requests. Each is looked at after a write that began after it came: until then another may be
     /// leading, and even a refusal could be out of date.
     requests: Vec<(u64, Request)>,
@@ -117,7 +116,6 @@ impl Leader {
                 let delay = self.departures.handle_leaving(worker, silent, ledger);
                 self.feed.orders.push((from.node, Order::Stay(delay)));
             }
-            (News::Spilling, Some(worker)) if ledger.is_member(worker) => _ = self.spilling.insert(worker),
             (&News::Move(epoch, progress), Some(worker)) | (&News::Word(worker, epoch, progress), None) => {
                 self.overseer.handle_progress(now, (worker, epoch, progress), ledger, office.events);
             }
@@ -175,8 +173,6 @@ impl Leader {
             }
         }
         self.departures.decide(office, &mut records);
-
-        halves::open(std::mem::take(&mut self.spilling), ledger, office.watch, &mut records);
 
         for (node, (applicant, replaces)) in
             std::iter::from_fn(|| self.joins.pop_first()).take(JOINS_PER_WRITE)

@@ -172,7 +172,6 @@ impl Ledger {
                 self.next_epoch = self.next_epoch.max(Epoch(epoch.0 + 1));
                 self.place(slots, heir, Change::Inherited { slots: slots.clone(), owner: heir, epoch });
             }
-            Record::Opened { ref slots } => self.change(Change::Opened { slots: slots.clone() }),
             Record::Began { ref goal, instances, ref key } => {
                 self.begin(goal, instances, key.clone(), unix_us)
             }

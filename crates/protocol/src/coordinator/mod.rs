@@ -5,7 +5,6 @@ mod departures;
 mod expiry;
 mod feed;
 mod fleet;
-mod halves;
 mod health;
 mod leader;
 pub(crate) mod ledger;

@@ -17,7 +17,7 @@ const SKIP_PER_S: u32 = 32;
 impl Ledger {
     /// Skips every epoch, incarnation and version that the lost log can have handed out in `age`, and
     /// fences every worker. Nodes that still run then find a later table that does not list them, and no
-    /// seal key comes twice. Heirs wait out the leases and rest the ports, as after any death.
+    /// seal key comes twice. Heirs wait out the leases and the quarantine, as after any death.
     ///
     /// Returns how far it skipped, or None if the numbers would run out.
     pub fn restore(&mut self, age: Duration, unix_us: u64) -> Option<u32> {
@@ -38,10 +38,8 @@ impl Ledger {
         // The lost log may have dealt them out, so they must be inherited: from a life that is over.
         if self.holdings.contains_key(&Owner::NOBODY) {
             let heir = Owner { incarnation: Incarnation(1), ..Owner::NOBODY };
-            records.push(Record::Inherited { epoch: Table::FIRST_EPOCH, heir, slots: slots.clone() });
+            records.push(Record::Inherited { epoch: Table::FIRST_EPOCH, heir, slots });
         }
-        // The lost log may have opened any slot, or given it another home.
-        records.push(Record::Opened { slots });
         records.iter().for_each(|record| self.apply(record, unix_us));
 
         self.table.version += u64::from(skip);

@@ -11,7 +11,6 @@ use ferry_wire::table::{Member, Version};
 use ferry_wire::{Incarnation, NodeId, Owner, Peer, SlotId, SwitchId, Time};
 
 use super::expiry::Expiry;
-use super::halves::Rests;
 use super::ledger::Ledger;
 use super::paths::Paths;
 use crate::pace::{Pace, majority};
@@ -25,7 +24,6 @@ pub struct Watch {
     /// Workers that most switches have not heard from, and since when they have been saying so.
     suspects: BTreeMap<Owner, Time>,
     pub expiry: Expiry,
-    pub rests: Rests,
     pub paths: Paths,
     looked_at: Time,
     /// Whether enough switches are heard to fence a worker.
@@ -74,8 +72,7 @@ impl Watch {
                     }
                 }
             }
-            News::Behind { .. } | News::Leaving { .. } | News::Move(..) | News::Word(..) | News::Spilling => {
-            }
+            News::Behind { .. } | News::Leaving { .. } | News::Move(..) | News::Word(..) => {}
         }
     }
 
@@ -176,7 +173,6 @@ impl Watch {
         self.paths.expire(now, &pace);
         self.suspect(now, ledger, &pace);
         self.count_fences(now, ledger);
-        self.rests.poll(now, ledger);
         now + LOOK_EVERY
     }
 
@@ -197,13 +193,6 @@ impl Watch {
             let fences = self.contacts.get(&node).map_or(&[][..], |contact| &contact.fences);
             self.expiry.count_switch(now, node, version, fences, ledger);
         }
-    }
-
-    /// Whether no majority of the switches can have let this fenced worker spill beyond what the log has.
-    pub fn is_vouched_for(&self, owner: Owner, ledger: &Ledger) -> bool {
-        let contacts = switches(ledger).filter_map(|node| self.contacts.get(&node));
-        let vouches = |fence: &Fence| fence.owner == owner && fence.vouched;
-        contacts.filter(|contact| contact.fences.iter().any(vouches)).count() >= blocking(ledger)
     }
 
     /// The fences and expiries that are due.

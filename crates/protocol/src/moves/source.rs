@@ -311,10 +311,6 @@ impl Sending {
     }
 
     fn catch_up_or_hand_over(&mut self, party: &mut Party) {
-        // The log is about to open them. If it does not, the leader will ask, and so abort the move.
-        if self.owned(party).any(|owned| owned.flows.is_spilling()) {
-            return;
-        }
         let changed_records: usize = self.owned(party).map(|owned| owned.flows.unexported()).sum();
         if self.catch_ups < MAX_CATCH_UPS && changed_records > HAND_OVER_RECORDS {
             self.catch_ups += 1;

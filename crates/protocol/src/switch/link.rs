@@ -49,8 +49,8 @@ pub struct Link {
     pub slots: u32,
     /// When the owner last showed that it holds a lease.
     pub heard_at: Time,
-    /// The time of the owner's latest request for a lease, and whether it was spilling.
-    pub last_ask: Option<(Time, bool)>,
+    /// Whether the owner has asked here for a lease.
+    pub has_asked: bool,
     /// When the owner's lease was last renewed. At first it is the link's own start, since the switch, or an
     /// earlier life of it, may have renewed until then.
     pub renewed_at: Time,
@@ -105,7 +105,7 @@ impl Link {
             address: None,
             slots: 0,
             heard_at: now,
-            last_ask: None,
+            has_asked: false,
             renewed_at: now,
             fenced_at: None,
             first,
@@ -134,7 +134,6 @@ impl Link {
             owner: self.owner,
             known_for: now - self.fenced_at?,
             unrenewed_for: now - self.renewed_at,
-            vouched: matches!(self.last_ask, Some((_, false))),
         })
     }
 

@@ -53,8 +53,6 @@ struct Life {
     busy: BTreeSet<u16>,
     /// For each heir, the version in which this switch last saw it inherit.
     heirs: BTreeMap<Owner, Version>,
-    /// The newest life that has said "spilling" while it was too new for the table, and so had no link.
-    spilled_unlisted: Incarnation,
     /// What goes to workers besides bundles.
     notes: Datagrams<(Peer, SocketAddr)>,
     fabric: Fabric,
@@ -184,7 +182,6 @@ impl Life {
             link_of: BTreeMap::new(),
             busy: BTreeSet::new(),
             heirs: BTreeMap::new(),
-            spilled_unlisted: Incarnation(0),
             notes: Datagrams::default(),
             fabric: Fabric::default(),
             stalled: BTreeSet::new(),
@@ -218,7 +215,7 @@ impl Life {
                     self.links[link].handle_mark(now, mark, &self.pace);
                 }
             }
-            Header::Ask { at, leased, spilling } => {
+            Header::Ask { at, leased } => {
                 let (version, address) = read_value(body)?;
                 if membership.table().has_fenced(from) {
                     return Ok(());
@@ -226,9 +223,7 @@ impl Life {
                 if let Some(link) = own_link.map(|link| &mut self.links[link]) {
                     link.heard_at = if leased { now } else { link.heard_at };
                     link.renewed_at = now;
-                    link.last_ask = link.last_ask.max(Some((at, spilling)));
-                } else if spilling {
-                    self.spilled_unlisted = self.spilled_unlisted.max(from.incarnation);
+                    link.has_asked = true;
                 }
                 self.notes.push((from.into(), address), |out| Header::Lease { asked_at: at }.write(out));
                 self.tell_heir((from, address), version, membership.table());

@@ -79,9 +79,7 @@ impl Life {
                 Origin { switch: self.id, incarnation: self.incarnation, link: index as u16, bundle: 0 };
             self.links.push(Link::new(owner, first, now));
         }
-        // If this life may have said "spilling" already, no request may pass for a later one than that.
-        self.links[index].last_ask =
-            (owner.incarnation <= self.spilled_unlisted).then_some((Time::NEVER, true));
+        self.links[index].has_asked = false;
         self.link_of.insert(owner, index as u16);
         index as u16
     }

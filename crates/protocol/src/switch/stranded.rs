@@ -26,7 +26,7 @@ impl Life {
 
     /// A worker that joined before this life did may not know of it, and so not ask it for a lease.
     pub(super) fn greet(&mut self) {
-        let stranger = |link: &&Link| link.last_ask.is_none() && link.owner.incarnation < self.incarnation;
+        let stranger = |link: &&Link| !link.has_asked && link.owner.incarnation < self.incarnation;
         for link in self.links.iter().filter(stranger) {
             if let Some(address) = link.address {
                 self.notes.push((link.owner.into(), address), |out| Header::Greeting.write(out));
@@ -35,7 +35,7 @@ impl Life {
     }
 
     /// Tells a worker with this version of the table what it may have inherited since. One that has missed
-    /// a configuration is not told: it might rest the slots for less time than their flows can live.
+    /// a configuration is not told: its quarantine might be shorter than their flows can live.
     pub(super) fn tell_heir(&mut self, (heir, address): (Owner, SocketAddr), has: Version, table: &Table) {
         if self.heirs.get(&heir).is_some_and(|&inherited| (table.configured..inherited).contains(&has)) {
             let legacies: Vec<_> =

@@ -45,10 +45,15 @@ impl Life<'_> {
     pub fn inherit(&mut self, mut legacies: Vec<Legacy>) {
         let State { me, slots, cx, .. } = &mut *self.state;
         let switches = self.membership.table().config.switches.into();
-        legacies.retain(|&Legacy { slot, epoch, halves }| {
+        let longest = self.membership.table().longest;
+        legacies.retain(|&Legacy { slot, epoch, deaths }| {
             let is_news = slots.placement(slot).is_some_and(|known| known.epoch < epoch);
             if is_news {
-                let start = if epoch == Table::FIRST_EPOCH { Start::Fresh } else { Start::Inherited(halves) };
+                let start = if epoch == Table::FIRST_EPOCH {
+                    Start::Fresh
+                } else {
+                    Start::Inherited { deaths, longest }
+                };
                 let placement = Placement { owner: *me, epoch, lineage: epoch };
                 let flows = Slot::new(slot, start, &cx.policy, self.now);
                 slots.take(self.now, slot, placement, flows, vec![Cursor::default(); switches]);
@@ -60,21 +65,5 @@ impl Life<'_> {
             self.membership
                 .note(self.now, Event::Serving { epoch: heritage[0].epoch, slots, inherited: true });
         }
-    }
-
-    /// A slot is spilling until the table has it as open. Meanwhile the switches can stand in for the log.
-    pub fn follow_spills(&mut self) {
-        let (State { cx, slots, lease, pace, .. }, table) = (&mut *self.state, self.membership.table());
-        cx.spilling.retain(|&slot| {
-            // A slot that has just moved here can be of a later lineage than the table knows.
-            let current =
-                slots.placement(slot).is_some_and(|own| own.lineage == table.slots[slot.index()].lineage);
-            let Some(owned) = slots.get_mut(slot) else { return false };
-            if current && table.halves[slot.index()].open {
-                owned.flows.open_halves();
-            }
-            owned.flows.is_spilling()
-        });
-        cx.may_spill = lease.set_spilling(self.now, !cx.spilling.is_empty(), pace);
     }
 }

@@ -28,10 +28,6 @@ pub struct Lease {
     next_switch: u16,
     ask_switches_at: Time,
     ask_leader_at: Time,
-    /// Every request after this has said that the worker is spilling.
-    spilling_since: Option<Time>,
-    /// Whether the next step is to ask every switch.
-    urgent: bool,
     /// The switches to ask next, in their turn or out of it.
     due: BTreeSet<SwitchId>,
     /// Of each switch, the latest life that has sent a greeting.
@@ -49,8 +45,6 @@ impl Lease {
             next_switch: 0,
             ask_switches_at: Time::ZERO,
             ask_leader_at: Time::ZERO,
-            spilling_since: None,
-            urgent: false,
             due: BTreeSet::new(),
             greeted_by: vec![Incarnation(0); switches.into()],
         }
@@ -58,11 +52,6 @@ impl Lease {
 
     pub fn holds(&self, now: Time) -> bool {
         now < self.until
-    }
-
-    /// Whether the renewals of a majority of the switches last beyond this time.
-    fn is_backed(&self, at: Time) -> bool {
-        self.by_switch.iter().filter(|&&until| until > at).count() >= majority(self.by_switch.len() as u16)
     }
 
     /// The switches whose last renewal has run out.
@@ -92,18 +81,6 @@ impl Lease {
         }
     }
 
-    /// Sets what requests say from now on. Returns whether a majority of the switches has answered one
-    /// that said "spilling", after which no heir of this worker will trust what the log has.
-    pub fn set_spilling(&mut self, now: Time, spilling: bool, pace: &Pace) -> bool {
-        if spilling && self.spilling_since.is_none() {
-            // Not at this very reading of the clock, which an earlier request may have had too.
-            let soon = now + Duration::from_nanos(1);
-            (self.ask_leader_at, self.ask_switches_at, self.urgent) = (now, soon, true);
-        }
-        self.spilling_since = spilling.then(|| self.spilling_since.unwrap_or(now));
-        self.spilling_since.is_some_and(|since| self.is_backed(since + pace.lease))
-    }
-
     pub fn poll(
         &mut self,
         now: Time,
@@ -118,7 +95,6 @@ impl Lease {
         // A worker that can send and not receive says so a round after its last renewal, not a whole lease.
         let leased =
             self.holds(now) && self.by_any - now > pace.lease - pace.lease_round() - pace.report() / 2;
-        let spilling = self.spilling_since.is_some();
         if now >= self.ask_leader_at {
             self.ask_leader_at = now + pace.report();
             membership.tell_coordinators(News::Worker {
@@ -126,15 +102,12 @@ impl Lease {
                 asked_at: now,
                 leased,
             });
-            if spilling {
-                membership.tell_coordinators(News::Spilling);
-            }
         }
         if now >= self.ask_switches_at {
             let switches = self.by_switch.len() as u16;
             let step = switches.div_ceil(STEPS_PER_ROUND);
             self.ask_switches_at = now + pace.lease_round() * step.into() / switches.into();
-            for _ in 0..if std::mem::take(&mut self.urgent) { switches } else { step } {
+            for _ in 0..step {
                 self.due.insert(SwitchId(self.next_switch));
                 self.next_switch = (self.next_switch + 1) % switches;
             }
@@ -143,7 +116,7 @@ impl Lease {
             let life = Peer { node: NodeId::Switch(switch), incarnation: self.greeted_by[switch.index()] };
             if let Some(to) = membership.path_to(life) {
                 let asker = (membership.version(), membership.address());
-                out.push(to, |out| Header::Ask { at: now, leased, spilling }.write_with(&asker, out));
+                out.push(to, |out| Header::Ask { at: now, leased }.write_with(&asker, out));
             }
         }
         self.ask_leader_at.min(self.ask_switches_at)

@@ -295,7 +295,6 @@ impl Life<'_> {
 
     fn poll(&mut self, out: &mut Outbox) -> Time {
         let now = self.now;
-        self.follow_spills();
         let lease_wake = self.state.lease.poll(now, &self.state.pace, self.membership, &mut out.datagrams);
         self.dispatch_batch();
         let (source, _, mut party) = self.parties();

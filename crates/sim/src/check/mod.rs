@@ -4,7 +4,6 @@
 
 mod departures;
 mod fences;
-mod halves;
 mod owners;
 mod packets;
 mod peace;
@@ -21,7 +20,6 @@ use ferry_wire::log::{Batch, Record};
 use ferry_wire::{NodeId, Time};
 
 use self::fences::Troubles;
-use self::halves::Usage;
 use self::owners::Owners;
 use self::packets::Packets;
 pub use self::peace::{drained, settled};
@@ -38,8 +36,6 @@ pub enum Promise {
     /// A live flow keeps its mapping or its backend, and a dead one is not given another in silence.
     Stable,
     UniquePorts,
-    /// A dead owner's ports rest.
-    PortsRest,
     Once,
     InOrder,
     NothingLost,
@@ -78,7 +74,6 @@ pub struct Checker {
     ledger: Ledger,
     owners: Owners,
     packets: Packets,
-    usage: Usage,
     troubles: Troubles,
     /// The most that any configuration so far has allowed.
     loosest: Loosest,
@@ -109,7 +104,6 @@ impl Checker {
             ledger: Ledger::new(0, setup.config.clone()),
             owners: Owners::new(setup.config.slots),
             packets: Packets::new(&setup.config),
-            usage: Usage::default(),
             troubles: Troubles::default(),
             loosest: Loosest { hold_deadline: Duration::ZERO, move_buffer_bytes: 0, mtu: 0 },
             crowded: false,
@@ -151,7 +145,6 @@ impl Checker {
         self.ledger.apply(record, 0);
         self.follow_config();
         if let Record::Inherited { slots, .. } = record {
-            self.usage.inherited(now, slots);
             self.packets.inherited(slots, self.ledger.table.version);
         }
         if matches!(record, Record::Expired { .. } | Record::Inherited { .. } | Record::RolledBack { .. }) {

@@ -298,7 +298,6 @@ impl Checker {
         port: SocketAddrV4,
         generation: usize,
     ) -> Result<(), Broken> {
-        self.judge_half(now, self.packets.flows[&flow].flow.slot, generation, port);
         let Some(last) = self.packets.ports.insert(port, flow).filter(|&last| last != flow) else {
             return Ok(());
         };
@@ -307,10 +306,9 @@ impl Checker {
             return Ok(());
         };
         self.branches.reach(Branch::PortReused);
-        let resting = binding.is_within(self.packets.timeouts.inherited_ports, now);
-        if binding.is_fresh(now)
-            && (binding.generation == generation || binding.generation < generation && resting)
-        {
+        if binding.is_fresh(now) && binding.generation < generation {
+            self.branches.reach(Branch::InheritedPortReused);
+        } else if binding.is_fresh(now) && binding.generation == generation {
             return Err((Promise::UniquePorts, format!("{other:?} has that port")));
         }
         Ok(())
@@ -323,7 +321,7 @@ impl Checker {
         match binding {
             // Its server may still write to the old binding. A UDP client has nothing to be wrong about.
             _ if reopened && (flow.tcp || to != CLIENT) || !self.ledger.is_member(by) => {}
-            None if short || generation > 1 => {}
+            None if short || generation > 1 && !flow.tcp => {}
             None => return Err((Promise::NotRefused, format!("there is room for {flow:?}"))),
             Some(binding) if binding.generation < generation => self.branches.reach(Branch::DeadFlowReset),
             Some(binding) if binding.closing && open_syns > 0 && short => {}

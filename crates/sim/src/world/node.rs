@@ -7,7 +7,6 @@ use std::time::Duration;
 use ferry_flows::FORMATS;
 use ferry_protocol::{Coordinator, Counter, Machine, Outbox, Switch, Worker};
 use ferry_tamper::ForgetState;
-use ferry_wire::datagram::Header;
 use ferry_wire::message::Message;
 use ferry_wire::table::{Applicant, Formats};
 use ferry_wire::{Incarnation, NodeId, Owner, Peer, SlotId, Time, api, log};
@@ -210,28 +209,19 @@ impl Process {
     }
 
     /// Lines up all but the events, in the order in which a driver must send them.
-    pub fn line_up(&mut self, out: &mut Outbox, defect: Option<Defect>) {
+    pub fn line_up(&mut self, out: &mut Outbox) {
         self.unsent.extend(out.egress.iter().map(|(_, bytes)| Output::Egress(bytes.to_vec())));
         if let Some(defect) = &self.forget_state {
             out.messages.iter_mut().for_each(|(_, _, message)| defect.outgoing(message));
         }
         self.unsent.extend(out.messages.drain(..).map(|(to, _, message)| Output::Message(to, message)));
-        let copy = if defect == Some(Defect::HideSpills) { without_spilling } else { <[u8]>::to_vec };
-        self.unsent.extend(out.datagrams.iter().map(|((to, _), bytes)| Output::Datagram(to, copy(bytes))));
+        self.unsent.extend(out.datagrams.iter().map(|((to, _), bytes)| Output::Datagram(to, bytes.to_vec())));
         self.unsent.extend(out.log.take().map(|request| Output::Log(request.into())));
         self.unsent
             .extend(out.responses.drain(..).map(|(token, answer)| Output::Response(token, answer.into())));
         out.egress.clear();
         out.datagrams.clear();
     }
-}
-
-fn without_spilling(payload: &[u8]) -> Vec<u8> {
-    let Ok((Header::Ask { at, leased, .. }, body)) = Header::read(payload) else { return payload.to_vec() };
-    let mut payload = Vec::new();
-    Header::Ask { at, leased, spilling: false }.write(&mut payload);
-    payload.extend(body);
-    payload
 }
 
 pub struct Counters(pub Vec<Counter>);

@@ -164,7 +164,7 @@ impl World {
         }
         self.checker.look_at(self.now, &self.nodes[at], None);
         if let Some(process) = &mut self.nodes[at].process {
-            process.line_up(&mut out, self.setup.defect);
+            process.line_up(&mut out);
         }
         self.out = out;
         cues

@@ -1,0 +1,102 @@
+//! What an heir does about flows that it knows nothing of.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use ferry_flows::{Discard, Start, Verdict};
+use ferry_wire::Side::{Backends, Outside, Tenants};
+use ferry_wire::packet::build::Transport;
+
+use crate::tier::*;
+
+#[test]
+fn it_takes_new_tcp_at_once_and_refuses_whatever_could_be_remapped() {
+    let config = config(64);
+    let mut heir = Tier::heir(&config);
+    let port = end([203, 0, 113, 1], 2000);
+    heir.balances(&tcp(CLIENT, VIP, SYN, 0, 0));
+    heir.maps(&tcp(TENANT, SERVER, SYN, 0, 0));
+    heir.answers(Outside, &tcp(SERVER, port, ACK, 0, 0), Discard::NoFlow).reset();
+    heir.answers(Tenants, &packet(TENANT, SERVER, Transport::EchoRequest, &[]), Discard::Quarantine);
+
+    heir.wait(config.timeouts.udp - MILLISECOND);
+    for (side, from, to) in [
+        (Tenants, TENANT, SERVER),
+        (Outside, SERVER, port),
+        (Outside, CLIENT, VIP),
+        (Backends, BACKEND, nth(CLIENT, 1)),
+    ] {
+        assert_eq!(heir.answers(side, &udp(from, to), Discard::Quarantine).icmp(), [3, 13]);
+    }
+    heir.wait(MILLISECOND);
+    heir.balances(&udp(CLIENT, VIP));
+    heir.maps(&udp(TENANT, CLIENT));
+}
+
+#[test]
+fn it_waits_out_the_longest_timeouts_that_have_been_in_force() {
+    let (long, mut short) = (config(1), config(1));
+    [short.timeouts.udp, short.timeouts.icmp] = [Duration::from_secs(1); 2];
+    let echo = packet(TENANT, SERVER, Transport::EchoRequest, &[]);
+    for (packet, timeout) in [(udp(TENANT, SERVER), long.timeouts.udp), (echo, long.timeouts.icmp)] {
+        let mut heir = Tier::starting(after_deaths(1, &long), &short);
+        heir.wait(timeout - MILLISECOND);
+        heir.answers(Tenants, &packet, Discard::Quarantine);
+        heir.wait(MILLISECOND);
+        heir.maps(&packet);
+    }
+}
+
+/// A frozen owner may yet wake, and send from those ports.
+#[test]
+fn towards_one_remote_end_it_keeps_off_the_ports_of_three_earlier_owners_until_it_needs_them() {
+    let (config, mut used) = (config(1), HashSet::new());
+    let starts = [Start::Fresh].into_iter().chain((1..4).map(|deaths| after_deaths(deaths, &config)));
+    for start in starts {
+        let mut tier = Tier::starting(start, &config);
+        let mut open = |n| tier.maps(&tcp(nth(TENANT, n), SERVER, SYN, 0, 0));
+        assert!((0..16_000).all(|n| used.insert(open(n))));
+        (16_000..64_000).for_each(|n| _ = open(n));
+    }
+}
+
+/// The old connection's numbers are a little behind the new one's, where a straggler's would be.
+#[test]
+fn nothing_of_an_old_connection_reaches_the_next_client_of_its_port() {
+    let (old, new) = (10_000_000, 20_000_000);
+    let mut heir = Tier::heir(&config(1));
+    let port = heir.maps(&tcp(TENANT, SERVER, SYN, new, 0));
+    let from_server = |flags, number| packet(SERVER, port, segment(flags, number, number), b"secret");
+    let error = |number| {
+        let quoted = tcp(port, SERVER, ACK, number, number);
+        packet(CLIENT, port, Transport::IcmpError { kind: 3, code: 1 }, &quoted)
+    };
+    let none_passes = |heir: &mut Tier| {
+        let segments = [SYN, SYN_ACK, ACK, FIN_ACK, RST, RST_ACK].map(|flags| from_server(flags, old));
+        for packet in segments.into_iter().chain([error(old)]) {
+            assert_ne!(heir.send(Outside, &packet).0, Verdict::Forward(Tenants), "{:?}", Seen::read(&packet));
+        }
+    };
+
+    none_passes(&mut heir);
+    let reset = heir.answers(Outside, &from_server(ACK, old), Discard::NoFlow).reset();
+    assert_eq!(reset, (old, None), "or the server would never take the new SYN");
+    heir.forwards(Outside, &error(new), Tenants);
+    heir.forwards(Outside, &tcp(SERVER, port, SYN_ACK, new, new + 1), Tenants);
+    for flags in [SYN, ACK, RST] {
+        heir.maps(&tcp(TENANT, SERVER, flags, new + u32::from(flags != SYN), new + 1));
+        none_passes(&mut heir);
+    }
+    assert_eq!(heir.counts(), (0, 1));
+}
+
+/// An old connection can sit idle at its server for hours.
+#[test]
+fn nor_does_it_long_after_the_death() {
+    let mut tier = Tier::new(&config(1));
+    let port = tier.maps(&tcp(TENANT, SERVER, SYN, 0, 0));
+    let old = packet(SERVER, port, segment(ACK, 1 << 30, 1 << 30), b"secret");
+    tier.answers(Outside, &old, Discard::NoFlow).reset();
+    tier.maps(&tcp(TENANT, SERVER, RST, 1, 0));
+    tier.answers(Outside, &old, Discard::NoFlow).reset();
+}
