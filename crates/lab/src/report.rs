@@ -79,6 +79,7 @@ pub struct Traffic {
     pub offered_pps: u64,
     pub delivered_pps: u64,
     pub new_per_second: u64,
+    pub challenged_syns: u64,
     pub edge: Edge,
     pub measured_s: f64,
     pub worst_lateness_ms: f64,

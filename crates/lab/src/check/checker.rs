@@ -177,7 +177,7 @@ impl<E> Checker<E> {
         }
         let packet = Packet::read(bytes, self.flows[entry.flow].tuple.protocol, stamp, entry.segment);
         if let Err(why) = packet.and_then(|packet| self.check_translation(vni, &packet, &entry, now)) {
-            let outlasted = packet.is_ok_and(|packet| self.went_to_next_holder(vni, &packet, &entry, now));
+            let outlasted = packet.is_ok_and(|packet| self.came_from_next_vip(vni, &packet, &entry, now));
             self.report(if outlasted { Kind::Lost } else { Kind::Corrupted }, &entry, why);
             return None;
         }
@@ -185,19 +185,15 @@ impl<E> Checker<E> {
         Some(Arrival::Delivered(passage(&entry)))
     }
 
-    /// A reply that outlasts its flow may rightly reach the mapping's next holder. Its own flow has lost it.
-    /// It must still be on the right side, and the address that no mapping changes must be as it was.
+    /// A backend's reply that outlasts its flow may rightly pass in the same client's next one. Its own flow
+    /// has lost it. Nothing excuses a reply that reaches another client.
     #[cold]
-    fn went_to_next_holder(&self, vni: u32, packet: &Packet, entry: &Entry, now: Time) -> bool {
+    fn came_from_next_vip(&self, vni: u32, packet: &Packet, entry: &Entry, now: Time) -> bool {
         let flow = &self.flows[entry.flow];
-        let is_otherwise_right = match flow.tuple.service {
-            Service::Nat => packet.source == flow.tuple.remote,
-            Service::Balancer => packet.destination == flow.tuple.client,
-        };
-        entry.direction == Direction::Reply
+        (entry.direction, flow.tuple.service) == (Direction::Reply, Service::Balancer)
             && (now >= self.flows.held_until(entry.flow) || flow.marks.contains(Marks::LAPSED))
             && vni == self.vnis[flow.tuple.side(Direction::Request) as usize]
-            && is_otherwise_right
+            && packet.destination == flow.tuple.client
     }
 
     /// Something came out that answers to nothing that went in.
@@ -252,7 +248,7 @@ impl<E> Checker<E> {
 
     #[inline(never)]
     fn learn_mapping(&mut self, entry: &Entry, mapping: SocketAddrV4, now: Time) -> Result<(), &'static str> {
-        let (id, now) = (entry.flow, self.flows.millis(now));
+        let (id, exactly_now, now) = (entry.flow, now, self.flows.millis(now));
         let flow = &mut self.flows[id];
         let port_slot = match flow.tuple.service {
             Service::Nat => Some(self.layout.slot_of_port(mapping).ok_or("its source is not of the pool")?),
@@ -268,8 +264,12 @@ impl<E> Checker<E> {
             flow.marks |= Marks::REMAPPED;
             self.report(Kind::Remapped, entry, &format!("it is now mapped to {mapping}"));
         }
-        let last_holder = self.flows.map(id, mapping);
-        if let Some(holder) = last_holder.filter(|&holder| now < self.flows[holder].held_until) {
+        self.flows.map(id, mapping);
+        let bars =
+            |&holder: &FlowId| exactly_now < self.flows.bars_until(holder, self.flows[id].tuple.remote);
+        // If the latest of them has died with its owner, so have the rest.
+        let holder = self.flows.earlier_holders(id).find(bars);
+        if let Some(holder) = holder {
             let finding =
                 Finding { opened: self.flows.opened(holder), ..self.finding(Kind::PortConflict, entry) };
             self.findings.add(finding, || {
@@ -283,7 +283,7 @@ impl<E> Checker<E> {
 
     /// The hold-down cannot begin before the last FIN or reset goes in, but may though it never comes out.
     fn note_closing(&mut self, id: FlowId, direction: Direction, flags: Flags, scheduled: Time) {
-        let rested = self.flows.millis(scheduled + self.timeouts.port_hold_down);
+        let rested = self.flows.millis(scheduled + self.flows.hold_down[0]);
         let flow = &mut self.flows[id];
         flow.marks |= [Marks::REQUEST_FIN, Marks::REPLY_FIN][direction as usize];
         if flags.contains(Flags::RST) || flow.marks.contains(Marks::REQUEST_FIN | Marks::REPLY_FIN) {
@@ -316,8 +316,7 @@ impl<E> Checker<E> {
         now: Time,
     ) -> Result<Option<Arrival>, &'static str> {
         let refusal = Refusal::read(bytes)?;
-        let Some((id, direction)) = self.identify(refusal.protocol, refusal.source, refusal.destination)
-        else {
+        let Some((id, direction)) = self.identify(&refusal) else {
             // A late reply may have been sent under a mapping that has timed out since. It will count as lost.
             let to_flow = self.flows.find(refusal.destination);
             let is_stale = self.layout.slot_of_port(refusal.destination).is_some()
@@ -356,21 +355,22 @@ impl<E> Checker<E> {
         Ok(Some(Arrival::Refused(id)))
     }
 
-    /// The flow and the direction in which an endpoint sends packets with these addresses.
-    fn identify(
-        &self,
-        protocol: Protocol,
-        source: SocketAddrV4,
-        destination: SocketAddrV4,
-    ) -> Option<(FlowId, Direction)> {
-        [(source, Direction::Request), (destination, Direction::Reply)].into_iter().find_map(
-            |(end, direction)| {
-                let id = self.flows.find(end)?;
-                let flow = &self.flows[id];
-                (flow.tuple.protocol == protocol && flow.addresses(direction) == (source, destination))
-                    .then_some((id, direction))
-            },
-        )
+    /// The flow and the direction in which an endpoint sends packets with these addresses. A dead owner's flow may
+    /// share them with a later one. A reset has the number that the packet acknowledged, and that tells them apart.
+    fn identify(&self, refusal: &Refusal) -> Option<(FlowId, Direction)> {
+        let &Refusal { protocol, source, destination, acknowledged } = refusal;
+        let ends = [(source, Direction::Request), (destination, Direction::Reply)];
+        let holders =
+            ends.into_iter().flat_map(|(end, way)| self.flows.find_all(end).map(move |id| (id, way)));
+        let senders = holders.filter(|&(id, direction)| {
+            let flow = &self.flows[id];
+            flow.tuple.protocol == protocol && flow.addresses(direction) == (source, destination)
+        });
+        senders.min_by_key(|&(id, direction)| {
+            let last = self.ledger.peek(self.flows[id].last_serial[direction as usize]);
+            let off = |last: &Entry| last.segment.ack.wrapping_sub(acknowledged).cast_signed().unsigned_abs();
+            (last.filter(|last| last.flow == id).map_or(u32::MAX, off), self.flows.opened(id))
+        })
     }
 
     #[cold]
@@ -418,7 +418,8 @@ impl<E> Checker<E> {
 
     fn finding_for(&self, kind: Kind, id: FlowId, switch: SwitchId, sent: Time) -> Finding {
         let slot = self.layout.shard.slot(self.flows[id].slot);
-        Finding { kind, slot, switch, sent: Span::at(sent), count: 1, opened: self.flows.opened(id) }
+        let (opened, protocol) = (self.flows.opened(id), self.flows[id].tuple.protocol);
+        Finding { kind, slot, switch, sent: Span::at(sent), count: 1, opened, protocol }
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ferry_wire::{SlotId, SwitchId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::Span;
+use super::{Protocol, Span};
 
 /// The most findings that one shard keeps. Later ones are only counted.
 const MAX_FINDINGS: usize = 2_000_000;
@@ -47,6 +47,8 @@ pub struct Finding {
     /// When the flow sent its first packet: it is not live if its owner has died since.
     /// For a port conflict, the flow that held the port. Meaningless for a run or a duplicate.
     pub opened: Time,
+    /// Of the flow. A run of losses may be of both.
+    pub protocol: Protocol,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,7 +61,7 @@ pub struct Findings {
     pub examples: BTreeMap<Kind, Vec<String>>,
     /// The position in `listed` of the latest run on each path.
     #[serde(skip)]
-    runs: HashMap<(Kind, SlotId, SwitchId), usize>,
+    runs: HashMap<(Kind, SlotId, SwitchId, Option<Protocol>), usize>,
 }
 
 impl Findings {
@@ -81,7 +83,8 @@ impl Findings {
 
     pub fn add(&mut self, finding: Finding, describe: impl FnOnce() -> String) {
         self.illustrate(finding.kind, describe);
-        let path = (finding.kind, finding.slot, finding.switch);
+        let protocol = (finding.kind == Kind::Refused).then_some(finding.protocol);
+        let path = (finding.kind, finding.slot, finding.switch, protocol);
         let comes_in_runs = matches!(finding.kind, Kind::Lost | Kind::Refused);
         if let Some(run) = self.runs.get(&path).map(|&position| &mut self.listed[position])
             && finding.sent.first - run.sent.last <= RUN_GAP

@@ -18,6 +18,9 @@ use super::{Expected, LocalSlot, Protocol, resident, staggered};
 pub const MEMORY_MARGIN: Duration = Duration::from_secs(2);
 /// The most flows of each protocol that are forgotten in one call, so that no packet waits long for it.
 const FORGET_AT_ONCE: usize = 512;
+/// How long a closed flow keeps its port from every other, if the hold-down is no shorter.
+const CLOSED_FLOW_LASTS: Duration = Duration::from_secs(2);
+const NOBODY: FlowId = FlowId(u32::MAX);
 const UNMAPPED: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,12 +126,16 @@ impl<E> Flow<E> {
 pub struct Flows<E> {
     records: Vec<Flow<E>>,
     opened: Vec<Time>,
+    /// For each flow, the last one before it to have its public port, of those that are remembered.
+    earlier: Vec<FlowId>,
     free: Vec<FlowId>,
     /// Who has each client address and port, and who last got each public one.
     holders: Holders,
     /// Flows that have ended, in the order in which to forget them: those of TCP, and those of UDP.
     resting: [(Duration, VecDeque<(Time, FlowId)>); 2],
     origin: Time,
+    /// The two parts of the hold-down: towards every remote end, and then towards the flow's own.
+    pub(super) hold_down: [Duration; 2],
 }
 
 impl<E> Flows<E> {
@@ -138,10 +145,15 @@ impl<E> Flows<E> {
         Self {
             records: expected.for_each_flow(),
             opened: expected.for_each_flow(),
+            earlier: expected.for_each_flow(),
             free: resident(0, ended),
             holders: Holders::new(expected.ends),
             resting: [rest(timeouts.port_hold_down), rest(timeouts.udp)],
             origin,
+            hold_down: [
+                timeouts.port_hold_down.min(CLOSED_FLOW_LASTS),
+                timeouts.port_hold_down.saturating_sub(CLOSED_FLOW_LASTS),
+            ],
         }
     }
 
@@ -187,6 +199,7 @@ impl<E> Flows<E> {
         if id.0 == self.ids() {
             self.records.push(flow);
             self.opened.push(now);
+            self.earlier.push(NOBODY);
         } else {
             (self[id], self.opened[id.0 as usize]) = (flow, now);
         }
@@ -198,14 +211,34 @@ impl<E> Flows<E> {
         self.holders.get(end)
     }
 
-    /// Gives a flow this mapping, and returns the flow that last had it, if it is a public port.
-    pub(super) fn map(&mut self, id: FlowId, mapping: SocketAddrV4) -> Option<FlowId> {
+    /// All that are remembered to have had this address and port, the latest first.
+    pub(super) fn find_all(&self, end: SocketAddrV4) -> impl Iterator<Item = FlowId> {
+        let latest = self.find(end);
+        let is_public = |&id: &FlowId| self[id].public_end() == Some(end);
+        latest.into_iter().chain(latest.filter(is_public).into_iter().flat_map(|id| self.earlier_holders(id)))
+    }
+
+    /// Those that had this flow's public port before it, the latest first.
+    pub fn earlier_holders(&self, id: FlowId) -> impl Iterator<Item = FlowId> {
+        let earlier = |id: &FlowId| Some(self.earlier[id.0 as usize]).filter(|&earlier| earlier != NOBODY);
+        std::iter::successors(self[id].public_end().and_then(|_| earlier(&id)), earlier)
+    }
+
+    /// Until when the holder's port may not be used towards this remote end.
+    pub(super) fn bars_until(&self, holder: FlowId, remote: SocketAddrV4) -> Time {
+        let flow = &self[holder];
+        let has_closed = flow.marks & (Marks::CLOSING | Marks::REFUSED) == Marks::CLOSING;
+        let more = if has_closed && flow.tuple.remote == remote { self.hold_down[1] } else { Duration::ZERO };
+        self.held_until(holder) + more
+    }
+
+    pub(super) fn map(&mut self, id: FlowId, mapping: SocketAddrV4) {
         self.unindex_mapping(id);
         self[id].mapping = mapping;
-        let public = self[id].public_end()?;
-        let last_holder = self.holders.remove(public);
-        self.holders.insert(public, id);
-        last_holder
+        if let Some(public) = self[id].public_end() {
+            self.earlier[id.0 as usize] = self.holders.remove(public).unwrap_or(NOBODY);
+            self.holders.insert(public, id);
+        }
     }
 
     /// The endpoints will send no more on this flow.
@@ -245,8 +278,17 @@ impl<E> Flows<E> {
     }
 
     fn unindex_mapping(&mut self, id: FlowId) {
-        if let Some(public) = self[id].public_end().filter(|&public| self.holders.get(public) == Some(id)) {
+        let Some(public) = self[id].public_end() else { return };
+        let earlier = self.earlier[id.0 as usize];
+        if self.find(public) == Some(id) {
             self.holders.remove(public);
+            if earlier != NOBODY {
+                self.holders.insert(public, earlier);
+            }
+        }
+        let later = self.find_all(public).find(|later| self.earlier[later.0 as usize] == id);
+        if let Some(later) = later {
+            self.earlier[later.0 as usize] = earlier;
         }
     }
 }

@@ -129,6 +129,15 @@ impl Ledger {
         if entry.fate == Fate::Settled { Err(Absent::Settled) } else { Ok(entry) }
     }
 
+    /// The entry of a packet that is still awaited.
+    pub fn peek(&self, serial: u32) -> Option<&Entry> {
+        let entry = match self.is_recent(serial) {
+            true => &self.recent[self.position(serial)],
+            false => &self.overdue.entries[self.find_overdue(serial).ok()?],
+        };
+        (entry.fate != Fate::Settled).then_some(entry)
+    }
+
     #[inline]
     pub fn prefetch(&self, serial: u32) {
         prefetch_index::prefetch_index(std::slice::from_ref(self.guess(serial)), 0);

@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 use bitflags::bitflags;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
 
 pub const WINDOW: u16 = u16::MAX;
 pub const WINDOW_SCALE: u8 = 10;
@@ -25,7 +26,7 @@ const SYN_OPTIONS: [u8; 8] = [2, 4, 0xFF, 0xCB, 1, 3, 3, WINDOW_SCALE];
 /// How many different payloads there are of each length.
 const FILLER_STARTS: usize = 1024;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[repr(u8)]
 pub enum Protocol {
     Tcp = 6,

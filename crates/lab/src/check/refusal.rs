@@ -12,6 +12,8 @@ pub struct Refusal {
     pub protocol: Protocol,
     pub source: SocketAddrV4,
     pub destination: SocketAddrV4,
+    /// What that packet acknowledged, or 0.
+    pub acknowledged: u32,
 }
 
 impl Refusal {
@@ -23,7 +25,8 @@ impl Refusal {
             Some(TransportHeader::Tcp(tcp)) if tcp.rst => {
                 let source = SocketAddrV4::new(ip.destination.into(), tcp.destination_port);
                 let destination = SocketAddrV4::new(ip.source.into(), tcp.source_port);
-                let refusal = Self { protocol: Protocol::Tcp, source, destination };
+                let refusal =
+                    Self { protocol: Protocol::Tcp, source, destination, acknowledged: tcp.sequence_number };
                 (refusal, same_checksum(tcp.calc_checksum_ipv4(ip, payload).unwrap_or(1), tcp.checksum))
             }
             Some(TransportHeader::Icmpv4(icmp)) => {
@@ -57,6 +60,7 @@ impl Refusal {
             protocol,
             source,
             destination: SocketAddrV4::new(ip.destination.into(), destination_port),
+            acknowledged: 0,
         })
     }
 }

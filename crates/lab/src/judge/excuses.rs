@@ -9,7 +9,7 @@ use ferry_wire::{Owner, SlotId, SwitchId, Time};
 use super::cost;
 use super::outages::{Death, blackouts};
 use super::timeline::Timeline;
-use crate::check::{Finding, Kind, Span};
+use crate::check::{Finding, Kind, Protocol, Span};
 use crate::recording::{Fault, Harm, Links, Recording};
 
 /// How long a dead owner excuses its slots, beside the switch's lag and any time with no coordinator or log.
@@ -118,13 +118,15 @@ impl<'a> Excuses<'a> {
             .any(|at| Span::between(finding.opened, finding.sent.last).includes(at))
     }
 
-    /// Whether these refusals came from an heir that still had to be careful.
+    /// Whether these refusals came from an heir that still had to be careful. It never has to be with TCP.
     pub fn in_dead_owners_share(&self, refusals: &Finding) -> bool {
-        let timeouts = &self.recording.config.timeouts;
-        let careful = timeouts.udp.max(timeouts.inherited_ports) + DEAD_OWNER;
+        // A server may write to a dead flow until the end of its timeout, and so keep it for a second one.
+        let careful = 2 * self.recording.config.timeouts.udp + DEAD_OWNER;
         let after_restart =
             |time| self.timeline.restarts(refusals.slot).any(|at| at <= time && time <= at + careful);
-        after_restart(refusals.sent.first) && after_restart(refusals.sent.last)
+        refusals.protocol == Protocol::Udp
+            && after_restart(refusals.sent.first)
+            && after_restart(refusals.sent.last)
     }
 
     /// Whether this is part of what a frozen worker had processed under its lease, and sent when it woke

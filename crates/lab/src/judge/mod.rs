@@ -87,6 +87,7 @@ fn traffic(recording: &Recording) -> report::Traffic {
         offered_pps: per_second(totals.offered_packets),
         delivered_pps: per_second(totals.delivered_packets),
         new_per_second: per_second(totals.offered_opens),
+        challenged_syns: totals.challenged_syns,
         edge: recording.scenario.traffic.edge,
         measured_s: seconds(measured),
         worst_lateness_ms: milliseconds(totals.worst_lateness),

@@ -78,7 +78,8 @@ fn illustrate(case: &Case, kind: Kind, first: Option<&Finding>) -> String {
     });
     // The checker's examples may be of excused findings, which would mislead.
     let examples = case.recording.traffic.findings.examples.get(&kind);
-    let trusted = case.recording.faults.is_empty() || !matches!(kind, Kind::Lost | Kind::Reset);
+    let trusted =
+        case.recording.faults.is_empty() || !matches!(kind, Kind::Lost | Kind::Reset | Kind::PortConflict);
     let example =
         examples.filter(|_| trusted).and_then(|all| all.first()).map(|example| format!(": {example}"));
     place.into_iter().chain(example).collect()

@@ -273,6 +273,9 @@ fn a_death_excuses_the_resets_of_its_flows_and_nothing_that_is_wrong() {
         stage.finds(kind, slot, 7200..=7200, 1);
         assert_fails(&stage, reason);
     }
+    let mut of_tcp = stage.clone();
+    of_tcp.recording.traffic.findings.listed[1].protocol = crate::check::Protocol::Tcp;
+    assert_fails(&of_tcp, "no full table or pool");
     stage.recording.scenario.expect.refusals = false;
     assert_fails(&stage, "none may be");
 }

@@ -249,6 +249,9 @@ impl Crowd {
     #[inline]
     fn handle_delivery(&mut self, passage: &Passage, now: Time) {
         self.totals.delivered_packets += 1;
+        if passage.segment.flags == Flags::SYN && self.challenges(passage.flow, now) {
+            return;
+        }
         let (id, flow) = (passage.flow, &mut self.checker.flows[passage.flow]);
         match flow.ends.handle(flow.tuple.protocol, passage.direction, &passage.segment) {
             Reaction::Nothing => {}
@@ -264,6 +267,24 @@ impl Crowd {
                 self.checker.flows.retire(id, now);
             }
         }
+    }
+
+    /// A server that still has an old connection from the SYN's address and port answers for that one, as RFC 5961
+    /// says. It takes no new one until the old has been reset.
+    fn challenges(&mut self, id: FlowId, now: Time) -> bool {
+        let flows = &self.checker.flows;
+        let is_in_the_way = |&old: &FlowId| {
+            let (old, stage) = (flows[old].tuple, flows[old].ends.stage);
+            (old.protocol, old.remote) == (Protocol::Tcp, flows[id].tuple.remote)
+                && !matches!(stage, Stage::Hello | Stage::Spoofed | Stage::Over)
+        };
+        let old = flows.earlier_holders(id).find(is_in_the_way);
+        let Some(old) = old.filter(|_| flows[id].ends.stage == Stage::Hello) else { return false };
+        let segment = flows[old].ends.empty(Direction::Reply, Flags::ACK);
+        self.send(old, Direction::Reply, segment, now);
+        self.unanswered.push_back((now + (RESEND_AFTER - OVERDUE_AFTER), id, Stage::Hello));
+        self.totals.challenged_syns += 1;
+        true
     }
 
     fn handle_refusal(&mut self, id: FlowId, now: Time) {

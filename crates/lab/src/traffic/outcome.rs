@@ -30,6 +30,8 @@ pub struct Totals {
     pub asked_opens: u64,
     /// Connections begun, floods apart.
     pub offered_opens: u64,
+    /// SYNs that a server answered for an old connection between the same ports.
+    pub challenged_syns: u64,
     /// Open when measuring began.
     pub flows_at_start: u64,
     /// Open when measuring ended.
@@ -69,6 +71,7 @@ impl Outcome {
         ours.delivered_packets += theirs.delivered_packets;
         ours.asked_opens += theirs.asked_opens;
         ours.offered_opens += theirs.offered_opens;
+        ours.challenged_syns += theirs.challenged_syns;
         ours.flows_at_start += theirs.flows_at_start;
         ours.flows_at_end += theirs.flows_at_end;
         ours.refused_packets += theirs.refused_packets;

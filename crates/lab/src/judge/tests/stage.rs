@@ -170,7 +170,15 @@ impl Stage {
     /// In packets that went in at switch 0, of a flow that was open from the start.
     pub fn finds(&mut self, kind: Kind, slot: u32, sent: RangeInclusive<u64>, count: u64) {
         let sent = Span::between(ms(*sent.start()), ms(*sent.end()));
-        let finding = Finding { kind, slot: SlotId(slot), switch: SwitchId(0), sent, count, opened: ms(2) };
+        let finding = Finding {
+            kind,
+            slot: SlotId(slot),
+            switch: SwitchId(0),
+            sent,
+            count,
+            opened: ms(2),
+            protocol: crate::check::Protocol::Udp,
+        };
         self.recording.traffic.findings.listed.push(finding);
     }
 

@@ -48,12 +48,13 @@ impl Bench {
         let mut scenario = plain_with("");
         (scenario.traffic.pps, scenario.traffic.new_per_second) = (10_000, 300);
         scenario.traffic.sizes = vec![(40, 1), (64, 4), (577, 1)];
+        scenario.tier.port_hold_down = Duration::from_millis(300);
         adjust(&mut scenario);
         let mut config = ConfigFile::default().resolve([5, 6]).unwrap();
         (config.slots, config.public) = (16, vec![addresses::public(0)]);
         config.vips = vec![addresses::vip(0, 3), addresses::vip(1, 3)];
         config.timeouts.udp = scenario.tier.udp_timeout;
-        config.timeouts.port_hold_down = Duration::from_millis(300);
+        config.timeouts.port_hold_down = scenario.tier.port_hold_down;
         let (plan, now) = (Plan::new(&scenario), Time::ZERO + Duration::from_secs(1000));
         let shard = |index| Shard::new(&plan, &config, ShardId { index, count: SHARDS }, now);
         let (shards, queues) =

@@ -187,6 +187,23 @@ fn a_port_conflicts_with_an_open_flow_of_either_protocol_and_with_one_that_rests
 }
 
 #[test]
+fn after_two_seconds_a_closed_flows_port_is_barred_only_towards_its_remote_end() {
+    let run = |servers, hold_down_s| {
+        let mut bench = Bench::new(|scenario| {
+            scenario.tier.port_hold_down = Duration::from_secs(hold_down_s);
+            let traffic = &mut scenario.traffic;
+            (traffic.servers, traffic.server_zipf, traffic.udp_share) = (servers, 0.0, 0.0);
+        });
+        bench.tier.config.timeouts.port_hold_down = Duration::from_secs(2);
+        let mut bench = bench.start();
+        bench.run_ms(6000);
+        kinds(&bench.finish())
+    };
+    assert_eq!([run(1, 2), run(1 << 24, 60)], [[], []]);
+    assert_eq!(run(1, 60), [PortConflict]);
+}
+
+#[test]
 fn a_port_of_another_shard_is_a_conflict() {
     let outcome = altered(is_nat_syn, |packet| {
         let [source, _] = packet.ends();
@@ -230,20 +247,21 @@ fn a_packet_is_not_lost_because_its_refusal_was_slow() {
 }
 
 #[test]
-fn a_reply_that_outlasts_its_mapping_is_lost_and_not_corrupted() {
+fn a_reply_that_outlasts_its_mapping_and_reaches_another_client_is_corrupted() {
     let mut bench = Bench::new(|scenario| {
         scenario.tier.udp_timeout = Duration::from_secs(1);
         let traffic = &mut scenario.traffic;
         (traffic.udp_share, traffic.nat_share, traffic.servers) = (1.0, 1.0, 1);
     })
     .start();
+    bench.tier.holds_down_udp = false;
     // Replies wait at one switch, and their flows' requests at another, until the mappings have lapsed.
     bench.frozen = vec![SwitchId(0), SwitchId(1)];
     bench.run_ms(2000);
     bench.frozen.pop();
     bench.run_ms(100);
     bench.frozen.pop();
-    assert_eq!(kinds(&bench.finish()), [Lost]);
+    assert!(kinds(&bench.finish()).contains(&Corrupted));
 }
 
 #[test]

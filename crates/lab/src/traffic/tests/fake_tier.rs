@@ -1,7 +1,7 @@
 //! A small, slow and right tier, into which a test can plant defects. It panics if the endpoints
 //! break the rules of TCP.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddrV4;
 
 use etherparse::{
@@ -83,8 +83,11 @@ pub struct FakeTier {
     pub max_flows: usize,
     /// Like an heir: takes no UDP and hands out no ports.
     pub wary: bool,
+    /// Whether the port of a UDP flow that has timed out is kept from that flow's remote end, for good.
+    pub holds_down_udp: bool,
     pub flows: HashMap<SocketAddrV4, Record>,
     clients_by_port: HashMap<SocketAddrV4, SocketAddrV4>,
+    used_for_udp: HashSet<[SocketAddrV4; 2]>,
     layout: Layout,
     picks: usize,
 }
@@ -115,6 +118,8 @@ impl FakeTier {
             config: config.clone(),
             max_flows: usize::MAX,
             wary: false,
+            holds_down_udp: true,
+            used_for_udp: HashSet::new(),
             flows,
             clients_by_port,
             layout,
@@ -177,13 +182,15 @@ impl FakeTier {
             return;
         }
         self.picks += 1;
+        let holds_down = self.holds_down_udp && tuple.protocol == Protocol::Udp;
         let mapping = match self.config.vips.iter().find(|vip| vip.address == tuple.remote) {
             Some(vip) => vip.backends[self.picks % vip.backends.len()].address,
             // The lowest free port, so that ports are used again as early as they may be.
             None => (slot.0..PORTS_PER_ADDRESS)
                 .step_by(self.config.slots as usize)
                 .map(|number| SocketAddrV4::new(self.config.public[0].address, FIRST_PORT + number as u16))
-                .find(|public| !self.clients_by_port.contains_key(public))
+                .filter(|public| !self.clients_by_port.contains_key(public))
+                .find(|&public| !holds_down || self.used_for_udp.insert([public, tuple.remote]))
                 .inspect(|&public| _ = self.clients_by_port.insert(public, tuple.client))
                 .unwrap(),
         };
