@@ -24,7 +24,7 @@ type flow struct {
 	first, last, refreshed instant
 	// seen is when a packet last came out, even after the flow was over.
 	seen instant
-	// closed is when the latest FIN or reset that came out was sent.
+	// closed is when the latest FIN, or the first reset, that came out was sent.
 	closed instant
 	// resetUnseen is when a reset was sent that may have closed the flow where the client could not see it come out.
 	resetUnseen instant
@@ -203,7 +203,7 @@ func (f *flow) refresh(p *packet) {
 	if p.flags&record.TooBig == 0 && (p.direction == record.Forth || f.protocol == plan.TCP) {
 		f.refreshed = max(f.refreshed, p.sent)
 	}
-	if p.flags&(record.FIN|record.RST) != 0 {
+	if p.flags&record.FIN != 0 || p.flags&record.RST != 0 && f.closed == 0 {
 		f.closed = p.sent
 	}
 	f.established = f.established || p.flags == record.ACK
@@ -244,8 +244,10 @@ func (c *checker) checkReopenings() {
 }
 
 // mayRefuseNew says whether an heir may still be refusing a connection that was first tried in the span.
-func (s *slot) mayRefuseNew(protocol uint8, balanced bool, tried span) bool {
-	return !(protocol == plan.TCP && balanced) && s.diedDuring(span{tried.begin - max(plan.UDPTimeout, plan.InheritedPorts) - mendsWithin, tried.end})
+// It takes TCP at once. A server may write to a dead UDP flow until the end of its timeout, and so keep it for a second one.
+func (s *slot) mayRefuseNew(protocol uint8, tried span) bool {
+	wait := map[uint8]time.Duration{plan.UDP: 2 * plan.UDPTimeout, plan.ICMP: plan.UDPTimeout}[protocol]
+	return protocol != plan.TCP && s.diedDuring(span{tried.begin - wait - mendsWithin, tried.end})
 }
 
 func (c *checker) checkRefusals() {
@@ -253,7 +255,7 @@ func (c *checker) checkRefusals() {
 		f, s := &r.before, &c.slots[r.before.slot]
 		switch {
 		case f.over:
-		case f.first == 0 && s.mayRefuseNew(f.protocol, f.balanced, at(r.At)):
+		case f.first == 0 && s.mayRefuseNew(f.protocol, at(r.At)):
 			c.report.refusedNew++
 		case f.first == 0:
 			c.report.add(WronglyRefused, r.At, "new flow %d %s was refused by %s", r.Flow, f, workerName(c.workers[r.From]))

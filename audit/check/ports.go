@@ -11,7 +11,7 @@ import (
 // A holding is the time for which a public port was one flow's.
 type holding struct {
 	span
-	// free is the soonest that another flow may have it: after a close, an idle timeout or an heir's rest.
+	// free is the soonest that another flow may have it: after a close or an idle timeout, unless its owner dies.
 	free instant
 	name string
 }
@@ -19,7 +19,10 @@ type holding struct {
 func (c *checker) checkPorts() {
 	for number := range c.flows {
 		if f := &c.flows[number]; !f.balanced && f.first != 0 {
-			free := f.refreshed + min(f.lifetime(), plan.InheritedPorts)
+			free := f.refreshed + f.lifetime()
+			if f.resetUnseen != 0 {
+				free = min(free, f.resetUnseen+plan.PortHoldDown)
+			}
 			c.holdings[f.mapping] = append(c.holdings[f.mapping], holding{span{f.first, f.last}, free, fmt.Sprint("flow ", number)})
 		}
 	}
@@ -29,7 +32,7 @@ func (c *checker) checkPorts() {
 			c.report.portsReused++
 			if old := holdings[i]; next.begin <= old.end {
 				c.report.add(PortConflict, next.begin, "%s got %s, which %s used for %s more", next.name, public, old.name, old.end-next.begin)
-			} else if next.begin < old.free {
+			} else if next.begin < old.free && !c.slots[plan.SlotOfPort(public)].diedDuring(span{old.end, next.begin}) {
 				c.report.add(PortConflict, next.begin, "%s got %s %s too soon after %s", next.name, public, old.free-next.begin, old.name)
 			}
 		}

@@ -39,7 +39,7 @@ func (c *checker) checkStream(stream *record.Stream, life span) {
 	switch {
 	case stream.Failure == "":
 		r.streamsWhole++
-	case s.diedDuring(life), stream.Connected == 0 && s.mayRefuseNew(plan.TCP, balanced, life), stream.TimedOut && harmed:
+	case s.diedDuring(life), stream.TimedOut && harmed:
 		r.streamsExcused++
 	default:
 		r.add(WronglyReset, life.end, "the kernel's stream from %s, of slot %d, failed after %s: %s", stream.Client, slotID, life.length(), stream.Failure)

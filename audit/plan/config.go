@@ -88,7 +88,7 @@ func (p *Plan) Config(s Settings) string {
 	}
 	return fmt.Sprintf(configFormat, &public, &retired, Switches, Slots, p.HashKey, p.MTU,
 		VIP, &backends, CheckedVIP, &checked, KernelVIP, netip.AddrPortFrom(KernelHosts[Backends], KernelPort), p.Client.Addr(), &routes,
-		UDPTimeout, UDPTimeout, TCPEstablished.Seconds(), TCPTransitory, PortHoldDown, InheritedPorts,
+		UDPTimeout, UDPTimeout, UDPTimeout, TCPEstablished.Seconds(), TCPTransitory, PortHoldDown, InheritedPorts,
 		Lease, p.EgressGuard.Microseconds())
 }
 
@@ -112,6 +112,7 @@ routes = [
 
 [timeouts]
 udp = %q
+dns_ntp = %q
 icmp = %q
 tcp_established = "%.0fs"
 tcp_transitory = %q
