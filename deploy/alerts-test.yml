@@ -12,6 +12,8 @@ tests:
       - {series: 'ferry_tier_instance_flows{id="1"}', values: 50x5 90x9}
       - {series: 'ferry_tier_switch_lag_versions{switch="1"}', values: 0 0 3 0 0 0 3x9}
       - {series: 'ferry_tier_switch_reachable{switch="1"}', values: 1x5 0x9}
+      - {series: ferry_tier_voters, values: 4x15}
+      - {series: ferry_tier_voters_reachable, values: 3x5 2x9}
       - {series: 'ferry_switch_dropped_total{switch="1", reason="store_full"}', values: 0x5 9+9x9}
       - {series: 'ferry_switch_stalled_links{switch="1"}', values: 0x5 1x9}
       - {series: 'ferry_switch_narrow_paths{switch="1"}', values: 0x15}
@@ -27,4 +29,4 @@ tests:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 5m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 14m
-        exp_samples: [{labels: "{}", value: 15}]
+        exp_samples: [{labels: "{}", value: 16}]

@@ -59,6 +59,13 @@ groups:
         annotations:
           summary: "The leader does not hear from switch {{ $labels.switch }}."
 
+      - alert: FerrySwitchQuorumLost
+        expr: 2 * max(ferry_tier_voters_reachable) <= max(ferry_tier_voters) or max(ferry_tier_can_fail_over) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Too few switches are in reach to outlive the coordinators, or to fail over. Start the dead ones, or forget them.
+
       - alert: FerrySwitchDropping
         expr: rate(ferry_switch_dropped_total{reason="store_full"}[2m]) > 0
         for: 1m

@@ -112,7 +112,8 @@ fn stranded(worker: usize) -> [Sent<Vec<u8>>; 4] {
     let legacy = |slot| Legacy { slot, epoch: Epoch(3), deaths: 1 };
     let legacies: Vec<_> = a_move().slots.into_iter().map(legacy).collect();
     let [mut greeting, mut question, mut word, mut inherit] = Default::default();
-    Header::Greeting.write(&mut greeting);
+    Header::Greeting
+        .write_with(&ledger().table.members[&PEERS[SWITCH].node].applicant.address, &mut greeting);
     Header::Question.write_with(&a_move(), &mut question);
     Header::Word.write_with(&(a_move().epoch, Progress::Aborted(Abort::Asked)), &mut word);
     Header::Inherit.write_with(&legacies, &mut inherit);

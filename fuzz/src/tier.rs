@@ -86,6 +86,7 @@ pub fn owner(position: usize) -> Owner {
 pub fn founding() -> Batch {
     let mut records = vec![Record::Founded { tier: 0, config: Box::new(config()) }];
     records.extend((0..LEADER).map(|at| Record::Joined { node: PEERS[at].node, applicant: applicant(at) }));
+    records.extend([Record::VotersProposed { switches: [SwitchId(0)].into() }, Record::VotersAdopted]);
     let slots = (0..config().slots).map(SlotId).collect();
     records.push(Record::Inherited { epoch: Table::FIRST_EPOCH, heir: owner(WORKERS[0]), slots });
     Batch { unix_us: 0, records }
@@ -126,9 +127,9 @@ impl Tier {
         if self.coordinator.is_none() {
             let head = Head { index: 1, ..Head::default() };
             self.elect(Reply::Read { head, snapshot: None, batches: vec![founding()] });
-            // No move starts until the destination is known to have the table, and none settles until the switch is.
+            // No move settles until the switch is known to have the table.
             let version = LEDGER.table.version;
-            let switch = News::Switch { version, silent: Vec::new(), fences: Vec::new() };
+            let switch = News::Switch { version, silent: Vec::new(), fences: Vec::new(), departure: None };
             let worker = News::Worker { version, asked_at: self.now, leased: true };
             for (from, news) in [(SWITCH, switch), (WORKERS[1], worker)] {
                 let what = Message::Report(IDENTITY, Report::Member(PEERS[from].incarnation, news));

@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 
 use ferry_wire::NodeId;
 use ferry_wire::event::Event;
-use ferry_wire::message::Delay;
+use ferry_wire::message::{Delay, Departure};
 use tracing::{Level, debug, error, info, trace, warn};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
@@ -34,11 +34,21 @@ pub(crate) fn event(node: NodeId, event: &Event) {
     match event {
         Event::Joined { identity, incarnation } => info!(%node, %identity, %incarnation, "joined"),
         Event::Applied { version } => debug!(%node, version, "applied the table"),
+        Event::Fenced if matches!(node, NodeId::Switch(_)) => info!(%node, "out of the table"),
         Event::Fenced => warn!(%node, "out of the table: any flows here are dropped"),
         Event::Refused { reason } => error!(%node, reason, "refused"),
         Event::Staying(Delay::Draining) => info!(%node, "draining, in order to exit"),
         Event::Staying(Delay::Forwarding) => info!(%node, "forwarding until the switches have moved on"),
         Event::Staying(Delay::Stuck(reason)) => warn!(%node, reason, "cannot drain yet, and keeps serving"),
+        Event::Departing(Departure::Draining) => {
+            info!(%node, "not ready; serving until the traffic has gone")
+        }
+        Event::Departing(Departure::Resigning) => info!(%node, "giving up its vote, and emptying its store"),
+        Event::Departing(Departure::Done) => info!(%node, "takes no more packets"),
+        Event::GaveUp { stored_bytes } => warn!(
+            %node, stored_bytes,
+            "out of time, and exits while the table lists it; start it again, or run `ferry forget`"
+        ),
         Event::PathMtu { to, mtu, configured } if mtu < configured => {
             warn!(%node, worker = %to, mtu, configured, "the path is narrower than `mtu`; widen it, or lower that")
         }

@@ -1,12 +1,17 @@
 //! The process of an ingress switch.
 
 use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
-use ferry_protocol::Switch;
-use ferry_wire::{NodeId, SwitchId};
+use clap::value_parser;
+use ferry_protocol::{Drain, Switch};
+use ferry_wire::{MAX_SWITCHES, NodeId, SwitchId};
+use signal_hook::consts::SIGTERM;
+use signal_hook::iterator::Signals;
+use tracing::info;
 
-use crate::driver::{Driver, Hooks};
+use crate::driver::{Driver, Hooks, Remote};
 use crate::keys::Role;
 use crate::member::{self, Member};
 use crate::metrics::{self, Endpoint};
@@ -14,20 +19,29 @@ use crate::{BadInput, sys};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// This switch's number, from 0
-    #[arg(long, value_name = "N")]
+    /// This switch's number, from 0. Use the lowest that is free
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(..i64::from(MAX_SWITCHES)))]
     pub id: u16,
     /// Where to take VXLAN from clients and servers
     #[arg(long, value_name = "HOST:PORT")]
     pub edge: String,
+    /// After SIGTERM, take the traffic to have gone elsewhere once no packet has come for this long
+    #[arg(long, env = "FERRY_DRAIN_QUIET", value_name = "TIME", default_value = "1s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub drain_quiet: Duration,
+    /// After SIGTERM, take packets for no longer than this, even if they keep coming
+    #[arg(long, env = "FERRY_DRAIN_TIMEOUT", value_name = "TIME", default_value = "30s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub drain_timeout: Duration,
     #[command(flatten)]
     pub member: member::Options,
     #[command(flatten)]
     pub metrics: metrics::Options,
 }
 
-/// Returns only with an error.
+/// Returns once SIGTERM has had the switch leave the tier, or with an error.
 pub fn run(options: Options, hooks: &impl Hooks) -> Result<()> {
+    let terminated = Signals::new([SIGTERM])?;
     let id = SwitchId(options.id);
     let edge = member::resolve("--edge", &options.edge).and_then(|edge| member::bind("--edge", edge));
     let edge = edge.map_err(BadInput)?;
@@ -42,9 +56,23 @@ pub fn run(options: Options, hooks: &impl Hooks) -> Result<()> {
             sys::return_free_memory();
         }
     })?;
+    let (remote, drain) =
+        (driver.remote(), Drain { quiet: options.drain_quiet, timeout: options.drain_timeout });
+    let signalled = remote.clone();
+    thread::Builder::new().name("signals".into()).spawn(move || leave_on(terminated, &signalled, drain))?;
     driver.run(|switch, _| {
         if switch.take_surplus() {
             trimmer.thread().unpark();
         }
+        if switch.has_left() {
+            remote.try_stop();
+        }
     })
+}
+
+fn leave_on(mut signals: Signals, switch: &Remote<Switch>, drain: Drain) {
+    for _ in signals.forever() {
+        info!("asked to exit; SIGINT would do so at once, and lose the packets that are kept here");
+        switch.call(move |switch, now| switch.leave(now, drain));
+    }
 }

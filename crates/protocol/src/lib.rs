@@ -18,5 +18,5 @@ mod worker;
 pub use coordinator::{Coordinator, Ledger, Probe};
 pub use machine::{Counter, Datagrams, Machine, Outbox, SHRINK_EVERY, Work};
 pub use moves::digest;
-pub use switch::Switch;
+pub use switch::{Drain, Switch};
 pub use worker::Worker;

@@ -7,7 +7,7 @@ use ferry_wire::event::Event;
 use ferry_wire::message::{Message, News, Order, Report, Transfer};
 use ferry_wire::survey::Answer;
 use ferry_wire::table::{Applicant, Change, Table, Version};
-use ferry_wire::{CoordinatorId, Epoch, Identity, Incarnation, NodeId, Owner, Peer, SlotId, Time};
+use ferry_wire::{CoordinatorId, Epoch, Identity, Incarnation, NodeId, Owner, SlotId, Time};
 
 use crate::{Outbox, soundness};
 
@@ -75,14 +75,6 @@ impl Membership {
         self.incarnation.expect("a member has an incarnation")
     }
 
-    /// The way to this life of a switch, or to a later one if the table has that. A switch keeps its
-    /// address, so a life that the table does not list yet can be reached too.
-    pub fn path_to(&self, switch: Peer) -> Option<(Peer, SocketAddr)> {
-        let member = self.table().members.get(&switch.node)?;
-        let incarnation = switch.incarnation.max(member.incarnation);
-        Some((Peer { incarnation, ..switch }, member.applicant.address))
-    }
-
     pub fn address(&self) -> SocketAddr {
         self.applicant.address
     }
@@ -144,13 +136,15 @@ impl Membership {
             }
             table.apply(change);
             match change {
-                Change::Joined { .. } | Change::Fenced { .. } | Change::Forgot { .. } => {
-                    changed.members = true
-                }
+                Change::Joined { .. }
+                | Change::Fenced { .. }
+                | Change::Forgot { .. }
+                | Change::VotersAdopted => changed.members = true,
                 Change::Flipped { slots, .. } | Change::Inherited { slots, .. } => {
                     changed.slots.extend(slots)
                 }
                 Change::Configured { .. } | Change::Health { .. } => changed.config = true,
+                Change::VotersProposed { .. } => {}
             }
         }
         (table.version > version).then_some(changed)

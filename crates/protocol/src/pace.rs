@@ -1,9 +1,9 @@
-//! The intervals and sizes that follow from the configuration, where two parties must agree on them.
+//! The intervals and sizes that follow from the table, where two parties must agree on them.
 
 use std::time::Duration;
 
-use ferry_wire::Config;
 use ferry_wire::datagram::ENVELOPE_BYTES;
+use ferry_wire::table::Table;
 
 /// A shorter interruption leaves no backlog to speak of.
 pub const STALL: Duration = Duration::from_millis(50);
@@ -31,13 +31,13 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn new(config: &Config) -> Self {
-        let linger = config.linger();
+    pub fn new(table: &Table) -> Self {
+        let (config, linger) = (&table.config, table.linger());
         Self {
             lease: config.timing.lease,
             linger,
             ack_delay: (linger * 8).max(Duration::from_millis(1)),
-            window_bytes: ((16 << 20) / u64::from(config.switches)).clamp(1 << 20, 4 << 20),
+            window_bytes: ((16 << 20) / u64::from(table.fan_in())).clamp(1 << 20, 4 << 20),
             part_records: 256 + linger.as_micros() as usize / 16,
             part_gap: Duration::from_micros(50) + linger / 6,
             payload_bytes: usize::from(config.mtu) - ENVELOPE_BYTES,
@@ -63,9 +63,4 @@ impl Pace {
 /// How long to wait out a span that another node times. This clock may run a tenth faster than that one.
 pub fn with_drift(span: Duration) -> Duration {
     span + span / 10
-}
-
-/// How many switches it takes to renew a lease.
-pub fn majority(switches: u16) -> usize {
-    usize::from(switches) / 2 + 1
 }

@@ -5,7 +5,7 @@
 
 use ferry_wire::log::Record;
 use ferry_wire::table::{Change, Table};
-use ferry_wire::{Config, Epoch, SlotId};
+use ferry_wire::{Config, Epoch, MAX_SWITCHES, NodeId, SlotId};
 
 use crate::Ledger;
 
@@ -16,12 +16,13 @@ pub fn table(table: &Table) -> bool {
     table.config.validate().is_ok()
         && table.slots.len() == table.config.slots as usize
         && table.deaths.len() == table.slots.len()
+        && table.switches().all(|(id, _)| id.0 < MAX_SWITCHES)
         && table.version <= MAX_COUNT.into()
 }
 
 /// Whether a tier that has run with `old` can run with `new`.
 pub fn successor(new: &Config, old: &Config) -> bool {
-    (new.slots, new.switches) == (old.slots, old.switches) && new.validate().is_ok()
+    new.slots == old.slots && new.validate().is_ok()
 }
 
 pub fn change(change: &Change, config: &Config) -> bool {
@@ -30,6 +31,7 @@ pub fn change(change: &Change, config: &Config) -> bool {
             placing(slots, *epoch, config)
         }
         Change::Configured { config: new } => successor(new, config),
+        Change::Joined { node: NodeId::Switch(id), .. } => id.0 < MAX_SWITCHES,
         _ => true,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_protocol::{Ledger, Machine, Outbox, Switch};
+use ferry_protocol::{Drain, Ledger, Machine, Outbox, Switch};
 use ferry_wire::datagram::Header;
 use ferry_wire::log::Record;
 use ferry_wire::message::{Fence, Message, News, Order, Report};
@@ -76,6 +76,14 @@ fn a_worker_that_is_too_new_for_the_table_is_renewed_until_the_table_has_its_fen
     let mut bench = Bench::new();
     assert!(bench.ask(1));
     assert!(bench.fence().is_none(), "with no age given, the leader waits a whole lease");
+    assert!(!bench.ask(2));
+}
+
+#[test]
+fn a_switch_that_has_said_that_it_is_done_renews_nobody() {
+    let mut bench = Bench::new();
+    assert!(bench.ask(1));
+    bench.turn(|switch, now| switch.leave(now, Drain { quiet: Duration::ZERO, timeout: SECOND }));
     assert!(!bench.ask(2));
 }
 

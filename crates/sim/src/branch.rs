@@ -65,9 +65,18 @@ pub enum Branch {
     PortReused,
     /// An heir gave out a port that a dead owner's flow had just had.
     InheritedPortReused,
+    SwitchLeft,
+    /// A switch that had SIGTERM exited at its deadline.
+    SwitchGaveUp,
+    ProposalReplaced,
+    ExpiredAmidChangeOfVoters,
 }
 
 impl Branch {
+    /// Those that only a run in which switches come and go is sure to reach.
+    pub const OF_SWITCHES: [Self; 4] =
+        [Self::SwitchLeft, Self::SwitchGaveUp, Self::ProposalReplaced, Self::ExpiredAmidChangeOfVoters];
+
     /// None for a reason that no fault can cause.
     pub fn of_abort(why: Abort) -> Option<Self> {
         Some(match why {

@@ -103,6 +103,8 @@ pub enum Cue {
     Inherited,
     Elected,
     FenceLogged,
+    VotersProposed,
+    VotersAdopted,
     /// A worker is about to send packets.
     Sending,
     /// A worker has taken an input, and has not been polled.

@@ -2,6 +2,7 @@
 
 mod branch;
 mod check;
+mod churn;
 mod dice;
 pub mod fault;
 pub mod model;
@@ -19,10 +20,10 @@ use std::time::Duration;
 pub use branch::{Branch, Branches};
 pub use check::{Promise, Violation};
 pub use dice::Dice;
-pub use run::{CHORES_FROM, FEW_PORTS_FROM, Run, Survey, conclude, run, survey};
+pub use run::{CHORES_FROM, FEW_PORTS_FROM, Run, SWITCHES_FROM, Survey, conclude, run, survey};
 pub use setup::{Defect, Setup};
 pub use transcript::{Detail, Transcript};
-pub use world::World;
+pub use world::{DRAIN, Stop, World};
 
 pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)

@@ -9,7 +9,7 @@ use crate::dice::Dice;
 use crate::fault::{Ambush, Connections, Cue, Fault, Harm, Medium, Severs, Site, Storm, Target, Way};
 use crate::setup::Setup;
 use crate::world::World;
-use crate::{ms, us};
+use crate::{churn, ms, us};
 
 const CUES: [Cue; 17] = [
     Cue::Reached(Moment::StateInTransit),
@@ -62,6 +62,8 @@ pub struct Nemesis {
     narrow_percent: u8,
     /// How often a fault lasts about as long as it takes to be fenced and succeeded.
     long_percent: u8,
+    /// How often it adds or terminates switches, which is no fault, instead.
+    churn_percent: u8,
     lease: Duration,
     sites: Vec<Site>,
 }
@@ -84,6 +86,7 @@ impl Nemesis {
             plot_percent: dice.pick(&[0, 10, 40]),
             long_percent: dice.pick(&[5, 30, 70]),
             narrow_percent: if reach == Reach::Everything { dice.pick(&[0, 0, 10, 40]) } else { 0 },
+            churn_percent: if setup.idle_switches.is_empty() { 0 } else { dice.pick(&[20, 50, 90]) },
             lease: setup.config.timing.lease,
             sites: setup.nodes().into_iter().map(Site::Node).chain([Site::Log]).collect(),
         }
@@ -94,7 +97,12 @@ impl Nemesis {
         if dice.percent(self.narrow_percent) {
             self.narrow_a_path(world, dice);
         }
-        if self.reach == Reach::Everything && dice.percent(self.plot_percent) {
+        if self.churn_percent > 0 && dice.percent(self.churn_percent) {
+            match self.reach == Reach::Everything && dice.percent(self.plot_percent) {
+                true => churn::plot_a_split(world, dice),
+                false => churn::act(world, dice),
+            }
+        } else if self.reach == Reach::Everything && dice.percent(self.plot_percent) {
             let plots = [
                 Self::plot_a_zombie,
                 Self::plot_a_late_switch,

@@ -18,13 +18,15 @@ use crate::operator::{self, PATIENCE};
 use crate::setup::{Defect, Setup};
 use crate::transcript::{Detail, Transcript};
 use crate::world::World;
-use crate::{ms, upkeep, us};
+use crate::{churn, ms, upkeep, us};
 
 /// An operation that finds no room tries for half a minute before it gives up.
 const PATIENCE_WHEN_CROWDED: Duration = Duration::from_secs(45);
 
 /// In every seed from this one on, the operator also does the chores of [`upkeep`].
 pub const CHORES_FROM: u64 = 1_000_000_000;
+/// In every seed from this one to the next, switches are also added, terminated and removed.
+pub const SWITCHES_FROM: u64 = 2_000_000_000;
 /// In every seed from this one on, slots have so few ports that they run out. Of those below, one in fifty.
 pub const FEW_PORTS_FROM: u64 = 1_000_000_000_000;
 
@@ -43,6 +45,9 @@ pub fn run(seed: u64, defect: Option<Defect>, detail: Detail) -> Run {
         Setup { defect, chores: seed >= CHORES_FROM, ..Setup::draw(seed >= FEW_PORTS_FROM, &mut dice) };
     if setup.chores {
         upkeep::narrow_routes(&mut setup.config);
+    }
+    if (SWITCHES_FROM..FEW_PORTS_FROM).contains(&seed) {
+        churn::draw(&mut setup, &mut dice);
     }
     let nemesis = Nemesis::draw(&setup, &mut dice);
     let mut world = World::new(setup, dice.fork(), detail);
@@ -91,15 +96,19 @@ fn suffer(world: &mut World, nemesis: &Nemesis, dice: &mut Dice) -> Result<(), V
 
 fn recover(world: &mut World, dice: &mut Dice) -> Result<(), Violation> {
     let Setup { coordinators, config: Config { switches, .. }, .. } = world.setup;
+    let churns = !world.setup.idle_switches.is_empty();
     let can_be_spared = |node: &NodeId| match node {
         NodeId::Coordinator(_) => coordinators > 1,
-        NodeId::Switch(_) => switches > 1,
+        NodeId::Switch(_) => switches > 1 && !churns,
         NodeId::Worker(_) => true,
     };
     let stays_down =
         Some(dice.pick(&world.setup.nodes())).filter(can_be_spared).filter(|_| world.terminated.is_empty());
     world.heal(stays_down);
     world.run_for(world.stragglers_until - world.now + ms(1))?;
+    if churns {
+        churn::finish(world)?;
+    }
     let roomy = Limits::default().max_flows_per_instance;
     let crowded = world.ledger().table.config.limits.max_flows_per_instance < roomy;
     world.run_until(if crowded { PATIENCE_WHEN_CROWDED } else { PATIENCE }, |world| settled(world))?;

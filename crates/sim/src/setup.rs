@@ -1,6 +1,7 @@
 //! The tier that a run simulates. It is small and its timeouts are short, so that things collide.
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -20,6 +21,8 @@ const WIDE_SLOTS: u32 = 2048;
 pub struct Setup {
     pub config: Config,
     pub coordinators: u8,
+    /// The switches that do not run until they are added. They may go beyond those that are declared.
+    pub idle_switches: Range<u16>,
     /// How many workers each instance has.
     pub threads: Vec<u16>,
     /// The slots that get traffic, and whose owners are checked at each step.
@@ -77,6 +80,7 @@ impl Setup {
         Self {
             config: config(slots, ms(2000), false),
             coordinators: 3,
+            idle_switches: 0..0,
             threads: vec![1; 3],
             busy_slots: (0..slots).map(SlotId).collect(),
             packet_gap: ms(5),
@@ -114,6 +118,7 @@ impl Setup {
         Self {
             config,
             coordinators: dice.pick(&[1, 2, 3, 3]),
+            idle_switches: 0..0,
             threads,
             busy_slots,
             packet_gap: ms(if slots == WIDE_SLOTS { 3 } else { dice.pick(&[5, 10, 20]) }),
@@ -135,11 +140,16 @@ impl Setup {
 
     pub fn nodes(&self) -> Vec<NodeId> {
         let coordinators = (0..self.coordinators).map(|id| NodeId::Coordinator(CoordinatorId(id)));
-        let switches = (0..self.config.switches).map(|id| NodeId::Switch(SwitchId(id)));
+        let switches = self.switches().map(NodeId::Switch);
         let workers = (0..).zip(&self.threads).flat_map(|(instance, &threads)| {
             (0..threads).map(move |thread| NodeId::Worker(WorkerId::new(InstanceId(instance), thread)))
         });
         coordinators.chain(switches).chain(workers).collect()
+    }
+
+    /// Those that run from the start, and those that may be added.
+    pub fn switches(&self) -> impl Iterator<Item = SwitchId> + use<> {
+        (0..self.config.switches.max(self.idle_switches.end)).map(SwitchId)
     }
 
     /// Whether a slot can run out of ports.

@@ -79,7 +79,8 @@ pub struct Traffic {
     dice: Dice,
     policy: Policy,
     edge: Edge,
-    switches: u16,
+    /// The switches that the hosts are routed to.
+    pub switches: Vec<SwitchId>,
     busy_slots: Vec<SlotId>,
     connections: Vec<Connection>,
     /// The connections that talk,
@@ -98,7 +99,7 @@ impl Traffic {
             dice,
             policy: Policy::new(&setup.config),
             edge: setup.config.edge.clone(),
-            switches: setup.config.switches,
+            switches: setup.switches().filter(|id| !setup.idle_switches.contains(&id.0)).collect(),
             busy_slots: setup.busy_slots.clone(),
             connections: Vec::new(),
             open: Vec::new(),
@@ -225,7 +226,7 @@ impl Traffic {
     }
 
     fn any_switch(&mut self) -> SwitchId {
-        SwitchId(self.dice.below(self.switches.into()) as u16)
+        self.dice.pick(&self.switches)
     }
 
     /// A client that has had no answer opens again.
@@ -247,7 +248,8 @@ impl Traffic {
     }
 
     fn send(&mut self, flow: usize, from: usize, flags: Flags, bytes: usize) {
-        let switch = self.connections[flow].switches[from].unwrap_or_else(|| self.any_switch());
+        let usual = self.connections[flow].switches[from].filter(|id| self.switches.contains(id));
+        let switch = usual.unwrap_or_else(|| self.any_switch());
         let connection = &mut self.connections[flow];
         let flow = connection.flow;
         let ends = if from == CLIENT { Some((flow.client, flow.target)) } else { connection.back };

@@ -83,6 +83,12 @@ impl Transcript {
             Record::Leaving { owner } => step(format_args!("leaving {}", Life(*owner))),
             Record::Left { owner } => step(format_args!("left {}", Life(*owner))),
             Record::Forgot { switch } => step(format_args!("forgot switch {switch}")),
+            Record::SwitchLeft { switch } => step(format_args!("left switch {switch}")),
+            Record::VotersProposed { switches } => {
+                step(format_args!("proposed voters {:?}", Vec::from_iter(switches.iter().map(|id| id.0))))
+            }
+            Record::VotersAdopted => step(format_args!("adopted voters")),
+            Record::VotersExpired { .. } => step(format_args!("former voters end")),
             Record::Joined { node, .. } => step(format_args!("joined {node}")),
             Record::Fenced { owner } => step(format_args!("fenced {}", Life(*owner))),
             Record::Expired { owner } => step(format_args!("expired {}", Life(*owner))),

@@ -1,6 +1,6 @@
 //! A sample of seeds, and the evidence that passing it means something.
 
-use ferry_sim::{CHORES_FROM, Defect, Detail, FEW_PORTS_FROM, Promise, run, survey};
+use ferry_sim::{Branch, CHORES_FROM, Defect, Detail, FEW_PORTS_FROM, Promise, SWITCHES_FROM, run, survey};
 
 const SAMPLE: u64 = 6000;
 
@@ -13,7 +13,9 @@ fn a_sample_of_seeds_passes_and_reaches_every_rare_branch() {
     let survey = survey(0..SAMPLE, None, threads());
     let failures: Vec<_> = survey.failures.iter().map(|(seed, broken)| format!("{seed}: {broken}")).collect();
     assert!(failures.is_empty(), "{failures:#?}\nreplay one with `cargo run --bin simulate replay SEED`");
-    assert_eq!(survey.branches.missed(), [], "\n{}", survey.branches);
+    let mut missed = survey.branches.missed();
+    missed.retain(|branch| !Branch::OF_SWITCHES.contains(branch));
+    assert_eq!(missed, [], "\n{}", survey.branches);
 }
 
 #[test]
@@ -59,6 +61,17 @@ fn each_planted_defect_breaks_the_promise_that_it_should() {
 #[test]
 fn a_sample_of_seeds_with_chores_passes() {
     assert_eq!(survey(CHORES_FROM..CHORES_FROM + SAMPLE / 2, None, threads()).failures, [].into());
+}
+
+#[test]
+fn a_sample_of_seeds_in_which_switches_come_and_go_passes() {
+    let survey = survey(SWITCHES_FROM..SWITCHES_FROM + SAMPLE / 6, None, threads());
+    assert_eq!(survey.failures, [].into());
+    assert!(
+        Branch::OF_SWITCHES.iter().all(|&branch| survey.branches.runs(branch) > 0),
+        "{}",
+        survey.branches
+    );
 }
 
 #[test]

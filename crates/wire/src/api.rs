@@ -186,6 +186,9 @@ pub struct Status {
     pub ports_used: u64,
     pub instances: Vec<InstanceStatus>,
     pub switches: Vec<SwitchStatus>,
+    /// How many the configuration says that there should be.
+    pub expected_switches: u16,
+    pub quorum: Quorum,
     pub moves: Vec<Move>,
     pub awaited: Awaited,
     /// The backends that fail their health checks.
@@ -257,6 +260,24 @@ pub struct SwitchStatus {
     pub reachable: bool,
     #[schema(value_type = u64)]
     pub version: Version,
+    /// Whether its renewals count towards a lease.
+    pub voter: bool,
+    /// It has had SIGTERM, and will exit once its traffic has gone elsewhere.
+    pub leaving: bool,
+}
+
+/// The switches that keep the instances serving while no coordinator leads.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Quorum {
+    pub voters: u16,
+    /// How many of them it takes.
+    pub majority: u16,
+    /// How many of them the leader hears. With fewer than `majority`, traffic may depend on the coordinators.
+    pub reachable: u16,
+    /// Switches are being added to the voters, or taken out.
+    pub changing: bool,
+    /// Whether the leader hears enough of the present and recent voters to give a dead instance's slots to heirs.
+    pub can_fail_over: bool,
 }
 
 /// The most recent operations and moves, oldest first.

@@ -18,7 +18,7 @@ pub const PORTS_PER_ADDRESS: u32 = 64_000;
 pub struct Config {
     /// How many slots the flow space is cut into. Fixed for the life of the tier.
     pub slots: u32,
-    /// How many ingress switches there are. Fixed, because a majority of them can renew a lease.
+    /// How many ingress switches to expect. A new tier waits a while for that many, and any number may join.
     pub switches: u16,
     /// Keys the hash that sends a flow to its slot. Fixed, and secret from tenants.
     pub hash_key: [u64; 2],
@@ -46,7 +46,7 @@ impl Config {
         checked.flat_map(|vip| &vip.backends).map(|backend| backend.address)
     }
 
-    /// How long a packet may wait at a switch for others to share its datagram.
+    /// What [`Table::linger`](crate::table::Table::linger) is with as many switches as are expected.
     pub fn linger(&self) -> Duration {
         self.timing.linger_among(self.switches)
     }

@@ -60,9 +60,9 @@ pub enum Header {
     Acks { mark: u64 },
     /// To a switch: a request for a lease, and whether it has one that is being renewed.
     Ask { at: Time, leased: bool },
-    /// From a switch: the lease that was asked for then.
+    /// From a switch: the lease that was asked for then. Its [`Vote`](crate::voters::Vote)s follow.
     Lease { asked_at: Time },
-    /// From a life of a switch that the worker has not asked for a lease, and so may not know of.
+    /// From a life of a switch that the worker has not asked for a lease, and so may not know of. Its address follows.
     Greeting,
     /// From a switch, for the leader: was there a release? The [`Move`](crate::log::Move) follows.
     Question,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Abort, Move, Record};
-use crate::message::Delay;
+use crate::message::{Delay, Departure};
 use crate::table::Version;
 use crate::{Epoch, Identity, Incarnation, SlotId, Time, WorkerId};
 
@@ -20,6 +20,10 @@ pub enum Event {
 
     /// A worker that wants to exit must wait, for this new reason.
     Staying(Delay),
+    /// A switch that wants to exit has got this far. From the first of these on it is not ready.
+    Departing(Departure),
+    /// It has waited as long as it may, and exits though the table lists it, with whatever it still keeps.
+    GaveUp { stored_bytes: u64 },
 
     /// The path to a worker carries `mtu` bytes. That is less than `configured`, or has been until now.
     PathMtu { to: WorkerId, mtu: u16, configured: u16 },

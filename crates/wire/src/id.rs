@@ -41,7 +41,7 @@ number! {
     Incarnation(u32)
 }
 number! {
-    /// An ingress switch, below [`Config::switches`](crate::Config::switches).
+    /// An ingress switch, below [`MAX_SWITCHES`](crate::MAX_SWITCHES).
     SwitchId(u16)
 }
 number! {

@@ -16,6 +16,7 @@ mod text;
 pub mod time;
 pub mod validate;
 pub mod view;
+pub mod voters;
 
 pub use config::Config;
 pub use config_file::ConfigFile;
@@ -24,7 +25,7 @@ pub use id::{
     WorkerId,
 };
 pub use time::Time;
-pub use validate::ConfigError;
+pub use validate::{ConfigError, MAX_SWITCHES};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

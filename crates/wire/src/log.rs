@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::api::{Goal, OperationId, Outcome};
-use crate::table::Applicant;
+use crate::table::{Applicant, Version};
 use crate::{Config, CoordinatorId, Epoch, NodeId, Owner, SlotId, SwitchId};
 
 /// One attempt to take some slots from one worker to another.
@@ -77,6 +77,20 @@ pub enum Record {
     /// An operator says that this switch is not running.
     Forgot {
         switch: SwitchId,
+    },
+    /// This switch has said that it takes no more packets, keeps none, and renews no more leases.
+    SwitchLeft {
+        switch: SwitchId,
+    },
+    /// These switches begin to vote as a set, beside the voters. It replaces any set that was proposed before.
+    VotersProposed {
+        switches: BTreeSet<SwitchId>,
+    },
+    /// The proposed set takes the voters' place.
+    VotersAdopted,
+    /// No lease from the former set of this name can still be running.
+    VotersExpired {
+        proposed: Version,
     },
     /// No lease that this fenced worker held can still be running.
     Expired {

@@ -48,6 +48,17 @@ pub struct Fence {
     pub unrenewed_for: Duration,
 }
 
+/// How far a switch has got that was asked to exit. It never goes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Departure {
+    /// It is not ready, and serves until its traffic has gone elsewhere.
+    Draining,
+    /// It asks to be left out of the voters, and empties its store.
+    Resigning,
+    /// It takes no more packets, and renews no more leases.
+    Done,
+}
+
 /// What a member of the tier tells the coordinators.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum News {
@@ -56,6 +67,7 @@ pub enum News {
         version: Version,
         silent: Vec<Owner>,
         fences: Vec<Fence>,
+        departure: Option<Departure>,
     },
     /// A worker is alive, with this table, and asks for its lease to be renewed.
     Worker {
@@ -196,7 +208,7 @@ pub struct Patch {
 pub struct Numbering {
     /// What the numbers count from. The destination's own table may be too old to say.
     pub lineage: Epoch,
-    /// One for each switch.
+    /// By the id of the switch. Those beyond the end have sent nothing.
     pub cursors: Vec<Cursor>,
 }
 

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::{SocketAddr, SocketAddrV4};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::config::Connectionless;
+use crate::voters::Voters;
 use crate::{Config, Epoch, Identity, Incarnation, NodeId, Owner, Peer, SlotId, SwitchId};
 
 /// Counts the changes to a table. Version 0 is no table at all.
@@ -23,6 +25,10 @@ pub struct Table {
     pub down: BTreeSet<SocketAddrV4>,
     /// The switches and workers that have joined and are not fenced.
     pub members: BTreeMap<NodeId, Member>,
+    /// The switches of which a majority can renew a lease. A new tier has none.
+    pub voters: Voters,
+    /// The set that is to take their place. Meanwhile a majority of either will do.
+    pub next_voters: Option<Voters>,
     pub slots: Vec<Placement>,
     /// How many owners of each slot have died, modulo 256.
     pub deaths: Vec<u8>,
@@ -101,6 +107,8 @@ pub enum Change {
     Configured { config: Box<Config> },
     Health { down: BTreeSet<SocketAddrV4> },
     Forgot { switch: SwitchId },
+    VotersProposed { switches: BTreeSet<SwitchId> },
+    VotersAdopted,
 }
 
 impl Table {
@@ -117,6 +125,8 @@ impl Table {
             configured: 0,
             down: BTreeSet::new(),
             members: BTreeMap::new(),
+            voters: Voters::default(),
+            next_voters: None,
             deaths: vec![0; slots.len()],
             slots,
         }
@@ -149,6 +159,14 @@ impl Table {
             Change::Forgot { switch } => {
                 self.members.remove(&NodeId::Switch(switch));
             }
+            Change::VotersProposed { ref switches } => {
+                self.next_voters = Some(Voters { proposed: self.version, switches: switches.clone() });
+            }
+            Change::VotersAdopted => {
+                if let Some(next) = self.next_voters.take() {
+                    self.voters = next;
+                }
+            }
         }
     }
 
@@ -171,12 +189,35 @@ impl Table {
         })
     }
 
-    /// The switches that have joined, and have not been forgotten.
+    /// The switches that have joined, and have neither left nor been forgotten.
     pub fn switches(&self) -> impl Iterator<Item = (SwitchId, &Member)> {
         self.members.iter().filter_map(|(node, member)| match *node {
             NodeId::Switch(switch) => Some((switch, member)),
             _ => None,
         })
+    }
+
+    pub fn switch(&self, id: SwitchId) -> Option<&Member> {
+        self.members.get(&NodeId::Switch(id))
+    }
+
+    /// The sets that a switch with this table votes in, if it belongs to them.
+    pub fn voter_sets(&self) -> impl Iterator<Item = &Voters> {
+        [&self.voters].into_iter().chain(&self.next_voters)
+    }
+
+    pub fn has_voter(&self, id: SwitchId) -> bool {
+        self.voter_sets().any(|set| set.switches.contains(&id))
+    }
+
+    /// How many switches a worker hears from: the voters, or as many as are expected while there are none.
+    pub fn fan_in(&self) -> u16 {
+        if self.voters.switches.is_empty() { self.config.switches } else { self.voters.switches.len() as u16 }
+    }
+
+    /// How long a packet may wait at a switch for others to share its datagram.
+    pub fn linger(&self) -> Duration {
+        self.config.timing.linger_among(self.fan_in())
     }
 
     /// Unless the slot is another's, or came to this owner by a move.

@@ -57,7 +57,6 @@ impl Config {
     pub fn validate_change(&self, old: &Self) -> Checked {
         self.validate()?;
         fixed("slots", self.slots, old.slots)?;
-        fixed("switches", self.switches, old.switches)?;
         fixed("timing.lease", self.timing.lease, old.timing.lease)?;
         let fix = "is fixed for the life of a tier; leave it as it was";
         require(self.hash_key == old.hash_key, "hash_key", fix)?;

@@ -73,8 +73,9 @@ fn a_live_tier_takes_only_changes_that_leave_its_flows_where_they_are() {
     assert_eq!((grown.slots, grown.hash_key), (old.slots, old.hash_key));
     assert_eq!(change(r#"public = ["192.0.2.0"]"#).unwrap_err().field, "public[1]");
     assert_eq!(change(r#"public = ["192.0.2.1", "192.0.2.0"]"#).unwrap_err().field, "public[0]");
+    assert_eq!(change("public = [\"192.0.2.0/31\"]\nswitches = 5").unwrap().switches, 5);
     let hash_key = format!("hash_key = \"{:032}\"", 0);
-    for fixed in ["slots = 64", "switches = 5", "timing.lease = \"3s\"", &hash_key] {
+    for fixed in ["slots = 64", "timing.lease = \"3s\"", &hash_key] {
         let error = change(&format!("public = [\"192.0.2.0/31\"]\n{fixed}")).unwrap_err();
         assert!(fixed.starts_with(&error.field), "{error}");
     }

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use ferry_wire::api::{InstanceStatus, NarrowPaths, Status};
+use ferry_wire::api::{InstanceStatus, NarrowPaths, Quorum, Status, SwitchStatus};
 use indicatif::HumanCount;
 
 use crate::print::{self, Format};
@@ -55,17 +55,44 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
 
 /// There may be hundreds, so only those that need attention get a line.
 fn print_switches(out: &mut dyn Write, status: &Status) -> io::Result<()> {
-    let (current, others): (Vec<_>, Vec<_>) =
-        status.switches.iter().partition(|switch| switch.reachable && switch.version >= status.version);
-    writeln!(out, "switches\t{} of {} have table {}", current.len(), status.switches.len(), status.version)?;
-    others.iter().try_for_each(|switch| {
-        let state = if switch.reachable { "late" } else { "unreachable" };
+    let is_current = |switch: &&SwitchStatus| switch.reachable && switch.version >= status.version;
+    let (current, listed) = (status.switches.iter().filter(is_current).count(), status.switches.len());
+    write!(out, "switches\t{current} of {listed} have table {}", status.version)?;
+    if listed < status.expected_switches.into() {
+        write!(out, "; the configuration expects {}", status.expected_switches)?;
+    }
+    writeln!(out)?;
+    for switch in &status.switches {
+        let state = match switch {
+            SwitchStatus { reachable: false, .. } => "unreachable",
+            SwitchStatus { leaving: true, .. } => "leaving",
+            _ if !is_current(&switch) => "late",
+            SwitchStatus { voter: false, .. } => "not yet a voter",
+            _ => continue,
+        };
         writeln!(
             out,
             "\tswitch {} at {} is {state}, with table {}",
             switch.id, switch.address, switch.version
-        )
-    })
+        )?;
+    }
+    print_quorum(out, &status.quorum)
+}
+
+fn print_quorum(out: &mut dyn Write, quorum: &Quorum) -> io::Result<()> {
+    let Quorum { voters, majority, reachable, changing, can_fail_over } = *quorum;
+    let change = if changing { "; the voters are changing" } else { "" };
+    writeln!(out, "quorum\t{reachable} of {voters} voters in reach, and {majority} needed{change}")?;
+    if reachable < majority {
+        writeln!(out, "\tWARNING: traffic may stop if the coordinators or the log do")?;
+    }
+    if !can_fail_over {
+        writeln!(out, "\tWARNING: a dead instance would get no heirs")?;
+    }
+    if reachable < voters && (reachable < majority || !can_fail_over) {
+        writeln!(out, "\tstart the dead switches, or `ferry forget` them")?;
+    }
+    Ok(())
 }
 
 fn print_paths(out: &mut dyn Write, instance: &InstanceStatus) -> io::Result<()> {

@@ -58,8 +58,8 @@ fn bad_commands_and_strangers_change_nothing() {
     shell.fails("drain 77", 2, "77");
     shell.fails("drain 65535", 2, "65535");
     shell.fails("cancel", 2, "operation");
-    shell.write("fixed.toml", "switches = 4");
-    shell.fails("config --set fixed.toml", 2, "switches: is fixed");
+    shell.write("fixed.toml", "slots = 4");
+    shell.fails("config --set fixed.toml", 2, "slots: is fixed");
     shell.fails("up", 1, "already runs");
 
     // A viewer's own folder, and each coordinator in turn: two of the three are followers.

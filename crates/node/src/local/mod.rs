@@ -43,6 +43,8 @@ pub struct Options {
     pub binary: PathBuf,
     pub config: Config,
     pub shape: Shape,
+    /// How many switches have addresses beyond the configuration's, and are not started with the rest.
+    pub spare_switches: u16,
     /// Where everything listens. By default, a loopback address that no other tier has.
     pub host: Option<IpAddr>,
     /// Whether the processes may outlive this one, after [`Tier::leave_running`]. If not, they die
@@ -63,6 +65,7 @@ impl Options {
             binary: binary.into(),
             config,
             shape: Shape::default(),
+            spare_switches: 0,
             host: None,
             detached: false,
             node_flags: Vec::new(),
@@ -111,7 +114,8 @@ impl Tier {
     /// Claims an address and writes the keys and the configuration. Starts nothing.
     pub fn lay_out(options: Options) -> Result<Self> {
         options.config.validate()?;
-        let (mut layout, claim) = Layout::claim(options.host, options.shape, options.config.switches)?;
+        let switches = options.config.switches.saturating_add(options.spare_switches);
+        let (mut layout, claim) = Layout::claim(options.host, options.shape, switches)?;
         layout.placement = options.share.as_ref().map(|share| share.placement.clone()).unwrap_or_default();
         let folder = Folder::new(&options.dir)?;
         let _folder_lock = folder.create(&layout, &options.config, options.share.as_ref())?;
@@ -136,9 +140,15 @@ impl Tier {
         self.layout.processes().filter(|&process| self.layout.host_of(process) == self.layout.host)
     }
 
-    /// Starts every process, and waits for none.
+    /// Starts every process but the spare switches, and waits for none.
     pub fn start(&self) -> Result<()> {
-        self.processes().try_for_each(|process| self.spawn(process))
+        self.processes()
+            .filter(|&process| !self.is_spare(process))
+            .try_for_each(|process| self.spawn(process))
+    }
+
+    fn is_spare(&self, process: Process) -> bool {
+        matches!(process, Process::Switch(id) if id.0 >= self.options.config.switches)
     }
 
     /// Waits until every switch and instance has joined. The tier serves nothing until it is first scaled.
@@ -240,7 +250,7 @@ impl Tier {
         copy().and(self.thaw(process))
     }
 
-    /// Starts a killed process again, at the same addresses.
+    /// Starts a killed process again, at the same addresses, or a spare switch.
     pub fn restart(&self, process: Process, disk: Disk) -> Result<()> {
         ensure!(self.pid(process).is_none(), "{process} is still running");
         if let Process::Log(member) = process {
@@ -290,9 +300,9 @@ impl Tier {
 
     /// A switch that the log lists takes no packets until it has heard so, and reported a table.
     fn absentee(&self, status: &Status) -> Option<Process> {
-        self.layout.processes().find(|&process| match process {
+        self.layout.processes().filter(|&process| !self.is_spare(process)).find(|&process| match process {
             Process::Switch(id) => {
-                !status.switches.iter().any(|it| it.id == id && it.reachable && it.version > 0)
+                !status.switches.iter().any(|it| it.id == id && it.reachable && it.version > 0 && it.voter)
             }
             Process::Instance(id) => !(status.instances.iter())
                 .any(|it| it.id == id && it.reachable && it.workers == self.layout.shape.workers),

@@ -16,6 +16,7 @@ pub fn of(name: &str) -> Option<&'static str> {
 
         // Switches and workers.
         "packets_total" => "Packets that a switch accepted, or that a worker processed.",
+        "leaving" => "1 once the node has had SIGTERM.",
         "dropped_total" => "Packets dropped with no answer.",
         "datagrams_received_total" => "Datagrams read from the sockets.",
         "datagrams_sent_total" => "Datagrams written to the sockets.",
@@ -44,7 +45,6 @@ pub fn of(name: &str) -> Option<&'static str> {
         "flows" => "Open flows, with those that moves are bringing in.",
         "slots" => "Slots owned.",
         "leased" => "1 while the worker may serve.",
-        "leaving" => "1 once the worker has had SIGTERM.",
         "busy_microseconds_total" => {
             "Time spent on packets, and on moves. Waiting for either is not counted."
         }
@@ -82,6 +82,9 @@ pub fn of(name: &str) -> Option<&'static str> {
         "instance_reachable" => "1 if the leader has lately heard from all the instance's workers.",
         "instance_slots" => "Slots that the log gives to the instance.",
         "instance_flows" => "Flows in the instance's slots.",
+        "voters" => "Switches of which a majority can renew a lease.",
+        "voters_reachable" => "Voters that the leader has lately heard from.",
+        "can_fail_over" => "1 if the leader hears enough switches to find a dead instance's slots heirs.",
         "switch_reachable" => "1 if the leader has lately heard from the switch.",
         "switch_lag_versions" => "How many versions the switch's table is behind the log's.",
         _ => return None,

@@ -40,6 +40,9 @@ fn write(overview: &Overview, sheet: &mut Sheet) {
         f64::from(overview.most_ports_in_a_slot) / ports_a_slot as f64,
     );
     sheet.add("tier", "max_flows_per_instance", &[], overview.max_flows_per_instance);
+    sheet.add("tier", "voters", &[], status.quorum.voters);
+    sheet.add("tier", "voters_reachable", &[], status.quorum.reachable);
+    sheet.add("tier", "can_fail_over", &[], u8::from(status.quorum.can_fail_over));
     for instance in &status.instances {
         // Prometheus has its own use for the label `instance`.
         let mut add = |name, value| sheet.add("tier", name, &[("id", &instance.id)], value);

@@ -24,6 +24,8 @@ pub struct Vitals {
     counters: Arc<Snapshot>,
     published_ns: AtomicU64,
     joined: AtomicBool,
+    /// Kept apart from the counters, which are published too seldom for a router that waits for this.
+    departing: AtomicBool,
     /// One for each bound, and one for what is above them all.
     pauses: [AtomicU64; PAUSE_BOUNDS_US.len() + 1],
     paused_us: AtomicU64,
@@ -43,6 +45,7 @@ impl Observer {
             counters,
             published_ns: sys::now().as_nanos().into(),
             joined: false.into(),
+            departing: false.into(),
             pauses: Default::default(),
             paused_us: 0.into(),
             aborted_holds: 0.into(),
@@ -60,6 +63,7 @@ impl Observer {
                 self.held_since.clear();
                 self.vitals.joined.store(*event != Event::Fenced, Relaxed);
             }
+            Event::Departing(_) => self.vitals.departing.store(true, Relaxed),
             Event::Held { epoch, .. } => _ = self.held_since.insert(epoch, at),
             Event::Released { epoch } => self.end_pause(at, epoch),
             Event::Resumed { epoch, .. } => {
@@ -96,6 +100,7 @@ impl Vitals {
         let is =
             |name| self.counters.latest().iter().any(|counter| counter.name == name && counter.value == 1);
         match self.node {
+            NodeId::Switch(_) if self.departing.load(Relaxed) => Err(format!("{} is leaving", self.node)),
             NodeId::Switch(_) | NodeId::Worker(_) if !self.joined.load(Relaxed) => {
                 Err(format!("{} has not joined the tier", self.node))
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ferry_wire::api::{Operation, OperationId, Outcome};
 use ferry_wire::log::{Abort, Move, Record};
 use ferry_wire::table::Table;
-use ferry_wire::{Epoch, NodeId, Owner, SlotId, Time};
+use ferry_wire::{Epoch, Owner, SlotId, Time};
 
 use super::fleet::{Fleet, Transfers, least_instances};
 use super::ledger::{CANCELLED, Ledger};
@@ -138,7 +138,7 @@ impl Course {
     ) -> Result<(), String> {
         let workers = fleet.choose(&operation.goal, operation.instances)?;
         if ledger.holdings.contains_key(&Owner::NOBODY) {
-            if fleet.can_lean_on_switches(&workers, now - self.progress_at) {
+            if fleet.can_lean_on_switches(now, now - self.progress_at) {
                 fleet.bequeath(&[Owner::NOBODY], &workers, Table::FIRST_EPOCH, records);
             }
         } else if !ledger.has_orphans() {
@@ -198,11 +198,7 @@ impl Plan {
             *busy.entry(worker).or_default() += 1;
         }
         let mut epoch = ledger.next_epoch;
-        let listed = ledger.switches_listed();
-        let is_safe_with = |destination: Owner| {
-            watch.version(NodeId::Worker(destination.worker)) >= listed
-                && !watch.is_in_peril(now, destination, ledger)
-        };
+        let is_safe_with = |destination| !watch.is_in_peril(now, destination, ledger);
         let is_ready =
             |leg: &Leg| leg.open.is_none() && now >= leg.not_before && is_safe_with(leg.destination);
         for leg in self.legs.iter_mut().filter(|leg| is_ready(leg)) {

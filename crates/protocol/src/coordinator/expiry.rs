@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use ferry_wire::message::Fence;
 use ferry_wire::table::Version;
-use ferry_wire::{NodeId, Owner, Time};
+use ferry_wire::voters::Voters;
+use ferry_wire::{Owner, SwitchId, Time};
 
 use super::ledger::Ledger;
-use super::watch::blocking;
 use crate::pace::with_drift;
 
 #[derive(Default)]
@@ -29,7 +29,7 @@ struct Wait {
     /// Those of every leader, since none renews what was asked after the log had the fence.
     leaders: Time,
     /// Those of each switch that has the fence.
-    switches: BTreeMap<NodeId, Time>,
+    switches: BTreeMap<SwitchId, Time>,
 }
 
 impl Expiry {
@@ -55,7 +55,7 @@ impl Expiry {
     pub fn count_switch(
         &mut self,
         now: Time,
-        switch: NodeId,
+        switch: SwitchId,
         version: Option<Version>,
         fences: &[Fence],
         ledger: &Ledger,
@@ -77,16 +77,26 @@ impl Expiry {
 
     /// Whether this leader has tried for a whole lease, in vain, to get a fence to enough switches.
     pub fn is_stuck(&self, now: Time, ledger: &Ledger) -> bool {
-        let mut short = self.waits.values().filter(|wait| wait.switches.len() < blocking(ledger));
-        short.any(|wait| now - wait.since.max(self.elected_at) >= ledger.table.config.timing.lease)
+        let mut short =
+            self.waits.iter().filter(|&(&owner, wait)| !wait.is_blocked(Time::NEVER, owner, ledger));
+        short.any(|(_, wait)| now - wait.since.max(self.elected_at) >= ledger.table.config.timing.lease)
     }
 
     /// Only for the leader to ask: to a follower, the last election and renewal are not the last that there were.
     pub fn is_due(&self, now: Time, owner: Owner, ledger: &Ledger) -> bool {
         let Some(wait) = self.waits.get(&owner) else { return false };
         let renewed_at = self.renewed_at.get(&owner).copied().unwrap_or_default().max(self.earlier_writes_by);
-        now >= wait.leaders.min(renewed_at + longest_lease(ledger))
-            && wait.switches.values().filter(|&&until| now >= until).count() >= blocking(ledger)
+        now >= wait.leaders.min(renewed_at + longest_lease(ledger)) && wait.is_blocked(now, owner, ledger)
+    }
+}
+
+impl Wait {
+    /// Whether no majority of any set has a renewal that lasts beyond `at`. A switch that knows of a set that
+    /// was proposed after the fence knows of the fence too.
+    fn is_blocked(&self, at: Time, owner: Owner, ledger: &Ledger) -> bool {
+        let is_over = |id| self.switches.get(&id).is_some_and(|&until| at >= until);
+        let is_later = |set: &Voters| ledger.fenced.get(&owner).is_some_and(|&fenced| set.proposed > fenced);
+        ledger.voter_sets().all(|set| is_later(set) || set.is_blocked_by(is_over))
     }
 }
 
@@ -97,7 +107,7 @@ fn longest_lease(ledger: &Ledger) -> Duration {
 #[cfg(test)]
 mod tests {
     use ferry_wire::log::Record;
-    use ferry_wire::{ConfigFile, Epoch, Incarnation, SlotId, SwitchId};
+    use ferry_wire::{ConfigFile, Epoch, Incarnation, SlotId};
 
     use super::*;
 
@@ -107,13 +117,14 @@ mod tests {
         let config = ConfigFile { slots: Some(1), switches: 1, ..ConfigFile::default() };
         let mut ledger = Ledger::new(0, config.resolve([1, 2]).unwrap());
         ledger.apply(&Record::Inherited { epoch: Epoch(1), heir: owner, slots: vec![SlotId(0)] }, 0);
+        ledger.apply(&Record::VotersProposed { switches: [SwitchId(0)].into() }, 0);
         ledger.restore(Duration::ZERO, 0).unwrap();
 
         let hour = Duration::from_hours(1);
         let fence = Fence { owner, known_for: hour, unrenewed_for: hour };
         let (mut expiry, now) = (Expiry::default(), Time::ZERO + hour);
         expiry.follow(now, &ledger);
-        expiry.count_switch(now, NodeId::Switch(SwitchId(0)), Some(ledger.table.version), &[fence], &ledger);
+        expiry.count_switch(now, SwitchId(0), Some(ledger.table.version), &[fence], &ledger);
         assert!(!expiry.is_due(now + ledger.table.config.timing.lease, owner, &ledger));
         assert!(expiry.is_due(now + longest_lease(&ledger), owner, &ledger));
     }

@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use ferry_wire::api::Goal;
 use ferry_wire::log::Record;
-use ferry_wire::table::{Table, Version};
+use ferry_wire::table::Table;
 use ferry_wire::{Epoch, InstanceId, NodeId, Owner, SlotId, Time};
 
 use super::course::{MOVE_FLOWS, MOVE_SLOTS, MOVES_PER_WORKER};
 use super::ledger::Ledger;
 use super::watch::Watch;
-use crate::pace::majority;
 use crate::planner::{self, Item};
 
 /// The slots that must go from one worker to another, for each such pair.
@@ -175,29 +174,23 @@ impl<'a> Fleet<'a> {
         }
     }
 
-    /// Whether each of these could ask a majority of the switches for its lease. Switches that have not
-    /// joined within a lease may never come, and are not waited for.
-    pub fn can_lean_on_switches(&self, workers: &[Owner], waited: Duration) -> bool {
-        let (table, listed) = (&self.ledger.table, self.ledger.switches_listed());
-        let joined = table.switches().count();
-        (joined >= majority(table.config.switches) || waited >= table.config.timing.lease)
-            && self.have_version(workers, listed)
+    /// Whether the switches could keep an owner leased. If none has come within a lease, none is waited for.
+    pub fn can_lean_on_switches(&self, now: Time, waited: Duration) -> bool {
+        let (table, pace) = (&self.ledger.table, self.ledger.pace());
+        let is_reachable = |(id, _)| self.watch.is_reachable(now, NodeId::Switch(id), &pace);
+        table.voter_sets().any(|set| self.watch.has_quorum(now, set, self.ledger))
+            || waited >= pace.lease && !table.switches().any(is_reachable)
     }
 
-    fn have_version(&self, workers: &[Owner], version: Version) -> bool {
-        workers.iter().all(|owner| self.watch.version(NodeId::Worker(owner.worker)) >= version)
-    }
-
-    /// Who inherits: the instances that serve or, if none is left, as many spares as served last. Like
-    /// a move's destination, a spare must know the switches. Those that are leaving, and have not been
-    /// emptied, come after all others.
+    /// Who inherits: the instances that serve or, if none is left, as many spares as served last. Those
+    /// that are leaving, and have not been emptied, come after all others.
     pub fn heirs(&self) -> Vec<Owner> {
         let reachable = || self.instances.values().filter(|instance| instance.reachable && !instance.leaving);
         let mut heirs: Vec<_> = reachable().filter(|instance| instance.slots > 0).collect();
         if heirs.is_empty() {
-            let listed = self.ledger.switches_listed();
-            let spares = reachable().filter(|spare| self.have_version(&spare.workers, listed));
-            heirs.extend(spares.take(self.ledger.operations.back().map_or(1, |last| last.instances.into())));
+            heirs.extend(
+                reachable().take(self.ledger.operations.back().map_or(1, |last| last.instances.into())),
+            );
         }
         if heirs.is_empty() {
             heirs.extend(self.instances.values().filter(|instance| instance.reachable && instance.slots > 0));

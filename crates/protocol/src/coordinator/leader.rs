@@ -10,7 +10,7 @@ use ferry_wire::event::Event;
 use ferry_wire::log::{Head, Record, Verdict};
 use ferry_wire::message::{News, Order};
 use ferry_wire::table::{Applicant, Version};
-use ferry_wire::{Incarnation, NodeId, Owner, Peer, Time};
+use ferry_wire::{Incarnation, MAX_SWITCHES, NodeId, Owner, Peer, Time};
 
 use super::course::Course;
 use super::departures::Departures;
@@ -18,6 +18,7 @@ use super::feed::Feed;
 use super::fleet::Fleet;
 use super::health::Health;
 use super::ledger::Ledger;
+use super::voters::Reconfiguration;
 use super::watch::Watch;
 use super::{receipts, requests, rollout};
 use crate::moves::Overseer;
@@ -32,6 +33,7 @@ pub struct Leader {
     overseer: Overseer,
     pub course: Option<Course>,
     departures: Departures,
+    reconfiguration: Reconfiguration,
     pub health: Health,
     /// Each with the life that it asked to replace. If another has joined since, it must ask again.
     joins: BTreeMap<NodeId, (Applicant, Option<Incarnation>)>,
@@ -80,11 +82,8 @@ impl Leader {
             |reason| self.feed.orders.push((node, Order::Refused { nonce: applicant.nonce, reason }));
         match (node, table.members.get(&node)) {
             (NodeId::Coordinator(_), _) => {}
-            (NodeId::Switch(id), _) if id.0 >= table.config.switches => {
-                refuse(format!(
-                    "this tier has {} switches, so --id must be below that",
-                    table.config.switches
-                ));
+            (NodeId::Switch(id), _) if id.0 >= MAX_SWITCHES => {
+                refuse(format!("a switch's --id must be below {MAX_SWITCHES}"));
             }
             (_, Some(old)) if old.applicant == applicant || version < old.incarnation.listed_in() => {
                 self.feed.send_table(office.now, node, office.ledger);
@@ -173,6 +172,7 @@ impl Leader {
             }
         }
         self.departures.decide(office, &mut records);
+        self.reconfiguration.decide(office, &mut records);
 
         for (node, (applicant, replaces)) in
             std::iter::from_fn(|| self.joins.pop_first()).take(JOINS_PER_WRITE)
@@ -231,9 +231,12 @@ impl Leader {
                 self.feed.send_table(now, node, ledger);
             }
             // No broadcast reaches it now, and it waits for this in order to exit.
-            if let Record::Left { owner } = *record {
-                self.feed.update(now, NodeId::Worker(owner.worker), ledger, office.watch);
-            }
+            let left = match *record {
+                Record::Left { owner } => NodeId::Worker(owner.worker),
+                Record::SwitchLeft { switch } => NodeId::Switch(switch),
+                _ => continue,
+            };
+            self.feed.update(now, left, ledger, office.watch);
         }
         if let Some(course) = self.course.as_mut().filter(|_| now - since > ledger.table.config.timing.lease)
         {

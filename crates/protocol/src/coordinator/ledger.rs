@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use ferry_wire::api::{Goal, Operation, OperationId, Outcome, PastMove};
 use ferry_wire::log::{Abort, Move, Record};
 use ferry_wire::table::{Change, Member, Table, Version};
-use ferry_wire::{Config, Epoch, Incarnation, NodeId, Owner, SlotId};
+use ferry_wire::{Config, Epoch, Incarnation, NodeId, Owner, SlotId, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use super::receipts::Receipts;
 use super::rollout::Rollout;
-use crate::pace::{Pace, majority};
+use super::voters::Former;
+use crate::pace::Pace;
 
 /// The reason of an operation that an operator stopped.
 pub const CANCELLED: &str = "cancelled";
@@ -26,6 +27,10 @@ pub struct Ledger {
     pub moves: BTreeMap<Epoch, OpenMove>,
     /// Workers that may still hold a lease, each with the version of the table that fenced it.
     pub fenced: BTreeMap<Owner, Version>,
+    /// The highest id that a switch has joined with.
+    pub(super) last_switch: SwitchId,
+    /// The sets of voters that have been replaced, and have not expired.
+    pub former_voters: Vec<Former>,
     /// The version with which the log was last restored from a backup, or 0.
     pub restored: Version,
     /// How many slots each owner has, dead or alive. Those with none are left out.
@@ -61,6 +66,8 @@ impl Ledger {
             next_epoch: Epoch(Table::FIRST_EPOCH.0 + 1),
             moves: BTreeMap::new(),
             fenced: BTreeMap::new(),
+            last_switch: SwitchId(0),
+            former_voters: Vec::new(),
             restored: 0,
             placed: 0,
             emptied: BTreeMap::new(),
@@ -75,7 +82,7 @@ impl Ledger {
     }
 
     pub(crate) fn pace(&self) -> Pace {
-        Pace::new(&self.table.config)
+        Pace::new(&self.table)
     }
 
     pub fn is_member(&self, owner: Owner) -> bool {
@@ -125,15 +132,6 @@ impl Ledger {
         self.operations.back_mut().filter(|operation| operation.outcome.is_none())
     }
 
-    /// The first version to list a majority of the switches as they now live, or all if there are fewer.
-    /// A worker with an older table cannot ask them for its lease.
-    pub fn switches_listed(&self) -> Version {
-        let mut joined: Vec<_> =
-            self.table.switches().map(|(_, member)| member.incarnation.listed_in()).collect();
-        joined.sort_unstable();
-        joined.into_iter().take(majority(self.table.config.switches)).max().unwrap_or(0)
-    }
-
     /// Whether the running operation has been cancelled, and only waits for its open moves.
     pub fn is_cancelled(&self) -> bool {
         self.running().is_some_and(|running| running.reason.is_some())
@@ -159,6 +157,10 @@ impl Ledger {
                 // A life is named for the version that this change makes.
                 let incarnation = Incarnation(self.table.version as u32 + 1);
                 self.change(Change::Joined { node, member: Member { incarnation, applicant } });
+                if let NodeId::Switch(id) = node {
+                    self.last_switch = self.last_switch.max(id);
+                    self.enrol_first_voter(id);
+                }
             }
             Record::Fenced { owner } => self.fence(owner),
             Record::Leaving { owner } => self.note_leaving(owner),
@@ -166,7 +168,12 @@ impl Ledger {
                 self.fence(owner);
                 self.fenced.remove(&owner);
             }
-            Record::Forgot { switch } => self.change(Change::Forgot { switch }),
+            Record::Forgot { switch } | Record::SwitchLeft { switch } => {
+                self.change(Change::Forgot { switch })
+            }
+            Record::VotersProposed { ref switches } => self.propose_voters(switches),
+            Record::VotersAdopted => self.adopt_voters(),
+            Record::VotersExpired { proposed } => self.expire_voters(proposed),
             Record::Expired { owner } => _ = self.fenced.remove(&owner),
             Record::Inherited { epoch, heir, ref slots } => {
                 self.next_epoch = self.next_epoch.max(Epoch(epoch.0 + 1));

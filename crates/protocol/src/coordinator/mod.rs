@@ -15,6 +15,7 @@ mod requests;
 mod restore;
 mod rollout;
 mod view;
+mod voters;
 pub(crate) mod watch;
 
 use std::collections::BTreeMap;

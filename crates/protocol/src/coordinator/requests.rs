@@ -91,7 +91,7 @@ fn configure(ledger: &Ledger, expect: Option<&Config>, config: &Config) -> Decis
 
 fn forget(office: &Office, switch: SwitchId) -> Decision {
     let (ledger, node) = (office.ledger, NodeId::Switch(switch));
-    let last = ledger.table.config.switches - 1;
+    let last = ledger.last_switch.0.max(ledger.table.config.switches - 1);
     if switch.0 > last {
         return Err(format!("there is no switch {switch}; this tier's are numbered from 0 to {last}"));
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ferry_wire::api::{InstanceStatus, Operation, PastMove, Status, SwitchStatus};
+use ferry_wire::api::{InstanceStatus, Operation, PastMove, Quorum, Status, SwitchStatus};
 use ferry_wire::config::PORTS_PER_ADDRESS;
 use ferry_wire::table::{Member, Placement};
 use ferry_wire::view::{MoveSummary, Overview, SlotMap, SlotStatus};
@@ -44,7 +44,8 @@ pub fn status(office: &Office, course: Option<&Course>) -> Status {
     let switch = |(id, member): (SwitchId, &Member)| {
         let node = NodeId::Switch(id);
         let (address, reachable) = (member.applicant.address, watch.is_reachable(now, node, &pace));
-        SwitchStatus { id, address, reachable, version: watch.version(node) }
+        let (voter, leaving) = (table.has_voter(id), watch.departure(id, ledger).is_some());
+        SwitchStatus { id, address, reachable, version: watch.version(node), voter, leaving }
     };
     let in_use = table.config.public.iter().filter(|public| !public.retired).count() as u64;
     Status {
@@ -58,10 +59,23 @@ pub fn status(office: &Office, course: Option<&Course>) -> Status {
         ports_used,
         instances: instances.into_values().collect(),
         switches: table.switches().map(switch).collect(),
+        expected_switches: table.config.switches,
+        quorum: quorum(office),
         moves: ledger.moves.values().map(|open| open.of.clone()).collect(),
         awaited: rollout::awaited(ledger, watch),
         down: table.down.iter().copied().collect(),
         operation: ledger.operations.back().map(|last| with_progress(last, course)),
+    }
+}
+
+fn quorum(&Office { now, ledger, ref watch, .. }: &Office) -> Quorum {
+    let voters = &ledger.table.voters;
+    Quorum {
+        voters: voters.switches.len() as u16,
+        majority: voters.majority() as u16,
+        reachable: voters.count(|id| watch.is_voting(now, id, voters, ledger)) as u16,
+        changing: ledger.table.next_voters.is_some(),
+        can_fail_over: watch.hears_switches,
     }
 }
 

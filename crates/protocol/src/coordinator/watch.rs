@@ -2,18 +2,19 @@
 //!
 //! Followers keep this too, so that a change of leader does not restart the clock on a dead worker.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ferry_wire::log::Record;
-use ferry_wire::message::{Fence, News, SlotLoad};
+use ferry_wire::message::{Departure, Fence, News, SlotLoad};
 use ferry_wire::table::{Member, Version};
+use ferry_wire::voters::Voters;
 use ferry_wire::{Incarnation, NodeId, Owner, Peer, SlotId, SwitchId, Time};
 
 use super::expiry::Expiry;
 use super::ledger::Ledger;
 use super::paths::Paths;
-use crate::pace::{Pace, majority};
+use crate::pace::Pace;
 
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 
@@ -39,6 +40,7 @@ struct Contact {
     /// For a switch, the workers that it does not hear.
     silent: Vec<Owner>,
     fences: Vec<Fence>,
+    departure: Option<Departure>,
     /// For a worker, whether it last said that it has a lease, and if not, since when it has been sent them.
     leased: bool,
     deaf_since: Option<Time>,
@@ -50,7 +52,8 @@ impl Watch {
         let contact = self.contact(now, from);
         contact.heard_at = now;
         match *news {
-            News::Switch { version, ref silent, ref fences } => {
+            News::Switch { version, ref silent, ref fences, departure } => {
+                contact.departure = contact.departure.max(departure);
                 contact.stuck_since.take_if(|_| version > contact.version);
                 contact.version = contact.version.max(version);
                 contact.silent.clone_from(silent);
@@ -85,6 +88,7 @@ impl Watch {
             stuck_since: None,
             silent: Vec::new(),
             fences: Vec::new(),
+            departure: None,
             leased: false,
             deaf_since: None,
         };
@@ -125,7 +129,7 @@ impl Watch {
     }
 
     /// Whether a switch that is behind may be about to catch up. One that is heard may yet be unable to hear.
-    fn is_worth_waiting_for(&self, now: Time, switch: SwitchId, pace: &Pace) -> bool {
+    pub fn is_worth_waiting_for(&self, now: Time, switch: SwitchId, pace: &Pace) -> bool {
         let node = NodeId::Switch(switch);
         let stuck_since = self.contacts.get(&node).and_then(|contact| contact.stuck_since);
         self.is_reachable(now, node, pace) && stuck_since.is_none_or(|since| now - since < pace.lease * 2)
@@ -144,6 +148,37 @@ impl Watch {
             .switches()
             .filter(move |&(id, member)| self.least_version(NodeId::Switch(id), member) < version);
         late.map(|(id, _)| id)
+    }
+
+    /// What the life of a switch that the table lists has said, if it has been heard.
+    fn heard_from(&self, id: SwitchId, ledger: &Ledger) -> Option<&Contact> {
+        let life = ledger.table.switch(id)?.incarnation;
+        self.contacts
+            .get(&NodeId::Switch(id))
+            .filter(|contact| contact.incarnation == life && contact.version > 0)
+    }
+
+    pub fn has_heard(&self, id: SwitchId, ledger: &Ledger) -> bool {
+        self.heard_from(id, ledger).is_some()
+    }
+
+    pub fn departure(&self, id: SwitchId, ledger: &Ledger) -> Option<Departure> {
+        self.heard_from(id, ledger)?.departure
+    }
+
+    /// The oldest table that a switch may have. None if it is not listed.
+    pub fn switch_version(&self, id: SwitchId, ledger: &Ledger) -> Option<Version> {
+        Some(self.least_version(NodeId::Switch(id), ledger.table.switch(id)?))
+    }
+
+    /// Whether a switch is in reach, and knows that it votes in this set.
+    pub fn is_voting(&self, now: Time, id: SwitchId, voters: &Voters, ledger: &Ledger) -> bool {
+        self.switch_version(id, ledger).is_some_and(|version| version >= voters.proposed)
+            && self.is_reachable(now, NodeId::Switch(id), &ledger.pace())
+    }
+
+    pub fn has_quorum(&self, now: Time, voters: &Voters, ledger: &Ledger) -> bool {
+        voters.has_majority(|id| self.is_voting(now, id, voters, ledger))
     }
 
     /// A life has never had a table older than the one that lists it, even if it has not been heard.
@@ -167,9 +202,9 @@ impl Watch {
                 contact.stuck_since.get_or_insert(now);
             }
         }
-        let heard =
-            ledger.table.switches().filter(|&(id, _)| self.is_reachable(now, NodeId::Switch(id), &pace));
-        self.hears_switches = heard.count() >= witnesses(ledger);
+        let is_heard = |id| self.is_reachable(now, NodeId::Switch(id), &pace);
+        self.hears_switches =
+            ledger.table.switches().any(|(id, _)| is_heard(id)) && ledger.is_blocked_by(is_heard);
         self.paths.expire(now, &pace);
         self.suspect(now, ledger, &pace);
         self.count_fences(now, ledger);
@@ -177,21 +212,29 @@ impl Watch {
     }
 
     fn suspect(&mut self, now: Time, ledger: &Ledger, pace: &Pace) {
-        let mut votes = BTreeMap::<Owner, usize>::new();
-        for contact in self.contacts.values().filter(|contact| now - contact.heard_at < pace.silence()) {
-            contact.silent.iter().for_each(|&worker| *votes.entry(worker).or_default() += 1);
+        let mut witnesses = BTreeMap::<Owner, BTreeSet<SwitchId>>::new();
+        for (id, _) in ledger.table.switches() {
+            let contact =
+                self.heard_from(id, ledger).filter(|contact| now - contact.heard_at < pace.silence());
+            for &worker in contact.into_iter().flat_map(|contact| &contact.silent) {
+                witnesses.entry(worker).or_default().insert(id);
+            }
         }
-        votes.retain(|_, votes| *votes >= witnesses(ledger));
+        witnesses.retain(|_, witnesses| ledger.is_blocked_by(|id| witnesses.contains(&id)));
         let since = |worker| self.suspects.get(&worker).copied().unwrap_or(now);
-        self.suspects = votes.into_keys().map(|worker| (worker, since(worker))).collect();
+        self.suspects = witnesses.into_keys().map(|worker| (worker, since(worker))).collect();
     }
 
     fn count_fences(&mut self, now: Time, ledger: &Ledger) {
         self.expiry.follow(now, ledger);
-        for node in switches(ledger) {
-            let version = ledger.table.members.get(&node).map(|member| self.least_version(node, member));
-            let fences = self.contacts.get(&node).map_or(&[][..], |contact| &contact.fences);
-            self.expiry.count_switch(now, node, version, fences, ledger);
+        if ledger.fenced.is_empty() {
+            return;
+        }
+        let voters = ledger.voter_sets().flat_map(|set| &set.switches).copied();
+        for id in voters.chain(ledger.table.switches().map(|(id, _)| id)).collect::<BTreeSet<_>>() {
+            let version = self.switch_version(id, ledger);
+            let fences = self.contacts.get(&NodeId::Switch(id)).map_or(&[][..], |contact| &contact.fences);
+            self.expiry.count_switch(now, id, version, fences, ledger);
         }
     }
 
@@ -217,24 +260,6 @@ impl Watch {
     }
 }
 
-/// Every switch that the tier should have, whether or not it has joined.
-fn switches(ledger: &Ledger) -> impl Iterator<Item = NodeId> {
-    (0..ledger.table.config.switches).map(|id| NodeId::Switch(SwitchId(id)))
-}
-
-/// How many switches must have lost a worker before it is fenced. One that the table does not list
-/// renews nobody.
-fn witnesses(ledger: &Ledger) -> usize {
-    let unlisted = switches(ledger).filter(|node| !ledger.table.members.contains_key(node)).count();
-    blocking(ledger).saturating_sub(unlisted).max(1)
-}
-
-/// The fewest switches that include one from every majority.
-pub fn blocking(ledger: &Ledger) -> usize {
-    let switches = ledger.table.config.switches;
-    usize::from(switches) - majority(switches) + 1
-}
-
 #[cfg(test)]
 mod tests {
     use ferry_wire::table::Applicant;
@@ -248,9 +273,10 @@ mod tests {
         let mut ledger = Ledger::new(0, config.resolve([1, 2]).unwrap());
         let (address, formats) = ("127.0.0.1:1".parse().unwrap(), ferry_flows::FORMATS);
         let applicant = Applicant { nonce: 0, process: 0, address, threads: 1, formats };
-        for node in switches(&ledger).take(2).collect::<Vec<_>>() {
+        for node in [0, 1].map(SwitchId).map(NodeId::Switch) {
             ledger.apply(&Record::Joined { node, applicant }, 0);
         }
+        ledger.apply(&Record::VotersProposed { switches: [0, 1, 2].map(SwitchId).into() }, 0);
         let owner = Owner { incarnation: Incarnation(1), ..Owner::default() };
         ledger.apply(&Record::Inherited { epoch: Epoch(1), heir: owner, slots: vec![SlotId(0)] }, 0);
         ledger.restore(Duration::ZERO, 0).unwrap();
@@ -259,7 +285,12 @@ mod tests {
         let mut expires_with = |switch: u16, seconds: u64| {
             let (now, hour) = (Time::ZERO + Duration::from_secs(seconds), Duration::from_hours(1));
             let node = NodeId::Switch(SwitchId(switch));
-            let news = News::Switch { version: ledger.table.version, silent: Vec::new(), fences: Vec::new() };
+            let news = News::Switch {
+                version: ledger.table.version,
+                silent: Vec::new(),
+                fences: Vec::new(),
+                departure: None,
+            };
             let from = Peer { node, incarnation: ledger.table.members[&node].incarnation };
             watch.handle_news(now, from, &news, &ledger);
             watch.poll(now, &ledger);

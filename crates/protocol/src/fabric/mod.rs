@@ -74,16 +74,15 @@ impl Fabric {
         now: Time,
         from: Peer,
         payload: &'a [u8],
-        table: &Table,
+        its_address: impl FnOnce() -> Option<SocketAddr>,
     ) -> Result<Option<Cow<'a, [u8]>>, Malformed> {
         match Header::read(payload)? {
             (Header::Piece { number }, body) => {
                 return Ok(self.reassembly.add(now, from, number, body)?.map(Cow::Owned));
             }
             (Header::PathProbe { round, mtu }, _) => {
-                if let Some(member) = table.members.get(&from.node) {
-                    let to = (from, member.applicant.address);
-                    self.probes.push(to, |out| Header::PathAck { round, mtu }.write(out));
+                if let Some(address) = its_address() {
+                    self.probes.push((from, address), |out| Header::PathAck { round, mtu }.write(out));
                 }
             }
             (Header::PathAck { round, mtu }, _) => self.update(from, |path| path.handle_ack(now, round, mtu)),

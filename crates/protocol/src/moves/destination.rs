@@ -7,7 +7,7 @@ use ferry_wire::event::{Event, Moment};
 use ferry_wire::log::{Abort, Move};
 use ferry_wire::message::{News, Numbering, Patch, Progress, Transfer};
 use ferry_wire::table::Placement;
-use ferry_wire::{Epoch, Owner};
+use ferry_wire::{Epoch, MAX_SWITCHES, Owner};
 
 use super::{Party, digest};
 
@@ -144,9 +144,8 @@ impl Receiving {
         if number != self.applied + 1 || !party.leased {
             return Err(Abort::Stalled);
         }
-        let switches = usize::from(party.membership.table().config.switches);
         let whole = |all: &Vec<Numbering>| {
-            all.len() == self.copies.len() && all.iter().all(|one| one.cursors.len() == switches)
+            all.len() == self.copies.len() && all.iter().all(|one| one.cursors.len() <= MAX_SWITCHES.into())
         };
         if !numbering.as_ref().is_none_or(whole) {
             return Err(Abort::BadState);

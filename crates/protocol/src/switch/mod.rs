@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod ingress;
+mod leaving;
 mod link;
 mod routes;
 mod spares;
@@ -15,10 +16,12 @@ use ferry_flows::Policy;
 use ferry_wire::config::Edge;
 use ferry_wire::datagram::{Ack, Header, Malformed, read_value};
 use ferry_wire::event::Event;
-use ferry_wire::message::{Message, News, Order};
+use ferry_wire::message::{Departure, Message, News, Order};
 use ferry_wire::table::{Applicant, Version};
 use ferry_wire::{Incarnation, NodeId, Owner, Peer, SwitchId, Time, WorkerId};
 
+pub use self::leaving::Drain;
+use self::leaving::Leaving;
 use self::link::{Link, Turn};
 use self::routes::Route;
 use crate::fabric::Fabric;
@@ -34,6 +37,7 @@ pub struct Switch {
     id: SwitchId,
     membership: Membership,
     life: Option<Life>,
+    leaving: Option<Leaving>,
     counts: Counts,
     has_surplus: bool,
 }
@@ -79,7 +83,7 @@ struct Counts {
 impl Switch {
     pub fn new(id: SwitchId, applicant: Applicant, coordinators: u8) -> Self {
         let membership = Membership::new(NodeId::Switch(id), applicant, coordinators);
-        Self { id, membership, life: None, counts: Counts::default(), has_surplus: false }
+        Self { id, membership, life: None, leaving: None, counts: Counts::default(), has_surplus: false }
     }
 
     /// True once after a backlog has been freed, which is when the allocator has memory to give back.
@@ -88,10 +92,11 @@ impl Switch {
     }
 
     fn follow(&mut self, now: Time, changed: &Changed) {
+        let departure = self.departure();
         if let Some(life) = &mut self.life {
             life.follow(now, self.membership.table(), changed, &mut self.counts);
             // The leader waits for this, both to settle an operation and to let a fenced worker expire.
-            self.membership.tell_leader(life.news(now, &self.membership));
+            self.membership.tell_leader(life.news(now, &self.membership, departure));
         }
     }
 }
@@ -116,25 +121,36 @@ impl Machine for Switch {
     }
 
     fn handle_datagram(&mut self, now: Time, from: Peer, payload: &[u8]) {
+        // The log may take it out of the table now, and then counts on its renewing nobody.
+        if self.departure() == Some(Departure::Done) {
+            return;
+        }
         let (Some(life), Some(from)) = (&mut self.life, from.owner()) else { return };
         if life.handle_datagram(now, from, payload, &mut self.membership).is_err() {
             self.counts.dropped.count("malformed_datagram");
         }
     }
 
-    fn handle_edge(&mut self, _now: Time, from: SocketAddr, datagram: &[u8]) {
+    fn handle_edge(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
         let Some(life) = &mut self.life else { return self.counts.dropped.count("not_joined") };
+        if let Some(leaving) = &mut self.leaving
+            && life.edge.admits(from.ip().to_canonical())
+            && !leaving.admits(now)
+        {
+            return self.counts.dropped.count("leaving");
+        }
         life.handle_edge(from, datagram, &mut self.counts);
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        let mut wake = Time::NEVER;
+        self.poll_leaving(now);
+        let (mut wake, departure) = (Time::NEVER, self.departure());
         if let Some(life) = &mut self.life {
             if now >= life.report_at {
                 life.report_at = now + life.pace.report();
-                life.greet();
+                life.greet(self.membership.address());
                 life.report_paths(now, &mut self.membership);
-                self.membership.tell_coordinators(life.news(now, &self.membership));
+                self.membership.tell_coordinators(life.news(now, &self.membership, departure));
             }
             if now >= life.shrink_at {
                 self.has_surplus |= life.shrink(now, &mut out.datagrams);
@@ -151,7 +167,7 @@ impl Machine for Switch {
     }
 
     fn counters(&self) -> Vec<Counter> {
-        let stored = self.life.iter().flat_map(|life| &life.links).map(Link::stored_bytes).sum::<usize>();
+        let stored = self.life.as_ref().map_or(0, Life::stored_bytes);
         let mut counters = vec![
             Counter::new("packets_total", self.counts.packets),
             Counter::new("bundles_sent_total", self.counts.bundles),
@@ -159,6 +175,7 @@ impl Machine for Switch {
             Counter::new("resent_packets_total", self.counts.resent_packets),
             Counter::new("stored_bytes", stored as u64),
             Counter::new("stalled_links", self.life.as_ref().map_or(0, |life| life.stalled.len() as u64)),
+            Counter::new("leaving", self.leaving.is_some().into()),
             Counter::new("table_version", self.membership.version()),
         ];
         counters.extend(Fabric::counters(self.life.as_ref().map(|life| &life.fabric)));
@@ -175,7 +192,7 @@ impl Life {
             incarnation: membership.incarnation(),
             policy: Policy::new(config),
             edge: config.edge.clone(),
-            pace: Pace::new(config),
+            pace: Pace::new(membership.table()),
             store_bytes: config.limits.switch_store.as_u64() as usize,
             routes: vec![Route::default(); config.slots as usize],
             links: Vec::new(),
@@ -200,7 +217,8 @@ impl Life {
         payload: &[u8],
         membership: &mut Membership,
     ) -> Result<(), Malformed> {
-        let Some(payload) = self.fabric.receive(now, from.into(), payload, membership.table())? else {
+        let its_address = || Some(membership.table().member(from)?.applicant.address);
+        let Some(payload) = self.fabric.receive(now, from.into(), payload, its_address)? else {
             return Ok(());
         };
         let (header, body) = Header::read(&payload)?;
@@ -225,7 +243,11 @@ impl Life {
                     link.renewed_at = now;
                     link.has_asked = true;
                 }
-                self.notes.push((from.into(), address), |out| Header::Lease { asked_at: at }.write(out));
+                let votes: Vec<_> =
+                    membership.table().voter_sets().filter_map(|set| set.vote(self.id)).collect();
+                self.notes.push((from.into(), address), |out| {
+                    Header::Lease { asked_at: at }.write_with(&votes, out)
+                });
                 self.tell_heir((from, address), version, membership.table());
             }
             Header::Word => {
@@ -280,10 +302,14 @@ impl Life {
         self.stalled = stalled;
     }
 
-    fn news(&self, now: Time, membership: &Membership) -> News {
+    fn stored_bytes(&self) -> usize {
+        self.links.iter().map(Link::stored_bytes).sum()
+    }
+
+    fn news(&self, now: Time, membership: &Membership, departure: Option<Departure>) -> News {
         let silent = |link: &&Link| link.address.is_some() && now - link.heard_at > self.pace.silence();
         let silent = self.links.iter().filter(silent).map(|link| link.owner).collect();
         let fences = self.links.iter().filter_map(|link| link.fence(now)).collect();
-        News::Switch { version: membership.version(), silent, fences }
+        News::Switch { version: membership.version(), silent, fences, departure }
     }
 }

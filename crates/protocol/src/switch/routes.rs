@@ -24,10 +24,10 @@ pub struct Route {
 
 impl Life {
     pub(super) fn follow(&mut self, now: Time, table: &Table, changed: &Changed, counts: &mut Counts) {
+        self.pace = Pace::new(table);
         if changed.config {
             self.policy = Policy::new(&table.config);
             self.edge = table.config.edge.clone();
-            self.pace = Pace::new(&table.config);
             self.store_bytes = table.config.limits.switch_store.as_u64() as usize;
         }
         if changed.config || changed.members {

@@ -25,11 +25,12 @@ impl Life {
     }
 
     /// A worker that joined before this life did may not know of it, and so not ask it for a lease.
-    pub(super) fn greet(&mut self) {
+    pub(super) fn greet(&mut self, own_address: SocketAddr) {
         let stranger = |link: &&Link| !link.has_asked && link.owner.incarnation < self.incarnation;
         for link in self.links.iter().filter(stranger) {
             if let Some(address) = link.address {
-                self.notes.push((link.owner.into(), address), |out| Header::Greeting.write(out));
+                self.notes
+                    .push((link.owner.into(), address), |out| Header::Greeting.write_with(&own_address, out));
             }
         }
     }

@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ferry_wire::datagram::{ACK_BYTES, Ack, BASE_PAYLOAD_BYTES, HEADER_BYTES, Header, Origin};
-use ferry_wire::table::Table;
-use ferry_wire::{Incarnation, NodeId, Peer, SwitchId, Time};
+use ferry_wire::{Incarnation, MAX_SWITCHES, Peer, SwitchId, Time};
 
+use super::directory::Directory;
 use crate::Datagrams;
 use crate::pace::Pace;
 
 pub struct Acks {
-    /// One for each switch.
+    /// By the id of the switch, as far as the highest that has sent anything.
     debts: Vec<Debt>,
     /// The switches that are owed something. In a large tier most are not.
     creditors: Vec<SwitchId>,
@@ -32,12 +32,8 @@ struct Debt {
 }
 
 impl Acks {
-    pub fn new(switches: u16) -> Self {
-        Self {
-            debts: vec![Debt::new(Incarnation(0)); switches.into()],
-            creditors: Vec::new(),
-            due: Time::NEVER,
-        }
+    pub fn new() -> Self {
+        Self { debts: Vec::new(), creditors: Vec::new(), due: Time::NEVER }
     }
 
     /// Notes a datagram straight from a switch. It is answered within `delay`, or at once if one
@@ -73,6 +69,9 @@ impl Acks {
     /// None if that life of the switch is over. The switch now counts as a creditor, so the caller must
     /// set when the debt is due.
     fn debt(&mut self, switch: SwitchId, incarnation: Incarnation) -> Option<&mut Debt> {
+        if switch.index() >= self.debts.len() && switch.0 < MAX_SWITCHES {
+            self.debts.resize(switch.index() + 1, Debt::new(Incarnation(0)));
+        }
         let debt = self.debts.get_mut(switch.index())?;
         if incarnation < debt.incarnation {
             return None;
@@ -89,7 +88,7 @@ impl Acks {
     pub fn poll(
         &mut self,
         now: Time,
-        table: &Table,
+        directory: &Directory,
         pace: &Pace,
         out: &mut Datagrams<(Peer, SocketAddr)>,
     ) -> Time {
@@ -100,15 +99,17 @@ impl Acks {
         let soon = now + pace.linger;
         self.due = Time::NEVER;
         self.creditors.retain(|&switch| {
-            let (node, debt) = (NodeId::Switch(switch), &mut self.debts[switch.index()]);
+            let debt = &mut self.debts[switch.index()];
             if debt.due > soon {
                 self.due = self.due.min(debt.due);
                 return true;
             }
-            // A switch keeps its address, so even a life that the table does not list yet can be answered.
-            if let Some(member) = table.members.get(&node) {
-                let life = Peer { node, incarnation: debt.incarnation };
-                debt.write((life, member.applicant.address), out);
+            // A new switch whose greeting is still to come will send its packets again, and be answered then.
+            if let Some(to) = directory
+                .path_to(switch, debt.incarnation)
+                .filter(|(to, _)| to.incarnation == debt.incarnation)
+            {
+                debt.write(to, out);
             }
             debt.acks.clear();
             (debt.echoed, debt.due) = (debt.mark, Time::NEVER);

@@ -10,20 +10,27 @@ use crate::pace::STALL;
 
 impl Life<'_> {
     pub fn handle_datagram(&mut self, from: Peer, payload: &[u8]) -> Result<(), Malformed> {
-        let Some(payload) = self.state.fabric.receive(self.now, from, payload, self.membership.table())?
-        else {
+        let its_address = || match from.node {
+            NodeId::Switch(id) => Some(self.state.directory.path_to(id, from.incarnation)?.1),
+            node => Some(self.membership.table().members.get(&node)?.applicant.address),
+        };
+        let Some(payload) = self.state.fabric.receive(self.now, from, payload, its_address)? else {
             return Ok(());
         };
         let (header, body) = Header::read(&payload)?;
         let (now, pace) = (self.now, self.state.pace);
         match (header, from.node) {
-            (Header::Lease { asked_at }, _) => {
-                self.state.lease.handle_renewal(from.node, asked_at, pace.lease)
+            (Header::Lease { asked_at }, NodeId::Switch(switch)) => {
+                self.state.lease.handle_switch_renewal(switch, read_value(body)?, asked_at + pace.lease)
             }
             (Header::Greeting, NodeId::Switch(switch)) => {
-                self.state.lease.handle_greeting(switch, from.incarnation)
+                let (address, table) = (read_value(body)?, self.membership.table());
+                self.state.directory.handle_greeting(switch, from.incarnation, address, table);
+                self.state.lease.ask_out_of_turn(switch, from.incarnation)
             }
-            (Header::Question, NodeId::Switch(_)) => self.answer_through(from, &read_value(body)?),
+            (Header::Question, NodeId::Switch(switch)) => {
+                self.answer_through(switch, from.incarnation, &read_value(body)?)
+            }
             (Header::Inherit, NodeId::Switch(_)) => {
                 self.dispatch_batch();
                 self.inherit(read_value(body)?);
@@ -32,7 +39,7 @@ impl Life<'_> {
             (Header::Bundle { .. }, NodeId::Switch(switch))
                 if body.is_empty() && !self.state.lease.holds(now) =>
             {
-                self.state.lease.handle_greeting(switch, from.incarnation)
+                self.state.lease.ask_out_of_turn(switch, from.incarnation)
             }
             // To the switches, a worker without a lease is one that is not there.
             _ if !self.state.lease.holds(now) => {}

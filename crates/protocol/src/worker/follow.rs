@@ -12,9 +12,12 @@ use crate::pace::Pace;
 
 impl Life<'_> {
     pub fn follow(&mut self, changed: &Changed) {
+        self.state.pace = Pace::new(self.membership.table());
+        if changed.members {
+            self.state.directory.follow(self.membership.table());
+        }
         if changed.config {
             let (state, config) = (&mut *self.state, &self.membership.table().config);
-            state.pace = Pace::new(config);
             state.cx.policy = Policy::new(config);
             state.cx.policy.avoid(&self.membership.table().down, config);
             state.slots.configure(config, self.membership.threads());
@@ -44,7 +47,7 @@ impl Life<'_> {
     /// Starts these slots empty. The table and any switch may each tell of one, so only the first counts.
     pub fn inherit(&mut self, mut legacies: Vec<Legacy>) {
         let State { me, slots, cx, .. } = &mut *self.state;
-        let switches = self.membership.table().config.switches.into();
+        let switches = self.membership.table().fan_in().into();
         let longest = self.membership.table().longest;
         legacies.retain(|&Legacy { slot, epoch, deaths }| {
             let is_news = slots.placement(slot).is_some_and(|known| known.epoch < epoch);

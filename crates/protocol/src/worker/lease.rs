@@ -1,90 +1,91 @@
-//! A worker's right to serve. The leader can renew it, and so can a majority of the switches.
+//! A worker's right to serve. The leader can renew it, and so can a majority of a set of voters.
+//!
+//! Each switch's answer says which sets it votes in, so the worker's own table has no part in the count.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use ferry_wire::datagram::Header;
 use ferry_wire::event::Event;
 use ferry_wire::message::News;
-use ferry_wire::{Incarnation, NodeId, Peer, SwitchId, Time};
+use ferry_wire::voters::Vote;
+use ferry_wire::{Incarnation, Peer, SwitchId, Time};
 
+use super::directory::Directory;
 use crate::Datagrams;
 use crate::membership::Membership;
-use crate::pace::{Pace, majority};
+use crate::pace::Pace;
 
 /// A round of the switches is cut into this many steps, so that no packet waits behind a whole one.
-const STEPS_PER_ROUND: u16 = 16;
+const STEPS_PER_ROUND: usize = 16;
 
+type Renewals = BTreeMap<SwitchId, Time>;
+
+#[derive(Default)]
 pub struct Lease {
     until: Time,
     /// Until when the leader, and each switch, would let this worker serve.
     by_leader: Time,
-    by_switch: Vec<Time>,
-    /// The latest of those.
+    by_switch: Renewals,
+    /// The same for the votes in each set. Those in one set never add to those in another.
+    by_voters: BTreeMap<Vote, Renewals>,
+    /// The latest of all those.
     by_any: Time,
     /// Whether a renewal has come since `until` was last worked out.
     renewed: bool,
-    next_switch: u16,
+    next_switch: SwitchId,
     ask_switches_at: Time,
     ask_leader_at: Time,
-    /// The switches to ask next, in their turn or out of it.
-    due: BTreeSet<SwitchId>,
-    /// Of each switch, the latest life that has sent a greeting.
-    greeted_by: Vec<Incarnation>,
+    /// The switches to ask next, in their turn or out of it, each with a life of it that has been heard.
+    due: BTreeMap<SwitchId, Incarnation>,
 }
 
 impl Lease {
-    pub fn new(switches: u16) -> Self {
-        Self {
-            until: Time::ZERO,
-            by_leader: Time::ZERO,
-            by_switch: vec![Time::ZERO; switches.into()],
-            by_any: Time::ZERO,
-            renewed: false,
-            next_switch: 0,
-            ask_switches_at: Time::ZERO,
-            ask_leader_at: Time::ZERO,
-            due: BTreeSet::new(),
-            greeted_by: vec![Incarnation(0); switches.into()],
-        }
-    }
-
     pub fn holds(&self, now: Time) -> bool {
         now < self.until
     }
 
-    /// The switches whose last renewal has run out.
-    pub fn silent_switches(&self, now: Time) -> Vec<SwitchId> {
-        (0..).zip(&self.by_switch).filter(|&(_, &until)| until <= now).map(|(id, _)| SwitchId(id)).collect()
-    }
-
-    /// Counted from the request, not the answer: however late that is, the grantor's wait began later.
-    pub fn handle_renewal(&mut self, by: NodeId, asked_at: Time, length: Duration) {
-        let until = match by {
-            NodeId::Coordinator(_) => Some(&mut self.by_leader),
-            NodeId::Switch(switch) => self.by_switch.get_mut(switch.index()),
-            NodeId::Worker(_) => None,
+    /// Until when the renewals of a majority of some set last.
+    fn backed_until(&self) -> Time {
+        let by_majority = |(vote, renewals): (&Vote, &Renewals)| {
+            let mut untils: Vec<_> = renewals.values().copied().collect();
+            let rank = untils.len().checked_sub(vote.majority.max(1).into())?;
+            Some(*untils.select_nth_unstable(rank).1)
         };
-        if let Some(until) = until {
-            *until = (*until).max(asked_at + length);
-            self.by_any = self.by_any.max(*until);
-            self.renewed = true;
-        }
+        self.by_voters.iter().filter_map(by_majority).max().unwrap_or(Time::ZERO)
     }
 
-    /// Only a life that the log has can seal a datagram, so a greeting is as good as the table.
-    pub fn handle_greeting(&mut self, switch: SwitchId, life: Incarnation) {
-        if let Some(known) = self.greeted_by.get_mut(switch.index()) {
-            *known = life.max(*known);
-            self.due.insert(switch);
-        }
+    /// The switches whose last renewal has run out.
+    pub fn silent_switches(&self, now: Time, directory: &Directory) -> Vec<SwitchId> {
+        let is_silent = |id: &SwitchId| self.by_switch.get(id).is_none_or(|&until| until <= now);
+        directory.round_from(SwitchId(0)).filter(is_silent).collect()
+    }
+
+    /// `until` is counted from the request, not the answer: however late that is, the grantor's wait began later.
+    pub fn handle_leader_renewal(&mut self, until: Time) {
+        self.by_leader = self.by_leader.max(until);
+        (self.by_any, self.renewed) = (self.by_any.max(until), true);
+    }
+
+    pub fn handle_switch_renewal(&mut self, switch: SwitchId, votes: Vec<Vote>, until: Time) {
+        let renew = |renewals: &mut Renewals| {
+            let known = renewals.entry(switch).or_default();
+            *known = until.max(*known);
+        };
+        renew(&mut self.by_switch);
+        votes.into_iter().for_each(|vote| renew(self.by_voters.entry(vote).or_default()));
+        (self.by_any, self.renewed) = (self.by_any.max(until), true);
+    }
+
+    pub fn ask_out_of_turn(&mut self, switch: SwitchId, life: Incarnation) {
+        self.due.insert(switch, life);
     }
 
     pub fn poll(
         &mut self,
         now: Time,
         pace: &Pace,
+        directory: &Directory,
         membership: &mut Membership,
         out: &mut Datagrams<(Peer, SocketAddr)>,
     ) -> Time {
@@ -104,17 +105,10 @@ impl Lease {
             });
         }
         if now >= self.ask_switches_at {
-            let switches = self.by_switch.len() as u16;
-            let step = switches.div_ceil(STEPS_PER_ROUND);
-            self.ask_switches_at = now + pace.lease_round() * step.into() / switches.into();
-            for _ in 0..step {
-                self.due.insert(SwitchId(self.next_switch));
-                self.next_switch = (self.next_switch + 1) % switches;
-            }
+            self.step(now, pace, directory);
         }
-        while let Some(switch) = self.due.pop_first() {
-            let life = Peer { node: NodeId::Switch(switch), incarnation: self.greeted_by[switch.index()] };
-            if let Some(to) = membership.path_to(life) {
+        while let Some((switch, life)) = self.due.pop_first() {
+            if let Some(to) = directory.path_to(switch, life) {
                 let asker = (membership.version(), membership.address());
                 out.push(to, |out| Header::Ask { at: now, leased }.write_with(&asker, out));
             }
@@ -122,11 +116,21 @@ impl Lease {
         self.ask_leader_at.min(self.ask_switches_at)
     }
 
+    /// Lines up the next few switches of the round.
+    fn step(&mut self, now: Time, pace: &Pace, directory: &Directory) {
+        let switches = directory.len().max(1);
+        let step = switches.div_ceil(STEPS_PER_ROUND);
+        self.ask_switches_at = now + pace.lease_round() * step as u32 / switches as u32;
+        for switch in directory.round_from(self.next_switch).take(step) {
+            self.due.entry(switch).or_default();
+            self.next_switch = SwitchId(switch.0.wrapping_add(1));
+        }
+    }
+
     fn extend(&mut self, now: Time, membership: &mut Membership) {
         self.renewed = false;
-        let mut by_switch = self.by_switch.clone();
-        let rank = by_switch.len() - majority(by_switch.len() as u16);
-        let until = self.by_leader.max(*by_switch.select_nth_unstable(rank).1);
+        self.by_voters.retain(|_, renewals| renewals.values().any(|&until| until > now));
+        let until = self.by_leader.max(self.backed_until());
         if until > self.until.max(now) {
             // The leader may be about to fence a worker whose lease has lapsed, so it hears at once.
             if !self.holds(now) {

@@ -43,7 +43,9 @@ impl Worker {
             self.state = None;
         } else if now >= leaving.ask_at {
             leaving.ask_at = now + state.pace.report();
-            self.membership.tell_coordinators(News::Leaving { silent: state.lease.silent_switches(now) });
+            self.membership.tell_coordinators(News::Leaving {
+                silent: state.lease.silent_switches(now, &state.directory),
+            });
         }
     }
 }

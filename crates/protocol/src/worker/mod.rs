@@ -5,6 +5,7 @@ mod batch;
 mod busy;
 mod chores;
 mod datagrams;
+mod directory;
 mod egress;
 mod follow;
 mod lease;
@@ -27,6 +28,7 @@ use self::acks::Acks;
 use self::batch::Batch;
 use self::busy::Busy;
 use self::chores::Chores;
+use self::directory::Directory;
 use self::egress::{Egress, Forwards};
 use self::lease::Lease;
 use self::leaving::Leaving;
@@ -60,6 +62,7 @@ struct State {
     me: Owner,
     pace: Pace,
     lease: Lease,
+    directory: Directory,
     slots: Slots,
     cx: Context,
     source: Source,
@@ -134,7 +137,7 @@ impl Worker {
 
     fn begin_life(&mut self, now: Time) {
         let (config, incarnation) = (&self.membership.table().config, self.membership.incarnation());
-        let pace = Pace::new(config);
+        let pace = Pace::new(self.membership.table());
         let mut seed = self.seed;
         let life = self.membership.identity().history ^ u64::from(incarnation.0);
         seed.iter_mut().zip(life.to_le_bytes()).for_each(|(byte, life)| *byte ^= life);
@@ -143,7 +146,8 @@ impl Worker {
         self.state = Some(Box::new(State {
             me: Owner { worker: self.id, incarnation },
             pace,
-            lease: Lease::new(config.switches),
+            lease: Lease::default(),
+            directory: Directory::default(),
             slots: Slots::new(config, self.membership.threads()),
             cx,
             source: Source::default(),
@@ -151,7 +155,7 @@ impl Worker {
             batch: Batch::default(),
             egress: Egress::new(&config.edge, pace.payload_bytes),
             forwards: Forwards::default(),
-            acks: Acks::new(config.switches),
+            acks: Acks::new(),
             fabric: Fabric::default(),
             words: Datagrams::default(),
             woke_at: Time::ZERO,
@@ -167,7 +171,7 @@ impl Worker {
             Heard::Order(Order::Stay(delay)) => return self.handle_delay(now, delay),
             Heard::Order(order) => {
                 if let Some(mut life) = self.life(now) {
-                    life.handle_order(from, order);
+                    life.handle_order(order);
                 }
                 return;
             }
@@ -283,11 +287,11 @@ impl Machine for Worker {
 }
 
 impl Life<'_> {
-    fn handle_order(&mut self, from: CoordinatorId, order: Order) {
+    fn handle_order(&mut self, order: Order) {
         let State { me, lease, pace, .. } = &mut *self.state;
         match order {
             Order::Lease { incarnation, asked_at } if incarnation == me.incarnation => {
-                lease.handle_renewal(NodeId::Coordinator(from), asked_at, pace.lease)
+                lease.handle_leader_renewal(asked_at + pace.lease)
             }
             other => self.obey(other),
         }
@@ -295,7 +299,8 @@ impl Life<'_> {
 
     fn poll(&mut self, out: &mut Outbox) -> Time {
         let now = self.now;
-        let lease_wake = self.state.lease.poll(now, &self.state.pace, self.membership, &mut out.datagrams);
+        let State { lease, pace, directory, .. } = &mut *self.state;
+        let lease_wake = lease.poll(now, pace, directory, self.membership, &mut out.datagrams);
         self.dispatch_batch();
         let (source, _, mut party) = self.parties();
         let was_holding = source.is_holding();
@@ -316,6 +321,6 @@ impl Life<'_> {
         }
         state.egress.flush(&mut out.egress);
         state.forwards.flush(&mut out.datagrams);
-        wake.min(state.acks.poll(now, self.membership.table(), &state.pace, &mut out.datagrams))
+        wake.min(state.acks.poll(now, &state.directory, &state.pace, &mut out.datagrams))
     }
 }

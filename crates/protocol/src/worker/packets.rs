@@ -92,7 +92,7 @@ impl Life<'_> {
         if owned.held {
             return self.hold(origin, label, packet);
         }
-        let Some(cursor) = owned.cursors.get_mut(origin.switch.index()) else {
+        let Some(cursor) = owned.cursor(origin.switch) else {
             return self.leave_to_switch("unknown_switch");
         };
         match origin.incarnation.cmp(&cursor.incarnation) {

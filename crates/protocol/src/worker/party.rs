@@ -3,7 +3,7 @@
 use ferry_wire::datagram::Header;
 use ferry_wire::log::{Abort, Move};
 use ferry_wire::message::{News, Order, Progress, Transfer};
-use ferry_wire::{Epoch, Owner, Peer};
+use ferry_wire::{Epoch, Incarnation, Owner, SwitchId};
 
 use super::{Life, State};
 use crate::moves::{Destination, Party, Source};
@@ -70,10 +70,10 @@ impl Life<'_> {
     }
 
     /// The same question, from a leader that may have no other way here. The answer goes back as it came.
-    pub fn answer_through(&mut self, switch: Peer, of: &Move) {
+    pub fn answer_through(&mut self, switch: SwitchId, life: Incarnation, of: &Move) {
         self.dispatch_batch();
         if let Some(progress) = self.answer(of)
-            && let Some(to) = self.membership.path_to(switch)
+            && let Some(to) = self.state.directory.path_to(switch, life)
         {
             self.state.words.push(to, |out| Header::Word.write_with(&(of.epoch, progress), out));
         }

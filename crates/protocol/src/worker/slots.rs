@@ -9,7 +9,7 @@ use ferry_wire::datagram::{Label, Origin};
 use ferry_wire::log::Move;
 use ferry_wire::message::{Cursor, SlotLoad};
 use ferry_wire::table::Placement;
-use ferry_wire::{Config, Epoch, Incarnation, SlotId, SwitchId, Time};
+use ferry_wire::{Config, Epoch, Incarnation, MAX_SWITCHES, SlotId, SwitchId, Time};
 use prefetch_index::prefetch_index;
 
 /// How many of a slot's records one visit may look at for expiry.
@@ -51,7 +51,7 @@ struct Known {
 
 #[repr(C, align(64))] // What every packet needs comes first, as it does in a `Slot`.
 pub struct Owned {
-    /// One for each switch.
+    /// By the id of the switch. Those beyond the end have sent nothing.
     pub cursors: Vec<Cursor>,
     pub waiting: BTreeMap<(SwitchId, Incarnation, u32), Waiting>,
     /// Since `counted_since`.
@@ -70,6 +70,15 @@ impl Owned {
     pub fn is_next(&self, origin: &Origin, label: &Label) -> bool {
         let expected = Cursor { incarnation: origin.incarnation, next: label.number };
         self.cursors.get(origin.switch.index()) == Some(&expected)
+    }
+
+    /// None for an id that no switch can have.
+    pub fn cursor(&mut self, switch: SwitchId) -> Option<&mut Cursor> {
+        if switch.index() >= self.cursors.len() && switch.0 < MAX_SWITCHES {
+            self.cursors.reserve_exact(switch.index() + 1 - self.cursors.len());
+            self.cursors.resize(switch.index() + 1, Cursor::default());
+        }
+        self.cursors.get_mut(switch.index())
     }
 
     /// Moves the cursor past a packet that [is next](Self::is_next), and counts it as load.

@@ -7,6 +7,7 @@ mod fences;
 mod owners;
 mod packets;
 mod peace;
+mod voters;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -103,7 +104,7 @@ impl Checker {
             setup: setup.clone(),
             ledger: Ledger::new(0, setup.config.clone()),
             owners: Owners::new(setup.config.slots),
-            packets: Packets::new(&setup.config),
+            packets: Packets::new(setup),
             troubles: Troubles::default(),
             loosest: Loosest { hold_deadline: Duration::ZERO, move_buffer_bytes: 0, mtu: 0 },
             crowded: false,
@@ -132,6 +133,7 @@ impl Checker {
         self.judge_step(record);
         self.judge_fence(record, nodes);
         self.judge_departure(record);
+        self.note_voters(record);
         match record {
             Record::Began { .. } if self.ledger.running().is_some() => {
                 self.branches.reach(Branch::OperationReplaced)

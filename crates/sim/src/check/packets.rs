@@ -3,7 +3,7 @@
 //! A packet belongs to the *generation* of its slot that its switch knew of: the count of the slot's
 //! heirs so far. It and its flow are owed nothing once the log has begun another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
@@ -11,9 +11,11 @@ use ferry_wire::config::Timeouts;
 use ferry_wire::datagram::{ENTRY_BYTES, FIRST_NUMBER};
 use ferry_wire::packet::tcp::Flags;
 use ferry_wire::table::Version;
-use ferry_wire::{Config, Owner, Side, SlotId, SwitchId, Time};
+use ferry_wire::{Owner, Side, SlotId, SwitchId, Time};
 
+use super::voters::Draining;
 use super::{Checker, Promise, by_any_clock};
+use crate::setup::Setup;
 use crate::traffic::{CLIENT, Flow, Seen, Sent};
 use crate::world::node::Counters;
 use crate::{Branch, ms};
@@ -27,6 +29,8 @@ pub struct Packets {
     /// For each slot, the version of the table in which each generation began.
     generations: Vec<Vec<Version>>,
     switches: Vec<Ingress>,
+    /// The lives of switches that ended, and whose end excuses no packet.
+    owing: BTreeSet<(SwitchId, u32)>,
     /// By stamp.
     accepted: Vec<Option<Accepted>>,
     accepted_count: u32,
@@ -44,6 +48,8 @@ struct Ingress {
     packets: u64,
     unready: u64,
     full: u64,
+    leaving: u64,
+    draining: Option<Draining>,
 }
 
 #[derive(Clone, Copy)]
@@ -84,11 +90,13 @@ struct Binding {
 }
 
 impl Packets {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(setup: &Setup) -> Self {
+        let config = &setup.config;
         Self {
             timeouts: config.timeouts.clone(),
             generations: vec![Vec::new(); config.slots as usize],
-            switches: vec![Ingress::default(); config.switches.into()],
+            switches: vec![Ingress::default(); setup.switches().count()],
+            owing: BTreeSet::new(),
             accepted: Vec::new(),
             accepted_count: 0,
             numbers: BTreeMap::new(),
@@ -104,6 +112,14 @@ impl Packets {
     pub fn switch_died(&mut self, id: SwitchId) {
         let switch = &mut self.switches[id.index()];
         *switch = Ingress { crashes: switch.crashes + 1, ..Ingress::default() };
+    }
+
+    pub fn draining(&mut self, id: SwitchId) -> &mut Option<Draining> {
+        &mut self.switches[id.index()].draining
+    }
+
+    pub fn owe_all(&mut self, id: SwitchId) {
+        self.owing.insert((id, self.switches[id.index()].crashes));
     }
 
     fn generation(&self, slot: SlotId) -> usize {
@@ -157,7 +173,7 @@ impl Checker {
     /// A switch calls for relief when its store is half full. If the other half comes within one round trip,
     /// nothing that a worker does can be in time.
     fn is_swamped(&self, now: Time, switch: SwitchId, counters: &Counters) -> bool {
-        let round_trip = self.setup.latency * 2 + self.ledger.table.config.linger();
+        let round_trip = self.setup.latency * 2 + self.ledger.table.linger();
         let accepted = self.packets.accepted.iter().flatten();
         let lately = accepted.filter(|packet| packet.sent.switch == switch && now - packet.at <= round_trip);
         lately.map(|packet| (ENTRY_BYTES + packet.bytes) as u64).sum::<u64>()
@@ -170,14 +186,16 @@ impl Checker {
             &mut self.packets;
         let switch = &mut switches[sent.switch.index()];
         let packets = counters.get("packets_total");
+        let may_refuse = switch.draining.as_mut().is_some_and(|draining| draining.may_refuse(now));
         if std::mem::replace(&mut switch.packets, packets) == packets {
             let rose = |seen: &mut u64, count| std::mem::replace(seen, count) != count;
             let unready =
                 rose(&mut switch.unready, counters.of_reason("not_joined") + counters.of_reason("no_owner"));
             let full = rose(&mut switch.full, counters.of_reason("store_full"));
+            let left = rose(&mut switch.leaving, counters.of_reason("leaving")) && may_refuse;
             // A move must abort before a store fills, unless the packets' own path is at fault.
             let excused = || self.troubles.on_data_path || self.is_swamped(now, sent.switch, counters);
-            if !(unready || full && excused()) {
+            if !(unready || left || full && excused()) {
                 self.fail(Promise::NothingLost, format!("its switch dropped {sent:?}"));
             }
             return;
@@ -341,6 +359,7 @@ impl Checker {
         let is_excused = |Accepted { sent, generation, crashes, .. }: &Accepted| {
             *generation < packets.generation(sent.flow.slot)
                 || *crashes < packets.switches[sent.switch.index()].crashes
+                    && !packets.owing.contains(&(sent.switch, *crashes))
         };
         for Accepted { sent, .. } in missing().filter(|packet| is_excused(packet)) {
             *excused.entry((sent.flow.number, sent.from)).or_default() += 1;

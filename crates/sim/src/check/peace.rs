@@ -23,6 +23,7 @@ pub fn settled(world: &World) -> Result<(), String> {
     {
         return Err(format!("the slots of {} have no heir", Life(dead)));
     }
+    super::voters::are_settled(ledger, &world.nodes)?;
     world
         .nodes
         .iter()

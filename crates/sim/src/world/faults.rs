@@ -96,8 +96,10 @@ impl World {
         if crash {
             self.checker.process_ends(node);
             node.process = None;
-            if let NodeId::Worker(worker) = node.id {
-                self.restart(worker.instance(), until);
+            match node.id {
+                NodeId::Worker(worker) => self.restart(worker.instance(), until),
+                NodeId::Switch(id) => _ = self.stopping_switches.remove(&id),
+                NodeId::Coordinator(_) => {}
             }
         }
     }
@@ -114,6 +116,7 @@ impl World {
                 gone || matches!(node.id, NodeId::Worker(id) if self.terminated.contains_key(&id.instance()));
             node.due = if gone && node.process.is_none() { Time::NEVER } else { self.now };
         }
+        self.leave_idle_switches_off();
     }
 }
 

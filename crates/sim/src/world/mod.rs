@@ -7,9 +7,10 @@ mod log;
 mod network;
 pub mod node;
 mod signals;
+mod switches;
 mod turn;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ferry_protocol::{Ledger, Outbox};
@@ -17,10 +18,11 @@ use ferry_wire::config::Limits;
 use ferry_wire::event::Moment;
 use ferry_wire::log::Move;
 use ferry_wire::message::Message;
-use ferry_wire::{CoordinatorId, InstanceId, NodeId, Owner, SlotId, Time, api};
+use ferry_wire::{CoordinatorId, InstanceId, NodeId, Owner, SlotId, SwitchId, Time, api};
 
 use self::log::Store;
 use self::node::{Input, Node};
+pub use self::switches::{DRAIN, Stop};
 use crate::check::{Checker, Promise, Violation};
 use crate::dice::Dice;
 use crate::fault::{Ambush, Cue, Fault};
@@ -51,6 +53,10 @@ pub struct World {
     pub steps: u64,
     /// The instances that have had SIGTERM and not exited, and how long after that each is started again.
     pub terminated: BTreeMap<InstanceId, Duration>,
+    /// The switches that have had SIGTERM and not exited.
+    pub stopping_switches: BTreeMap<SwitchId, Stop>,
+    /// The switches that nobody has started, or means to start again.
+    pub idle_switches: BTreeSet<SwitchId>,
     dice: Dice,
     /// Ties go to what was scheduled first.
     agenda: BTreeMap<(Time, u64), Box<Happening>>,
@@ -82,6 +88,7 @@ enum Happening {
     /// A datagram reaches the next hop.
     Egress(Owner, Vec<u8>),
     FaultEnds,
+    RouteAround(SwitchId),
     /// The hosts' steady traffic,
     Chatter,
     /// and what they aim at a move.
@@ -114,6 +121,8 @@ impl World {
             stragglers_until: Time::ZERO,
             steps: 0,
             terminated: BTreeMap::new(),
+            stopping_switches: BTreeMap::new(),
+            idle_switches: setup.idle_switches.clone().map(SwitchId).collect(),
             dice,
             agenda: BTreeMap::new(),
             serial: 0,
@@ -130,6 +139,7 @@ impl World {
             nodes,
             setup,
         };
+        world.leave_idle_switches_off();
         world.schedule(Time::ZERO, Happening::Chatter);
         world
     }
@@ -216,6 +226,7 @@ impl World {
             Happening::Land { from, ticket, request } => self.land(from, ticket, request),
             Happening::Egress(from, datagram) => self.reach_next_hop(from, &datagram),
             Happening::FaultEnds => self.end_faults(self.now),
+            Happening::RouteAround(id) => self.route_around(id),
             Happening::Chatter => {
                 let gap = self.dice.up_to(self.setup.packet_gap * 2);
                 self.schedule(self.now + gap, Happening::Chatter);

@@ -61,6 +61,7 @@ impl World {
         if self.is_running(at) {
             self.send(at, usize::MAX);
             self.reap(at);
+            self.reap_switch(at);
         }
     }
 
@@ -176,12 +177,22 @@ impl World {
         self.checker.event(node, when, event, &self.store.batches);
         let process = node.process.as_mut()?;
         match *event {
-            Event::Joined { incarnation, .. } => process.change_life(Some(incarnation)),
+            Event::Joined { incarnation, .. } => {
+                process.change_life(Some(incarnation));
+                if let NodeId::Switch(id) = node.id {
+                    self.route_to(id);
+                }
+            }
             Event::Fenced => process.change_life(None),
             Event::Leading { .. } => return Some(Cue::Elected),
             Event::Logged { ref records, .. } => {
                 let fences = records.iter().any(|record| matches!(record, Record::Fenced { .. }));
-                return fences.then_some(Cue::FenceLogged);
+                let adopts = records.contains(&Record::VotersAdopted).then_some(Cue::VotersAdopted);
+                let proposes = records.iter().any(|record| matches!(record, Record::VotersProposed { .. }));
+                return fences
+                    .then_some(Cue::FenceLogged)
+                    .or(adopts)
+                    .or(proposes.then_some(Cue::VotersProposed));
             }
             Event::Serving { inherited: true, .. } => return Some(Cue::Inherited),
             Event::Serving { epoch, .. } => return self.step_of(epoch, Cue::TakenOver),

@@ -40,7 +40,10 @@ fn a_dead_switch_can_be_forgotten_and_a_live_one_cannot() {
     let [live, _] = [1, 2].map(|id| {
         script.world.request(script.world.leader(), Request::Forget { switch: SwitchId(id), key: None })
     });
-    script.expect(s(1), &["log: forgot switch 2", "log: spread"]);
+    script.expect(
+        s(1),
+        &["log: forgot switch 2", "log: spread", "log: proposed voters [0, 1]", "log: adopted voters"],
+    );
     assert!(matches!(script.world.responses[&live], Response::Rejected(_)));
     assert_eq!(retired(&script), [true, false]);
     script.end();

@@ -192,9 +192,9 @@ fn no_switch_starts_an_heir_that_has_missed_a_configuration_that_the_dead_owner_
     script.now(&[A], Harm::Crash, s(60)).expect(s(4), &[FENCED, EXPIRED, INHERITED]).end();
 }
 
-/// B has heard nothing since before most switches joined. The leader hears it, but nothing could renew its lease.
+/// B has heard nothing since before most switches joined. They greet it, and so can renew its lease.
 #[test]
-fn a_spare_that_does_not_know_the_switches_is_no_heir() {
+fn a_spare_whose_table_lacks_the_switches_is_an_heir_and_needs_no_leader() {
     let mut world = World::new(Setup::plain(2), Dice::new(0), Detail::Steps);
     world.strike(Fault { victims: SWITCHES[..2].to_vec(), harm: cut(&COORDINATORS), lasts: s(6) });
     Script { world }
@@ -202,13 +202,11 @@ fn a_spare_that_does_not_know_the_switches_is_no_heir() {
         .begin(Goal::Scale(1))
         .skip(ms(4500))
         .now(&[A], Harm::Crash, s(60))
-        .now(&COORDINATORS, mute(&[B], STALLS), s(3))
-        .expect_of(
-            &["inherited", "serves"],
-            s(4),
-            &["log: inherited e2: [0, 1] by 2.0", "worker 2.0 serves [0, 1] in e2"],
-        )
-        .end();
+        .now(&COORDINATORS, mute(&[B], STALLS), s(60))
+        .expect_of(&["inherited", "serves"], s(4), &[INHERITED, SERVES])
+        .now(&COORDINATORS, Harm::Crash, s(60))
+        .expect(s(10), &[])
+        .end_with_no_lapse();
 }
 
 /// B starts again while one of two switches is cut off from the coordinators, so that switch does not list it. Then A dies.

@@ -10,3 +10,4 @@ mod packets;
 mod paths;
 mod ports;
 mod script;
+mod switches;

@@ -21,7 +21,7 @@ const fn worker(instance: u16) -> Site {
     Site::Node(NodeId::Worker(WorkerId::new(InstanceId(instance), 0)))
 }
 
-const fn switch(id: u16) -> Site {
+pub const fn switch(id: u16) -> Site {
     Site::Node(NodeId::Switch(SwitchId(id)))
 }
 

@@ -45,7 +45,7 @@ pub fn tenant(number: u32) -> SocketAddrV4 {
 
 pub struct Hosts {
     socket: UdpSocket,
-    edge: SocketAddr,
+    pub edge: SocketAddr,
 }
 
 impl Hosts {
@@ -82,6 +82,26 @@ impl Hosts {
     /// Opens a UDP flow through the NAT, and gives its public port.
     pub fn open(&self, tenant: SocketAddrV4) -> SocketAddrV4 {
         self.pass(Side::Tenants, tenant, SERVER, Transport::Udp)[0]
+    }
+
+    /// Sends so many packets of a flow, each once, and counts those that come out. `after` is told of each.
+    pub fn count_passing(&self, source: SocketAddrV4, packets: usize, after: impl Fn(usize)) -> usize {
+        for sent in 1..=packets {
+            let packet =
+                Packet { source, destination: SERVER, transport: Transport::Udp, payload: b"counted" };
+            self.send(Side::Tenants, &packet);
+            thread::sleep(Duration::from_millis(2));
+            after(sent);
+        }
+        let (mut buffer, mut passed) = ([0; 256], 0);
+        for _ in 0..25 {
+            while passed < packets
+                && let Ok(length) = self.socket.recv(&mut buffer)
+            {
+                passed += usize::from(buffer[..length].ends_with(b"counted"));
+            }
+        }
+        passed
     }
 
     /// Runs `test` while other flows open and are kept busy.

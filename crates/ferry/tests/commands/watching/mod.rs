@@ -7,6 +7,7 @@ mod flows;
 mod hosts;
 mod metrics;
 mod page;
+mod switches;
 
 use std::path::PathBuf;
 use std::process::{Child, Command};

@@ -73,13 +73,14 @@ function showPool({ status: { ports, ports_used, slots }, most_ports_in_a_slot }
   $("#pool-bar i").style.width = percent(Math.min(used, 1));
 }
 
-function showSwitches({ status: { switches, version } }) {
+function showSwitches({ status: { switches, version, quorum } }) {
   const tone = (it) => (!it.reachable ? "bad" : it.version < version ? "busy" : "good");
   const trouble = (it) => (!it.reachable ? "is out of reach" : it.version < version ? `is ${version - it.version} behind` : "is up to date");
   const late = switches.filter((it) => tone(it) !== "good").sort((a, b) => a.reachable - b.reachable || a.version - b.version);
   const more = late.length > 1 ? `, +${late.length - 1} more` : "";
   say("#current", `${switches.length - late.length} of ${switches.length}`, late.length > 0 ? tone(late[0]) : "");
-  say("#switches-note", late.length > 0 ? `switch ${late[0].id} ${trouble(late[0])}${more}` : "none lags");
+  const lost = quorum.reachable < quorum.majority ? "no quorum: " : "";
+  say("#switches-note", lost + (late.length > 0 ? `switch ${late[0].id} ${trouble(late[0])}${more}` : "none lags"));
   $("#switches").className = switches.length > 32 ? "many" : "";
   $("#switches").replaceChildren(...switches.map((it) => element("i", { className: tone(it), title: `Switch ${it.id} ${trouble(it)}` })));
 }

@@ -1,0 +1,83 @@
+//! A switch that has been asked to exit. It serves until its traffic has gone elsewhere, gives up its vote,
+//! and exits once it is out of the table with an empty store.
+
+use std::time::Duration;
+
+use ferry_wire::Time;
+use ferry_wire::event::Event;
+use ferry_wire::message::Departure;
+
+use super::Switch;
+
+/// How long past [`Drain::timeout`] a switch waits for its store to empty and for a leader: twice what it
+/// takes to find a dead owner an heir, and an election.
+const GRACE_LEASES: u32 = 5;
+
+/// How a switch tells that its traffic has gone elsewhere.
+#[derive(Clone, Copy, Debug)]
+pub struct Drain {
+    /// No packet has come for this long.
+    pub quiet: Duration,
+    /// After this long it takes no more, whether or not they still come.
+    pub timeout: Duration,
+}
+
+pub struct Leaving {
+    pub departure: Departure,
+    quiet: Duration,
+    /// When the last packet came, or else the signal.
+    busy_at: Time,
+    closes_at: Time,
+}
+
+impl Leaving {
+    /// Notes a datagram from one of the edge's peers, and says whether to take it.
+    pub fn admits(&mut self, now: Time) -> bool {
+        self.busy_at = now;
+        self.departure < Departure::Done && now < self.closes_at
+    }
+}
+
+impl Switch {
+    /// Begins to leave the tier. There is no way back.
+    pub fn leave(&mut self, now: Time, Drain { quiet, timeout }: Drain) {
+        if self.leaving.is_none() {
+            let departure = Departure::Draining;
+            self.leaving = Some(Leaving { departure, quiet, busy_at: now, closes_at: now + timeout });
+            self.membership.join_no_more();
+            self.membership.note(now, Event::Departing(departure));
+        }
+    }
+
+    /// Whether it was asked to leave, and can now exit.
+    pub fn has_left(&self) -> bool {
+        self.leaving.is_some() && self.life.is_none()
+    }
+
+    pub(super) fn departure(&self) -> Option<Departure> {
+        self.leaving.as_ref().map(|leaving| leaving.departure)
+    }
+
+    /// The switch's own reports come often enough for this.
+    pub(super) fn poll_leaving(&mut self, now: Time) {
+        let (Some(leaving), Some(life)) = (&mut self.leaving, &self.life) else { return };
+        let is_drained = now - leaving.busy_at >= leaving.quiet || now >= leaving.closes_at;
+        let gives_up = now >= leaving.closes_at + life.pace.lease * GRACE_LEASES;
+        let is_needed = || self.membership.table().has_voter(self.id) || life.stored_bytes() > 0;
+        // Packets need a lease for as long as they come, so the vote is the last thing to go.
+        let departure = match is_drained {
+            false => Departure::Draining,
+            true if is_needed() && !gives_up => Departure::Resigning,
+            true => Departure::Done,
+        };
+        if departure > leaving.departure {
+            leaving.departure = departure;
+            self.membership.note(now, Event::Departing(departure));
+            self.membership.tell_coordinators(life.news(now, &self.membership, Some(departure)));
+        }
+        if gives_up {
+            self.membership.note(now, Event::GaveUp { stored_bytes: life.stored_bytes() as u64 });
+            self.life = None;
+        }
+    }
+}

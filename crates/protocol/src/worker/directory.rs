@@ -1,0 +1,42 @@
+//! The switches that a worker knows of: those in its table, and those that have greeted it since.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use ferry_wire::table::Table;
+use ferry_wire::{Incarnation, NodeId, Peer, SwitchId};
+
+#[derive(Default)]
+pub struct Directory(BTreeMap<SwitchId, (Incarnation, SocketAddr)>);
+
+impl Directory {
+    pub fn follow(&mut self, table: &Table) {
+        self.0.retain(|_, (life, _)| life.listed_in() > table.version);
+        for (id, member) in table.switches() {
+            self.0.entry(id).or_insert((member.incarnation, member.applicant.address));
+        }
+    }
+
+    /// Only a life that the log has can seal a datagram, so a greeting is as good as the table.
+    pub fn handle_greeting(&mut self, id: SwitchId, life: Incarnation, address: SocketAddr, table: &Table) {
+        if life.listed_in() > table.version && self.0.get(&id).is_none_or(|&(known, _)| known < life) {
+            self.0.insert(id, (life, address));
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Every switch once, beginning at this one.
+    pub fn round_from(&self, first: SwitchId) -> impl Iterator<Item = SwitchId> {
+        self.0.range(first..).chain(self.0.range(..first)).map(|(&id, _)| id)
+    }
+
+    /// The way to the latest life of a switch, which is no earlier than `heard`. A switch that has crashed
+    /// keeps its address, so such a life can be answered before its greeting has come.
+    pub fn path_to(&self, id: SwitchId, heard: Incarnation) -> Option<(Peer, SocketAddr)> {
+        let &(life, address) = self.0.get(&id)?;
+        Some((Peer { node: NodeId::Switch(id), incarnation: life.max(heard) }, address))
+    }
+}

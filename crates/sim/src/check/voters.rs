@@ -1,0 +1,75 @@
+//! What the voters must come to, and what a switch that was asked to exit owes its packets.
+
+use std::collections::BTreeSet;
+
+use ferry_protocol::Ledger;
+use ferry_wire::log::Record;
+use ferry_wire::{NodeId, SwitchId, Time};
+
+use super::{Checker, by_any_clock};
+use crate::Branch;
+use crate::fault::{Fault, Harm};
+use crate::world::DRAIN;
+use crate::world::node::Node;
+
+/// A switch's traffic since it had SIGTERM.
+#[derive(Clone, Copy)]
+pub struct Draining {
+    since: Time,
+    last_packet: Time,
+    was_quiet: bool,
+}
+
+impl Draining {
+    /// Notes that the switch reads a packet, and says whether it may turn it away.
+    pub fn may_refuse(&mut self, now: Time) -> bool {
+        self.was_quiet |= now - std::mem::replace(&mut self.last_packet, now) >= by_any_clock(DRAIN.quiet);
+        self.was_quiet || now - self.since >= by_any_clock(DRAIN.timeout)
+    }
+}
+
+impl Checker {
+    pub fn switch_terminated(&mut self, now: Time, id: SwitchId) {
+        self.packets.draining(id).get_or_insert(Draining { since: now, last_packet: now, was_quiet: false });
+    }
+
+    /// A switch's process ends of its own accord. That excuses nothing, unless its time had run out.
+    pub fn switch_exits(&mut self, now: Time, id: SwitchId, nodes: &[Node]) {
+        let node = nodes.iter().find(|node| node.id == NodeId::Switch(id)).expect("it is of the tier");
+        let patience = by_any_clock(DRAIN.timeout + self.setup.config.timing.lease * 5);
+        if self.packets.draining(id).is_some_and(|draining| now - draining.since >= patience) {
+            self.branches.reach(Branch::SwitchGaveUp);
+            if !self.troubles.on_data_path {
+                self.packets.owe_all(id);
+            }
+            self.fault(&Fault { victims: vec![node.id.into()], harm: Harm::Crash, lasts: patience }, nodes);
+        } else {
+            self.packets.owe_all(id);
+        }
+        self.process_ends(node);
+    }
+
+    pub(super) fn note_voters(&mut self, record: &Record) {
+        let changing = self.ledger.voter_sets().count() > 1;
+        match record {
+            Record::VotersProposed { .. } if self.ledger.table.next_voters.is_some() => {
+                self.branches.reach(Branch::ProposalReplaced)
+            }
+            Record::Expired { .. } if changing => self.branches.reach(Branch::ExpiredAmidChangeOfVoters),
+            Record::SwitchLeft { .. } => self.branches.reach(Branch::SwitchLeft),
+            _ => {}
+        }
+    }
+}
+
+/// In a tier at peace, every switch that runs votes, and none that has left.
+pub fn are_settled(ledger: &Ledger, nodes: &[Node]) -> Result<(), String> {
+    let voters = &ledger.table.voters.switches;
+    let runs = |id| nodes.iter().any(|node| node.id == NodeId::Switch(id) && node.process.is_some());
+    let listed: BTreeSet<_> = ledger.table.switches().map(|(id, _)| id).collect();
+    let all_run = listed.iter().all(|&id| runs(id));
+    if all_run && (ledger.voter_sets().count() > 1 || *voters != listed) {
+        return Err(format!("{listed:?} run, and {:?} vote", Vec::from_iter(ledger.voter_sets())));
+    }
+    Ok(())
+}

@@ -1,0 +1,72 @@
+//! The nemesis's dealings with the fleet of switches: it adds them, restarts them and retires them.
+
+use ferry_wire::api::Request;
+use ferry_wire::{NodeId, SwitchId};
+
+use crate::check::{Violation, settled};
+use crate::dice::Dice;
+use crate::fault::{Ambush, Connections, Cue, Fault, Harm, Severs, Site, Target, Way};
+use crate::ms;
+use crate::operator::PATIENCE;
+use crate::setup::Setup;
+use crate::world::{DRAIN, Stop, World};
+
+/// Leaves room to grow: some of the declared switches may be idle at first, and some beyond them are.
+pub fn draw(setup: &mut Setup, dice: &mut Dice) {
+    let running = setup.config.switches;
+    setup.idle_switches = running..running + dice.pick(&[1, 2, 4]);
+    if dice.percent(20) {
+        setup.config.switches = setup.idle_switches.end;
+    }
+}
+
+/// Adds or terminates one switch, or several at once.
+pub fn act(world: &mut World, dice: &mut Dice) {
+    let (idle, running): (Vec<_>, Vec<_>) =
+        world.setup.switches().partition(|id| world.idle_switches.contains(id));
+    let adds = running.is_empty() || !idle.is_empty() && dice.percent(45);
+    let among = if adds { idle } else { running };
+    for id in if dice.percent(60) { vec![dice.pick(&among)] } else { dice.some(&among) } {
+        if adds {
+            world.add_switch(id);
+        } else {
+            let routed_around_after = dice.pick(&[ms(1), ms(100), ms(100), DRAIN.timeout * 2]);
+            let restart_after = dice.percent(50).then(|| dice.spread(ms(1), ms(1000)));
+            world.terminate_switch(id, Stop { routed_around_after, restart_after });
+        }
+    }
+}
+
+/// A worker loses the coordinators. At some step of a change of voters, it and some switches lose everyone else.
+pub fn plot_a_split(world: &mut World, dice: &mut Dice) {
+    let sites: Vec<_> = world.setup.nodes().into_iter().map(Site::Node).collect();
+    let those = |test: fn(Site) -> bool| Vec::from_iter(sites.iter().copied().filter(|&site| test(site)));
+    let cut = |others| Harm::Cut { others, way: Way::Both, severs: Severs::Everything(Connections::Break) };
+    let (worker, lasts) = (dice.pick(&those(Site::is_worker)), world.setup.config.timing.lease * 8);
+    world.strike(Fault { victims: vec![worker], harm: cut(those(Site::is_coordinator)), lasts });
+    let side = [vec![worker], dice.some(&those(Site::is_switch))].concat();
+    let others: Vec<_> = sites.iter().copied().filter(|site| !side.contains(site)).collect();
+    let cue = dice.pick(&[Cue::VotersProposed, Cue::VotersAdopted]);
+    for site in side {
+        world.lay(Ambush { cue, target: Target::Site(site), harm: cut(others.clone()), lasts });
+    }
+    act(world, dice);
+}
+
+/// Waits for the switches that had SIGTERM to exit, sees that one runs, and forgets those that never will.
+pub fn finish(world: &mut World) -> Result<(), Violation> {
+    world.run_until(DRAIN.timeout + PATIENCE, |world| match world.stopping_switches.keys().next() {
+        Some(id) => Err(format!("switch {id} has not exited")),
+        None => Ok(()),
+    })?;
+    if world.setup.switches().all(|id| world.idle_switches.contains(&id)) {
+        world.add_switch(SwitchId(0));
+    }
+    world.run_until(PATIENCE, |world| {
+        let is_listed = |id: &&SwitchId| world.ledger().table.members.contains_key(&NodeId::Switch(**id));
+        let Some(&id) = world.idle_switches.iter().find(is_listed) else { return Ok(()) };
+        world.request(world.leader(), Request::Forget { switch: id, key: None });
+        Err(format!("switch {id} is still listed"))
+    })?;
+    world.run_until(PATIENCE * 5, |world| settled(world))
+}

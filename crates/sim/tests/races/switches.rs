@@ -1,0 +1,234 @@
+//! Switches that join and leave a live tier, and the voters that follow them.
+
+use std::time::Duration;
+
+use ferry_sim::fault::{Cue, Harm, Site, Way};
+use ferry_sim::{Branch, DRAIN, Setup, Stop, ms};
+use ferry_wire::SwitchId;
+use ferry_wire::api::Request;
+
+use crate::script::*;
+
+const ADOPTED: &str = "log: adopted voters";
+const FORMER_END: &str = "log: former voters end";
+const FENCED: &str = "log: fenced 0.0";
+const EXPIRED: &str = "log: expired 0.0";
+const NEWCOMERS: [Site; 4] = [switch(3), switch(4), switch(5), switch(6)];
+const FOR_GOOD: Stop = Stop { routed_around_after: ms(100), restart_after: None };
+
+/// So many switches run, and the rest of seven may be added.
+fn with_switches(running: u16) -> Script {
+    let mut setup = Setup { idle_switches: running..7, ..Setup::plain(2) };
+    setup.config.switches = running;
+    Script::with(setup)
+}
+
+impl Script {
+    fn add_switches(&mut self, ids: std::ops::Range<u16>) -> &mut Self {
+        ids.for_each(|id| self.world.add_switch(SwitchId(id)));
+        self
+    }
+
+    fn stop_switch(&mut self, id: u16, stop: Stop) -> &mut Self {
+        self.world.terminate_switch(SwitchId(id), stop);
+        self
+    }
+
+    fn voters(&self) -> Vec<u16> {
+        self.world.ledger().table.voters.switches.iter().map(|id| id.0).collect()
+    }
+
+    /// The coordinators are gone for good, and the switches must do.
+    #[track_caller]
+    fn end_headless(&mut self) {
+        self.now(&CONTROL_PLANE, Harm::Crash, s(60)).wait(s(5)).end_with_no_lapse();
+    }
+}
+
+#[test]
+fn three_switches_keep_a_worker_serving_though_eight_were_declared() {
+    let mut setup = Setup { idle_switches: 3..8, ..Setup::plain(2) };
+    setup.config.switches = 8;
+    Script::with(setup).end_headless();
+}
+
+#[test]
+fn a_switch_beyond_the_declared_number_joins_and_votes() {
+    with_switches(3)
+        .add_switches(3..4)
+        .expect(s(4), &["log: joined switch 3", "log: proposed voters [0, 1, 2, 3]", ADOPTED, FORMER_END])
+        .now(&[SWITCHES[0]], Harm::Crash, s(60))
+        .end_headless();
+}
+
+#[test]
+fn a_terminated_switch_gives_up_its_vote_before_it_exits() {
+    let steps = ["log: proposed voters [1]", ADOPTED, "log: left switch 0", "switch 0 learns of its fence"];
+    with_switches(2)
+        .stop_switch(0, FOR_GOOD)
+        .expect(s(2), &[&steps[..], &["switch 0 exits"]].concat())
+        .end_headless();
+}
+
+/// Any of the switches may miss the last thing that the leader said.
+#[test]
+fn traffic_outlives_the_control_plane_at_each_step_of_a_change() {
+    let changes: [fn(&mut Script) -> &mut Script; 2] =
+        [|script| script.add_switches(2..4), |script| script.stop_switch(0, FOR_GOOD)];
+    for change in changes {
+        for (cue, deaf) in [Cue::VotersProposed, Cue::VotersAdopted]
+            .into_iter()
+            .flat_map(|cue| (0..16).map(move |deaf| (cue, deaf)))
+        {
+            let mut script = with_switches(2);
+            for id in (0..4).filter(|id| deaf >> id & 1 == 1) {
+                script.at(cue, switch(id), cut(&COORDINATORS), s(60));
+            }
+            script.at(cue, Site::Log, Harm::Crash, s(60));
+            change(&mut script).wait(s(6)).end_with_no_lapse();
+        }
+    }
+}
+
+#[test]
+fn a_stranded_worker_keeps_its_lease_while_every_switch_is_replaced_and_delays_nothing() {
+    let mut script = with_switches(3);
+    script.now(&[A], cut(&COORDINATORS), s(60)).add_switches(3..5).wait(ms(100));
+    for id in 0..3 {
+        script.stop_switch(id, FOR_GOOD).wait(ms(300));
+    }
+    script.wait(s(6));
+    assert_eq!((script.voters(), script.world.ledger().former_voters.len()), (vec![3, 4], 0));
+    script.end_headless();
+}
+
+/// With no pause between the steps, A would never have a majority's votes in any one set.
+#[test]
+fn a_stranded_worker_keeps_its_lease_through_a_stream_of_changes() {
+    let mut script = with_switches(3);
+    script.now(&[A], cut(&COORDINATORS), s(60));
+    for _ in 0..50 {
+        for id in 3..7 {
+            match script.world.idle_switches.contains(&SwitchId(id)) {
+                true => script.add_switches(id..id + 1),
+                false => script.stop_switch(id, Stop { routed_around_after: ms(1), ..FOR_GOOD }),
+            };
+            script.wait(ms(45));
+        }
+    }
+    script.wait(s(3)).end_with_no_lapse();
+}
+
+/// Four switches are added to three. Then A is fenced, and does not know it.
+fn zombie_amid_a_change() -> Script {
+    let mut script = with_switches(3);
+    script.now(&[A], Harm::Freeze, s(60)).now(&[A], cut(&COORDINATORS), s(60));
+    script.at(Cue::FenceLogged, A, Harm::Thaw, s(0)).add_switches(3..7);
+    script
+}
+
+/// The coordinators still hear it.
+fn deafness() -> Harm {
+    Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS }
+}
+
+#[test]
+fn no_heir_is_named_while_a_majority_of_the_former_voters_can_renew_the_fenced() {
+    let mut script = zombie_amid_a_change();
+    SWITCHES[..2].iter().for_each(|&switch| _ = script.at(Cue::VotersAdopted, switch, deafness(), s(7)));
+    script
+        .expect_of(&["fenced", "expired", "former"], s(9), &[FENCED])
+        .expect_of(&["expired"], s(2), &[EXPIRED])
+        .end();
+}
+
+/// Switch 2 is late to hear of the proposal, which keeps it from being adopted before the fence.
+#[test]
+fn no_heir_is_named_while_a_majority_of_the_proposed_voters_can_renew_the_fenced() {
+    let mut script = zombie_amid_a_change();
+    script.now(&[SWITCHES[2]], deafness(), s(3));
+    NEWCOMERS.iter().for_each(|&switch| _ = script.at(Cue::FenceLogged, switch, deafness(), s(6)));
+    script.expect_of(&["fenced", "expired"], s(9), &[FENCED]).expect_of(&["expired"], s(2), &[EXPIRED]).end();
+}
+
+#[test]
+fn a_worker_that_the_former_voters_keep_leased_is_not_fenced() {
+    let (side, rest) =
+        ([A, SWITCHES[0], SWITCHES[1]], [&COORDINATORS[..], &[SWITCHES[2]], &NEWCOMERS].concat());
+    let mut script = with_switches(3);
+    side.iter().for_each(|&site| _ = script.at(Cue::VotersProposed, site, cut(&rest), s(60)));
+    script.add_switches(3..7).expect_of(&["fenced"], s(10), &[]).end_with_no_lapse();
+}
+
+#[test]
+fn a_switch_that_has_left_does_not_delay_an_heir() {
+    let mut script = with_switches(2);
+    script.stop_switch(0, FOR_GOOD).skip(s(5)).now(&[A], Harm::Crash, s(60));
+    script.expect_of(&["expired"], s(3), &[EXPIRED]).end();
+}
+
+#[test]
+fn a_forgotten_switch_loses_its_vote() {
+    let mut script = with_switches(3);
+    script.now(&SWITCHES[1..], Harm::Crash, s(60)).wait(s(2));
+    for id in [1, 2] {
+        script.request(Request::Forget { switch: SwitchId(id), key: None });
+    }
+    script.wait(s(2)).end_headless();
+}
+
+#[test]
+fn a_dead_voter_does_not_keep_a_live_one_from_leaving() {
+    let mut script = with_switches(3);
+    script.now(&[SWITCHES[2]], Harm::Crash, s(60)).skip(s(2)).stop_switch(0, FOR_GOOD);
+    script
+        .expect_of(&["proposed", "exits"], s(2), &["log: proposed voters [1]", "switch 0 exits"])
+        .end_headless();
+}
+
+#[test]
+fn a_switch_that_follows_the_last_one_votes_as_soon_as_it_takes_packets() {
+    let mut script = with_switches(1);
+    script.stop_switch(0, FOR_GOOD).skip(DRAIN.timeout + s(2));
+    assert_eq!(script.voters(), [0; 0]);
+    script.add_switches(1..2).wait(ms(10)).end_headless();
+}
+
+#[test]
+fn an_id_that_is_used_again_numbers_its_packets_afresh() {
+    let mut script = with_switches(2);
+    script.stop_switch(0, FOR_GOOD).skip(s(2)).grow().add_switches(0..1).wait(s(2));
+    assert_eq!(script.voters(), [0, 1]);
+    script.end_headless();
+}
+
+/// The checker excuses no packet of a switch that exits in time.
+#[test]
+fn a_terminated_switch_waits_for_a_stalled_owner() {
+    let mut script = with_switches(3);
+    script.now(&[A], cut(&[SWITCHES[0]]), s(4)).wait(ms(200)).stop_switch(0, FOR_GOOD);
+    script.expect_of(&["exits"], ms(3700), &[]).expect_of(&["exits"], s(2), &["switch 0 exits"]).end();
+}
+
+#[test]
+fn a_terminated_switch_waits_for_a_dead_owner_no_longer_than_for_its_heir() {
+    let mut script = with_switches(3);
+    script.now(&[A], Harm::Crash, s(60)).wait(ms(200)).stop_switch(0, FOR_GOOD);
+    script.expect_of(&["expired", "exits"], s(4), &[EXPIRED, "switch 0 exits"]).end();
+}
+
+#[test]
+fn a_terminated_switch_serves_traffic_that_never_leaves_until_its_timeout() {
+    let mut script = with_switches(3);
+    script.stop_switch(0, Stop { routed_around_after: s(60), ..FOR_GOOD });
+    script.expect(DRAIN.timeout - ms(10), &[]).expect_of(&["exits"], ms(1500), &["switch 0 exits"]).end();
+    assert!(!script.reached(Branch::SwitchGaveUp));
+}
+
+#[test]
+fn with_no_leader_a_terminated_switch_keeps_voting_for_as_long_as_it_may() {
+    const PATIENCE: Duration = DRAIN.timeout.saturating_add(s(10));
+    let mut script = with_switches(3);
+    script.now(&CONTROL_PLANE, Harm::Crash, s(60)).stop_switch(0, FOR_GOOD);
+    script.expect(PATIENCE - ms(10), &[]).expect(ms(300), &["switch 0 exits"]).end_with_no_lapse();
+}
