@@ -45,9 +45,7 @@ pub fn of(name: &str) -> Option<&'static str> {
         "flows" => "Open flows, with those that moves are bringing in.",
         "slots" => "Slots owned.",
         "leased" => "1 while the worker may serve.",
-        "busy_microseconds_total" => {
-            "Time spent on packets, and on moves. Waiting for either is not counted."
-        }
+        "busy_seconds_total" => "Time spent on packets, and on moves. Waiting for either is not counted.",
         "open_moves" => "Moves that have begun and not ended.",
         "pause_seconds" => {
             "How long each move held its slots at this source, whether it was released or aborted."

@@ -118,6 +118,11 @@ impl Vitals {
         };
         for counter in self.counters.latest() {
             match counter.reason {
+                // Counters are whole numbers, and Prometheus wants seconds.
+                Some(on) if counter.name == "busy_microseconds_total" => {
+                    let seconds = counter.value as f64 / 1e6;
+                    sheet.add(subject, "busy_seconds_total", &[(subject, id), ("on", &on)], seconds)
+                }
                 Some(reason) => {
                     sheet.add(subject, counter.name, &[(subject, id), ("reason", &reason)], counter.value)
                 }
