@@ -9,6 +9,10 @@ tests:
       - {series: ferry_tier_operation_running_seconds, values: 0x5 60+60x9}
       - {series: ferry_tier_fullest_slot_ratio, values: 0.5x5 0.9x9}
       - {series: ferry_tier_max_flows_per_instance, values: 100x15}
+      - {series: ferry_tier_instances_wanted, values: 3x5 4x9}
+      - {series: ferry_tier_instances_serving, values: 3x15}
+      - {series: ferry_tier_instances_max, values: 3x15}
+      - {series: 'ferry_tier_instance_busy_ratio{id="1"}', values: 0.6x5 0.9x9}
       - {series: 'ferry_tier_instance_flows{id="1"}', values: 50x5 90x9}
       - {series: 'ferry_tier_switch_lag_versions{switch="1"}', values: 0 0 3 0 0 0 3x9}
       - {series: 'ferry_tier_switch_reachable{switch="1"}', values: 1x5 0x9}
@@ -29,4 +33,4 @@ tests:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 5m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 14m
-        exp_samples: [{labels: "{}", value: 16}]
+        exp_samples: [{labels: "{}", value: 18}]

@@ -101,6 +101,22 @@ groups:
         annotations:
           summary: "Instance {{ $labels.id }} has over 85% of the flows that it may have. Scale up, or rebalance."
 
+      - alert: FerryShortOfInstances
+        expr: max(ferry_tier_instances_wanted) > max(ferry_tier_instances_serving)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The autoscaler wants {{ $value }} instances, and fewer serve. `ferry autoscale` says why: as a rule, no spare is running."
+
+      - alert: FerryAutoscaleAtMax
+        expr: >-
+          max(ferry_tier_instance_busy_ratio) > 0.85
+          and max(ferry_tier_instances_serving) >= max(ferry_tier_instances_max)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: An instance is over 85% busy, and the autoscaler may add no more. Raise `max`.
+
       - alert: FerryRefusingConnections
         expr: sum by (reason) (rate(ferry_worker_refused_total{reason=~"table_full|ports_full|no_backend"}[2m])) > 0
         for: 1m

@@ -60,6 +60,8 @@ enum Command {
     },
     /// Even out the load that is measured now.
     Rebalance(operation::Args),
+    /// Have the tier size and balance itself, from its spares.
+    Autoscale(commands::autoscale::Args),
     /// Replace every instance in turn: drain it, wait for its new process, and fill that.
     Roll(commands::roll::Args),
     /// Stop the running operation. What has moved stays moved.
@@ -108,6 +110,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Drain { id, args } => operation::run(Goal::Drain(InstanceId(id)), args),
         Command::Fill { id, args } => operation::run(Goal::Fill(InstanceId(id)), args),
         Command::Rebalance(args) => operation::run(Goal::Rebalance, args),
+        Command::Autoscale(args) => commands::autoscale::run(args),
         Command::Roll(args) => commands::roll::run(args),
         Command::Cancel(args) => commands::cancel::run(args),
         Command::History(args) => commands::history::run(args),

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use ferry_wire::api::{Awaited, Goal, Operation, Outcome};
+use ferry_wire::api::{AutoscaleStatus, Awaited, Goal, Operation, Outcome, Status};
 use ferry_wire::survey::Survey;
 use indicatif::HumanCount;
 use serde::Serialize;
@@ -44,8 +44,33 @@ pub fn goal(goal: &Goal) -> String {
         Goal::Drain(id) => format!("drain {id}"),
         Goal::Fill(id) => format!("fill {id}"),
         Goal::Keep(instances) => format!("keep {instances}"),
+        Goal::Autoscale { instances, .. } => format!("autoscale {instances}"),
         Goal::Rebalance => "rebalance".into(),
     }
+}
+
+/// Why the autoscaler began an operation.
+pub fn why(goal: &Goal) -> Option<&str> {
+    if let Goal::Autoscale { why, .. } = goal { Some(why) } else { None }
+}
+
+pub fn autoscale(out: &mut dyn Write, status: &Status) -> io::Result<()> {
+    let Some(AutoscaleStatus { min, max, wanted, why, available, yielding, obstacle }) = &status.autoscale
+    else {
+        return writeln!(out, "autoscale\toff");
+    };
+    writeln!(
+        out,
+        "autoscale\t{min} to {max} instances; {} serve, and it wants {wanted}: {why}",
+        status.serving()
+    )?;
+    if *yielding {
+        writeln!(out, "\tit yields to an operator's command for now")?;
+    }
+    if wanted > available {
+        writeln!(out, "\tonly {available} can serve; start {} more", wanted - available)?;
+    }
+    obstacle.iter().try_for_each(|obstacle| writeln!(out, "\t{obstacle}"))
 }
 
 pub fn list(items: &[impl ToString]) -> String {
@@ -81,6 +106,7 @@ pub fn millis(micros: impl Into<u64>) -> String {
 pub fn operation(out: &mut dyn Write, operation: &Operation) -> io::Result<()> {
     let after = took(operation).map_or(String::new(), |time| format!(" after {time}"));
     writeln!(out, "operation {}, {}: {}{after}", operation.id, goal(&operation.goal), outcome(operation))?;
+    why(&operation.goal).map_or(Ok(()), |why| writeln!(out, "  because {why}"))?;
     writeln!(
         out,
         "  moved {} flows in {} slots; longest hold {}; {} moves aborted",

@@ -1,5 +1,6 @@
 //! The state machines on a seeded network and clock, and a model of the protocol.
 
+mod autoscaling;
 mod branch;
 mod check;
 mod churn;
@@ -20,7 +21,9 @@ use std::time::Duration;
 pub use branch::{Branch, Branches};
 pub use check::{Promise, Violation};
 pub use dice::Dice;
-pub use run::{CHORES_FROM, FEW_PORTS_FROM, Run, SWITCHES_FROM, Survey, conclude, run, survey};
+pub use run::{
+    AUTOSCALE_FROM, CHORES_FROM, FEW_PORTS_FROM, Run, SWITCHES_FROM, Survey, conclude, run, survey,
+};
 pub use setup::{Defect, Setup};
 pub use transcript::{Detail, Transcript};
 pub use world::{DRAIN, Stop, World};

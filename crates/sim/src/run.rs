@@ -18,15 +18,17 @@ use crate::operator::{self, PATIENCE};
 use crate::setup::{Defect, Setup};
 use crate::transcript::{Detail, Transcript};
 use crate::world::World;
-use crate::{churn, ms, upkeep, us};
+use crate::{autoscaling, churn, ms, upkeep, us};
 
 /// An operation that finds no room tries for half a minute before it gives up.
 const PATIENCE_WHEN_CROWDED: Duration = Duration::from_secs(45);
 
 /// In every seed from this one on, the operator also does the chores of [`upkeep`].
 pub const CHORES_FROM: u64 = 1_000_000_000;
-/// In every seed from this one to the next, switches are also added, terminated and removed.
+/// In every seed from this one to [`FEW_PORTS_FROM`], switches are also added, terminated and removed.
 pub const SWITCHES_FROM: u64 = 2_000_000_000;
+/// In every odd seed from this one on, the tier also sizes itself.
+pub const AUTOSCALE_FROM: u64 = 3_000_000_000;
 /// In every seed from this one on, slots have so few ports that they run out. Of those below, one in fifty.
 pub const FEW_PORTS_FROM: u64 = 1_000_000_000_000;
 
@@ -43,6 +45,7 @@ pub fn run(seed: u64, defect: Option<Defect>, detail: Detail) -> Run {
     let mut dice = Dice::new(seed);
     let mut setup =
         Setup { defect, chores: seed >= CHORES_FROM, ..Setup::draw(seed >= FEW_PORTS_FROM, &mut dice) };
+    setup.autoscales = seed >= AUTOSCALE_FROM && seed % 2 == 1;
     if setup.chores {
         upkeep::narrow_routes(&mut setup.config);
     }
@@ -86,6 +89,9 @@ fn suffer(world: &mut World, nemesis: &Nemesis, dice: &mut Dice) -> Result<(), V
         if world.now >= meddle_at {
             match world.setup.chores && dice.percent(50) {
                 true => upkeep::do_chore(world, dice),
+                false if world.setup.autoscales && dice.percent(80) => {
+                    autoscaling::change_settings(world, dice)
+                }
                 false => operator::meddle(world, dice),
             }
             meddle_at = world.now + dice.spread(us(1500), longest_thought);
@@ -119,6 +125,7 @@ fn recover(world: &mut World, dice: &mut Dice) -> Result<(), Violation> {
         operator::configure(world, Config { limits, ..config })
     })?;
     upkeep::finish(world)?;
+    autoscaling::finish(world)?;
     let up =
         world.nodes.iter().filter_map(|node| node.owner()).filter(|owner| owner.worker.thread() == 0).count();
     operator::achieve(world, &Goal::Scale(1 + dice.below(up) as u16))?;

@@ -50,6 +50,8 @@ pub struct Setup {
     pub cuts_outboxes: bool,
     /// Whether the operator also does the chores of [`upkeep`](crate::upkeep).
     pub chores: bool,
+    /// Whether the operator mostly leaves the tier's size to the autoscaler.
+    pub autoscales: bool,
     /// The instances whose build shares no format of state with the others'.
     pub foreign_builds: Vec<InstanceId>,
     pub defect: Option<Defect>,
@@ -95,6 +97,7 @@ impl Setup {
             old_batches: 0,
             cuts_outboxes: false,
             chores: false,
+            autoscales: false,
             foreign_builds: Vec::new(),
             defect: None,
         }
@@ -133,6 +136,7 @@ impl Setup {
             old_batches: if dice.percent(15) { 1000 } else { 0 },
             cuts_outboxes: true,
             chores: false,
+            autoscales: false,
             foreign_builds: Vec::new(),
             defect: None,
         }
@@ -195,5 +199,6 @@ fn config(slots: u32, idle: Duration, bundled: bool) -> Config {
         timeouts: Timeouts { udp: idle, tcp_transitory: idle, port_hold_down: idle, ..Timeouts::default() },
         limits: Limits::default(),
         timing: Timing::default(),
+        autoscale: None,
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use ferry_wire::api::Goal;
 use ferry_wire::datagram::{Ack, Header, Label, Origin};
 use ferry_wire::event::Event;
 use ferry_wire::log::{Move, Record};
@@ -78,6 +79,7 @@ impl Transcript {
             Record::Configured { config, .. } => step(format_args!("configured {:?}", config.limits)),
             Record::Cancelled => step(format_args!("cancelled")),
             Record::Answered(receipt) => step(format_args!("answered {:?}", receipt.verdict)),
+            Record::Wanted { instances, why } => step(format_args!("wanted {instances}: {why}")),
             Record::Spread => step(format_args!("spread")),
             Record::Health { down } => step(format_args!("down: {down:?}")),
             Record::Leaving { owner } => step(format_args!("leaving {}", Life(*owner))),
@@ -94,6 +96,9 @@ impl Transcript {
             Record::Expired { owner } => step(format_args!("expired {}", Life(*owner))),
             Record::Inherited { epoch, heir, slots } => {
                 step(format_args!("inherited e{epoch}: {} by {}", Slots(slots), Life(*heir)))
+            }
+            Record::Began { goal: Goal::Autoscale { instances, why }, .. } => {
+                step(format_args!("began Autoscale({instances}): {why}"))
             }
             Record::Began { goal, .. } => step(format_args!("began {goal:?}")),
             Record::Ended { outcome, reason: None, .. } => step(format_args!("ended {outcome:?}")),

@@ -1,6 +1,8 @@
 //! A sample of seeds, and the evidence that passing it means something.
 
-use ferry_sim::{Branch, CHORES_FROM, Defect, Detail, FEW_PORTS_FROM, Promise, SWITCHES_FROM, run, survey};
+use ferry_sim::{
+    AUTOSCALE_FROM, Branch, CHORES_FROM, Defect, Detail, FEW_PORTS_FROM, Promise, SWITCHES_FROM, run, survey,
+};
 
 const SAMPLE: u64 = 6000;
 
@@ -77,4 +79,12 @@ fn a_sample_of_seeds_in_which_switches_come_and_go_passes() {
 #[test]
 fn a_sample_of_seeds_with_few_ports_passes() {
     assert_eq!(survey(FEW_PORTS_FROM..FEW_PORTS_FROM + 500, None, threads()).failures, [].into());
+}
+
+#[test]
+fn a_sample_of_seeds_with_the_autoscaler_passes_and_sets_it_to_work() {
+    assert_eq!(survey(AUTOSCALE_FROM..AUTOSCALE_FROM + SAMPLE / 6, None, threads()).failures, [].into());
+    let acts =
+        |&seed: &u64| run(seed, None, Detail::Steps).transcript.to_string().contains("began Autoscale");
+    assert!((AUTOSCALE_FROM..AUTOSCALE_FROM + 40).filter(acts).count() >= 10);
 }

@@ -99,6 +99,18 @@ pub enum Goal {
     /// Serve from this many instances or from all that can, and fill more as they join. The leader begins
     /// this by itself when an instance asks to leave.
     Keep(u16),
+    /// Serve evenly from this many instances, and from none that an operator has drained. Only the leader's
+    /// autoscaler begins this.
+    Autoscale {
+        instances: u16,
+        why: String,
+    },
+}
+
+impl Goal {
+    pub fn is_autoscale(&self) -> bool {
+        matches!(self, Self::Autoscale { .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -196,6 +208,8 @@ pub struct Status {
     pub down: Vec<SocketAddrV4>,
     /// The one that runs, or else the last.
     pub operation: Option<Operation>,
+    /// None unless the tier sizes itself.
+    pub autoscale: Option<AutoscaleStatus>,
 }
 
 impl Status {
@@ -211,6 +225,23 @@ pub struct NarrowPaths {
     pub mtu: u16,
     pub from_switches: Vec<SwitchId>,
     pub from_instances: Vec<InstanceId>,
+}
+
+/// What the autoscaler wants, and what keeps the tier from it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AutoscaleStatus {
+    pub min: u16,
+    pub max: u16,
+    /// How many instances should serve, whether or not so many are running.
+    pub wanted: u16,
+    /// The last reason why the tier came to be at another size.
+    pub why: String,
+    /// How many could serve: those that do, and the spares that are ready and not cordoned.
+    pub available: u16,
+    /// An operator's command stands for now, and `wanted` is what it asked for.
+    pub yielding: bool,
+    /// Why no operation can take the tier nearer to `wanted`, other than a lack of spares.
+    pub obstacle: Option<String>,
 }
 
 /// The nodes that keep the configuration from being wholly in force.
@@ -246,10 +277,14 @@ pub struct InstanceStatus {
     /// The switches that have long had a packet for it that is not processed.
     pub stalled_at: Vec<SwitchId>,
     pub narrow_paths: Vec<NarrowPaths>,
+    /// An operator has drained it, so the autoscaler leaves it empty until it is filled or restarted.
+    pub cordoned: bool,
     /// A spare has none.
     pub slots: u32,
     pub flows: u64,
     pub packets_per_s: u64,
+    /// The share of its workers' time that those take.
+    pub busy: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

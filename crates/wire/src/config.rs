@@ -31,6 +31,8 @@ pub struct Config {
     pub timeouts: Timeouts,
     pub limits: Limits,
     pub timing: Timing,
+    /// None if only an operator sizes the tier.
+    pub autoscale: Option<Autoscale>,
 }
 
 impl Config {
@@ -271,4 +273,42 @@ impl Default for Timing {
             linger: None,
         }
     }
+}
+
+/// How a tier sizes and balances itself, from its spares.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Autoscale {
+    /// The fewest instances that serve, and the most.
+    pub min: u16,
+    pub max: u16,
+    /// The share of a worker's time, and of `max_flows_per_instance`, that the tier is sized to use.
+    #[serde(default = "default_target_busy")]
+    pub target_busy: f64,
+    /// For how long fewer instances must have been enough, before some are emptied.
+    #[serde(default = "default_shrink_after", with = "humantime_serde")]
+    pub shrink_after: Duration,
+    /// Size by thresholds and steps, the rival of target tracking.
+    #[serde(default)]
+    pub steps: bool,
+}
+
+impl Autoscale {
+    pub fn between(min: u16, max: u16) -> Self {
+        Self {
+            min,
+            max,
+            target_busy: default_target_busy(),
+            shrink_after: default_shrink_after(),
+            steps: false,
+        }
+    }
+}
+
+fn default_target_busy() -> f64 {
+    0.65
+}
+
+fn default_shrink_after() -> Duration {
+    Duration::from_mins(10)
 }

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::config::{Edge, Limits, PublicAddress, Timeouts, Timing, Vip};
+use crate::config::{Autoscale, Edge, Limits, PublicAddress, Timeouts, Timing, Vip};
 use crate::validate::{MAX_PUBLIC_ADDRESSES, within};
 use crate::{Config, ConfigError, WorkerId};
 
@@ -28,6 +28,7 @@ pub struct ConfigFile {
     pub timeouts: Timeouts,
     pub limits: Limits,
     pub timing: Timing,
+    pub autoscale: Option<Autoscale>,
     /// Only a tier on one machine has a use for it.
     #[serde(skip_serializing)]
     pub local: Shape,
@@ -47,6 +48,7 @@ impl Default for ConfigFile {
             timeouts: Timeouts::default(),
             limits: Limits::default(),
             timing: Timing::default(),
+            autoscale: None,
             local: Shape::default(),
         }
     }
@@ -67,6 +69,7 @@ impl ConfigFile {
             timeouts: self.timeouts,
             limits: self.limits,
             timing: self.timing,
+            autoscale: self.autoscale,
         };
         config.validate().map(|()| config)
     }
@@ -105,6 +108,7 @@ impl From<&Config> for ConfigFile {
             timeouts: config.timeouts.clone(),
             limits: config.limits.clone(),
             timing: config.timing.clone(),
+            autoscale: config.autoscale.clone(),
             local: Shape::default(),
         }
     }

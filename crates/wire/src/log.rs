@@ -116,6 +116,11 @@ pub enum Record {
     Cancelled,
     /// In the same batch as what the request did, if it did anything.
     Answered(Receipt),
+    /// The autoscaler wants this many instances to serve.
+    Wanted {
+        instances: u16,
+        why: String,
+    },
     Planned(Move),
     Granted {
         epoch: Epoch,

@@ -102,6 +102,14 @@ pub struct SlotLoad {
     pub flows: u32,
     pub ports_used: u32,
     pub packets_per_s: u32,
+    /// The millionths of its worker's time that those take.
+    pub busy_ppm: u32,
+}
+
+impl SlotLoad {
+    pub fn busy(&self) -> f64 {
+        f64::from(self.busy_ppm) / 1e6
+    }
 }
 
 /// What a party knows of a move.

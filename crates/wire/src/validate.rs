@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 
-use crate::config::{Edge, Limits, Route, Timeouts, Timing, Vip};
+use crate::config::{Autoscale, Edge, Limits, Route, Timeouts, Timing, Vip};
 use crate::packet::ipv4::is_one_host;
 use crate::{Config, WorkerId};
 
@@ -50,6 +50,7 @@ impl Config {
         self.validate_addresses()?;
         self.timeouts.validate().map_err(|error| error.inside("timeouts"))?;
         self.limits.validate().map_err(|error| error.inside("limits"))?;
+        self.autoscale.iter().try_for_each(Autoscale::validate).map_err(|error| error.inside("autoscale"))?;
         self.timing.validate().map_err(|error| error.inside("timing"))
     }
 
@@ -182,6 +183,16 @@ impl Timing {
             Duration::from_millis(50)..=Duration::from_secs(600),
         )?;
         within("linger", self.linger.unwrap_or_default(), Duration::ZERO..=Duration::from_millis(50))
+    }
+}
+
+impl Autoscale {
+    pub fn validate(&self) -> Checked {
+        within("min", self.min, 1..=WorkerId::MAX_INSTANCES)?;
+        within("max", self.max, self.min..=WorkerId::MAX_INSTANCES)?;
+        // Any higher, and workers would be saturated before the tier grew.
+        within("target_busy", self.target_busy, 0.1..=0.8)?;
+        within("shrink_after", self.shrink_after, Duration::from_secs(1)..=Duration::from_hours(7 * 24))
     }
 }
 

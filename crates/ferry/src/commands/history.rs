@@ -29,7 +29,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn print_operations(out: &mut dyn Write, history: &History) -> io::Result<()> {
-    writeln!(out, "ID\tBEGAN\tGOAL\tTOOK\tFLOWS\tLONGEST HOLD\tABORTED MOVES\tOUTCOME")?;
+    writeln!(out, "ID\tBEGAN\tGOAL\tTOOK\tFLOWS\tLONGEST HOLD\tABORTED MOVES\tOUTCOME\tWHY")?;
     history.operations.iter().try_for_each(|operation| {
         let cells = [
             operation.id.to_string(),
@@ -40,6 +40,7 @@ fn print_operations(out: &mut dyn Write, history: &History) -> io::Result<()> {
             print::millis(operation.longest_hold_us),
             operation.aborted_moves.to_string(),
             print::outcome(operation),
+            print::why(&operation.goal).unwrap_or_default().into(),
         ];
         writeln!(out, "{}", cells.join("\t"))
     })

@@ -2,6 +2,7 @@
 //! begin an operation share [`crate::operation`].
 
 pub mod audit;
+pub mod autoscale;
 pub mod backup;
 pub mod cancel;
 pub mod completions;

@@ -33,6 +33,7 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     )?;
     writeln!(out, "ports\t{} of {} in use", HumanCount(status.ports_used), HumanCount(status.ports))?;
     print_switches(out, status)?;
+    print::autoscale(out, status)?;
     if !status.awaited.is_empty() {
         writeln!(out, "configuration\twaits for {}", print::awaited(&status.awaited))?;
     }
@@ -40,11 +41,16 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
         writeln!(out, "backends down\t{}", print::list(&status.down))?;
     }
     status.instances.iter().try_for_each(|instance| print_paths(out, instance))?;
-    writeln!(out, "\nINSTANCE\tSTATE\tSLOTS\tFLOWS\tPACKETS/S\tADDRESS")?;
+    writeln!(out, "\nINSTANCE\tSTATE\tSLOTS\tFLOWS\tPACKETS/S\tBUSY\tADDRESS")?;
     for instance in &status.instances {
         let InstanceStatus { id, slots, address, .. } = instance;
         let (flows, load) = (HumanCount(instance.flows), HumanCount(instance.packets_per_s));
-        writeln!(out, "{id}\t{}\t{slots}\t{flows}\t{load}\t{address}", state(instance))?;
+        writeln!(
+            out,
+            "{id}\t{}\t{slots}\t{flows}\t{load}\t{:.0}%\t{address}",
+            state(instance, status.autoscale.is_some()),
+            instance.busy * 100.0
+        )?;
     }
     if let Some(operation) = &status.operation {
         writeln!(out)?;
@@ -113,11 +119,12 @@ fn print_paths(out: &mut dyn Write, instance: &InstanceStatus) -> io::Result<()>
     Ok(())
 }
 
-fn state(instance: &InstanceStatus) -> &'static str {
+fn state(instance: &InstanceStatus, autoscales: bool) -> &'static str {
     match instance {
         InstanceStatus { reachable: false, .. } => "unreachable",
         InstanceStatus { stalled_at, .. } if !stalled_at.is_empty() => "stalled",
         InstanceStatus { leaving: true, .. } => "leaving",
+        InstanceStatus { cordoned: true, .. } if autoscales => "cordoned",
         InstanceStatus { slots: 0, .. } => "spare",
         _ => "serving",
     }

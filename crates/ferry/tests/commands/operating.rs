@@ -5,7 +5,7 @@ use std::fs;
 use ferry_node::local::Folder;
 use ferry_wire::api::{History, Operation, Outcome, Plan, Status};
 
-use crate::rig::{Shell, take_turn};
+use crate::rig::{Shell, eventually, take_turn};
 
 fn serving(shell: &Shell) -> Vec<u16> {
     let status: Status = shell.json("status");
@@ -43,6 +43,39 @@ fn a_tier_grows_drains_and_shrinks() {
     shell.write("ferry.toml", "public = ['203.0.113.0/27']\nretired = ['203.0.113.16/28']");
     shell.ok("config --set ferry.toml");
     assert!(shell.ok("config").contains("203.0.113.0-203.0.113.31"));
+}
+
+#[test]
+fn a_tier_is_left_to_size_itself_says_why_and_is_taken_back() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let reaches = |size: &[u16]| {
+        eventually("it has its size", || {
+            let is_at_rest = shell.json::<Status>("status").operation.unwrap().outcome.is_some();
+            is_at_rest && serving(&shell) == size
+        })
+    };
+    shell.ok("up");
+    assert!(shell.ok("autoscale").contains("off"));
+    shell.fails("autoscale --max 3", 2, "give --min and --max");
+    shell.fails("autoscale --min 4 --max 3", 2, "autoscale.max");
+
+    shell.ok("drain 2");
+    shell.ok("autoscale --min 5 --max 8");
+    reaches(&[0, 1, 3, 4]);
+    let status = shell.ok("status");
+    assert!(
+        ["wants 5: `min` is 5", "start 1 more", "cordoned"].iter().all(|it| status.contains(it)),
+        "{status}"
+    );
+    assert!(shell.ok("history").lines().any(|it| it.contains("autoscale 4") && it.ends_with("`min` is 5")));
+
+    shell.ok("scale 1");
+    assert!(shell.ok("autoscale").contains("yields"));
+    shell.ok("autoscale --min 2");
+    reaches(&[0, 1]);
+    assert!(shell.ok("config").contains("max = 8"));
+    shell.ok("autoscale --off");
+    assert_eq!(shell.json::<Status>("status").autoscale, None);
 }
 
 #[test]

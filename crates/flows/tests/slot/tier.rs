@@ -59,6 +59,7 @@ pub fn config(slots: u32) -> Config {
         timeouts: Timeouts { port_hold_down: HOLD_DOWN, ..Default::default() },
         limits: Default::default(),
         timing: Default::default(),
+        autoscale: None,
     }
 }
 

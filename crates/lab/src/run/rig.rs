@@ -193,5 +193,7 @@ pub fn config(scenario: &Scenario, hosts: Option<&Hosts>, routes: Vec<Route>) ->
         timeouts: tier.timeouts(),
         limits: tier.limits(),
         timing: tier.timing.clone(),
+        // It is turned on once the flows are open.
+        autoscale: None,
     }
 }

@@ -149,7 +149,9 @@ fn check_health(status: &Status) -> Result<()> {
         bail!("instance {} is unreachable", lost.id);
     }
     match status.operation.as_ref().filter(|operation| operation.outcome.is_none()) {
-        Some(running) if Step::read(running).is_none() => bail!("operation {} is running", running.id),
+        Some(running) if Step::read(running).is_none() && !running.goal.is_autoscale() => {
+            bail!("operation {} is running", running.id)
+        }
         _ => Ok(()),
     }
 }

@@ -43,7 +43,14 @@ fn write(overview: &Overview, sheet: &mut Sheet) {
     sheet.add("tier", "voters", &[], status.quorum.voters);
     sheet.add("tier", "voters_reachable", &[], status.quorum.reachable);
     sheet.add("tier", "can_fail_over", &[], u8::from(status.quorum.can_fail_over));
+    sheet.add("tier", "instances_serving", &[], status.serving());
+    if let Some(autoscale) = &status.autoscale {
+        sheet.add("tier", "instances_wanted", &[], autoscale.wanted);
+        sheet.add("tier", "instances_available", &[], autoscale.available);
+        sheet.add("tier", "instances_max", &[], autoscale.max);
+    }
     for instance in &status.instances {
+        sheet.add("tier", "instance_busy_ratio", &[("id", &instance.id)], instance.busy);
         // Prometheus has its own use for the label `instance`.
         let mut add = |name, value| sheet.add("tier", name, &[("id", &instance.id)], value);
         add("instance_reachable", instance.reachable.into());

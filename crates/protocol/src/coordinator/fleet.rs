@@ -9,6 +9,7 @@ use ferry_wire::log::Record;
 use ferry_wire::table::Table;
 use ferry_wire::{Epoch, InstanceId, NodeId, Owner, SlotId, Time};
 
+use super::autoscale::hot;
 use super::course::{MOVE_FLOWS, MOVE_SLOTS, MOVES_PER_WORKER};
 use super::ledger::Ledger;
 use super::watch::Watch;
@@ -30,6 +31,7 @@ pub struct Instance {
     threads: u16,
     pub reachable: bool,
     pub leaving: bool,
+    pub cordoned: bool,
     pub slots: u32,
 }
 
@@ -56,6 +58,7 @@ impl<'a> Fleet<'a> {
             instance.threads = member.applicant.threads;
             instance.reachable &= watch.is_reachable(now, NodeId::Worker(owner.worker), &pace);
             instance.leaving |= ledger.leaving.contains(&owner);
+            instance.cordoned = ledger.cordoned.contains_key(&owner.worker.instance());
             instance.slots += ledger.holdings.get(&owner).copied().unwrap_or(0);
         }
         Self { ledger, watch, instances }
@@ -65,12 +68,27 @@ impl<'a> Fleet<'a> {
         self.instances.get(&id).is_some_and(|instance| instance.slots > 0)
     }
 
+    pub fn hears_all_that_serve(&self) -> bool {
+        self.instances.values().all(|instance| instance.reachable || instance.slots == 0)
+    }
+
+    /// How many instances the autoscaler could have serve. Each of their workers needs a slot.
+    pub fn available(&self) -> u16 {
+        let mut slots = self.ledger.table.slots.len() as isize;
+        let has_slots = |instance: &&Instance| {
+            slots -= instance.workers.len() as isize;
+            slots >= 0
+        };
+        let goal = Goal::Autoscale { instances: 0, why: String::new() };
+        self.candidates(&goal).into_iter().take_while(has_slots).count() as u16
+    }
+
     /// How many instances will serve once a goal is reached.
     pub fn size_after(&self, goal: &Goal) -> Result<u16, String> {
         let serving = self.ledger.serving();
         match *goal {
             Goal::Scale(0) | Goal::Keep(0) => Err("a tier needs at least one instance".into()),
-            Goal::Scale(instances) => Ok(instances),
+            Goal::Scale(instances) | Goal::Autoscale { instances, .. } => Ok(instances),
             Goal::Keep(size) => {
                 Ok(size.min(self.instances.values().filter(|it| it.can_serve()).count() as u16))
             }
@@ -87,12 +105,24 @@ impl<'a> Fleet<'a> {
         }
     }
 
-    /// The workers that should serve. Those that have most are kept, so that least moves.
-    pub fn choose(&self, goal: &Goal, size: u16) -> Result<Vec<Owner>, String> {
+    /// The instances that a goal may use, the best first. Those that have a hot slot, and then those that
+    /// have most, are kept, so that least moves.
+    fn candidates(&self, goal: &Goal) -> Vec<&Instance> {
         let mut candidates: Vec<_> = (self.instances.iter())
             .filter(|&(&id, instance)| *goal != Goal::Drain(id) && instance.can_serve())
+            .filter(|(_, instance)| !(instance.cordoned && goal.is_autoscale()))
             .collect();
-        candidates.sort_by_key(|&(&id, instance)| (*goal != Goal::Fill(id), Reverse(instance.slots)));
+        let heated = self.workers_with_hot_slots();
+        candidates.sort_by_key(|&(&id, instance)| {
+            let is_cool = !instance.workers.iter().any(|worker| heated.contains(worker));
+            (*goal != Goal::Fill(id), is_cool, Reverse(instance.slots), instance.cordoned)
+        });
+        candidates.into_iter().map(|(_, instance)| instance).collect()
+    }
+
+    /// The workers that should serve.
+    pub fn choose(&self, goal: &Goal, size: u16) -> Result<Vec<Owner>, String> {
+        let mut candidates = self.candidates(goal);
         let needed = least_instances(goal);
         // One that is leaving is expected back, and is emptied meanwhile.
         let expected = self.instances.values().filter(|instance| instance.leaving).count();
@@ -104,8 +134,7 @@ impl<'a> Fleet<'a> {
             return Err(format!("{needed} instances are needed and only {able} can serve; start more"));
         }
         candidates.truncate(size.into());
-        let workers: Vec<_> =
-            candidates.iter().flat_map(|(_, instance)| &instance.workers).copied().collect();
+        let workers: Vec<_> = candidates.iter().flat_map(|instance| &instance.workers).copied().collect();
         let slots = self.ledger.table.slots.len();
         if workers.len() > slots {
             return Err(format!("{} workers cannot share {slots} slots", workers.len()));
@@ -113,8 +142,30 @@ impl<'a> Fleet<'a> {
         Ok(workers)
     }
 
+    fn workers_with_hot_slots(&self) -> Vec<Owner> {
+        hot::slots(self.ledger, self.watch).into_iter().map(|slot| hot::owner(slot, self.ledger)).collect()
+    }
+
+    /// Hot slots get workers to themselves, unless the other flows would then have no room.
     pub fn plan(&self, workers: &[Owner]) -> Result<Transfers, String> {
+        let dedicated = hot::dedicate(&hot::slots(self.ledger, self.watch), workers, self.ledger);
+        match self.plan_around(&dedicated, workers) {
+            Err(_) if !dedicated.is_empty() => self.plan_around(&BTreeMap::new(), workers),
+            planned => planned,
+        }
+    }
+
+    fn plan_around(
+        &self,
+        dedicated: &BTreeMap<SlotId, Owner>,
+        workers: &[Owner],
+    ) -> Result<Transfers, String> {
         let table = &self.ledger.table;
+        let workers: Vec<_> = workers
+            .iter()
+            .copied()
+            .filter(|worker| dedicated.values().all(|taken| taken != worker))
+            .collect();
         let bins: BTreeMap<_, _> = workers.iter().zip(0..).collect();
         let item = |&slot: &SlotId| {
             let (placement, load) = (table.slots[slot.index()], self.watch.load(slot));
@@ -125,7 +176,8 @@ impl<'a> Fleet<'a> {
                 restarted: placement.lineage > Table::FIRST_EPOCH,
             }
         };
-        let order = self.slots_in_runs();
+        let mut order = self.slots_in_runs();
+        order.retain(|slot| !dedicated.contains_key(slot));
         let items: Vec<_> = order.iter().map(item).collect();
         let threads = |worker: &Owner| u64::from(self.instances[&worker.worker.instance()].threads.max(1));
         let capacities: Vec<_> = workers
@@ -133,10 +185,14 @@ impl<'a> Fleet<'a> {
             .map(|worker| table.config.limits.max_flows_per_instance / threads(worker))
             .collect();
 
+        let planned = planner::plan(&items, &capacities).map_err(|shortfall| shortfall.to_string())?;
+        let planned = planned.into_iter().map(|(item, bin)| (order[item], workers[bin]));
         let mut transfers = Transfers::new();
-        for (item, bin) in planner::plan(&items, &capacities).map_err(|shortfall| shortfall.to_string())? {
-            let slot = order[item];
-            transfers.entry((table.slots[slot.index()].owner, workers[bin])).or_default().push(slot);
+        for (slot, destination) in planned.chain(dedicated.clone()) {
+            let source = table.slots[slot.index()].owner;
+            if source != destination {
+                transfers.entry((source, destination)).or_default().push(slot);
+            }
         }
         transfers.keys().try_for_each(|&(source, destination)| self.check_formats(source, destination))?;
         Ok(transfers)
@@ -183,7 +239,7 @@ impl<'a> Fleet<'a> {
     }
 
     /// Who inherits: the instances that serve or, if none is left, as many spares as served last. Those
-    /// that are leaving, and have not been emptied, come after all others.
+    /// that are leaving, and have not been emptied, come after all others, and so do workers that a hot slot fills.
     pub fn heirs(&self) -> Vec<Owner> {
         let reachable = || self.instances.values().filter(|instance| instance.reachable && !instance.leaving);
         let mut heirs: Vec<_> = reachable().filter(|instance| instance.slots > 0).collect();
@@ -195,7 +251,9 @@ impl<'a> Fleet<'a> {
         if heirs.is_empty() {
             heirs.extend(self.instances.values().filter(|instance| instance.reachable && instance.slots > 0));
         }
-        heirs.iter().flat_map(|instance| &instance.workers).copied().collect()
+        let (heated, workers) = (self.workers_with_hot_slots(), heirs.iter().flat_map(|it| &it.workers));
+        let (full, others): (Vec<Owner>, _) = workers.partition(|worker| heated.contains(worker));
+        if others.is_empty() { full } else { others }
     }
 
     /// Deals out the slots of these owners, each to the heir that has fewest. A slot in an open move

@@ -12,6 +12,7 @@ use ferry_wire::message::{News, Order};
 use ferry_wire::table::{Applicant, Version};
 use ferry_wire::{Incarnation, MAX_SWITCHES, NodeId, Owner, Peer, Time};
 
+use super::autoscale::Autoscaler;
 use super::course::Course;
 use super::departures::Departures;
 use super::feed::Feed;
@@ -34,6 +35,7 @@ pub struct Leader {
     pub course: Option<Course>,
     departures: Departures,
     reconfiguration: Reconfiguration,
+    autoscaler: Autoscaler,
     pub health: Health,
     /// Each with the life that it asked to replace. If another has joined since, it must ask again.
     joins: BTreeMap<NodeId, (Applicant, Option<Incarnation>)>,
@@ -162,6 +164,9 @@ impl Leader {
         }
         if records.is_empty() {
             self.departures.begin(office, &mut records);
+        }
+        if records.is_empty() {
+            self.autoscaler.decide(office, &mut records);
         }
         if let Some(operation) = ledger.running() {
             self.course.take_if(|course| course.operation != operation.id);

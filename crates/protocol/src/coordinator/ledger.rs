@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use ferry_wire::api::{Goal, Operation, OperationId, Outcome, PastMove};
 use ferry_wire::log::{Abort, Move, Record};
 use ferry_wire::table::{Change, Member, Table, Version};
-use ferry_wire::{Config, Epoch, Incarnation, NodeId, Owner, SlotId, SwitchId};
+use ferry_wire::{Config, Epoch, Incarnation, InstanceId, NodeId, Owner, SlotId, SwitchId};
 use serde::{Deserialize, Serialize};
 
+use super::autoscale::Wanted;
 use super::receipts::Receipts;
 use super::rollout::Rollout;
 use super::voters::Former;
@@ -43,6 +44,10 @@ pub struct Ledger {
     pub leaving: BTreeSet<Owner>,
     /// How many instances should serve, from when one of them asks to leave until its place is filled.
     pub keep: Option<u16>,
+    /// None unless the tier sizes itself, and for a moment after those settings change.
+    pub wanted: Option<Wanted>,
+    /// The instances that an operator has drained, each with the process that it was then.
+    pub cordoned: BTreeMap<InstanceId, u32>,
     pub(super) rollout: Option<Rollout>,
     pub operations: VecDeque<Operation>,
     pub(super) receipts: Receipts,
@@ -73,6 +78,8 @@ impl Ledger {
             emptied: BTreeMap::new(),
             leaving: BTreeSet::new(),
             keep: None,
+            wanted: None,
+            cordoned: BTreeMap::new(),
             rollout: None,
             operations: VecDeque::new(),
             receipts: Receipts::default(),
@@ -145,8 +152,9 @@ impl Ledger {
 
     /// A leader writes only what follows from the state that it read, so records need no checks here.
     pub fn apply(&mut self, record: &Record, unix_us: u64) {
+        self.follow_for_autoscaler(record);
         match *record {
-            Record::Founded { .. } => {}
+            Record::Founded { .. } | Record::Wanted { .. } => {}
             Record::Configured { ref config } => self.configure(config),
             Record::Spread => self.finish_rollout(),
             Record::Health { ref down } => self.change(Change::Health { down: down.clone() }),
@@ -209,7 +217,9 @@ impl Ledger {
         self.keep = match *goal {
             Goal::Keep(size) => Some(size),
             Goal::Rebalance => self.keep,
-            Goal::Scale(_) | Goal::Drain(_) | Goal::Fill(_) => self.keep.and(Some(instances)),
+            Goal::Scale(_) | Goal::Drain(_) | Goal::Fill(_) | Goal::Autoscale { .. } => {
+                self.keep.and(Some(instances))
+            }
         };
         let operation = Operation::new(last + 1, goal.clone(), instances, key, unix_us);
         push_bounded(&mut self.operations, operation, KEPT_OPERATIONS);
@@ -291,6 +301,7 @@ impl Ledger {
             *self.holdings.entry(owner).or_default() += 1;
         }
         self.emptied.remove(&owner);
+        self.cordoned.remove(&owner.worker.instance());
         self.change(change);
         self.placed = self.table.version;
     }

@@ -1,5 +1,6 @@
 //! A coordinator: follows the log and listens to the tier, and if it leads, orders and records every step.
 
+mod autoscale;
 mod course;
 mod departures;
 mod expiry;

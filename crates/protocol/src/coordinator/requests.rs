@@ -69,6 +69,9 @@ pub fn decide(office: &Office, request: &Request, records: &mut Vec<Record>) -> 
 }
 
 fn begin(office: &Office, goal: &Goal, key: Option<String>) -> Decision {
+    if goal.is_autoscale() {
+        return Err("only the leader begins that; set `autoscale` in the configuration".into());
+    }
     let (instances, ..) = plan(office, goal)?;
     Ok(Some(Record::Began { goal: goal.clone(), instances, key }))
 }

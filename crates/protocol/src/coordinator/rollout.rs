@@ -42,6 +42,7 @@ impl Ledger {
 
     pub(super) fn configure(&mut self, wanted: &Config) {
         let (config, rollout) = self.first_step(wanted);
+        self.wanted.take_if(|_| config.autoscale != self.table.config.autoscale);
         self.change(Change::Configured { config: config.into() });
         self.rollout = rollout;
     }

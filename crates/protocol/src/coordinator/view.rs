@@ -12,7 +12,7 @@ use super::course::Course;
 use super::fleet::{Fleet, Instance};
 use super::leader::Office;
 use super::ledger::Ledger;
-use super::rollout;
+use super::{autoscale, rollout};
 
 const SHOWN_OPERATIONS: usize = 8;
 const SHOWN_MOVES: usize = 256;
@@ -36,6 +36,7 @@ pub fn status(office: &Office, course: Option<&Course>) -> Status {
                 let load = watch.load(slot);
                 instance.flows += u64::from(load.flows);
                 instance.packets_per_s += u64::from(load.packets_per_s);
+                instance.busy += load.busy() / f64::from(instance.workers);
                 ports_used += u64::from(load.ports_used);
             }
             None => orphaned_slots += 1,
@@ -65,6 +66,7 @@ pub fn status(office: &Office, course: Option<&Course>) -> Status {
         awaited: rollout::awaited(ledger, watch),
         down: table.down.iter().copied().collect(),
         operation: ledger.operations.back().map(|last| with_progress(last, course)),
+        autoscale: autoscale::status(office),
     }
 }
 
@@ -94,9 +96,11 @@ fn idle_instances(&Office { now, ledger, ref watch, .. }: &Office) -> BTreeMap<I
             leaving: instance.leaving,
             stalled_at: watch.paths.stalled_at(id),
             narrow_paths: watch.paths.narrow_to(id),
+            cordoned: instance.cordoned,
             slots: instance.slots,
             flows: 0,
             packets_per_s: 0,
+            busy: 0.0,
         };
         Some((id, status))
     };

@@ -47,7 +47,8 @@ impl Life<'_> {
         }
         if (now >= chores.measure_at || slots.has_outgrown_measure()) && slots.count() > 0 {
             chores.measure_at = now + LOAD_WINDOW;
-            self.membership.tell_coordinators(News::Load(slots.measure(now)));
+            let loads = slots.measure(now, self.counts.packet_cost.measure(now));
+            self.membership.tell_coordinators(News::Load(loads));
         }
         if now >= chores.report_at {
             chores.report_at = now + pace.report();

@@ -10,6 +10,7 @@ mod egress;
 mod follow;
 mod lease;
 mod leaving;
+mod packet_cost;
 mod packets;
 mod party;
 mod queries;
@@ -32,6 +33,7 @@ use self::directory::Directory;
 use self::egress::{Egress, Forwards};
 use self::lease::Lease;
 use self::leaving::Leaving;
+use self::packet_cost::PacketCost;
 use self::slots::Slots;
 use crate::fabric::Fabric;
 use crate::machine::SHORT_STRIDE;
@@ -103,6 +105,7 @@ struct Counts {
     forwarded: u64,
     peak_held_bytes: u64,
     busy: Busy,
+    packet_cost: PacketCost,
     dropped: Tally,
     /// Dropped, and answered with a reset or an ICMP error.
     refused: Tally,
@@ -228,6 +231,7 @@ impl Machine for Worker {
 
     fn handle_work(&mut self, work: Work) {
         self.counts.busy.add(work);
+        self.counts.packet_cost.note_turn(self.counts.busy.on_packets, self.counts.packets);
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {

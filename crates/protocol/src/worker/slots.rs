@@ -17,7 +17,7 @@ const EXPIRY_BUDGET: usize = 2048;
 /// A packet that has waited this long is dropped. If it still matters, its switch sends it again.
 const MAX_WAIT: Duration = Duration::from_millis(500);
 /// A rate measured over less than this is noise.
-const MIN_LOAD_WINDOW: Duration = Duration::from_millis(100);
+pub const MIN_LOAD_WINDOW: Duration = Duration::from_millis(100);
 
 pub struct Slots {
     known: Vec<Known>,
@@ -94,9 +94,16 @@ impl Owned {
         self.flows.prefetch();
     }
 
-    fn load(&self, slot: SlotId) -> SlotLoad {
+    fn load(&self, slot: SlotId, packet_cost_s: f64) -> SlotLoad {
         let packets_per_s = self.packets_per_s.unwrap_or(0);
-        SlotLoad { slot, flows: self.flows.flows(), ports_used: self.flows.ports_used(), packets_per_s }
+        let busy_ppm = ((packet_cost_s * f64::from(packets_per_s)).min(1.0) * 1e6) as u32;
+        SlotLoad {
+            slot,
+            flows: self.flows.flows(),
+            ports_used: self.flows.ports_used(),
+            packets_per_s,
+            busy_ppm,
+        }
     }
 }
 
@@ -274,7 +281,7 @@ impl Slots {
     }
 
     /// Each slot's flows, and its recent load.
-    pub fn measure(&mut self, now: Time) -> Vec<SlotLoad> {
+    pub fn measure(&mut self, now: Time, packet_cost_s: f64) -> Vec<SlotLoad> {
         self.measured_flows = self.flows;
         let measure = |&slot: &SlotId| {
             let owned = self.known[slot.index()].owned.as_mut()?;
@@ -284,7 +291,7 @@ impl Slots {
                 owned.packets_per_s =
                     Some((std::mem::take(&mut owned.packets) as f64 / window.as_secs_f64()) as u32);
             }
-            owned.packets_per_s.map(|_| owned.load(slot))
+            owned.packets_per_s.map(|_| owned.load(slot, packet_cost_s))
         };
         self.owned.iter().filter_map(measure).collect()
     }

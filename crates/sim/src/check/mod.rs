@@ -2,6 +2,7 @@
 //!
 //! The one piece of production code here is [`Ledger`], which adds up records that have been judged first.
 
+mod autoscaler;
 mod departures;
 mod fences;
 mod owners;
@@ -134,6 +135,7 @@ impl Checker {
         self.judge_fence(record, nodes);
         self.judge_departure(record);
         self.note_voters(record);
+        self.judge_autoscaler(record);
         match record {
             Record::Began { .. } if self.ledger.running().is_some() => {
                 self.branches.reach(Branch::OperationReplaced)

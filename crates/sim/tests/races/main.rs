@@ -1,6 +1,7 @@
 //! The races that the protocol's trickiest rules are there for, each a script with its transcript.
 
 mod answers;
+mod autoscaling;
 mod configuration;
 mod delays;
 mod departures;

@@ -17,7 +17,7 @@ pub const CONTROL_PLANE: [Site; 4] = [coordinator(0), coordinator(1), coordinato
 pub const STALLS: Severs = Severs::Everything(Connections::Stall);
 pub const BREAKS: Severs = Severs::Everything(Connections::Break);
 
-const fn worker(instance: u16) -> Site {
+pub const fn worker(instance: u16) -> Site {
     Site::Node(NodeId::Worker(WorkerId::new(InstanceId(instance), 0)))
 }
 

@@ -24,13 +24,13 @@ let room = { seats: 1, neededAt: 0 };
 let frame = 0;
 
 export function showHarbour({ status, owners: latest, max_flows_per_instance }) {
-  showCards(status.instances, max_flows_per_instance);
+  showCards(status, max_flows_per_instance);
   reseat(latest, performance.now());
   inOpenMoves = new Set(status.moves.flatMap((move) => move.slots));
   frame ||= requestAnimationFrame(draw);
 }
 
-function showCards(instances, max_flows) {
+function showCards({ instances, autoscale }, max_flows) {
   if (instances.map(({ id }) => id).join() !== [...berths.keys()].join()) {
     const old = new Map(berths);
     const card = () => document.querySelector("#instance").content.firstElementChild.cloneNode(true);
@@ -46,16 +46,18 @@ function showCards(instances, max_flows) {
     card.className = !instance.reachable ? "unreachable" : instance.slots > 0 ? "serving" : "spare";
     card.title = `${instance.address}, incarnation ${instance.incarnation}`;
     card.querySelector("h3").textContent = `${list.className ? "#" : "Instance "}${instance.id}`;
-    card.querySelector(".role").textContent = card.className === "serving" ? `${count(instance.slots)} slots` : card.className;
-    gauge(card.querySelector(".flows"), instance.flows, flows, "flows", instance.flows > 0.85 * max_flows);
-    gauge(card.querySelector(".packets"), instance.packets_per_s, packets, "pkt/s", false);
+    const role = card.className === "spare" && instance.cordoned && autoscale ? "cordoned" : card.className;
+    card.querySelector(".role").textContent = role === "serving" ? `${count(instance.slots)} slots` : role;
+    gauge(card.querySelector(".flows"), instance.flows, flows, " flows", instance.flows > 0.85 * max_flows);
+    gauge(card.querySelector(".packets"), instance.packets_per_s, packets, " pkt/s", false);
+    gauge(card.querySelector(".load"), Math.round(100 * instance.busy), 100, "% busy", instance.busy > 0.9);
   }
 }
 
 function gauge({ children: [bar, label] }, value, most, unit, nearlyFull) {
   bar.classList.toggle("bad", nearlyFull);
   bar.firstChild.style.width = `${(100 * value) / most}%`;
-  label.textContent = `${roughly(value)} ${unit}`;
+  label.textContent = roughly(value) + unit;
 }
 
 // Slots look alike, so those that leave are taken from the end of their berth, and join the end of the next.

@@ -85,6 +85,16 @@ function showSwitches({ status: { switches, version, quorum } }) {
   $("#switches").replaceChildren(...switches.map((it) => element("i", { className: tone(it), title: `Switch ${it.id} ${trouble(it)}` })));
 }
 
+function showAutoscale({ status: { autoscale } }) {
+  $("#autoscale").hidden = !autoscale;
+  if (!autoscale) return;
+  const { min, max, wanted, why, available, yielding, obstacle } = autoscale;
+  const trouble = obstacle ?? (wanted > available && `only ${available} can serve; start ${wanted - available} more`);
+  const wish = yielding ? `Yields to an operator’s command for now, at ${wanted}` : `Wants ${wanted}: ${why}`;
+  say("#autoscale h2", `Autoscaling from ${min} to ${max} instances`);
+  say("#autoscale p", trouble ? `${wish}. But ${trouble}` : wish, trouble ? "bad" : "");
+}
+
 function showOperations({ operations, unix_us }) {
   const row = (operation) => {
     const [outcome, tone] = ending(operation);
@@ -100,16 +110,19 @@ function showOperations({ operations, unix_us }) {
     Object.assign(cells[2], { className: tone, title: operation.reason ?? "" });
     const line = element("tr");
     line.append(...cells);
-    return line;
+    if (!operation.goal.autoscale) return [line];
+    const why = element("tr", { className: "why" });
+    why.append(element("td"), element("td", { colSpan: cells.length - 1, textContent: operation.goal.autoscale.why }));
+    return [line, why];
   };
-  $("#operations").replaceChildren(...operations.slice(-SHOWN_OPERATIONS).reverse().map(row));
+  $("#operations").replaceChildren(...operations.slice(-SHOWN_OPERATIONS).reverse().flatMap(row));
 }
 
 function show(overview) {
   const { leader, term, version, slots } = overview.status;
   say("#state", ...state(overview));
   say("#leader", `coordinator ${leader} leads · term ${term} · table ${count(version)} · ${count(slots)} slots`);
-  for (const part of [showLoad, showPause, showPool, showSwitches, showOperations, showHarbour]) part(overview);
+  for (const part of [showLoad, showPause, showPool, showSwitches, showAutoscale, showOperations, showHarbour]) part(overview);
   showPauses(overview, PROMISED_PAUSE_US);
 }
 

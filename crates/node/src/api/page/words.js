@@ -13,4 +13,7 @@ export function span(us) {
 }
 
 // As the command that asks for it.
-export const goal = (goal) => (typeof goal === "string" ? goal : Object.entries(goal)[0].join(" "));
+export function goal(goal) {
+  if (goal.autoscale) return `autoscale ${goal.autoscale.instances}`;
+  return typeof goal === "string" ? goal : Object.entries(goal)[0].join(" ");
+}

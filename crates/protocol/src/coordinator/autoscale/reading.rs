@@ -1,0 +1,67 @@
+//! What the slots' loads add up to: how much of a tier they need, and how unevenly they lie.
+//!
+//! It goes by slots and not by workers, so that a move changes none of the sums.
+
+use std::collections::BTreeMap;
+
+use ferry_wire::Owner;
+use ferry_wire::config::Autoscale;
+
+use super::balancing::{self, Skew};
+use super::hot;
+use super::sizing::Demand;
+use crate::coordinator::fleet::Fleet;
+use crate::coordinator::ledger::Ledger;
+use crate::coordinator::watch::Watch;
+
+pub struct Reading {
+    pub demand: Demand,
+    pub skew: Option<Skew>,
+    /// Whether every slot has an owner that is heard. If not, there may be more load than shows.
+    pub is_whole: bool,
+}
+
+/// What one worker has, as shares of what it can take.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    /// Without its hot slots, which are in `hot`.
+    busy: f64,
+    hot: f64,
+    flows: f64,
+}
+
+impl Reading {
+    pub fn take(fleet: &Fleet, ledger: &Ledger, watch: &Watch, config: &Autoscale) -> Self {
+        let serving = || fleet.instances.values().filter(|instance| instance.slots > 0);
+        let workers: Vec<_> = serving().flat_map(|instance| &instance.workers).collect();
+        let threads = (workers.len() as f64 / serving().count().max(1) as f64).max(1.0);
+        let capacity = ledger.table.config.limits.max_flows_per_instance as f64 / threads;
+
+        let hot = hot::slots(ledger, watch);
+        let mut shares = BTreeMap::<Owner, Share>::new();
+        for (slot, placement) in ledger.table.placements() {
+            let (share, load) = (shares.entry(placement.owner).or_default(), watch.load(slot));
+            *(if hot.contains(&slot) { &mut share.hot } else { &mut share.busy }) += load.busy();
+            share.flows += f64::from(load.flows) / capacity;
+        }
+        let offered = |share: &Share| share.busy * Demand::offered_over_served(share.busy + share.hot);
+        let demand = Demand {
+            busy: shares.values().map(offered).sum::<f64>() / threads,
+            flows: shares.values().map(|share| share.flows).sum::<f64>() / threads,
+            dedicated: hot.len() as f64 / threads,
+        };
+
+        let crowded =
+            hot.iter().take(workers.len().saturating_sub(1)).find(|&&it| !hot::is_alone(it, ledger));
+        let shared = workers.iter().map(|&&owner| (owner, shares.get(&owner).copied().unwrap_or_default()));
+        let shared = shared.filter(|(_, share)| share.hot == 0.0);
+        let fills: Vec<_> =
+            shared.map(|(owner, share)| (owner.worker, share.busy.max(share.flows))).collect();
+        let skew = match crowded {
+            Some(&slot) => Some(Skew::HotSlot { slot, busy: watch.load(slot).busy() }),
+            None => balancing::skew(&fills, config),
+        };
+        let is_whole = !ledger.has_orphans() && fleet.hears_all_that_serve();
+        Self { demand, skew: skew.filter(|_| is_whole), is_whole }
+    }
+}

@@ -1,0 +1,244 @@
+//! A tier that sizes and balances itself.
+
+use std::time::Duration;
+
+use ferry_sim::fault::{Cue, Harm};
+use ferry_sim::{Setup, ms, us};
+use ferry_wire::api::{AutoscaleStatus, Goal, Request, Response};
+use ferry_wire::config::Autoscale;
+use ferry_wire::{InstanceId, SlotId};
+
+use crate::script::*;
+
+const SLOTS: usize = 24;
+const PACKET_COST: Duration = us(250);
+
+/// Five instances, of which A serves, and a flow in each slot.
+struct Tier {
+    script: Script,
+    flows: Vec<usize>,
+    /// The share of a worker that each slot takes, and how many pairs of packets it is owed.
+    loads: [(f64, f64); SLOTS],
+}
+
+impl Tier {
+    fn new() -> Self {
+        let setup = Setup { threads: vec![1; 5], packet_cost: PACKET_COST, ..Setup::plain(SLOTS as u32) };
+        let mut script = Script::silent(setup, 0);
+        let flows =
+            (0..SLOTS as u32).map(|slot| script.world.traffic.open(SlotId(slot), true, true)).collect();
+        script.configure(|config| {
+            config.autoscale = Some(Autoscale { shrink_after: s(4), ..Autoscale::between(1, 4) })
+        });
+        script.skip(ms(100));
+        Self { script, flows, loads: std::array::from_fn(|slot| (0.0, slot as f64 / SLOTS as f64)) }
+    }
+
+    /// Three serve, with time to spare but not enough to shrink.
+    fn of_three() -> Self {
+        let mut tier = Self::new();
+        tier.script.begin(Goal::Scale(3)).wait(ms(200));
+        tier.offer(1.6).run(s(5)).expect(&["Scale(3)"]);
+        tier
+    }
+
+    /// Enough to fill so many workers, spread over the slots.
+    fn offer(&mut self, workers: f64) -> &mut Self {
+        self.loads.iter_mut().for_each(|(load, _)| *load = workers / SLOTS as f64);
+        self
+    }
+
+    #[track_caller]
+    fn run(&mut self, span: Duration) -> &mut Self {
+        for _ in 0..span.as_millis() {
+            for (&flow, (load, owed)) in self.flows.iter().zip(&mut self.loads) {
+                *owed += *load * ms(1).div_duration_f64(PACKET_COST * 2);
+                (0..*owed as usize).for_each(|_| self.script.world.traffic.talk_both_ways(flow));
+                *owed = owed.fract();
+            }
+            self.script.wait(ms(1));
+        }
+        self
+    }
+
+    /// The operations since the last call must begin with these words.
+    #[track_caller]
+    fn expect(&mut self, expected: &[&str]) -> &mut Self {
+        let lines = std::mem::take(&mut self.script.world.transcript.lines);
+        let began: Vec<_> = lines.iter().filter_map(|(_, line)| line.strip_prefix("log: began ")).collect();
+        let fits = began.iter().zip(expected).all(|(line, words)| line.starts_with(words));
+        assert!(fits && began.len() == expected.len(), "these began: {began:#?}");
+        self
+    }
+
+    fn serving(&self) -> Vec<u16> {
+        self.script.world.ledger().holdings.keys().map(|owner| owner.worker.instance().0).collect()
+    }
+
+    fn ask(&mut self, request: Request) -> Response {
+        let token = self.script.world.request(self.script.world.leader(), request);
+        self.run(ms(50)).script.world.responses.remove(&token).unwrap()
+    }
+
+    fn status(&mut self) -> AutoscaleStatus {
+        let Response::Status(status) = self.ask(Request::Status) else { panic!("no status") };
+        status.autoscale.unwrap()
+    }
+}
+
+#[test]
+fn it_grows_at_once_and_shrinks_only_after_a_while() {
+    let mut tier = Tier::new();
+    tier.offer(0.7).run(s(3)).expect(&[]);
+    tier.offer(0.85).run(ms(1300)).expect(&["Autoscale(2): workers are"]);
+    tier.offer(0.7).run(s(6)).expect(&[]);
+    tier.offer(0.3)
+        .run(s(4))
+        .expect(&[])
+        .run(s(2))
+        .expect(&["Autoscale(1): workers are 15% busy, and fewer"]);
+    tier.script.end();
+}
+
+#[test]
+fn it_grows_for_flows_as_it_does_for_packets() {
+    let mut tier = Tier::new();
+    tier.script.configure(|config| config.limits.max_flows_per_instance = 30);
+    tier.run(s(3)).expect(&["Autoscale(2): tables are 80% full"]).script.end();
+}
+
+#[test]
+fn a_saturated_worker_is_taken_to_hide_some_of_its_load() {
+    let mut tier = Tier::new();
+    (1..5).for_each(|spare| _ = tier.script.terminate(spare, s(60)));
+    let AutoscaleStatus { wanted, why, .. } = tier.offer(1.01).run(s(2)).status();
+    assert_eq!((wanted, &why[..21]), (3, "workers are saturated"));
+    tier.offer(0.0).run(s(1)).script.end();
+}
+
+#[test]
+fn a_spare_takes_the_place_of_the_dead_though_the_others_could_carry_the_load() {
+    let mut tier = Tier::of_three();
+    tier.offer(1.35).script.now(&[B], Harm::Crash, s(60));
+    tier.run(s(3)).expect(&["Autoscale(3): instance 1 died"]);
+    assert_eq!(tier.serving(), [0, 2, 3]);
+    tier.script.end();
+}
+
+#[test]
+fn it_says_how_many_it_wants_and_fills_those_that_are_then_started() {
+    let mut tier = Tier::new();
+    (1..5).for_each(|spare| _ = tier.script.terminate(spare, s(4)));
+    tier.offer(0.85).run(s(3)).expect(&[]);
+    let AutoscaleStatus { wanted, available, .. } = tier.status();
+    assert_eq!((wanted, available), (2, 1));
+    tier.run(s(2)).expect(&["Autoscale(2): workers are 8"]).script.end();
+}
+
+#[test]
+fn a_slot_that_alone_fills_a_worker_gets_one_to_itself_until_it_cools() {
+    let mut tier = Tier::of_three();
+    let company = |tier: &Tier| {
+        let ledger = tier.script.world.ledger();
+        ledger.holdings[&ledger.table.slots[7].owner] - 1
+    };
+    tier.offer(0.72).loads[7].0 = 0.7;
+    tier.run(s(3)).expect(&["Autoscale(3): slot 7 alone takes 70% of a worker"]);
+    assert_eq!(company(&tier), 0);
+
+    // It needs no more than the one, however hot it gets, and is no heir.
+    tier.loads[7].0 = 0.95;
+    tier.run(s(5)).expect(&[]);
+    let hot = tier.script.world.ledger().table.slots[7].owner;
+    tier.script.now(&[if hot.worker.instance().0 == 0 { B } else { A }], Harm::Crash, s(60)).wait(ms(1));
+    tier.run(s(3));
+    assert!(!tier.script.world.transcript.to_string().contains(&format!("by {}", hot.worker)));
+    assert_eq!(company(tier.expect(&["Autoscale(3): instance"])), 0);
+
+    tier.offer(0.3).run(s(7));
+    assert!(company(&tier) > 0);
+    tier.script.end();
+}
+
+#[test]
+fn a_worker_that_is_near_its_limit_is_relieved_by_those_that_are_not() {
+    let mut tier = Tier::of_three();
+    for (slot, placement) in tier.script.world.ledger().table.placements() {
+        tier.loads[slot.index()].0 = if placement.owner.worker.instance().0 == 0 { 0.11 } else { 0.05 };
+    }
+    tier.run(s(3)).expect(&["Autoscale(3): worker 0.0 is 88% full"]).run(s(5)).expect(&[]).script.end();
+}
+
+#[test]
+fn an_operators_size_stands_for_a_while_and_what_was_drained_stays_empty() {
+    let mut tier = Tier::of_three();
+    tier.script.begin(Goal::Drain(InstanceId(0)));
+    assert!(tier.run(ms(3800)).expect(&["Drain"]).status().yielding);
+    tier.run(s(1)).expect(&["Autoscale(3): workers are 80% busy"]);
+    assert_eq!(tier.serving(), [1, 2, 3]);
+
+    // A new process is a spare like any other.
+    assert_eq!(tier.status().available, 4);
+    tier.script.terminate(0, ms(100));
+    assert_eq!(tier.run(s(1)).status().available, 5);
+    tier.script.end();
+}
+
+#[test]
+fn it_does_not_begin_again_what_an_operator_has_just_cancelled() {
+    let mut tier = Tier::new();
+    tier.script.now(&[B], cut(&[A]), s(3));
+    tier.offer(0.85).run(s(2)).expect(&["Autoscale(2)"]).ask(Request::Cancel { key: None });
+    assert_eq!(tier.run(ms(3500)).expect(&[]).serving(), [0]);
+    tier.run(s(2)).expect(&["Autoscale(2)"]).script.end();
+}
+
+#[test]
+fn a_death_is_made_good_even_while_it_yields() {
+    let mut tier = Tier::of_three();
+    tier.script.begin(Goal::Scale(4)).wait(ms(200)).now(&[B], Harm::Crash, s(60));
+    tier.run(s(3)).expect(&["Scale(4)", "Autoscale(4): instance 1 died"]).script.end();
+}
+
+#[test]
+fn sigterm_keeps_the_size_and_takes_no_instance_that_was_drained_while_there_is_another() {
+    let mut tier = Tier::of_three();
+    tier.script.begin(Goal::Drain(InstanceId(3))).wait(ms(100)).terminate(0, s(60));
+    assert_eq!(tier.run(s(6)).expect(&["Drain", "Keep(3)"]).serving(), [1, 2, 4]);
+    tier.script.end();
+}
+
+#[test]
+fn a_new_leader_finishes_what_the_old_one_wanted_and_begins_the_wait_for_a_shrink_again() {
+    let mut tier = Tier::new();
+    tier.script.at(Cue::Held, LEADER, Harm::Crash, s(3));
+    assert_eq!(tier.offer(0.85).run(s(4)).expect(&["Autoscale(2)"]).serving(), [0, 1]);
+    let leader = COORDINATORS[usize::from(tier.script.world.leader().0)];
+    assert_ne!(leader, LEADER);
+    tier.offer(0.3).run(s(3)).script.now(&[leader], Harm::Crash, s(60));
+    tier.run(s(4)).expect(&[]).run(s(3)).expect(&["Autoscale(1)"]).script.end();
+}
+
+#[test]
+fn it_does_not_shrink_while_an_instance_is_out_of_reach() {
+    let mut tier = Tier::of_three();
+    tier.offer(0.3).script.now(&[B], cut(&COORDINATORS), s(7));
+    tier.run(s(10)).expect(&[]).run(s(3)).expect(&["Autoscale(2)"]).script.end();
+}
+
+#[test]
+fn a_shrink_that_is_stuck_gives_way_to_growth() {
+    let mut tier = Tier::of_three();
+    tier.script.now(&[A, B], cut(&[worker(2)]), s(60)).now(&[A], cut(&[B]), s(60));
+    tier.offer(0.9).run(s(6)).expect(&["Autoscale(2)"]);
+    tier.offer(2.3).run(s(5)).expect(&["Autoscale(4)"]).script.end();
+}
+
+#[test]
+fn nobody_else_can_speak_for_it_and_it_stops_when_it_is_turned_off() {
+    let mut tier = Tier::new();
+    let goal = Goal::Autoscale { instances: 2, why: String::new() };
+    assert!(matches!(tier.ask(Request::Begin { goal, key: None }), Response::Rejected(_)));
+    tier.script.configure(|config| config.autoscale = None);
+    tier.offer(0.85).run(s(3)).expect(&[]).script.end();
+}
