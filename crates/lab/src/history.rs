@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ferry_wire::api::{OperationId, Outcome};
+use ferry_wire::api::{Goal, OperationId, Outcome};
 use ferry_wire::log::{Abort, Move, Record};
 use ferry_wire::table::Version;
 use ferry_wire::{Epoch, InstanceId, NodeId, Owner, SlotId, Time};
@@ -26,6 +26,7 @@ pub struct Commit {
 }
 
 pub struct LoggedOperation {
+    pub goal: Goal,
     pub instances: u16,
     pub ending: Option<Ending>,
 }
@@ -73,6 +74,10 @@ impl History {
         self.operations.get(usize::try_from(id).ok()?.checked_sub(1)?)
     }
 
+    pub fn last_operation(&self) -> OperationId {
+        self.operations.len() as OperationId
+    }
+
     pub fn moves_of(&self, id: OperationId) -> impl Iterator<Item = &LoggedMove> {
         self.moves.values().filter(move |logged| logged.operation == id)
     }
@@ -107,9 +112,9 @@ impl History {
                 let inheritance = Inheritance { commit, epoch, heir, slots: slots.collect() };
                 self.inheritances.push(inheritance);
             }
-            Record::Began { instances, .. } => {
-                self.end(self.operations.len() as OperationId, commit.at, Outcome::Replaced, None);
-                self.operations.push(LoggedOperation { instances, ending: None });
+            Record::Began { ref goal, instances, .. } => {
+                self.end(self.last_operation(), commit.at, Outcome::Replaced, None);
+                self.operations.push(LoggedOperation { goal: goal.clone(), instances, ending: None });
             }
             Record::Ended { operation, outcome, ref reason } => {
                 self.end(operation, commit.at, outcome, reason.clone());
@@ -125,7 +130,7 @@ impl History {
     }
 
     fn plan(&mut self, of: &Move, planned: Time) {
-        let operation = self.operations.len() as OperationId;
+        let operation = self.last_operation();
         let logged = LoggedMove {
             of: of.clone(),
             operation,

@@ -102,10 +102,11 @@ pub struct Steps {
     pub troubles: Vec<String>,
 }
 
-/// A step that asked the tier for an operation.
+/// An operation that a step asked for, or that the tier's autoscaler began.
 #[derive(Clone, Debug)]
 pub struct Request {
-    pub step: usize,
+    /// None for the autoscaler's.
+    pub step: Option<usize>,
     /// From the command until the runner knew that it was over.
     pub span: Span,
     pub drained: Option<InstanceId>,
@@ -113,6 +114,12 @@ pub struct Request {
     pub answer: Option<Result<OperationId, String>>,
     /// How many flows the endpoints had open in each slot when it was over.
     pub flows_by_slot: Vec<u64>,
+}
+
+impl Request {
+    pub fn verb(&self, scenario: &Scenario) -> &'static str {
+        self.step.map_or("autoscale", |step| scenario.steps[step].action.verb())
+    }
 }
 
 /// Something that a step did to the tier. One that was never undone lasts until [`Time::NEVER`].

@@ -6,7 +6,7 @@ use ferry_wire::api;
 use ferry_wire::log::Abort;
 use serde::Serialize;
 
-use crate::scenario::Edge;
+use crate::scenario::{Edge, FabricKind};
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
@@ -14,6 +14,7 @@ pub struct Report {
     pub seed: u64,
     /// Whether the tier and the traffic ran at real-time priority from start to end.
     pub real_time: bool,
+    pub fabric: FabricKind,
     pub verdict: Verdict,
     pub reasons: Vec<String>,
     pub violations: Violations,
@@ -90,6 +91,8 @@ pub struct Operation {
     #[serde(rename = "do")]
     pub verb: &'static str,
     pub at_s: f64,
+    /// Why the tier began it, if no step did.
+    pub why: Option<String>,
     pub outcome: Outcome,
     pub reason: Option<String>,
     /// How many served afterwards.
@@ -149,6 +152,8 @@ pub struct Delays {
 pub struct Cost {
     pub instance_cpu_ns_per_packet: f64,
     pub switch_cpu_ns_per_packet: f64,
+    /// Zero, for as long as every node sleeps when it has nothing to do.
+    pub idle_polling_cores: f64,
     pub packets_per_datagram: f64,
     pub instance_bytes_per_flow: f64,
     pub coordinator_peak_rss_mib: f64,

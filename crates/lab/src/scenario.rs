@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use ferry_node::local::Shape;
-use ferry_wire::config::{Limits, Timeouts, Timing};
+use ferry_wire::config::{Autoscale, Limits, Timeouts, Timing};
 use ferry_wire::event::Moment;
 use ferry_wire::{ConfigFile, InstanceId, SwitchId};
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,9 @@ pub struct Tier {
     pub mtu: u16,
     #[serde(default)]
     pub timing: Timing,
+    #[serde(default)]
+    pub fabric: FabricKind,
+    pub autoscale: Option<Autoscale>,
     /// What each packet costs a worker on top of what it would, so that any machine can overload a tier.
     #[serde(default, with = "humantime_serde")]
     pub extra_work: Duration,
@@ -125,6 +128,14 @@ pub struct Traffic {
 pub struct Elephants {
     pub count: u32,
     pub pps_each: u64,
+}
+
+/// What carries packets between the tier's nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FabricKind {
+    #[default]
+    Udp,
 }
 
 /// How packets travel between the endpoints and the tier.

@@ -55,6 +55,7 @@ fn cost(recording: &Recording) -> Cost {
         switch_cpu_ns_per_packet: per_packet(
             usage(|process| matches!(process, Process::Switch(_))).map(cpu).sum(),
         ),
+        idle_polling_cores: 0.0,
         packets_per_datagram: ratio(switched("bundled_packets_total"), switched("bundles_sent_total")),
         instance_bytes_per_flow: ratio(
             recording.memory.at(fullest) as f64,

@@ -56,6 +56,7 @@ pub fn judge(recording: &Recording) -> Report {
     let mut report = Report {
         name: recording.scenario.name.clone(),
         seed: recording.scenario.seed,
+        fabric: recording.scenario.tier.fabric,
         reasons: recording.steps.troubles.clone(),
         traffic: traffic(recording),
         deaths: deaths::describe(&case),

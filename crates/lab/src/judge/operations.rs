@@ -1,9 +1,9 @@
-//! What each scale, drain and rebalance did, how long it took, and whether it is as complete as it says.
+//! What each operation did, how long it took, and whether it is as complete as it says.
 
 use std::time::Duration;
 
 use ferry_node::local::Process;
-use ferry_wire::api::OperationId;
+use ferry_wire::api::{Goal, OperationId};
 use ferry_wire::{InstanceId, SlotId, SwitchId, Time};
 
 use super::{Case, ratio, seconds};
@@ -23,7 +23,7 @@ const FORGETTING: Duration = Duration::from_millis(750);
 pub(super) fn judge(case: &Case, report: &mut Report) {
     let scenario = &case.recording.scenario;
     for request in &case.recording.steps.requests {
-        let verb = scenario.steps[request.step].action.verb();
+        let verb = request.verb(scenario);
         let mut operation = Operation { verb, at_s: case.at_s(request.span.first), ..Operation::default() };
         let mut flaws = match request.answer {
             Some(Ok(id)) => follow(case, request, id, &mut operation),
@@ -33,7 +33,8 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
             }
             None => Vec::new(),
         };
-        if !admits(expected(case, request), operation.outcome) {
+        let yielded = operation.outcome == Outcome::Replaced && gave_way_to_a_command(case, request);
+        if !yielded && !admits(expected(case, request), operation.outcome) {
             let why = operation.reason.as_ref().map_or(String::new(), |reason| format!(": {reason}"));
             flaws.push(format!("was {}{why}", operation.outcome));
         }
@@ -59,8 +60,17 @@ fn expected(case: &Case, request: &Request) -> Expected {
     let during = case.recording.steps.fired.iter().filter(|&&(_, at)| request.span.includes(at));
     let mut strikes =
         during.map(|&(index, _)| &scenario.steps[index]).filter(|step| !step.action.is_operation());
-    let overridden = scenario.steps[request.step].outcome.or_else(|| strikes.find_map(|step| step.outcome));
+    let overridden = request
+        .step
+        .and_then(|step| scenario.steps[step].outcome)
+        .or_else(|| strikes.find_map(|step| step.outcome));
     overridden.unwrap_or(scenario.expect.outcome)
+}
+
+/// The autoscaler must yield to an operator, and no scenario can know whether it will be at work just then.
+fn gave_way_to_a_command(case: &Case, request: &Request) -> bool {
+    let (None, Some(Ok(id))) = (request.step, &request.answer) else { return false };
+    case.timeline.history.operation(id + 1).is_some_and(|next| !next.goal.is_autoscale())
 }
 
 fn admits(expected: Expected, outcome: Outcome) -> bool {
@@ -77,6 +87,9 @@ fn admits(expected: Expected, outcome: Outcome) -> bool {
 fn follow(case: &Case, request: &Request, id: OperationId, operation: &mut Operation) -> Vec<String> {
     let history = &case.timeline.history;
     let commanded = request.span.first;
+    if let Some(Goal::Autoscale { why, .. }) = history.operation(id).map(|logged| &logged.goal) {
+        operation.why = Some(why.clone());
+    }
     for logged in history.moves_of(id) {
         if let Some(why) = logged.aborted {
             operation.aborted_moves += 1;
@@ -145,8 +158,8 @@ fn what_is_lacking(
     ending: &Ending,
     balance: &Balance,
 ) -> Vec<String> {
-    let asked = match case.recording.scenario.steps[request.step].action {
-        Action::Scale { to } => to,
+    let asked = match request.step.map(|step| &case.recording.scenario.steps[step].action) {
+        Some(&Action::Scale { to }) => to,
         _ => planned,
     };
     let mut lacks = Vec::new();

@@ -5,6 +5,7 @@ mod stage;
 use std::time::Duration;
 
 use ferry_node::local::Process;
+use ferry_wire::api::Goal;
 use ferry_wire::event::Event;
 use ferry_wire::log::{Abort, Record};
 use ferry_wire::{Epoch, InstanceId, NodeId, SwitchId};
@@ -341,6 +342,34 @@ fn an_operation_is_not_complete_for_saying_so() {
     assert_passes(&stage);
     stage.prompt_packets(2, 5000);
     assert_fails(&stage, "times the mean");
+}
+
+#[test]
+fn the_autoscalers_operations_are_judged_like_others_but_may_give_way_to_an_operator() {
+    let began = |goal| Record::Began { goal, instances: 3, key: None };
+    let own = || Goal::Autoscale { instances: 3, why: "it is busy".into() };
+    let mut stage = Stage::rescale();
+    stage.recording.steps.requests[0].step = None;
+    for (.., event) in &mut stage.recording.trace.events {
+        if let Event::Logged { records, index: 1002, .. } = event {
+            *records = vec![began(own())];
+        }
+    }
+    assert_passes(&stage);
+    let operation = &stage.judge().operations[0];
+    assert_eq!((operation.verb, operation.why.as_deref()), ("autoscale", Some("it is busy")));
+
+    let mut late = stage.clone();
+    late.retime(|event| matches!(event, Event::Logged { index: 1050, .. }), 3100);
+    assert_fails(&late, "the autoscale at 1.000 s settled in 2.100 s");
+
+    let replaced_by = |goal| {
+        let mut stage = stage.clone();
+        stage.log(1045, [began(goal)]);
+        stage
+    };
+    assert_passes(&replaced_by(Goal::Scale(3)));
+    assert_fails(&replaced_by(own()), "was replaced");
 }
 
 #[test]

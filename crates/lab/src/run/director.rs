@@ -55,7 +55,7 @@ pub struct Director<'scope, 'a> {
     config: Config,
     backends_ever: Vec<u32>,
     steps: Steps,
-    /// For each step whose operation is over, the thread that asks the endpoints where their flows are.
+    /// For each request that is over, by its position, the thread that asks the endpoints where their flows are.
     tallies: BTreeMap<usize, ScopedJoinHandle<'scope, Vec<u64>>>,
 }
 
@@ -118,6 +118,7 @@ impl<'scope, 'a> Director<'scope, 'a> {
             match notices.recv_timeout((next - now()).min(LONGEST_SLEEP)) {
                 Ok(Notice::Trapped(node, moment, of)) => self.spring(node, moment, &of)?,
                 Ok(Notice::Answered(step, answer)) => self.note_answer(step, answer),
+                Ok(Notice::Autoscaled(id, at)) => self.note_autoscale(id, at),
                 Ok(Notice::Ended) => self.close_requests(),
                 Ok(Notice::Supervised(step)) => self.close_upkeep(step),
                 Ok(Notice::Trouble(trouble)) => self.steps.troubles.push(trouble),
@@ -128,8 +129,8 @@ impl<'scope, 'a> Director<'scope, 'a> {
     }
 
     pub fn finish(mut self) -> Result<(Steps, Vec<Fault>, Vec<Usage>)> {
-        for request in &mut self.steps.requests {
-            let tally = self.tallies.remove(&request.step).and_then(|thread| thread.join().ok());
+        for (position, request) in self.steps.requests.iter_mut().enumerate() {
+            let tally = self.tallies.remove(&position).and_then(|thread| thread.join().ok());
             request.flows_by_slot = tally.unwrap_or_default();
         }
         let (faults, usage) = self.saboteur.finish()?;
@@ -337,7 +338,7 @@ impl<'scope, 'a> Director<'scope, 'a> {
     fn begin(&mut self, step: usize, at: Time, goal: Goal) {
         let drained = if let Goal::Drain(id) = goal { Some(id) } else { None };
         self.steps.requests.push(Request {
-            step,
+            step: Some(step),
             span: Span::since(at),
             drained,
             answer: None,
@@ -346,8 +347,23 @@ impl<'scope, 'a> Director<'scope, 'a> {
         self.operator.call(step, Call::Begin(goal));
     }
 
+    fn note_autoscale(&mut self, id: OperationId, at: Time) {
+        self.traffic.command(Command::Mark);
+        let (span, answer) = (Span::since(at), Some(Ok(id)));
+        self.steps.requests.push(Request {
+            step: None,
+            span,
+            drained: None,
+            answer,
+            flows_by_slot: Vec::new(),
+        });
+        if let Some(told) = self.rig.hub.with_history(|history| words::autoscaling(history, id)) {
+            self.watch.say(&told);
+        }
+    }
+
     fn note_answer(&mut self, step: usize, answer: Result<OperationId, String>) {
-        if let Some(request) = self.steps.requests.iter_mut().find(|request| request.step == step) {
+        if let Some(request) = self.steps.requests.iter_mut().find(|request| request.step == Some(step)) {
             request.answer = Some(answer);
         }
         self.close_requests();
@@ -355,7 +371,8 @@ impl<'scope, 'a> Director<'scope, 'a> {
 
     /// The answer and the log's word of the end can come in either order.
     fn close_requests(&mut self) {
-        for request in self.steps.requests.iter_mut().filter(|request| request.span.is_open()) {
+        let requests = self.steps.requests.iter_mut().enumerate();
+        for (position, request) in requests.filter(|(_, request)| request.span.is_open()) {
             let told = match &request.answer {
                 Some(Ok(id)) => self.rig.hub.with_history(|history| words::ending(history, *id)),
                 Some(Err(reason)) => Some(format!("rejected: {reason}")),
@@ -365,8 +382,8 @@ impl<'scope, 'a> Director<'scope, 'a> {
                 request.span.last = self.traffic.command(Command::Mark);
                 let traffic = self.traffic;
                 let tally = self.scope.spawn(|| traffic.flows_by_slot());
-                self.tallies.insert(request.step, tally);
-                self.watch.say(&format!("{} {told}", self.rig.scenario.steps[request.step].action.verb()));
+                self.tallies.insert(position, tally);
+                self.watch.say(&format!("{} {told}", request.verb(self.rig.scenario)));
             }
         }
     }

@@ -195,10 +195,8 @@ impl Shared {
         match frame {
             ToRunner::Trapped(node, moment, of) => self.tell(Notice::Trapped(node, moment, of)),
             ToRunner::Events(node, events) => {
-                let ends_an_operation = self.state.lock().note_events(node, events);
-                if ends_an_operation {
-                    self.tell(Notice::Ended);
-                }
+                let notices = self.state.lock().note_events(node, events);
+                notices.into_iter().for_each(|notice| self.tell(notice));
             }
             ToRunner::Counters(node, counters) => {
                 self.state.lock().note_counters(number, node, counters);
@@ -233,9 +231,9 @@ impl State {
         self.lines.insert(process, line);
     }
 
-    /// Returns whether they end an operation.
-    fn note_events(&mut self, node: NodeId, events: Vec<(Time, Event)>) -> bool {
-        let mut ends = false;
+    /// Returns what the director must know of them.
+    fn note_events(&mut self, node: NodeId, events: Vec<(Time, Event)>) -> Vec<Notice> {
+        let mut notices = Vec::new();
         for (at, event) in events {
             match (node, &event) {
                 (NodeId::Coordinator(id), &Event::Leading { term }) => {
@@ -245,17 +243,22 @@ impl State {
                     self.leader.1 = self.leader.1.filter(|&leader| leader != id);
                 }
                 (_, &Event::Logged { index, version, ref records }) => {
+                    let known = self.history.last_operation();
                     self.history.apply(index, Commit { at, version }, records);
-                    ends |= records
-                        .iter()
-                        .any(|record| matches!(record, Record::Began { .. } | Record::Ended { .. }));
+                    let last = self.history.last_operation();
+                    if last > known && self.history.operation(last).is_some_and(|it| it.goal.is_autoscale()) {
+                        notices.push(Notice::Autoscaled(last, ferry_node::sys::now()));
+                    }
+                    let ends =
+                        |record: &Record| matches!(record, Record::Began { .. } | Record::Ended { .. });
+                    notices.extend(records.iter().any(ends).then_some(Notice::Ended));
                 }
                 _ => {}
             }
             self.trace.events.push((at, node, event));
             self.heard.push(ferry_node::sys::now());
         }
-        ends
+        notices
     }
 
     fn note_counters(&mut self, number: usize, node: NodeId, counters: Counters) {

@@ -21,10 +21,10 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use ferry_wire::NodeId;
 use ferry_wire::api::OperationId;
 use ferry_wire::event::Moment;
 use ferry_wire::log::Move;
+use ferry_wire::{NodeId, Time};
 
 use self::director::Director;
 pub use self::hosts::{Hosts, share};
@@ -39,6 +39,8 @@ use crate::traffic::{Cue, Endpoints};
 
 /// Whoever has a notice for a director that is this far behind waits.
 const MAX_NOTICES: usize = 1024;
+/// The fill goes as fast as the tier can, and an autoscaler must not take that for its load.
+const FILL_FORGOTTEN: Duration = Duration::from_millis(1100);
 
 pub struct Options<'a> {
     /// The `ferry-lab` binary.
@@ -75,6 +77,8 @@ impl Options<'_> {
 /// What the other threads tell the director.
 enum Notice {
     Trapped(NodeId, Moment, Move),
+    /// The autoscaler has begun this operation, as the hub heard at this time.
+    Autoscaled(OperationId, Time),
     /// The log has ended some operation.
     Ended,
     /// The tier has begun or rejected the operation of this step.
@@ -111,7 +115,11 @@ pub fn run(scenario: &Scenario, hosts: Option<&Hosts>, options: &Options) -> Res
     options.go_on()?;
     rig.check_alive()?;
     filled?;
+    if scenario.tier.autoscale.is_some() {
+        thread::sleep(FILL_FORGOTTEN);
+    }
     options.await_start()?;
+    rig.start_autoscaling()?;
     measure(&rig, traffic, notices)
 }
 

@@ -97,6 +97,15 @@ impl<'a> Rig<'a> {
         })
     }
 
+    /// Does nothing unless the scenario has `autoscale`.
+    pub fn start_autoscaling(&self) -> Result<()> {
+        if let autoscale @ Some(_) = self.scenario.tier.autoscale.clone() {
+            let old = self.client.config()?;
+            self.client.configure(&old, &Config { autoscale, ..old.clone() })?;
+        }
+        Ok(())
+    }
+
     fn keep_trying<T>(&self, attempt: impl Fn() -> Result<T>) -> Result<T> {
         let deadline = Instant::now() + START_PATIENCE;
         loop {

@@ -24,7 +24,7 @@ impl Supervisor<'_> {
         self.0.tier.restart(process, Disk::Kept)
     }
 
-    /// Fails unless every instance ends up a new process, with as many serving as before.
+    /// Fails unless every instance ends up a new process, with as many serving as before, or as the autoscaler wants.
     pub fn replace_all(&mut self, by: Means) -> Result<()> {
         let client = &self.0.client;
         let before = client.status()?;
@@ -45,7 +45,9 @@ impl Supervisor<'_> {
         self.until("the tier is not back at its size", |now| {
             let at_rest = now.operation.as_ref().is_none_or(|operation| operation.outcome.is_some());
             let all_new = now.instances.iter().filter(is_new).count() == before.instances.len();
-            at_rest && all_new && now.serving() == before.serving()
+            let size =
+                now.autoscale.as_ref().map_or(before.serving(), |it| it.wanted.min(it.available).into());
+            at_rest && all_new && now.serving() == size
         })
     }
 

@@ -141,7 +141,8 @@ impl<'a> Watch<'a> {
         let bars: String = (0..tier.instances + tier.spares).map(bar).collect();
         let flows = grouped(instances.iter().map(|instance| instance.flows).sum());
         let packets = grouped(instances.iter().map(|instance| instance.packets_per_s).sum());
-        format!("  {bars}  {flows} flows, {packets} packets a second")
+        let busiest = instances.iter().map(|instance| instance.busy * 100.0).fold(0.0, f64::max);
+        format!("  {bars}  {flows} flows, {packets} packets a second, {busiest:.0}% busy at most")
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ferry_node::local::Process;
-use ferry_wire::api::OperationId;
+use ferry_wire::api::{Goal, OperationId};
 use ferry_wire::event::Moment;
 
 use crate::history::History;
@@ -38,6 +38,11 @@ pub fn undoing(action: &Action) -> &'static str {
         Action::Pause { .. } => "wake",
         _ => "mend the links",
     }
+}
+
+pub fn autoscaling(history: &History, id: OperationId) -> Option<String> {
+    let Goal::Autoscale { instances, why } = &history.operation(id)?.goal else { return None };
+    Some(format!("autoscale to {instances}: {why}"))
 }
 
 /// None while the operation runs.

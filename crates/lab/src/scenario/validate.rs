@@ -56,6 +56,8 @@ fn validate_tier(tier: &Tier) -> Result<(), Flaw> {
     tier.limits().validate().map_err(of_tier)?;
     tier.timing.validate().map_err(|error| of_tier(error.inside("timing")))?;
     require(tier.extra_work <= MAX_EXTRA_WORK, "tier.extra_work", "is too long; give \"100us\" at most")?;
+    let mut autoscale = tier.autoscale.iter();
+    autoscale.try_for_each(|it| it.validate()).map_err(|error| of_tier(error.inside("autoscale")))?;
     within("tier.switches", tier.switches, 1..=MAX_SWITCHES)?;
     within("tier.public_ips", tier.public_ips, 0..=4096)?;
     within("tier.vips", tier.vips, 0..=4096)?;

@@ -95,7 +95,7 @@ impl Stage {
         let span = Span::between(ms(1000), ms(1051));
         stage.recording.steps.fired.push((0, span.first));
         stage.recording.steps.requests.push(Request {
-            step: 0,
+            step: Some(0),
             span,
             drained: None,
             answer: Some(Ok(1)),
