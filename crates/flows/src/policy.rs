@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ferry_wire::config::{Backend, Timeouts};
 use ferry_wire::packet::Protocol;
+use ferry_wire::table::Table;
 use ferry_wire::{Config, Side, SlotId};
 use siphasher::sip::SipHasher13;
 
@@ -25,6 +26,7 @@ pub struct Policy {
     pub(crate) pool: Pool,
     /// Each VIP's backends that take new connections.
     pub(crate) vips: BTreeMap<SocketAddrV4, Vec<Backend>>,
+    pub(crate) retired_vips: BTreeSet<SocketAddrV4>,
     pub(crate) waits: Waits,
 }
 
@@ -39,8 +41,18 @@ impl Policy {
             hasher: Hasher::new(&slot_hasher),
             pool: Pool::new(&config.public, slots),
             vips: config.vips.iter().map(|vip| (vip.address, weighted(&vip.backends))).collect(),
+            retired_vips: BTreeSet::new(),
             waits: Waits::new(&config.timeouts),
         }
+    }
+
+    /// The configuration, with what the log has added to it.
+    pub fn of(table: &Table) -> Self {
+        let retired_vips = table.retired_vips.iter().copied().collect();
+        let mut policy = Self { retired_vips, ..Self::new(&table.config) };
+        policy.pool.reserve(&policy.retired_vips);
+        policy.avoid(&table.down, &table.config);
+        policy
     }
 
     /// Keeps new connections from the backends that are `down`. If all of a VIP's are, the checks

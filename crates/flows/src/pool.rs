@@ -1,5 +1,6 @@
 //! The public addresses, and how their ports are striped over the slots.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use ferry_wire::SlotId;
@@ -13,6 +14,10 @@ pub struct Pool {
     addresses: Vec<PublicAddress>,
     /// Sorted. Pools are mostly a few prefixes, so searching these takes a step or two.
     runs: Vec<Run>,
+    /// The run, if there is just one and nothing is reserved.
+    only: Option<Run>,
+    /// Sorted. These ports were VIPs before their address joined the pool, and are no part of it.
+    reserved: Vec<SocketAddrV4>,
     slots: u64,
 }
 
@@ -37,8 +42,15 @@ impl Pool {
             }
         }
         runs.sort_by_key(|run| run.first_address);
-        Self { addresses: addresses.to_vec(), runs, slots: slots.into() }
+        let only = runs.first().copied().filter(|_| runs.len() == 1);
+        Self { addresses: addresses.to_vec(), runs, only, reserved: Vec::new(), slots: slots.into() }
     }
+
+    pub fn reserve(&mut self, ports: &BTreeSet<SocketAddrV4>) {
+        self.reserved = ports.iter().copied().filter(|&port| self.contains(port)).collect();
+        self.only.take_if(|_| !self.reserved.is_empty());
+    }
+
 
     pub fn first_address(&self) -> Option<Ipv4Addr> {
         self.addresses.first().map(|public| public.address)
@@ -47,16 +59,22 @@ impl Pool {
     #[inline(always)]
     fn position(&self, port: SocketAddrV4) -> Option<u32> {
         let address = port.ip().to_bits();
-        let run = match self.runs[..] {
-            [only] => only,
-            _ => self.run_before(address),
-        };
+        let run = self.only.unwrap_or_else(|| self.search(port));
         let offset = address.wrapping_sub(run.first_address);
         ((offset < run.addresses) & (port.port() >= FIRST_PORT))
             .then_some(run.first_position.wrapping_add(offset))
     }
 
+    /// The only run that can have the port.
     #[inline(never)]
+    fn search(&self, port: SocketAddrV4) -> Run {
+        if self.is_reserved(port) { Run::default() } else { self.run_before(port.ip().to_bits()) }
+    }
+
+    fn is_reserved(&self, port: SocketAddrV4) -> bool {
+        self.reserved.binary_search(&port).is_ok()
+    }
+
     fn run_before(&self, address: u32) -> Run {
         let after = self.runs.partition_point(|run| run.first_address <= address);
         after.checked_sub(1).map_or_else(Run::default, |run| self.runs[run])
@@ -92,8 +110,8 @@ impl Pool {
         (position as u64 * PORTS).saturating_sub(slot.0.into()).div_ceil(self.slots) as usize
     }
 
-    /// The port with a number below [`Self::ports_of`]. If its address is retired, the error is the
-    /// first number past that address.
+    /// The port with a number below [`Self::ports_of`]. If it is reserved or its address is retired, the
+    /// error is the next number that is worth trying.
     pub fn offer(&self, slot: SlotId, number: usize) -> Result<SocketAddrV4, usize> {
         let stripe = number as u64 * self.slots + u64::from(slot.0);
         let position = (stripe / PORTS) as usize;
@@ -101,6 +119,7 @@ impl Pool {
         if retired {
             return Err(self.ports_before(slot, position + 1));
         }
-        Ok(SocketAddrV4::new(address, FIRST_PORT + (stripe % PORTS) as u16))
+        let port = SocketAddrV4::new(address, FIRST_PORT + (stripe % PORTS) as u16);
+        if self.is_reserved(port) { Err(number + 1) } else { Ok(port) }
     }
 }

@@ -11,7 +11,7 @@ use ferry_wire::{Config, CoordinatorId, InstanceId, NodeId, Side, SlotId, Switch
 use crate::dice::Dice;
 use crate::{ms, us};
 
-pub const VIP: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 80);
+pub const VIP: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 8443);
 /// Where the edge's datagrams come from, and go to.
 pub const NEXT_HOP: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 4789));
 /// With this many slots, each has only 31 ports of an address.

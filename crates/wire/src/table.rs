@@ -14,6 +14,9 @@ use crate::{Config, Epoch, Identity, Incarnation, NodeId, Owner, Peer, SlotId, S
 /// Counts the changes to a table. Version 0 is no table at all.
 pub type Version = u64;
 
+/// Beyond this many the oldest are forgotten, so that a snapshot stays inside one write to the log.
+pub const MAX_RETIRED_VIPS: usize = 16_384;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     pub identity: Identity,
@@ -23,6 +26,9 @@ pub struct Table {
     pub configured: Version,
     /// The backends that fail their health checks.
     pub down: BTreeSet<SocketAddrV4>,
+    /// The VIPs that have been removed, oldest first. Nobody knows when the last connection to one ends, so its
+    /// port is never handed out, even if its address joins the pool.
+    pub retired_vips: Vec<SocketAddrV4>,
     /// The switches and workers that have joined and are not fenced.
     pub members: BTreeMap<NodeId, Member>,
     /// The switches of which a majority can renew a lease. A new tier has none.
@@ -124,6 +130,7 @@ impl Table {
             config,
             configured: 0,
             down: BTreeSet::new(),
+            retired_vips: Vec::new(),
             members: BTreeMap::new(),
             voters: Voters::default(),
             next_voters: None,
@@ -151,6 +158,7 @@ impl Table {
                 }
             }
             Change::Configured { ref config } => {
+                self.retire_vips(config);
                 (self.config, self.configured) = (Config::clone(config), self.version);
                 self.longest = self.longest.max(config.timeouts.connectionless());
                 self.down = config.checked_backends().filter(|backend| self.down.contains(backend)).collect();
@@ -167,6 +175,18 @@ impl Table {
                     self.voters = next;
                 }
             }
+        }
+    }
+
+    fn retire_vips(&mut self, new: &Config) {
+        let kept: BTreeSet<_> = new.vips.iter().map(|vip| vip.address).collect();
+        self.retired_vips.extend(self.config.vips.iter().map(|vip| vip.address));
+        self.retired_vips.retain(|vip| !kept.contains(vip));
+        if self.retired_vips.len() > MAX_RETIRED_VIPS {
+            // To forget one that is in the pool would give it to a slot that some switches do not steer it to.
+            let pool: BTreeSet<_> = new.public.iter().map(|public| public.address).collect();
+            let excess = self.retired_vips.len() - MAX_RETIRED_VIPS;
+            self.retired_vips.extract_if(.., |vip| !pool.contains(vip.ip())).take(excess).for_each(drop);
         }
     }
 

@@ -66,10 +66,10 @@ impl Config {
             let fix = format!("must stay {}; retire an address in place, and add at the end", was.address);
             require(kept, format!("public[{position}]"), fix)?;
         }
-        // The packets of its open flows would be taken for replies, and steered to other slots.
+        // A change may come into force in two steps, and the first has the new pool beside the old VIPs.
         let pool: BTreeSet<_> = self.public.iter().map(|public| public.address).collect();
         for address in old.vips.iter().map(|vip| vip.address.ip()) {
-            let fix = format!("{address} is a VIP; remove that first, and wait until its flows have ended");
+            let fix = format!("{address} is a VIP; retire that first, in a change of its own");
             require(!pool.contains(address), "public", fix)?;
         }
         Ok(())

@@ -1,5 +1,9 @@
 //! Configurations as operators write them, right and wrong.
 
+use std::net::SocketAddrV4;
+
+use ferry_wire::config::Vip;
+use ferry_wire::table::{Change, MAX_RETIRED_VIPS, Table};
 use ferry_wire::{Config, ConfigFile, decode, encode};
 
 const EXAMPLE: &str = include_str!("../../../deploy/ferry.toml");
@@ -87,4 +91,22 @@ fn a_vip_cannot_turn_into_a_public_address_under_its_flows() {
         read("public = [\"192.0.2.0\"]\nvips = [{ address = \"192.0.2.1:8080\", backends = [] }]").unwrap();
     let new: ConfigFile = toml::from_str(r#"public = ["192.0.2.0/31"]"#).unwrap();
     assert!(new.resolve_change(&old).unwrap_err().to_string().starts_with("public: 192.0.2.1 is a VIP"));
+}
+
+#[test]
+fn a_table_remembers_a_bounded_number_of_retired_vips_and_all_that_are_in_the_pool() {
+    let mut table = Table::new(0, read(r#"public = ["192.0.2.0"]"#).unwrap());
+    let mut change = |host: u8, ports: std::ops::Range<u16>, pool: &str| {
+        let vip = |port| Vip { address: SocketAddrV4::new([192, 0, 2, host].into(), port), backends: vec![], health_check: false };
+        let public = read(&format!("public = [{pool:?}]")).unwrap();
+        table.apply(&Change::Configured { config: Config { vips: ports.map(vip).collect(), ..public }.into() });
+        table.retired_vips.iter().map(ToString::to_string).collect::<Vec<_>>()
+    };
+    assert_eq!(change(1, 8080..8082, "192.0.2.0"), [""; 0]);
+    assert_eq!(change(1, 0..0, "192.0.2.0"), ["192.0.2.1:8080", "192.0.2.1:8081"]);
+    assert_eq!(change(1, 8081..8082, "192.0.2.0"), ["192.0.2.1:8080"]);
+    change(1, 0..0, "192.0.2.0");
+    (2..8).for_each(|host| _ = change(host, 1..4097, "192.0.2.0/31"));
+    let last = change(8, 0..0, "192.0.2.0/31");
+    assert_eq!((last.len(), &*last[1], &*last[2]), (MAX_RETIRED_VIPS, "192.0.2.1:8081", "192.0.2.4:3"));
 }

@@ -1,8 +1,9 @@
 //! Balancing: the choice of a backend, and the bounds on a table that anyone can fill.
 
-use ferry_flows::Discard;
-use ferry_wire::Side::{Backends, Outside};
-use ferry_wire::config::{Backend, Timeouts};
+use ferry_flows::{Discard, Verdict};
+use ferry_wire::Config;
+use ferry_wire::Side::{Backends, Outside, Tenants};
+use ferry_wire::config::{Backend, PublicAddress, Timeouts};
 
 use crate::tier::*;
 
@@ -120,4 +121,23 @@ fn closed_flows_count_only_once_they_are_a_flood() {
     };
     assert_eq!(open_and_reset(0..4000), 0);
     assert!(open_and_reset(4000..20_000) > 15_000);
+}
+
+#[test]
+fn a_retired_vip_keeps_its_port_when_its_address_joins_the_pool() {
+    // The first slot has one port of each address, and that of the VIP's address is the VIP's.
+    let (vip, mut with_vip) = (end([203, 0, 113, 2], 1536), config(64_000));
+    with_vip.vips[0].address = vip;
+    let retired = Config { vips: Vec::new(), ..with_vip.clone() };
+    let mut pooled = retired.clone();
+    pooled.public = vec![PublicAddress { retired: true, ..public(1) }, public(2)];
+
+    let mut tier = Tier::new(&with_vip);
+    tier.forwards(Outside, &udp(CLIENT, vip), Backends);
+    tier.follow(&[&with_vip, &retired, &pooled]);
+    tier.forwards(Outside, &udp(CLIENT, vip), Backends);
+    assert_eq!(tier.forwards(Backends, &udp(BACKEND, CLIENT), Outside).source, vip);
+
+    let mut open_in = |slot: usize| process(&mut tier.slots[slot], &mut tier.cx, Tenants, &udp(TENANT, SERVER)).0;
+    assert_eq!([open_in(0), open_in(1)], [Verdict::Reply(Tenants, Discard::PortsFull), Verdict::Forward(Outside)]);
 }

@@ -8,6 +8,7 @@ use ferry_flows::{Context, Discard, Policy, Slot, Start, Verdict};
 use ferry_wire::config::{Backend, PublicAddress, Timeouts, Vip};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::tcp::Flags;
+use ferry_wire::table::{Change, Table};
 use ferry_wire::{Config, Side, SlotId, Time};
 
 pub const TENANT: SocketAddrV4 = end([10, 0, 0, 1], 40_000);
@@ -176,6 +177,13 @@ impl Tier {
 
     pub fn configure(&mut self, config: &Config) {
         self.cx.policy = Policy::new(config);
+    }
+
+    /// Takes a table through these configurations, and follows it.
+    pub fn follow(&mut self, configs: &[&Config]) {
+        let mut table = Table::new(0, configs[0].clone());
+        configs.iter().for_each(|&config| table.apply(&Change::Configured { config: config.clone().into() }));
+        self.cx.policy = Policy::of(&table);
     }
 
     /// Lets time pass, with no call to `expire`.

@@ -26,7 +26,7 @@ impl Life {
     pub(super) fn follow(&mut self, now: Time, table: &Table, changed: &Changed, counts: &mut Counts) {
         self.pace = Pace::new(table);
         if changed.config {
-            self.policy = Policy::new(&table.config);
+            self.policy = Policy::of(table);
             self.edge = table.config.edge.clone();
             self.store_bytes = table.config.limits.switch_store.as_u64() as usize;
         }

@@ -18,8 +18,7 @@ impl Life<'_> {
         }
         if changed.config {
             let (state, config) = (&mut *self.state, &self.membership.table().config);
-            state.cx.policy = Policy::new(config);
-            state.cx.policy.avoid(&self.membership.table().down, config);
+            state.cx.policy = Policy::of(self.membership.table());
             state.slots.configure(config, self.membership.threads());
             state.egress.configure(&config.edge, state.pace.payload_bytes);
         }

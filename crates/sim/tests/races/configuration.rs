@@ -115,3 +115,13 @@ fn old_peers_count_against_the_limit_while_new_ones_wait_for_a_switch() {
     assert!(refusal(&mut script, |config| peers(config, 9)).starts_with("edge.peers: has 6001 prefixes"));
     script.end();
 }
+
+#[test]
+fn a_retired_vips_connections_go_on_when_its_address_joins_the_pool() {
+    let mut script = Script::new();
+    script.world.talking = false;
+    script.wait(ms(100)).configure(|config| config.vips.clear());
+    script.wait(ms(100)).configure(|config| config.add_public(&["192.0.2.1".into()]).unwrap()).wait(ms(100));
+    assert_eq!(retired(&script), [false, false]);
+    script.grow().end();
+}
