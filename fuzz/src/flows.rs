@@ -10,7 +10,7 @@ use ferry_wire::packet::{icmp, ipv4};
 use ferry_wire::{Config, Side, SlotId};
 
 use crate::Target;
-use crate::packet::{CLIENT, is_sound, kinds, mend, openings, packet, tcp};
+use crate::packet::{CLIENT, VIP, is_sound, kinds, mend, openings, packet, tcp};
 use crate::script::{script, steps};
 use crate::tier::config;
 
@@ -28,6 +28,14 @@ static POLICY: LazyLock<Policy> = LazyLock::new(|| Policy::new(&Config { slots: 
 struct Bench {
     slot: Slot,
     cx: Context,
+}
+
+/// Only a reset towards a tenant or a backend may be in another's name.
+fn check_reply(side: Side, reply: &[u8]) {
+    assert!(is_sound(reply), "the refusal is malformed");
+    let (is_tcp, source) = (reply[9] == 6, &reply[12..16]);
+    let is_ours = [config().public[0].address, *VIP.ip()].iter().any(|ours| ours.octets() == source);
+    assert!(is_ours || is_tcp && side != Side::Outside, "the tier speaks for {source:?}");
 }
 
 impl Bench {
@@ -56,7 +64,7 @@ impl Bench {
                 assert!(is_sound(packet) || !was_sound, "the rewrite spoilt a checksum");
                 return Some(exit);
             }
-            Verdict::Reply(..) => assert!(is_sound(self.cx.reply()), "the refusal is malformed"),
+            Verdict::Reply(side, _) => check_reply(side, self.cx.reply()),
             Verdict::Discard(_) => {}
         }
         None

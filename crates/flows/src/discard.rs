@@ -44,6 +44,10 @@ reasons! {
     WrongRemote = "wrong_remote",
     /// It is for another slot's public port: its switch did not yet know that address.
     WrongSlot = "wrong_slot",
+    /// It is from outside, for an address that is not the tier's.
+    ForeignAddress = "foreign_address",
+    /// It is a stray from outside, and too many of those have been answered lately.
+    RateLimited = "rate_limited",
     /// No service has that address and port.
     NoVip = "no_vip",
     /// The service has no backend that takes new connections.

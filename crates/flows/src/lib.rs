@@ -16,6 +16,7 @@ mod policy;
 mod pool;
 mod ports;
 mod record;
+mod reply;
 mod rewrite;
 mod slot;
 mod table;

@@ -27,6 +27,7 @@ pub struct Policy {
     /// Each VIP's backends that take new connections.
     pub(crate) vips: BTreeMap<SocketAddrV4, Vec<Backend>>,
     pub(crate) retired_vips: BTreeSet<SocketAddrV4>,
+    pub(crate) stray_replies_per_s: u32,
     pub(crate) waits: Waits,
 }
 
@@ -42,6 +43,7 @@ impl Policy {
             pool: Pool::new(&config.public, slots),
             vips: config.vips.iter().map(|vip| (vip.address, weighted(&vip.backends))).collect(),
             retired_vips: BTreeSet::new(),
+            stray_replies_per_s: config.limits.stray_replies_per_s,
             waits: Waits::new(&config.timeouts),
         }
     }
@@ -107,7 +109,7 @@ fn network_order(end: SocketAddrV4) -> [u8; 6] {
 pub struct Waits {
     pub udp_ns: u64,
     pub echo_ns: u64,
-    established_ns: u64,
+    pub established_ns: u64,
     pub transitory_ns: u64,
     hold_down_ns: u64,
     pub inherited_ports_ns: u64,

@@ -51,6 +51,10 @@ impl Pool {
         self.only.take_if(|_| !self.reserved.is_empty());
     }
 
+    pub fn has_address(&self, address: Ipv4Addr) -> bool {
+        let run = self.run_before(address.to_bits());
+        address.to_bits().wrapping_sub(run.first_address) < run.addresses
+    }
 
     pub fn first_address(&self) -> Option<Ipv4Addr> {
         self.addresses.first().map(|public| public.address)

@@ -174,6 +174,8 @@ pub fn vary(config: &mut Config, dice: &mut Dice) {
         max_flows_per_instance: if dice.percent(15) { 16 } else { roomy.max_flows_per_instance },
         move_buffer: dice.pick(&[ByteSize::kib(1), ByteSize::kib(16), roomy.move_buffer]),
         switch_store: dice.pick(&[ByteSize::kib(128), roomy.switch_store]),
+        // The checker wants every packet passed or answered, and cannot tell which ones a limit has left out.
+        stray_replies_per_s: 1_000_000,
     };
     let backend = |host| SocketAddrV4::new(Ipv4Addr::new(172, 16, 0, host), 8080);
     let backends = dice.some(&[1, 2, 3, 4]).into_iter();

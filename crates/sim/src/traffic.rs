@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use etherparse::{NetSlice, SlicedPacket, TransportSlice};
+use etherparse::{Ipv4HeaderSlice, NetSlice, SlicedPacket, TransportSlice};
 use ferry_flows::Policy;
 use ferry_wire::config::Edge;
 use ferry_wire::packet::build::{Packet, Transport};
@@ -285,7 +285,14 @@ impl Traffic {
                 (tcp.source_port(), tcp.destination_port(), tcp.payload())
             }
             TransportSlice::Udp(udp) => (udp.source_port(), udp.destination_port(), udp.payload()),
-            _ => {
+            refusal => {
+                // An error comes from the tier, and only its quote says whom the packet was for.
+                let source = match refusal {
+                    TransportSlice::Icmpv4(error) => {
+                        Ipv4HeaderSlice::from_slice(error.payload()).ok()?.destination_addr()
+                    }
+                    _ => source,
+                };
                 let (named, to) = match destination.to_bits() & !0xFFFF {
                     TENANTS | CLIENTS => (destination, CLIENT),
                     SERVERS => (destination, SERVER),

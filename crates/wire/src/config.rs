@@ -221,6 +221,8 @@ pub struct Limits {
     /// The unprocessed packets that a switch keeps for one worker.
     #[serde(serialize_with = "text::exact_size")]
     pub switch_store: ByteSize,
+    /// The resets and ICMP errors that a worker sends for packets from outside that belong to no flow.
+    pub stray_replies_per_s: u32,
 }
 
 impl Default for Limits {
@@ -229,6 +231,7 @@ impl Default for Limits {
             max_flows_per_instance: 8_000_000,
             move_buffer: ByteSize::mib(64),
             switch_store: ByteSize::mib(64),
+            stray_replies_per_s: 200,
         }
     }
 }

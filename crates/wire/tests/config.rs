@@ -97,9 +97,15 @@ fn a_vip_cannot_turn_into_a_public_address_under_its_flows() {
 fn a_table_remembers_a_bounded_number_of_retired_vips_and_all_that_are_in_the_pool() {
     let mut table = Table::new(0, read(r#"public = ["192.0.2.0"]"#).unwrap());
     let mut change = |host: u8, ports: std::ops::Range<u16>, pool: &str| {
-        let vip = |port| Vip { address: SocketAddrV4::new([192, 0, 2, host].into(), port), backends: vec![], health_check: false };
+        let vip = |port| Vip {
+            address: SocketAddrV4::new([192, 0, 2, host].into(), port),
+            backends: vec![],
+            health_check: false,
+        };
         let public = read(&format!("public = [{pool:?}]")).unwrap();
-        table.apply(&Change::Configured { config: Config { vips: ports.map(vip).collect(), ..public }.into() });
+        table.apply(&Change::Configured {
+            config: Config { vips: ports.map(vip).collect(), ..public }.into(),
+        });
         table.retired_vips.iter().map(ToString::to_string).collect::<Vec<_>>()
     };
     assert_eq!(change(1, 8080..8082, "192.0.2.0"), [""; 0]);

@@ -89,7 +89,10 @@ impl Slot {
     pub fn process(&mut self, lookup: &Lookup, packet: &mut [u8], cx: &mut Context) -> Verdict {
         match self.translate(lookup, packet, cx) {
             Ok(way) => Verdict::Forward(way.exit()),
-            Err(reason) => cx.reject(lookup, packet, reason),
+            Err(reason) => {
+                let (protocol, now_ns) = (lookup.key.kind.protocol(), self.clock.read_ns(cx.now));
+                cx.reject(lookup, packet, reason, self.quarantine.expects_orphans(protocol, now_ns))
+            }
         }
     }
 

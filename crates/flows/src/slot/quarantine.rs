@@ -15,13 +15,17 @@ pub struct Quarantine {
     echo: Deadline,
     /// A new TCP connection may have the port and the remote end of an old one.
     ports: Deadline,
+    /// An old TCP connection may be silent until then, and still be owed its reset.
+    resets: Deadline,
 }
 
 impl Quarantine {
     /// For a slot whose clock starts now.
     pub fn of_heir(longest: Connectionless, waits: &Waits) -> Self {
         let [udp, echo] = [longest.udp, longest.icmp].map(|wait| Deadline::after(0, wait.as_nanos() as u64));
-        Self { udp, echo, ports: Deadline::after(0, waits.inherited_ports_ns) }
+        let [ports, resets] =
+            [waits.inherited_ports_ns, waits.established_ns].map(|ns| Deadline::after(0, ns));
+        Self { udp, echo, ports, resets }
     }
 
     pub fn bars(&self, protocol: Protocol, now_ns: u64) -> bool {
@@ -30,6 +34,11 @@ impl Quarantine {
             Protocol::Udp => !self.udp.has_passed(now_ns),
             Protocol::Icmp => !self.echo.has_passed(now_ns),
         }
+    }
+
+    /// Whether a packet that has no flow may belong to one of the dead owner's.
+    pub fn expects_orphans(&self, protocol: Protocol, now_ns: u64) -> bool {
+        self.bars(protocol, now_ns) || protocol == Protocol::Tcp && !self.resets.has_passed(now_ns)
     }
 
     /// Whether a segment from outside gets no benefit of the doubt.

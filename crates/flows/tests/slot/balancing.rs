@@ -64,8 +64,7 @@ fn an_open_flow_outlives_its_backend_and_its_vip() {
     config.vips[0].backends.clear();
     tier.configure(&config);
     tier.answers(Outside, &udp(SERVER, VIP), Discard::NoBackend);
-    config.vips.clear();
-    tier.configure(&config);
+    tier.follow(&[&config, &Config { vips: Vec::new(), ..config.clone() }]);
     tier.answers(Outside, &udp(SERVER, VIP), Discard::NoVip);
     assert_eq!(tier.balances(&udp(CLIENT, VIP)), BACKEND);
     assert_eq!(tier.forwards(Backends, &udp(BACKEND, CLIENT), Outside).source, VIP);
@@ -138,6 +137,10 @@ fn a_retired_vip_keeps_its_port_when_its_address_joins_the_pool() {
     tier.forwards(Outside, &udp(CLIENT, vip), Backends);
     assert_eq!(tier.forwards(Backends, &udp(BACKEND, CLIENT), Outside).source, vip);
 
-    let mut open_in = |slot: usize| process(&mut tier.slots[slot], &mut tier.cx, Tenants, &udp(TENANT, SERVER)).0;
-    assert_eq!([open_in(0), open_in(1)], [Verdict::Reply(Tenants, Discard::PortsFull), Verdict::Forward(Outside)]);
+    let mut open_in =
+        |slot: usize| process(&mut tier.slots[slot], &mut tier.cx, Tenants, &udp(TENANT, SERVER)).0;
+    assert_eq!(
+        [open_in(0), open_in(1)],
+        [Verdict::Reply(Tenants, Discard::PortsFull), Verdict::Forward(Outside)]
+    );
 }

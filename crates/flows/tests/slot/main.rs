@@ -6,6 +6,7 @@ mod heirs;
 mod icmp;
 mod moving;
 mod nat;
+mod replies;
 mod shortcut;
 mod tcp;
 mod tier;

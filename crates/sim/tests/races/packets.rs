@@ -5,6 +5,7 @@ use ferry_sim::fault::{Cue, Harm};
 use ferry_sim::{Branch, Setup, ms, us};
 use ferry_wire::InstanceId;
 use ferry_wire::api::Goal;
+use ferry_wire::config::Timeouts;
 use ferry_wire::event::Moment;
 
 use crate::script::*;
@@ -102,4 +103,15 @@ fn no_slot_is_handed_to_a_worker_whose_backlog_its_packets_would_wait_behind() {
         assert_eq!(script.world.ledger().serving(), 1);
         script.end();
     }
+}
+
+#[test]
+fn a_dead_owners_packets_are_all_answered_though_no_stray_is() {
+    let mut setup = Setup::plain(2);
+    setup.config.limits.stray_replies_per_s = 0;
+    setup.config.timeouts = Timeouts::default();
+    let mut script = Script::with(setup);
+    script.world.talking = false;
+    script.now(&[A], Harm::Crash, s(60)).wait(s(5)).end();
+    assert!(script.reached(Branch::DeadFlowReset));
 }

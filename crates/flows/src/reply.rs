@@ -1,0 +1,143 @@
+//! The resets and ICMP errors with which a worker answers the packets that it does not pass.
+//!
+//! Anyone outside can forge a source, and so aim these at a third party. So the tier speaks there only for its own
+//! addresses, and answers strays at a limited rate. Towards tenants and backends it resets a connection in the name
+//! of the far end, since no other reset would be believed.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::packet::tcp::Flags;
+use ferry_wire::packet::{Error, Protocol, icmp, ipv4, tcp};
+use ferry_wire::{Side, Time};
+
+use crate::record::{Key, Way};
+use crate::{Context, Discard, Lookup, Policy, Verdict};
+
+/// It holds a second's worth of tokens.
+#[derive(Clone, Debug, Default)]
+pub struct TokenBucket {
+    /// When it will be full again, if no more are taken.
+    full_at: Time,
+}
+
+impl TokenBucket {
+    fn take(&mut self, now: Time, tokens_per_s: u32) -> bool {
+        const DEPTH: Duration = Duration::from_secs(1);
+        let Some(refill) = DEPTH.checked_div(tokens_per_s) else { return false };
+        let full_at = self.full_at.max(now) + refill;
+        let has_token = full_at - now <= DEPTH;
+        if has_token {
+            self.full_at = full_at;
+        }
+        has_token
+    }
+}
+
+impl Context {
+    /// Discards a packet, and tells its sender unless that could do harm. One that `may_be_orphan` of a dead owner is
+    /// not limited: each of that owner's flows is owed its reset.
+    #[cold]
+    pub(crate) fn reject(
+        &mut self,
+        lookup: &Lookup,
+        packet: &[u8],
+        reason: Discard,
+        may_be_orphan: bool,
+    ) -> Verdict {
+        let key = &lookup.key;
+        // These may be about a live flow, which an answer would end.
+        if lookup.is_error || matches!(reason, Discard::TcpWindow | Discard::WrongSlot) {
+            return Verdict::Discard(reason);
+        }
+        if key.way.entry() == Side::Outside && !self.policy.has_address(*key.tuple.destination.ip()) {
+            return Verdict::Discard(Discard::ForeignAddress);
+        }
+        let Ok(Some(answer)) = answer(key, packet, reason, &self.policy) else {
+            return Verdict::Discard(reason);
+        };
+        let is_limited = is_stray(key, reason, &self.policy) && !may_be_orphan;
+        if is_limited && !self.stray_replies.take(self.now, self.policy.stray_replies_per_s) {
+            return Verdict::Discard(Discard::RateLimited);
+        }
+        self.reply.clear();
+        answer.write(&mut self.reply);
+        Verdict::Reply(key.way.entry(), reason)
+    }
+}
+
+/// Whether the packet is from outside, and is not a new connection to a service of ours.
+fn is_stray(key: &Key, reason: Discard, policy: &Policy) -> bool {
+    match (key.way, reason) {
+        (Way::ToPublic, _) | (Way::ToVip, Discard::NoFlow | Discard::TtlExceeded) => true,
+        (Way::ToVip, Discard::NoVip) => !policy.retired_vips.contains(&key.tuple.destination),
+        _ => false,
+    }
+}
+
+impl Policy {
+    /// Whether the address is in the pool, or is or was a VIP's.
+    fn has_address(&self, address: Ipv4Addr) -> bool {
+        let ports = SocketAddrV4::new(address, 0)..=SocketAddrV4::new(address, u16::MAX);
+        self.pool.has_address(address)
+            || self.vips.range(ports.clone()).next().is_some()
+            || self.retired_vips.range(ports).next().is_some()
+    }
+
+    /// Where the errors come from that the tier sends as a router on the way.
+    fn router_address(&self) -> Option<Ipv4Addr> {
+        let first_vip = || self.vips.keys().chain(&self.retired_vips).next().map(|vip| *vip.ip());
+        self.pool.first_address().or_else(first_vip)
+    }
+}
+
+fn answer<'a>(
+    key: &Key,
+    packet: &'a [u8],
+    reason: Discard,
+    policy: &Policy,
+) -> Result<Option<Packet<'a>>, Error> {
+    let (ip, _, payload) = ipv4::split(packet)?;
+    let back = key.tuple.reversed();
+    let error = |source: Option<Ipv4Addr>, kind, code| {
+        source.map(|source| Packet {
+            source: SocketAddrV4::new(source, 0),
+            destination: back.destination,
+            transport: Transport::IcmpError { kind, code },
+            payload: &packet[..ip.header_bytes() + payload.len().min(icmp::QUOTED_PAYLOAD_BYTES)],
+        })
+    };
+    let ours =
+        if key.way.entry() == Side::Outside { Some(*back.source.ip()) } else { policy.router_address() };
+    Ok(match (reason, key.kind.protocol()) {
+        (Discard::TtlExceeded, _) => error(policy.router_address(), icmp::TIME_EXCEEDED, 0),
+        (_, Protocol::Tcp) => reset(key.way, payload)?.map(|transport| Packet {
+            source: back.source,
+            destination: back.destination,
+            transport,
+            payload: &[],
+        }),
+        (Discard::NoFlow | Discard::WrongRemote | Discard::NoVip, _) => {
+            error(ours, icmp::UNREACHABLE, icmp::PORT_UNREACHABLE)
+        }
+        // RFC 5508 REQ-8.
+        _ => error(ours, icmp::UNREACHABLE, icmp::PROHIBITED),
+    })
+}
+
+/// What a closed port would answer (RFC 9293, section 3.10.7.1).
+fn reset(way: Way, segment: &[u8]) -> Result<Option<Transport>, Error> {
+    let (header, _, data) = tcp::split(segment)?;
+    let (flags, sequence, acknowledgement) = if header.flags.any(Flags::RST) {
+        return Ok(None);
+    } else if header.flags.any(Flags::ACK) {
+        (Flags::RST, header.acknowledgement.get(), 0)
+    } else if way == Way::ToPublic {
+        // It may be half of a simultaneous open (RFC 5382 REQ-4).
+        return Ok(None);
+    } else {
+        (Flags::RST | Flags::ACK, 0, header.end(data))
+    };
+    Ok(Some(Transport::Tcp { flags, sequence, acknowledgement, window: 0, window_scale: None }))
+}

@@ -1,0 +1,100 @@
+//! Which packets draw a reset or an ICMP error, from what address, and how many.
+
+use std::time::Duration;
+
+use ferry_flows::{Discard, Verdict};
+use ferry_wire::Config;
+use ferry_wire::Side::{self, Backends, Outside, Tenants};
+
+use crate::tier::*;
+
+const FLOOD: u32 = 2000;
+
+/// How many packets of a flood, all at one instant, are answered.
+fn answered(tier: &mut Tier, side: Side, packet: impl Fn(u32) -> Vec<u8>) -> u32 {
+    (0..FLOOD).filter(|&n| matches!(tier.send(side, &packet(n)).0, Verdict::Reply(..))).count() as u32
+}
+
+fn last_hop(packet: &[u8]) -> Vec<u8> {
+    with_header(packet, |ip| ip.time_to_live = 1)
+}
+
+#[test]
+fn a_packet_from_outside_for_an_address_that_is_not_the_tiers_is_not_answered() {
+    let (stranger, config) = (end([192, 0, 2, 99], 80), config(4));
+    let [datagram, syn, ack] =
+        [udp(CLIENT, stranger), tcp(CLIENT, stranger, SYN, 0, 0), tcp(CLIENT, stranger, ACK, 0, 0)];
+    for mut tier in [Tier::new(&config), Tier::heir(&config)] {
+        for packet in [&datagram, &syn, &ack, &last_hop(&datagram)] {
+            assert!(matches!(tier.send(Outside, packet).0, Verdict::Discard(_)));
+        }
+    }
+}
+
+#[test]
+fn every_icmp_error_comes_from_an_address_of_the_tier() {
+    let mut config = config(4);
+    let mut tier = Tier::heir(&config);
+    let from = |seen: Seen| *seen.source.ip();
+    assert_eq!(from(tier.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine)), public(1).address);
+    assert_eq!(from(tier.answers(Backends, &udp(BACKEND, CLIENT), Discard::Quarantine)), public(1).address);
+    assert_eq!(from(tier.answers(Outside, &udp(CLIENT, VIP), Discard::Quarantine)), *VIP.ip());
+    config.public.clear();
+    tier.configure(&config);
+    assert_eq!(from(tier.answers(Tenants, &last_hop(&udp(TENANT, SERVER)), Discard::TtlExceeded)), *VIP.ip());
+}
+
+#[test]
+fn strays_from_outside_are_answered_at_a_limited_rate() {
+    let (port, closed) = (end(public(1).address.octets(), 2000), end(VIP.ip().octets(), 81));
+    let strays: [&dyn Fn(u32) -> Vec<u8>; 6] = [
+        &|n| udp(nth(CLIENT, n), port),
+        &|n| tcp(nth(CLIENT, n), port, ACK, 0, 0),
+        &|n| tcp(nth(CLIENT, n), VIP, ACK, 0, 0),
+        &|n| udp(nth(CLIENT, n), closed),
+        &|n| tcp(nth(CLIENT, n), closed, SYN, 0, 0),
+        &|n| last_hop(&udp(nth(CLIENT, n), VIP)),
+    ];
+    for stray in strays {
+        let tier = &mut Tier::new(&config(4));
+        for (wait_ms, replies) in [(1000, 200), (0, 0), (4, 0), (1, 1), (100, 20), (60_000, 200)] {
+            tier.wait(Duration::from_millis(wait_ms));
+            assert_eq!(answered(tier, Outside, stray), replies);
+        }
+    }
+}
+
+#[test]
+fn tenants_backends_and_new_connections_are_always_answered() {
+    let mut config = config(4);
+    config.vips[1].backends.clear();
+    let tier = &mut Tier::new(&config);
+    assert_eq!(answered(tier, Tenants, |n| tcp(nth(TENANT, n), SERVER, ACK, 0, 0)), FLOOD);
+    assert_eq!(answered(tier, Backends, |n| udp(BACKEND, nth(CLIENT, n))), FLOOD);
+    assert_eq!(answered(tier, Outside, |n| tcp(nth(CLIENT, n), OTHER_VIP, SYN, 0, 0)), FLOOD);
+    tier.cx.room = false;
+    assert_eq!(answered(tier, Outside, |n| udp(nth(CLIENT, n), VIP)), FLOOD);
+}
+
+#[test]
+fn an_heir_answers_everything_for_as_long_as_a_dead_owners_flow_could_have_lived() {
+    let (config, port) = (config(4), end(public(1).address.octets(), 2000));
+    let tier = &mut Tier::heir(&config);
+    let floods = |tier: &mut Tier| {
+        let datagrams = answered(tier, Outside, |n| udp(nth(SERVER, n), port));
+        [datagrams, answered(tier, Outside, |n| tcp(nth(CLIENT, n), VIP, ACK, 0, 0))]
+    };
+    assert_eq!(floods(tier), [FLOOD, FLOOD]);
+    tier.wait(config.timeouts.tcp_established - MILLISECOND);
+    assert_eq!(floods(tier), [200, FLOOD]);
+    tier.wait(MILLISECOND);
+    assert_eq!(floods(tier), [0, 0]);
+}
+
+#[test]
+fn a_retired_vip_refuses_every_new_connection() {
+    let old = config(4);
+    let tier = &mut Tier::new(&old);
+    tier.follow(&[&old, &Config { vips: Vec::new(), ..old.clone() }]);
+    assert_eq!(answered(tier, Outside, |n| tcp(nth(CLIENT, n), VIP, SYN, 0, 0)), FLOOD);
+}
