@@ -102,6 +102,14 @@ mod tests {
     }
 
     #[test]
+    fn a_peer_that_shares_no_version_is_turned_away() {
+        let hello = Hello::new(NodeId::Switch(ferry_wire::SwitchId(0)), None);
+        let with = |lowest_version| Hello { lowest_version, highest_version: VERSION + 1, ..hello }.encode();
+        assert!(Hello::decode(&with(VERSION)).is_ok());
+        assert_eq!(Hello::decode(&with(VERSION + 1)), Err(Failure::Version));
+    }
+
+    #[test]
     fn a_huge_length_fails_before_its_bytes_come() {
         let mut deframer = Deframer::default();
         deframer.extend(&[0xFF; 4]);

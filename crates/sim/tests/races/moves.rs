@@ -267,3 +267,18 @@ fn an_operation_that_has_reached_its_goal_does_not_wait_for_an_instance_that_is_
         .expect_of(&["planned", "ended"], s(1), &[COMPLETE])
         .end();
 }
+
+#[test]
+fn a_move_to_a_worker_that_is_about_to_be_fenced_is_closed_and_not_planned_again() {
+    // A's silence keeps the first move open until B is in peril. It would then be tried again.
+    Script::new()
+        .now(&[B], cut(&[COORDINATORS, SWITCHES].concat()), s(4))
+        .now(&[LEADER], mute(&[A], BREAKS), ms(1300))
+        .grow()
+        .expect_of(
+            &["to 1.0", "e2", "fenced"],
+            s(3),
+            &[PLANNED, "log: rolled back e2: Asked", "log: fenced 1.0"],
+        )
+        .end();
+}

@@ -1,0 +1,274 @@
+//! What a leader does not log, and whom it does not renew.
+
+use std::time::Duration;
+
+use ferry_protocol::{Coordinator, Machine};
+use ferry_wire::api::{self, Goal};
+use ferry_wire::log::{Abort, Head, Record, Reply, Request, Snapshot};
+use ferry_wire::message::{Message, News, Order, Progress, Report};
+use ferry_wire::table::{Applicant, Version};
+use ferry_wire::{CoordinatorId, Epoch, InstanceId, NodeId, Owner, WorkerId};
+
+use crate::tier::*;
+
+/// A coordinator, with the test in the place of its log and of every node.
+struct Bench {
+    /// As it was when the coordinator started.
+    tier: Tier,
+    coordinator: Coordinator,
+    orders: Vec<Order>,
+    answers: usize,
+}
+
+impl Bench {
+    /// It has read a snapshot of the tier, from a log whose last batch is this many later.
+    fn start(tier: Tier, missing_batches: u64) -> Self {
+        let coordinator = Coordinator::new(CoordinatorId(0), config(""), 1, tier.now, 0);
+        let snapshot = Some(Snapshot { index: 1, bytes: ferry_wire::encode(&tier.ledger) });
+        let mut bench = Self { tier, coordinator, orders: Vec::new(), answers: 0 };
+        bench.next_request();
+        let head = Head { index: 1 + missing_batches, ..Head::default() };
+        bench.reply(Reply::Read { head, snapshot, batches: Vec::new() });
+        bench
+    }
+
+    fn leading(tier: Tier) -> Self {
+        let mut bench = Self::start(tier, 0);
+        bench.commit();
+        bench
+    }
+
+    fn next_request(&mut self) -> Request {
+        loop {
+            let out = self.tier.poll(&mut self.coordinator);
+            self.answers += out.responses.len();
+            for (.., message) in out.messages {
+                if let Message::Order(_, order) = message {
+                    self.orders.push(order);
+                }
+            }
+            match out.log {
+                Some(request) => return request,
+                None => self.tier.now = self.tier.now + ms(1),
+            }
+        }
+    }
+
+    fn reply(&mut self, reply: Reply) {
+        self.coordinator.handle_log(self.tier.now, reply);
+    }
+
+    /// Lets the next write through, and returns its records.
+    fn commit(&mut self) -> Vec<Record> {
+        let Request::Write { batch, .. } = self.next_request() else { panic!("it does not lead") };
+        self.reply(Reply::Written);
+        batch.map(|batch| batch.records).unwrap_or_default()
+    }
+
+    /// Whether it logs such a record within about this time.
+    fn logs(&mut self, span: Duration, wanted: impl Fn(&Record) -> bool) -> bool {
+        let until = self.tier.now + span;
+        std::iter::from_fn(|| (self.tier.now < until).then(|| self.commit())).flatten().any(|it| wanted(&it))
+    }
+
+    fn report(&mut self, from: NodeId, report: Report) {
+        let message = Message::Report(self.tier.ledger.table.identity, report);
+        self.coordinator.handle_message(self.tier.now, from, message);
+    }
+
+    fn hear(&mut self, from: Owner, news: News) {
+        self.report(NodeId::Worker(from.worker), Report::Member(from.incarnation, news));
+    }
+
+    fn version(&self) -> Version {
+        self.tier.ledger.table.version
+    }
+
+    fn admits(&mut self, node: NodeId, applicant: Applicant, version: Version) -> bool {
+        self.report(node, Report::Join(applicant, version));
+        self.logs(SOON, |record| matches!(record, Record::Joined { .. }))
+    }
+
+    fn ask_for_lease(&mut self, owner: Owner) {
+        self.hear(owner, News::Worker { version: self.version(), asked_at: self.tier.now, leased: true });
+    }
+
+    fn has_renewed(&self) -> bool {
+        self.orders.iter().any(|order| matches!(order, Order::Lease { .. }))
+    }
+
+    /// The worker asks to leave, and says that it hears no switch.
+    fn lets_go(&mut self, worker: WorkerId, span: Duration) -> bool {
+        self.hear(self.tier.owner(worker), News::Leaving { silent: SWITCHES.into() });
+        self.logs(span, |record| matches!(record, Record::Left { .. }))
+    }
+}
+
+const SOON: Duration = ms(500);
+const EPOCH: Epoch = Epoch(2);
+
+/// A move from A to B has been granted.
+fn mid_move() -> Tier {
+    let mut tier = Tier::new("");
+    tier.log(Record::Began { goal: Goal::Scale(2), instances: 2, key: None });
+    tier.log(Record::Planned(tier.a_move(EPOCH.0)));
+    tier.log(Record::Granted { epoch: EPOCH });
+    tier
+}
+
+#[test]
+fn a_write_whose_answer_is_lost_is_sent_again_unchanged() {
+    let mut bench = Bench::leading(Tier::new(""));
+    bench.report(NodeId::Worker(A), Report::Join(applicant(1), bench.version()));
+    let write = bench.next_request();
+    assert!(matches!(write, Request::Write { batch: Some(_), .. }));
+    bench.reply(Reply::Unknown);
+    assert_eq!(bench.next_request(), write);
+}
+
+#[test]
+fn nobody_leads_from_a_log_with_a_batch_missing() {
+    let leads =
+        |missing| matches!(Bench::start(Tier::new(""), missing).next_request(), Request::Write { .. });
+    assert_eq!([0, 1].map(leads), [true, false]);
+}
+
+#[test]
+fn a_request_to_join_from_before_a_life_does_not_fence_it() {
+    let mut bench = Bench::leading(Tier::new(""));
+    assert!(!bench.admits(NodeId::Worker(A), applicant(1), 0));
+    assert!(bench.admits(NodeId::Worker(A), applicant(1), bench.version()));
+}
+
+#[test]
+fn a_request_to_join_does_not_fence_a_life_that_was_being_logged_as_it_came() {
+    let mut bench = Bench::leading(Tier::new(""));
+    bench.report(NodeId::Worker(A), Report::Join(applicant(1), bench.version()));
+    bench.next_request();
+    bench.report(NodeId::Worker(A), Report::Join(applicant(2), bench.version()));
+    bench.reply(Reply::Written);
+    assert!(!bench.logs(SOON, |record| matches!(record, Record::Joined { .. })));
+}
+
+#[test]
+fn a_node_at_another_address_does_not_replace_a_life_that_may_be_running() {
+    for node in [NodeId::Switch(SWITCHES[0]), NodeId::Worker(A)] {
+        let mut bench = Bench::leading(Tier::new(""));
+        assert!(!bench.admits(node, Applicant { address: address(2), ..applicant(1) }, bench.version()));
+        assert!(bench.admits(node, applicant(1), bench.version()));
+    }
+}
+
+/// That write may have landed long ago, and another leader have fenced the worker since.
+#[test]
+fn a_write_that_began_before_a_request_for_a_lease_does_not_answer_it() {
+    let mut bench = Bench::leading(Tier::new(""));
+    bench.next_request();
+    bench.ask_for_lease(bench.tier.owner(A));
+    for renewed in [false, true] {
+        bench.reply(Reply::Written);
+        bench.next_request();
+        assert_eq!(bench.has_renewed(), renewed);
+    }
+}
+
+#[test]
+fn a_write_that_began_before_an_operators_request_does_not_answer_it() {
+    let mut bench = Bench::leading(Tier::new(""));
+    bench.next_request();
+    bench.coordinator.handle_request(bench.tier.now, 1, api::Request::History);
+    for answers in [0, 1] {
+        bench.reply(Reply::Written);
+        bench.next_request();
+        assert_eq!(bench.answers, answers);
+    }
+}
+
+#[test]
+fn the_leader_does_not_renew_a_fenced_worker() {
+    let mut tier = Tier::new("");
+    let owner = tier.owner(A);
+    tier.log(Record::Fenced { owner });
+    let mut bench = Bench::leading(tier);
+    bench.ask_for_lease(owner);
+    (0..3).for_each(|_| _ = bench.commit());
+    assert!(!bench.has_renewed());
+}
+
+#[test]
+fn a_fenced_source_is_not_believed_that_it_released() {
+    let mut tier = mid_move();
+    let parties = [A, B].map(|party| tier.owner(party));
+    tier.log(Record::Fenced { owner: parties[0] });
+    let mut bench = Bench::leading(tier);
+    bench.commit();
+    let believed = parties.map(|party| {
+        bench.hear(party, News::Move(EPOCH, Progress::Released { flows: 1, held_us: 1 }));
+        bench.logs(SOON, |record| matches!(record, Record::Flipped { .. }))
+    });
+    assert_eq!(believed, [false, true]);
+}
+
+#[test]
+fn while_the_source_is_a_member_only_its_word_rolls_a_move_back() {
+    let mut bench = Bench::leading(mid_move());
+    bench.commit();
+    let believed = [B, A].map(|party| {
+        bench.hear(bench.tier.owner(party), News::Move(EPOCH, Progress::Aborted(Abort::Asked)));
+        bench.logs(SOON, |record| matches!(record, Record::RolledBack { .. }))
+    });
+    assert_eq!(believed, [false, true]);
+}
+
+#[test]
+fn a_cancelled_operation_ends_only_once_its_moves_have_closed() {
+    let mut tier = mid_move();
+    tier.log(Record::Cancelled);
+    let (mut bench, ended) = (Bench::leading(tier), |record: &Record| matches!(record, Record::Ended { .. }));
+    assert!(!bench.logs(LEASE * 3, ended));
+    bench.hear(bench.tier.owner(A), News::Move(EPOCH, Progress::Aborted(Abort::Asked)));
+    assert!(bench.logs(SOON, ended));
+}
+
+#[test]
+fn a_worker_that_is_leaving_inherits_nothing_though_it_still_serves() {
+    let mut tier = Tier::new("");
+    let [dead, leaving, staying] = [A, B, C].map(|worker| tier.owner(worker));
+    tier.inherit(B, Epoch(2), &SLOTS[..1]);
+    tier.inherit(C, Epoch(3), &SLOTS[1..2]);
+    [Record::Leaving { owner: leaving }, Record::Fenced { owner: dead }, Record::Expired { owner: dead }]
+        .into_iter()
+        .for_each(|record| tier.log(record));
+    let heir = |record| if let Record::Inherited { heir, .. } = record { Some(heir) } else { None };
+    assert_eq!(Bench::leading(tier).commit().into_iter().filter_map(heir).collect::<Vec<_>>(), [staying]);
+}
+
+#[test]
+fn the_destination_of_an_open_move_may_not_leave() {
+    assert_eq!([B, C].map(|worker| Bench::leading(mid_move()).lets_go(worker, SOON)), [false, true]);
+}
+
+#[test]
+fn a_worker_may_not_leave_while_another_of_its_instance_has_slots() {
+    let (mut tier, second) = (Tier::new(""), WorkerId::new(InstanceId(0), 1));
+    tier.log(Record::Joined { node: NodeId::Worker(second), applicant: applicant(0) });
+    assert!(!Bench::leading(tier).lets_go(second, SOON));
+}
+
+#[test]
+fn a_switch_that_is_behind_keeps_a_worker_from_leaving_until_the_leader_has_lost_it_too() {
+    let mut tier = Tier::new("");
+    tier.inherit(B, EPOCH, &SLOTS);
+    let mut bench = Bench::leading(tier);
+    assert_eq!([SOON, LEASE].map(|span| bench.lets_go(A, span)), [false, true]);
+}
+
+#[test]
+fn a_route_that_comes_with_a_new_peer_waits_for_every_switch() {
+    let mut tier = Tier::new("");
+    let wanted = config(&format!("edge.peers = ['127.0.0.0/8', '10.9.0.0/16']\n{ROUTE}"));
+    tier.log(Record::Configured { config: wanted.into() });
+    assert_eq!(tier.ledger.table.config.edge.routes.len(), 0);
+    tier.log(Record::Spread);
+    assert_eq!(tier.ledger.table.config.edge.routes.len(), 1);
+}

@@ -1,0 +1,12 @@
+//! Safety rules, one at a time: a machine is handed just the input that the rule is there for.
+//!
+//! The simulator's races show the rules at work together. Those here guard against what is too rare for a race to
+//! reach, or is caught by a second rule as well. `make mutants` shows that each test fails without its rule.
+
+mod coordinator;
+mod leases;
+mod moves;
+mod packets;
+mod store;
+mod tier;
+mod workers;

@@ -1,0 +1,211 @@
+//! What the parties to a move refuse.
+
+use ferry_wire::Epoch;
+use ferry_wire::datagram::Label;
+use ferry_wire::log::{Abort, Move, Record};
+use ferry_wire::message::{Order, Progress, Transfer};
+
+use crate::tier::*;
+use crate::workers::*;
+
+const STALLED: [Transfer; 1] = [Transfer::Abort(Abort::Stalled)];
+
+/// B's confirmation of the hand-over is changed on its way: its number, its count of flows or its digest.
+#[track_caller]
+fn source_resumes_if_confirmed_with(change: fn(&mut u32, &mut u64, &mut u64)) {
+    let mut workers = Workers::new("");
+    let mut confirmed = workers.hand_over();
+    let Transfer::Confirm { number, flows, digest } = &mut confirmed[0] else { unreachable!() };
+    change(number, flows, digest);
+    let said = workers.tell(B, A, &confirmed);
+    assert_eq!(said.progress, [Progress::Aborted(Abort::BadState)]);
+    workers.tell(A, B, &said.transfers);
+    assert!(workers.serves(A) && !workers.serves(B));
+}
+
+#[test]
+fn a_source_releases_nothing_on_a_wrong_digest() {
+    source_resumes_if_confirmed_with(|_, _, digest| *digest ^= 1);
+}
+
+#[test]
+fn a_source_releases_nothing_on_a_wrong_count_of_flows() {
+    source_resumes_if_confirmed_with(|_, flows, _| *flows -= 1);
+}
+
+#[test]
+fn a_source_releases_nothing_on_the_confirmation_of_a_part_that_it_never_sent() {
+    source_resumes_if_confirmed_with(|number, _, _| *number += 1);
+}
+
+#[test]
+fn a_source_with_no_lease_hands_nothing_over() {
+    let mut workers = Workers::new("");
+    workers.install();
+    workers.wait(LEASE);
+    assert_eq!(Said::from(workers.order(A, Order::Grant(workers.of.epoch))), Said::default());
+}
+
+#[test]
+fn a_source_keeps_its_flows_from_a_destination_that_it_knows_to_be_fenced() {
+    let mut workers = Workers::new("");
+    let confirmed = workers.hand_over();
+    workers.tier.log(Record::Fenced { owner: workers.of.destination });
+    workers.send_table(A);
+    workers.tell(B, A, &confirmed);
+    assert!(workers.serves(A));
+}
+
+#[test]
+fn a_source_does_not_begin_a_move_again_once_it_is_aborted() {
+    let mut workers = Workers::new("");
+    workers.offer();
+    workers.tell(B, A, &STALLED);
+    assert_eq!(workers.offer().transfers, []);
+}
+
+#[test]
+fn a_source_sends_a_slot_in_one_move_at_a_time() {
+    let mut workers = Workers::new("");
+    workers.install();
+    let rival = Move { destination: workers.tier.owner(C), ..workers.tier.a_move(3) };
+    assert_eq!(Said::from(workers.order(A, Order::Install(rival))).transfers, []);
+}
+
+#[test]
+fn a_late_order_to_install_does_not_make_a_source_deny_its_release() {
+    let mut workers = Workers::new("");
+    workers.release();
+    assert_eq!(workers.offer(), Said::default());
+}
+
+#[test]
+fn a_question_that_overtakes_its_move_rules_it_out_at_either_party() {
+    let offer = Workers::new("").offer();
+    let mut workers = Workers::new("");
+    for party in [A, B] {
+        assert_eq!(workers.ask(party).progress, [Progress::Aborted(Abort::Asked)]);
+    }
+    assert_eq!(workers.offer().transfers, []);
+    assert_eq!(workers.tell(A, B, &offer.transfers[..1]).transfers, STALLED);
+}
+
+#[test]
+fn a_destination_with_no_lease_takes_no_state() {
+    let mut workers = Workers::unleased("");
+    workers.renew(A);
+    let offer = workers.offer();
+    assert_eq!(workers.tell(A, B, &offer.transfers).transfers, STALLED);
+}
+
+#[test]
+fn a_destination_whose_lease_has_lapsed_since_the_install_takes_no_hand_over() {
+    let mut workers = Workers::new("");
+    workers.install();
+    workers.wait(LEASE / 2);
+    workers.renew(A);
+    workers.wait(LEASE / 2);
+    let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch)));
+    let refused = workers.tell(A, B, &handed.transfers).transfers;
+    assert_eq!(refused, STALLED);
+    workers.tell(B, A, &refused);
+    assert!(workers.serves(A));
+}
+
+#[test]
+fn a_destination_promises_no_more_room_than_it_has() {
+    let mut workers = Workers::new("limits.max_flows_per_instance = 1000");
+    let answers = [2, 3].map(|epoch| {
+        workers.of.epoch = Epoch(epoch);
+        let of = Move { slots: vec![SLOTS[epoch as usize]], ..workers.of.clone() };
+        workers.tell(A, B, &[Transfer::Offer { of, flows: 600 }]).transfers
+    });
+    assert_eq!(answers, [vec![], vec![Transfer::Abort(Abort::NoRoom)]]);
+}
+
+#[test]
+fn a_destination_takes_no_part_after_one_that_is_missing() {
+    let mut workers = Workers::new("");
+    let mut offer = workers.offer().transfers;
+    let Some(Transfer::Part { number, .. }) = offer.last_mut() else { panic!("{offer:?}") };
+    *number += 1;
+    assert_eq!(workers.tell(A, B, &offer).transfers, STALLED);
+}
+
+#[test]
+fn a_destination_ignores_a_second_copy_of_a_part() {
+    let mut workers = Workers::new("");
+    let offer = workers.offer().transfers;
+    assert!(matches!(workers.tell(A, B, &offer).transfers[..], [Transfer::Confirm { .. }]));
+    assert_eq!(workers.tell(A, B, &offer), Said::default());
+}
+
+#[test]
+fn a_destination_does_not_begin_a_move_again_once_it_is_aborted() {
+    let mut workers = Workers::new("");
+    let offer = workers.offer().transfers;
+    workers.tell(A, B, &offer);
+    workers.tell(A, B, &STALLED);
+    assert_eq!(workers.tell(A, B, &offer[..1]).transfers, STALLED);
+}
+
+#[test]
+fn only_the_source_can_release() {
+    let mut workers = Workers::new("");
+    workers.hand_over();
+    workers.tell(C, B, &[Transfer::Release]);
+    assert!(!workers.serves(B));
+}
+
+#[test]
+fn a_release_with_no_hand_over_before_it_starts_nothing() {
+    let mut workers = Workers::new("");
+    workers.install();
+    workers.tell(A, B, &[Transfer::Release]);
+    assert!(!workers.serves(B));
+}
+
+#[test]
+fn a_destination_that_has_missed_an_inheritance_still_drops_the_dead_owners_packets() {
+    let mut workers = Workers::new("");
+    workers.tier.inherit(A, Epoch(2), &[SLOT]);
+    workers.send_table(A);
+    workers.of.epoch = Epoch(3);
+    workers.release();
+    assert!(!workers.processes(B, workers.origin(), label(SLOT, 1)));
+    assert!(workers.processes(B, workers.origin(), Label { epoch: Epoch(2), ..label(SLOT, 1) }));
+}
+
+#[test]
+fn a_table_from_before_the_flip_does_not_undo_the_release() {
+    let mut workers = Workers::new("");
+    workers.release();
+    workers.tier.log(Record::Fenced { owner: workers.tier.owner(C) });
+    [A, B].into_iter().for_each(|who| _ = workers.send_table(who));
+    assert!(workers.serves(B) && !workers.serves(A));
+}
+
+#[test]
+fn word_that_a_move_has_closed_waits_for_the_table_that_says_how() {
+    let mut workers = Workers::new("");
+    workers.hand_over();
+    workers.tier.log(Record::Planned(workers.of.clone()));
+    workers.tier.log(Record::Flipped { epoch: workers.of.epoch, flows: 1, held_us: 0 });
+    workers.order(B, Order::Closed { below: Epoch(3), version: workers.tier.ledger.table.version });
+    workers.send_table(B);
+    assert!(workers.serves(B));
+}
+
+#[test]
+fn a_spare_that_may_be_released_to_does_not_exit_without_a_leader() {
+    for in_move in [false, true] {
+        let mut workers = Workers::new("");
+        if in_move {
+            workers.hand_over();
+        }
+        let now = workers.tier.now;
+        workers.machine(B).leave(now);
+        workers.wait(LEASE);
+        assert_eq!(workers.machine(B).has_left(), !in_move);
+    }
+}

@@ -1,0 +1,77 @@
+//! The packets that a worker does not process, forward or acknowledge.
+
+use ferry_wire::datagram::{Ack, Header, Label, Origin};
+use ferry_wire::{Epoch, Incarnation};
+
+use crate::tier::*;
+use crate::workers::*;
+
+/// The bundles of which A acknowledges any packet, by the time that all its debts are due.
+fn acknowledged(workers: &mut Workers) -> Vec<u32> {
+    let mut bundles = Vec::new();
+    for _ in 0..40 {
+        for (_, datagram) in workers.poll(A).datagrams.iter() {
+            if let Ok((Header::Acks { .. }, body)) = Header::read(datagram) {
+                bundles.extend(Ack::read_all(body).unwrap().map(|ack| ack.bundle));
+            }
+        }
+        workers.tier.now = workers.tier.now + ms(1);
+    }
+    bundles
+}
+
+fn next_life(origin: Origin) -> Origin {
+    Origin { incarnation: Incarnation(origin.incarnation.0 + 100), ..origin }
+}
+
+#[test]
+fn a_packet_that_waits_is_acknowledged_only_once_it_has_had_its_turn() {
+    let mut workers = Workers::new("");
+    workers.receive(A, Origin { bundle: 1, ..workers.origin() }, label(SLOT, 1));
+    assert_eq!(acknowledged(&mut workers), [0; 0]);
+    workers.receive(A, workers.origin(), label(SLOT, 0));
+    assert!(acknowledged(&mut workers).contains(&1));
+}
+
+#[test]
+fn a_late_copy_from_a_switchs_earlier_life_is_not_processed_again() {
+    let mut workers = Workers::new("");
+    let origin = workers.origin();
+    let processed = [origin, next_life(origin), origin].map(|it| workers.processes(A, it, label(SLOT, 0)));
+    assert_eq!(processed, [true, true, false]);
+}
+
+#[test]
+fn a_switch_is_not_told_to_forget_a_bundle_that_was_its_earlier_lifes() {
+    let mut workers = Workers::new("");
+    workers.receive(A, next_life(workers.origin()), label(SLOTS[0], 0));
+    workers.receive(A, Origin { bundle: 1, ..workers.origin() }, label(SLOTS[1], 0));
+    assert_eq!(acknowledged(&mut workers), [0]);
+}
+
+/// The slot may have been inherited, and the packet's number be of a lineage that this worker has no part in.
+#[test]
+fn a_packet_of_a_later_epoch_is_not_processed_whether_or_not_its_flow_is_open() {
+    let mut workers = Workers::new("");
+    for place in 0..2 {
+        assert!(!workers.processes(A, workers.origin(), Label { epoch: Epoch(9), ..label(SLOT, place) }));
+        assert!(workers.processes(A, workers.origin(), label(SLOT, place)));
+    }
+}
+
+#[test]
+fn a_worker_that_knows_no_later_owner_forwards_nothing() {
+    let mut workers = Workers::new("");
+    assert!(!workers.processes(B, workers.origin(), label(SLOT, 0)));
+    assert_eq!(workers.count(B, "forwarded_packets_total"), 0);
+}
+
+#[test]
+fn a_late_table_does_not_replace_a_newer_one() {
+    let mut workers = Workers::new("");
+    let old = workers.tier.table();
+    workers.tier.inherit(B, Epoch(2), &[SLOT]);
+    workers.send_table(A);
+    workers.order(A, old);
+    assert_eq!(workers.count(A, "table_version"), workers.tier.ledger.table.version);
+}

@@ -1,0 +1,113 @@
+//! What a switch keeps, and what it sends again.
+
+use ferry_protocol::{Machine, Switch};
+use ferry_wire::datagram::{Ack, Header, Label, Origin};
+use ferry_wire::log::Record;
+use ferry_wire::{Epoch, NodeId, Side, WorkerId, edge};
+
+use crate::tier::*;
+
+struct Bench {
+    tier: Tier,
+    switch: Switch,
+}
+
+#[derive(Debug)]
+struct Bundle {
+    mark: u64,
+    origin: Origin,
+    numbers: Vec<u32>,
+}
+
+impl Bench {
+    fn new(lines: &str) -> Self {
+        let mut bench = Self { tier: Tier::new(lines), switch: Switch::new(SWITCHES[0], applicant(0), 1) };
+        bench.send_table();
+        bench
+    }
+
+    fn send_table(&mut self) {
+        self.tier.order(&mut self.switch, self.tier.table());
+    }
+
+    /// Offers packets of one flow, and returns the bundles that leave in the next 20 ms.
+    fn offer(&mut self, packets: usize) -> Vec<Bundle> {
+        let mut datagram = Vec::new();
+        edge::write_vxlan(
+            &mut datagram,
+            self.tier.ledger.table.config.edge.vni(Side::Tenants),
+            [2; 6],
+            &packet(),
+        );
+        (0..packets).for_each(|_| self.switch.handle_edge(self.tier.now, address(1), &datagram));
+        let mut bundles = Vec::new();
+        for _ in 0..20 {
+            self.tier.now = self.tier.now + ms(1);
+            bundles.extend(self.tier.poll(&mut self.switch).datagrams.iter().filter_map(|(_, it)| read(it)));
+        }
+        bundles
+    }
+
+    fn acknowledge(&mut self, from: WorkerId, bundle: &Bundle, processed: u128) {
+        let mut datagram = Vec::new();
+        Header::Acks { mark: bundle.mark }.write(&mut datagram);
+        Ack { link: bundle.origin.link, bundle: bundle.origin.bundle, processed }.write(&mut datagram);
+        self.switch.handle_datagram(self.tier.now, self.tier.owner(from).into(), &datagram);
+    }
+}
+
+fn read(datagram: &[u8]) -> Option<Bundle> {
+    let Ok((Header::Bundle { mark, .. }, mut body)) = Header::read(datagram) else { return None };
+    let (origin, mut entries) = Origin::read_run(&mut body).ok()?;
+    let numbers = std::iter::from_fn(|| Label::read_entry(&mut entries).ok()).map(|(label, _)| label.number);
+    Some(Bundle { mark, origin, numbers: numbers.collect() })
+}
+
+fn numbers(bundles: &[Bundle]) -> Vec<u32> {
+    bundles.iter().flat_map(|bundle| &bundle.numbers).copied().collect()
+}
+
+#[test]
+fn the_part_of_a_bundle_that_was_not_processed_is_sent_again() {
+    let mut bench = Bench::new("");
+    let sent = bench.offer(2);
+    bench.acknowledge(A, &sent[0], 0b01);
+    assert_eq!(numbers(&bench.offer(0)), sent[0].numbers[1..]);
+}
+
+#[test]
+fn a_bundle_that_may_still_be_on_its_way_is_not_sent_again() {
+    let mut bench = Bench::new("");
+    let [first, second] = [(); 2].map(|()| bench.offer(1));
+    assert_eq!(second.len(), 1);
+    bench.acknowledge(A, &first[0], 1);
+    assert_eq!(numbers(&bench.offer(0)), [0; 0]);
+}
+
+#[test]
+fn a_full_store_leaves_no_gap_in_the_numbers() {
+    let mut bench = Bench::new("limits.switch_store = '128KiB'");
+    let mut sent = bench.offer(2000);
+    assert!(numbers(&sent).len() < 2000);
+    sent.iter().for_each(|bundle| bench.acknowledge(A, bundle, u128::MAX));
+    let next = bench.offer(1);
+    assert_eq!(next.len(), 1);
+    sent.extend(next);
+    assert!(numbers(&sent).windows(2).all(|pair| pair[1] == pair[0].wrapping_add(1)));
+}
+
+/// B may acknowledge what A forwarded, long after A's link has gone to A's next life.
+#[test]
+fn a_late_acknowledgement_frees_nothing_that_a_links_next_owner_was_sent() {
+    let mut bench = Bench::new("");
+    let old = bench.offer(1);
+    bench.tier.log(Record::Fenced { owner: bench.tier.owner(A) });
+    bench.tier.inherit(B, Epoch(2), &SLOTS);
+    bench.send_table();
+    bench.tier.log(Record::Joined { node: NodeId::Worker(A), applicant: applicant(1) });
+    bench.tier.inherit(A, Epoch(3), &SLOTS);
+    bench.send_table();
+    assert_eq!(bench.offer(1)[0].origin.link, old[0].origin.link);
+    bench.acknowledge(B, &old[0], 1);
+    assert!(counter(&bench.switch, "stored_bytes") > 0);
+}

@@ -1,0 +1,110 @@
+//! The tier that the machines under test believe themselves to be in.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ferry_protocol::{Ledger, Machine, Outbox};
+use ferry_wire::log::{Move, Record};
+use ferry_wire::message::{Message, Order};
+use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::table::{Applicant, Table};
+use ferry_wire::{
+    Config, ConfigFile, CoordinatorId, Epoch, InstanceId, NodeId, Owner, Peer, SlotId, SwitchId, Time,
+    WorkerId,
+};
+
+pub const A: WorkerId = WorkerId::new(InstanceId(0), 0);
+pub const B: WorkerId = WorkerId::new(InstanceId(1), 0);
+pub const C: WorkerId = WorkerId::new(InstanceId(2), 0);
+pub const SWITCHES: [SwitchId; 3] = [SwitchId(0), SwitchId(1), SwitchId(2)];
+pub const SLOTS: [SlotId; 4] = [SlotId(0), SlotId(1), SlotId(2), SlotId(3)];
+/// The one that moves.
+pub const SLOT: SlotId = SLOTS[0];
+pub const LEASE: Duration = ms(2000);
+pub const ROUTE: &str = "[[edge.routes]]
+    side = 'outside'\nprefix = '0.0.0.0/0'\nvia = ['127.0.0.1:4789']\nmac = '02:00:00:00:00:01'";
+
+pub const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// The defaults, but for these lines of a configuration file.
+pub fn config(lines: &str) -> Config {
+    let file: ConfigFile = toml::from_str(&format!("slots = {}\n{lines}", SLOTS.len())).unwrap();
+    file.resolve([1, 2]).unwrap()
+}
+
+pub fn address(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port).into()
+}
+
+/// A new nonce makes a new life.
+pub fn applicant(nonce: u64) -> Applicant {
+    Applicant { nonce, process: 0, address: address(1), threads: 1, formats: ferry_flows::FORMATS }
+}
+
+/// A tenant's packet, which opens a flow or belongs to it.
+pub fn packet() -> Vec<u8> {
+    let (source, destination) = ("10.0.0.1:1000".parse().unwrap(), "192.0.2.1:443".parse().unwrap());
+    Packet { source, destination, transport: Transport::Udp, payload: &[0; 200] }.to_vec()
+}
+
+pub fn counter(machine: &impl Machine, name: &str) -> u64 {
+    machine.counters().iter().find(|counter| counter.name == name).expect(name).value
+}
+
+pub struct Tier {
+    pub ledger: Ledger,
+    pub now: Time,
+}
+
+impl Tier {
+    /// Three switches and three workers have joined, and A has every slot.
+    pub fn new(lines: &str) -> Self {
+        let mut tier = Self { ledger: Ledger::new(1, config(lines)), now: Time::ZERO + ms(60_000) };
+        for node in [SWITCHES.map(NodeId::Switch), [A, B, C].map(NodeId::Worker)].concat() {
+            tier.log(Record::Joined { node, applicant: applicant(0) });
+        }
+        tier.log(Record::VotersProposed { switches: SWITCHES.into() });
+        tier.log(Record::VotersAdopted);
+        tier.inherit(A, Table::FIRST_EPOCH, &SLOTS);
+        tier
+    }
+
+    pub fn log(&mut self, record: Record) {
+        self.ledger.apply(&record, 0);
+    }
+
+    pub fn inherit(&mut self, heir: WorkerId, epoch: Epoch, slots: &[SlotId]) {
+        self.log(Record::Inherited { epoch, heir: self.owner(heir), slots: slots.into() });
+    }
+
+    pub fn life(&self, node: NodeId) -> Peer {
+        Peer { node, incarnation: self.ledger.table.members[&node].incarnation }
+    }
+
+    pub fn owner(&self, worker: WorkerId) -> Owner {
+        self.life(NodeId::Worker(worker)).owner().unwrap()
+    }
+
+    /// Of [`SLOT`], from A to B.
+    pub fn a_move(&self, epoch: u32) -> Move {
+        Move { epoch: Epoch(epoch), source: self.owner(A), destination: self.owner(B), slots: vec![SLOT] }
+    }
+
+    pub fn table(&self) -> Order {
+        Order::Table(Box::new(self.ledger.table.clone()))
+    }
+
+    pub fn order(&self, machine: &mut impl Machine, order: Order) -> Outbox {
+        let message = Message::Order(self.ledger.table.identity, order);
+        machine.handle_message(self.now, NodeId::Coordinator(CoordinatorId(0)), message);
+        self.poll(machine)
+    }
+
+    pub fn poll(&self, machine: &mut impl Machine) -> Outbox {
+        let mut out = Outbox::default();
+        machine.poll(self.now, &mut out);
+        out
+    }
+}
