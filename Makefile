@@ -1,6 +1,6 @@
 # `make demo` shows Ferry at work, and `make test` checks it. Each builds what it needs.
 
-.PHONY: build bench demo fuzz test matrix corners limits faults large-faults lint packages
+.PHONY: build bench demo fuzz test matrix corners limits faults large-faults mutants lint packages
 .DEFAULT_GOAL := build
 
 include tools/etcd/etcd.mk
@@ -38,6 +38,10 @@ faults: build
 LARGE_FAULTS = control-faults owner-faults buffer-blowup eighth-leader-killed eighth-log-frozen
 large-faults: build
 	target/release/ferry-lab suite --seeds 5 $(patsubst %,scenarios/%.toml,$(LARGE_FAULTS))
+
+# Takes each safety rule of docs/protocol.md out in turn, and shows that a test then fails.
+mutants: $(ETCD)
+	tools/mutants/run
 
 # Needs a nightly Rust and cargo-fuzz. `make fuzz FUZZ_INPUTS=100000` is a quick look.
 fuzz:
