@@ -50,6 +50,8 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 
 - [The model](model.md). Every order of events, within small bounds.
 - [The simulator, and what it found](simulator.md). The real state machines, under seeded faults.
+- [Taking each rule out](mutants.md). Which safety rules no test depended on.
+- [Keeping the test rig out of the program that ships](two-programs.md). Why there is a `ferry-lab`.
 - [The generator and the checker](checker.md). How each packet of a scenario is offered and checked.
 - [Judging a run](judging-a-run.md). Which losses a fault excuses.
 - [What the matrix found, and what it did not](fault-matrix.md). Faults in every role at every moment, on real processes.
