@@ -56,8 +56,12 @@ impl Bench {
         let exit = twin.take_shortcut(guess, &mut short, &self.cx);
         let verdict = self.slot.process(&lookup.ok()?, packet, &mut self.cx);
         if let Some(exit) = exit {
-            let long = (verdict, &*packet, self.slot.digest());
-            assert_eq!((Verdict::Forward(exit), &short[..], twin.digest()), long, "the shortcut differs");
+            let long = (verdict, &*packet, self.slot.digest(self.cx.now));
+            assert_eq!(
+                (Verdict::Forward(exit), &short[..], twin.digest(self.cx.now)),
+                long,
+                "the shortcut differs"
+            );
         }
         match verdict {
             Verdict::Forward(exit) => {
@@ -81,7 +85,10 @@ impl Bench {
         self.slot.begin_export();
         let mut copy = Slot::new(SlotId(0), Start::Fresh, &self.cx.policy, self.cx.now);
         copy.import(&self.export(), &self.cx.policy, self.cx.now).expect("a slot's own patch is refused");
-        assert_eq!((copy.digest(), copy.flows()), (self.slot.digest(), self.slot.flows()));
+        assert_eq!(
+            (copy.digest(self.cx.now), copy.flows()),
+            (self.slot.digest(self.cx.now), self.slot.flows())
+        );
         self.slot = copy;
     }
 }

@@ -1,6 +1,6 @@
 //! The hash that finds a record inside its slot, and picks a backend.
 //!
-//! It is keyed, and far cheaper than the SipHash that picks the slot. No other node needs to agree on
+//! It is keyed, and far cheaper than the SipHash that picks the slot. Switches need not agree on
 //! it, and whoever wants to crowd one bucket must first beat SipHash to reach one slot.
 
 use std::hint::select_unpredictable;
@@ -38,6 +38,11 @@ impl Hasher {
     /// A slot's draw for one remote end.
     pub fn remote(&self, slot: SlotId, remote: SocketAddrV4) -> u64 {
         self.mix(bits(remote), slot.0.into())
+    }
+
+    /// Stands for two ends. Digests for different purposes are unrelated.
+    pub fn digest(&self, purpose: u8, first: SocketAddrV4, second: SocketAddrV4) -> u64 {
+        self.mix(bits(first) | u64::from(purpose) << 56, bits(second))
     }
 
     /// A connection's draw for one backend.

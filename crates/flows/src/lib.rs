@@ -10,6 +10,7 @@ mod balance;
 mod clock;
 mod context;
 mod discard;
+mod expiring;
 mod hash;
 mod lookup;
 mod policy;
@@ -21,6 +22,7 @@ mod rewrite;
 mod slot;
 mod table;
 mod tcp;
+mod timeouts;
 
 pub use context::{Context, PortNote, Verdict};
 pub use discard::Discard;

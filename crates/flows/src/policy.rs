@@ -2,10 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
-use std::time::Duration;
 
-use ferry_wire::config::{Backend, Timeouts};
-use ferry_wire::packet::Protocol;
+use ferry_wire::config::Backend;
 use ferry_wire::table::Table;
 use ferry_wire::{Config, Side, SlotId};
 use siphasher::sip::SipHasher13;
@@ -15,7 +13,7 @@ use crate::hash::{Hasher, scale};
 use crate::lookup::{self, Lookup};
 use crate::pool::Pool;
 use crate::record::{Tuple, Way};
-use crate::tcp::Phase;
+use crate::timeouts::Waits;
 
 /// Everything about a packet's fate that does not depend on its slot's state.
 #[derive(Clone, Debug)]
@@ -102,41 +100,4 @@ impl Policy {
 fn network_order(end: SocketAddrV4) -> [u8; 6] {
     let ([a, b, c, d], [high, low]) = (end.ip().octets(), end.port().to_be_bytes());
     [a, b, c, d, high, low]
-}
-
-/// [`Timeouts`] in the unit of a slot's clock.
-#[derive(Clone, Copy, Debug)]
-pub struct Waits {
-    pub udp_ns: u64,
-    pub echo_ns: u64,
-    pub established_ns: u64,
-    pub transitory_ns: u64,
-    hold_down_ns: u64,
-    pub inherited_ports_ns: u64,
-}
-
-impl Waits {
-    fn new(timeouts: &Timeouts) -> Self {
-        let ns = |wait: Duration| u64::try_from(wait.as_nanos()).unwrap_or(u64::MAX);
-        Self {
-            udp_ns: ns(timeouts.udp),
-            echo_ns: ns(timeouts.icmp),
-            established_ns: ns(timeouts.tcp_established),
-            transitory_ns: ns(timeouts.tcp_transitory),
-            hold_down_ns: ns(timeouts.port_hold_down),
-            inherited_ports_ns: ns(timeouts.inherited_ports),
-        }
-    }
-
-    /// How long a flow outlasts the packet that last renewed it. The phase matters only to TCP.
-    #[inline]
-    pub fn lifetime_ns(&self, protocol: Protocol, phase: Phase) -> u64 {
-        match (protocol, phase) {
-            (Protocol::Tcp, Phase::Established) => self.established_ns,
-            (Protocol::Tcp, Phase::Closed) => self.hold_down_ns,
-            (Protocol::Tcp, _) => self.transitory_ns,
-            (Protocol::Udp, _) => self.udp_ns,
-            (Protocol::Icmp, _) => self.echo_ns,
-        }
-    }
 }

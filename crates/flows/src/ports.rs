@@ -1,4 +1,7 @@
 //! Which of a slot's public ports are free, and the choice of one that cannot be guessed (RFC 6056).
+//!
+//! A reply passes only from its flow's own remote end, so an ended flow can be confused only with a new one to the
+//! same remote end. That pair is held down (RFC 6888 REQ-8), and towards all others the port is free at once.
 
 use std::iter;
 use std::net::SocketAddrV4;
@@ -7,8 +10,11 @@ use std::ops::Range;
 use ferry_wire::SlotId;
 use rand_chacha::rand_core::Rng;
 
+use crate::Policy;
+use crate::expiring::Expiring;
 use crate::hash::scale;
 use crate::pool::Pool;
+use crate::record::Record;
 
 /// A scan favours the ports just after taken ones, so it comes only once this many draws have missed.
 const DRAWS: usize = 16;
@@ -37,11 +43,13 @@ impl Quarter {
 pub struct Ports {
     slot: SlotId,
     taken: Vec<u64>,
+    /// Of a port and a remote end. If two pairs share a digest, both are held down.
+    pub hold_downs: Expiring<4>,
 }
 
 impl Ports {
     pub fn new(slot: SlotId) -> Self {
-        Self { slot, taken: Vec::new() }
+        Self { slot, taken: Vec::new(), hold_downs: Expiring::new() }
     }
 
     pub fn take(&mut self, port: SocketAddrV4, pool: &Pool) {
@@ -59,6 +67,24 @@ impl Ports {
         {
             *word &= !(1 << (number % 64));
         }
+    }
+
+    /// For a translated flow that has ended.
+    pub fn hold_down(&mut self, record: &Record, now_ns: u64, policy: &Policy) {
+        let (flow, deadline) = (record.flow, record.held_down_until(&policy.waits));
+        if !deadline.has_passed(now_ns) {
+            self.hold_downs.insert(policy.hasher.digest(0, flow.mapping(), flow.server()), deadline);
+        }
+    }
+
+    pub fn is_held_down(
+        &self,
+        port: SocketAddrV4,
+        remote: SocketAddrV4,
+        now_ns: u64,
+        policy: &Policy,
+    ) -> bool {
+        self.hold_downs.contains(policy.hasher.digest(0, port, remote), now_ns)
     }
 
     /// A free port that is `allowed`, of an address that is not retired.

@@ -5,34 +5,74 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use ferry_wire::Side;
 use ferry_wire::packet::Protocol;
 use ferry_wire::survey::Ends;
-use serde::{Deserialize, Serialize};
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
-use crate::clock::Deadline;
+use crate::clock::{Deadline, Timeout};
 use crate::tcp::{Phase, Tracker};
+use crate::timeouts::{Class, Waits};
 
 /// Both directions of a flow. It holds addresses and never positions in the configuration, which may
-/// change under it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[repr(C)] // The first and the last field are where they seem, for prefetching.
+/// change under it. It has no padding, so it moves as it lies.
+#[derive(Clone, Copy, Debug, PartialEq, Immutable, IntoBytes, TryFromBytes)]
+#[repr(C, packed)] // The first and the last field are where they seem, for prefetching.
 pub struct Record {
     pub flow: Flow,
     /// When the flow is forgotten, and its port is free.
     pub deadline: Deadline,
+    /// The longest idle timeout that has been in force while it was in use. Its ends may rely on that.
+    pub timeout: Timeout,
+    /// Zero. It is room for a VNI.
+    spare: [u8; 3],
     /// Stays at its default unless the flow is TCP.
     pub tcp: Tracker,
 }
 
-const _: () = assert!(size_of::<Record>() == 48);
+const _: () = assert!(size_of::<Record>() == 52);
+const _: () = assert!(cfg!(target_endian = "little"), "records travel in the host's byte order");
 
 impl Record {
     /// Fills the places in a table that no flow has had yet.
     pub fn blank() -> Self {
         let nowhere = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
         let flow = Flow::new(Kind::NatUdp, Tuple { source: nowhere, destination: nowhere }, nowhere);
-        Self { flow, deadline: Deadline::default(), tcp: Tracker::default() }
+        Self::new(flow, Tracker::default())
     }
 
-    /// Whether the flow has ended, and is kept only for its late packets and to rest its port.
+    /// It is due until it has been renewed.
+    pub fn new(flow: Flow, tcp: Tracker) -> Self {
+        Self { flow, deadline: Deadline::default(), timeout: Timeout::default(), spare: [0; 3], tcp }
+    }
+
+    /// Starts the flow's time afresh, for a packet that goes this way. `protocol` is the flow's.
+    #[inline(always)]
+    pub fn renew(&mut self, protocol: Protocol, way: Way, now_ns: u64, waits: &Waits) {
+        let class = Class::of(protocol, self.flow.server().port());
+        if way.is_from_client() | class.is_renewed_by_server() {
+            self.timeout = self.timeout.max(waits.idle[class as usize]);
+            self.deadline = Deadline::after(now_ns, self.lifetime_ns(protocol, waits));
+        }
+    }
+
+    /// How long the flow outlasts the packet that last renewed it.
+    #[inline(always)]
+    fn lifetime_ns(&self, protocol: Protocol, waits: &Waits) -> u64 {
+        match (protocol, self.tcp.phase()) {
+            (Protocol::Udp | Protocol::Icmp, _) | (_, Phase::Established) => self.timeout.as_ns(),
+            (_, Phase::Closed) => waits.closed_ns,
+            _ => waits.transitory_ns,
+        }
+    }
+
+    /// When its port may serve another flow to the same remote end: the hold-down, from its last renewal.
+    pub fn held_down_until(&self, waits: &Waits) -> Deadline {
+        let protocol = self.flow.kind.protocol();
+        // TCP that was not seen to close may have had, at any time, a reset that could not be checked.
+        let is_unsure = protocol == Protocol::Tcp && !self.is_closed();
+        let lifetime_ns = if is_unsure { 0 } else { self.lifetime_ns(protocol, waits) };
+        Deadline::after(self.deadline.as_ns().saturating_sub(lifetime_ns), waits.hold_down_ns)
+    }
+
+    /// Whether the flow has ended, and is kept only for its late packets and to keep its port.
     #[inline]
     pub fn is_closed(&self) -> bool {
         self.tcp.phase() == Phase::Closed
@@ -40,7 +80,7 @@ impl Record {
 }
 
 /// The part of a record that never changes.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Immutable, IntoBytes, TryFromBytes)]
 #[repr(C, packed)]
 pub struct Flow {
     ends: [End; 3],
@@ -48,9 +88,23 @@ pub struct Flow {
 }
 
 /// An address and a port, with no alignment to pad a record.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Immutable, IntoBytes, TryFromBytes)]
 #[repr(C, packed)]
-struct End(SocketAddrV4);
+struct End {
+    address: [u8; 4],
+    port: u16,
+}
+
+impl End {
+    fn new(end: SocketAddrV4) -> Self {
+        Self { address: end.ip().octets(), port: end.port() }
+    }
+
+    #[inline]
+    fn get(self) -> SocketAddrV4 {
+        SocketAddrV4::new(self.address.into(), self.port)
+    }
+}
 
 /// Who opened the flow: a tenant, or a client of a VIP.
 const CLIENT: usize = 0;
@@ -61,18 +115,28 @@ const MAPPING: usize = 2;
 
 impl Flow {
     pub fn new(kind: Kind, opening: Tuple, mapping: SocketAddrV4) -> Self {
-        Self { ends: [opening.source, opening.destination, mapping].map(End), kind }
+        Self { ends: [opening.source, opening.destination, mapping].map(End::new), kind }
     }
 
     #[inline]
     pub fn mapping(&self) -> SocketAddrV4 {
-        self.ends[MAPPING].0
+        self.ends[MAPPING].get()
+    }
+
+    #[inline]
+    pub fn server(&self) -> SocketAddrV4 {
+        self.ends[SERVER].get()
     }
 
     /// The flow as an operator is shown it.
     pub fn ends(&self) -> Ends {
         let protocol = self.kind.protocol();
-        Ends { protocol, client: self.ends[CLIENT].0, server: self.ends[SERVER].0, mapping: self.mapping() }
+        Ends {
+            protocol,
+            client: self.ends[CLIENT].get(),
+            server: self.ends[SERVER].get(),
+            mapping: self.mapping(),
+        }
     }
 
     /// The addresses and ports of a packet that goes this way, as it comes in.
@@ -81,7 +145,7 @@ impl Flow {
         const ENDS: [[usize; 2]; 4] =
             [[CLIENT, SERVER], [SERVER, MAPPING], [CLIENT, SERVER], [MAPPING, CLIENT]];
         let [source, destination] = ENDS[way as usize];
-        Tuple { source: self.ends[source].0, destination: self.ends[destination].0 }
+        Tuple { source: self.ends[source].get(), destination: self.ends[destination].get() }
     }
 
     /// The same as it goes out, which is what its answer will be addressed to.
@@ -114,6 +178,18 @@ pub struct Key {
     pub way: Way,
 }
 
+impl Key {
+    /// A backend's packets do not show their VIP's port, so all their UDP counts as ordinary.
+    pub fn class(&self) -> Class {
+        let server_port = match self.way {
+            Way::FromTenant | Way::ToVip => self.tuple.destination.port(),
+            Way::ToPublic => self.tuple.source.port(),
+            Way::FromBackend => 0,
+        };
+        Class::of(self.kind.protocol(), server_port)
+    }
+}
+
 /// An echo's identifier stands for the port of the end that asks. The other port is 0.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Tuple {
@@ -128,7 +204,8 @@ impl Tuple {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Immutable, IntoBytes, TryFromBytes)]
+#[repr(u8)]
 pub enum Kind {
     NatTcp,
     BalancedTcp,

@@ -36,7 +36,7 @@ impl TokenBucket {
 }
 
 impl Context {
-    /// Discards a packet, and tells its sender unless that could do harm. One that `may_be_orphan` of a dead owner is
+    /// Discards a packet, and tells its sender unless that could do harm. One that `may_be_old`, a dead owner's, is
     /// not limited: each of that owner's flows is owed its reset.
     #[cold]
     pub(crate) fn reject(
@@ -44,7 +44,7 @@ impl Context {
         lookup: &Lookup,
         packet: &[u8],
         reason: Discard,
-        may_be_orphan: bool,
+        may_be_old: bool,
     ) -> Verdict {
         let key = &lookup.key;
         // These may be about a live flow, which an answer would end.
@@ -57,7 +57,7 @@ impl Context {
         let Ok(Some(answer)) = answer(key, packet, reason, &self.policy) else {
             return Verdict::Discard(reason);
         };
-        let is_limited = is_stray(key, reason, &self.policy) && !may_be_orphan;
+        let is_limited = is_stray(key, reason, &self.policy) && !may_be_old;
         if is_limited && !self.stray_replies.take(self.now, self.policy.stray_replies_per_s) {
             return Verdict::Discard(Discard::RateLimited);
         }

@@ -7,7 +7,7 @@
 use ferry_wire::packet::Error;
 use ferry_wire::packet::tcp::{self, Flags, MAX_WINDOW_SCALE};
 pub use ferry_wire::survey::Phase;
-use serde::{Deserialize, Serialize};
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use crate::Discard;
 
@@ -63,8 +63,8 @@ impl<'a> Segment<'a> {
 }
 
 /// Each pair is the client's value, then the server's.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[repr(C)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Immutable, IntoBytes, TryFromBytes)]
+#[repr(C, packed)]
 pub struct Tracker {
     /// The sequence number after all that this end has sent.
     sent: [u32; 2],
@@ -72,7 +72,8 @@ pub struct Tracker {
     acknowledged: [u32; 2],
     /// The largest window that this end has offered, before scaling.
     window: [u16; 2],
-    scale: [u8; 2],
+    /// Four bits for each end.
+    scales: u8,
     /// The client's latest segment was a SYN, so it may have forgotten the connection and begun another.
     restarting: bool,
     phase: Phase,
@@ -97,7 +98,7 @@ impl Tracker {
     }
 
     pub fn is_valid(&self) -> bool {
-        self.scale.iter().all(|&scale| scale <= MAX_WINDOW_SCALE)
+        self.scale(CLIENT).max(self.scale(SERVER)) <= MAX_WINDOW_SCALE
     }
 
     /// Judges a segment. One that is refused changes nothing.
@@ -178,7 +179,7 @@ impl Tracker {
             [false, false] => Phase::Established,
             [true, false] => Phase::ClientFinished,
             [false, true] => Phase::ServerFinished,
-            [true, true] if self.sent == self.acknowledged => Phase::Closed,
+            [true, true] if self.in_flight(CLIENT) == 0 && self.in_flight(SERVER) == 0 => Phase::Closed,
             [true, true] => Phase::Closing,
         };
         Ok(Effect::Renew)
@@ -288,7 +289,7 @@ impl Tracker {
                 *self = Self::default();
                 self.sent[CLIENT] = segment.acknowledgement;
                 self.acknowledged[CLIENT] = segment.acknowledgement.wrapping_sub(1);
-                self.scale[CLIENT] = MAX_WINDOW_SCALE;
+                self.set_scale(CLIENT, MAX_WINDOW_SCALE);
                 self.answer(segment);
             }
             _ => return self.track_data(from, &Segment { window: 0, ..*segment }),
@@ -307,7 +308,7 @@ impl Tracker {
     fn synchronize(&mut self, end: usize, syn: &Segment) {
         self.acknowledged[end] = syn.sequence;
         self.sent[end] = syn.end;
-        self.scale[end] = tcp::window_scale(syn.options).unwrap_or(0);
+        self.set_scale(end, tcp::window_scale(syn.options).unwrap_or(0));
     }
 
     fn answer(&mut self, syn: &Segment) {
@@ -317,7 +318,7 @@ impl Tracker {
         }
         // Windows are scaled only if both ends offer it.
         if !syn.opens() && tcp::window_scale(syn.options).is_none() {
-            self.scale[CLIENT] = 0;
+            self.set_scale(CLIENT, 0);
         }
         self.phase = Phase::SynReceived;
     }
@@ -377,6 +378,15 @@ impl Tracker {
 
     #[inline]
     fn window_bytes(&self, end: usize) -> u32 {
-        (u32::from(self.window[end]) << self.scale[end]).max(LEAST_WINDOW_BYTES)
+        (u32::from(self.window[end]) << self.scale(end)).max(LEAST_WINDOW_BYTES)
+    }
+
+    #[inline]
+    fn scale(&self, end: usize) -> u8 {
+        self.scales >> (4 * end) & 0xF
+    }
+
+    fn set_scale(&mut self, end: usize, scale: u8) {
+        self.scales ^= (self.scale(end) ^ scale) << (4 * end);
     }
 }

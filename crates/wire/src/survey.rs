@@ -6,6 +6,7 @@ use std::net::SocketAddrV4;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use crate::packet::Protocol;
 use crate::table::Version;
@@ -95,8 +96,22 @@ pub struct FlowState {
 }
 
 /// How far a TCP connection has got.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    Immutable,
+    IntoBytes,
+    TryFromBytes,
+)]
 #[serde(rename_all = "snake_case")]
+#[repr(u8)]
 pub enum Phase {
     #[default]
     SynSent,

@@ -11,15 +11,15 @@ use ferry_wire::packet::{Protocol, ipv4};
 use ferry_wire::{SlotId, Time};
 
 pub use self::patch::{FORMATS, PatchError};
-use self::quarantine::Quarantine;
+use self::quarantine::{Quarantine, Terms};
 pub use self::shortcut::Guess;
 use crate::clock::{Clock, Deadline};
-use crate::policy::Waits;
 use crate::pool::Pool;
 use crate::ports::Ports;
 use crate::record::{Flow, Record, Way};
 use crate::table::{Counts, Place, Table};
 use crate::tcp::{Effect, Segment};
+use crate::timeouts::Waits;
 use crate::{Context, Discard, Lookup, Policy, Verdict, lookup, rewrite};
 
 /// A slot may keep this many closed flows without their counting as flows,
@@ -55,16 +55,16 @@ pub struct Slot {
 
 impl Slot {
     pub fn new(id: SlotId, start: Start, policy: &Policy, now: Time) -> Self {
-        let (quarantine, deaths) = match start {
-            Start::Fresh => (Quarantine::default(), 0),
-            Start::Inherited { deaths, longest } => (Quarantine::of_heir(longest, &policy.waits), deaths),
+        let (terms, deaths) = match start {
+            Start::Fresh => (Terms::default(), 0),
+            Start::Inherited { deaths, longest } => (Terms::of_heir(longest, policy), deaths),
         };
         Self {
             clock: Clock::set(0, now),
             table: Table::new(policy.hasher),
             id,
             ports: Ports::new(id),
-            quarantine,
+            quarantine: Quarantine::new(terms),
             deaths,
         }
     }
@@ -78,7 +78,7 @@ impl Slot {
         open + closed.saturating_sub(CLOSED_ALLOWANCE + CLOSED_ALLOWANCE_PER_OPEN * open)
     }
 
-    /// The public ports that flows have, or that rest after one.
+    /// The public ports that flows have, closed ones included.
     #[inline]
     pub fn ports_used(&self) -> u32 {
         self.table.counts().ports
@@ -90,8 +90,8 @@ impl Slot {
         match self.translate(lookup, packet, cx) {
             Ok(way) => Verdict::Forward(way.exit()),
             Err(reason) => {
-                let (protocol, now_ns) = (lookup.key.kind.protocol(), self.clock.read_ns(cx.now));
-                cx.reject(lookup, packet, reason, self.quarantine.expects_orphans(protocol, now_ns))
+                let may_be_old = self.quarantine.expects_old_flows(&lookup.key, self.clock.read_ns(cx.now));
+                cx.reject(lookup, packet, reason, may_be_old)
             }
         }
     }
@@ -151,7 +151,9 @@ impl Slot {
     /// lap of the slot. This only frees memory and lowers the counts: packets never see a flow that is due.
     pub fn expire(&mut self, cx: &mut Context, budget: usize) -> bool {
         let now_ns = self.clock.read_ns(cx.now);
-        self.table.expire(now_ns, budget, |flow| end_flow(self.id, &mut self.ports, &flow, cx))
+        self.ports.hold_downs.sweep(now_ns);
+        self.quarantine.facts.sweep(now_ns);
+        self.table.expire(now_ns, budget, |record| end_flow(self.id, &mut self.ports, &record, now_ns, cx))
     }
 
     fn insert(&mut self, record: Record, pool: &Pool) -> Place {
@@ -161,15 +163,18 @@ impl Slot {
         self.table.insert(record)
     }
 
-    fn remove(&mut self, place: Place, cx: &mut Context) {
-        end_flow(self.id, &mut self.ports, &self.table.remove(place), cx);
+    fn remove(&mut self, place: Place, now_ns: u64, cx: &mut Context) {
+        end_flow(self.id, &mut self.ports, &self.table.remove(place), now_ns, cx);
     }
 }
 
 /// For a flow that ends here, unlike one that a patch says has ended at the source.
-fn end_flow(slot: SlotId, ports: &mut Ports, flow: &Flow, cx: &mut Context) {
-    free_port(ports, flow, &cx.policy.pool);
-    cx.note_port(slot, flow, false);
+fn end_flow(slot: SlotId, ports: &mut Ports, record: &Record, now_ns: u64, cx: &mut Context) {
+    if record.flow.kind.is_nat() {
+        ports.hold_down(record, now_ns, &cx.policy);
+    }
+    free_port(ports, &record.flow, &cx.policy.pool);
+    cx.note_port(slot, &record.flow, false);
 }
 
 fn free_port(ports: &mut Ports, flow: &Flow, pool: &Pool) {
@@ -192,10 +197,7 @@ fn track(
         None => Effect::Renew,
     };
     match effect {
-        Effect::Renew => {
-            let lifetime_ns = waits.lifetime_ns(record.flow.kind.protocol(), record.tcp.phase());
-            record.deadline = Deadline::after(now_ns, lifetime_ns);
-        }
+        Effect::Renew => record.renew(record.flow.kind.protocol(), way, now_ns, waits),
         Effect::Keep => {}
         Effect::Shorten => {
             let left_ns = record.deadline.as_ns().saturating_sub(now_ns);

@@ -5,7 +5,6 @@ use std::net::SocketAddrV4;
 use ferry_wire::packet::Protocol;
 
 use super::{Slot, end_flow};
-use crate::clock::Deadline;
 use crate::ports::Quarter;
 use crate::record::{Flow, Key, Record, Way};
 use crate::table::Place;
@@ -28,7 +27,7 @@ impl Slot {
         match (opening(lookup, payload)?, closed) {
             (Some(tcp), _) => self.open(key, tcp, closed, now_ns, cx),
             (None, Some(closed)) => Ok(closed),
-            (None, None) => Err(self.why_unknown(key, now_ns, cx)),
+            (None, None) => Err(self.turn_away(lookup, now_ns, cx)),
         }
     }
 
@@ -36,19 +35,25 @@ impl Slot {
     fn unless_due(&mut self, found: Option<Place>, now_ns: u64, cx: &mut Context) -> Option<Place> {
         let place = found?;
         if self.table.get(place).deadline.has_passed(now_ns) {
-            self.remove(place, cx);
+            self.remove(place, now_ns, cx);
             return None;
         }
         Some(place)
     }
 
-    fn why_unknown(&mut self, key: &Key, now_ns: u64, cx: &mut Context) -> Discard {
+    /// Says why a packet that can open no flow has none.
+    fn turn_away(&mut self, lookup: &Lookup, now_ns: u64, cx: &mut Context) -> Discard {
+        let key = &lookup.key;
         let port = (key.way == Way::ToPublic).then_some(key.tuple.destination);
         if port.is_some_and(|port| cx.policy.pool.is_foreign(self.id, port)) {
-            Discard::WrongSlot
-        } else if self.unless_due(port.and_then(|port| self.table.find_port(port)), now_ns, cx).is_some() {
+            return Discard::WrongSlot;
+        }
+        if !lookup.is_error {
+            self.quarantine.note_stray(key, cx.policy.pool.ports_of(self.id), now_ns, &cx.policy);
+        }
+        if self.unless_due(port.and_then(|port| self.table.find_port(port)), now_ns, cx).is_some() {
             Discard::WrongRemote
-        } else if self.quarantine.bars(key.kind.protocol(), now_ns) {
+        } else if self.quarantine.is_in_force(key, now_ns) {
             Discard::Quarantine
         } else {
             Discard::NoFlow
@@ -64,7 +69,7 @@ impl Slot {
         now_ns: u64,
         cx: &mut Context,
     ) -> Result<Place, Discard> {
-        if self.quarantine.bars(key.kind.protocol(), now_ns) {
+        if self.quarantine.refuses(key, cx.policy.pool.ports_of(self.id), now_ns, &cx.policy) {
             return Err(Discard::Quarantine);
         }
         if !cx.room || self.table.is_full() {
@@ -72,38 +77,43 @@ impl Slot {
         }
         let mapping = match closed.map(|closed| self.table.get(closed).flow.mapping()) {
             _ if key.way == Way::ToVip => self.choose_backend(key, closed, now_ns, &cx.policy)?,
-            // The port rests so that no stranger gets the old flow's packets. These are the same two ends.
+            // The port is held down so that no stranger gets the old flow's packets. These are the same two ends.
             Some(port) if !cx.policy.pool.is_retired(port) => port,
             _ => self.choose_port(key, now_ns, cx)?,
         };
         let flow = Flow::new(key.kind, key.tuple, mapping);
         for key in [flow.client_key(), flow.server_key()] {
             if let Some(ended) = self.table.find(&key) {
-                self.remove(ended, cx);
+                self.remove(ended, now_ns, cx);
             }
         }
-        let deadline = Deadline::after(now_ns, cx.policy.waits.lifetime_ns(key.kind.protocol(), tcp.phase()));
+        let mut record = Record::new(flow, tcp);
+        record.renew(key.kind.protocol(), key.way, now_ns, &cx.policy.waits);
         cx.note_port(self.id, &flow, true);
-        Ok(self.insert(Record { flow, deadline, tcp }, &cx.policy.pool))
+        Ok(self.insert(record, &cx.policy.pool))
     }
 
     fn choose_port(&mut self, key: &Key, now_ns: u64, cx: &mut Context) -> Result<SocketAddrV4, Discard> {
-        let port = self.unused_port(key, cx).or_else(|| {
-            self.table.expire_all(now_ns, |flow| end_flow(self.id, &mut self.ports, &flow, cx));
-            self.unused_port(key, cx)
+        let port = self.unused_port(key, now_ns, cx).or_else(|| {
+            self.table.expire_all(now_ns, |record| end_flow(self.id, &mut self.ports, &record, now_ns, cx));
+            self.unused_port(key, now_ns, cx)
         });
         port.ok_or(Discard::PortsFull)
     }
 
-    fn unused_port(&mut self, key: &Key, cx: &mut Context) -> Option<SocketAddrV4> {
-        let Context { policy: Policy { pool, hasher, .. }, random, .. } = cx;
-        let quarter = Quarter::preferred(hasher.remote(self.id, key.tuple.destination), self.deaths);
+    fn unused_port(&mut self, key: &Key, now_ns: u64, cx: &mut Context) -> Option<SocketAddrV4> {
+        let (Context { policy, random, .. }, remote) = (cx, key.tuple.destination);
+        let quarter = Quarter::preferred(policy.hasher.remote(self.id, remote), self.deaths);
         loop {
-            let port = self.ports.choose(quarter, pool, random, |_| true)?;
+            let allowed = |port| {
+                !self.ports.is_held_down(port, remote, now_ns, policy)
+                    && !self.quarantine.has_stream(remote, port, now_ns, policy)
+            };
+            let port = self.ports.choose(quarter, &policy.pool, random, allowed)?;
             if self.table.find_port(port).is_none() {
                 return Some(port);
             }
-            self.ports.take(port, pool);
+            self.ports.take(port, &policy.pool);
         }
     }
 

@@ -9,10 +9,12 @@ use ferry_wire::table::Formats;
 use ferry_wire::{SlotId, Time};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
+use zerocopy::{IntoBytes, TryFromBytes};
 
-use super::{Quarantine, Slot, free_port};
+use super::{Slot, Terms, free_port};
 use crate::Policy;
 use crate::clock::{Clock, Deadline};
+use crate::expiring::Entry;
 use crate::record::{Flow, Record};
 use crate::tcp::Tracker;
 
@@ -21,17 +23,20 @@ const VERSION: u8 = 1;
 /// A build that brings a new format must keep the one before, or no live tier can be upgraded to it.
 pub const FORMATS: Formats = Formats { oldest: VERSION, newest: VERSION };
 
-/// It names flows and never places, so the two tables need not be laid out alike.
+/// After it come the flows that were removed, the records, the hold-downs and the quarantine's facts, each as it
+/// lies in memory. They name flows and never places, so the two tables need not be laid out alike.
 #[derive(Serialize, Deserialize)]
-struct Patch {
+struct Header {
     slot: SlotId,
     clock_ns: u64,
-    quarantine: Quarantine,
+    terms: Terms,
     deaths: u8,
-    /// How large an index the whole slot needs.
-    entries: u32,
-    removed: Vec<Flow>,
-    records: Vec<Record>,
+    /// What the whole slot needs room for.
+    whole_records: u32,
+    whole_ports: u32,
+    whole_hold_downs: u32,
+    /// Of each of the four lists.
+    lengths: [u32; 4],
 }
 
 /// Why a patch was refused.
@@ -56,44 +61,70 @@ impl Slot {
     /// export was under way.
     pub fn begin_export(&mut self) {
         self.table.begin_copy();
+        self.ports.hold_downs.begin_copy();
+        self.quarantine.facts.begin_copy();
     }
 
     pub fn end_export(&mut self) {
         self.table.end_copy();
+        self.ports.hold_downs.end_copy();
+        self.quarantine.facts.end_copy();
     }
 
-    /// How many records have opened, changed or gone since they were last exported. While this is 0, a
-    /// copy that has imported every patch in order is the same as this slot.
+    /// How many records have opened, changed or gone since they were last exported, with several digests counting
+    /// as one. While this is 0, a copy that has imported every patch in order is the same as this slot.
     pub fn unexported(&self) -> usize {
         self.table.changes_left()
+            + self.ports.hold_downs.changes_left()
+            + self.quarantine.facts.changes_left()
     }
 
     /// Appends a patch with at most `max_records` of those to `out`.
     pub fn export(&mut self, now: Time, max_records: usize, out: &mut Vec<u8>) {
-        let (removed, records) = self.table.take_changes(max_records);
-        out.reserve(size_of::<Patch>() + (removed.len() + records.len()) * size_of::<Record>());
-        let (clock_ns, entries) = (self.clock.read_ns(now), self.table.entries());
-        let Self { id: slot, quarantine, deaths, .. } = *self;
+        let (removed, places) = self.table.take_changes(max_records);
+        let mut left = max_records - removed.len() - places.len();
+        let hold_downs = self.ports.hold_downs.take_changes(&mut left);
+        let facts = self.quarantine.facts.take_changes(&mut left);
+        let header = Header {
+            slot: self.id,
+            clock_ns: self.clock.read_ns(now),
+            terms: self.quarantine.terms,
+            deaths: self.deaths,
+            whole_records: self.table.counts().records,
+            whole_ports: self.table.counts().ports,
+            whole_hold_downs: self.ports.hold_downs.len() as u32,
+            lengths: [removed.len(), places.len(), hold_downs.len(), facts.len()].map(|length| length as u32),
+        };
+        let lists = [removed.as_bytes(), hold_downs.as_bytes(), facts.as_bytes()];
+        let list_bytes: usize = lists.iter().map(|list| list.len()).sum();
+        out.reserve(size_of::<Header>() + list_bytes + places.len() * size_of::<Record>());
         out.push(VERSION);
-        append(&Patch { slot, clock_ns, quarantine, deaths, entries, removed, records }, out);
+        append(&header, out);
+        out.extend_from_slice(removed.as_bytes());
+        places.into_iter().for_each(|place| out.extend_from_slice(self.table.get(place).as_bytes()));
+        out.extend_from_slice(hold_downs.as_bytes());
+        out.extend_from_slice(facts.as_bytes());
     }
 
     /// Applies the next patch to a slot that began [fresh](super::Start::Fresh) and has not served.
     /// After an error the slot is only good for dropping.
     pub fn import(&mut self, patch: &[u8], policy: &Policy, now: Time) -> Result<(), PatchError> {
-        let patch = decode(patch)?;
-        if patch.slot != self.id {
-            return Err(PatchError::WrongSlot(patch.slot));
+        let (header, [removed, records, hold_downs, facts]) = split(patch)?;
+        if header.slot != self.id {
+            return Err(PatchError::WrongSlot(header.slot));
         }
-        self.clock = Clock::set(patch.clock_ns, now);
-        (self.quarantine, self.deaths) = (patch.quarantine, patch.deaths);
-        self.table.reserve(patch.entries);
-        for flow in &patch.removed {
-            if let Some(place) = self.table.find(&flow.client_key()) {
-                free_port(&mut self.ports, &self.table.remove(place), &policy.pool);
+        self.clock = Clock::set(header.clock_ns, now);
+        (self.quarantine.terms, self.deaths) = (header.terms, header.deaths);
+        self.table.reserve(header.whole_records, header.whole_ports);
+        self.ports.hold_downs.reserve(header.whole_hold_downs);
+        for flow in read::<Flow>(removed) {
+            if let Some(place) = self.table.find(&flow?.client_key()) {
+                free_port(&mut self.ports, &self.table.remove(place).flow, &policy.pool);
             }
         }
-        patch.records.into_iter().try_for_each(|record| self.import_record(record, policy))
+        read(records).try_for_each(|record| self.import_record(record?, policy))?;
+        read(hold_downs).try_for_each(|entry| entry.map(|entry| self.ports.hold_downs.import(entry)))?;
+        read(facts).try_for_each(|entry| entry.map(|entry| self.quarantine.facts.import(entry)))
     }
 
     fn import_record(&mut self, record: Record, policy: &Policy) -> Result<(), PatchError> {
@@ -133,30 +164,41 @@ impl Slot {
 
     /// Sums up the slot's state, whatever its layout and its node's clock, so that tests can compare two.
     /// It reads every record.
-    pub fn digest(&self) -> u64 {
-        let mut buffer = Vec::new();
-        let header = digest_of(&(self.id, self.quarantine, self.deaths), &mut buffer);
-        self.table.records().fold(header, |sum, record| sum.wrapping_add(digest_of(record, &mut buffer)))
+    pub fn digest(&self, now: Time) -> u64 {
+        let (mut header, now_ns) = (Vec::new(), self.clock.read_ns(now));
+        append(&(self.id, self.quarantine.terms, self.deaths), &mut header);
+        let hash = |bytes: &[u8]| SipHasher13::new().hash(bytes);
+        let hold_downs = self.ports.hold_downs.entries().filter(|entry| !entry.is_due(now_ns));
+        let facts = self.quarantine.facts.entries().filter(|entry| !entry.is_due(now_ns));
+        (self.table.records().map(|record| hash(record.as_bytes())))
+            .chain(hold_downs.map(|entry| hash(entry.as_bytes())))
+            .chain(facts.map(|entry| hash(entry.as_bytes())))
+            .fold(hash(&header), u64::wrapping_add)
     }
 }
 
-fn decode(patch: &[u8]) -> Result<Patch, PatchError> {
-    match *patch {
-        [VERSION, ref body @ ..] => match postcard::take_from_bytes::<Patch>(body) {
-            Ok((patch, [])) if patch.clock_ns < Deadline::LAST_NS => Ok(patch),
-            _ => Err(PatchError::Malformed),
-        },
-        [other, ..] => Err(PatchError::Version(other)),
-        [] => Err(PatchError::Malformed),
+/// The header, and the bytes of each list.
+fn split(patch: &[u8]) -> Result<(Header, [&[u8]; 4]), PatchError> {
+    const ITEM_BYTES: [usize; 4] =
+        [size_of::<Flow>(), size_of::<Record>(), size_of::<Entry<4>>(), size_of::<Entry<8>>()];
+    let (header, mut rest): (Header, _) = match *patch {
+        [VERSION, ref body @ ..] => postcard::take_from_bytes(body).map_err(|_| PatchError::Malformed)?,
+        [other, ..] => return Err(PatchError::Version(other)),
+        [] => return Err(PatchError::Malformed),
+    };
+    let mut lists = [&[][..]; 4];
+    for (list, (length, item_bytes)) in lists.iter_mut().zip(header.lengths.into_iter().zip(ITEM_BYTES)) {
+        *list = rest.split_off(..length as usize * item_bytes).ok_or(PatchError::Malformed)?;
     }
+    let is_sound = rest.is_empty() && header.clock_ns < Deadline::LAST_NS;
+    is_sound.then_some((header, lists)).ok_or(PatchError::Malformed)
+}
+
+fn read<T: TryFromBytes>(list: &[u8]) -> impl Iterator<Item = Result<T, PatchError>> {
+    list.chunks_exact(size_of::<T>())
+        .map(|item| T::try_read_from_bytes(item).map_err(|_| PatchError::Malformed))
 }
 
 fn append(value: &impl Serialize, out: &mut Vec<u8>) {
     *out = postcard::to_extend(value, std::mem::take(out)).expect("our own types always serialize");
-}
-
-fn digest_of(value: &impl Serialize, buffer: &mut Vec<u8>) -> u64 {
-    buffer.clear();
-    append(value, buffer);
-    SipHasher13::new().hash(buffer)
 }

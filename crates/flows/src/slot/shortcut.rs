@@ -10,11 +10,10 @@ use prefetch_index::prefetch_index;
 use zerocopy::FromBytes;
 
 use super::Slot;
-use crate::clock::Deadline;
 use crate::lookup::{port_key, port_tuple};
 use crate::record::{Kind, Way};
 use crate::table::Place;
-use crate::tcp::{Phase, Segment};
+use crate::tcp::Segment;
 use crate::{Context, Policy, rewrite};
 
 /// Where a packet's flow is likely to be. A wrong guess costs time, and nothing else.
@@ -92,7 +91,6 @@ impl Slot {
         cx: &Context,
     ) -> Option<Side> {
         let now_ns = self.clock.read_ns(cx.now);
-        let deadline = Deadline::after(now_ns, cx.policy.waits.lifetime_ns(protocol, Phase::Established));
         let to = self.table.prolong(
             place,
             #[inline(always)]
@@ -102,16 +100,12 @@ impl Slot {
                 if !is_its_flow || record.deadline.has_passed(now_ns) {
                     return None;
                 }
-                // The timeout has been lowered, and only the long way can bring a deadline nearer.
-                if deadline.as_ns() < record.deadline.as_ns() {
-                    return None;
-                }
                 if protocol == Protocol::Tcp
                     && !record.tcp.track_plain(way.is_from_client(), &Segment::read(payload).ok()?)
                 {
                     return None;
                 }
-                record.deadline = deadline;
+                record.renew(protocol, way, now_ns, &cx.policy.waits);
                 Some(record.flow.leaving(way))
             },
         )?;

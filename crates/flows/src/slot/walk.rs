@@ -91,11 +91,11 @@ mod tests {
             steps.into_iter().flat_map(|step| step.conflicts).collect::<Vec<_>>()
         };
         for number in 0..900 {
-            slot.table.insert(Record { flow: flow(number, number.into()), ..Record::blank() });
+            slot.table.insert(Record::new(flow(number, number.into()), Default::default()));
         }
         assert_eq!(check(&slot), []);
 
-        slot.table.insert(Record { flow: flow(5000, 7), ..Record::blank() });
+        slot.table.insert(Record::new(flow(5000, 7), Default::default()));
         let [Conflict::SharedPort { flow, other: Some(other), .. }] = check(&slot)[..] else { panic!() };
         assert!(flow.mapping == other.mapping && flow.client.port() + other.client.port() == 5007);
     }

@@ -17,11 +17,13 @@ const CHUNK_RECORDS: usize = u32::BITS as usize;
 /// How many chunks enter a larger index in one step: enough that a usual slot is soon done with the old
 /// one, which is not prefetched.
 const GROWTH_STEP_CHUNKS: usize = 8;
+/// The block of records grows by one part in so many.
+const GROWTH_SHARE: usize = 16;
 /// The index has three bytes for a place.
 const MAX_RECORDS: u32 = 1 << 24;
 
-/// Beyond this a peer's word is not taken, and the index grows as records come.
-const MAX_RESERVED_ENTRIES: u32 = 1 << 16;
+/// Beyond this a peer's word is not taken, and the table grows as records come.
+const MAX_RESERVED_RECORDS: u32 = 1 << 15;
 
 /// Where a record is. It stays there for life, and means nothing to another table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +35,11 @@ impl Place {
 
     fn new(chunk: usize, offset: usize) -> Self {
         Self((chunk * CHUNK_RECORDS + offset) as u32)
+    }
+
+    #[inline]
+    fn index(self) -> usize {
+        self.0 as usize
     }
 
     #[inline]
@@ -51,11 +58,9 @@ impl Place {
     }
 }
 
-/// Records come in chunks of one size, so growth copies nothing, and a slot that leaves frees memory
-/// that the next can use.
+/// What is known of 32 records in a row.
 #[derive(Clone, Debug)]
 struct Chunk {
-    records: Box<[Record; CHUNK_RECORDS]>,
     used: u32,
     /// No record here is due before this.
     due_ns: u64,
@@ -72,6 +77,8 @@ pub struct Counts {
 #[repr(C)] // What every packet needs comes first.
 pub struct Table {
     index: Index,
+    /// One block, so that a slot that leaves frees whole pages. A large block grows by remapping, and not by copying.
+    records: Vec<Record>,
     chunks: Vec<Chunk>,
     /// Present while the table is being copied.
     changes: Option<Box<Changes>>,
@@ -98,6 +105,7 @@ impl Table {
     pub fn new(hasher: Hasher) -> Self {
         Self {
             index: Index::new(),
+            records: Vec::new(),
             chunks: Vec::new(),
             due_ns: u64::MAX,
             counts: Counts::default(),
@@ -120,11 +128,11 @@ impl Table {
 
     #[inline]
     pub fn get(&self, place: Place) -> &Record {
-        &self.chunks[place.chunk()].records[place.offset()]
+        &self.records[place.index()]
     }
 
     pub fn records(&self) -> impl Iterator<Item = &Record> {
-        self.chunks.iter().flat_map(|chunk| set_bits(chunk.used).map(|offset| &chunk.records[offset]))
+        self.places(0, u32::MAX).0.map(|place| self.get(place))
     }
 
     /// The places in use in `count` chunks from number `first`, and the next chunk if there is one.
@@ -156,9 +164,8 @@ impl Table {
 
     #[inline]
     pub fn prefetch_record(&self, place: Place) {
-        if let Some(chunk) = self.chunks.get(place.chunk()) {
-            // Half of all records straddle two cache lines.
-            let record = &chunk.records[place.offset()];
+        if let Some(record) = self.records.get(place.index()) {
+            // Most records straddle two cache lines.
             prefetch_index(slice::from_ref(record), 0);
             prefetch_index(slice::from_ref(record.tcp.tail()), 0);
         }
@@ -192,7 +199,7 @@ impl Table {
     #[inline(always)]
     pub fn update<T>(&mut self, place: Place, change: impl FnOnce(&mut Record) -> T) -> T {
         let chunk = &mut self.chunks[place.chunk()];
-        let record = &mut chunk.records[place.offset()];
+        let record = &mut self.records[place.index()];
         let was_closed = record.is_closed();
         let result = change(record);
         if record.is_closed() != was_closed {
@@ -213,32 +220,28 @@ impl Table {
     /// its deadline nearer, and must be none at all if it gives `None`.
     #[inline(always)]
     pub fn prolong<T>(&mut self, place: Place, change: impl FnOnce(&mut Record) -> Option<T>) -> Option<T> {
-        let chunk = self.chunks.get_mut(place.chunk()).filter(|chunk| chunk.used & place.bit() != 0)?;
-        let result = change(&mut chunk.records[place.offset()])?;
+        self.chunks.get(place.chunk()).filter(|chunk| chunk.used & place.bit() != 0)?;
+        let result = change(&mut self.records[place.index()])?;
         if let Some(changes) = &mut self.changes {
             changes.note_change(place);
         }
         Some(result)
     }
 
-    /// Sizes an empty table's index for this many entries, so that filling it moves none of them.
-    pub fn reserve(&mut self, entries: u32) {
+    /// Sizes an empty table, so that filling it moves nothing. A record that has a port has two entries in the index.
+    pub fn reserve(&mut self, records: u32, ports: u32) {
         if self.chunks.is_empty() {
-            self.index = Index::for_entries(entries.min(MAX_RESERVED_ENTRIES) as usize);
+            let [records, ports] = [records, ports].map(|count| count.min(MAX_RESERVED_RECORDS) as usize);
+            self.index = Index::for_entries(records + ports);
+            self.records.reserve_exact(records.next_multiple_of(CHUNK_RECORDS));
         }
-    }
-
-    /// How many entries the index has: one for each record, and another for its port.
-    pub fn entries(&self) -> u32 {
-        self.counts.records + self.counts.ports
     }
 
     /// The table must not be full, nor have either of the record's keys.
     pub fn insert(&mut self, record: Record) -> Place {
         self.grow_index();
         let place = self.occupy();
-        let stored = &mut self.chunks[place.chunk()].records[place.offset()];
-        *stored = Record::blank();
+        self.records[place.index()] = Record::blank();
         self.update(place, |stored| *stored = record);
         self.counts.records += 1;
         self.counts.ports += u32::from(record.flow.kind.is_nat());
@@ -246,7 +249,7 @@ impl Table {
         place
     }
 
-    pub fn remove(&mut self, place: Place) -> Flow {
+    pub fn remove(&mut self, place: Place) -> Record {
         let record = *self.get(place);
         for hash in self.hashes(&record.flow) {
             self.index.remove(hash, place);
@@ -262,14 +265,17 @@ impl Table {
         if let Some(changes) = &mut self.changes {
             changes.note_removal(place, record.flow);
         }
-        record.flow
+        record
     }
 
     fn occupy(&mut self) -> Place {
         let number = self.vacancies.pop().map_or(self.chunks.len(), |number| number as usize);
         if number == self.chunks.len() {
-            let records = Box::new([Record::blank(); CHUNK_RECORDS]);
-            self.chunks.push(Chunk { records, used: 0, due_ns: u64::MAX });
+            if self.records.len() == self.records.capacity() {
+                self.records.reserve_exact((number / GROWTH_SHARE + 1) * CHUNK_RECORDS);
+            }
+            self.records.extend([Record::blank(); CHUNK_RECORDS]);
+            self.chunks.push(Chunk { used: 0, due_ns: u64::MAX });
         }
         let used = &mut self.chunks[number].used;
         let place = Place::new(number, used.trailing_ones() as usize);
@@ -317,7 +323,7 @@ impl Table {
     }
 
     /// Removes records that are due, looking at about `budget`. Returns whether it got to the table's end.
-    pub fn expire(&mut self, now_ns: u64, mut budget: usize, mut removed: impl FnMut(Flow)) -> bool {
+    pub fn expire(&mut self, now_ns: u64, mut budget: usize, mut removed: impl FnMut(Record)) -> bool {
         if self.growth.is_some() {
             self.grow_index();
         }
@@ -341,12 +347,12 @@ impl Table {
     }
 
     /// Removes every record that is due.
-    pub fn expire_all(&mut self, now_ns: u64, removed: impl FnMut(Flow)) {
+    pub fn expire_all(&mut self, now_ns: u64, removed: impl FnMut(Record)) {
         self.next_to_expire = 0;
         self.expire(now_ns, usize::MAX, removed);
     }
 
-    fn expire_chunk(&mut self, chunk: usize, now_ns: u64, removed: &mut impl FnMut(Flow)) {
+    fn expire_chunk(&mut self, chunk: usize, now_ns: u64, removed: &mut impl FnMut(Record)) {
         let mut due_ns = u64::MAX;
         for offset in set_bits(self.chunks[chunk].used) {
             let place = Place::new(chunk, offset);
@@ -374,9 +380,8 @@ impl Table {
     }
 
     /// Up to `most` flows that were removed and records that changed, to be applied in that order.
-    pub fn take_changes(&mut self, most: usize) -> (Vec<Flow>, Vec<Record>) {
-        let (removed, places) = self.changes.as_mut().map(|changes| changes.take(most)).unwrap_or_default();
-        (removed, places.into_iter().map(|place| *self.get(place)).collect())
+    pub fn take_changes(&mut self, most: usize) -> (Vec<Flow>, Vec<Place>) {
+        self.changes.as_mut().map(|changes| changes.take(most)).unwrap_or_default()
     }
 }
 

@@ -3,10 +3,13 @@
 mod balancing;
 mod discards;
 mod heirs;
+mod hold_down;
 mod icmp;
 mod moving;
 mod nat;
+mod orphans;
 mod replies;
 mod shortcut;
 mod tcp;
 mod tier;
+mod timeouts;

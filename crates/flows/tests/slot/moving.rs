@@ -22,13 +22,13 @@ fn export(slot: &mut Slot, now: Time, max_records: usize) -> Vec<u8> {
 }
 
 /// Moves every slot to a node with another clock, and perhaps another configuration.
-fn moved(mut from: Tier, config: &Config, transit: Duration) -> Tier {
+pub fn moved(mut from: Tier, config: &Config, transit: Duration) -> Tier {
     let mut to = Tier::new(config);
     to.cx.now = from.cx.now + SKEW + transit;
     for (original, copy) in from.slots.iter_mut().zip(&mut to.slots) {
         original.begin_export();
         copy.import(&export(original, from.cx.now, usize::MAX), &to.cx.policy, to.cx.now).unwrap();
-        assert_eq!(copy.digest(), original.digest());
+        assert_eq!(copy.digest(to.cx.now), original.digest(from.cx.now));
     }
     to
 }
@@ -116,7 +116,7 @@ fn narrow_config() -> Config {
     let mut config = config(16_000);
     config.vips[1].backends.push(backend(2, 1));
     let timeouts = &mut config.timeouts;
-    [timeouts.port_hold_down, timeouts.inherited_ports] = [MILLISECOND * 3; 2];
+    [timeouts.port_hold_down, timeouts.inherited_ports] = [MILLISECOND * 9, MILLISECOND * 3];
     [timeouts.udp, timeouts.icmp] = [MILLISECOND * 6; 2];
     [timeouts.tcp_transitory, timeouts.tcp_established] = [MILLISECOND * 12, MILLISECOND * 24];
     config
@@ -195,7 +195,7 @@ impl Node {
     }
 
     fn state(&self) -> (u64, u32, u32) {
-        (self.slot.digest(), self.slot.flows(), self.slot.ports_used())
+        (self.slot.digest(self.cx.now), self.slot.flows(), self.slot.ports_used())
     }
 }
 

@@ -85,14 +85,14 @@ proptest! {
 
             let (mut twin, mut short) = (slot.clone(), long.clone());
             let exit = take_shortcut(&mut twin, &tier.cx, side, &mut short);
-            let after_shortcut = (&short[..], twin.digest(), twin.unexported());
+            let after_shortcut = (&short[..], twin.digest(tier.cx.now), twin.unexported());
             if exit.is_none() {
-                prop_assert_eq!(after_shortcut, (&long[..], slot.digest(), 0));
+                prop_assert_eq!(after_shortcut, (&long[..], slot.digest(tier.cx.now), 0));
             }
             let verdict = slot.process(&tier.cx.policy.classify(side, &long).unwrap(), &mut long, &mut tier.cx);
             if let Some(exit) = exit {
                 prop_assert_eq!(verdict, Verdict::Forward(exit));
-                prop_assert_eq!(after_shortcut, (&long[..], slot.digest(), slot.unexported()));
+                prop_assert_eq!(after_shortcut, (&long[..], slot.digest(tier.cx.now), slot.unexported()));
             }
         }
     }

@@ -211,7 +211,7 @@ fn nothing_keeps_a_closed_flow_longer() {
 #[test]
 fn segments_outside_the_window_are_discarded_in_silence() {
     let mut c = Connection::established();
-    let before = c.tier.slots[0].digest();
+    let before = c.tier.slots[0].digest(c.tier.cx.now);
     c.tier.wait(HOLD_DOWN);
     for (sequence, ack) in [(100_000, 1), (FAR.wrapping_neg(), 1), (1, 2), (1, FAR.wrapping_neg())] {
         assert_eq!(
@@ -220,7 +220,7 @@ fn segments_outside_the_window_are_discarded_in_silence() {
         );
     }
     c.tier.discards(Outside, &tcp(SERVER, c.mapping, ACK, FAR, FAR), Discard::TcpWindow);
-    assert_eq!(c.tier.slots[0].digest(), before);
+    assert_eq!(c.tier.slots[0].digest(c.tier.cx.now), before);
 }
 
 #[test]
@@ -229,10 +229,10 @@ fn a_segment_from_long_ago_passes_and_changes_nothing() {
     for sent in (1..1_000_000).step_by(50_000) {
         assert_eq!([c.client(ACK, sent, 1, 50_000), c.server(ACK, 1, sent + 50_000, 0)], [PASSES; 2]);
     }
-    let before = c.tier.slots[0].digest();
+    let before = c.tier.slots[0].digest(c.tier.cx.now);
     c.tier.wait(HOLD_DOWN);
     assert_eq!([c.client(FIN_ACK, 1, 1, 9), c.server(ACK, 1, 1, 0), c.client(RST, 1, 0, 0)], [PASSES; 3]);
-    assert_eq!(c.tier.slots[0].digest(), before);
+    assert_eq!(c.tier.slots[0].digest(c.tier.cx.now), before);
 }
 
 #[test]

@@ -1,0 +1,74 @@
+//! When an ended flow's port may be used again, and towards whom.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use ferry_flows::Discard;
+use ferry_wire::Config;
+use ferry_wire::Side::Tenants;
+use ferry_wire::config::Timeouts;
+
+use crate::moving::moved;
+use crate::tier::*;
+
+const CLOSED_FLOW_LASTS: Duration = Duration::from_secs(2);
+
+/// One slot with the timeouts that ship, and all but one of its ports taken for four minutes.
+fn with_one_port_left() -> (Tier, Config) {
+    let config = Config { timeouts: Timeouts::default(), ..config(1) };
+    let mut tier = Tier::new(&config);
+    (1..64_000).for_each(|n| _ = tier.maps(&tcp(nth(CLIENT, n), VIP, SYN, 0, 0)));
+    (tier, config)
+}
+
+fn open_and_reset(tier: &mut Tier, client: SocketAddrV4, server: SocketAddrV4) -> SocketAddrV4 {
+    tier.maps(&tcp(client, server, SYN, 0, 0));
+    tier.maps(&tcp(client, server, RST, 1, 0))
+}
+
+#[test]
+fn a_port_is_soon_free_towards_others_and_held_down_towards_every_remote_end_that_it_has_had() {
+    let (mut tier, config) = with_one_port_left();
+    let port = open_and_reset(&mut tier, TENANT, nth(SERVER, 0));
+    for n in 1..30 {
+        tier.wait(CLOSED_FLOW_LASTS - MILLISECOND);
+        tier.answers(Tenants, &tcp(TENANT, nth(SERVER, n), SYN, 0, 0), Discard::PortsFull);
+        tier.wait(MILLISECOND);
+        assert_eq!(open_and_reset(&mut tier, TENANT, nth(SERVER, n)), port);
+    }
+    tier.wait(config.timeouts.port_hold_down - CLOSED_FLOW_LASTS * 29 - MILLISECOND);
+    tier.expire();
+    let mut tier = moved(tier, &config, Duration::ZERO);
+    let other = nth(TENANT, 1);
+    for server in (0..30).map(|n| nth(SERVER, n)) {
+        tier.answers(Tenants, &tcp(other, server, SYN, 0, 0), Discard::PortsFull);
+        tier.answers(Tenants, &udp(other, server), Discard::PortsFull);
+    }
+    tier.wait(MILLISECOND);
+    assert_eq!(open_and_reset(&mut tier, other, nth(SERVER, 0)), port);
+}
+
+#[test]
+fn a_late_answer_to_a_query_reaches_no_other_tenant() {
+    let (mut tier, config) = with_one_port_left();
+    let resolver = end([198, 51, 100, 1], 53);
+    let port = tier.maps(&udp(TENANT, resolver));
+    tier.wait(config.timeouts.port_hold_down - MILLISECOND);
+    tier.answers(Tenants, &udp(nth(TENANT, 1), resolver), Discard::PortsFull);
+    tier.wait(MILLISECOND);
+    assert_eq!(tier.maps(&udp(nth(TENANT, 1), resolver)), port);
+}
+
+#[test]
+fn an_ended_flow_costs_a_move_nine_bytes_and_after_the_hold_down_nothing() {
+    let mut tier = Tier::new(&Config { timeouts: Timeouts::default(), ..config(1) });
+    (0..10_000).for_each(|n| _ = open_and_reset(&mut tier, nth(TENANT, n), SERVER));
+    for (wait, bytes) in [(CLOSED_FLOW_LASTS, 90_000), (Timeouts::default().port_hold_down, 0)] {
+        tier.wait(wait);
+        tier.expire();
+        let mut patch = Vec::new();
+        tier.slots[0].begin_export();
+        tier.slots[0].export(tier.cx.now, usize::MAX, &mut patch);
+        assert!((bytes..bytes + 100).contains(&patch.len()) && tier.counts() == (0, 0));
+    }
+}

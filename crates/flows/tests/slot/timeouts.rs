@@ -1,0 +1,84 @@
+//! Idle timeouts: which a flow has, who renews it, and what a change of them does.
+
+use std::time::Duration;
+
+use ferry_flows::Discard;
+use ferry_wire::Config;
+use ferry_wire::Side::{Backends, Outside, Tenants};
+use ferry_wire::config::Timeouts;
+use ferry_wire::packet::build::Transport;
+
+use crate::tier::*;
+
+fn with_all_timeouts(timeout: Duration) -> Config {
+    let timeouts = Timeouts { udp: timeout, icmp: timeout, tcp_established: timeout, ..Timeouts::default() };
+    Config { timeouts, ..config(1) }
+}
+
+#[test]
+fn open_flows_keep_the_longest_timeout_that_they_have_had() {
+    let [short, middling, long] = [1, 10, 60].map(Duration::from_secs);
+    let mut tier = Tier::new(&with_all_timeouts(middling));
+    let public = tier.maps(&tcp(TENANT, SERVER, SYN, 0, 0));
+    tier.forwards(Outside, &tcp(SERVER, public, SYN_ACK, 0, 1), Tenants);
+    let echo = packet(TENANT, SERVER, Transport::EchoRequest, &[]);
+    let packets = [tcp(TENANT, SERVER, ACK, 1, 1), udp(nth(TENANT, 1), SERVER), echo];
+    let mappings = packets.each_ref().map(|packet| tier.maps(packet));
+    tier.balances(&udp(CLIENT, VIP));
+
+    for (timeout, silence) in [(short, middling), (long, long), (short, long)] {
+        tier.configure(&with_all_timeouts(timeout));
+        for silence in [Duration::ZERO, silence - MILLISECOND, silence - MILLISECOND] {
+            tier.wait(silence);
+            assert_eq!(packets.each_ref().map(|packet| tier.maps(packet)), mappings);
+            tier.forwards(Backends, &udp(BACKEND, CLIENT), Outside);
+        }
+    }
+    let new = tier.maps(&udp(TENANT, CLIENT));
+    tier.wait(short);
+    tier.answers(Outside, &udp(CLIENT, new), Discard::NoFlow);
+}
+
+#[test]
+fn dns_and_ntp_soon_time_out_and_only_their_clients_renew_them() {
+    let mut tier = Tier::new(&config(1));
+    for port in [53, 123] {
+        let server = end([198, 51, 100, 1], port);
+        let mapping = tier.maps(&udp(TENANT, server));
+        for _ in 0..3 {
+            assert_eq!(tier.maps(&udp(TENANT, server)), mapping);
+            tier.wait(Timeouts::default().dns_ntp - MILLISECOND);
+            tier.forwards(Outside, &udp(server, mapping), Tenants);
+        }
+        tier.wait(MILLISECOND);
+        tier.answers(Outside, &udp(server, mapping), Discard::NoFlow);
+    }
+}
+
+#[test]
+fn nor_does_an_echo_reply_renew_its_flow() {
+    let mut tier = Tier::new(&config(1));
+    let mapping = tier.maps(&packet(TENANT, SERVER, Transport::EchoRequest, &[]));
+    let reply = packet(SERVER, mapping, Transport::EchoReply, &[]);
+    tier.wait(Timeouts::default().icmp - MILLISECOND);
+    tier.forwards(Outside, &reply, Tenants);
+    tier.wait(MILLISECOND);
+    tier.answers(Outside, &reply, Discard::NoFlow);
+}
+
+#[test]
+fn an_heir_takes_dns_after_five_seconds_whoever_sends_in_the_resolvers_name() {
+    let (resolver, vip) = (end([198, 51, 100, 1], 53), end([192, 0, 2, 1], 53));
+    let mut config = config(1);
+    config.vips[0].address = vip;
+    let mut heir = Tier::heir(&config);
+    for _ in 0..5 {
+        heir.answers(Tenants, &udp(TENANT, resolver), Discard::Quarantine);
+        heir.answers(Outside, &udp(CLIENT, vip), Discard::Quarantine);
+        heir.answers(Outside, &udp(resolver, end([203, 0, 113, 1], 2000)), Discard::Quarantine);
+        heir.wait(Duration::from_secs(1));
+    }
+    heir.maps(&udp(TENANT, resolver));
+    heir.balances(&udp(CLIENT, vip));
+    heir.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
+}
