@@ -65,6 +65,10 @@ pub enum Branch {
     PortReused,
     /// An heir gave out a port that a dead owner's flow had just had.
     InheritedPortReused,
+    /// A dead owner's UDP flow outlived an heir's quarantine on its server's packets, and its client was refused.
+    OrphanRefused,
+    /// A flow went on after a longer silence than the timeout that was then in force.
+    OldTimeoutKept,
     SwitchLeft,
     /// A switch that had SIGTERM exited at its deadline.
     SwitchGaveUp,

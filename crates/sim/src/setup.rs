@@ -198,7 +198,12 @@ fn config(slots: u32, idle: Duration, bundled: bool) -> Config {
         edge: Edge { routes: Side::ALL.map(route).to_vec(), ..Edge::default() },
         public: vec![public_address(0, false)],
         vips: vec![Vip { address: VIP, backends: vec![backend], health_check: false }],
-        timeouts: Timeouts { udp: idle, tcp_transitory: idle, port_hold_down: idle, ..Timeouts::default() },
+        timeouts: Timeouts {
+            udp: idle,
+            tcp_transitory: idle,
+            port_hold_down: idle * 3,
+            ..Timeouts::default()
+        },
         limits: Limits::default(),
         timing: Timing::default(),
         autoscale: None,

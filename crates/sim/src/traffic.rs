@@ -1,8 +1,9 @@
 //! The hosts at both ends of every connection. They open, talk, answer and close with real packets.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use etherparse::{Ipv4HeaderSlice, NetSlice, SlicedPacket, TransportSlice};
+use etherparse::{Ipv4Header, NetSlice, SlicedPacket, TransportSlice};
 use ferry_flows::Policy;
 use ferry_wire::config::Edge;
 use ferry_wire::packet::build::{Packet, Transport};
@@ -16,6 +17,10 @@ use crate::setup::{Setup, VIP};
 const TENANTS: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
 const CLIENTS: u32 = Ipv4Addr::new(100, 64, 0, 0).to_bits();
 const SERVERS: u32 = Ipv4Addr::new(198, 18, 0, 0).to_bits();
+/// But every third translated connection has this server, so that a port meets the same remote end again.
+const POPULAR: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 18, 255, 255), 443);
+/// Half of all UDP flows have a quiet end, which takes one in so many of its turns.
+const QUIET_TURNS: u32 = 12;
 const MOST_OPEN: usize = 32;
 const STAMP_BYTES: usize = size_of::<u32>();
 const FLOOD_BYTES: usize = 1300;
@@ -59,6 +64,8 @@ pub enum Seen {
     Refusal {
         flow: usize,
         to: usize,
+        /// Of the packet that it answers, if that was a server's UDP.
+        stamp: Option<u32>,
     },
 }
 
@@ -73,6 +80,8 @@ struct Connection {
     finished: [bool; 2],
     sequence: [u32; 2],
     acknowledgement: [u32; 2],
+    /// How many turns its quiet end has had.
+    quiet_turns: u32,
 }
 
 pub struct Traffic {
@@ -89,6 +98,8 @@ pub struct Traffic {
     crowd: Vec<usize>,
     /// For each stamp, the packet and the sequence number after it.
     sent: Vec<(Sent, u32)>,
+    /// The flow in which the popular server has acknowledged each number. A reset tells no more than that.
+    acknowledged: BTreeMap<u32, usize>,
     /// VXLAN datagrams for the switches.
     pub outgoing: Vec<(Sent, Vec<u8>)>,
 }
@@ -105,6 +116,7 @@ impl Traffic {
             open: Vec::new(),
             crowd: Vec::new(),
             sent: Vec::new(),
+            acknowledged: BTreeMap::new(),
             outgoing: Vec::new(),
         }
     }
@@ -120,7 +132,7 @@ impl Traffic {
             Some(flow) if self.dice.percent(7) || self.open.len() > MOST_OPEN => self.close(flow),
             Some(flow) if self.dice.percent(85) => {
                 let from = self.dice.pick(&[CLIENT, SERVER]);
-                self.talk(flow, from);
+                self.take_turn(flow, from);
             }
             _ => {
                 let (nat, tcp) = (self.dice.percent(60), self.dice.percent(50));
@@ -191,7 +203,8 @@ impl Traffic {
     pub fn open(&mut self, slot: SlotId, nat: bool, tcp: bool) -> usize {
         let number = self.connections.len();
         let host = |network: u32, port| SocketAddrV4::new((network + number as u32).into(), port);
-        let target = if nat { host(SERVERS, 443) } else { VIP };
+        let server = if number.is_multiple_of(3) { POPULAR } else { host(SERVERS, 443) };
+        let target = if nat { server } else { VIP };
         let flow = |port| Flow {
             number,
             nat,
@@ -219,6 +232,7 @@ impl Traffic {
             finished,
             sequence,
             acknowledgement: [0; 2],
+            quiet_turns: 0,
         });
         self.open.push(number);
         self.talk(number, CLIENT);
@@ -227,6 +241,15 @@ impl Traffic {
 
     fn any_switch(&mut self) -> SwitchId {
         self.dice.pick(&self.switches)
+    }
+
+    fn take_turn(&mut self, flow: usize, from: usize) {
+        let connection = &mut self.connections[flow];
+        let is_quiet = connection.flow.quiet_end() == Some(from) && connection.ready[from];
+        connection.quiet_turns += u32::from(is_quiet);
+        if !is_quiet || connection.quiet_turns.is_multiple_of(QUIET_TURNS) {
+            self.talk(flow, from);
+        }
     }
 
     /// A client that has had no answer opens again.
@@ -268,7 +291,12 @@ impl Traffic {
         let sent = Sent { stamp: self.sent.len() as u32, flow, from, flags, switch };
         let mut payload = vec![0; bytes];
         payload[..STAMP_BYTES].copy_from_slice(&sent.stamp.to_be_bytes());
-        let packet = Packet { source, destination, transport, payload: &payload }.to_vec();
+        let mut packet = Packet { source, destination, transport, payload: &payload }.to_vec();
+        if from == SERVER && !flow.tcp {
+            set_identification(&mut packet, sent.stamp as u16);
+        } else if source == POPULAR {
+            self.acknowledged.insert(connection.acknowledgement[from], flow.number);
+        }
         let mut datagram = Vec::with_capacity(edge::VXLAN_OVERHEAD + packet.len());
         edge::write_vxlan(&mut datagram, self.edge.vni(flow.side_of(from)), [2; 6], &packet);
         self.sent.push((sent, end));
@@ -285,21 +313,25 @@ impl Traffic {
                 (tcp.source_port(), tcp.destination_port(), tcp.payload())
             }
             TransportSlice::Udp(udp) => (udp.source_port(), udp.destination_port(), udp.payload()),
-            refusal => {
-                // An error comes from the tier, and only its quote says whom the packet was for.
-                let source = match refusal {
-                    TransportSlice::Icmpv4(error) => {
-                        Ipv4HeaderSlice::from_slice(error.payload()).ok()?.destination_addr()
-                    }
-                    _ => source,
-                };
+            TransportSlice::Tcp(reset) if destination == *POPULAR.ip() => {
+                let flow = *self.acknowledged.get(&reset.sequence_number())?;
+                return Some(Seen::Refusal { flow, to: SERVER, stamp: None });
+            }
+            TransportSlice::Icmpv4(error)
+                if !matches!(destination.to_bits() & !0xFFFF, TENANTS | CLIENTS) =>
+            {
+                let quoted = Ipv4Header::from_slice(error.payload()).ok()?.0.identification;
+                let (sent, _) = self.sent.iter().skip(quoted.into()).step_by(1 << 16).next_back()?;
+                return Some(Seen::Refusal { flow: sent.flow.number, to: SERVER, stamp: Some(sent.stamp) });
+            }
+            _ => {
                 let (named, to) = match destination.to_bits() & !0xFFFF {
                     TENANTS | CLIENTS => (destination, CLIENT),
                     SERVERS => (destination, SERVER),
                     _ => (source, SERVER),
                 };
                 let flow = self.connections.get(named.to_bits() as usize & 0xFFFF)?.flow.number;
-                return Some(Seen::Refusal { flow, to });
+                return Some(Seen::Refusal { flow, to, stamp: None });
             }
         };
         Some(Seen::Passed {
@@ -312,6 +344,8 @@ impl Traffic {
 
     pub fn receive(&mut self, seen: Seen) {
         match seen {
+            Seen::Refusal { flow, to: SERVER, .. }
+                if self.connections[flow].flow.quiet_end() == Some(CLIENT) => {}
             // Some hosts take no notice, which is how a flow could come to be remapped.
             Seen::Refusal { flow, .. } if self.dice.percent(50) => self.open.retain(|&open| open != flow),
             Seen::Refusal { .. } => {}
@@ -338,6 +372,12 @@ impl Traffic {
     }
 }
 
+/// An ICMP error quotes too little to have the stamp, but it has this.
+fn set_identification(packet: &mut [u8], identification: u16) {
+    let header = Ipv4Header { identification, ..Ipv4Header::from_slice(packet).expect("it is ours").0 };
+    header.write(&mut &mut packet[..]).expect("it was there before");
+}
+
 impl Sent {
     pub fn opens(&self) -> bool {
         self.flow.tcp && self.flags == Flags::SYN
@@ -345,6 +385,11 @@ impl Sent {
 }
 
 impl Flow {
+    /// The other end keeps such a flow alive. If that is the server, it takes no notice of errors.
+    fn quiet_end(&self) -> Option<usize> {
+        [Some(CLIENT), None, Some(SERVER), None][self.number % 4].filter(|_| !self.tcp)
+    }
+
     pub fn side_of(&self, end: usize) -> Side {
         match (self.nat, end) {
             (true, CLIENT) => Side::Tenants,

@@ -149,7 +149,7 @@ impl Checker {
         self.ledger.apply(record, 0);
         self.follow_config();
         if let Record::Inherited { slots, .. } = record {
-            self.packets.inherited(slots, self.ledger.table.version);
+            self.packets.inherited(now, slots, self.ledger.table.version);
         }
         if matches!(record, Record::Expired { .. } | Record::Inherited { .. } | Record::RolledBack { .. }) {
             nodes.iter().for_each(|node| self.look_at(now, node, None));

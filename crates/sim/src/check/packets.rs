@@ -39,6 +39,10 @@ pub struct Packets {
     flows: BTreeMap<usize, History>,
     /// The flow that was last given each public port.
     ports: BTreeMap<SocketAddrV4, usize>,
+    /// The same for each port and remote end.
+    pairs: BTreeMap<[SocketAddrV4; 2], usize>,
+    /// When each slot last got an heir.
+    inherited_at: BTreeMap<SlotId, Time>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -68,6 +72,8 @@ struct History {
     binding: Option<Binding>,
     /// It has been opened a second time, so its ends no longer agree with the tier on what it is.
     reopened: bool,
+    /// Its port has gone to another connection with the same server, outside whose windows its segments fall.
+    displaced: bool,
     /// The latest generation in which its server's SYN has passed.
     answered_in: Option<usize>,
     /// For each end, how many of its packets were accepted and have been neither passed nor refused.
@@ -87,6 +93,8 @@ struct Binding {
     renewed_at: Time,
     lifetime: Duration,
     closing: bool,
+    /// Its client has been refused since its owner died.
+    told: bool,
 }
 
 impl Packets {
@@ -102,10 +110,13 @@ impl Packets {
             numbers: BTreeMap::new(),
             flows: BTreeMap::new(),
             ports: BTreeMap::new(),
+            pairs: BTreeMap::new(),
+            inherited_at: BTreeMap::new(),
         }
     }
 
-    pub fn inherited(&mut self, slots: &[SlotId], version: Version) {
+    pub fn inherited(&mut self, now: Time, slots: &[SlotId], version: Version) {
+        self.inherited_at.extend(slots.iter().map(|&slot| (slot, now)));
         slots.iter().for_each(|slot| self.generations[slot.index()].push(version));
     }
 
@@ -217,6 +228,7 @@ impl Checker {
             flow: sent.flow,
             binding: None,
             reopened: false,
+            displaced: false,
             answered_in: None,
             open_packets: [0; 2],
             open_syns: 0,
@@ -228,16 +240,49 @@ impl Checker {
 
     pub fn came_out(&mut self, now: Time, from: Owner, seen: Seen) {
         let judged = match seen {
-            Seen::Refusal { flow, to } => self.judge_refusal(now, from, flow, to),
+            Seen::Refusal { flow, to, stamp } => {
+                self.follow_dead_flow(now, from, flow, to, stamp);
+                self.judge_refusal(now, from, flow, to)
+            }
             Seen::Passed { stamp, side, source, destination } => {
                 self.judge_turn(now, stamp).and_then(|packet| {
-                    self.judge_binding(now, &packet, translation(&packet.sent, side, source, destination)?)
+                    match translation(&packet.sent, side, source, destination) {
+                        Err(_) if self.is_unasked_for(now, &packet.sent) => Ok(()),
+                        to => self.judge_binding(now, &packet, to?),
+                    }
                 })
             }
         };
         if let Err((promise, wrong)) = judged {
             self.fail(promise, format!("worker {} sent {seen:?}, but {wrong}", from.worker));
         }
+    }
+
+    /// A UDP server that writes after its flow may have timed out cannot be told from the port's next one.
+    fn is_unasked_for(&self, now: Time, &Sent { flow, from, .. }: &Sent) -> bool {
+        let History { binding, reopened, .. } = self.packets.flows[&flow.number];
+        from != CLIENT && !flow.tcp && (reopened || binding.is_some_and(|binding| !binding.is_fresh(now)))
+    }
+
+    /// What would have kept a UDP flow alive at its owner keeps it from being remapped in silence by an heir.
+    fn follow_dead_flow(&mut self, now: Time, by: Owner, flow: usize, to: usize, stamp: Option<u32>) {
+        let Some(&History { flow, binding: Some(mut binding), reopened, .. }) = self.packets.flows.get(&flow)
+        else {
+            return;
+        };
+        if flow.tcp || binding.generation >= self.packets.generation(flow.slot) || !binding.is_fresh(now) {
+            return;
+        }
+        let packet = stamp.and_then(|stamp| *self.packets.accepted.get(stamp as usize)?);
+        if let Some(packet) = packet.filter(|packet| packet.generation > binding.generation && !reopened) {
+            binding.renew(&packet, &self.packets.timeouts);
+        }
+        let is_late = now > self.packets.inherited_at[&flow.slot] + self.packets.timeouts.udp * 11 / 10;
+        if to == CLIENT && is_late && self.ledger.is_member(by) {
+            self.branches.reach(Branch::OrphanRefused);
+        }
+        binding.told |= to == CLIENT;
+        self.packets.flows.entry(flow.number).and_modify(|history| history.binding = Some(binding));
     }
 
     fn account(&mut self, flow: usize, end: usize) -> Result<&mut History, Broken> {
@@ -274,7 +319,7 @@ impl Checker {
     ) -> Result<(), Broken> {
         let (Packets { flows, timeouts, .. }, flow) = (&mut self.packets, packet.sent.flow);
         let history = flows.get_mut(&flow.number).expect("it was accepted");
-        let opens = packet.sent.opens();
+        let (opens, udp_timeout) = (packet.sent.opens(), self.ledger.table.config.timeouts.udp);
         history.open_syns -= u32::from(opens);
         history.check_handshake(packet)?;
         history.reopened |= opens && history.binding.is_some_and(|binding| binding.closing);
@@ -287,6 +332,11 @@ impl Checker {
             (Some(old), _) if packet.generation == old.generation && to.is_none_or(|to| to == old.to) => {
                 // Unseen, it may have timed out and been opened again just as it was.
                 history.reopened |= opens && !old.is_fresh(now);
+                if !flow.tcp && !old.is_fresh(now) {
+                    old.lifetime = udp_timeout;
+                } else if !flow.tcp && packet.at > old.renewed_at + udp_timeout {
+                    self.branches.reach(Branch::OldTimeoutKept);
+                }
                 old.renew(packet, timeouts);
                 return Ok(());
             }
@@ -294,7 +344,7 @@ impl Checker {
                 return Err((Promise::Stable, "its client has not opened it with this owner".into()));
             }
             (Some(old), Some(to)) => {
-                let starts_over = packet.generation > old.generation && opens;
+                let starts_over = packet.generation > old.generation && (opens || old.told);
                 if old.is_fresh(now) && !starts_over && !(flow.tcp && history.reopened) {
                     return Err((Promise::Stable, format!("{flow:?} was bound to {}", old.to)));
                 }
@@ -303,9 +353,10 @@ impl Checker {
             }
             (None, Some(to)) => to,
         };
-        let lifetime = if flow.tcp { timeouts.tcp_transitory } else { timeouts.udp };
+        let lifetime = if flow.tcp { timeouts.tcp_transitory } else { udp_timeout };
         let generation = packet.generation;
-        history.binding = Some(Binding { to, generation, renewed_at: packet.at, lifetime, closing: false });
+        history.binding =
+            Some(Binding { to, generation, renewed_at: packet.at, lifetime, closing: false, told: false });
         if flow.nat { self.judge_port(now, flow.number, to, generation) } else { Ok(()) }
     }
 
@@ -316,6 +367,7 @@ impl Checker {
         port: SocketAddrV4,
         generation: usize,
     ) -> Result<(), Broken> {
+        self.judge_hold_down(now, flow, port, generation)?;
         let Some(last) = self.packets.ports.insert(port, flow).filter(|&last| last != flow) else {
             return Ok(());
         };
@@ -330,6 +382,29 @@ impl Checker {
             return Err((Promise::UniquePorts, format!("{other:?} has that port")));
         }
         Ok(())
+    }
+
+    fn judge_hold_down(
+        &mut self,
+        now: Time,
+        flow: usize,
+        port: SocketAddrV4,
+        generation: usize,
+    ) -> Result<(), Broken> {
+        let Packets { flows, pairs, timeouts, .. } = &mut self.packets;
+        let last = pairs.insert([port, flows[&flow].flow.target], flow).filter(|&last| last != flow);
+        let Some(last) = last.and_then(|last| flows.get_mut(&last)) else { return Ok(()) };
+        last.displaced = true;
+        let is_held_down = |binding: Binding| {
+            (binding.to, binding.generation) == (port, generation)
+                && binding.is_within(timeouts.port_hold_down, now)
+        };
+        match last.binding.is_some_and(is_held_down) && !last.reopened {
+            true => {
+                Err((Promise::UniquePorts, format!("{:?} has just had that port and that server", last.flow)))
+            }
+            false => Ok(()),
+        }
     }
 
     fn judge_refusal(&mut self, now: Time, by: Owner, flow: usize, to: usize) -> Result<(), Broken> {
@@ -368,7 +443,8 @@ impl Checker {
             let history = &packets.flows[&sent.flow.number];
             let excused = excused.get(&(sent.flow.number, sent.from)).copied().unwrap_or(0);
             // What is left of the first connection may fall outside the second one's windows.
-            history.open_packets[sent.from] > excused && !(history.reopened && sent.flow.tcp)
+            let may_miss_windows = history.reopened || history.displaced && sent.from != CLIENT;
+            history.open_packets[sent.from] > excused && !(may_miss_windows && sent.flow.tcp)
         });
         if let Some(Accepted { sent, at, .. }) = lost {
             let what = format!("{sent:?}, accepted at {:?}, or one like it never came out", *at - Time::ZERO);
