@@ -63,7 +63,7 @@ pub struct Tier {
     pub move_buffer: Option<ByteSize>,
     #[serde(default = "default_udp_timeout", with = "humantime_serde")]
     pub udp_timeout: Duration,
-    #[serde(default = "seconds::<2>", with = "humantime_serde")]
+    #[serde(default = "default_hold_down", with = "humantime_serde")]
     pub port_hold_down: Duration,
     #[serde(default = "default_mtu")]
     pub mtu: u16,
@@ -438,6 +438,10 @@ fn one() -> u16 {
 
 fn default_udp_timeout() -> Duration {
     Timeouts::default().udp
+}
+
+fn default_hold_down() -> Duration {
+    Timeouts::default().port_hold_down
 }
 
 fn default_mtu() -> u16 {
