@@ -143,7 +143,7 @@ fn one() -> u16 {
     1
 }
 
-/// How long a flow may stay silent, and a port must rest. An open flow keeps an idle timeout that is lowered.
+/// How long a flow may stay silent, and a port is held down. An open flow keeps an idle timeout that is lowered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Timeouts {
@@ -162,7 +162,7 @@ pub struct Timeouts {
     /// While opening or half closed. RFC 5382 REQ-5.
     #[serde(with = "humantime_serde")]
     pub tcp_transitory: Duration,
-    /// From a flow's last FIN or RST until its port may be reused. RFC 6888 REQ-8.
+    /// From a flow's end until its port may be used towards the same remote end. RFC 6888 REQ-8.
     #[serde(with = "humantime_serde")]
     pub port_hold_down: Duration,
     /// How long an heir passes only those TCP segments from outside that prove their connection.

@@ -73,7 +73,7 @@ pub fn of(name: &str) -> Option<&'static str> {
         // The tier, from its leader.
         "orphaned_slots" => "Slots with no living owner.",
         "ports" => "Public ports on addresses that are not retired.",
-        "ports_used" => "Public ports that flows have, or that rest after one.",
+        "ports_used" => "Public ports that flows have, those that have just closed included.",
         "fullest_slot_ratio" => "The share of its ports that the fullest slot uses. At 1 it refuses flows.",
         "max_flows_per_instance" => "The number of flows at which an instance refuses more.",
         "operation_running_seconds" => "The age of the running operation, or 0.",
