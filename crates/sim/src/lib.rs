@@ -11,7 +11,7 @@ mod nemesis;
 pub mod operator;
 mod run;
 mod setup;
-mod traffic;
+pub mod traffic;
 mod transcript;
 pub mod upkeep;
 mod world;
@@ -22,7 +22,8 @@ pub use branch::{Branch, Branches};
 pub use check::{Promise, Violation};
 pub use dice::Dice;
 pub use run::{
-    AUTOSCALE_FROM, CHORES_FROM, FEW_PORTS_FROM, Run, SWITCHES_FROM, Survey, conclude, run, survey,
+    AUTOSCALE_FROM, CHORES_FROM, FEW_PORTS_FROM, LOPSIDED_FROM, Run, SWITCHES_FROM, Survey, conclude, run,
+    survey,
 };
 pub use setup::{Defect, Setup};
 pub use transcript::{Detail, Transcript};

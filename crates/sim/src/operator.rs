@@ -40,8 +40,10 @@ pub fn meddle(world: &mut World, dice: &mut Dice) {
 fn changed_config(world: &World, dice: &mut Dice) -> Config {
     let mut config = world.ledger().config().clone();
     vary(&mut config, dice);
-    // It never rises, so no worker can have a shorter one than the log.
-    config.timeouts.udp = (config.timeouts.udp / 2).max(ms(150)).min(config.timeouts.udp);
+    if world.setup.lopsided {
+        // It never rises, so no worker can have a shorter one than the log.
+        config.timeouts.udp = (config.timeouts.udp / 2).max(ms(150));
+    }
     match config.public.get_mut(1) {
         None => config.public.push(public_address(1, false)),
         Some(second) => second.retired = !second.retired,

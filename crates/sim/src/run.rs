@@ -29,6 +29,8 @@ pub const CHORES_FROM: u64 = 1_000_000_000;
 pub const SWITCHES_FROM: u64 = 2_000_000_000;
 /// In every odd seed from this one on, the tier also sizes itself.
 pub const AUTOSCALE_FROM: u64 = 3_000_000_000;
+/// In every seed from this one on, the traffic is [lopsided](Setup::lopsided), and ports are held down for longer.
+pub const LOPSIDED_FROM: u64 = 500_000_000_000;
 /// In every seed from this one on, slots have so few ports that they run out. Of those below, one in fifty.
 pub const FEW_PORTS_FROM: u64 = 1_000_000_000_000;
 
@@ -46,6 +48,10 @@ pub fn run(seed: u64, defect: Option<Defect>, detail: Detail) -> Run {
     let mut setup =
         Setup { defect, chores: seed >= CHORES_FROM, ..Setup::draw(seed >= FEW_PORTS_FROM, &mut dice) };
     setup.autoscales = seed >= AUTOSCALE_FROM && seed % 2 == 1;
+    if seed >= LOPSIDED_FROM {
+        setup.lopsided = true;
+        setup.config.timeouts.port_hold_down *= 3;
+    }
     if setup.chores {
         upkeep::narrow_routes(&mut setup.config);
     }

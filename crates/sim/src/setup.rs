@@ -50,6 +50,8 @@ pub struct Setup {
     pub cuts_outboxes: bool,
     /// Whether the operator also does the chores of [`upkeep`](crate::upkeep).
     pub chores: bool,
+    /// Whether some UDP flows have a quiet end, many flows share one server, and `timeouts.udp` keeps being lowered.
+    pub lopsided: bool,
     /// Whether the operator mostly leaves the tier's size to the autoscaler.
     pub autoscales: bool,
     /// The instances whose build shares no format of state with the others'.
@@ -97,6 +99,7 @@ impl Setup {
             old_batches: 0,
             cuts_outboxes: false,
             chores: false,
+            lopsided: false,
             autoscales: false,
             foreign_builds: Vec::new(),
             defect: None,
@@ -136,6 +139,7 @@ impl Setup {
             old_batches: if dice.percent(15) { 1000 } else { 0 },
             cuts_outboxes: true,
             chores: false,
+            lopsided: false,
             autoscales: false,
             foreign_builds: Vec::new(),
             defect: None,
@@ -198,12 +202,7 @@ fn config(slots: u32, idle: Duration, bundled: bool) -> Config {
         edge: Edge { routes: Side::ALL.map(route).to_vec(), ..Edge::default() },
         public: vec![public_address(0, false)],
         vips: vec![Vip { address: VIP, backends: vec![backend], health_check: false }],
-        timeouts: Timeouts {
-            udp: idle,
-            tcp_transitory: idle,
-            port_hold_down: idle * 3,
-            ..Timeouts::default()
-        },
+        timeouts: Timeouts { udp: idle, tcp_transitory: idle, port_hold_down: idle, ..Timeouts::default() },
         limits: Limits::default(),
         timing: Timing::default(),
         autoscale: None,

@@ -17,9 +17,9 @@ use crate::setup::{Setup, VIP};
 const TENANTS: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
 const CLIENTS: u32 = Ipv4Addr::new(100, 64, 0, 0).to_bits();
 const SERVERS: u32 = Ipv4Addr::new(198, 18, 0, 0).to_bits();
-/// But every third translated connection has this server, so that a port meets the same remote end again.
+/// But in lopsided traffic every third translated connection has this server, so that a port meets the same remote end again.
 const POPULAR: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 18, 255, 255), 443);
-/// Half of all UDP flows have a quiet end, which takes one in so many of its turns.
+/// There, half of all UDP flows have a quiet end, which takes one in so many of its turns.
 const QUIET_TURNS: u32 = 12;
 const MOST_OPEN: usize = 32;
 const STAMP_BYTES: usize = size_of::<u32>();
@@ -80,7 +80,9 @@ struct Connection {
     finished: [bool; 2],
     sequence: [u32; 2],
     acknowledgement: [u32; 2],
-    /// How many turns its quiet end has had.
+    /// The other end keeps the flow alive. If that is the server, it takes no notice of errors.
+    quiet_end: Option<usize>,
+    /// How many turns that end has had.
     quiet_turns: u32,
 }
 
@@ -91,6 +93,7 @@ pub struct Traffic {
     /// The switches that the hosts are routed to.
     pub switches: Vec<SwitchId>,
     busy_slots: Vec<SlotId>,
+    lopsided: bool,
     connections: Vec<Connection>,
     /// The connections that talk,
     open: Vec<usize>,
@@ -112,6 +115,7 @@ impl Traffic {
             edge: setup.config.edge.clone(),
             switches: setup.switches().filter(|id| !setup.idle_switches.contains(&id.0)).collect(),
             busy_slots: setup.busy_slots.clone(),
+            lopsided: setup.lopsided,
             connections: Vec::new(),
             open: Vec::new(),
             crowd: Vec::new(),
@@ -203,7 +207,7 @@ impl Traffic {
     pub fn open(&mut self, slot: SlotId, nat: bool, tcp: bool) -> usize {
         let number = self.connections.len();
         let host = |network: u32, port| SocketAddrV4::new((network + number as u32).into(), port);
-        let server = if number.is_multiple_of(3) { POPULAR } else { host(SERVERS, 443) };
+        let server = if self.lopsided && number.is_multiple_of(3) { POPULAR } else { host(SERVERS, 443) };
         let target = if nat { server } else { VIP };
         let flow = |port| Flow {
             number,
@@ -232,6 +236,7 @@ impl Traffic {
             finished,
             sequence,
             acknowledgement: [0; 2],
+            quiet_end: [Some(CLIENT), None, Some(SERVER), None][number % 4].filter(|_| self.lopsided && !tcp),
             quiet_turns: 0,
         });
         self.open.push(number);
@@ -245,7 +250,7 @@ impl Traffic {
 
     fn take_turn(&mut self, flow: usize, from: usize) {
         let connection = &mut self.connections[flow];
-        let is_quiet = connection.flow.quiet_end() == Some(from) && connection.ready[from];
+        let is_quiet = connection.quiet_end == Some(from) && connection.ready[from];
         connection.quiet_turns += u32::from(is_quiet);
         if !is_quiet || connection.quiet_turns.is_multiple_of(QUIET_TURNS) {
             self.talk(flow, from);
@@ -253,7 +258,7 @@ impl Traffic {
     }
 
     /// A client that has had no answer opens again.
-    fn talk(&mut self, flow: usize, from: usize) {
+    pub fn talk(&mut self, flow: usize, from: usize) {
         match (self.connections[flow].ready[from], from) {
             (true, _) => self.send(flow, from, Flags::ACK, STAMP_BYTES),
             (false, CLIENT) => self.send(flow, from, Flags::SYN, STAMP_BYTES),
@@ -344,8 +349,7 @@ impl Traffic {
 
     pub fn receive(&mut self, seen: Seen) {
         match seen {
-            Seen::Refusal { flow, to: SERVER, .. }
-                if self.connections[flow].flow.quiet_end() == Some(CLIENT) => {}
+            Seen::Refusal { flow, to: SERVER, .. } if self.connections[flow].quiet_end == Some(CLIENT) => {}
             // Some hosts take no notice, which is how a flow could come to be remapped.
             Seen::Refusal { flow, .. } if self.dice.percent(50) => self.open.retain(|&open| open != flow),
             Seen::Refusal { .. } => {}
@@ -385,11 +389,6 @@ impl Sent {
 }
 
 impl Flow {
-    /// The other end keeps such a flow alive. If that is the server, it takes no notice of errors.
-    fn quiet_end(&self) -> Option<usize> {
-        [Some(CLIENT), None, Some(SERVER), None][self.number % 4].filter(|_| !self.tcp)
-    }
-
     pub fn side_of(&self, end: usize) -> Side {
         match (self.nat, end) {
             (true, CLIENT) => Side::Tenants,

@@ -1,10 +1,13 @@
 //! A sample of seeds, and the evidence that passing it means something.
 
 use ferry_sim::{
-    AUTOSCALE_FROM, Branch, CHORES_FROM, Defect, Detail, FEW_PORTS_FROM, Promise, SWITCHES_FROM, run, survey,
+    AUTOSCALE_FROM, Branch, CHORES_FROM, Defect, Detail, FEW_PORTS_FROM, LOPSIDED_FROM, Promise,
+    SWITCHES_FROM, run, survey,
 };
 
 const SAMPLE: u64 = 6000;
+
+const OF_LOPSIDED: [Branch; 2] = [Branch::OrphanRefused, Branch::OldTimeoutKept];
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)
@@ -16,7 +19,7 @@ fn a_sample_of_seeds_passes_and_reaches_every_rare_branch() {
     let failures: Vec<_> = survey.failures.iter().map(|(seed, broken)| format!("{seed}: {broken}")).collect();
     assert!(failures.is_empty(), "{failures:#?}\nreplay one with `cargo run --bin simulate replay SEED`");
     let mut missed = survey.branches.missed();
-    missed.retain(|branch| !Branch::OF_SWITCHES.contains(branch));
+    missed.retain(|branch| !Branch::OF_SWITCHES.contains(branch) && !OF_LOPSIDED.contains(branch));
     assert_eq!(missed, [], "\n{}", survey.branches);
 }
 
@@ -87,4 +90,11 @@ fn a_sample_of_seeds_with_the_autoscaler_passes_and_sets_it_to_work() {
     let acts =
         |&seed: &u64| run(seed, None, Detail::Steps).transcript.to_string().contains("began Autoscale");
     assert!((AUTOSCALE_FROM..AUTOSCALE_FROM + 40).filter(acts).count() >= 10);
+}
+
+#[test]
+fn a_sample_of_seeds_with_lopsided_traffic_passes_and_has_orphans() {
+    let survey = survey(LOPSIDED_FROM..LOPSIDED_FROM + SAMPLE / 3, None, threads());
+    assert_eq!(survey.failures, [].into());
+    assert!(OF_LOPSIDED.iter().all(|&branch| survey.branches.runs(branch) > 0), "{}", survey.branches);
 }

@@ -1,8 +1,10 @@
 //! What an heir hands out, and what it refuses.
 
 use ferry_sim::fault::{Harm, Site};
-use ferry_sim::{Setup, ms};
+use ferry_sim::traffic::{CLIENT, SERVER};
+use ferry_sim::{Branch, Setup, ms};
 use ferry_wire::SlotId;
+use ferry_wire::api::Goal;
 
 use crate::script::*;
 
@@ -11,7 +13,8 @@ const SLOT: SlotId = SlotId(2047);
 
 /// A serves a tier with no traffic but the test's.
 fn quiet() -> Script {
-    let setup = Setup { busy_slots: vec![SLOT], packet_gap: s(3600), ..Setup::plain(2048) };
+    let mut setup = Setup { busy_slots: vec![SLOT], packet_gap: s(3600), ..Setup::plain(2048) };
+    setup.config.timeouts.udp = s(10);
     let mut script = Script::with(setup);
     script.world.talking = false;
     script
@@ -45,4 +48,35 @@ fn a_slot_fills_with_no_control_plane() {
     let script = &mut quiet();
     script.now(&CONTROL_PLANE, Harm::Crash, s(1));
     assert_eq!(open(script, 32), 31);
+}
+
+#[test]
+fn udp_that_its_server_keeps_alive_through_two_deaths_and_a_move_is_refused_and_not_remapped() {
+    let script = &mut quiet();
+    let flows = [true, false].map(|nat| script.world.traffic.open(SLOT, nat, false));
+    let stream = |script: &mut Script, seconds| {
+        for _ in 0..seconds {
+            flows.into_iter().for_each(|flow| script.wait(ms(500)).world.traffic.talk(flow, SERVER));
+        }
+    };
+    for owner in [A, B] {
+        stream(script, 1);
+        stream(script.now(&[owner], Harm::Crash, s(20)), 25);
+    }
+    let heir = script.world.ledger().table.slots[SLOT.index()].owner.worker.instance();
+    stream(script.begin(Goal::Drain(heir)), 5);
+    assert_eq!(script.world.ledger().past_moves.back().map(|last| last.aborted), Some(None));
+    flows.into_iter().for_each(|flow| script.world.traffic.talk(flow, CLIENT));
+    assert!(script.wait(ms(5)).reached(Branch::OrphanRefused));
+}
+
+#[test]
+fn udp_keeps_a_timeout_that_is_lowered_and_an_heir_waits_that_out() {
+    let script = &mut quiet();
+    let flow = script.world.traffic.open(SLOT, true, false);
+    script.wait(s(1)).configure(|config| config.timeouts.udp = s(1));
+    (0..3).for_each(|_| script.wait(s(8)).world.traffic.talk(flow, CLIENT));
+    kill(script.wait(ms(5)), A);
+    script.world.traffic.talk(flow, CLIENT);
+    assert!(script.wait(ms(5)).reached(Branch::OldTimeoutKept) && script.reached(Branch::DeadFlowReset));
 }
