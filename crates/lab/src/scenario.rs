@@ -447,7 +447,3 @@ fn default_hold_down() -> Duration {
 fn default_mtu() -> u16 {
     ConfigFile::default().mtu
 }
-
-fn seconds<const N: u64>() -> Duration {
-    Duration::from_secs(N)
-}
