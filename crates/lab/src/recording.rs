@@ -96,7 +96,7 @@ pub struct Steps {
     /// Indexes of steps, in the order in which they took effect.
     pub fired: Vec<(usize, Time)>,
     pub requests: Vec<Request>,
-    /// The steps that stopped and started instances, each from its beginning until it was over.
+    /// The steps that stopped and started instances or switches, each from its beginning until it was over.
     pub upkeep: Vec<(usize, Span)>,
     /// What kept the scenario from running as written, such as a crash. Each fails the run.
     pub troubles: Vec<String>,

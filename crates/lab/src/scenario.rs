@@ -38,11 +38,21 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    /// The least and the most by which this switch is late. The seed says which are the stragglers.
+    /// The least and the most by which this switch is late. The seed says which of the first are the stragglers.
     pub fn update_lag(&self, switch: SwitchId) -> (Duration, Duration) {
         let Fabric { switch_update_lag: [least, most], stragglers } = self.fabric;
         let place = self.seed.wrapping_add(switch.0.into()) % u64::from(self.tier.switches);
-        if place < stragglers.count.into() { (stragglers.lag, stragglers.lag) } else { (*least, *most) }
+        if place < stragglers.count.into() && switch.0 < self.tier.switches {
+            (stragglers.lag, stragglers.lag)
+        } else {
+            (*least, *most)
+        }
+    }
+
+    /// The tier's first switches, and all that steps add. Their ids are below this.
+    pub fn switches_ever(&self) -> u16 {
+        let added = |step: &Step| if let Action::Switches { add, .. } = step.action { add } else { 0 };
+        self.steps.iter().map(added).fold(self.tier.switches, u16::saturating_add)
     }
 }
 
@@ -249,6 +259,10 @@ pub enum Action {
         target: Target,
         restart_after: Option<Duration>,
     },
+    Switches {
+        add: u16,
+        remove: u16,
+    },
     SynFlood {
         pps: u64,
         lasts: Duration,
@@ -296,6 +310,7 @@ impl Action {
             Self::Addresses { .. } => "addresses",
             Self::Replace { .. } => "replace",
             Self::Terminate { .. } => "terminate",
+            Self::Switches { .. } => "switches",
             Self::SynFlood { .. } => "syn_flood",
             Self::Garbage { .. } => "garbage",
             Self::Kill { .. } => "kill",

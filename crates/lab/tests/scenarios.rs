@@ -177,6 +177,12 @@ fn instances_are_replaced_and_the_configuration_changes_under_load() {
 }
 
 #[test]
+fn switches_are_terminated_added_and_removed_during_a_rescale() {
+    let report = Bench::new().run("switch-smoke.toml", &[], 0);
+    assert_eq!(report["excused"]["packets"], 0);
+}
+
+#[test]
 fn a_bad_scenario_is_named_and_starts_nothing() {
     let bench = Bench::new();
     let path = bench.files.path().join("bad.toml");

@@ -40,7 +40,7 @@ pub struct Hop {
 
 impl<'a> Excuses<'a> {
     pub fn new(recording: &'a Recording, timeline: &'a Timeline, deaths: &'a [Death]) -> Self {
-        let switches = || (0..recording.config.switches).map(SwitchId);
+        let switches = || (0..recording.scenario.switches_ever()).map(SwitchId);
         let blackouts = switches().map(|switch| blackouts(recording, switch)).collect();
         let overflowed = switches().map(|switch| cost::overflowed(recording, switch)).collect();
         let mut caught_since = BTreeMap::new();

@@ -129,10 +129,13 @@ fn follow(case: &Case, request: &Request, id: OperationId, operation: &mut Opera
     flaws
 }
 
-/// When the last switch had this commit, leaving out those that a step kept from it.
+/// When the last switch had this commit, leaving out those that a step kept from it, and those that
+/// were not of the tier just then.
 pub(super) fn on_every_switch(case: &Case, commit: Commit) -> Time {
-    let waited = |id| {
-        let (switch, learned) = (Process::Switch(id), case.timeline.learned(id, commit.version));
+    let scenario = &case.recording.scenario;
+    let waited = |id: SwitchId| {
+        let gone = case.timeline.stays_until(id, commit.at, id.0 >= scenario.tier.switches)?;
+        let (switch, learned) = (Process::Switch(id), case.timeline.learned(id, commit.version).min(gone));
         let out_of_reach = case.recording.faults.iter().any(|fault| match &fault.harm {
             Harm::Killed(process) | Harm::Frozen(process) => {
                 let back = case.timeline.next_applied(id, fault.span.last);
@@ -148,7 +151,7 @@ pub(super) fn on_every_switch(case: &Case, commit: Commit) -> Time {
         });
         (!out_of_reach).then_some(learned)
     };
-    (0..case.recording.config.switches).map(SwitchId).filter_map(waited).max().unwrap_or(commit.at)
+    (0..scenario.switches_ever()).map(SwitchId).filter_map(waited).max().unwrap_or(commit.at)
 }
 
 fn what_is_lacking(

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferry_wire::event::Event;
+use ferry_wire::message::Departure;
 use ferry_wire::table::Version;
 use ferry_wire::{Epoch, NodeId, Owner, SlotId, SwitchId, Time};
 
@@ -22,6 +23,8 @@ pub struct Timeline {
     applied: Vec<Vec<(Time, Version)>>,
     /// When each life of each switch began.
     joined: BTreeSet<(SwitchId, Time)>,
+    /// When each that had SIGTERM took its last packet.
+    left: BTreeSet<(SwitchId, Time)>,
 }
 
 /// One owner's time with a slot: from a release or an inheritance, until the next.
@@ -40,8 +43,8 @@ pub struct Tenure {
 
 impl Timeline {
     pub fn new(recording: &Recording) -> Self {
-        let mut applied = vec![Vec::new(); recording.config.switches.into()];
-        let (mut releases, mut joined) = (BTreeMap::new(), BTreeSet::new());
+        let mut applied = vec![Vec::new(); recording.scenario.switches_ever().into()];
+        let (mut releases, mut joined, mut left) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
         let mut batches = Vec::new();
         for &(at, node, ref event) in &recording.trace.events {
             match (node, event) {
@@ -49,6 +52,7 @@ impl Timeline {
                     applied[switch.index()].push((at, version))
                 }
                 (NodeId::Switch(switch), Event::Joined { .. }) => drop(joined.insert((switch, at))),
+                (NodeId::Switch(switch), Event::Departing(Departure::Done)) => _ = left.insert((switch, at)),
                 (_, &Event::Released { epoch }) => drop(releases.entry(epoch).or_insert(at)),
                 (_, &Event::Logged { index, version, ref records }) => {
                     batches.push((index, Commit { at, version }, records));
@@ -63,7 +67,7 @@ impl Timeline {
         let mut history = History::default();
         batches.into_iter().for_each(|(index, commit, records)| history.apply(index, commit, records));
         let tenures = tenures(&history, &releases, recording.config.slots);
-        Self { history, releases, forks, tenures, applied, joined }
+        Self { history, releases, forks, tenures, applied, joined, left }
     }
 
     pub fn tenures(&self, slot: SlotId) -> &[Tenure] {
@@ -90,6 +94,15 @@ impl Timeline {
     /// When a new life of the switch could first pass packets.
     pub fn next_joined(&self, switch: SwitchId, after: Time) -> Time {
         self.joined.range((switch, after)..=(switch, Time::NEVER)).next().map_or(Time::NEVER, |&(_, at)| at)
+    }
+
+    /// When the switch next left the tier of its own accord. None if it had left already, or was yet to be added.
+    pub fn stays_until(&self, switch: SwitchId, at: Time, is_added: bool) -> Option<Time> {
+        let last =
+            |times: &BTreeSet<_>| times.range((switch, Time::ZERO)..=(switch, at)).next_back().copied();
+        let is_away = last(&self.left) > last(&self.joined) || is_added && last(&self.joined).is_none();
+        let next = self.left.range((switch, at)..=(switch, Time::NEVER)).next();
+        (!is_away).then(|| next.map_or(Time::NEVER, |&(_, at)| at))
     }
 
     /// For how long the switch's packets went to this owner, which at the end may only have forwarded them.

@@ -11,12 +11,13 @@ use ferry_node::sys::now;
 use ferry_wire::api::{Goal, OperationId};
 use ferry_wire::event::Moment;
 use ferry_wire::log::Move;
-use ferry_wire::{Config, NodeId, Time};
+use ferry_wire::{Config, NodeId, SwitchId, Time};
 
 use super::Notice;
 use super::load::Load;
 use super::operator::{Call, Operator};
 use super::rig::Rig;
+use super::router::{CONVERGENCE, Router};
 use super::saboteur::{Blow, Dying, Saboteur};
 use super::supervisor::Supervisor;
 use super::targets::Targets;
@@ -45,6 +46,7 @@ pub struct Director<'scope, 'a> {
     scope: &'scope Scope<'scope, 'a>,
     saboteur: Saboteur<'a>,
     operator: Operator,
+    router: Router,
     start: Time,
     /// By time, and then in the order in which they were added.
     agenda: BTreeMap<(Time, usize), Task>,
@@ -64,6 +66,7 @@ enum Task {
     Take(usize, Option<Move>),
     Mend(usize, Blow),
     Restart(usize, Blow, Dying, Disk),
+    RouteAround(SwitchId),
 }
 
 impl<'scope, 'a> Director<'scope, 'a> {
@@ -82,6 +85,7 @@ impl<'scope, 'a> Director<'scope, 'a> {
             scope,
             saboteur: Saboteur::new(rig),
             operator: Operator::start(rig),
+            router: Router::new(tier.switches),
             start,
             agenda: BTreeMap::new(),
             tasks_added: 0,
@@ -120,6 +124,7 @@ impl<'scope, 'a> Director<'scope, 'a> {
                 Ok(Notice::Answered(step, answer)) => self.note_answer(step, answer),
                 Ok(Notice::Autoscaled(id, at)) => self.note_autoscale(id, at),
                 Ok(Notice::Ended) => self.close_requests(),
+                Ok(Notice::Readiness(id, ready)) => self.note_readiness(id, ready),
                 Ok(Notice::Supervised(step)) => self.close_upkeep(step),
                 Ok(Notice::Trouble(trouble)) => self.steps.troubles.push(trouble),
                 Ok(Notice::Crashed) => return Ok(()),
@@ -164,6 +169,10 @@ impl<'scope, 'a> Director<'scope, 'a> {
             }
             Task::Take(step, of) => self.take(step, of)?,
             Task::Mend(step, blow) => self.mend(step, blow)?,
+            Task::RouteAround(id) => {
+                self.route(id, false);
+                self.saboteur.read_meter(Process::Switch(id));
+            }
             Task::Restart(step, blow, dying, disk) => {
                 self.mend(step, blow)?;
                 let rig = self.rig;
@@ -182,6 +191,18 @@ impl<'scope, 'a> Director<'scope, 'a> {
         self.traffic.command(Command::Mark);
         self.watch.say(words::undoing(&self.rig.scenario.steps[step].action));
         Ok(())
+    }
+
+    fn note_readiness(&mut self, id: SwitchId, ready: bool) {
+        self.agenda.retain(|_, task| !(ready && matches!(*task, Task::RouteAround(it) if it == id)));
+        if ready { self.route(id, true) } else { self.plan(now() + CONVERGENCE, Task::RouteAround(id)) }
+    }
+
+    fn route(&mut self, id: SwitchId, ready: bool) {
+        if let Some(switches) = self.router.note(id, ready) {
+            self.traffic.command(Command::Route(switches));
+            self.watch.say(&format!("route {} switch {id}", if ready { "to" } else { "around" }));
+        }
     }
 
     fn set_traps(&mut self) {
@@ -250,9 +271,18 @@ impl<'scope, 'a> Director<'scope, 'a> {
             Action::Replace { by } => {
                 self.supervise(step, at, move |mut supervisor| supervisor.replace_all(by))
             }
-            Action::Terminate { restart_after, .. } => self.supervise(step, at, move |supervisor| {
-                near.into_iter().try_for_each(|process| supervisor.terminate(process, restart_after))
-            }),
+            Action::Terminate { target, restart_after } => {
+                if let (Target::Switch(id), None) = (target, restart_after) {
+                    self.router.retire(id);
+                }
+                self.supervise(step, at, move |supervisor| {
+                    near.into_iter().try_for_each(|process| supervisor.terminate(process, restart_after))
+                })
+            }
+            Action::Switches { add, remove } => {
+                let (added, retired) = (self.router.add(add), self.router.retire_oldest(remove));
+                self.supervise(step, at, move |supervisor| supervisor.change_switches(&added, &retired))
+            }
             Action::SynFlood { pps, lasts } => _ = self.traffic.command(Command::SynFlood { pps, lasts }),
             Action::Garbage { pps, lasts } => {
                 self.traffic.garbage(pps, lasts, self.ports(Transport::Udp), self.ports(Transport::Tcp));

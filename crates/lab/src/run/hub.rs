@@ -12,7 +12,8 @@ use anyhow::{Context, Result, bail};
 use ferry_node::local::Process;
 use ferry_wire::event::Event;
 use ferry_wire::log::Record;
-use ferry_wire::{CoordinatorId, NodeId, Time};
+use ferry_wire::message::Departure;
+use ferry_wire::{CoordinatorId, NodeId, SwitchId, Time};
 use parking_lot::{Condvar, Mutex};
 
 use super::Notice;
@@ -46,6 +47,7 @@ struct State {
     /// By the number of the connection, so that a restarted process does not hide its predecessor.
     counters: BTreeMap<(usize, NodeId), Counters>,
     history: History,
+    joined: BTreeSet<SwitchId>,
     /// The coordinator with the highest term, if it still leads.
     leader: (u64, Option<CoordinatorId>),
 }
@@ -128,6 +130,11 @@ impl Hub {
             _ => None,
         });
         ready.collect::<BTreeSet<_>>().len() == usize::from(switches)
+    }
+
+    /// Whether the switch has ever been ready.
+    pub fn has_joined(&self, id: SwitchId) -> bool {
+        self.shared.state.lock().joined.contains(&id)
     }
 
     pub fn with_history<T>(&self, read: impl FnOnce(&History) -> T) -> T {
@@ -241,6 +248,13 @@ impl State {
                 }
                 (NodeId::Coordinator(id), Event::Deposed) => {
                     self.leader.1 = self.leader.1.filter(|&leader| leader != id);
+                }
+                (NodeId::Switch(id), Event::Joined { .. }) => {
+                    self.joined.insert(id);
+                    notices.push(Notice::Readiness(id, true));
+                }
+                (NodeId::Switch(id), Event::Departing(Departure::Draining)) => {
+                    notices.push(Notice::Readiness(id, false))
                 }
                 (_, &Event::Logged { index, version, ref records }) => {
                     let known = self.history.last_operation();

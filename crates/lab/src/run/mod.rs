@@ -6,6 +6,7 @@ mod hub;
 mod load;
 mod operator;
 mod rig;
+mod router;
 mod saboteur;
 mod scratch;
 mod supervisor;
@@ -24,7 +25,7 @@ use anyhow::{Result, ensure};
 use ferry_wire::api::OperationId;
 use ferry_wire::event::Moment;
 use ferry_wire::log::Move;
-use ferry_wire::{NodeId, Time};
+use ferry_wire::{NodeId, SwitchId, Time};
 
 use self::director::Director;
 pub use self::hosts::{Hosts, share};
@@ -83,7 +84,9 @@ enum Notice {
     Ended,
     /// The tier has begun or rejected the operation of this step.
     Answered(usize, Result<OperationId, String>),
-    /// This step, which stops and starts instances, is over.
+    /// A switch has become ready, or has stopped being so.
+    Readiness(SwitchId, bool),
+    /// This step, which stops and starts instances or switches, is over.
     Supervised(usize),
     /// A step could not be carried out.
     Trouble(String),

@@ -1,5 +1,6 @@
 //! A scenario's tier, with the hub and the relays through which the runner reaches into it.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -9,9 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use ferry_node::api::Client;
 use ferry_node::local::{self, Process, Share, Tier};
-use ferry_wire::Config;
 use ferry_wire::api::{Goal, Outcome};
 use ferry_wire::config::{Edge, Route};
+use ferry_wire::{Config, SwitchId};
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -41,6 +43,8 @@ pub struct Rig<'a> {
     pub scenario: &'a Scenario,
     pub options: &'a Options<'a>,
     pub notify: SyncSender<Notice>,
+    /// The switches that a step has removed, and that no other may start again.
+    pub retired: Mutex<BTreeSet<SwitchId>>,
     _scratch: Scratch,
 }
 
@@ -65,8 +69,19 @@ impl<'a> Rig<'a> {
         let relayed = if log_relays { tier.layout().relays() } else { Vec::new() };
         let (relays, client) = (Relays::start(&relayed, scenario.seed)?, tier.client()?);
         let roster = hosts.map(|hosts| Roster::call(scenario, hosts, options)).transpose()?;
-        let rig =
-            Self { roster, tier, relays, hub, client, config, scenario, options, notify, _scratch: scratch };
+        let rig = Self {
+            roster,
+            tier,
+            relays,
+            hub,
+            client,
+            config,
+            scenario,
+            options,
+            notify,
+            retired: Mutex::default(),
+            _scratch: scratch,
+        };
         rig.launch()?;
         Ok(rig)
     }
@@ -124,6 +139,18 @@ impl<'a> Rig<'a> {
         self.roster.as_ref().map_or(Ok(()), Roster::check)
     }
 
+    /// Starts a process that is down, unless it has been retired, or another step was quicker.
+    pub fn restart(&self, process: Process, disk: Disk) -> Result<()> {
+        let retired = self.retired.lock();
+        if matches!(process, Process::Switch(id) if retired.contains(&id) || self.tier.pid(process).is_some())
+        {
+            return Ok(());
+        }
+        self.tier.restart(process, disk)?;
+        self.admit(process);
+        Ok(())
+    }
+
     /// Lets a process that has just started reach the log.
     pub fn admit(&self, process: Process) {
         if let (Process::Log(_) | Process::Coordinator(_), Some(pid)) = (process, self.tier.pid(process)) {
@@ -160,7 +187,8 @@ pub fn keep_logs(tier: &Tier, options: &Options) {
     let Some(folder) = &options.logs else { return };
     let keep =
         |output: PathBuf| fs::copy(&output, folder.join(output.file_name().unwrap_or_default())).map(drop);
-    let mut outputs = tier.processes().map(|process| tier.folder().output(process));
+    let mut outputs =
+        tier.processes().map(|process| tier.folder().output(process)).filter(|output| output.exists());
     if let Err(error) = fs::create_dir_all(folder).and_then(|()| outputs.try_for_each(keep)) {
         (options.say)(&format!("Cannot keep the logs in {}: {error}", folder.display()));
     }
@@ -177,6 +205,7 @@ pub fn local_options(
 ) -> local::Options {
     local::Options {
         shape: scenario.tier.shape(),
+        spare_switches: scenario.switches_ever() - scenario.tier.switches,
         node_flags: vec![("lab", hub.to_string().into())],
         log_relays: scenario.steps.iter().any(|step| step.action.harms_the_logs_links()),
         share,

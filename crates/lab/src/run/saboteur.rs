@@ -50,6 +50,11 @@ impl<'a> Saboteur<'a> {
         Ok((blow, dying))
     }
 
+    /// Takes the figures of a process that is about to exit.
+    pub fn read_meter(&mut self, process: Process) {
+        self.meter.read(process);
+    }
+
     pub fn freeze(&mut self, processes: &BTreeSet<Process>) -> Result<Blow> {
         let victims = self.running(processes);
         let blow = self.record(victims.iter().copied().map(Harm::Frozen));
@@ -151,11 +156,7 @@ impl Dying {
 
     pub fn restart(mut self, rig: &Rig, disk: Disk) -> Result<()> {
         self.bury()?;
-        for (process, _) in self.0 {
-            rig.tier.restart(process, disk)?;
-            rig.admit(process);
-        }
-        Ok(())
+        self.0.into_iter().try_for_each(|(process, _)| rig.restart(process, disk))
     }
 }
 

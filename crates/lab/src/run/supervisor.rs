@@ -1,4 +1,4 @@
-//! Stops instances with SIGTERM and starts them again. Nothing here is a fault, so it excuses nothing.
+//! Stops instances and switches with SIGTERM and starts them again. Nothing here is a fault, so it excuses nothing.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -6,22 +6,71 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use ferry_node::api::roll::{Attendant, Roll};
 use ferry_node::local::{Disk, Process};
+use ferry_wire::SwitchId;
 use ferry_wire::api::{InstanceStatus, Operation, Status};
 
+use super::Notice;
 use super::rig::Rig;
 use crate::scenario::Means;
 
 /// For a process to exit, to join, or to be filled.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// Longer than a switch waits by itself for its traffic to leave, and for a leader.
+const SWITCH_PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Supervisor<'a>(pub &'a Rig<'a>);
 
 impl Supervisor<'_> {
     pub fn terminate(&self, process: Process, restart_after: Option<Duration>) -> Result<()> {
-        self.0.tier.terminate(process, PATIENCE)?;
+        match process {
+            Process::Switch(id) if self.stop_switches(&[id])?.is_empty() => return Ok(()),
+            Process::Switch(_) => {}
+            _ => self.0.tier.terminate(process, PATIENCE)?,
+        }
         let Some(pause) = restart_after else { return Ok(()) };
         thread::sleep(pause);
-        self.0.tier.restart(process, Disk::Kept)
+        self.0.restart(process, Disk::Kept)
+    }
+
+    /// The old switches go only once the new ones have traffic. One that is dead is forgotten instead.
+    pub fn change_switches(&self, added: &[SwitchId], retired: &[SwitchId]) -> Result<()> {
+        let Rig { tier, hub, client, notify, .. } = self.0;
+        added.iter().try_for_each(|&id| self.0.restart(Process::Switch(id), Disk::Kept))?;
+        for &id in added {
+            self.await_switch(id, "has not joined", || {
+                hub.has_joined(id) || tier.pid(Process::Switch(id)).is_none()
+            })?;
+        }
+        self.0.retired.lock().extend(retired);
+        let exited = self.stop_switches(retired)?;
+        for &id in retired.iter().filter(|id| !exited.contains(id)) {
+            notify.send(Notice::Readiness(id, false)).ok();
+            self.await_switch(id, "cannot be forgotten", || client.forget(id).is_ok())?;
+        }
+        Ok(())
+    }
+
+    /// Returns those that have exited by themselves. Other steps may have killed the rest, before or meanwhile.
+    fn stop_switches(&self, ids: &[SwitchId]) -> Result<Vec<SwitchId>> {
+        let tier = &self.0.tier;
+        let ask = |&id: &SwitchId| {
+            let pid = tier.pid(Process::Switch(id))?;
+            tier.ask_to_exit(Process::Switch(id)).ok().map(|()| (id, pid))
+        };
+        for (id, pid) in ids.iter().filter_map(ask).collect::<Vec<_>>() {
+            self.await_switch(id, "has not exited", || tier.pid(Process::Switch(id)) != Some(pid))?;
+        }
+        Ok(ids.iter().copied().filter(|&id| tier.has_exited(Process::Switch(id))).collect())
+    }
+
+    fn await_switch(&self, id: SwitchId, complaint: &str, holds: impl Fn() -> bool) -> Result<()> {
+        let deadline = Instant::now() + SWITCH_PATIENCE;
+        while !holds() {
+            self.0.options.go_on()?;
+            ensure!(Instant::now() < deadline, "after {SWITCH_PATIENCE:?}, switch {id} {complaint}");
+            thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
     }
 
     /// Fails unless every instance ends up a new process, with as many serving as before, or as the autoscaler wants.

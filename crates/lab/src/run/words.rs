@@ -15,6 +15,7 @@ pub fn doing(step: &Step, [near, far]: &[BTreeSet<Process>; 2]) -> String {
     let (verb, near, far) = (step.action.verb().replace('_', " "), names(near), names(far));
     let what = match step.action {
         Action::Scale { to } => format!("scale to {to}"),
+        Action::Switches { add, remove } => format!("add {add} switches and remove {remove}"),
         Action::Drain { .. } | Action::Terminate { .. } | Action::Kill { .. } | Action::Pause { .. } => {
             format!("{verb} {near}")
         }

@@ -90,6 +90,7 @@ enum Verb {
     Addresses,
     Replace,
     Terminate,
+    Switches,
     SynFlood,
     Garbage,
     Kill,
@@ -187,6 +188,10 @@ impl StepKeys {
             Verb::Terminate => Action::Terminate {
                 target: self.take_target()?,
                 restart_after: self.restart_after.take().map(Spelled::into_inner),
+            },
+            Verb::Switches => Action::Switches {
+                add: self.add.take().unwrap_or(0).try_into().unwrap_or(u16::MAX),
+                remove: self.remove.take().unwrap_or(0).try_into().unwrap_or(u16::MAX),
             },
             Verb::SynFlood => Action::SynFlood { pps: self.take_pps()?, lasts: self.take_for()? },
             Verb::Garbage => Action::Garbage { pps: self.take_pps()?, lasts: self.take_for()? },

@@ -96,6 +96,8 @@ fn a_step_has_exactly_the_keys_of_its_verb() {
         (r#"at = "1s"; do = "drain"; target = "leader""#, "line 28: `step[0].target` is not one instance"),
         (r#"at = "1s"; do = "kill"; target = "switch:2""#, "line 28: `step[0].target` is 2"),
         (r#"at = "1s"; do = "backends"; vip = 0; remove = 2"#, "line 29: `step[0].remove` is 2"),
+        (r#"at = "1s"; do = "switches"; add = 1; remove = 3"#, "line 29: `step[0].remove` is 3"),
+        (r#"at = "1s"; do = "terminate"; target = "switches""#, "line 28: `step[0].target` is not one"),
     ] {
         let error = step_error(keys);
         assert!(error.starts_with(expected), "{keys}: {error}");

@@ -41,6 +41,7 @@ pub(super) fn validate(scenario: &Scenario) -> Result<(), Flaw> {
     for (index, step) in steps.iter().enumerate() {
         validate_step(step, scenario).map_err(|flaw| flaw.in_step(index))?;
     }
+    validate_switches(scenario)?;
     validate_backends(scenario)?;
     validate_disks(steps)
 }
@@ -117,7 +118,7 @@ fn validate_step(step: &Step, scenario: &Scenario) -> Result<(), Flaw> {
         &format!("is after the end at {end:?}; bring it forward, or raise `duration`"),
     )?;
     let mut targets = ["target", "from"].into_iter().zip(step.action.targets());
-    targets.try_for_each(|(key, target)| exists(key, target, &scenario.tier))?;
+    targets.try_for_each(|(key, target)| exists(key, target, scenario))?;
     validate_action(&step.action, &scenario.tier)
 }
 
@@ -129,13 +130,15 @@ fn validate_action(action: &Action, tier: &Tier) -> Result<(), Flaw> {
         Action::Addresses { add, retire } => {
             within("add", add, 0..=4096).and(within("retire", retire, 0..=4096))
         }
+        Action::Switches { .. } | Action::Terminate { target: Target::Switch(_), .. } => Ok(()),
         Action::Drain { target } | Action::Terminate { target, .. } => {
             let one_instance = matches!(
                 target,
                 Target::Source | Target::Destination | Target::BusiestInstance | Target::Instance(_)
             );
+            let others = if matches!(action, Action::Drain { .. }) { "" } else { "; or switch:N" };
             let problem = "is not one instance; use busiest_instance, instance:N, source or destination";
-            require(one_instance, "target", problem)
+            require(one_instance, "target", &format!("{problem}{others}"))
         }
         Action::Traffic(ref ramp) => validate_ramp(ramp),
         Action::Reroute { share: rerouted } => share("share", rerouted),
@@ -152,13 +155,37 @@ fn validate_action(action: &Action, tier: &Tier) -> Result<(), Flaw> {
     }
 }
 
-fn exists(key: &str, target: Target, tier: &Tier) -> Result<(), Flaw> {
+fn exists(key: &str, target: Target, scenario: &Scenario) -> Result<(), Flaw> {
+    let tier = &scenario.tier;
     match target {
         Target::Instance(id) => within(key, id.0, 0..=tier.instances + tier.spares - 1),
-        Target::Switch(id) => within(key, id.0, 0..=tier.switches - 1),
+        Target::Switch(id) => within(key, id.0, 0..=scenario.switches_ever() - 1),
         Target::Follower => require(tier.coordinators > 1, key, "is a follower; raise `tier.coordinators`"),
         _ => Ok(()),
     }
+}
+
+/// Follows the count of switches through the steps, in the order of their times. Traffic must have one to go to.
+fn validate_switches(scenario: &Scenario) -> Result<(), Flaw> {
+    let (mut present, mut ever) = (scenario.tier.switches, scenario.tier.switches);
+    let mut steps: Vec<_> = scenario.steps.iter().enumerate().collect();
+    steps.sort_by_key(|(_, step)| step.trigger.earliest());
+    steps.into_iter().try_for_each(|(index, step)| {
+        let mut follow = || match step.action {
+            Action::Switches { add, remove } => {
+                within("add", add, 0..=MAX_SWITCHES - ever)?;
+                within("remove", remove, 0..=present + add - 1)?;
+                (present, ever) = (present + add - remove, ever + add);
+                Ok(())
+            }
+            Action::Terminate { target: Target::Switch(_), .. } => {
+                let problem = "is the only switch, so its traffic has nowhere to go; raise `tier.switches`";
+                require(scenario.switches_ever() > 1, "target", problem)
+            }
+            _ => Ok(()),
+        };
+        follow().map_err(|flaw| flaw.in_step(index))
+    })
 }
 
 /// Follows each VIP's count of backends through the steps, in the order of their times.

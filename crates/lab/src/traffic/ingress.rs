@@ -54,6 +54,8 @@ impl Deref for Datagram {
 pub struct Ingress {
     format: Edge,
     same_switch_both_ways: bool,
+    /// Those over which the flows are spread. Never empty.
+    switches: Vec<SwitchId>,
     /// The share of flows that each `reroute` took, out of 2³².
     reroutes: Vec<u64>,
     bundle_bytes: usize,
@@ -69,6 +71,7 @@ impl Ingress {
         Self {
             format: traffic.edge,
             same_switch_both_ways: traffic.same_switch_both_ways,
+            switches: (0..config.switches).map(SwitchId).collect(),
             reroutes: Vec::new(),
             bundle_bytes: usize::from(config.mtu).saturating_sub(OUTER_BYTES),
             linger: config.linger().min(LONGEST_LINGER),
@@ -82,10 +85,17 @@ impl Ingress {
         self.reroutes.push((share * 2f64.powi(32)) as u64);
     }
 
+    /// Like a router that hashes over its next hops, it moves many flows that were not at the switch that changed.
+    pub fn route(&mut self, switches: &[SwitchId]) {
+        let Some(last) = switches.iter().max() else { return };
+        self.filling.resize(self.filling.len().max(last.index() + 1), Default::default());
+        self.switches = switches.into();
+    }
+
     /// A function of the flow, so that rerouting millions of flows takes no time.
     #[inline(always)]
     pub fn switch(&self, client: SocketAddrV4, direction: Direction) -> SwitchId {
-        let switches = self.filling.len() as u32;
+        let switches = self.switches.len() as u32;
         let half = |bits: u64| {
             (bits >> (32 * u32::from((direction == Direction::Reply) & !self.same_switch_both_ways))) as u32
         };
@@ -97,7 +107,7 @@ impl Ingress {
                 switch = (switch + 1 + below(half(mix(!bits)), switches - 1)) % switches;
             }
         }
-        SwitchId(switch as u16)
+        self.switches[switch as usize]
     }
 
     /// The packet is written in place, which saves copying it.

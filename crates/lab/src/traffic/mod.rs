@@ -30,7 +30,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ferry_node::sys::{self, Inbox, Udp};
 use ferry_wire::config::Route;
-use ferry_wire::{Config, Side, Time};
+use ferry_wire::{Config, Side, SwitchId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::check::ShardId;
@@ -56,6 +56,8 @@ pub enum Command {
     Reroute {
         share: f64,
     },
+    /// Spreads the flows over these switches.
+    Route(Vec<SwitchId>),
     SynFlood {
         pps: u64,
         lasts: Duration,

@@ -126,6 +126,7 @@ impl Shard {
             Command::Ramp(ramp) => self.demand.ramp(ramp, at),
             Command::ShiftHotFlows => self.crowd.seats.begin_shuffle(),
             Command::Reroute { share } => self.crowd.ingress.reroute(*share),
+            Command::Route(switches) => self.crowd.ingress.route(switches),
             Command::SynFlood { pps, lasts } => self.floods.push((*pps as f64, at + *lasts)),
             Command::Reconfigure(config) => self.crowd.checker.layout.extend(config),
         }

@@ -208,10 +208,21 @@ impl Tier {
         Ok(child)
     }
 
+    /// Sends SIGTERM. [`Self::check_alive`] then allows the process to exit with success.
+    pub fn ask_to_exit(&self, process: Process) -> Result<()> {
+        self.terminating.lock().insert(process);
+        self.signal(process, Signal::SIGTERM).map(drop)
+    }
+
+    /// Whether the process has exited with success, and has not been started since.
+    pub fn has_exited(&self, process: Process) -> bool {
+        let exit = self.children.lock().get_mut(&process).and_then(|child| child.try_wait().ok()?);
+        exit.is_some_and(|exit| exit.success())
+    }
+
     /// Sends SIGTERM, and returns once the process has exited, which it must do with success.
     pub fn terminate(&self, process: Process, patience: Duration) -> Result<()> {
-        self.terminating.lock().insert(process);
-        self.signal(process, Signal::SIGTERM)?;
+        self.ask_to_exit(process)?;
         let deadline = Instant::now() + patience;
         loop {
             let mut children = self.children.lock();
