@@ -87,6 +87,16 @@ fn a_switch_that_has_said_that_it_is_done_renews_nobody() {
     assert!(!bench.ask(2));
 }
 
+/// A VXLAN network floods ARP and the like to every switch, wherever the routes lead.
+#[test]
+fn what_is_no_packet_of_a_flow_does_not_keep_a_switch_from_leaving() {
+    let mut bench = Bench::new();
+    let (peer, drain) = (bench.applicant.address, Drain { quiet: SECOND * 2, timeout: SECOND * 30 });
+    bench.turn(|switch, now| switch.leave(now, drain));
+    (0..3).for_each(|_| _ = bench.turn(|switch, now| switch.handle_edge(now, peer, b"chatter")));
+    assert!(!bench.ask(1), "it is not done");
+}
+
 #[test]
 fn such_a_renewal_is_dated_when_the_worker_was_listed() {
     let mut bench = Bench::new();

@@ -33,6 +33,7 @@ impl Life {
                     Err(reason) => counts.dropped.count(reason),
                 }
             }
+            counts.steered += steered.len() as u64;
             steered.iter().for_each(|packet| self.prefetch_link(packet));
             for packet in &steered {
                 match self.accept(packet) {

@@ -25,16 +25,17 @@ pub struct Drain {
 pub struct Leaving {
     pub departure: Departure,
     quiet: Duration,
-    /// When the last packet came, or else the signal.
+    /// The count of packets at the last poll, and when it last rose, or else when the signal came. What is not a
+    /// packet of some flow does not count: a VXLAN network floods ARP to a switch wherever its routes lead.
+    steered: u64,
     busy_at: Time,
     closes_at: Time,
 }
 
 impl Leaving {
-    /// Notes a datagram from one of the edge's peers, and says whether to take it.
-    pub fn admits(&mut self, now: Time) -> bool {
-        self.busy_at = now;
-        self.departure < Departure::Done && now < self.closes_at
+    /// Whether the switch takes no more packets.
+    pub fn is_closed(&self, now: Time) -> bool {
+        self.departure == Departure::Done || now >= self.closes_at
     }
 }
 
@@ -42,8 +43,9 @@ impl Switch {
     /// Begins to leave the tier. There is no way back.
     pub fn leave(&mut self, now: Time, Drain { quiet, timeout }: Drain) {
         if self.leaving.is_none() {
-            let departure = Departure::Draining;
-            self.leaving = Some(Leaving { departure, quiet, busy_at: now, closes_at: now + timeout });
+            let (departure, steered) = (Departure::Draining, self.counts.steered);
+            self.leaving =
+                Some(Leaving { departure, quiet, steered, busy_at: now, closes_at: now + timeout });
             self.membership.join_no_more();
             self.membership.note(now, Event::Departing(departure));
         }
@@ -61,6 +63,9 @@ impl Switch {
     /// The switch's own reports come often enough for this.
     pub(super) fn poll_leaving(&mut self, now: Time) {
         let (Some(leaving), Some(life)) = (&mut self.leaving, &self.life) else { return };
+        if std::mem::replace(&mut leaving.steered, self.counts.steered) != leaving.steered {
+            leaving.busy_at = now;
+        }
         let is_drained = now - leaving.busy_at >= leaving.quiet || now >= leaving.closes_at;
         let gives_up = now >= leaving.closes_at + life.pace.lease * GRACE_LEASES;
         let is_needed = || self.membership.table().has_voter(self.id) || life.stored_bytes() > 0;

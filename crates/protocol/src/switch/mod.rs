@@ -73,6 +73,8 @@ struct Life {
 
 #[derive(Default)]
 struct Counts {
+    /// Packets from the edge that belong to some slot, whether or not they were accepted.
+    steered: u64,
     packets: u64,
     bundles: u64,
     bundled_packets: u64,
@@ -133,10 +135,7 @@ impl Machine for Switch {
 
     fn handle_edge(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
         let Some(life) = &mut self.life else { return self.counts.dropped.count("not_joined") };
-        if let Some(leaving) = &mut self.leaving
-            && life.edge.admits(from.ip().to_canonical())
-            && !leaving.admits(now)
-        {
+        if self.leaving.as_ref().is_some_and(|leaving| leaving.is_closed(now)) {
             return self.counts.dropped.count("leaving");
         }
         life.handle_edge(from, datagram, &mut self.counts);
