@@ -7,6 +7,7 @@ use std::fmt::Debug;
 use std::hash::Hash;
 
 use ferry_sim::model::lease::{self, Grantors, Leases};
+use ferry_sim::model::voters::{self, Changes, Scope};
 use ferry_sim::model::{Flaw, Protocol};
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -24,6 +25,7 @@ trait Checkable:
 
 impl Checkable for Protocol {}
 impl Checkable for Leases {}
+impl Checkable for Changes {}
 
 /// Visits every state. No promise may break, and every situation must be reached.
 fn holds(model: impl Checkable) {
@@ -165,6 +167,20 @@ fn leases_end_before_expiry() {
     holds(Leases { grantors: Grantors::Switches, flaw: None });
 }
 
+/// Two newcomers outnumber the only switch, and then one is left.
+const GROWING: Scope = Scope::Fenced([0b001, 0b111, 0b100]);
+/// Each switch in turn is replaced.
+const REPLACING: Scope = Scope::Fenced([0b011, 0b110, 0b101]);
+/// Most leave, and then come back in the place of the one that stayed.
+const SHRINKING: Scope = Scope::Fenced([0b111, 0b100, 0b011]);
+
+#[test]
+fn the_voters_change_with_one_owner_and_no_gap() {
+    for scope in [Scope::AnySets, GROWING, REPLACING, SHRINKING] {
+        holds(Changes { scope, flaw: None });
+    }
+}
+
 /// One test for each flaw: the bounds that show it, and the promise that it breaks.
 macro_rules! flaws {
     ($($name:ident: $flaw:ident in $protocol:ident breaks $promise:literal;)*) => {$(
@@ -226,6 +242,28 @@ mod without_its_rule {
     fn a_restarted_switch_greets_nobody() {
         let flaw = Some(lease::Flaw::RestartedSwitchGreetsNobody);
         breaks(Leases { grantors: Grantors::Switches, flaw }, "the switches suffice");
+    }
+
+    #[test]
+    fn the_voters_are_changed_wrongly() {
+        use voters::Flaw::*;
+        for flaw in [ReplaceAtOnce, AdoptUnheard, AdoptOnSwitchThatIsDone, DoneWhileVoter] {
+            println!("{flaw:?}");
+            breaks(Changes { scope: Scope::AnySets, flaw: Some(flaw) }, "the switches suffice");
+        }
+        for (flaw, scope) in [
+            (BlockLatestSetOnly, GROWING),
+            (IgnoreProposedSet, GROWING),
+            (IgnoreFormerSets, GROWING),
+            (ForgetDisplacedProposal, GROWING),
+            (FormerSetExpiresUnblocked, GROWING),
+            (FormerSetExpiresAtOnce, GROWING),
+            (UnlistBeforeDone, SHRINKING),
+            (WorkerCountsByOldTable, GROWING),
+        ] {
+            println!("{flaw:?}");
+            breaks(Changes { scope, flaw: Some(flaw) }, "no lease once expired");
+        }
     }
 
     #[test]

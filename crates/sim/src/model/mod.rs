@@ -6,7 +6,8 @@
 //! or is cut off is one that is not given another step.
 //!
 //! Leases need time, so they have a model of their own in [`lease`]. It shows that a worker has no lease once
-//! the log says `expired`. This model assumes just that, and lets a worker serve at any moment until then.
+//! the log says `expired`, and [`voters`] shows the same while switches come and go.
+//! This model assumes just that, and lets a worker serve at any moment until then.
 
 mod flaw;
 mod heal;
@@ -16,6 +17,7 @@ mod log;
 mod network;
 mod promises;
 mod switch;
+pub mod voters;
 mod worker;
 mod world;
 
