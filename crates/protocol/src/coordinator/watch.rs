@@ -171,9 +171,10 @@ impl Watch {
         Some(self.least_version(NodeId::Switch(id), ledger.table.switch(id)?))
     }
 
-    /// Whether a switch is in reach, and knows that it votes in this set.
+    /// Whether a switch is in reach, and votes in this set. One may be proposed just as it stops for good.
     pub fn is_voting(&self, now: Time, id: SwitchId, voters: &Voters, ledger: &Ledger) -> bool {
         self.switch_version(id, ledger).is_some_and(|version| version >= voters.proposed)
+            && self.departure(id, ledger) != Some(Departure::Done)
             && self.is_reachable(now, NodeId::Switch(id), &ledger.pace())
     }
 

@@ -160,6 +160,20 @@ fn a_worker_that_the_former_voters_keep_leased_is_not_fenced() {
     script.add_switches(3..7).expect_of(&["fenced"], s(10), &[]).end_with_no_lapse();
 }
 
+/// Switch 1 is proposed as it leaves, by a leader that has yet to hear so. It will never vote.
+#[test]
+fn a_switch_that_is_done_does_not_get_its_set_adopted() {
+    let mut script = with_switches(1);
+    script.at(
+        Cue::VotersProposed,
+        SWITCHES[1],
+        Harm::Cut { others: COORDINATORS.to_vec(), way: Way::Both, severs: STALLS },
+        ms(600),
+    );
+    script.at(Cue::VotersAdopted, Site::Log, Harm::Crash, s(60)).add_switches(1..2).wait(ms(50));
+    script.stop_switch(1, Stop { routed_around_after: ms(1), ..FOR_GOOD }).wait(s(8)).end_with_no_lapse();
+}
+
 #[test]
 fn a_switch_that_has_left_does_not_delay_an_heir() {
     let mut script = with_switches(2);
