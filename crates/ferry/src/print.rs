@@ -73,6 +73,11 @@ pub fn autoscale(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     obstacle.iter().try_for_each(|obstacle| writeln!(out, "\t{obstacle}"))
 }
 
+/// On standard error, so that what is printed can still be read by a program.
+pub fn warnings(warnings: Vec<String>) {
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+}
+
 pub fn list(items: &[impl ToString]) -> String {
     items.iter().map(ToString::to_string).collect::<Vec<_>>().join(" ")
 }

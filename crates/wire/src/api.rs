@@ -2,6 +2,7 @@
 
 use std::net::{SocketAddr, SocketAddrV4};
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -206,6 +207,9 @@ pub struct Status {
     /// The backends that fail their health checks.
     #[schema(value_type = Vec<String>)]
     pub down: Vec<SocketAddrV4>,
+    /// The edge peers that may use the VNI of any side.
+    #[schema(value_type = Vec<String>)]
+    pub unbound_peers: Vec<IpNet>,
     /// The one that runs, or else the last.
     pub operation: Option<Operation>,
     /// None unless the tier sizes itself.

@@ -1,12 +1,13 @@
 //! What every node of a tier must agree on. It lives in the log, and reaches nodes in the table.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};
 
+use crate::edge_peer::EdgePeer;
 use crate::{Side, text};
 
 /// The lowest port of a public address that is handed out; all above it are too.
@@ -62,13 +63,14 @@ pub struct Edge {
     pub outside_vni: u32,
     pub backends_vni: u32,
     /// The hosts whose VXLAN a switch accepts.
-    pub peers: Vec<IpNet>,
+    pub peers: Vec<EdgePeer>,
     pub routes: Vec<Route>,
 }
 
 impl Default for Edge {
     fn default() -> Self {
-        let peers = vec![IpNet::new_assert(Ipv4Addr::new(127, 0, 0, 0).into(), 8)];
+        let peers =
+            EdgePeer::on_every_side(IpNet::new_assert(Ipv4Addr::new(127, 0, 0, 0).into(), 8)).to_vec();
         Self { tenants_vni: 1, outside_vni: 2, backends_vni: 3, peers, routes: Vec::new() }
     }
 }
@@ -88,10 +90,6 @@ impl Edge {
         let position = usize::from(vni == self.outside_vni) + 2 * usize::from(vni == self.backends_vni);
         let known = position > 0 || vni == self.tenants_vni;
         Side::ALL.get(position).copied().filter(|_| known)
-    }
-
-    pub fn admits(&self, host: IpAddr) -> bool {
-        self.peers.iter().any(|peer| peer.contains(&host))
     }
 }
 

@@ -187,3 +187,9 @@ pub enum Side {
 impl Side {
     pub const ALL: [Self; 3] = [Self::Tenants, Self::Outside, Self::Backends];
 }
+
+impl fmt::Display for Side {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(["tenants", "outside", "backends"][*self as usize])
+    }
+}

@@ -5,6 +5,7 @@ pub mod config;
 pub mod config_file;
 pub mod datagram;
 pub mod edge;
+pub mod edge_peer;
 pub mod event;
 pub mod id;
 pub mod log;
@@ -17,6 +18,7 @@ pub mod time;
 pub mod validate;
 pub mod view;
 pub mod voters;
+mod warnings;
 
 pub use config::Config;
 pub use config_file::ConfigFile;

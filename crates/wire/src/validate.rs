@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 
 use crate::config::{Autoscale, Edge, Limits, Route, Timeouts, Timing, Vip};
 use crate::packet::ipv4::is_one_host;
-use crate::{Config, WorkerId};
+use crate::{Config, Side, WorkerId};
 
 const MAX_SLOTS: u32 = 1 << 18;
 pub const MAX_SWITCHES: u16 = 4096;
@@ -65,6 +65,14 @@ impl Config {
             let kept = self.public.get(position).is_some_and(|now| now.address == was.address);
             let fix = format!("must stay {}; retire an address in place, and add at the end", was.address);
             require(kept, format!("public[{position}]"), fix)?;
+        }
+        // Nodes hear of a change at different times, and meanwhile one side's packets would pass for the other's.
+        for side in Side::ALL {
+            let vni = self.edge.vni(side);
+            if let Some(other) = old.edge.side(vni).filter(|&other| other != side) {
+                let fix = format!("{vni} is {other}_vni; give that another first, in a change of its own");
+                return Err(ConfigError::new(format!("edge.{side}_vni"), fix));
+            }
         }
         // A change may come into force in two steps, and the first has the new pool beside the old VIPs.
         let pool: BTreeSet<_> = self.public.iter().map(|public| public.address).collect();

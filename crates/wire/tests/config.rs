@@ -25,6 +25,7 @@ fn the_example_shows_the_defaults() {
 fn a_configuration_survives_being_printed_and_being_logged() {
     let mut config = read(EXAMPLE).unwrap();
     config.limits.move_buffer.0 += 1;
+    config.edge.peers[1].side = None;
     config.public.swap(0, 9);
     config.public[3].retired = true;
     let printed = toml::to_string(&ConfigFile::from(&config)).unwrap();
@@ -53,6 +54,8 @@ fn each_mistake_names_its_field() {
         ("retired = []", "retired = [\"192.0.2.1\"]", "retired: 192.0.2.1 is not in public"),
         ("outside_vni = 2", "outside_vni = 1", "edge.outside_vni: "),
         ("tenants_vni = 1", "tenants_vni = 16777216", "edge.tenants_vni: "),
+        ("{ side = \"tenants\", ", "{ ", "missing field `side`"),
+        ("{ side = \"tenants\"", "{ side = \"inside\"", "unknown variant `inside`"),
         ("via = [\"127.0.0.1:4789\"]", "via = []", "edge.routes[0].via: "),
         ("02:00:00:00:00:02", "02:00", "write a MAC address like"),
         ("198.51.100.1:80", "203.0.113.1:80", "vips[0].address: 203.0.113.1 is in the public pool"),
@@ -115,4 +118,36 @@ fn a_table_remembers_a_bounded_number_of_retired_vips_and_all_that_are_in_the_po
     (2..8).for_each(|host| _ = change(host, 1..4097, "192.0.2.0/31"));
     let last = change(8, 0..0, "192.0.2.0/31");
     assert_eq!((last.len(), &*last[1], &*last[2]), (MAX_RETIRED_VIPS, "192.0.2.1:8081", "192.0.2.4:3"));
+}
+
+#[test]
+fn a_peer_with_no_side_is_taken_and_called_out() {
+    assert_eq!(read(EXAMPLE).unwrap().warnings(), [""; 0]);
+    let warnings = read(r#"edge.peers = ["192.0.2.0/24"]"#).unwrap().warnings();
+    assert!(matches!(&warnings[..], [one] if one.starts_with("edge.peers: 192.0.2.0/24 may use any VNI")));
+}
+
+#[test]
+fn a_vni_cannot_pass_straight_from_one_side_to_another() {
+    let (old, new) = (read("").unwrap(), read("edge = { tenants_vni = 2, outside_vni = 1 }").unwrap());
+    assert!(
+        new.validate_change(&old).unwrap_err().to_string().starts_with("edge.tenants_vni: 2 is outside_vni")
+    );
+}
+
+#[test]
+fn a_change_that_can_harm_open_connections_says_what_it_takes_away() {
+    for (was, is, taken) in [
+        ("10.0.0.0/8", "10.0.0.0/7", None),
+        ("10.0.0.0/8", "10.0.0.0/9", Some("edge.routes: 10.0.0.0/8 loses its route on the side tenants")),
+        ("outside_vni = 2", "outside_vni = 9", Some("edge.outside_vni: VNI 2 is no longer taken")),
+        (r#"{ side = "outside", prefix = "127.0.0.0/8" }"#, r#""127.0.0.0/8""#, None),
+        (r#"{ side = "outside", prefix = "127.0.0.0/8" },"#, "", Some("edge.peers: not all of 127.0.0.0/8")),
+        ("198.51.100.1:80", "198.51.100.2:80", None),
+    ] {
+        assert!(EXAMPLE.contains(was));
+        let said = read(&EXAMPLE.replace(was, is)).unwrap().withdrawals(&read(EXAMPLE).unwrap());
+        assert_eq!(said.len(), taken.iter().len(), "{said:?}");
+        assert!(said.iter().zip(taken).all(|(said, taken)| said.starts_with(taken)), "{said:?}");
+    }
 }

@@ -85,6 +85,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     let edited = args.edit.map(|edit| edit.apply(&mut config)).transpose()?.is_some();
     config.validate_change(&old)?;
+    print::warnings([config.warnings(), config.withdrawals(&old)].concat());
     if (edited || args.set.is_some()) && !args.dry_run {
         client.configure(&old, &config)?;
         wait_until_in_force(&client, args.wait)?;

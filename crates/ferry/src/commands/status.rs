@@ -37,6 +37,10 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     if !status.awaited.is_empty() {
         writeln!(out, "configuration\twaits for {}", print::awaited(&status.awaited))?;
     }
+    if !status.unbound_peers.is_empty() {
+        let peers = print::list(&status.unbound_peers);
+        writeln!(out, "unbound peers\t{peers} may use any VNI; give each a side in edge.peers")?;
+    }
     if !status.down.is_empty() {
         writeln!(out, "backends down\t{}", print::list(&status.down))?;
     }

@@ -50,7 +50,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let file = config_file::read(args.file.as_deref())?;
     let (dir, shape) = (args.local.path().to_owned(), file.local);
     let signals = Signals::new([SIGINT, SIGTERM, SIGHUP])?;
-    let options = Options::new(&dir, std::env::current_exe()?, config_file::founding(file)?);
+    let config = config_file::founding(file)?;
+    print::warnings(config.warnings());
+    let options = Options::new(&dir, std::env::current_exe()?, config);
     let tier = Tier::lay_out(Options { shape, host: args.host, detached: true, ..options })?;
     tier.start()?;
     std::thread::scope(|scope| {

@@ -43,6 +43,11 @@ fn a_tier_grows_drains_and_shrinks() {
     shell.write("ferry.toml", "public = ['203.0.113.0/27']\nretired = ['203.0.113.16/28']");
     shell.ok("config --set ferry.toml");
     assert!(shell.ok("config").contains("203.0.113.0-203.0.113.31"));
+
+    assert!(!shell.ok("status").contains("unbound"));
+    shell.write("unbound.toml", "public = [\"203.0.113.0/27\"]\nedge.peers = [\"127.0.0.0/8\"]");
+    shell.fails("config --set unbound.toml", 0, "warning: edge.peers: 127.0.0.0/8 may use any VNI");
+    assert!(shell.ok("status").contains("127.0.0.0/8 may use any VNI"));
 }
 
 #[test]

@@ -12,6 +12,7 @@ use ferry_node::api::Client;
 use ferry_node::local::{self, Process, Share, Tier};
 use ferry_wire::api::{Goal, Outcome};
 use ferry_wire::config::{Edge, Route};
+use ferry_wire::edge_peer::EdgePeer;
 use ferry_wire::{Config, SwitchId};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -219,7 +220,13 @@ pub fn config(scenario: &Scenario, hosts: Option<&Hosts>, routes: Vec<Route>) ->
     let least_slots = (workers * LEAST_SLOTS_PER_WORKER).next_power_of_two();
 
     let mut edge = Edge { routes, ..Edge::default() };
-    edge.peers.extend(hosts.into_iter().flat_map(Hosts::edge_peers).map(ipnet::IpNet::from));
+    edge.peers.extend(
+        hosts
+            .into_iter()
+            .flat_map(Hosts::edge_peers)
+            .map(ipnet::IpNet::from)
+            .flat_map(EdgePeer::on_every_side),
+    );
     Config {
         slots: Config::default_slots(tier.public_ips as usize).max(least_slots),
         switches: tier.switches,

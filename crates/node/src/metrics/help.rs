@@ -68,6 +68,7 @@ pub fn of(name: &str) -> Option<&'static str> {
         "fenced_workers" => "Workers that are fenced, and whose lease may still be running.",
         "leaving_workers" => "Workers that have had SIGTERM and not yet left.",
         "backends_down" => "Backends that fail their health checks.",
+        "unbound_peers" => "Entries of edge.peers that name no side, and so may speak for any.",
         "configuration_pending" => "1 while new public addresses or peers wait for some switch.",
 
         // The tier, from its leader.

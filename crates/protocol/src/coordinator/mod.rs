@@ -215,6 +215,7 @@ impl Machine for Coordinator {
             gauge("open_moves", |ledger| ledger.moves.len() as u64),
             gauge("leaving_workers", |ledger| ledger.leaving.len() as u64),
             gauge("backends_down", |ledger| ledger.table.down.len() as u64),
+            gauge("unbound_peers", |ledger| ledger.table.config.edge.unbound_peers().count() as u64),
             gauge("configuration_pending", |ledger| ledger.rollout.is_some().into()),
             gauge("fenced_workers", |ledger| ledger.fenced.len() as u64),
         ]

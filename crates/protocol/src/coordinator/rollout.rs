@@ -5,10 +5,10 @@
 
 use ferry_wire::api::Awaited;
 use ferry_wire::config::Edge;
+use ferry_wire::edge_peer::EdgePeer;
 use ferry_wire::log::Record;
 use ferry_wire::table::{Change, Version};
 use ferry_wire::{Config, ConfigError, NodeId};
-use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
@@ -19,7 +19,7 @@ pub struct Rollout {
     wanted: Config,
     /// How many public addresses every switch has, and which peers.
     addresses: usize,
-    peers: Vec<IpNet>,
+    peers: Vec<EdgePeer>,
     /// The version that tells the switches of the rest.
     told: Version,
 }
@@ -62,7 +62,7 @@ impl Ledger {
         }
         config.public.iter_mut().skip(addresses).for_each(|new| new.retired = true);
 
-        let is_new = |peer: &&IpNet| !peers.iter().any(|known| known.contains(*peer));
+        let is_new = |peer: &&EdgePeer| !peers.iter().any(|known| known.covers(peer));
         let new_peers: Vec<_> = wanted.edge.peers.iter().filter(is_new).copied().collect();
         if new_peers.is_empty() {
             peers.clone_from(&wanted.edge.peers);

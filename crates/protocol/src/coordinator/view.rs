@@ -65,6 +65,7 @@ pub fn status(office: &Office, course: Option<&Course>) -> Status {
         moves: ledger.moves.values().map(|open| open.of.clone()).collect(),
         awaited: rollout::awaited(ledger, watch),
         down: table.down.iter().copied().collect(),
+        unbound_peers: table.config.edge.unbound_peers().collect(),
         operation: ledger.operations.back().map(|last| with_progress(last, course)),
         autoscale: autoscale::status(office),
     }

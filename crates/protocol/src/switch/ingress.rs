@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use arrayvec::ArrayVec;
 use ferry_wire::datagram::{Label, MAX_PACKET_BYTES};
 use ferry_wire::edge::{self, EdgeError};
+use ferry_wire::edge_peer::Sides;
 use ferry_wire::{Epoch, Side, SlotId};
 use prefetch_index::prefetch_index;
 
@@ -21,14 +22,15 @@ struct Steered<'a> {
 
 impl Life {
     pub(super) fn handle_edge(&mut self, from: SocketAddr, datagram: &[u8], counts: &mut Counts) {
-        if !self.edge.admits(from.ip().to_canonical()) {
+        let sides = Sides::of(from.ip().to_canonical(), &self.edge.peers);
+        if sides.is_empty() {
             return counts.dropped.count("unknown_peer");
         }
         let mut packets = edge::packets(datagram).peekable();
         while packets.peek().is_some() {
             let mut steered = ArrayVec::<_, BATCH_PACKETS>::new();
             for packet in packets.by_ref().take(BATCH_PACKETS) {
-                match packet.map_err(edge_reason).and_then(|(vni, packet)| self.steer(vni, packet)) {
+                match packet.map_err(edge_reason).and_then(|(vni, packet)| self.steer(sides, vni, packet)) {
                     Ok(packet) => steered.push(packet),
                     Err(reason) => counts.dropped.count(reason),
                 }
@@ -45,8 +47,11 @@ impl Life {
     }
 
     #[inline]
-    fn steer<'a>(&self, vni: u32, packet: &'a [u8]) -> Result<Steered<'a>, &'static str> {
+    fn steer<'a>(&self, sides: Sides, vni: u32, packet: &'a [u8]) -> Result<Steered<'a>, &'static str> {
         let side = self.edge.side(vni).ok_or("unknown_vni")?;
+        if !sides.contains(side) {
+            return Err("wrong_side");
+        }
         let slot = self.policy.steer(side, packet).map_err(|discard| discard.name())?;
         prefetch_index(&self.routes, slot.index());
         Ok(Steered { slot, side, packet })

@@ -6,13 +6,18 @@ use ferry_sim::fault::Harm;
 use ferry_sim::{Setup, ms, operator, upkeep};
 use ferry_wire::api::{Request, Response};
 use ferry_wire::config::Vip;
-use ferry_wire::{Config, SwitchId};
+use ferry_wire::edge_peer::EdgePeer;
+use ferry_wire::{Config, Side, SwitchId};
 use ipnet::IpNet;
 
 use crate::script::*;
 
 fn retired(script: &Script) -> Vec<bool> {
     script.world.ledger().table.config.public.iter().map(|public| public.retired).collect()
+}
+
+fn backends_at(prefix: IpNet) -> EdgePeer {
+    EdgePeer { prefix, side: Some(Side::Backends) }
 }
 
 fn replace_the_address(config: &mut Config) {
@@ -55,7 +60,7 @@ fn backends_that_come_with_a_new_peer_wait_for_every_switch() {
     let vips = |script: &Script| script.world.ledger().table.config.vips.clone();
     let before = vips(&script);
     script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(3)).configure(|config| {
-        config.edge.peers.push("10.9.0.0/16".parse().unwrap());
+        config.edge.peers.push(backends_at("10.9.0.0/16".parse().unwrap()));
         upkeep::move_backends(config);
     });
     assert_eq!(vips(script.wait(s(2))), before);
@@ -95,7 +100,7 @@ fn a_vip_whose_removal_waits_for_a_switch_cannot_turn_into_a_public_address() {
     setup.config.vips.push(idle);
     let mut script = Script::with(setup);
     script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(3)).configure(|config| {
-        config.edge.peers.push("10.9.0.0/16".parse().unwrap());
+        config.edge.peers.push(backends_at("10.9.0.0/16".parse().unwrap()));
         config.vips.pop();
     });
     let reuse = |config: &mut Config| config.add_public(&["192.0.2.2".into()]).unwrap();
@@ -107,12 +112,12 @@ fn a_vip_whose_removal_waits_for_a_switch_cannot_turn_into_a_public_address() {
 fn old_peers_count_against_the_limit_while_new_ones_wait_for_a_switch() {
     fn peers(config: &mut Config, network: u8) {
         let host = |n: u16| IpNet::from(IpAddr::from([10, network, (n >> 8) as u8, n as u8]));
-        config.edge.peers.truncate(1);
-        config.edge.peers.extend((0..3000).map(host));
+        config.edge.peers.truncate(3);
+        config.edge.peers.extend((0..3000).map(host).map(backends_at));
     }
     let mut script = Script::new();
     script.configure(|config| peers(config, 8)).wait(s(1));
-    assert!(refusal(&mut script, |config| peers(config, 9)).starts_with("edge.peers: has 6001 prefixes"));
+    assert!(refusal(&mut script, |config| peers(config, 9)).starts_with("edge.peers: has 6003 prefixes"));
     script.end();
 }
 
@@ -124,4 +129,16 @@ fn a_retired_vips_connections_go_on_when_its_address_joins_the_pool() {
     script.wait(ms(100)).configure(|config| config.add_public(&["192.0.2.1".into()]).unwrap()).wait(ms(100));
     assert_eq!(retired(&script), [false, false]);
     script.grow().end();
+}
+
+#[test]
+fn a_peer_that_is_new_only_to_its_side_waits_for_every_switch_too() {
+    let prefix = "10.9.0.0/16".parse().unwrap();
+    let mut setup = Setup::plain(2);
+    setup.config.edge.peers.push(EdgePeer { prefix, side: Some(Side::Outside) });
+    let mut script = Script::with(setup);
+    script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(3)).configure(|config| {
+        config.edge.peers.push(backends_at("10.9.0.0/16".parse().unwrap()));
+    });
+    script.expect_of(&["spread"], s(2), &[]).expect_of(&["spread"], s(2), &["log: spread"]).end();
 }

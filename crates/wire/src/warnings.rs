@@ -1,0 +1,50 @@
+//! What is allowed in a configuration, or in a change to one, and yet may not be what the operator meant.
+
+use ipnet::IpNet;
+
+use crate::config::Edge;
+use crate::edge_peer::EdgePeer;
+use crate::{Config, Side};
+
+impl Config {
+    pub fn warnings(&self) -> Vec<String> {
+        let unbound = |prefix| {
+            format!(
+                "edge.peers: {prefix} may use any VNI, and so pass for a tenant or a backend; \
+                 write it like {{ side = \"outside\", prefix = \"{prefix}\" }}"
+            )
+        };
+        self.edge.unbound_peers().map(unbound).collect()
+    }
+
+    /// What this takes away from `old` that open connections may need. No other change harms one.
+    pub fn withdrawals(&self, old: &Self) -> Vec<String> {
+        let (new, old) = (&self.edge, &old.edge);
+        let vnis = Side::ALL.into_iter().filter(|&side| new.vni(side) != old.vni(side));
+        let vnis = vnis.map(|side| format!("edge.{side}_vni: VNI {} is no longer taken", old.vni(side)));
+        let routes = old.routes.iter().filter(|was| {
+            !new.routes.iter().any(|route| route.side == was.side && route.prefix.contains(&was.prefix))
+        });
+        let routes =
+            routes.map(|was| format!("edge.routes: {} loses its route on the side {}", was.prefix, was.side));
+        let peers = old.peers.iter().filter_map(|was| {
+            let sides = Side::ALL.into_iter().filter(|&side| {
+                let bound = EdgePeer { side: Some(side), ..*was };
+                was.covers(&bound) && !new.peers.iter().any(|peer| peer.covers(&bound))
+            });
+            let sides = sides.map(|side| side.to_string()).collect::<Vec<_>>().join(" or ");
+            (!sides.is_empty())
+                .then(|| format!("edge.peers: not all of {} may still send as {sides}", was.prefix))
+        });
+        vnis.chain(routes)
+            .chain(peers)
+            .map(|what| what + ", which harms any connection that depends on it")
+            .collect()
+    }
+}
+
+impl Edge {
+    pub fn unbound_peers(&self) -> impl Iterator<Item = IpNet> {
+        self.peers.iter().filter(|peer| peer.side.is_none()).map(|peer| peer.prefix)
+    }
+}
