@@ -3,6 +3,8 @@
 //! Only a damaged log or a broken coordinator yields one that does not. Nodes index by what these hold,
 //! so they check once, here, and stay with what they had rather than take it in.
 
+use std::collections::BTreeMap;
+
 use ferry_wire::log::Record;
 use ferry_wire::table::{Change, Table};
 use ferry_wire::{Config, Epoch, MAX_SWITCHES, NodeId, SlotId};
@@ -48,7 +50,10 @@ pub fn record(record: &Record, config: &Config) -> bool {
 }
 
 pub fn ledger(ledger: &Ledger) -> bool {
+    let mut holdings = BTreeMap::new();
+    ledger.table.slots.iter().for_each(|placement| *holdings.entry(placement.owner).or_default() += 1);
     table(&ledger.table)
+        && ledger.holdings == holdings
         && successor(ledger.config(), &ledger.table.config)
         && ledger.next_epoch.0 <= MAX_COUNT
         && ledger.operations.iter().all(|operation| operation.id <= MAX_COUNT.into())
