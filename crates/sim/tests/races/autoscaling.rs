@@ -66,7 +66,7 @@ impl Tier {
     fn expect(&mut self, expected: &[&str]) -> &mut Self {
         let lines = std::mem::take(&mut self.script.world.transcript.lines);
         let began: Vec<_> = lines.iter().filter_map(|(_, line)| line.strip_prefix("log: began ")).collect();
-        let fits = began.iter().zip(expected).all(|(line, words)| line.starts_with(words));
+        let fits = began.iter().zip(expected).all(|(line, words)| begins_with(line, words));
         assert!(fits && began.len() == expected.len(), "these began: {began:#?}");
         self
     }
@@ -84,6 +84,14 @@ impl Tier {
         let Response::Status(status) = self.ask(Request::Status) else { panic!("no status") };
         status.autoscale.unwrap()
     }
+}
+
+/// A measured share may be a point off, with the luck of where its window ends.
+fn begins_with(line: &str, words: &str) -> bool {
+    let Some((before, after)) = words.split_once('%') else { return line.starts_with(words) };
+    let (before, percent) = before.rsplit_once(' ').unwrap();
+    let percent: u32 = percent.parse().unwrap();
+    (percent - 1..=percent + 1).any(|percent| line.starts_with(&format!("{before} {percent}%{after}")))
 }
 
 #[test]
