@@ -134,6 +134,11 @@ pub enum Harm {
     Killed(Process),
     Frozen(Process),
     Links(Links),
+    /// An instance's packets take up to this much longer to reach their next hops.
+    Detour {
+        from: Process,
+        longest: Duration,
+    },
 }
 
 /// The links between two sets of processes.

@@ -19,6 +19,7 @@ use ferry_wire::{ConfigFile, InstanceId, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use crate::hooks::protocol::Impairment;
+use crate::traffic::Detour;
 
 pub use ferry_node::local::{Disk, LOG_MEMBERS};
 pub use read::ScenarioError;
@@ -293,6 +294,12 @@ pub enum Action {
         lasts: Duration,
         how: Impairment,
     },
+    /// `impair` with `from = "edge"`.
+    Lengthen {
+        target: Target,
+        lasts: Duration,
+        detour: Detour,
+    },
 }
 
 impl Action {
@@ -316,7 +323,7 @@ impl Action {
             Self::Kill { .. } => "kill",
             Self::Pause { .. } => "pause",
             Self::Partition { .. } => "partition",
-            Self::Impair { .. } => "impair",
+            Self::Impair { .. } | Self::Lengthen { .. } => "impair",
         }
     }
 
@@ -325,6 +332,7 @@ impl Action {
         let named = match *self {
             Self::Drain { target }
             | Self::Terminate { target, .. }
+            | Self::Lengthen { target, .. }
             | Self::Kill { target, .. }
             | Self::Pause { target, .. } => [Some(target), None],
             Self::Partition { target, from, .. } | Self::Impair { target, from, .. } => [Some(target), from],

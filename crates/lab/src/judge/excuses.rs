@@ -190,10 +190,21 @@ impl<'a> Excuses<'a> {
                     }
                     allowance += if span.meets(wait) { links.how.delay * crossed } else { Duration::ZERO };
                 }
-                Harm::Killed(_) | Harm::Frozen(_) => {}
+                Harm::Killed(_) | Harm::Frozen(_) | Harm::Detour { .. } => {}
             }
         }
         Some(allowance)
+    }
+
+    /// How much longer steps had made the ways from these workers to their next hops, during a wait.
+    pub fn detours(&self, path: &[Hop], wait: Span) -> Duration {
+        let detour = |Fault { harm, span }: &Fault| {
+            let Harm::Detour { from, longest } = *harm else { return None };
+            // What is sent just after the end still queues behind what was sent before.
+            let harmed = span.widened(Duration::ZERO, longest).shared(wait)?;
+            path.iter().any(|hop| from == hop.owner.into() && harmed.meets(hop.span)).then_some(longest)
+        };
+        self.recording.faults.iter().filter_map(detour).sum()
     }
 }
 

@@ -142,6 +142,7 @@ pub(super) fn on_every_switch(case: &Case, commit: Commit) -> Time {
                 *process == switch
                     && Span::between(fault.span.first, back).meets(Span::between(commit.at, learned))
             }
+            Harm::Detour { .. } => false,
             Harm::Links(links) => {
                 let mut coordinators =
                     links.near.union(&links.far).filter(|p| matches!(p, Process::Coordinator(_)));

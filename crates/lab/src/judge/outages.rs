@@ -39,7 +39,7 @@ fn cause_of_fence(recording: &Recording, owner: Owner, fenced: Time) -> Option<T
     let instance = Process::from(owner);
     let vouches = |process: &&Process| matches!(process, Process::Switch(_) | Process::Coordinator(_));
     let silences = |fault: &&Fault| match &fault.harm {
-        Harm::Killed(_) => false,
+        Harm::Killed(_) | Harm::Detour { .. } => false,
         Harm::Frozen(process) => *process == instance,
         Harm::Links(links) => {
             links.near.union(&links.far).filter(vouches).any(|&other| links.cut(instance, other))
@@ -69,6 +69,7 @@ pub fn blackouts(recording: &Recording, switch: SwitchId) -> Vec<Span> {
             matches!(process, Process::Log(_) | Process::Coordinator(_))
         }
         Harm::Links(_) => true,
+        Harm::Detour { .. } => false,
     };
     let faults: Vec<_> = recording.faults.iter().filter(matters).collect();
     let edges: BTreeSet<_> = faults.iter().flat_map(|fault| [fault.span.first, fault.span.last]).collect();
@@ -86,6 +87,7 @@ fn has_control(harms: &[&Harm], switch: SwitchId, coordinators: u8) -> bool {
         !harms.iter().any(|harm| match harm {
             Harm::Killed(process) | Harm::Frozen(process) => *process == one || *process == other,
             Harm::Links(links) => links.cut(one, other),
+            Harm::Detour { .. } => false,
         })
     };
     let members = || (0..LOG_MEMBERS).map(Process::Log);

@@ -153,6 +153,24 @@ fn a_slow_packet_fails_only_during_an_operation_and_beyond_the_steps_delay() {
 }
 
 #[test]
+fn a_longer_path_to_the_edge_excuses_its_own_delay_and_nothing_else() {
+    let detour = |from, ms| Harm::Detour { from: Process::from(from), longest: Duration::from_millis(ms) };
+    let mut stage = Stage::rescale();
+    stage.slow_packet(1, 1010, 70);
+    stage.harm(detour(B, 30), 900, Some(2000));
+    stage.harm(detour(A, 30), 100, Some(900));
+    stage.harm(detour(A, 10), 900, Some(2000));
+    assert_fails(&stage, "unmoved flow was held up");
+    stage.harm(detour(A, 20), 900, Some(2000));
+    assert_eq!(assert_passes(&stage).delay_ms.unmoved.max, 40.0);
+    for (kind, reason) in [(Kind::Lost, "lost"), (Kind::Reordered, "reordered")] {
+        let mut stage = stage.clone();
+        stage.finds(kind, 0, 1020..=1020, 1);
+        assert_fails(&stage, reason);
+    }
+}
+
+#[test]
 fn a_dead_owner_excuses_only_its_own_slots_and_only_for_five_seconds() {
     let mut stage = Stage::new("");
     stage.harm(KILL_A, 3000, None);

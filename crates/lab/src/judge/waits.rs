@@ -62,8 +62,10 @@ fn pauses(case: &Case) -> (Waits, Waits) {
             Some(allowance) => {
                 let error = case.recording.clock_error(source.into(), next.into(), span.first);
                 let pause = span.length().saturating_sub(allowance);
-                counted.add(pause, 1, span.first);
-                counted.note_bound(pause + error, span.first);
+                // A wait for the source's last packets is reported in full, and allowed as long as their detour.
+                let detour = case.excuses.detours(&path[..1], Span::at(span.first));
+                counted.count(pause, 1);
+                counted.note_bound(pause.saturating_sub(detour) + error, span.first);
             }
             None => faulted.add(span.length(), 1, span.first),
         }
@@ -94,7 +96,7 @@ fn delays(case: &Case) -> [Waits; 4] {
             Some(true) => &mut moved,
             Some(false) => &mut unmoved,
         };
-        waits.add(delay.saturating_sub(allowance), count, sent);
+        waits.add(delay.saturating_sub(allowance + case.excuses.detours(&path, wait)), count, sent);
     }
     [quiet, moved, unmoved, faulted]
 }
@@ -131,9 +133,13 @@ impl Waits {
     }
 
     fn add(&mut self, wait: Duration, count: u64, began: Time) {
+        self.count(wait, count);
+        self.note_bound(wait, began);
+    }
+
+    fn count(&mut self, wait: Duration, count: u64) {
         self.nanos.saturating_record_n(wait.as_nanos() as u64, count);
         self.longest = self.longest.max(wait);
-        self.note_bound(wait, began);
     }
 
     fn note_bound(&mut self, at_most: Duration, began: Time) {

@@ -301,6 +301,14 @@ impl<'scope, 'a> Director<'scope, 'a> {
             Action::Impair { lasts, how, .. } => {
                 self.impair(step, at + lasts, Links { near, far, one_way: false, how })
             }
+            Action::Lengthen { lasts, detour, .. } => {
+                let listeners = self.rig.tier.layout().listeners().into_iter();
+                let from =
+                    listeners.filter(|it| it.transport == Transport::Udp && near.contains(&it.process));
+                let from = from.map(|it| it.address).collect();
+                let at = self.traffic.command(Command::Lengthen { from, detour, lasts });
+                self.saboteur.note_detour(&near, detour.longest(), Span::between(at, at + lasts));
+            }
         }
         Ok(())
     }

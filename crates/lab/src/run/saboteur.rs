@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::process::Child;
+use std::time::Duration;
 
 use anyhow::Result;
 use ferry_node::local::Process;
@@ -69,6 +70,12 @@ impl<'a> Saboteur<'a> {
         blow
     }
 
+    /// The endpoints play these, and end them.
+    pub fn note_detour(&mut self, instances: &BTreeSet<Process>, longest: Duration, span: Span) {
+        self.faults
+            .extend(instances.iter().map(|&from| Fault { harm: Harm::Detour { from, longest }, span }));
+    }
+
     /// Ends these faults. A killed process is for the caller to [restart](Dying::restart).
     pub fn mend(&mut self, blow: Blow) -> Result<()> {
         for index in blow.filter(|&index| self.faults[index].span.is_open()).collect::<Vec<_>>() {
@@ -76,7 +83,7 @@ impl<'a> Saboteur<'a> {
             match self.faults[index].harm {
                 Harm::Frozen(process) if self.is_awake(process) => self.rig.tier.thaw(process)?,
                 Harm::Links(_) => self.publish(),
-                Harm::Frozen(_) | Harm::Killed(_) => {}
+                Harm::Frozen(_) | Harm::Killed(_) | Harm::Detour { .. } => {}
             }
         }
         Ok(())

@@ -20,6 +20,7 @@ pub fn doing(step: &Step, [near, far]: &[BTreeSet<Process>; 2]) -> String {
             format!("{verb} {near}")
         }
         Action::Partition { .. } | Action::Impair { .. } => format!("{verb} the links from {near} to {far}"),
+        Action::Lengthen { .. } => format!("lengthen the paths from {near} to the next hops"),
         _ => verb,
     };
     let Trigger::When { moment, .. } = step.trigger else { return what };

@@ -11,6 +11,7 @@ use super::{
     Action, Disk, Expect, Expected, Fabric, Means, Ramp, Scenario, Step, Target, Tier, Traffic, Trigger,
 };
 use crate::hooks::protocol::Impairment;
+use crate::traffic::Detour;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ScenarioError {
@@ -135,6 +136,7 @@ struct StepKeys {
     duplicate: Option<f64>,
     reorder: Option<f64>,
     delay: Option<Spelled>,
+    jitter: Option<Spelled>,
 }
 
 impl StepKeys {
@@ -206,6 +208,14 @@ impl StepKeys {
                 from: self.take_from()?,
                 lasts: self.take_for()?,
                 one_way: self.one_way.take().unwrap_or(false),
+            },
+            Verb::Impair if self.from.take_if(|from| from == "edge").is_some() => Action::Lengthen {
+                target: self.take_target()?,
+                lasts: self.take_for()?,
+                detour: Detour {
+                    delay: time_or_zero(&mut self.delay),
+                    jitter: time_or_zero(&mut self.jitter),
+                },
             },
             Verb::Impair => Action::Impair {
                 target: self.take_target()?,

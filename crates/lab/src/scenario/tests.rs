@@ -94,6 +94,14 @@ fn a_step_has_exactly_the_keys_of_its_verb() {
         (r#"do = "cancel""#, "line 25: `step[0].at` is missing"),
         (r#"at = "21s"; do = "cancel""#, "line 26: `step[0].at` is after the end"),
         (r#"at = "1s"; do = "drain"; target = "leader""#, "line 28: `step[0].target` is not one instance"),
+        (
+            r#"at = "1s"; do = "impair"; target = "leader"; from = "edge"; for = "1s""#,
+            "line 28: `step[0].target` has no",
+        ),
+        (
+            r#"at = "1s"; do = "impair"; target = "spares"; jitter = "1ms"; for = "1s""#,
+            "line 29: `step[0].jitter` means",
+        ),
         (r#"at = "1s"; do = "kill"; target = "switch:2""#, "line 28: `step[0].target` is 2"),
         (r#"at = "1s"; do = "backends"; vip = 0; remove = 2"#, "line 29: `step[0].remove` is 2"),
         (r#"at = "1s"; do = "switches"; add = 1; remove = 3"#, "line 29: `step[0].remove` is 3"),

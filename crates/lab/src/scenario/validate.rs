@@ -13,6 +13,8 @@ const MAX_FLOWS: u64 = 1_000_000_000;
 /// A worker takes a bundle whole, and with more than this one bundle could outlast a hold.
 const MAX_EXTRA_WORK: Duration = Duration::from_micros(100);
 const MAX_PER_SECOND: u64 = 1_000_000_000;
+/// The runner keeps all that is on the way.
+const LONGEST_DETOUR: Duration = Duration::from_secs(10);
 
 /// A key, and the rest of a sentence that begins with it.
 pub(super) struct Flaw {
@@ -147,6 +149,18 @@ fn validate_action(action: &Action, tier: &Tier) -> Result<(), Flaw> {
         }
         Action::SynFlood { pps, .. } | Action::Garbage { pps, .. } => within("pps", pps, 0..=MAX_PER_SECOND),
         Action::Kill { .. } | Action::Pause { .. } | Action::Partition { .. } => Ok(()),
+        Action::Lengthen { target, detour, .. } => {
+            use Target::{BusiestInstance, Destination, Instance, Source, Spares};
+            let problem =
+                "has no path to the edge; use busiest_instance, instance:N, source, destination or spares";
+            require(
+                matches!(target, Source | Destination | BusiestInstance | Instance(_) | Spares),
+                "target",
+                problem,
+            )?;
+            let is_short = detour.delay.saturating_add(detour.jitter) <= LONGEST_DETOUR;
+            require(is_short, "delay", &format!("and `jitter` come to over {LONGEST_DETOUR:?}; shorten them"))
+        }
         Action::Impair { how, .. } => {
             share("loss", how.loss)?;
             share("duplicate", how.duplicate)?;

@@ -9,6 +9,7 @@ mod crowd;
 mod ends;
 mod garbage;
 mod ingress;
+mod next_hop;
 mod outcome;
 mod plan;
 mod schedule;
@@ -36,6 +37,8 @@ use serde::{Deserialize, Serialize};
 use crate::check::ShardId;
 use crate::scenario::{Edge, Ramp, Scenario};
 use garbage::Garbage;
+pub use next_hop::Detour;
+use next_hop::Paths;
 pub use outcome::{Outcome, Totals};
 use plan::Plan;
 use shard::{Phase, Shard};
@@ -60,6 +63,12 @@ pub enum Command {
     Route(Vec<SwitchId>),
     SynFlood {
         pps: u64,
+        lasts: Duration,
+    },
+    /// What these addresses send takes longer to arrive.
+    Lengthen {
+        from: Vec<SocketAddr>,
+        detour: Detour,
         lasts: Duration,
     },
     /// The tier is about to have these backends and public addresses. Send it before the tier is told.
@@ -125,10 +134,12 @@ impl Endpoints {
             let (sender, orders) = mpsc::channel();
             let (plan, config) = (self.plan.clone(), config.clone());
             let (inbox, switches, linger) = (Inbox::new()?, switches.to_vec(), config.linger());
+            let (host, paths) =
+                (self.addresses[index as usize].ip(), Paths::new(plan.seed ^ u64::from(index)));
             let thread = std::thread::Builder::new().name(format!("traffic-{index}")).spawn(move || {
                 // Here, so that the shards take their memory side by side.
                 let shard = Shard::new(&plan, &config, ShardId { index, count }, sys::now());
-                ShardThread { shard, socket, inbox, switches, linger, orders }.run()
+                ShardThread { shard, host, paths, socket, inbox, switches, linger, orders }.run()
             })?;
             traffic.shards.push((sender, thread));
         }

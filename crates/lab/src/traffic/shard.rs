@@ -1,5 +1,6 @@
 //! One shard of the traffic, from its fill to its sweep. It has no socket, thread or clock.
 
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
@@ -119,10 +120,15 @@ impl Shard {
         &self.crowd.open_by_slot
     }
 
+    /// The switch that the next hops route this address of the tier to.
+    pub fn switch_towards(&self, address: Ipv4Addr) -> SwitchId {
+        self.crowd.ingress.switch(SocketAddrV4::new(address, 0), Direction::Request)
+    }
+
     pub fn handle_command(&mut self, command: &Command, at: Time) {
         match command {
             Command::Mark if self.phase == Phase::Measuring => self.crowd.checker.delays.mark(at),
-            Command::Mark => {}
+            Command::Mark | Command::Lengthen { .. } => {}
             Command::Ramp(ramp) => self.demand.ramp(ramp, at),
             Command::ShiftHotFlows => self.crowd.seats.begin_shuffle(),
             Command::Reroute { share } => self.crowd.ingress.reroute(*share),

@@ -1,14 +1,15 @@
 //! Runs one shard on a thread and a socket of its own.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 use std::time::Duration;
 
 use ferry_node::sys::{self, Inbox, Udp};
 use ferry_wire::Time;
 
+use super::next_hop::{Paths, echo_reply};
 use super::shard::{Phase, Shard};
-use super::{Cue, Outcome};
+use super::{Command, Cue, Outcome};
 use crate::check::ShardId;
 
 /// How long a shard sleeps when it has nothing to do. It is not woken by what arrives, which would
@@ -36,6 +37,8 @@ pub struct Progress {
 
 pub struct ShardThread {
     pub shard: Shard,
+    pub host: IpAddr,
+    pub paths: Paths,
     pub socket: Udp,
     pub inbox: Inbox,
     pub switches: Vec<SocketAddr>,
@@ -78,6 +81,9 @@ impl ShardThread {
     fn follow_orders(&mut self) -> Option<()> {
         loop {
             match self.orders.try_recv() {
+                Ok((at, Order::Cue(Cue::Command(Command::Lengthen { from, detour, lasts })))) => {
+                    self.paths.lengthen(&from, detour, at + lasts)
+                }
                 Ok((at, Order::Cue(Cue::Command(command)))) => self.shard.handle_command(&command, at),
                 Ok((at, Order::Cue(Cue::Measure))) => self.shard.measure(at),
                 Ok((at, Order::Cue(Cue::StopMeasuring))) => self.shard.stop_measuring(at),
@@ -103,7 +109,17 @@ impl ShardThread {
         (0..TURN_BATCHES).all(|_| {
             let more = self.socket.receive(&mut self.inbox);
             let now = sys::now();
-            self.shard.handle_datagrams(self.inbox.datagrams().map(|(_, datagram)| &*datagram), now);
+            let late = self.paths.arrivals(now);
+            let prompt =
+                self.inbox.datagrams().filter(|(from, datagram)| self.paths.passes(now, *from, datagram));
+            let mut arrived: Vec<_> =
+                late.iter().map(Vec::as_slice).chain(prompt.map(|(_, it)| &*it)).collect();
+            arrived.retain(|datagram| {
+                let Some((to, reply)) = echo_reply(self.host, datagram) else { return true };
+                self.socket.send([(self.switches[self.shard.switch_towards(to).index()], &reply[..])]);
+                false
+            });
+            self.shard.handle_datagrams(arrived.into_iter(), now);
             more
         })
     }
