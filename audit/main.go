@@ -127,7 +127,6 @@ func runPlan() error {
 	seed := seedFlag()
 	hosts := flag.String("hosts", "", "the client's host, and then those of the nodes, with commas between")
 	mtu := flag.Int("mtu", 1472, "the largest UDP payload that the hosts' network carries")
-	guard := flag.Duration("egress-guard", 0, "the tier's timing.egress_guard")
 	parse()
 	var addresses []netip.Addr
 	for name := range strings.SplitSeq(*hosts, ",") {
@@ -141,7 +140,7 @@ func runPlan() error {
 		return errors.New("--hosts: name the client's host, and at least one other")
 	}
 	p := plan.New(*seed, addresses[0], addresses[1:])
-	p.MTU, p.EgressGuard = *mtu, *guard
+	p.MTU = *mtu
 	for _, node := range p.Nodes {
 		fmt.Println(node.Host, node.Name())
 	}

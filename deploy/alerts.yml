@@ -87,6 +87,13 @@ groups:
         annotations:
           summary: "{{ $value }} paths between nodes are narrower than `mtu`. `ferry status` lists them. Widen them, or lower it."
 
+      - alert: FerryNextHopSilent
+        expr: max(ferry_worker_silent_next_hops) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A next hop answers no ICMP echo. It is dead, or the tier cannot tell. `ferry status` names it.
+
       - alert: FerryPoolFilling
         expr: max(ferry_tier_fullest_slot_ratio) > 0.85
         for: 5m

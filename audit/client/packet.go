@@ -43,10 +43,14 @@ type packet struct {
 	back bool
 }
 
+func appendVXLAN(b []byte, side plan.Side) []byte {
+	b = append(b, 0x08, 0, 0, 0, 0, 0, byte(side), 0)
+	return append(b, 2, 0xfe, 0, 0, 0, 1, 2, 0, 0, 0, 0, byte(side), 0x08, 0)
+}
+
 // encode appends the packet, in VXLAN.
 func (p packet) encode(b []byte) []byte {
-	b = append(b, 0x08, 0, 0, 0, 0, 0, byte(p.side), 0)
-	b = append(b, 2, 0xfe, 0, 0, 0, 1, 2, 0, 0, 0, 0, byte(p.side), 0x08, 0)
+	b = appendVXLAN(b, p.side)
 	if p.flags&record.TooBig != 0 {
 		return p.appendError(b)
 	}
@@ -182,13 +186,22 @@ func tupleOf(side plan.Side, ip []byte) tuple {
 		netip.AddrPortFrom(netip.AddrFrom4([4]byte(ip[12:])), from), netip.AddrPortFrom(netip.AddrFrom4([4]byte(ip[16:])), to)}
 }
 
+// unwrap gives no packet unless the datagram is VXLAN for one of the client's sides.
+func unwrap(datagram []byte) (side plan.Side, ip []byte) {
+	if len(datagram) < vxlanBytes+ipBytes+8 || datagram[0] != 0x08 || be.Uint16(datagram[20:]) != 0x0800 {
+		return 0, nil
+	}
+	side = plan.Side(datagram[6])
+	if side < plan.Tenants || side > plan.Backends || [6]byte(datagram[8:]) != [6]byte{2, 0, 0, 0, 0, byte(side)} {
+		return 0, nil
+	}
+	return side, datagram[vxlanBytes:]
+}
+
 // decode says what came out of the tier. For a refusal, the tuple is that of the packet that was refused.
 func decode(datagram []byte) (record.What, packet) {
-	if len(datagram) < vxlanBytes+ipBytes+8 || datagram[0] != 0x08 || be.Uint16(datagram[20:]) != 0x0800 {
-		return record.Damaged, packet{}
-	}
-	side, ip := plan.Side(datagram[6]), datagram[vxlanBytes:]
-	if side < plan.Tenants || side > plan.Backends || [6]byte(datagram[8:]) != [6]byte{2, 0, 0, 0, 0, byte(side)} {
+	side, ip := unwrap(datagram)
+	if ip == nil {
 		return record.Damaged, packet{}
 	}
 	if quoteOf(ip) != nil {

@@ -21,7 +21,7 @@ type arrival struct {
 
 // receive reads the one socket at which everything leaves the tier, until it is closed. Its order of arrival is the order
 // that is judged, unless the kernel's stamps say that two packets changed places inside this host.
-func receive(conn *net.UDPConn, arrivals chan<- arrival, notes record.Notes) {
+func receive(conn *net.UDPConn, own netip.Addr, senders []*sender, arrivals chan<- arrival, notes record.Notes) {
 	defer close(arrivals)
 	datagram, control := make([]byte, 1<<16), make([]byte, 128)
 	previous, dropped := record.Now(), uint32(0)
@@ -35,6 +35,10 @@ func receive(conn *net.UDPConn, arrivals chan<- arrival, notes record.Notes) {
 			notes.Add(record.Note{Begin: previous, End: at, Overflow: droppedNow - dropped})
 		}
 		previous, dropped = at, droppedNow
+		if reply, to := answerEcho(own, datagram[:length], len(senders)); reply != nil {
+			senders[to].send(reply)
+			continue
+		}
 		what, p := decode(datagram[:length])
 		arrivals <- arrival{what, p, from, at}
 	}

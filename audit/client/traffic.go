@@ -80,7 +80,7 @@ func Traffic(ctx context.Context, p *plan.Plan, load Load, out string, notes rec
 		return err
 	}
 	arrivals, written := make(chan arrival, 1<<16), make(chan error)
-	go receive(conn, arrivals, notes)
+	go receive(conn, p.Client.Addr(), t.senders, arrivals, notes)
 	go func() { written <- record.WritePackets(filepath.Join(out, record.PacketsFile), t.events) }()
 
 	t.run(ctx, arrivals)

@@ -77,19 +77,21 @@ func (p *Plan) Config(s Settings) string {
 	for _, backend := range p.Backends(CheckedVIP) {
 		fmt.Fprintf(&checked, "{ address = %q }, ", backend)
 	}
-	route := func(side Side, prefix string, via netip.AddrPort) {
-		fmt.Fprintf(&routes, "  { side = %q, prefix = %q, via = [%q], mac = %q },\n", side, prefix, via, side.MAC())
+	route := func(side Side, prefix string, via netip.AddrPort, more string) {
+		fmt.Fprintf(&routes, "  { side = %q, prefix = %q, via = [%q], mac = %q%s },\n", side, prefix, via, side.MAC(), more)
 	}
 	for side := Tenants; side <= Backends; side++ {
-		route(side, "0.0.0.0/0", p.Client)
+		route(side, "0.0.0.0/0", p.Client, "")
 		// Linux listens for VXLAN on the port that it sends to.
 		port := p.All(Switch)[KernelSwitch(side)].Public().Port()
-		route(side, KernelHosts[side].String()+"/32", netip.AddrPortFrom(p.Client.Addr(), port))
+		// The device is in another namespace than its socket, so it does not answer for the address in via.
+		gateway := fmt.Sprintf(", gateway = %q", KernelHosts[side])
+		route(side, KernelHosts[side].String()+"/32", netip.AddrPortFrom(p.Client.Addr(), port), gateway)
 	}
 	return fmt.Sprintf(configFormat, &public, &retired, Switches, Slots, p.HashKey, p.MTU,
 		VIP, &backends, CheckedVIP, &checked, KernelVIP, netip.AddrPortFrom(KernelHosts[Backends], KernelPort), p.Client.Addr(), &routes,
 		UDPTimeout, UDPTimeout, UDPTimeout, TCPEstablished.Seconds(), TCPTransitory, PortHoldDown, InheritedPorts,
-		Lease, p.EgressGuard.Microseconds())
+		Lease)
 }
 
 // The move buffer is small enough for a burst of one heavy flow to fill it.
@@ -124,5 +126,4 @@ move_buffer = "64KiB"
 
 [timing]
 lease = %q
-egress_guard = "%dus"
 `

@@ -76,12 +76,11 @@ func (n Node) Listen() netip.AddrPort {
 func (n Node) Public() netip.AddrPort { return netip.AddrPortFrom(n.Host, n.Listen().Port()+1) }
 
 type Plan struct {
-	Seed        uint64
-	Client      netip.AddrPort
-	Nodes       []Node
-	HashKey     [16]byte
-	MTU         int
-	EgressGuard time.Duration
+	Seed    uint64
+	Client  netip.AddrPort
+	Nodes   []Node
+	HashKey [16]byte
+	MTU     int
 	// Dir holds the plan, the configuration and the keys.
 	Dir string `json:"-"`
 }

@@ -10,6 +10,7 @@ use ferry_wire::api::{self, Goal};
 use ferry_wire::config::{Backend, Route, Vip};
 use ferry_wire::log::{Batch, Head, Record, Reply, Request};
 use ferry_wire::message::{Message, News, Order, Report};
+use ferry_wire::packet::{Protocol, icmp, ipv4};
 use ferry_wire::table::{Applicant, Table};
 use ferry_wire::{
     Config, ConfigFile, CoordinatorId, Identity, Incarnation, InstanceId, NodeId, Owner, Peer, Side, SlotId,
@@ -52,7 +53,15 @@ pub fn config() -> Config {
         let backend = |host| Backend { address: SocketAddrV4::new([172, 16, 0, host].into(), 80), weight: 1 };
         let route = |side| {
             let bundled = side == Side::Outside;
-            Route { side, prefix: Default::default(), via: vec![NEXT_HOP], mac: [2; 6], bundled }
+            Route {
+                side,
+                prefix: Default::default(),
+                via: vec![NEXT_HOP],
+                mac: [2; 6],
+                bundled,
+                gateway: None,
+                health_check: false,
+            }
         };
         let mut file = ConfigFile {
             slots: Some(4),
@@ -181,11 +190,24 @@ impl Tier {
         self.machine(to).handle_datagram(now, PEERS[from], &what);
     }
 
+    /// Answers a marker, with no more care than a switch needs.
+    fn answer(&mut self, datagram: &[u8]) {
+        if let Some(Ok((vni, packet))) = edge::packets(datagram).next()
+            && let Ok((ip, _, [icmp::ECHO_REQUEST, rest @ ..])) = ipv4::split(packet)
+            && ip.protocol == Protocol::Icmp as u8
+        {
+            let (header, mut reply) = (&packet[..ip.header_bytes()], Vec::new());
+            edge::write_vxlan(&mut reply, vni, [2; 6], &[header, &[icmp::ECHO_REPLY], rest].concat());
+            self.edge(&reply);
+        }
+    }
+
     /// Polls a machine, and delivers its datagrams. Returns them, and its messages.
     pub fn turn(&mut self, from: usize) -> (Vec<Sent<Vec<u8>>>, Vec<Sent<Message>>) {
         let out = self.poll(from);
         for (_, datagram) in out.egress.iter() {
             assert!(edge::packets(datagram).all(|packet| packet.is_ok()), "a next hop is sent garbage");
+            self.answer(datagram);
         }
         let position = |node| PEERS.iter().position(|peer| peer.node == node);
         let datagrams = (out.datagrams.iter())

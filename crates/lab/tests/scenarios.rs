@@ -106,6 +106,14 @@ fn a_tier_that_flips_slots_and_moves_no_flows_fails() {
 }
 
 #[test]
+fn moves_keep_order_as_far_as_the_next_hop_though_their_sources_are_further_from_it() {
+    for edge in ["vxlan", "bundled"] {
+        let report = Bench::new().run("uneven-smoke.toml", &["--edge", edge], 0);
+        assert!(report["pause_ms"]["max"].as_f64() >= Some(10.0), "{}", report["pause_ms"]);
+    }
+}
+
+#[test]
 fn every_kind_of_step_works() {
     let report = Bench::new().run("every-step.toml", &[], 0);
     assert!(report["excused"]["flows"].as_u64() > Some(0));

@@ -63,6 +63,8 @@ pub(crate) fn event(node: NodeId, event: &Event) {
         Event::Held { epoch, slots } => debug!(%node, %epoch, slots = slots.len(), "held"),
         Event::Resumed { epoch, why } => info!(%node, %epoch, ?why, "aborted a move and resumed"),
         Event::Released { epoch } => debug!(%node, %epoch, "released"),
+        Event::NextHop { via, answers: false } => warn!(%node, %via, "a next hop answers no marker"),
+        Event::NextHop { via, answers: true } => info!(%node, %via, "a next hop answers again"),
         Event::Leading { term } => info!(%node, term, "leading"),
         Event::Deposed => warn!(%node, "deposed"),
         Event::Logged { index, version, records } => {

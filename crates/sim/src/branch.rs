@@ -31,6 +31,9 @@ pub enum Branch {
     /// The source released, and the destination never heard.
     ReleaseRolledBack,
     ThereAndBack,
+    NextHopSilent,
+    /// A source released with no answer from a next hop that had never given it one.
+    ReleasedOnGuard,
     Inherited,
     /// An heir that no coordinator could reach was told by a switch.
     InheritedThroughSwitch,

@@ -36,6 +36,16 @@ pub enum Harm {
     Narrow(u16),
 }
 
+/// What can be wrong with a next hop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ailment {
+    Dead,
+    /// It passes packets on, and answers no echo. This one can outlast the healing.
+    Mute,
+    /// It answers half of them.
+    Lossy,
+}
+
 /// As the victims see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Way {

@@ -25,7 +25,7 @@ pub use run::{
     AUTOSCALE_FROM, CHORES_FROM, FEW_PORTS_FROM, LOPSIDED_FROM, Run, SWITCHES_FROM, Survey, conclude, run,
     survey,
 };
-pub use setup::{Defect, Setup};
+pub use setup::{Defect, NEXT_HOPS, Setup};
 pub use transcript::{Detail, Transcript};
 pub use world::{DRAIN, Stop, World};
 

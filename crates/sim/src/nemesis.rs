@@ -6,8 +6,10 @@ use ferry_wire::datagram::BASE_MTU;
 use ferry_wire::event::Moment;
 
 use crate::dice::Dice;
-use crate::fault::{Ambush, Connections, Cue, Fault, Harm, Medium, Severs, Site, Storm, Target, Way};
-use crate::setup::Setup;
+use crate::fault::{
+    Ailment, Ambush, Connections, Cue, Fault, Harm, Medium, Severs, Site, Storm, Target, Way,
+};
+use crate::setup::{NEXT_HOPS, Setup};
 use crate::world::World;
 use crate::{churn, ms, us};
 
@@ -64,6 +66,8 @@ pub struct Nemesis {
     long_percent: u8,
     /// How often it adds or terminates switches, which is no fault, instead.
     churn_percent: u8,
+    /// How often a next hop ails too.
+    ailment_percent: u8,
     lease: Duration,
     sites: Vec<Site>,
 }
@@ -87,6 +91,7 @@ impl Nemesis {
             long_percent: dice.pick(&[5, 30, 70]),
             narrow_percent: if reach == Reach::Everything { dice.pick(&[0, 0, 10, 40]) } else { 0 },
             churn_percent: if setup.idle_switches.is_empty() { 0 } else { dice.pick(&[20, 50, 90]) },
+            ailment_percent: dice.pick(&[0, 0, 10, 30]),
             lease: setup.config.timing.lease,
             sites: setup.nodes().into_iter().map(Site::Node).chain([Site::Log]).collect(),
         }
@@ -94,6 +99,11 @@ impl Nemesis {
 
     /// Strikes now, lays a few ambushes for one moment, or follows a plot that chance would seldom hit on.
     pub fn act(&self, world: &mut World, dice: &mut Dice) {
+        if dice.percent(self.ailment_percent) {
+            let ailment = dice.pick(&[Ailment::Dead, Ailment::Mute, Ailment::Lossy]);
+            let lasts = if dice.percent(20) { Duration::MAX } else { self.lasts(dice) };
+            world.afflict(dice.below(NEXT_HOPS.len()), ailment, lasts);
+        }
         if dice.percent(self.narrow_percent) {
             self.narrow_a_path(world, dice);
         }

@@ -163,8 +163,6 @@ pub fn conclude(world: &mut World) -> Result<(), Violation> {
     world.pace(flows.len(), |traffic, index| traffic.talk_both_ways(flows[index]))?;
     world.run_for(ms(50))?;
     world.run_until(PATIENCE, |world| settled(world).and(drained(world)))?;
-    // An acknowledgement can be home before its packet has reached the next hop.
-    world.run_for(world.setup.config.timing.egress_guard)?;
     world.checker.finish(&world.nodes);
     world.checker.verdict(world.now)
 }

@@ -13,7 +13,7 @@ use crate::{ms, us};
 
 pub const VIP: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 8443);
 /// Where the edge's datagrams come from, and go to.
-pub const NEXT_HOP: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 4789));
+pub const NEXT_HOPS: [SocketAddr; 2] = [next_hop(1), next_hop(2)];
 /// With this many slots, each has only 31 ports of an address.
 const WIDE_SLOTS: u32 = 2048;
 
@@ -43,6 +43,10 @@ pub struct Setup {
     pub latency: Duration,
     /// Whether even then datagrams overtake each other on one path.
     pub reorders: bool,
+    /// Each path from a worker to a next hop has a length of its own, up to this,
+    pub edge_delay: Duration,
+    /// and each datagram takes up to this much more.
+    pub edge_jitter: Duration,
     pub commit: Duration,
     /// Empty batches that the log starts with, so that a short run gets as far as a snapshot.
     pub old_batches: u64,
@@ -68,8 +72,8 @@ pub enum Defect {
     SlowClocks,
     /// The log takes a write whatever its head is.
     NoComparison,
-    /// The paths from two workers to the next hop differ by more than the guard.
-    UnevenPaths,
+    /// Markers take a shorter path to the next hop than the packets do.
+    MarkersOvertake,
     /// Workers wake long after they asked to.
     LateTimers,
     /// Now and then a datagram for a next hop is not sent,
@@ -95,6 +99,8 @@ impl Setup {
             drift_percent: 0,
             latency: us(100),
             reorders: false,
+            edge_delay: Duration::ZERO,
+            edge_jitter: Duration::ZERO,
             commit: ms(2),
             old_batches: 0,
             cuts_outboxes: false,
@@ -119,7 +125,8 @@ impl Setup {
         config.switches = dice.pick(&[1, 2, 2, 3, 3, 4]);
         config.hash_key = [dice.any(), dice.any()];
         config.timing.lease = ms(dice.pick(&[500, 500, 500, 800, 1200]));
-        config.timing.egress_guard = us(dice.pick(&[0, 0, 0, 1000]));
+        let hops = dice.pick(&[1, 2]);
+        config.edge.routes.iter_mut().for_each(|route| route.via = NEXT_HOPS[..hops].into());
         vary(&mut config, dice);
         Self {
             config,
@@ -135,6 +142,8 @@ impl Setup {
             drift_percent: dice.pick(&[0, 4, 4]),
             latency: us(dice.pick(&[50, 200, 500])),
             reorders: dice.percent(50),
+            edge_delay: ms(dice.pick(&[0, 0, 1, 12])),
+            edge_jitter: ms(dice.pick(&[0, 0, 0, 4])),
             commit: us(dice.pick(&[200, 1000, 3000])),
             old_batches: if dice.percent(15) { 1000 } else { 0 },
             cuts_outboxes: true,
@@ -191,8 +200,20 @@ pub fn public_address(position: usize, retired: bool) -> PublicAddress {
     PublicAddress { address: Ipv4Addr::new(203, 0, 113, 1 + position as u8), retired }
 }
 
+const fn next_hop(host: u8) -> SocketAddr {
+    SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::new(127, 0, 0, host), 4789))
+}
+
 fn config(slots: u32, idle: Duration, bundled: bool) -> Config {
-    let route = |side| Route { side, prefix: Default::default(), via: vec![NEXT_HOP], mac: [2; 6], bundled };
+    let route = |side| Route {
+        side,
+        prefix: Default::default(),
+        via: vec![NEXT_HOPS[0]],
+        mac: [2; 6],
+        bundled,
+        gateway: None,
+        health_check: false,
+    };
     let backend = Backend { address: SocketAddrV4::new(Ipv4Addr::new(172, 16, 0, 1), 8080), weight: 1 };
     Config {
         slots,

@@ -50,7 +50,7 @@ fn each_planted_defect_breaks_the_promise_that_it_should() {
         (Defect::SlowClocks, Promise::OneOwner),
         (Defect::NoComparison, Promise::Log),
         (Defect::NoComparison, Promise::Steps),
-        (Defect::UnevenPaths, Promise::InOrder),
+        (Defect::MarkersOvertake, Promise::InOrder),
         (Defect::LateTimers, Promise::BoundedPause),
         (Defect::LoseEgress, Promise::NothingLost),
         (Defect::DoubleEgress, Promise::Once),

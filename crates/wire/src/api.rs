@@ -289,6 +289,9 @@ pub struct InstanceStatus {
     pub packets_per_s: u64,
     /// The share of its workers' time that those take.
     pub busy: f64,
+    /// The next hops that answer no marker from one of its workers. Each worker names 64 at most.
+    #[schema(value_type = Vec<String>)]
+    pub silent_next_hops: Vec<SocketAddr>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -8,11 +8,14 @@ use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};
 
 use crate::edge_peer::EdgePeer;
+pub use crate::text::Obsolete;
 use crate::{Side, text};
 
 /// The lowest port of a public address that is handed out; all above it are too.
 pub const FIRST_PORT: u16 = 1536;
 pub const PORTS_PER_ADDRESS: u32 = 64_000;
+/// Of the 50 ms that a pause may last, 10 are left for a late timer and for what was held.
+pub const LONGEST_HOLD: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -107,6 +110,13 @@ pub struct Route {
     /// Whether the next hops take many packets to a datagram, instead of standard VXLAN.
     #[serde(default)]
     pub bundled: bool,
+    /// The address, inside the tunnel, at which each next hop answers an ICMP echo. By default it is the
+    /// one in `via`, since Linux answers for any of its addresses on any device.
+    #[serde(default)]
+    pub gateway: Option<Ipv4Addr>,
+    /// Whether flows avoid the next hops that answer no echo, for as long as another does.
+    #[serde(default)]
+    pub health_check: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -241,13 +251,12 @@ pub struct Timing {
     /// How long one renewal lets a worker serve. Fixed for the life of the tier.
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
-    /// How long a source holds a slot before it gives up the move and resumes.
+    /// How long a source holds a slot before it gives up the move and resumes. The round trip of
+    /// a marker is added.
     #[serde(with = "humantime_serde")]
     pub hold_deadline: Duration,
-    /// The least time from a source's last packet to its release. Set it to the most by which the
-    /// paths from two instances to one next hop can differ, if that exceeds a round trip.
-    #[serde(with = "humantime_serde")]
-    pub egress_guard: Duration,
+    #[serde(skip_serializing)]
+    pub egress_guard: Obsolete,
     /// How often a backend's health is checked, and how long it has to answer.
     #[serde(with = "humantime_serde")]
     pub health_interval: Duration,
@@ -269,7 +278,7 @@ impl Default for Timing {
         Self {
             lease: Duration::from_secs(2),
             hold_deadline: Duration::from_millis(20),
-            egress_guard: Duration::ZERO,
+            egress_guard: Obsolete,
             health_interval: Duration::from_secs(1),
             linger: None,
         }

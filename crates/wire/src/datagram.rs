@@ -71,6 +71,8 @@ pub enum Header {
     /// From a switch, to an heir whose table does not say so. A [`Legacy`](crate::table::Legacy)
     /// follows for each slot.
     Inherit,
+    /// From a switch: a next hop has answered the [`Marker`](crate::marker::Marker) that follows.
+    Marker,
     /// A [`Piece`] of the payload that its sender gave this number.
     Piece { number: u64 },
     /// To a worker, and padded to `mtu` bytes of IP.
@@ -168,6 +170,7 @@ impl Header {
             Self::Piece { number } => (20, 0, number),
             Self::PathProbe { round, mtu } => (21, 0, u64::from(round) << 16 | u64::from(mtu)),
             Self::PathAck { round, mtu } => (22, 0, u64::from(round) << 16 | u64::from(mtu)),
+            Self::Marker => (40, 0, 0),
         };
         out.extend_from_slice(RawHeader { kind, flag, value: value.into() }.as_bytes());
     }
@@ -190,6 +193,7 @@ impl Header {
             20 => Self::Piece { number: value },
             21 => Self::PathProbe { round: (value >> 16) as u32, mtu: value as u16 },
             22 => Self::PathAck { round: (value >> 16) as u32, mtu: value as u16 },
+            40 => Self::Marker,
             _ => return Err(Malformed::OutOfRange),
         };
         Ok((header, &payload[HEADER_BYTES..]))

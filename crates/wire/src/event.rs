@@ -1,5 +1,7 @@
 //! What a state machine says has happened: the source of a node's log lines, and of a scenario's trace.
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Abort, Move, Record};
@@ -40,6 +42,8 @@ pub enum Event {
     Resumed { epoch: Epoch, why: Abort },
     /// A source has given up what it held, for good.
     Released { epoch: Epoch },
+    /// A next hop has stopped answering this worker's markers, or answers again.
+    NextHop { via: SocketAddr, answers: bool },
 
     /// A coordinator leads in this term.
     Leading { term: u64 },

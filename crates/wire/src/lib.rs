@@ -9,6 +9,7 @@ pub mod edge_peer;
 pub mod event;
 pub mod id;
 pub mod log;
+pub mod marker;
 pub mod message;
 pub mod packet;
 pub mod survey;

@@ -2,6 +2,7 @@
 //!
 //! A connection can break at any time, so the protocol is safe with any of these lost, late or doubled.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -91,6 +92,8 @@ pub enum News {
         stalled: Vec<WorkerId>,
     },
     Load(Vec<SlotLoad>),
+    /// The next hops that answer none of a worker's markers.
+    Silent(Vec<SocketAddr>),
     Move(Epoch, Progress),
     /// From a switch: a party's answer to the question that it passed on.
     Word(Owner, Epoch, Progress),
@@ -198,6 +201,8 @@ pub enum Transfer {
         flows: u64,
         digest: u64,
     },
+    /// Before the destination confirms a hand-over: how long its markers take by way of each next hop that is far.
+    Transits(Vec<(SocketAddr, Duration)>),
     Release,
     /// From either party: the move is off.
     Abort(Abort),

@@ -54,3 +54,16 @@ pub fn exact_size<S: serde::Serializer>(size: &bytesize::ByteSize, serializer: S
         serializer.serialize_u64(size.0)
     }
 }
+
+/// A key that older files have, and that no longer does anything. It is read, and never written.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Obsolete;
+
+impl<'de> serde::Deserialize<'de> for Obsolete {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            serde::de::IgnoredAny::deserialize(deserializer)?;
+        }
+        Ok(Self)
+    }
+}

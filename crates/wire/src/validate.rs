@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 
-use crate::config::{Autoscale, Edge, Limits, Route, Timeouts, Timing, Vip};
+use crate::config::{Autoscale, Edge, LONGEST_HOLD, Limits, Route, Timeouts, Timing, Vip};
 use crate::packet::ipv4::is_one_host;
 use crate::{Config, Side, WorkerId};
 
@@ -136,6 +136,7 @@ impl Edge {
 impl Route {
     fn validate(&self) -> Checked {
         require(!self.via.is_empty(), "via", "is empty; give at least one next hop, as address:port")?;
+        self.gateway.map_or(Ok(()), |gateway| unicast("gateway", gateway))?;
         self.via.iter().try_for_each(|hop| {
             let usable = hop.port() != 0 && !hop.ip().is_unspecified();
             require(usable, "via", format!("nothing can be sent to {hop}; give a host's address and port"))
@@ -183,9 +184,7 @@ impl Limits {
 impl Timing {
     pub fn validate(&self) -> Checked {
         within("lease", self.lease, Duration::from_millis(500)..=Duration::from_secs(600))?;
-        // Of the 50 ms that a pause may last, 10 are left for a late timer and for what was held.
-        within("hold_deadline", self.hold_deadline, Duration::from_micros(100)..=Duration::from_millis(40))?;
-        within("egress_guard", self.egress_guard, Duration::ZERO..=self.hold_deadline / 2)?;
+        within("hold_deadline", self.hold_deadline, Duration::from_micros(100)..=LONGEST_HOLD)?;
         within(
             "health_interval",
             self.health_interval,

@@ -34,6 +34,11 @@ fn a_configuration_survives_being_printed_and_being_logged() {
 }
 
 #[test]
+fn a_key_that_no_longer_does_anything_is_still_read() {
+    assert_eq!(read("timing = { egress_guard = '10ms' }"), Ok(read("").unwrap()));
+}
+
+#[test]
 fn the_pool_keeps_the_order_in_which_it_is_written() {
     let config = read(r#"public = ["192.0.2.9", "192.0.2.0/31", "192.0.2.4 - 192.0.2.5"]"#).unwrap();
     let last_bytes: Vec<_> = config.public.iter().map(|public| public.address.octets()[3]).collect();
@@ -57,6 +62,7 @@ fn each_mistake_names_its_field() {
         ("{ side = \"tenants\", ", "{ ", "missing field `side`"),
         ("{ side = \"tenants\"", "{ side = \"inside\"", "unknown variant `inside`"),
         ("via = [\"127.0.0.1:4789\"]", "via = []", "edge.routes[0].via: "),
+        ("# gateway = \"10.0.0.2", "gateway = \"224.0.0.1", "edge.routes[0].gateway: "),
         ("02:00:00:00:00:02", "02:00", "write a MAC address like"),
         ("198.51.100.1:80", "203.0.113.1:80", "vips[0].address: 203.0.113.1 is in the public pool"),
         ("198.51.100.1:80", "203.0.113.1:1536", "vips[0].address: 203.0.113.1 is in the public pool"),

@@ -1,5 +1,6 @@
 //! `ferry status` shows the instances, the switches and the last operation.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
@@ -45,6 +46,7 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
         writeln!(out, "backends down\t{}", print::list(&status.down))?;
     }
     status.instances.iter().try_for_each(|instance| print_paths(out, instance))?;
+    print_silent_next_hops(out, status)?;
     writeln!(out, "\nINSTANCE\tSTATE\tSLOTS\tFLOWS\tPACKETS/S\tBUSY\tADDRESS")?;
     for instance in &status.instances {
         let InstanceStatus { id, slots, address, .. } = instance;
@@ -121,6 +123,18 @@ fn print_paths(out: &mut dyn Write, instance: &InstanceStatus) -> io::Result<()>
         )?;
     }
     Ok(())
+}
+
+fn print_silent_next_hops(out: &mut dyn Write, status: &Status) -> io::Result<()> {
+    let mut unanswered = BTreeMap::<_, Vec<_>>::new();
+    for instance in &status.instances {
+        instance.silent_next_hops.iter().for_each(|via| unanswered.entry(via).or_default().push(instance.id));
+    }
+    unanswered.iter().try_for_each(|(via, instances)| match &instances[..] {
+        all if all.len() == status.instances.len() => writeln!(out, "next hop\t{via} answers no instance"),
+        [one] => writeln!(out, "next hop\t{via} does not answer instance {one}"),
+        some => writeln!(out, "next hop\t{via} does not answer instances {}", print::list(some)),
+    })
 }
 
 fn state(instance: &InstanceStatus, autoscales: bool) -> &'static str {

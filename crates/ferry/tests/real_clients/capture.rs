@@ -40,6 +40,8 @@ pub type Flows = BTreeMap<Flow, Vec<Packet>>;
 pub struct Capture {
     pub entered: Flows,
     pub left: Flows,
+    /// How many markers the hosts answered.
+    pub answers: usize,
 }
 
 impl Capture {
@@ -52,8 +54,8 @@ impl Capture {
             else {
                 continue;
             };
-            let flows =
-                if ip.header().destination_addr() == TIER { &mut self.entered } else { &mut self.left };
+            let enters = ip.header().destination_addr() == TIER;
+            let flows = if enters { &mut self.entered } else { &mut self.left };
             // The kernel shows datagrams that it handles as a batch end to end, under one UDP header.
             let mut rest = udp.payload();
             while let Some((header, inner)) = rest.split_at_checked(VXLAN_BYTES)
@@ -63,7 +65,17 @@ impl Capture {
                 (packet, rest) =
                     inner.split_at(Ipv4HeaderSlice::from_slice(inner).unwrap().total_len().into());
                 let (flow, packet) = describe(packet);
-                flows.entry(flow).or_default().push(packet);
+                // A marker and its answer are between the tier and the next hop, and belong to no flow.
+                let (own, next_hop) = if enters {
+                    (flow.from, ip.header().source_addr())
+                } else {
+                    (flow.to, ip.header().destination_addr())
+                };
+                if flow.protocol == IpNumber::ICMP.0 && own.0 == next_hop {
+                    self.answers += usize::from(enters);
+                } else {
+                    flows.entry(flow).or_default().push(packet);
+                }
             }
         }
     }

@@ -16,9 +16,9 @@ use self::capture::{Capture, Flow, Packet};
 const IPERF3_PORTS: [u16; 2] = [5201, 5203];
 
 #[test]
-fn real_clients_do_not_notice_a_rescale() {
+fn real_clients_do_not_notice_a_rescale_even_from_instances_that_are_further_away() {
     let done: Vec<_> =
-        judge("rescale").into_iter().map(|it| (it.goal, it.outcome, it.flows_moved > 0)).collect();
+        judge("rescale", "0 1").into_iter().map(|it| (it.goal, it.outcome, it.flows_moved > 0)).collect();
     let expected = [(2, false), (5, true), (1, true)];
     assert_eq!(
         done,
@@ -28,7 +28,7 @@ fn real_clients_do_not_notice_a_rescale() {
 
 #[test]
 fn real_clients_do_not_notice_upgrades_or_a_new_configuration() {
-    let done = judge("upkeep");
+    let done = judge("upkeep", "");
     let count = |of: fn(&Goal) -> bool| {
         done.iter().filter(|it| of(&it.goal) && it.outcome == Some(Outcome::Complete)).count()
     };
@@ -37,13 +37,17 @@ fn real_clients_do_not_notice_upgrades_or_a_new_configuration() {
 }
 
 /// Runs the script, compares what came out with what went in, and returns the tier's operations.
-fn judge(during: &str) -> Vec<Operation> {
+fn judge(during: &str, far: &str) -> Vec<Operation> {
     static TURN: Mutex<()> = Mutex::new(());
     let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
     let dir = tempfile::tempdir().unwrap().keep();
     let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/real-clients"));
-    let run =
-        script.arg(&dir).env("FERRY", env!("CARGO_BIN_EXE_ferry")).env("DURING", during).output().unwrap();
+    let run = script
+        .arg(&dir)
+        .env("FERRY", env!("CARGO_BIN_EXE_ferry"))
+        .envs([("DURING", during), ("FAR", far)])
+        .output()
+        .unwrap();
     println!("{}{}", String::from_utf8_lossy(&run.stdout), String::from_utf8_lossy(&run.stderr));
     assert!(run.status.success(), "the script failed; it needs root, or unprivileged user namespaces");
 
@@ -62,7 +66,9 @@ fn read_whole_captures(dir: &Path) -> Capture {
         let summary = fs::read_to_string(dir.join(format!("{link}.tcpdump"))).unwrap();
         let count = |of| summary.lines().find_map(|line| line.strip_suffix(of)).expect(of);
         assert_eq!(count(" packets captured"), count(" packets received by filter"), "tcpdump missed some");
+        let answers = capture.answers;
         capture.read(&dir.join(format!("{link}.pcap")));
+        assert!(capture.answers > answers, "{link} answered no marker");
     }
     let packets: usize = capture.entered.values().map(Vec::len).sum();
     println!("{packets} packets went in, in {} flows and directions", capture.entered.len());

@@ -120,7 +120,15 @@ impl Endpoints {
     pub fn routes(&self) -> Vec<Route> {
         let (prefix, bundled) = (Default::default(), self.plan.traffic.edge == Edge::Bundled);
         Side::ALL
-            .map(|side| Route { side, prefix, via: self.addresses.clone(), mac: ingress::MAC, bundled })
+            .map(|side| Route {
+                side,
+                prefix,
+                via: self.addresses.clone(),
+                mac: ingress::MAC,
+                bundled,
+                gateway: None,
+                health_check: false,
+            })
             .into()
     }
 

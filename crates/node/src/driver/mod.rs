@@ -141,6 +141,7 @@ impl<M: Machine, T: Tap> Driver<M, T> {
         let deadline = self.deadline.min(self.tap.deadline()).min(self.publish_at);
         while !self.streams.has_more() {
             let now = sys::now();
+            self.nap_until = self.nap_until.min(now + self.machine.nap());
             let (until, [fabric, edge]) = match &self.sockets {
                 Some(sockets) if now >= self.nap_until => (deadline, sockets.descriptors()),
                 Some(_) => (deadline.min(self.nap_until), [None, None]),
@@ -241,10 +242,6 @@ impl<M: Machine, T: Tap> Driver<M, T> {
     fn send(&mut self) {
         if let Some(sockets) = &mut self.sockets {
             sockets.send_egress(&self.out.egress);
-            // A hand-over is about to go. On a device with several queues it could pass the slots' last packets.
-            if self.out.events.iter().any(|(_, event)| matches!(event, Event::Held { .. })) {
-                sockets.flush_egress();
-            }
         }
         self.tap.send_messages(&mut self.out.messages);
         let moving_since = self.has_transfers().then(sys::now);

@@ -96,10 +96,6 @@ impl Sockets {
         }
     }
 
-    pub(super) fn flush_egress(&mut self) {
-        self.fabric.flush();
-    }
-
     pub(super) fn send_sealed(&mut self, datagrams: &Datagrams<(Peer, SocketAddr)>, tap: &mut impl Tap) {
         self.headers.clear();
         for ((to, address), payload) in datagrams.iter() {

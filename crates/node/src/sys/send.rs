@@ -80,10 +80,6 @@ impl Sender {
         }
     }
 
-    pub fn flush(&mut self, socket: BorrowedFd<'_>) {
-        self.queue.wait(socket, 0);
-    }
-
     fn send_batch(&mut self, socket: BorrowedFd<'_>, batch: &Batch<'_>, counts: &mut UdpCounts) {
         let (mut rest, mut flushed) = (&batch.runs[..], false);
         while let [run, ..] = rest {
@@ -94,7 +90,7 @@ impl Sender {
                     sent
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock && !flushed => {
-                    self.flush(socket);
+                    self.queue.wait(socket, 0);
                     0
                 }
                 Err(error) if run.datagrams > 1 && may_be_about_segments(&error) => {

@@ -95,11 +95,6 @@ impl Udp {
         self.sender.send(self.socket.as_fd(), datagrams.into_iter(), &mut self.counts);
     }
 
-    /// Waits until what has been sent has left this host, but for what is stuck, such as datagrams for a dead one.
-    pub fn flush(&mut self) {
-        self.sender.flush(self.socket.as_fd());
-    }
-
     /// Costs a system call.
     pub fn counts(&self) -> UdpCounts {
         UdpCounts { drops: self.memory()[libc::SK_MEMINFO_DROPS as usize].into(), ..self.counts }

@@ -102,6 +102,7 @@ fn idle_instances(&Office { now, ledger, ref watch, .. }: &Office) -> BTreeMap<I
             flows: 0,
             packets_per_s: 0,
             busy: 0.0,
+            silent_next_hops: watch.silent_next_hops(&instance.workers),
         };
         Some((id, status))
     };

@@ -3,6 +3,7 @@
 //! Followers keep this too, so that a change of leader does not restart the clock on a dead worker.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_wire::log::Record;
@@ -44,6 +45,7 @@ struct Contact {
     /// For a worker, whether it last said that it has a lease, and if not, since when it has been sent them.
     leased: bool,
     deaf_since: Option<Time>,
+    silent_next_hops: Vec<SocketAddr>,
 }
 
 impl Watch {
@@ -67,6 +69,7 @@ impl Watch {
             News::Paths { ref narrow, ref stalled } => {
                 self.paths.handle_news(now, from.node, narrow, stalled)
             }
+            News::Silent(ref next_hops) => contact.silent_next_hops.clone_from(next_hops),
             News::Load(ref loads) => {
                 self.loads.resize(ledger.table.slots.len(), None);
                 for load in loads {
@@ -91,6 +94,7 @@ impl Watch {
             departure: None,
             leased: false,
             deaf_since: None,
+            silent_next_hops: Vec::new(),
         };
         let contact = self.contacts.entry(of.node).or_insert_with(new);
         if contact.incarnation != of.incarnation {
@@ -110,6 +114,13 @@ impl Watch {
     pub fn load(&self, slot: SlotId) -> SlotLoad {
         let idle = SlotLoad { slot, flows: 0, ports_used: 0, packets_per_s: 0, busy_ppm: 0 };
         self.loads.get(slot.index()).copied().flatten().unwrap_or(idle)
+    }
+
+    /// Those that any of these workers has reported.
+    pub fn silent_next_hops(&self, workers: &[Owner]) -> Vec<SocketAddr> {
+        let contacts = workers.iter().filter_map(|owner| self.contacts.get(&NodeId::Worker(owner.worker)));
+        let silent: BTreeSet<_> = contacts.flat_map(|contact| &contact.silent_next_hops).collect();
+        silent.into_iter().copied().collect()
     }
 
     pub fn version(&self, node: NodeId) -> Version {

@@ -8,12 +8,14 @@
 //!     │ log: granted         │                       │
 //!     ├── Grant ────────────►├── HandOver ──────────►│
 //!     │                      │◄─ Confirm ────────────┤
+//!     │    the next hops answer its markers          │
 //!     │◄─ Released ──────────┼── Release ───────────►│ serves
 //!     │ log: flipped         │                       │
 //!     └── to every switch
 //! ```
 
 mod destination;
+mod in_flight;
 mod leader;
 mod source;
 
@@ -26,6 +28,7 @@ pub use self::leader::Overseer;
 pub use self::source::Source;
 use crate::membership::Membership;
 use crate::pace::Pace;
+use crate::worker::next_hops::NextHops;
 use crate::worker::slots::Slots;
 
 /// The rest of a worker, as its source and its destination see it.
@@ -38,6 +41,7 @@ pub struct Party<'a> {
     pub pace: &'a Pace,
     pub slots: &'a mut Slots,
     pub policy: &'a Policy,
+    pub next_hops: &'a mut NextHops,
     pub membership: &'a mut Membership,
 }
 

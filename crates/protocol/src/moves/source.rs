@@ -9,6 +9,7 @@ use ferry_wire::message::{News, Numbering, Patch, Progress, Transfer};
 use ferry_wire::table::Placement;
 use ferry_wire::{Epoch, Owner, Time};
 
+use super::in_flight::InFlight;
 use super::{Party, digest};
 use crate::worker::slots::Owned;
 
@@ -39,6 +40,8 @@ struct Sending {
     digest: u64,
     progress_at: Time,
     held_since: Option<Time>,
+    /// As of the offer, which finds out before any pause how the paths are; and then as of the hold.
+    in_flight: InFlight,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -88,6 +91,7 @@ impl Source {
             }
             return;
         }
+        party.next_hops.watch(&of.slots);
         let sending = Sending {
             of,
             stage: Stage::Installing { next: 0 },
@@ -97,6 +101,7 @@ impl Source {
             digest: 0,
             progress_at: party.now,
             held_since: None,
+            in_flight: InFlight::mark(party.next_hops),
         };
         sending.offer(party);
         self.moves.insert(sending.of.epoch, sending);
@@ -113,6 +118,7 @@ impl Source {
         let Some(sending) = self.moves.get_mut(&epoch) else { return };
         let outcome = match *transfer {
             Transfer::Confirm { number, flows, digest } => sending.confirm(party.now, number, flows, digest),
+            Transfer::Transits(ref theirs) => return sending.in_flight.compare_with(theirs),
             Transfer::Abort(why) => Err(why),
             _ => Ok(()),
         };
@@ -137,8 +143,8 @@ impl Source {
         }
     }
 
-    /// The worker flushes its egress after this and before any message leaves, so a hand-over follows
-    /// the slots' last packets.
+    /// The worker flushes its egress after this and before any message leaves, so the markers and then
+    /// the hand-over follow the slots' last packets.
     pub fn poll(&mut self, party: &mut Party) -> Time {
         let mut ended = Vec::new();
         let mut wake = Time::NEVER;
@@ -201,6 +207,7 @@ impl Sending {
             }
         }
         self.held_since = Some(party.now);
+        self.in_flight = InFlight::mark(party.next_hops);
         party.membership.note(party.now, Event::Held { epoch: self.of.epoch, slots: self.of.slots.clone() });
     }
 
@@ -274,8 +281,10 @@ impl Sending {
 
     /// Takes whatever step is due, and says when to look again, or how the move ends.
     fn advance(&mut self, party: &mut Party) -> Result<Time, End> {
-        let timing = &party.membership.table().config.timing;
-        let (hold_deadline, egress_guard) = (timing.hold_deadline, timing.egress_guard);
+        let mut hold_deadline = party.membership.table().config.timing.hold_deadline;
+        if self.held_since.is_some() && self.confirmed == self.sent {
+            hold_deadline += self.in_flight.plan(party.next_hops, hold_deadline);
+        }
         let deadline = |sending: &Self| sending.held_since.map_or(Time::NEVER, |since| since + hold_deadline);
         if party.now >= deadline(self) {
             return Err(End::Abort(Abort::Deadline));
@@ -290,6 +299,8 @@ impl Sending {
         match self.stage {
             _ if self.confirmed < self.sent => {}
             Stage::Installing { next } if next < self.of.slots.len() => {}
+            Stage::Installing { .. }
+                if self.catch_ups == 0 && !self.in_flight.is_measured(party.next_hops) => {}
             Stage::Installing { .. } if self.catch_ups == 0 => {
                 self.stage = Stage::Installed;
                 party.membership.tell_leader(News::Move(self.of.epoch, Progress::Installed));
@@ -301,11 +312,11 @@ impl Sending {
             }
             // A catch-up comes only after the grant, so one that has ended is back at that stage.
             Stage::Granted | Stage::Installing { .. } => self.catch_up_or_hand_over(party),
-            // Only the confirmation shows that the last packets have left: a thread can stall before it sends.
-            Stage::HandedOver { .. } if party.now < self.progress_at + egress_guard => {
-                return Ok(deadline(self).min(self.progress_at + egress_guard));
+            Stage::HandedOver { flows } => {
+                // Only the confirmation shows that the last packets have left: a thread can stall before it sends.
+                let at = self.progress_at + self.in_flight.wait(party.next_hops);
+                return if party.now < at { Ok(deadline(self).min(at)) } else { Err(End::Release { flows }) };
             }
-            Stage::HandedOver { flows } => return Err(End::Release { flows }),
         }
         Ok(deadline(self))
     }
@@ -323,6 +334,7 @@ impl Sending {
     /// The point of no return.
     fn release(self, party: &mut Party, flows: u64) {
         let Move { epoch, destination, .. } = self.of;
+        party.next_hops.unwatch(&self.of.slots);
         for &slot in &self.of.slots {
             if let Some(old) = party.slots.placement(slot) {
                 party.slots.place(slot, Placement { owner: destination, epoch, ..old });
@@ -335,6 +347,7 @@ impl Sending {
     }
 
     fn resume(self, party: &mut Party, why: Abort) {
+        party.next_hops.unwatch(&self.of.slots);
         for &slot in &self.of.slots {
             if let Some(owned) = party.slots.get_mut(slot) {
                 owned.flows.end_export();

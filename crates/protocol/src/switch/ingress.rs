@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
-use ferry_wire::datagram::{Label, MAX_PACKET_BYTES};
+use ferry_wire::datagram::{Header, Label, MAX_PACKET_BYTES};
 use ferry_wire::edge::{self, EdgeError};
 use ferry_wire::edge_peer::Sides;
+use ferry_wire::marker::Marker;
 use ferry_wire::{Epoch, Side, SlotId};
 use prefetch_index::prefetch_index;
 
@@ -32,6 +33,7 @@ impl Life {
             for packet in packets.by_ref().take(BATCH_PACKETS) {
                 match packet.map_err(edge_reason).and_then(|(vni, packet)| self.steer(sides, vni, packet)) {
                     Ok(packet) => steered.push(packet),
+                    Err(_) if packet.is_ok_and(|(_, packet)| self.pass_on_answer(packet)) => {}
                     Err(reason) => counts.dropped.count(reason),
                 }
             }
@@ -55,6 +57,17 @@ impl Life {
         let slot = self.policy.steer(side, packet).map_err(|discard| discard.name())?;
         prefetch_index(&self.routes, slot.index());
         Ok(Steered { slot, side, packet })
+    }
+
+    /// False unless the packet answers a marker. It is neither numbered nor kept: the worker sends another.
+    #[cold]
+    fn pass_on_answer(&mut self, packet: &[u8]) -> bool {
+        let Some(marker) = Marker::answered_by(self.hash_key, packet) else { return false };
+        let link = self.link_of.get(&marker.from).map(|&link| &self.links[usize::from(link)]);
+        if let Some(address) = link.and_then(|link| link.address) {
+            self.notes.push((marker.from.into(), address), |out| Header::Marker.write_with(&marker, out));
+        }
+        true
     }
 
     #[inline]

@@ -1,79 +1,112 @@
 //! Packets on their way out of a worker: to a next hop, or on to the slot's new owner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::offset_of;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-use ferry_wire::config::Edge;
 use ferry_wire::datagram::{ENTRY_BYTES, Header, Label, Origin, RUN_BYTES, Strain};
 use ferry_wire::edge::{self, BUNDLE_HEADER, BUNDLED_OVERHEAD};
 use ferry_wire::packet::ipv4;
-use ferry_wire::{Peer, Side, SlotId};
+use ferry_wire::{Config, Owner, Peer, Side, SlotId, Time};
 use prefetch_index::prefetch_index;
 use strength_reduce::StrengthReducedU32;
 
+use super::next_hops::NextHops;
 use crate::Datagrams;
+use crate::membership::Membership;
 
 const NO_ROUTE: &str = "no_route";
 
-#[derive(Default)]
 pub struct Egress {
+    pub next_hops: NextHops,
     /// For each side, longest prefix first.
     routes: [Vec<Route>; 3],
-    /// The bundle that is filling for each next hop that takes them.
-    open: Vec<(SocketAddr, Vec<u8>)>,
+    /// In the order of their paths in `next_hops`.
+    tunnels: Vec<Tunnel>,
+    /// The positions of the tunnels that take bundles.
+    bundled: Vec<usize>,
     ready: Datagrams<SocketAddr>,
     payload_bytes: usize,
+    hash_key: [u64; 2],
+    /// The tier's own addresses. Every next hop routes them back to it, so markers come from them.
+    sources: Vec<Ipv4Addr>,
 }
 
 struct Route {
     network: u32,
     mask: u32,
-    vni: u32,
-    hops: Vec<Hop>,
+    framing: Framing,
+    /// Positions of tunnels.
+    hops: Vec<usize>,
     /// Takes a slot's number modulo the number of hops, without a division.
     modulus: StrengthReducedU32,
+    health_check: bool,
 }
 
-enum Hop {
-    Vxlan { address: SocketAddr, mac: [u8; 6] },
-    Bundled { open: usize },
+#[derive(Clone, Copy)]
+struct Framing {
+    vni: u32,
+    mac: [u8; 6],
+    bundled: bool,
+}
+
+/// All that goes to one next hop, markers too, has one outer header, and so takes one path.
+struct Tunnel {
+    via: SocketAddr,
+    /// The bundle that is filling.
+    bundle: Vec<u8>,
+    /// How a marker is framed and addressed: as the first route to have this next hop says.
+    framing: Framing,
+    gateway: Option<Ipv4Addr>,
 }
 
 impl Egress {
-    pub fn new(edge: &Edge, payload_bytes: usize) -> Self {
-        let mut egress = Self::default();
-        egress.configure(edge, payload_bytes);
+    pub fn new(config: &Config, payload_bytes: usize) -> Self {
+        let mut egress = Self {
+            next_hops: NextHops::new(config.slots),
+            routes: Default::default(),
+            tunnels: Vec::new(),
+            bundled: Vec::new(),
+            ready: Datagrams::default(),
+            payload_bytes,
+            hash_key: config.hash_key,
+            sources: Vec::new(),
+        };
+        egress.configure(config, payload_bytes);
         egress
     }
 
-    pub fn configure(&mut self, edge: &Edge, payload_bytes: usize) {
+    pub fn configure(&mut self, config: &Config, payload_bytes: usize) {
         self.close_bundles();
-        (self.routes, self.open, self.payload_bytes) = (Default::default(), Vec::new(), payload_bytes);
-        for route in &edge.routes {
-            let hop = |&address| {
-                if route.bundled { self.bundled_hop(address) } else { Hop::Vxlan { address, mac: route.mac } }
+        (self.routes, self.tunnels, self.payload_bytes) = (Default::default(), Vec::new(), payload_bytes);
+        let (mut positions, mut bundled) = (BTreeMap::new(), BTreeSet::new());
+        for route in &config.edge.routes {
+            let framing =
+                Framing { vni: config.edge.vni(route.side), mac: route.mac, bundled: route.bundled };
+            let hop = |&via| {
+                *positions.entry(via).or_insert_with(|| {
+                    self.tunnels.push(Tunnel::new(via, framing, route.gateway));
+                    self.tunnels.len() - 1
+                })
             };
             let hops: Vec<_> = route.via.iter().map(hop).collect();
+            bundled.extend(hops.iter().filter(|_| route.bundled));
             self.routes[route.side as usize].push(Route {
                 network: route.prefix.network().to_bits(),
                 mask: route.prefix.netmask().to_bits(),
+                framing,
                 modulus: StrengthReducedU32::new(hops.len() as u32),
-                vni: edge.vni(route.side),
                 hops,
+                health_check: route.health_check,
             });
         }
         for routes in &mut self.routes {
             routes.sort_by_key(|route| std::cmp::Reverse(route.mask));
         }
-    }
-
-    fn bundled_hop(&mut self, address: SocketAddr) -> Hop {
-        let open = self.open.iter().position(|(to, _)| *to == address).unwrap_or_else(|| {
-            self.open.push((address, Vec::new()));
-            self.open.len() - 1
-        });
-        Hop::Bundled { open }
+        self.next_hops.configure(positions);
+        let public = config.public.iter().map(|public| public.address);
+        self.sources = public.chain(config.vips.iter().map(|vip| *vip.address.ip())).collect();
+        self.bundled = bundled.into_iter().collect();
     }
 
     /// The error is the reason that the packet is counted under.
@@ -82,39 +115,90 @@ impl Egress {
         let destination = packet.get(offset_of!(ipv4::Header, destination)..).and_then(<[u8]>::first_chunk);
         let destination = u32::from_be_bytes(*destination.ok_or(NO_ROUTE)?);
         let route = self.routes[side as usize].iter().find(|route| destination & route.mask == route.network);
-        let Route { vni, hops, modulus, .. } = route.ok_or(NO_ROUTE)?;
-        match hops[(slot.0 % *modulus) as usize] {
-            Hop::Vxlan { address, mac } => {
-                self.ready.push(address, |out| edge::write_vxlan(out, *vni, mac, packet))
-            }
-            Hop::Bundled { open } => {
-                let (address, bundle) = &mut self.open[open];
-                if bundle.len() + BUNDLED_OVERHEAD + packet.len() > self.payload_bytes {
-                    close(*address, bundle, &mut self.ready);
-                }
-                if bundle.is_empty() {
-                    bundle.extend_from_slice(&BUNDLE_HEADER);
-                }
-                edge::write_bundled(bundle, *vni, packet);
-                // Where the next packet will be written.
-                prefetch_index(&bundle[..], bundle.len() + 64);
-            }
+        let route = route.ok_or(NO_ROUTE)?;
+        let mut hop = route.hops[(slot.0 % route.modulus) as usize];
+        if route.health_check && self.next_hops.is_silent(hop) {
+            hop = route.fail_over(slot, &self.next_hops).unwrap_or(hop);
         }
+        self.next_hops.note_packet(hop, slot);
+        self.tunnels[hop].send(route.framing, packet, self.payload_bytes, &mut self.ready);
         Ok(())
     }
 
     fn close_bundles(&mut self) {
-        self.open.iter_mut().for_each(|(address, bundle)| close(*address, bundle, &mut self.ready));
+        for &position in &self.bundled {
+            self.tunnels[position].close_bundle(&mut self.ready);
+        }
     }
 
-    /// Yields every packet that has been processed so far.
-    pub fn flush(&mut self, out: &mut Datagrams<SocketAddr>) {
+    /// Yields every packet that has been processed so far, and behind them the markers that are due.
+    /// Returns when more may be.
+    pub fn flush(
+        &mut self,
+        now: Time,
+        me: Owner,
+        membership: &mut Membership,
+        out: &mut Datagrams<SocketAddr>,
+    ) -> Time {
         self.close_bundles();
+        let wake = self.next_hops.poll(now, me, membership, |position, marker| {
+            let tunnel = &mut self.tunnels[position];
+            let source = (marker.source as usize).checked_rem(self.sources.len()).map(|at| self.sources[at]);
+            if let (Some(source), Some(gateway)) = (source, tunnel.gateway) {
+                let request = marker.request(self.hash_key, source, gateway);
+                tunnel.send(tunnel.framing, &request, self.payload_bytes, &mut self.ready);
+                tunnel.close_bundle(&mut self.ready);
+            }
+        });
         out.append(&mut self.ready);
+        wake
     }
 
     pub fn shrink(&mut self) {
         self.ready.shrink();
+    }
+}
+
+impl Route {
+    /// Spreads a silent next hop's slots over those that answer. The other slots stay where they are.
+    #[cold]
+    fn fail_over(&self, slot: SlotId, next_hops: &NextHops) -> Option<usize> {
+        let mut alive = self.hops.iter().copied().filter(|&hop| !next_hops.is_silent(hop));
+        let turn = ((slot.0 / self.modulus) as usize).checked_rem(alive.clone().count())?;
+        alive.nth(turn)
+    }
+}
+
+impl Tunnel {
+    fn new(via: SocketAddr, framing: Framing, gateway: Option<Ipv4Addr>) -> Self {
+        let own = if let IpAddr::V4(own) = via.ip().to_canonical() { Some(own) } else { None };
+        Self { via, bundle: Vec::new(), framing, gateway: gateway.or(own) }
+    }
+
+    #[inline(always)]
+    fn send(
+        &mut self,
+        framing: Framing,
+        packet: &[u8],
+        payload_bytes: usize,
+        ready: &mut Datagrams<SocketAddr>,
+    ) {
+        if !framing.bundled {
+            return ready.push(self.via, |out| edge::write_vxlan(out, framing.vni, framing.mac, packet));
+        }
+        if self.bundle.len() + BUNDLED_OVERHEAD + packet.len() > payload_bytes {
+            self.close_bundle(ready);
+        }
+        if self.bundle.is_empty() {
+            self.bundle.extend_from_slice(&BUNDLE_HEADER);
+        }
+        edge::write_bundled(&mut self.bundle, framing.vni, packet);
+        // Where the next packet will be written.
+        prefetch_index(&self.bundle[..], self.bundle.len() + 64);
+    }
+
+    fn close_bundle(&mut self, ready: &mut Datagrams<SocketAddr>) {
+        close(self.via, &mut self.bundle, ready);
     }
 }
 

@@ -20,7 +20,7 @@ impl Life<'_> {
             let (state, config) = (&mut *self.state, &self.membership.table().config);
             state.cx.policy = Policy::of(self.membership.table());
             state.slots.configure(config, self.membership.threads());
-            state.egress.configure(&config.edge, state.pace.payload_bytes);
+            state.egress.configure(config, state.pace.payload_bytes);
         }
         if changed.config || changed.members {
             self.state.fabric.follow(self.now, NodeId::Worker(self.state.me.worker), self.membership.table());

@@ -10,6 +10,7 @@ mod egress;
 mod follow;
 mod lease;
 mod leaving;
+pub(crate) mod next_hops;
 mod packet_cost;
 mod packets;
 mod party;
@@ -156,7 +157,7 @@ impl Worker {
             source: Source::default(),
             destination: Destination::default(),
             batch: Batch::default(),
-            egress: Egress::new(&config.edge, pace.payload_bytes),
+            egress: Egress::new(config, pace.payload_bytes),
             forwards: Forwards::default(),
             acks: Acks::new(),
             fabric: Fabric::default(),
@@ -243,7 +244,9 @@ impl Machine for Worker {
     }
 
     fn nap(&self) -> Duration {
-        self.state.as_ref().map_or(Duration::ZERO, |state| (state.pace.linger / 2).min(LONGEST_NAP))
+        // A hold lasts until its markers are answered, and the answers are datagrams.
+        let state = self.state.as_ref().filter(|state| !state.source.is_holding());
+        state.map_or(Duration::ZERO, |state| (state.pace.linger / 2).min(LONGEST_NAP))
     }
 
     fn stride(&self) -> Duration {
@@ -279,6 +282,7 @@ impl Machine for Worker {
             gauge("flows", |state| state.slots.flows + state.slots.reserved_flows),
             gauge("slots", |state| state.slots.count() as u64),
             gauge("open_moves", |state| state.open_moves() as u64),
+            gauge("silent_next_hops", |state| state.egress.next_hops.silent().count() as u64),
             gauge("leased", |state| state.lease.holds(state.cx.now).into()),
         ];
         counters.extend(self.counts.busy.counters());
@@ -323,7 +327,7 @@ impl Life<'_> {
         if !state.lease.holds(now) {
             return wake;
         }
-        state.egress.flush(&mut out.egress);
+        let wake = wake.min(state.egress.flush(now, state.me, self.membership, &mut out.egress));
         state.forwards.flush(&mut out.datagrams);
         wake.min(state.acks.poll(now, &state.directory, &state.pace, &mut out.datagrams))
     }

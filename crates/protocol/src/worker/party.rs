@@ -10,7 +10,7 @@ use crate::moves::{Destination, Party, Source};
 
 impl Life<'_> {
     pub fn parties(&mut self) -> (&mut Source, &mut Destination, Party<'_>) {
-        let State { me, pace, lease, slots, cx, source, destination, calm_at, .. } = &mut *self.state;
+        let State { me, pace, lease, slots, cx, source, destination, calm_at, egress, .. } = &mut *self.state;
         let (now, leased) = (self.now, lease.holds(self.now));
         let party = Party {
             now,
@@ -20,6 +20,7 @@ impl Life<'_> {
             pace,
             slots,
             policy: &cx.policy,
+            next_hops: &mut egress.next_hops,
             membership: self.membership,
         };
         (source, destination, party)

@@ -7,6 +7,7 @@ mod departures;
 mod fences;
 mod owners;
 mod packets;
+mod paths;
 mod peace;
 mod voters;
 
@@ -24,6 +25,7 @@ use ferry_wire::{NodeId, Time};
 use self::fences::Troubles;
 use self::owners::Owners;
 use self::packets::Packets;
+use self::paths::RoundTrips;
 pub use self::peace::{drained, settled};
 use crate::branch::{Branch, Branches};
 use crate::setup::Setup;
@@ -77,6 +79,7 @@ pub struct Checker {
     owners: Owners,
     packets: Packets,
     troubles: Troubles,
+    round_trips: RoundTrips,
     /// The most that any configuration so far has allowed.
     loosest: Loosest,
     /// Whether new connections may be refused for want of room.
@@ -88,6 +91,7 @@ pub struct Checker {
 
 struct Loosest {
     hold_deadline: Duration,
+    guard: Duration,
     move_buffer_bytes: u64,
     mtu: u16,
 }
@@ -107,7 +111,13 @@ impl Checker {
             owners: Owners::new(setup.config.slots),
             packets: Packets::new(setup),
             troubles: Troubles::default(),
-            loosest: Loosest { hold_deadline: Duration::ZERO, move_buffer_bytes: 0, mtu: 0 },
+            round_trips: RoundTrips::new(),
+            loosest: Loosest {
+                hold_deadline: Duration::ZERO,
+                guard: Duration::MAX,
+                move_buffer_bytes: 0,
+                mtu: 0,
+            },
             crowded: false,
             unanswered: BTreeMap::new(),
             broken: None,
@@ -159,6 +169,7 @@ impl Checker {
     fn follow_config(&mut self) {
         let (config, loosest) = (&self.ledger.table.config, &mut self.loosest);
         loosest.hold_deadline = loosest.hold_deadline.max(config.timing.hold_deadline);
+        loosest.guard = loosest.guard.min(config.timing.hold_deadline / 2);
         loosest.move_buffer_bytes = loosest.move_buffer_bytes.max(config.limits.move_buffer.as_u64());
         loosest.mtu = loosest.mtu.max(config.mtu);
         self.crowded |= config.limits.max_flows_per_instance < Limits::default().max_flows_per_instance;
@@ -173,6 +184,7 @@ impl Checker {
                     self.fail(Promise::Log, format!("{} has another batch {index} than the log", node.id));
                 }
             }
+            Event::NextHop { answers: false, .. } => self.branches.reach(Branch::NextHopSilent),
             Event::Leading { .. } if !self.ledger.moves.is_empty() => {
                 self.branches.reach(Branch::LeaderChangedMidMove)
             }

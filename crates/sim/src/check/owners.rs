@@ -161,11 +161,25 @@ impl Checker {
         }
     }
 
-    /// A hold ends by its deadline on its worker's own clock, or as soon as that worker thaws.
+    pub(super) fn held_at(&self, epoch: Epoch) -> Option<Time> {
+        self.owners.moves.get(&epoch)?.held_at
+    }
+
+    /// A hold ends by its deadline on its worker's own clock, or as soon as that worker thaws. Only once
+    /// the destination has confirmed may the paths to the next hops put that off.
     fn judge_hold(&mut self, node: &Node, when: Time, epoch: Epoch) {
-        let Some(held_at) = self.owners.moves.get(&epoch).and_then(|attempt| attempt.held_at) else { return };
+        let Some(&Attempt { ref of, held_at: Some(held_at), hand_over, confirmed, .. }) =
+            self.owners.moves.get(&epoch)
+        else {
+            return;
+        };
+        let longest = if hand_over == Some(confirmed) {
+            self.longest_hold(of.source)
+        } else {
+            self.loosest.hold_deadline
+        };
         let thawed_at = node.process.as_ref().map_or(Time::ZERO, |process| process.thawed_at);
-        if when > (held_at + self.loosest.hold_deadline).max(thawed_at) + us(20) {
+        if when > (held_at + longest).max(thawed_at) + us(20) {
             self.fail(
                 Promise::BoundedPause,
                 format!("{} held for {:?} in e{epoch}", node.id, when - held_at),

@@ -238,20 +238,19 @@ impl Checker {
         history.open_syns += u32::from(sent.opens());
     }
 
-    pub fn came_out(&mut self, now: Time, from: Owner, seen: Seen) {
+    /// A packet reaches a next hop, after `transit` on the way there.
+    pub fn came_out(&mut self, now: Time, transit: Duration, from: Owner, seen: Seen) {
         let judged = match seen {
             Seen::Refusal { flow, to, stamp } => {
                 self.follow_dead_flow(now, from, flow, to, stamp);
                 self.judge_refusal(now, from, flow, to)
             }
-            Seen::Passed { stamp, side, source, destination } => {
-                self.judge_turn(now, stamp).and_then(|packet| {
-                    match translation(&packet.sent, side, source, destination) {
-                        Err(_) if self.is_unasked_for(now, &packet.sent) => Ok(()),
-                        to => self.judge_binding(now, &packet, to?),
-                    }
-                })
-            }
+            Seen::Passed { stamp, side, source, destination } => self
+                .judge_turn(now, transit, stamp)
+                .and_then(|packet| match translation(&packet.sent, side, source, destination) {
+                    Err(_) if self.is_unasked_for(now, &packet.sent) => Ok(()),
+                    to => self.judge_binding(now, &packet, to?),
+                }),
         };
         if let Err((promise, wrong)) = judged {
             self.fail(promise, format!("worker {} sent {seen:?}, but {wrong}", from.worker));
@@ -293,7 +292,7 @@ impl Checker {
     }
 
     /// Once, in order, and in time.
-    fn judge_turn(&mut self, now: Time, stamp: u32) -> Result<Accepted, Broken> {
+    fn judge_turn(&mut self, now: Time, transit: Duration, stamp: u32) -> Result<Accepted, Broken> {
         let packet = self.packets.accepted.get_mut(stamp as usize).and_then(Option::as_mut);
         let packet = packet.ok_or((Promise::Once, "no switch accepted it".into()))?;
         if std::mem::replace(&mut packet.passed, true) {
@@ -305,7 +304,7 @@ impl Checker {
             return Err((Promise::InOrder, format!("a later packet has overtaken {sent:?}")));
         }
         self.longest_delay = self.longest_delay.max(now - at);
-        if now - at > LONGEST_PAUSE && !self.troubles.on_data_path {
+        if now - at > LONGEST_PAUSE + transit && !self.troubles.on_data_path {
             return Err((Promise::BoundedPause, format!("{sent:?} took {:?}", now - at)));
         }
         Ok(packet)

@@ -2,6 +2,7 @@
 
 use ferry_wire::{NodeId, Owner};
 
+use crate::ms;
 use crate::transcript::Life;
 use crate::world::World;
 use crate::world::node::{Node, Role};
@@ -70,8 +71,11 @@ fn agrees(world: &World, node: &Node) -> Result<(), String> {
     }
 }
 
-/// No switch or worker keeps a packet.
+/// No switch or worker keeps a packet, and none is on its way to a host or about to draw an answer from one.
 pub fn drained(world: &World) -> Result<(), String> {
+    if world.now < world.last_arrival + ms(1) {
+        return Err("a packet is on its way to a next hop".into());
+    }
     world.nodes.iter().try_for_each(|node| {
         let gauge = match node.id {
             NodeId::Switch(_) => "stored_bytes",

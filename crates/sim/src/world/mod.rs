@@ -2,6 +2,7 @@
 //!
 //! Time here is true time. Only [`node::Clock`] knows what a node takes it to be.
 
+mod edge;
 mod faults;
 mod log;
 mod network;
@@ -18,15 +19,16 @@ use ferry_wire::config::Limits;
 use ferry_wire::event::Moment;
 use ferry_wire::log::Move;
 use ferry_wire::message::Message;
-use ferry_wire::{CoordinatorId, InstanceId, NodeId, Owner, SlotId, SwitchId, Time, api};
+use ferry_wire::{CoordinatorId, InstanceId, NodeId, SlotId, SwitchId, Time, api};
 
+use self::edge::{NextHop, Path};
 use self::log::Store;
 use self::node::{Input, Node};
 pub use self::switches::{DRAIN, Stop};
 use crate::check::{Checker, Promise, Violation};
 use crate::dice::Dice;
 use crate::fault::{Ambush, Cue, Fault};
-use crate::setup::{Defect, Setup};
+use crate::setup::{Defect, NEXT_HOPS, Setup};
 use crate::traffic::Traffic;
 use crate::transcript::{Detail, Transcript};
 use crate::{ms, us};
@@ -42,6 +44,7 @@ pub struct World {
     pub setup: Setup,
     pub now: Time,
     pub nodes: Vec<Node>,
+    pub next_hops: [NextHop; NEXT_HOPS.len()],
     pub traffic: Traffic,
     /// Whether the hosts send anything of their own accord.
     pub talking: bool,
@@ -50,6 +53,8 @@ pub struct World {
     pub responses: BTreeMap<u64, api::Response>,
     /// When the last thing that a fault has delayed will arrive.
     pub stragglers_until: Time,
+    /// When the last packet that has left the tier reaches its next hop, markers apart.
+    pub last_arrival: Time,
     pub steps: u64,
     /// The instances that have had SIGTERM and not exited, and how long after that each is started again.
     pub terminated: BTreeMap<InstanceId, Duration>,
@@ -85,8 +90,12 @@ enum Happening {
         ticket: Option<u64>,
         request: Box<ferry_wire::log::Request>,
     },
-    /// A datagram reaches the next hop.
-    Egress(Owner, Vec<u8>),
+    /// What the node at this position sent then reaches a next hop.
+    Egress {
+        at: usize,
+        hop: usize,
+        sent: Time,
+    },
     FaultEnds,
     RouteAround(SwitchId),
     /// The hosts' steady traffic,
@@ -104,21 +113,21 @@ enum Happening {
 
 impl World {
     pub fn new(setup: Setup, mut dice: Dice, detail: Detail) -> Self {
-        let uneven = setup.defect == Some(Defect::UnevenPaths);
-        let guard = if uneven { ms(10) } else { setup.config.timing.egress_guard };
         let node = |id| {
-            let (due, egress_delay) = (Time::ZERO + dice.up_to(ms(5)), dice.up_to(guard * 9 / 10));
-            Node { id, due, frozen: false, egress_delay, process: None }
+            let paths = NEXT_HOPS.map(|_| Path::new(dice.up_to(setup.edge_delay)));
+            Node { id, due: Time::ZERO + dice.up_to(ms(5)), frozen: false, paths, process: None }
         };
         let nodes: Vec<_> = setup.nodes().into_iter().map(node).collect();
         let mut world = Self {
             now: Time::ZERO,
             traffic: Traffic::new(&setup, dice.fork()),
+            next_hops: Default::default(),
             talking: false,
             checker: Checker::new(&setup),
             transcript: Transcript::new(detail),
             responses: BTreeMap::new(),
             stragglers_until: Time::ZERO,
+            last_arrival: Time::ZERO,
             steps: 0,
             terminated: BTreeMap::new(),
             stopping_switches: BTreeMap::new(),
@@ -224,7 +233,7 @@ impl World {
         match happening {
             Happening::Arrive(to, input) => self.arrive(to, input),
             Happening::Land { from, ticket, request } => self.land(from, ticket, request),
-            Happening::Egress(from, datagram) => self.reach_next_hop(from, &datagram),
+            Happening::Egress { at, hop, sent } => self.arrive_at_next_hop(at, hop, sent),
             Happening::FaultEnds => self.end_faults(self.now),
             Happening::RouteAround(id) => self.route_around(id),
             Happening::Chatter => {

@@ -1,18 +1,16 @@
-//! What carries a node's output: datagrams, connections, the way to the log, and the edge.
+//! What carries a node's output: datagrams, connections, the way to the log, and the way in from the edge.
 
 use std::time::Duration;
 
 use ferry_wire::datagram::Header;
 use ferry_wire::log::{Reply, Request};
-use ferry_wire::{NodeId, Owner, Peer, Time, edge};
+use ferry_wire::{NodeId, Peer, Time};
 
 use super::node::{Input, Output};
 use super::turn::TURN;
 use super::{Happening, World};
 use crate::check::Promise;
 use crate::fault::{Connections, Medium, Site, Storm};
-use crate::setup::Defect;
-use crate::transcript::Detail;
 use crate::{Branch, ms, us};
 
 /// How long a store waits before it answers that it does not know.
@@ -27,7 +25,7 @@ impl World {
             let Some(process) = &mut self.nodes[at].process else { return };
             let Some(output) = process.unsent.pop_front() else { return };
             match (output, process.incarnation) {
-                (Output::Egress(datagram), _) => self.send_egress(at, datagram),
+                (Output::Egress(via, datagram), _) => self.send_egress(at, via, datagram),
                 (Output::Message(to, message), _) => {
                     self.carry(at, to, Medium::Messages, Input::Message(id, message))
                 }
@@ -108,7 +106,7 @@ impl World {
                 let node = &mut self.nodes[at];
                 let Some(process) = &mut node.process else { return };
                 let nap = match input {
-                    Input::Datagram { .. } | Input::Edge(..) => process.machine().nap(),
+                    Input::Datagram { .. } | Input::Edge(..) | Input::Answer(_) => process.machine().nap(),
                     _ => Duration::ZERO,
                 };
                 process.queue(input);
@@ -215,28 +213,6 @@ impl World {
         for (sent, datagram) in std::mem::take(&mut self.traffic.outgoing) {
             let input = Input::Edge(sent.into(), datagram);
             self.schedule(self.now + us(20), Happening::Arrive(NodeId::Switch(sent.switch), input));
-        }
-    }
-
-    fn send_egress(&mut self, at: usize, datagram: Vec<u8>) {
-        let Some(from) = self.nodes[at].owner() else { return };
-        let arrival = self.now + self.nodes[at].egress_delay;
-        match self.setup.defect.filter(|_| self.dice.percent(1)) {
-            Some(Defect::LoseEgress) => return,
-            Some(Defect::DoubleEgress) => self.schedule(arrival, Happening::Egress(from, datagram.clone())),
-            _ => {}
-        }
-        self.schedule(arrival, Happening::Egress(from, datagram));
-    }
-
-    pub(super) fn reach_next_hop(&mut self, from: Owner, datagram: &[u8]) {
-        for packet in edge::packets(datagram) {
-            let Some(seen) = packet.ok().and_then(|(vni, packet)| self.traffic.read(vni, packet)) else {
-                return self.checker.fail(Promise::Stable, format!("worker {} sent nonsense", from.worker));
-            };
-            self.say(Detail::Packets, format_args!("worker {} sent {seen:?}", from.worker));
-            self.checker.came_out(self.now, from, seen);
-            self.traffic.receive(seen);
         }
     }
 }

@@ -11,8 +11,9 @@ use ferry_wire::message::Message;
 use ferry_wire::table::{Applicant, Formats};
 use ferry_wire::{Incarnation, NodeId, Owner, Peer, SlotId, Time, api, log};
 
+use super::edge::Path;
 use crate::dice::Dice;
-use crate::setup::{Defect, Setup};
+use crate::setup::{Defect, NEXT_HOPS, Setup};
 use crate::traffic::Sent;
 
 /// How many datagrams a socket keeps for a node that is not reading.
@@ -24,8 +25,7 @@ pub struct Node {
     /// When it next needs a turn: to poll, to thaw, or to start.
     pub due: Time,
     pub frozen: bool,
-    /// How much later than the quickest path its packets reach the next hop.
-    pub egress_delay: Duration,
+    pub paths: [Path; NEXT_HOPS.len()],
     pub process: Option<Box<Process>>,
 }
 
@@ -60,14 +60,20 @@ pub enum Role {
 #[derive(Clone)]
 pub enum Input {
     Message(NodeId, Message),
-    Datagram { from: Peer, to: Incarnation, payload: Vec<u8> },
+    Datagram {
+        from: Peer,
+        to: Incarnation,
+        payload: Vec<u8>,
+    },
     Edge(Box<Sent>, Vec<u8>),
+    /// From a next hop itself.
+    Answer(Vec<u8>),
     Log(u64, Box<log::Reply>),
     Request(u64, api::Request),
 }
 
 pub enum Output {
-    Egress(Vec<u8>),
+    Egress(SocketAddr, Vec<u8>),
     Message(NodeId, Message),
     Datagram(Peer, Vec<u8>),
     Log(Box<log::Request>),
@@ -187,8 +193,9 @@ impl Process {
 
     pub fn queue(&mut self, input: Input) {
         match input {
-            Input::Datagram { .. } | Input::Edge(..) if self.sockets.len() >= SOCKET_DATAGRAMS => {}
-            Input::Datagram { .. } | Input::Edge(..) => self.sockets.push_back(input),
+            Input::Datagram { .. } | Input::Edge(..) | Input::Answer(_)
+                if self.sockets.len() >= SOCKET_DATAGRAMS => {}
+            Input::Datagram { .. } | Input::Edge(..) | Input::Answer(_) => self.sockets.push_back(input),
             _ => self.streams.push_back(input),
         }
     }
@@ -210,7 +217,7 @@ impl Process {
 
     /// Lines up all but the events, in the order in which a driver must send them.
     pub fn line_up(&mut self, out: &mut Outbox) {
-        self.unsent.extend(out.egress.iter().map(|(_, bytes)| Output::Egress(bytes.to_vec())));
+        self.unsent.extend(out.egress.iter().map(|(via, bytes)| Output::Egress(via, bytes.to_vec())));
         if let Some(defect) = &self.forget_state {
             out.messages.iter_mut().for_each(|(_, _, message)| defect.outgoing(message));
         }

@@ -10,10 +10,11 @@ use ferry_wire::message::Message;
 use ferry_wire::{Epoch, NodeId, Time};
 
 use super::World;
+use super::edge::is_marker;
 use super::node::{Input, Node, Role};
 use crate::check::Promise;
 use crate::fault::Cue;
-use crate::setup::{Defect, NEXT_HOP};
+use crate::setup::{Defect, NEXT_HOPS};
 use crate::transcript::Detail;
 use crate::{Branch, ms, us};
 
@@ -110,16 +111,18 @@ impl World {
             (Input::Datagram { from, to, payload }, _) => {
                 if process.unseals(from, to) {
                     self.transcript.datagram(self.now, from.node, id, &payload);
+                    self.checker.note_datagram(now, &payload);
                     proof = Some(Branch::ProofByPacket);
                     process.machine().handle_datagram(now, from, &payload);
                 }
             }
             (Input::Edge(sent, datagram), _) => {
-                process.machine().handle_edge(now, NEXT_HOP, &datagram);
+                process.machine().handle_edge(now, NEXT_HOPS[0], &datagram);
                 self.transcript.say(self.now, Detail::Packets, format_args!("{id} reads {sent:?}"));
                 let bytes = datagram.len() - VXLAN_OVERHEAD;
                 self.checker.offered(self.now, &sent, bytes, &self.nodes[at].counters());
             }
+            (Input::Answer(datagram), _) => process.machine().handle_edge(now, NEXT_HOPS[0], &datagram),
             (Input::Log(ticket, reply), Role::Coordinator(coordinator)) => {
                 if process.ticket.take_if(|waiting| *waiting == ticket).is_some() {
                     coordinator.handle_log(now, *reply);
@@ -159,7 +162,7 @@ impl World {
         for (to, _, message) in &out.messages {
             cues.extend(self.checker.message(*to, message).and_then(|(epoch, cue)| self.step_of(epoch, cue)));
         }
-        if !out.egress.is_empty() {
+        if out.egress.iter().any(|(via, datagram)| !is_marker(via, datagram)) {
             self.checker.sends(&self.nodes[at]);
             cues.push(Cue::Sending);
         }
@@ -198,7 +201,10 @@ impl World {
             Event::Serving { epoch, .. } => return self.step_of(epoch, Cue::TakenOver),
             Event::Held { epoch, .. } => return self.step_of(epoch, Cue::Held),
             Event::Resumed { epoch, .. } => return self.step_of(epoch, Cue::Resumed),
-            Event::Released { epoch } => return self.step_of(epoch, Cue::Released),
+            Event::Released { epoch } => {
+                self.end_guard(at, epoch, when);
+                return self.step_of(epoch, Cue::Released);
+            }
             Event::Reached(moment, ref of) => return self.step_of(of.epoch, Cue::Reached(moment)),
             _ => {}
         }

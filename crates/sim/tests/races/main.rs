@@ -7,6 +7,7 @@ mod delays;
 mod departures;
 mod leases;
 mod moves;
+mod next_hops;
 mod packets;
 mod paths;
 mod ports;

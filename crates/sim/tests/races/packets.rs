@@ -1,12 +1,11 @@
 //! Packets that are late, or too many.
 
 use bytesize::ByteSize;
-use ferry_sim::fault::{Cue, Harm};
-use ferry_sim::{Branch, Setup, ms, us};
+use ferry_sim::fault::Harm;
+use ferry_sim::{Branch, Setup, ms};
 use ferry_wire::InstanceId;
 use ferry_wire::api::Goal;
 use ferry_wire::config::Timeouts;
-use ferry_wire::event::Moment;
 
 use crate::script::*;
 
@@ -43,26 +42,11 @@ fn a_packet_too_large_for_the_buffer_aborts_the_move_at_once() {
 fn a_hold_ends_before_it_fills_a_switchs_store() {
     let mut setup = Setup::plain(2);
     setup.config.limits.switch_store = ByteSize::kib(128);
-    // This makes a hold long with no fault, so that nothing excuses a full store.
-    setup.config.timing.egress_guard = ms(10);
     let mut script = Script::with(setup);
+    // This makes a hold long with no fault, so that nothing excuses a full store.
+    script.distance(A, ms(10));
     script.begin(Goal::Drain(InstanceId(0))).flood(1500).end();
     assert!(script.reached(Branch::AbortedForBuffer));
-}
-
-#[test]
-fn a_source_that_stalls_before_it_sends_still_keeps_the_egress_guard() {
-    let mut setup = Setup::plain(2);
-    setup.config.timing.egress_guard = ms(2);
-    setup.config.timing.linger = Some(us(0));
-    let mut script = Script::with(setup);
-    for node in &mut script.world.nodes {
-        node.egress_delay = if A == node.id.into() { us(1900) } else { us(0) };
-    }
-    // The first freeze has it read the grant and some packets in one turn.
-    script.at(Cue::Reached(Moment::Granted), A, Harm::Freeze, us(300));
-    script.at(Cue::HandingOver, A, Harm::Freeze, ms(2)).grow().flood(1000).end();
-    assert!(script.reached(Branch::Flipped));
 }
 
 #[test]

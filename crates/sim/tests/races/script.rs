@@ -76,6 +76,13 @@ impl Script {
         self
     }
 
+    /// Puts a worker this far from every next hop.
+    pub fn distance(&mut self, worker: Site, delay: Duration) -> &mut Self {
+        let nodes = self.world.nodes.iter_mut().filter(|node| worker == node.id.into());
+        nodes.flat_map(|node| &mut node.paths).for_each(|path| path.delay = delay);
+        self
+    }
+
     pub fn begin(&mut self, goal: Goal) -> &mut Self {
         self.request(Request::Begin { goal, key: None })
     }

@@ -1,0 +1,152 @@
+//! The way out of the tier: a path from each worker to each next hop, and next hops that answer an echo.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use etherparse::{Icmpv4Type, NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
+use ferry_wire::config::Limits;
+use ferry_wire::{Epoch, NodeId, Owner, Time, edge};
+
+use super::node::Input;
+use super::{Happening, World};
+use crate::check::Promise;
+use crate::fault::Ailment;
+use crate::setup::{Defect, NEXT_HOPS};
+use crate::transcript::Detail;
+use crate::{Branch, us};
+
+/// It keeps its own order.
+pub struct Path {
+    pub delay: Duration,
+    last_arrival: Time,
+    /// Each with the time at which it was sent.
+    on_the_way: VecDeque<(Time, Owner, Vec<u8>)>,
+}
+
+#[derive(Default)]
+pub struct NextHop {
+    ailment: Option<(Ailment, Time)>,
+    /// How many packets have reached it, markers apart.
+    pub packets: u64,
+    /// The last that it sent.
+    pub answer: Vec<u8>,
+}
+
+impl Path {
+    pub fn new(delay: Duration) -> Self {
+        Self { delay, last_arrival: Time::ZERO, on_the_way: VecDeque::new() }
+    }
+}
+
+impl World {
+    pub fn afflict(&mut self, hop: usize, ailment: Ailment, lasts: Duration) {
+        self.say(Detail::Causes, format_args!("FAULT next hop {hop} for {lasts:?}: {ailment:?}"));
+        self.next_hops[hop].ailment = Some((ailment, self.now + lasts));
+    }
+
+    /// A long hold fills a small buffer every time, so a tier that has to finish its moves keeps its long
+    /// paths and its mute next hops only if it has the room.
+    fn is_spared(&self) -> bool {
+        self.healed && self.ledger().table.config.limits.move_buffer != Limits::default().move_buffer
+    }
+
+    fn ailment(&self, hop: usize) -> Option<Ailment> {
+        let (ailment, _) = self.next_hops[hop].ailment.filter(|&(_, until)| self.now < until)?;
+        (!self.healed || ailment == Ailment::Mute && !self.is_spared()).then_some(ailment)
+    }
+
+    pub(super) fn send_egress(&mut self, at: usize, via: SocketAddr, datagram: Vec<u8>) {
+        let Some(from) = self.nodes[at].owner() else { return };
+        let hop = NEXT_HOPS.iter().position(|&hop| hop == via).expect("no route has another");
+        let is_marker = is_marker(via, &datagram);
+        let copies = match self.setup.defect {
+            Some(Defect::MarkersOvertake) if is_marker => {
+                return self.reach_next_hop(from, hop, Duration::ZERO, &datagram);
+            }
+            Some(Defect::LoseEgress) if self.dice.percent(1) => 0,
+            Some(Defect::DoubleEgress) if self.dice.percent(1) => 2,
+            _ => 1,
+        };
+        let delay = self.nodes[at].paths[hop].delay + self.dice.up_to(self.setup.edge_jitter);
+        let arrival = if self.is_spared() { self.now } else { self.now + delay };
+        let path = &mut self.nodes[at].paths[hop];
+        let arrival = arrival.max(path.last_arrival);
+        path.last_arrival = arrival;
+        if !is_marker {
+            self.last_arrival = self.last_arrival.max(arrival);
+        }
+        path.on_the_way.extend(std::iter::repeat_n((self.now, from, datagram), copies));
+        self.schedule(arrival, Happening::Egress { at, hop, sent: self.now });
+    }
+
+    /// Whatever was sent down this path by then arrives.
+    pub(super) fn arrive_at_next_hop(&mut self, at: usize, hop: usize, by: Time) {
+        while let Some((sent, from, datagram)) =
+            self.nodes[at].paths[hop].on_the_way.pop_front_if(|(sent, ..)| *sent <= by)
+        {
+            self.reach_next_hop(from, hop, self.now - sent, &datagram);
+        }
+    }
+
+    /// The protocol takes a next hop that has never answered a worker to be no further than the guard.
+    /// So once that has run, the world makes it so.
+    pub(super) fn end_guard(&mut self, at: usize, epoch: Epoch, when: Time) {
+        for (hop, &via) in NEXT_HOPS.iter().enumerate() {
+            if self.nodes[at].paths[hop].last_arrival > Time::ZERO
+                && self.checker.has_kept_a_blind_guard(epoch, via, when)
+            {
+                self.checker.branches.reach(Branch::ReleasedOnGuard);
+                self.arrive_at_next_hop(at, hop, self.now);
+            }
+        }
+    }
+
+    fn reach_next_hop(&mut self, from: Owner, hop: usize, transit: Duration, datagram: &[u8]) {
+        let ailment = self.ailment(hop);
+        if let Some((switch, reply)) = echo_reply(NEXT_HOPS[hop], datagram) {
+            if ailment.is_none() || ailment == Some(Ailment::Lossy) && self.dice.percent(50) {
+                self.next_hops[hop].answer.clone_from(&reply);
+                self.send_from_next_hop(switch, reply);
+            }
+            return;
+        }
+        for packet in edge::packets(datagram) {
+            let Some(seen) = packet.ok().and_then(|(vni, packet)| self.traffic.read(vni, packet)) else {
+                return self.checker.fail(Promise::Stable, format!("worker {} sent nonsense", from.worker));
+            };
+            self.say(Detail::Packets, format_args!("worker {} sent {seen:?}", from.worker));
+            self.checker.came_out(self.now, transit, from, seen);
+            self.next_hops[hop].packets += 1;
+            if ailment != Some(Ailment::Dead) {
+                self.traffic.receive(seen);
+            }
+        }
+    }
+
+    /// Sends a datagram that is no packet of a flow to the switch with this hash.
+    pub fn send_from_next_hop(&mut self, hash: u16, datagram: Vec<u8>) {
+        let to = NodeId::Switch(self.traffic.switches[usize::from(hash) % self.traffic.switches.len()]);
+        self.schedule(self.now + us(20), Happening::Arrive(to, Input::Answer(datagram)));
+    }
+}
+
+pub fn is_marker(via: SocketAddr, datagram: &[u8]) -> bool {
+    echo_reply(via, datagram).is_some()
+}
+
+/// What a host would answer to an echo request for its own address, and the hash by which it would route that.
+fn echo_reply(host: SocketAddr, datagram: &[u8]) -> Option<(u16, Vec<u8>)> {
+    let (vni, packet) = edge::packets(datagram).next()?.ok()?;
+    let SlicedPacket { net: Some(NetSlice::Ipv4(ip)), transport: Some(TransportSlice::Icmpv4(icmp)), .. } =
+        SlicedPacket::from_ip(packet).ok()?
+    else {
+        return None;
+    };
+    let (Icmpv4Type::EchoRequest(echo), ip) = (icmp.icmp_type(), ip.header()) else { return None };
+    let (mut packet, mut reply) = (Vec::new(), Vec::new());
+    let headers = PacketBuilder::ipv4(ip.destination(), ip.source(), 64).icmpv4_echo_reply(echo.id, echo.seq);
+    headers.write(&mut packet, icmp.payload()).ok()?;
+    edge::write_vxlan(&mut reply, vni, [2; 6], &packet);
+    (ip.destination_addr() == host.ip()).then(|| (ip.source().map(u16::from).iter().sum(), reply))
+}

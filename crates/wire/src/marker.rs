@@ -1,0 +1,103 @@
+//! A marker: an ICMP echo that a worker sends to a next hop, behind its packets and by the same path.
+//!
+//! The next hop needs no code of ours to answer it. The answer comes back like any packet, to some switch,
+//! so the echo's data says whose it is.
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+use zerocopy::IntoBytes;
+
+use crate::packet::build::{Packet, Transport};
+use crate::packet::checksum::Sum;
+use crate::packet::{Protocol, icmp, ipv4};
+use crate::{Owner, Time};
+
+/// No flow has this for its public port, so an answer is never taken for a tenant's.
+const IDENTIFIER: u16 = 0;
+/// Keeps a signature apart from anything else that is hashed under the tier's key.
+const KEY_TWEAK: u64 = u64::from_be_bytes(*b"a marker");
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marker {
+    pub from: Owner,
+    pub via: SocketAddr,
+    /// Rises with each marker that this life of the worker sends.
+    pub number: u64,
+    pub sent_at: Time,
+    /// Which of the tier's addresses it was sent from.
+    pub source: u32,
+}
+
+impl Marker {
+    /// The echo request. Its TTL is 1, so nobody beyond the next hop can see it or answer it.
+    pub fn request(&self, hash_key: [u64; 2], source: Ipv4Addr, destination: Ipv4Addr) -> Vec<u8> {
+        let mut payload = crate::encode(self);
+        payload.extend(signature(hash_key, &payload));
+        let [source, destination] = [source, destination].map(|ip| SocketAddrV4::new(ip, IDENTIFIER));
+        let mut packet =
+            Packet { source, destination, transport: Transport::EchoRequest, payload: &payload }.to_vec();
+        let (ip, _) = ipv4::split_mut(&mut packet).expect("it has just been built");
+        (ip.ttl, ip.checksum) = (1, Default::default());
+        ip.checksum = Sum::of(ip.as_bytes()).checksum();
+        packet
+    }
+
+    /// The marker that a packet answers, if it is an echo reply and a worker of this tier signed its data.
+    pub fn answered_by(hash_key: [u64; 2], packet: &[u8]) -> Option<Self> {
+        let (_, _, message) =
+            ipv4::split(packet).ok().filter(|(ip, ..)| ip.protocol == Protocol::Icmp as u8)?;
+        let (echo, data) = icmp::split(message).ok()?;
+        let (signed, claimed) = data.split_last_chunk()?;
+        let is_ours = (echo.kind, echo.identifier.get()) == (icmp::ECHO_REPLY, IDENTIFIER)
+            && u64::from_ne_bytes(*claimed) == u64::from_ne_bytes(signature(hash_key, signed));
+        is_ours.then(|| crate::decode(signed).ok())?
+    }
+}
+
+fn signature([k0, k1]: [u64; 2], signed: &[u8]) -> [u8; 8] {
+    SipHasher13::new_with_keys(k0, k1 ^ KEY_TWEAK).hash(signed).to_be_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: [u64; 2] = [1, 2];
+    const ICMP_AT: usize = size_of::<ipv4::Header>();
+
+    fn marker() -> Marker {
+        let via = "192.0.2.11:4789".parse().unwrap();
+        Marker { from: Owner::default(), via, number: 7, sent_at: Time::from_nanos(9), source: 3 }
+    }
+
+    fn request() -> Vec<u8> {
+        marker().request(KEY, Ipv4Addr::new(203, 0, 113, 1), Ipv4Addr::new(192, 0, 2, 11))
+    }
+
+    fn reply() -> Vec<u8> {
+        let mut packet = request();
+        packet[ICMP_AT] = icmp::ECHO_REPLY;
+        packet
+    }
+
+    #[test]
+    fn a_request_goes_one_hop_and_only_its_reply_answers_it() {
+        let request = request();
+        let (ip, options, message) = ipv4::split(&request).unwrap();
+        assert!(ip.ttl == 1 && ip.checksum_is_right(options) && Sum::of(message).is_right());
+        assert_eq!(Marker::answered_by(KEY, &request), None);
+        assert_eq!(Marker::answered_by(KEY, &reply()), Some(marker()));
+    }
+
+    #[test]
+    fn an_answer_cannot_be_altered_or_made_without_the_key() {
+        assert_eq!(Marker::answered_by([1, 3], &reply()), None);
+        for at in ICMP_AT + size_of::<icmp::Header>()..reply().len() {
+            let mut forged = reply();
+            forged[at] ^= 1;
+            assert_eq!(Marker::answered_by(KEY, &forged), None, "byte {at}");
+        }
+    }
+}
