@@ -138,7 +138,7 @@ impl Course {
     ) -> Result<(), String> {
         let workers = fleet.choose(&operation.goal, operation.instances)?;
         if ledger.holdings.contains_key(&Owner::NOBODY) {
-            if fleet.can_lean_on_switches(now, now - self.progress_at) {
+            if fleet.have_tables(&workers) && fleet.can_lean_on_switches(now, now - self.progress_at) {
                 fleet.bequeath(&[Owner::NOBODY], &workers, Table::FIRST_EPOCH, records);
             }
         } else if !ledger.has_orphans() {

@@ -238,15 +238,19 @@ impl<'a> Fleet<'a> {
             || waited >= pace.lease && !table.switches().any(is_reachable)
     }
 
+    /// One that has yet to hear of its own joining can ask nobody for a lease.
+    pub fn have_tables(&self, workers: &[Owner]) -> bool {
+        workers.iter().all(|owner| self.watch.has_heard(NodeId::Worker(owner.worker), self.ledger))
+    }
+
     /// Who inherits: the instances that serve or, if none is left, as many spares as served last. Those
     /// that are leaving, and have not been emptied, come after all others, and so do workers that a hot slot fills.
     pub fn heirs(&self) -> Vec<Owner> {
         let reachable = || self.instances.values().filter(|instance| instance.reachable && !instance.leaving);
         let mut heirs: Vec<_> = reachable().filter(|instance| instance.slots > 0).collect();
         if heirs.is_empty() {
-            heirs.extend(
-                reachable().take(self.ledger.operations.back().map_or(1, |last| last.instances.into())),
-            );
+            let spares = reachable().filter(|spare| self.have_tables(&spare.workers));
+            heirs.extend(spares.take(self.ledger.operations.back().map_or(1, |last| last.instances.into())));
         }
         if heirs.is_empty() {
             heirs.extend(self.instances.values().filter(|instance| instance.reachable && instance.slots > 0));

@@ -169,7 +169,9 @@ fn is_at_work(voters: &Voters, &Office { now, ledger, ref watch, .. }: &Office) 
 fn wanted(&Office { now, ledger, ref watch, .. }: &Office) -> Option<BTreeSet<SwitchId>> {
     let (table, pace) = (&ledger.table, ledger.pace());
     let latest = &table.next_voters.as_ref().unwrap_or(&table.voters).switches;
-    let is_in_touch = |id| watch.has_heard(id, ledger) && watch.is_reachable(now, NodeId::Switch(id), &pace);
+    let is_in_touch = |id| {
+        watch.has_heard(NodeId::Switch(id), ledger) && watch.is_reachable(now, NodeId::Switch(id), &pace)
+    };
     let stays = |&id: &SwitchId| {
         watch.departure(id, ledger) < Some(Departure::Resigning) && (latest.contains(&id) || is_in_touch(id))
     };

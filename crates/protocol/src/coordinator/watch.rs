@@ -161,20 +161,19 @@ impl Watch {
         late.map(|(id, _)| id)
     }
 
-    /// What the life of a switch that the table lists has said, if it has been heard.
-    fn heard_from(&self, id: SwitchId, ledger: &Ledger) -> Option<&Contact> {
-        let life = ledger.table.switch(id)?.incarnation;
-        self.contacts
-            .get(&NodeId::Switch(id))
-            .filter(|contact| contact.incarnation == life && contact.version > 0)
+    /// What the life that the table lists has said, if it has been heard.
+    fn heard_from(&self, node: NodeId, ledger: &Ledger) -> Option<&Contact> {
+        let life = ledger.table.members.get(&node)?.incarnation;
+        self.contacts.get(&node).filter(|contact| contact.incarnation == life && contact.version > 0)
     }
 
-    pub fn has_heard(&self, id: SwitchId, ledger: &Ledger) -> bool {
-        self.heard_from(id, ledger).is_some()
+    /// Whether a member is known to have a table. Until then it may not even know that it has joined.
+    pub fn has_heard(&self, node: NodeId, ledger: &Ledger) -> bool {
+        self.heard_from(node, ledger).is_some()
     }
 
     pub fn departure(&self, id: SwitchId, ledger: &Ledger) -> Option<Departure> {
-        self.heard_from(id, ledger)?.departure
+        self.heard_from(NodeId::Switch(id), ledger)?.departure
     }
 
     /// The oldest table that a switch may have. None if it is not listed.
@@ -226,8 +225,9 @@ impl Watch {
     fn suspect(&mut self, now: Time, ledger: &Ledger, pace: &Pace) {
         let mut witnesses = BTreeMap::<Owner, BTreeSet<SwitchId>>::new();
         for (id, _) in ledger.table.switches() {
-            let contact =
-                self.heard_from(id, ledger).filter(|contact| now - contact.heard_at < pace.silence());
+            let contact = self
+                .heard_from(NodeId::Switch(id), ledger)
+                .filter(|contact| now - contact.heard_at < pace.silence());
             for &worker in contact.into_iter().flat_map(|contact| &contact.silent) {
                 witnesses.entry(worker).or_default().insert(id);
             }

@@ -9,4 +9,5 @@ mod moves;
 mod packets;
 mod store;
 mod tier;
+mod voters;
 mod workers;

@@ -209,6 +209,30 @@ fn a_spare_whose_table_lacks_the_switches_is_an_heir_and_needs_no_leader() {
         .end_with_no_lapse();
 }
 
+/// B starts again just before the heirs are named. The log lists it, but it never hears so, and can ask nobody.
+#[test]
+fn a_spare_that_has_no_table_is_no_heir() {
+    Script::new()
+        .now(&[B], Harm::Crash, ms(4500))
+        .now(&COORDINATORS, mute(&[B], BREAKS), s(60))
+        .skip(s(3))
+        .now(&[A], Harm::Crash, s(60))
+        .expect_of(&["inherited"], s(3), &["log: inherited e2: [0, 1] by 2.0"])
+        .end();
+}
+
+#[test]
+fn the_first_owner_is_not_dealt_its_slots_until_it_has_a_table() {
+    let mut world = World::new(Setup { threads: vec![1], ..Setup::plain(2) }, Dice::new(0), Detail::Steps);
+    world.strike(Fault { victims: COORDINATORS.to_vec(), harm: mute(&[A], STALLS), lasts: ms(900) });
+    Script { world }
+        .skip(ms(300))
+        .begin(Goal::Scale(1))
+        .expect_of(&["inherited"], ms(500), &[])
+        .expect_of(&["inherited"], ms(500), &["log: inherited e1: [0, 1] by 0.0"])
+        .end();
+}
+
 /// B starts again while one of two switches is cut off from the coordinators, so that switch does not list it. Then A dies.
 fn owner_dies_beside_an_unlisted_spare(mut setup: Setup) -> Script {
     setup.config.switches = 2;
