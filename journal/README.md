@@ -23,6 +23,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 
 - [When to declare a worker dead](fencing.md). How the leader tells a dead worker from a slow one.
 - [A worker that the leader can neither reach nor fence](stranded-workers.md). What the switches tell a worker in the leader's place.
+- [Switches that come and go](voters.md). How the quorum follows them, and what a switch does on SIGTERM.
 - [Which ports an heir must rest](port-blocks.md). Why an heir can open NAT connections at once.
 - [The log is one value that every write compares](one-head.md). How a deposed leader is kept from writing.
 - [A member of the log that returns with an old or empty disk](log-disks.md). Why every restart of a member of the log is suspect.

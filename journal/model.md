@@ -53,6 +53,7 @@ at the other.
 | `lapses_and_restarts` | 2 | 2 | | | | 2, late output, a restart | 70,636 |
 | `mixed` | 2 | 1 | 1 | 1 | 1 | 1 + 1 | 2,453,273 |
 | `leases_end_before_expiry` | 1 | | 1 | any | | three switches; the leaders' renewals, then the switches' | 113,091 and 68,989 |
+| `the_voters_change_with_one_owner_and_no_gap` | 1 | | 1 | | | three switches, three sets of voters: any sets, then three fixed series with a fence | 56,496, and 2,150,771 in all |
 | `more_retries` | 3 | 4 | | | 1 | | 3,633,341 |
 | `more_fences` | 3 | 3 | 2 | | 1 | | 6,677,393 |
 | `more_elections` | 3 | 2 | 2 | 2 | | | 22,418,862 |
@@ -66,7 +67,7 @@ was 39 s on at most eight threads of a busy machine. The `more_` tests run with 
 
 ## Flaws
 
-Each of the 53 drops one rule, and its test requires a trace that breaks the promise named here.
+Each flaw drops one rule, and its test requires a trace that breaks the promise named here.
 
 | promise broken | by |
 | --- | --- |
@@ -75,14 +76,14 @@ Each of the 53 drops one rule, and its test requires a trace that breaks the pro
 | no serving after a rollback | `RollBackUnasked`, `AnswerWithoutAborting`, `SourceRulesNothingOut` |
 | never stuck | `AskDestinationFirst`, `BelieveFencedSource`, `ReleaseUnconfirmed`, `IgnoreFlipAsProof`, `DropCopyOnTimer`, `DropCopyAheadOfTable`, `NumberOnInNewLineage` |
 | never stuck behind a cut | `PassNothingOn`, `TellNoHeir` |
-| the switches suffice | `RestartedSwitchGreetsNobody` |
+| the switches suffice | `RestartedSwitchGreetsNobody`, `ReplaceAtOnce`, `AdoptUnheard`, `AdoptOnSwitchThatIsDone`, `DoneWhileVoter` |
 | no serving before the grant | `HandOverUngranted` |
 | no stale state | `HandOverUnheld`, `HandOverWithoutChanges` |
 | at most once, in order | `HandOverUnflushed`, `HandOverWithoutCursors`, `TakeEarlierNumber` |
 | no serving before the release | `TakeAnyRelease` |
 | no old lineage | `LineageFromOwnTable`, `IgnoreLineage`, `KeepOldLineage` |
 | no loss | `TakeLaterNumber`, `IgnoreSwitchLife`, `AcknowledgeOnForwarding`, `RenumberOnFlip` |
-| no lease once expired | `CountFromAnswer`, `MinorityRenews`, `LeaderRenewsWithoutWriting`, `LeaderRenewsOnEarlierWrite`, `LeaderRenewsFenced`, `SwitchRenewsFenced`, `RestartedSwitchRenewsWithoutTable`, `WaitWithTooFewSwitches`, `WaitTooShort`, `SwitchReportsWithoutFence`, `SwitchForgetsRenewal`, `RestartedSwitchForgetsEarlierLife`, `LeaderForgetsRenewal`, `LeaderForgetsPredecessor`, `FenceDatedBySwitchRenewal` |
+| no lease once expired | `CountFromAnswer`, `MinorityRenews`, `LeaderRenewsWithoutWriting`, `LeaderRenewsOnEarlierWrite`, `LeaderRenewsFenced`, `SwitchRenewsFenced`, `RestartedSwitchRenewsWithoutTable`, `WaitWithTooFewSwitches`, `WaitTooShort`, `SwitchReportsWithoutFence`, `SwitchForgetsRenewal`, `RestartedSwitchForgetsEarlierLife`, `LeaderForgetsRenewal`, `LeaderForgetsPredecessor`, `FenceDatedBySwitchRenewal`; and as the voters change, `BlockLatestSetOnly`, `IgnoreProposedSet`, `IgnoreFormerSets`, `ForgetDisplacedProposal`, `FormerSetExpiresUnblocked`, `FormerSetExpiresAtOnce`, `UnlistBeforeDone`, `WorkerCountsByOldTable` |
 
 ## Choices
 

@@ -9,8 +9,8 @@ and coordinator, with real slots and packets, on one thread, with a seeded netwo
 
 A run starts a small tier, and strikes it with faults for 3 to 9 leases, while an operator keeps starting, replacing and
 cancelling operations. Then the tier is healed, and must settle, complete an operation, open a connection in every slot, and
-account for every packet. From seed 10⁹ on the operator also does *chores*, such as SIGTERM and changes of configuration, and from
-10¹² on the tier has few ports. A seed's run changes with the code, so those below are of their day.
+account for every packet. From seed 10⁹ on the operator also does *chores*, such as SIGTERM and changes of configuration, from 2 × 10⁹
+to 10¹² switches are added, terminated and removed, and from 10¹² on the tier has few ports. A seed's run changes with the code, so those below are of their day.
 
 The first run of 100,000 seeds took 1.8 billion steps and 26 minutes of CPU on a loaded machine. It reached each of
 the 42 rare situations that we count, its *branches*, in at least 455 seeds, and two seeds failed: defects 8 and 9 below.
