@@ -15,7 +15,7 @@ use crate::print::Format;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exit codes:\n  0  a flow had it\n  1  nobody had it\n  2  bad input\n  3  the logs have a gap that matters"
+    after_help = "Exit codes:\n  0  a flow had it\n  1  nobody had it\n  2  bad input\n  3  the logs have a gap that matters, or it may have been a dead owner's flow"
 )]
 pub struct Args {
     /// A public address and port.
@@ -35,7 +35,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let history = History::read(&args.nat_log, args.port).context("--nat-log").map_err(BadInput)?;
     let verdict = history.at(args.at);
     args.format.print(&verdict, print_verdict)?;
-    Ok(ExitCode::from(if verdict.gaps.is_empty() { u8::from(verdict.holding.is_none()) } else { 3 }))
+    let is_certain = verdict.gaps.is_empty() && verdict.dead.is_empty();
+    Ok(ExitCode::from(if is_certain { u8::from(verdict.holding.is_none()) } else { 3 }))
 }
 
 fn print_verdict(out: &mut dyn Write, verdict: &Verdict) -> io::Result<()> {
@@ -43,6 +44,10 @@ fn print_verdict(out: &mut dyn Write, verdict: &Verdict) -> io::Result<()> {
         Some(holding) => print_holding(out, holding)?,
         None if verdict.gaps.is_empty() => writeln!(out, "Nobody had it.")?,
         None => writeln!(out, "Nobody is known to have had it.")?,
+    }
+    for &holding in &verdict.dead {
+        writeln!(out, "A packet of that time may instead be of this flow. Its remote end may tell:")?;
+        print_holding(out, holding)?;
     }
     verdict.gaps.iter().try_for_each(|&Gap { from, until }| {
         let from = if from == SystemTime::UNIX_EPOCH { "the beginning".into() } else { text(from) };

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
 use std::net::SocketAddrV4;
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use ferry_wire::survey::Ends;
@@ -14,9 +14,15 @@ use serde::{Deserialize, Serialize};
 
 use super::{EXTENSION, Entry, Line};
 
+/// For how long after an inheritance a dead owner's flow is named too, if its log does not say when it woke.
+const DOUBT: Duration = Duration::from_secs(120);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Verdict {
     pub holding: Option<Holding>,
+    /// Flows that had died with their owner, and to which a packet of that time may yet belong. An heir hands out a
+    /// port at once, while its old server may still be sending, and an owner that was only frozen may send once more.
+    pub dead: Vec<Holding>,
     /// If there are any, the port may have changed hands in them, and `holding` is only the last that is known.
     pub gaps: Vec<Gap>,
 }
@@ -35,7 +41,7 @@ pub struct Holding {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Ending {
-    /// The flow had ended, and the port had rested.
+    /// The flow had ended, and the port was free.
     Freed,
     /// `until` is when an heir took the slot.
     OwnerDied,
@@ -73,6 +79,8 @@ struct SlotHistory {
     /// The stretches for which some log has every entry.
     covered: Vec<(SystemTime, SystemTime)>,
     emptied: Vec<SystemTime>,
+    /// From the end of a worker's lease until it learnt of its fence.
+    unaware: Vec<(SystemTime, SystemTime)>,
     /// Whichever end of a move has been read first. Nothing happens to a slot between the two.
     moves: BTreeMap<Epoch, SystemTime>,
 }
@@ -137,7 +145,7 @@ impl History {
         if let Entry::Has { lost: 1.., .. } = entry {
             self.break_off(reading);
         }
-        reading.whole_until = time;
+        let before = std::mem::replace(&mut reading.whole_until, time);
         match entry {
             Entry::Opened { slot, flow } => self.change(slot, time, Change::Opened(flow)),
             Entry::Freed { slot, flow } => self.change(slot, time, Change::Freed(flow)),
@@ -159,6 +167,11 @@ impl History {
                 self.break_off(reading);
                 reading.slots = slots.into_iter().map(|slot| (slot, time)).collect();
                 self.slots_in_tier = self.slots_in_tier.max(of);
+            }
+            Entry::Fenced { slots } => {
+                slots
+                    .into_iter()
+                    .for_each(|slot| self.slots.entry(slot).or_default().unaware.push((before, time)));
             }
             Entry::Alive => {}
         }
@@ -189,7 +202,17 @@ impl History {
         let unheard_of = SlotHistory::default();
         let gaps = suspects
             .flat_map(|slot| self.slots.get(&SlotId(slot)).unwrap_or(&unheard_of).gaps(changed, time));
-        Verdict { holding, gaps: merge(gaps.collect()) }
+        Verdict { holding, dead: self.dead_at(time), gaps: merge(gaps.collect()) }
+    }
+
+    fn dead_at(&self, time: SystemTime) -> Vec<Holding> {
+        let Some(slot) = self.slot.and_then(|slot| self.slots.get(&slot)) else { return Vec::new() };
+        let in_doubt = |&&emptied: &&SystemTime| {
+            let was_unaware = |&(from, until): &(SystemTime, SystemTime)| from <= emptied && time <= until;
+            emptied <= time && (time < emptied + DOUBT || slot.unaware.iter().any(was_unaware))
+        };
+        let just_before = |&emptied: &SystemTime| self.holding_at(emptied - Duration::from_nanos(1));
+        slot.emptied.iter().filter(in_doubt).filter_map(just_before).collect()
     }
 
     fn holding_at(&self, time: SystemTime) -> Option<Holding> {

@@ -37,7 +37,7 @@ enum Entry {
         slot: SlotId,
         flow: Ends,
     },
-    /// The flow has ended, and its port has rested.
+    /// The flow has ended, and its port is free towards other remote ends.
     Freed {
         slot: SlotId,
         flow: Ends,
@@ -58,6 +58,10 @@ enum Entry {
         slots: Vec<SlotId>,
         of: u32,
         lost: u64,
+    },
+    /// The worker has learnt of its fence. If it was frozen, it may only now have sent its last batch for these slots.
+    Fenced {
+        slots: Vec<SlotId>,
     },
     /// Nothing is missing before this.
     Alive,

@@ -134,8 +134,10 @@ impl Recorder {
     }
 
     fn end_life(&mut self, at: Time) {
-        if !mem::take(&mut self.slots).is_empty() {
+        let slots = Vec::from_iter(mem::take(&mut self.slots));
+        if !slots.is_empty() {
             self.enqueue(at.min(self.leased_until), Entry::Has { slots: Vec::new(), of: 0, lost: 0 });
+            self.enqueue(at, Entry::Fenced { slots });
         }
         (self.held, self.unleased) = Default::default();
         (self.leased_until, self.alive_at, self.list_at) = (Time::ZERO, Time::ZERO, Time::ZERO);

@@ -58,12 +58,15 @@ fn ask(files: &[&String], at: u64) -> String {
     for (number, text) in files.iter().enumerate() {
         fs::write(dir.path().join(format!("{number}.{EXTENSION}")), text).unwrap();
     }
-    let Verdict { holding, gaps } = History::read(dir.path(), PORT.parse().unwrap()).unwrap().at(second(at));
+    let Verdict { holding, dead, gaps } =
+        History::read(dir.path(), PORT.parse().unwrap()).unwrap().at(second(at));
     let show = |time: SystemTime| time.duration_since(second(0)).unwrap().as_secs().to_string();
     let holding = holding.map_or("nobody".into(), |Holding { flow, from, until, ending }| {
         let [from, until] = [from, until].map(|time| time.map(show).unwrap_or_default());
         format!("{} {from}..{until} {ending:?}", flow.client.ip().octets()[3])
     });
+    let holding =
+        dead.iter().fold(holding, |all, dead| format!("{all} or {}", dead.flow.client.ip().octets()[3]));
     gaps.iter().fold(holding, |all, gap| format!("{all}, gap {}..{}", show(gap.from), show(gap.until)))
 }
 
@@ -89,10 +92,25 @@ fn a_death_ends_a_holding_and_what_was_not_written_is_a_gap() {
     let heir = file(&[(25, took(2, true)), (40, opened(2)), (99, Entry::Alive)]);
     assert_eq!(ask(&[&dead, &heir], 15), "1 10..25 OwnerDied");
     assert_eq!(ask(&[&dead, &heir], 23), "1 10..25 OwnerDied, gap 20..23");
-    assert_eq!(ask(&[&dead, &heir], 30), "nobody");
+    assert_eq!(ask(&[&dead, &heir], 30), "nobody or 1");
 
     let frozen = file(&[(1, took(1, true)), (10, opened(1)), (50, freed(1)), (50, has(&[], 0))]);
-    assert_eq!(ask(&[&frozen, &heir], 60), "2 40.. Unknown");
+    assert_eq!(ask(&[&frozen, &heir], 60), "2 40.. Unknown or 1");
+}
+
+#[test]
+fn a_dead_owners_flow_is_named_too_for_two_minutes_or_until_that_owner_has_woken() {
+    let heir = file(&[(25, took(2, true)), (26, opened(2)), (999, Entry::Alive)]);
+    let turns = [
+        (1, &[leased(20), inherited(1)][..], None),
+        (10, &[], note(10, true)),
+        (500, &[Event::Fenced], None),
+    ];
+    let (killed, frozen) = (recorded(&turns[..2]), recorded(&turns));
+    for (owner, last) in [(&killed, 144), (&frozen, 500)] {
+        assert_eq!(ask(&[owner, &heir], last), "2 26.. Unknown or 1");
+        assert_eq!(ask(&[owner, &heir], last + 1), "2 26.. Unknown");
+    }
 }
 
 #[test]
@@ -213,7 +231,7 @@ fn a_new_file_leaves_no_gap() {
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
 
     let later = SystemTime::now() + hour;
-    let Verdict { holding, gaps } = History::read(dir.path(), PORT.parse().unwrap()).unwrap().at(later);
+    let Verdict { holding, gaps, .. } = History::read(dir.path(), PORT.parse().unwrap()).unwrap().at(later);
     let opened = holding.unwrap().from.unwrap();
     assert!(
         matches!(gaps[..], [Gap { from, until }] if until == later && from > opened + Duration::from_millis(400))

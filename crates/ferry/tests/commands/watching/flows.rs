@@ -88,6 +88,7 @@ fn the_nat_log_says_who_had_a_port_across_a_move_and_a_death() {
         scene.signal(&format!("instance-{}", owner()), Signal::SIGKILL);
         eventually("an heir has the slot", || holder(lasting, moved) == Some((tenant(2), Ending::OwnerDied)));
         assert_eq!(holder(lasting, SystemTime::now()), None);
+        assert_eq!(scene.who(lasting, SystemTime::now()).dead[0].flow.client, tenant(2));
 
         let inherited = scene.who(lasting, moved).holding.unwrap().until.unwrap();
         let unknown = humantime::format_rfc3339_millis(inherited - std::time::Duration::from_secs(1));
