@@ -144,6 +144,7 @@ impl Membership {
                     changed.slots.extend(slots)
                 }
                 Change::Configured { .. } | Change::Health { .. } => changed.config = true,
+                Change::TimeoutsFell => {}
                 Change::VotersProposed { .. } => {}
             }
         }

@@ -81,6 +81,7 @@ impl Transcript {
             Record::Answered(receipt) => step(format_args!("answered {:?}", receipt.verdict)),
             Record::Wanted { instances, why } => step(format_args!("wanted {instances}: {why}")),
             Record::Spread => step(format_args!("spread")),
+            Record::TimeoutsFell => step(format_args!("timeouts fell")),
             Record::Health { down } => step(format_args!("down: {down:?}")),
             Record::Leaving { owner } => step(format_args!("leaving {}", Life(*owner))),
             Record::Left { owner } => step(format_args!("left {}", Life(*owner))),

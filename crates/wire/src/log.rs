@@ -54,6 +54,8 @@ pub enum Record {
     },
     /// Every switch has the public addresses and the peers.
     Spread,
+    /// No flow has a longer timeout than the configuration any more, so heirs need wait no longer.
+    TimeoutsFell,
     /// These backends, and no others, fail their health checks.
     Health {
         down: BTreeSet<SocketAddrV4>,

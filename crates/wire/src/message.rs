@@ -107,6 +107,8 @@ pub struct SlotLoad {
     pub packets_per_s: u32,
     /// The millionths of its worker's time that those take.
     pub busy_ppm: u32,
+    /// None of its flows has longer timeouts than the configuration of this version. Said only while the table allows for longer.
+    pub within_timeouts_of: Option<Version>,
 }
 
 impl SlotLoad {

@@ -38,7 +38,7 @@ pub struct Table {
     pub slots: Vec<Placement>,
     /// How many owners of each slot have died, modulo 256.
     pub deaths: Vec<u8>,
-    /// The longest timeouts that have been in force. An open flow may still have them.
+    /// The longest timeouts that an open flow may have. They fall only once no flow has them.
     pub longest: Connectionless,
 }
 
@@ -111,6 +111,7 @@ pub enum Change {
     Flipped { slots: Vec<SlotId>, owner: Owner, epoch: Epoch },
     Inherited { slots: Vec<SlotId>, owner: Owner, epoch: Epoch },
     Configured { config: Box<Config> },
+    TimeoutsFell,
     Health { down: BTreeSet<SocketAddrV4> },
     Forgot { switch: SwitchId },
     VotersProposed { switches: BTreeSet<SwitchId> },
@@ -163,6 +164,7 @@ impl Table {
                 self.longest = self.longest.max(config.timeouts.connectionless());
                 self.down = config.checked_backends().filter(|backend| self.down.contains(backend)).collect();
             }
+            Change::TimeoutsFell => self.longest = self.config.timeouts.connectionless(),
             Change::Health { ref down } => self.down.clone_from(down),
             Change::Forgot { switch } => {
                 self.members.remove(&NodeId::Switch(switch));
@@ -188,6 +190,11 @@ impl Table {
             let excess = self.retired_vips.len() - MAX_RETIRED_VIPS;
             self.retired_vips.extract_if(.., |vip| !pool.contains(vip.ip())).take(excess).for_each(drop);
         }
+    }
+
+    /// Whether open flows may have longer timeouts than new ones get.
+    pub fn has_lowered_timeouts(&self) -> bool {
+        self.longest != self.config.timeouts.connectionless()
     }
 
     /// The member that `peer` names, unless that life is over or not yet known.

@@ -98,6 +98,16 @@ impl Quarantine {
             || key.class() == Class::Tcp && !self.terms.owes_resets.has_passed(now_ns)
     }
 
+    /// Whether a flow of the dead owner's may be live by a longer timeout than these.
+    pub fn allows_for_longer(&self, idle: &IdleTimeouts, now_ns: u64) -> bool {
+        let Terms { timeouts, refuses, .. } = self.terms;
+        [Class::Udp, Class::DnsNtp, Class::Echo].into_iter().any(|class| {
+            let has_orphans = class == Class::Udp && self.facts.len() > 0;
+            timeouts[class as usize] > idle[class as usize]
+                && (has_orphans || !refuses[class as usize].has_passed(now_ns))
+        })
+    }
+
     /// Takes note of a server's packet that has no flow. The slot has so many `ports`.
     pub fn note_stray(&mut self, key: &Key, ports: usize, now_ns: u64, policy: &Policy) {
         let stream = Fact::Stream(key.tuple);

@@ -10,6 +10,7 @@ use crate::Context;
 use crate::pool::Pool;
 use crate::record::Record;
 use crate::table::Place;
+use crate::timeouts::Class;
 
 /// How many chunks of 32 records one step looks at. A search reads them in order. A check also looks
 /// each port up, which misses the cache.
@@ -31,6 +32,21 @@ impl Slot {
             }
         }
         step
+    }
+
+    /// Takes one step of a search, begun `from` 0, for what still has a longer timeout than a new UDP flow or echo would
+    /// get. Gives where to go on, unless there is nothing. It does not go past what it finds.
+    pub fn seek_lowered_timeouts(&self, from: u32, cx: &Context) -> Option<u32> {
+        let (idle, now_ns) = (&cx.policy.waits.idle, self.clock.read_ns(cx.now));
+        if self.quarantine.allows_for_longer(idle, now_ns) {
+            return Some(from);
+        }
+        let (mut places, next) = self.table.places(from, SEARCH_CHUNKS);
+        let is_longer = |record: &Record| {
+            let class = record.flow.client_key().class();
+            class != Class::Tcp && { record.timeout } > idle[class as usize]
+        };
+        places.find(|&place| is_longer(self.table.get(place))).map(|place| place.chunk() as u32).or(next)
     }
 
     /// If every port in use is its slot's own, and leads back to its record, then no two records of the

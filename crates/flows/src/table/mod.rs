@@ -45,7 +45,7 @@ impl Place {
     }
 
     #[inline]
-    fn chunk(self) -> usize {
+    pub fn chunk(self) -> usize {
         self.0 as usize / CHUNK_RECORDS
     }
 

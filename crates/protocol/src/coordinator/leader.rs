@@ -153,6 +153,7 @@ impl Leader {
         self.overseer.decide(ledger, &mut records);
         office.watch.decide(now, ledger, &mut records);
         self.health.decide(&ledger.table, &mut records);
+        rollout::follow_lowered_timeouts(ledger, office.watch, &mut records);
         rollout::decide(ledger, office.watch, &mut records);
 
         // Heirs and moves both take new epochs, and a request changes the operation: one of the three at a time.

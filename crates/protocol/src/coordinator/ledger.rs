@@ -157,6 +157,7 @@ impl Ledger {
             Record::Founded { .. } | Record::Wanted { .. } => {}
             Record::Configured { ref config } => self.configure(config),
             Record::Spread => self.finish_rollout(),
+            Record::TimeoutsFell => self.change(Change::TimeoutsFell),
             Record::Health { ref down } => self.change(Change::Health { down: down.clone() }),
             Record::Joined { node, applicant } => {
                 if let (NodeId::Worker(worker), Some(old)) = (node, self.table.members.get(&node)) {

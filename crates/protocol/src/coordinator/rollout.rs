@@ -93,6 +93,16 @@ pub fn decide(ledger: &Ledger, watch: &Watch, records: &mut Vec<Record>) {
     }
 }
 
+/// Open flows keep a timeout that is lowered. Once every slot has said that it has no such flow, none can have one again
+/// under this configuration. So this must come before any change of configuration in the same batch.
+pub fn follow_lowered_timeouts(ledger: &Ledger, watch: &Watch, records: &mut Vec<Record>) {
+    let table = &ledger.table;
+    let is_within = |(slot, _)| watch.load(slot).within_timeouts_of == Some(table.configured);
+    if table.has_lowered_timeouts() && !ledger.has_orphans() && table.placements().all(is_within) {
+        records.push(Record::TimeoutsFell);
+    }
+}
+
 pub fn awaited(ledger: &Ledger, watch: &Watch) -> Awaited {
     // Between the last switch's answer and the commit, the second step has yet to reach any instance.
     let (told, needed) = match &ledger.rollout {

@@ -112,7 +112,14 @@ impl Watch {
     }
 
     pub fn load(&self, slot: SlotId) -> SlotLoad {
-        let idle = SlotLoad { slot, flows: 0, ports_used: 0, packets_per_s: 0, busy_ppm: 0 };
+        let idle = SlotLoad {
+            slot,
+            flows: 0,
+            ports_used: 0,
+            packets_per_s: 0,
+            busy_ppm: 0,
+            within_timeouts_of: None,
+        };
         self.loads.get(slot.index()).copied().flatten().unwrap_or(idle)
     }
 

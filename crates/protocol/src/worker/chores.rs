@@ -43,7 +43,7 @@ impl Life<'_> {
         if now >= chores.tick_at {
             chores.tick_at = now + TICK;
             slots.retired.clear();
-            slots.expire(cx, slots.count().div_ceil(TICKS_PER_LAP));
+            slots.expire(self.membership.table(), cx, slots.count().div_ceil(TICKS_PER_LAP));
         }
         if (now >= chores.measure_at || slots.has_outgrown_measure()) && slots.count() > 0 {
             chores.measure_at = now + LOAD_WINDOW;

@@ -8,7 +8,7 @@ use ferry_flows::{Context, Slot};
 use ferry_wire::datagram::{Label, Origin};
 use ferry_wire::log::Move;
 use ferry_wire::message::{Cursor, SlotLoad};
-use ferry_wire::table::Placement;
+use ferry_wire::table::{Placement, Table, Version};
 use ferry_wire::{Config, Epoch, Incarnation, MAX_SWITCHES, SlotId, SwitchId, Time};
 use prefetch_index::prefetch_index;
 
@@ -62,6 +62,15 @@ pub struct Owned {
     counted_since: Time,
     /// None until it has been here long enough to tell.
     packets_per_s: Option<u32>,
+    search: Option<TimeoutSearch>,
+}
+
+/// For flows with longer timeouts than those of one configuration.
+#[derive(Clone, Copy)]
+struct TimeoutSearch {
+    configured: Version,
+    /// None once it is over, and there are none.
+    next: Option<u32>,
 }
 
 impl Owned {
@@ -103,7 +112,23 @@ impl Owned {
             ports_used: self.flows.ports_used(),
             packets_per_s,
             busy_ppm,
+            within_timeouts_of: self
+                .search
+                .filter(|search| search.next.is_none())
+                .map(|search| search.configured),
         }
+    }
+
+    fn seek_lowered_timeouts(&mut self, table: &Table, cx: &Context) {
+        let configured = table.configured;
+        let begun = self.search.filter(|search| search.configured == configured);
+        self.search = table.has_lowered_timeouts().then(|| {
+            let from = begun.map_or(Some(0), |search| search.next);
+            TimeoutSearch {
+                configured,
+                next: from.and_then(|from| self.flows.seek_lowered_timeouts(from, cx)),
+            }
+        });
     }
 }
 
@@ -196,6 +221,7 @@ impl Slots {
             packets: 0,
             counted_since: now,
             packets_per_s: None,
+            search: None,
         };
         self.known[slot.index()].owned = Some(Box::new(owned));
     }
@@ -257,7 +283,7 @@ impl Slots {
     }
 
     /// Visits the next few slots, to end the flows that have timed out.
-    pub fn expire(&mut self, cx: &mut Context, visits: usize) {
+    pub fn expire(&mut self, table: &Table, cx: &mut Context, visits: usize) {
         for _ in 0..visits {
             let Some(&slot) = self.owned.range(self.next_visit..).next().or(self.owned.first()) else {
                 return;
@@ -269,6 +295,7 @@ impl Slots {
             self.flows -= u64::from(owned.flows.flows());
             owned.flows.expire(cx, EXPIRY_BUDGET);
             self.flows += u64::from(owned.flows.flows());
+            owned.seek_lowered_timeouts(table, cx);
             for (_, stale) in owned.waiting.extract_if(.., |_, waiting| cx.now - waiting.since > MAX_WAIT) {
                 self.waiting_bytes -= stale.packet.len() as u64;
             }

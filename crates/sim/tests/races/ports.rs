@@ -80,3 +80,20 @@ fn udp_keeps_a_timeout_that_is_lowered_and_an_heir_waits_that_out() {
     script.world.traffic.talk(flow, CLIENT);
     assert!(script.wait(ms(5)).reached(Branch::OldTimeoutKept) && script.reached(Branch::DeadFlowReset));
 }
+
+#[test]
+fn heirs_wait_less_once_no_flow_has_the_old_timeout_whether_alive_or_orphaned() {
+    let script = &mut quiet();
+    let flow = script.world.traffic.open(SLOT, true, false);
+    script.wait(s(1)).configure(|config| config.timeouts.udp = s(1));
+    let stream = |script: &mut Script| {
+        (0..8).for_each(|_| script.wait(s(3)).world.traffic.talk(flow, SERVER));
+        assert_eq!(script.world.ledger().table.longest.udp, s(10));
+    };
+    stream(script);
+    stream(script.now(&[A], Harm::Crash, s(600)));
+    assert_eq!(script.wait(s(12)).world.ledger().table.longest.udp, s(1));
+    kill(script, B);
+    let new = script.world.traffic.open(SLOT, true, false);
+    assert!(script.wait(ms(5)).world.traffic.is_answered(new));
+}
