@@ -119,6 +119,17 @@ fn every_kind_of_step_works() {
     assert!(report["excused"]["flows"].as_u64() > Some(0));
 }
 
+/// Which sizes it takes depends on the machine. The simulator's races have those.
+#[test]
+fn a_tier_that_sizes_itself_keeps_every_promise() {
+    let report = Bench::new().run("faults/autoscaler.toml", &[], 0);
+    let operations = report["operations"].as_array().unwrap();
+    let causes: Vec<_> = operations.iter().map(|it| it["why"].as_str().unwrap_or("a step")).collect();
+    for cause in ["slot", "instance 0 died", "a step", "fewer would have done"] {
+        assert!(causes.iter().any(|it| it.contains(cause)), "{causes:?}");
+    }
+}
+
 /// One cell for each party and each moment, with every fault among them. `make matrix` runs all hundred.
 #[test]
 fn a_sample_of_the_fault_matrix_passes() {

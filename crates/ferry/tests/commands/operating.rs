@@ -69,10 +69,10 @@ fn a_tier_is_left_to_size_itself_says_why_and_is_taken_back() {
     reaches(&[0, 1, 3, 4]);
     let status = shell.ok("status");
     assert!(
-        ["wants 5: `min` is 5", "start 1 more", "cordoned"].iter().all(|it| status.contains(it)),
+        ["wants 5: the minimum is 5", "start 1 more", "cordoned"].iter().all(|it| status.contains(it)),
         "{status}"
     );
-    assert!(shell.ok("history").lines().any(|it| it.contains("autoscale 4") && it.ends_with("`min` is 5")));
+    assert!(shell.ok("history").lines().any(|it| it.contains("autoscale 4") && it.ends_with("the minimum is 5")));
 
     shell.ok("scale 1");
     assert!(shell.ok("autoscale").contains("yields"));

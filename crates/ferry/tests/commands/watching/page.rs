@@ -58,7 +58,7 @@ fn the_page_shows_a_rescale_a_late_switch_and_a_lost_coordinator() {
         scene.shell.ok("autoscale --min 6 --max 8");
         says("#autoscale", "only 5 can serve; start 1 more");
         says("#operations", "autoscale 5");
-        says("#operations .why", "`min` is 6");
+        says("#operations .why", "the minimum is 6");
         browser.photograph("page-autoscale.png");
     });
 }

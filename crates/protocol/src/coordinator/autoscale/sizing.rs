@@ -149,7 +149,7 @@ impl Cause {
             Self::High { rising: 0.0 } => state,
             Self::High { rising } => format!("{state}, and load rises by {} a second", percent(rising)),
             Self::Low => format!("{state}, and fewer would have done for {}", humanised(config.shrink_after)),
-            Self::Least => format!("`min` is {}", config.min),
+            Self::Least => format!("the minimum is {}", config.min),
         }
     }
 }

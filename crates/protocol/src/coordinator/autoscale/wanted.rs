@@ -22,8 +22,8 @@ impl Wanted {
     pub fn at_first(ledger: &Ledger, &Autoscale { min, max, .. }: &Autoscale) -> Self {
         let size = ledger.running().map(|it| it.instances).or(ledger.keep).unwrap_or(ledger.serving());
         let why = match size {
-            _ if size < min => format!("`min` is {min}"),
-            _ if size > max => format!("`max` is {max}"),
+            _ if size < min => format!("the minimum is {min}"),
+            _ if size > max => format!("the maximum is {max}"),
             _ => "it had that size when it was configured".into(),
         };
         Self { instances: size.max(min).min(max), why, by_operator: false }
