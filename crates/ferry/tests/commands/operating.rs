@@ -72,7 +72,9 @@ fn a_tier_is_left_to_size_itself_says_why_and_is_taken_back() {
         ["wants 5: the minimum is 5", "start 1 more", "cordoned"].iter().all(|it| status.contains(it)),
         "{status}"
     );
-    assert!(shell.ok("history").lines().any(|it| it.contains("autoscale 4") && it.ends_with("the minimum is 5")));
+    assert!(
+        shell.ok("history").lines().any(|it| it.contains("autoscale 4") && it.ends_with("the minimum is 5"))
+    );
 
     shell.ok("scale 1");
     assert!(shell.ok("autoscale").contains("yields"));

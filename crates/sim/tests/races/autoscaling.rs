@@ -193,6 +193,25 @@ fn an_operators_size_stands_for_a_while_and_what_was_drained_stays_empty() {
 }
 
 #[test]
+fn it_goes_short_rather_than_fill_an_instance_that_was_drained() {
+    let mut tier = Tier::new();
+    (2..5).for_each(|spare| _ = tier.script.terminate(spare, s(60)));
+    tier.script.begin(Goal::Drain(InstanceId(1)));
+    let AutoscaleStatus { wanted, available, .. } = tier.offer(0.85).run(s(6)).expect(&["Drain"]).status();
+    assert_eq!((wanted, available), (2, 1));
+    tier.script.end();
+}
+
+#[test]
+fn it_waits_for_an_operation_that_is_not_its_own() {
+    let mut tier = Tier::new();
+    tier.script.now(&[B], cut(&[A]), s(60)).begin(Goal::Scale(2)).wait(ms(100));
+    tier.script.configure(|config| config.autoscale = Some(Autoscale::between(3, 4)));
+    assert_eq!(tier.run(s(8)).expect(&["Scale(2)"]).status().wanted, 3);
+    tier.script.end();
+}
+
+#[test]
 fn it_does_not_begin_again_what_an_operator_has_just_cancelled() {
     let mut tier = Tier::new();
     tier.script.now(&[B], cut(&[A]), s(3));
