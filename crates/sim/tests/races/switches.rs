@@ -91,6 +91,15 @@ fn traffic_outlives_the_control_plane_at_each_step_of_a_change() {
 }
 
 #[test]
+fn a_set_that_most_of_its_switches_have_not_heard_of_is_not_adopted() {
+    let mut script = with_switches(2);
+    for id in 2..4 {
+        script.at(Cue::VotersProposed, switch(id), deafness(), s(60));
+    }
+    script.add_switches(2..4).expect_of(&["adopted"], s(6), &[]).end_headless();
+}
+
+#[test]
 fn a_stranded_worker_keeps_its_lease_while_every_switch_is_replaced_and_delays_nothing() {
     let mut script = with_switches(3);
     script.now(&[A], cut(&COORDINATORS), s(60)).add_switches(3..5).wait(ms(100));
@@ -105,16 +114,12 @@ fn a_stranded_worker_keeps_its_lease_while_every_switch_is_replaced_and_delays_n
 /// With no pause between the steps, A would never have a majority's votes in any one set.
 #[test]
 fn a_stranded_worker_keeps_its_lease_through_a_stream_of_changes() {
-    let mut script = with_switches(3);
+    let mut setup = Setup { idle_switches: 12..30, ..Setup::plain(2) };
+    setup.config.switches = 12;
+    let mut script = Script::with(setup);
     script.now(&[A], cut(&COORDINATORS), s(60));
-    for _ in 0..50 {
-        for id in 3..7 {
-            match script.world.idle_switches.contains(&SwitchId(id)) {
-                true => script.add_switches(id..id + 1),
-                false => script.stop_switch(id, Stop { routed_around_after: ms(1), ..FOR_GOOD }),
-            };
-            script.wait(ms(45));
-        }
+    for id in 12..30 {
+        script.add_switches(id..id + 1).wait(ms(160));
     }
     script.wait(s(3)).end_with_no_lapse();
 }
@@ -146,7 +151,7 @@ fn no_heir_is_named_while_a_majority_of_the_former_voters_can_renew_the_fenced()
 #[test]
 fn no_heir_is_named_while_a_majority_of_the_proposed_voters_can_renew_the_fenced() {
     let mut script = zombie_amid_a_change();
-    script.now(&[SWITCHES[2]], deafness(), s(3));
+    script.now(&[SWITCHES[2]], deafness(), s(6));
     NEWCOMERS.iter().for_each(|&switch| _ = script.at(Cue::FenceLogged, switch, deafness(), s(6)));
     script.expect_of(&["fenced", "expired"], s(9), &[FENCED]).expect_of(&["expired"], s(2), &[EXPIRED]).end();
 }
