@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferry_wire::Time;
 use serde::{Deserialize, Serialize};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
 const NANOS_PER_MILLI: u64 = 1_000_000;
 
@@ -29,7 +29,18 @@ impl Clock {
 
 /// A reading of a slot's clock, rounded up to a millisecond so that five bytes last 34 years.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, FromBytes, Immutable, IntoBytes,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    FromBytes,
+    Immutable,
+    IntoBytes,
+    Unaligned,
 )]
 #[repr(transparent)]
 pub struct Deadline([u8; 5]);

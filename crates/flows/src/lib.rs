@@ -13,6 +13,7 @@ mod discard;
 mod expiring;
 mod hash;
 mod lookup;
+mod pages;
 mod policy;
 mod pool;
 mod ports;

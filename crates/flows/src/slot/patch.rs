@@ -34,7 +34,6 @@ struct Header {
     /// What the whole slot needs room for.
     whole_records: u32,
     whole_ports: u32,
-    whole_hold_downs: u32,
     /// Of each of the four lists.
     lengths: [u32; 4],
 }
@@ -92,7 +91,6 @@ impl Slot {
             deaths: self.deaths,
             whole_records: self.table.counts().records,
             whole_ports: self.table.counts().ports,
-            whole_hold_downs: self.ports.hold_downs.len() as u32,
             lengths: [removed.len(), places.len(), hold_downs.len(), facts.len()].map(|length| length as u32),
         };
         let lists = [removed.as_bytes(), hold_downs.as_bytes(), facts.as_bytes()];
@@ -116,7 +114,6 @@ impl Slot {
         self.clock = Clock::set(header.clock_ns, now);
         (self.quarantine.terms, self.deaths) = (header.terms, header.deaths);
         self.table.reserve(header.whole_records, header.whole_ports);
-        self.ports.hold_downs.reserve(header.whole_hold_downs);
         for flow in read::<Flow>(removed) {
             if let Some(place) = self.table.find(&flow?.client_key()) {
                 free_port(&mut self.ports, &self.table.remove(place).flow, &policy.pool);

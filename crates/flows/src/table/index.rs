@@ -5,6 +5,7 @@ use wide::u8x16;
 
 use super::{Place, set_bits};
 use crate::hash::scale;
+use crate::pages;
 
 const ENTRIES: usize = 15;
 /// Beyond this many entries a bucket on average, too many would spill.
@@ -15,7 +16,7 @@ const VACANT: u8 = 0;
 /// stop, and a removal moves nothing and leaves no tombstone.
 #[derive(Clone, Debug)]
 pub struct Index {
-    buckets: Box<[Bucket]>,
+    buckets: Vec<Bucket>,
     entries: usize,
 }
 
@@ -59,8 +60,11 @@ impl Index {
         Self::with_buckets((entries + entries / 8) / COMFORTABLE_ENTRIES + 1)
     }
 
-    fn with_buckets(buckets: usize) -> Self {
-        Self { buckets: vec![Bucket::default(); buckets].into(), entries: 0 }
+    fn with_buckets(count: usize) -> Self {
+        let mut buckets = Vec::with_capacity(1);
+        pages::reserve(&mut buckets, count);
+        buckets.resize(count, Bucket::default());
+        Self { buckets, entries: 0 }
     }
 
     pub fn is_crowded(&self) -> bool {

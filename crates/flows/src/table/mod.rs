@@ -11,16 +11,13 @@ use prefetch_index::prefetch_index;
 use self::changes::Changes;
 use self::index::Index;
 use crate::hash::Hasher;
+use crate::pages;
 use crate::record::{Flow, Key, Record};
 
 const CHUNK_RECORDS: usize = u32::BITS as usize;
 /// How many chunks enter a larger index in one step: enough that a usual slot is soon done with the old
 /// one, which is not prefetched.
 const GROWTH_STEP_CHUNKS: usize = 8;
-/// A block of more than a few records is made so large that the allocator gives it pages of its own. Those cost
-/// nothing until they are used, grow without being copied, and go back to the kernel when the slot leaves.
-const FEW_RECORDS: usize = 2 * CHUNK_RECORDS;
-const MAPPED_RECORDS: usize = (128 << 10) / size_of::<Record>() + 1;
 /// The index has three bytes for a place.
 const MAX_RECORDS: u32 = 1 << 24;
 
@@ -234,7 +231,7 @@ impl Table {
         if self.chunks.is_empty() {
             let [records, ports] = [records, ports].map(|count| count.min(MAX_RESERVED_RECORDS) as usize);
             self.index = Index::for_entries(records + ports);
-            self.make_room(records);
+            pages::reserve(&mut self.records, records);
         }
     }
 
@@ -269,15 +266,10 @@ impl Table {
         record
     }
 
-    fn make_room(&mut self, records: usize) {
-        let records = if records > FEW_RECORDS { records.max(MAPPED_RECORDS) } else { records };
-        self.records.reserve(records - self.records.len());
-    }
-
     fn occupy(&mut self) -> Place {
         let number = self.vacancies.pop().map_or(self.chunks.len(), |number| number as usize);
         if number == self.chunks.len() {
-            self.make_room((number + 1) * CHUNK_RECORDS);
+            pages::reserve(&mut self.records, (number + 1) * CHUNK_RECORDS);
             self.records.extend([Record::blank(); CHUNK_RECORDS]);
             self.chunks.push(Chunk { used: 0, due_ns: u64::MAX });
         }

@@ -14,6 +14,12 @@ pub fn vec_on_huge_pages<T>(capacity: usize) -> Vec<T> {
     vec
 }
 
+/// A slot maps far more than it touches, and a huge page would make all of that resident.
+pub fn refuse_huge_pages() {
+    // SAFETY: it takes no pointer, and changes no contents.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64) };
+}
+
 /// Gives the allocator's free pages back to the kernel. By itself, glibc keeps all that lie below one in use.
 pub fn return_free_memory() {
     // SAFETY: it takes no pointer, and changes nothing that is allocated.

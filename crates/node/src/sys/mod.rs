@@ -13,7 +13,9 @@ mod udp;
 
 pub use child::die_with_parent;
 pub use inbox::Inbox;
-pub use memory::{keep_large_blocks_out_of_the_heap, return_free_memory, vec_on_huge_pages};
+pub use memory::{
+    keep_large_blocks_out_of_the_heap, refuse_huge_pages, return_free_memory, vec_on_huge_pages,
+};
 pub use priority::{leave_real_time, run_in_real_time};
 pub use time::{now, sharpen_timers, unix_us, wait};
 pub use udp::{Udp, UdpCounts};

@@ -1,0 +1,15 @@
+//! Where a slot's large blocks lie.
+//!
+//! In the heap, thousands of blocks that grow in step leave holes that none of them fits, and a slot that leaves gives
+//! nothing back. So a block of more than a page is made so large that the allocator maps pages for it alone. Those cost
+//! nothing until they are used, grow without being copied, and return to the kernel when the block is dropped.
+
+const PAGE_BYTES: usize = 4096;
+/// glibc's threshold.
+const MAPPED_BYTES: usize = 128 << 10;
+
+/// Makes room for `items` in all.
+pub fn reserve<T>(block: &mut Vec<T>, items: usize) {
+    let least = if items * size_of::<T>() > PAGE_BYTES { MAPPED_BYTES.div_ceil(size_of::<T>()) } else { 0 };
+    block.reserve(items.max(least).saturating_sub(block.len()));
+}
