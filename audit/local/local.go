@@ -41,6 +41,8 @@ type Options struct {
 	Duration time.Duration
 	// AtRelease aims every fault at the release of a move, and AtLeader at the leader.
 	AtRelease, AtLeader bool
+	// Narrow makes black holes of the links of switches and instances, for the whole run. That excuses nothing.
+	Narrow bool
 	// Sparing lets the first node of each kind live through the last two thirds.
 	Sparing bool
 }
@@ -54,7 +56,7 @@ func Run(dir, ferry string, options Options, clientArguments []string) (err erro
 	d := &driver{Host: host.Host{Plan: p, Ferry: ferry, Out: dir, Disks: filepath.Join(dir, "disks")}, processes: map[plan.Node]**host.Process{}}
 	defer os.RemoveAll(d.Disks)
 	defer d.stop()
-	if err := d.start(); err != nil {
+	if err := d.start(options.Narrow); err != nil {
 		return err
 	}
 	client := exec.Command("/proc/self/exe", append([]string{"client", "--canaries=false"}, clientArguments...)...)
@@ -103,7 +105,7 @@ func exists(path string) bool {
 	return err == nil
 }
 
-func (d *driver) start() (err error) {
+func (d *driver) start(narrow bool) (err error) {
 	if d.Notes, err = record.OpenNotes(d.Out, "host"); err != nil {
 		return err
 	}
@@ -117,6 +119,11 @@ func (d *driver) start() (err error) {
 		return err
 	}
 	for _, node := range d.Plan.Nodes {
+		if narrow && (node.Kind == plan.Switch || node.Kind == plan.Instance) {
+			if err := d.network.narrow(node); err != nil {
+				return err
+			}
+		}
 		process, err := d.Start(node, d.network.hosts[node.Host])
 		if err != nil {
 			return err

@@ -67,6 +67,11 @@ func plugIn(name string, address netip.Addr) (host.Namespace, error) {
 		ip link set lo up`, address)
 }
 
+// narrow takes jumbo frames from the bridge's end of a host's link. The host is not told, and gets no ICMP.
+func (n *network) narrow(node plan.Node) error {
+	return host.Namespace{}.Run("ip link set dev %s mtu 1500", node.Name())
+}
+
 // harm drops packets in the bridge, so that a sender gets no error, as on a real network.
 func (n *network) harm(fault *record.Fault, lossPercent int) error {
 	rule := func(from, to []string) string {

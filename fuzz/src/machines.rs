@@ -6,7 +6,7 @@
 use std::mem::discriminant;
 
 use ferry_wire::api::{Goal, Request};
-use ferry_wire::datagram::{HEADER_BYTES, Header, Strain};
+use ferry_wire::datagram::{BASE_MTU, HEADER_BYTES, Header, Piece, Strain, payload_bytes};
 use ferry_wire::edge::{self, VXLAN_OVERHEAD};
 use ferry_wire::log::{Abort, Move};
 use ferry_wire::message::{Message, News, Order, Progress, Report};
@@ -15,7 +15,7 @@ use ferry_wire::{Epoch, SlotId, decode, encode};
 
 use crate::Target;
 use crate::packet::{mend, openings};
-use crate::script::{Step, script, steps};
+use crate::script::{AFTER_10_MS, Step, script, steps};
 use crate::tier::{
     IDENTITY, LEADER, PEERS, SWITCH, Sent, TRAFFIC, Tier, WORKERS, config, ledger, owner, record,
 };
@@ -76,7 +76,10 @@ fn fabric(input: &[u8]) {
         tier.poll(to);
         tier.now = tier.now + step.wait;
         tier.datagram(sent);
-        tier.poll(to);
+        for ((peer, address), payload) in tier.poll(to).datagrams.iter() {
+            let mtu = if peer.node == PEERS[SWITCH].node { BASE_MTU } else { config().mtu };
+            assert!(payload.len() <= payload_bytes(mtu, address), "a datagram does not fit its path");
+        }
     }
 }
 
@@ -90,9 +93,15 @@ fn install() -> Order {
 }
 
 fn fabric_seeds() -> Vec<Vec<u8>> {
-    let datagrams = record().datagrams;
+    let is_about_a_path = |sent: &Sent<Vec<u8>>| {
+        matches!(Header::read(&sent.what), Ok((Header::PathProbe { .. } | Header::PathAck { .. }, _)))
+    };
+    let (probes, datagrams): (Vec<_>, Vec<_>) = record().datagrams.into_iter().partition(is_about_a_path);
     let mut seeds: Vec<_> =
         datagrams.iter().take(24).map(|sent| script([(choice(sent) | BUSY, sent.what.clone())])).collect();
+    seeds.push(script(probes.iter().take(12).map(|sent| (choice(sent), sent.what[..HEADER_BYTES].to_vec()))));
+    seeds.extend(datagrams.iter().take(8).map(in_pieces));
+    seeds.push(narrowing());
     for sent in datagrams.iter().filter(|sent| sent.from == SWITCH).take(4) {
         let mut what = Vec::new();
         Header::Forwarded { strain: Strain::Pressed }.write(&mut what);
@@ -105,6 +114,25 @@ fn fabric_seeds() -> Vec<Vec<u8>> {
         seeds.push(script(steps));
     }
     seeds
+}
+
+fn in_pieces(sent: &Sent<Vec<u8>>) -> Vec<u8> {
+    let step = |index| {
+        let mut what = Vec::new();
+        Piece { index, count: 3, whole_bytes: sent.what.len() as u16 }.write(1, &sent.what, &mut what);
+        (choice(sent) | BUSY, what)
+    };
+    script([2, 0, 1].map(step))
+}
+
+/// A busy switch hears that only small probes arrive.
+fn narrowing() -> Vec<u8> {
+    let step = |round| {
+        let mut what = Vec::new();
+        Header::PathAck { round, mtu: BASE_MTU }.write(&mut what);
+        (choice(&Sent { from: WORKERS[0], to: SWITCH, what: () }) | BUSY | AFTER_10_MS, what)
+    };
+    script([0, 0, 1, 1, 2, 2, 3, 3].map(step))
 }
 
 /// What passes between a switch and a worker that the leader cannot reach, which a recording lacks.

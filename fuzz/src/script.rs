@@ -8,6 +8,8 @@ const MARK: [u8; 2] = [0xA5, 0xC3];
 const MAX_STEPS: usize = 32;
 /// One on each side of every timer.
 const WAITS_MS: [u64; 8] = [0, 1, 10, 30, 300, 3000, 200_000, 10_000_000];
+/// With this in its choice, a step of a [`script`] waits.
+pub const AFTER_10_MS: u8 = 2 << 5;
 
 pub struct Step<'a> {
     /// Five bits, whose meaning is the target's.
@@ -39,7 +41,7 @@ pub fn steps(mut input: &[u8]) -> impl Iterator<Item = Step<'_>> {
     std::iter::from_fn(next).take(MAX_STEPS)
 }
 
-/// The input with these choices and bytes, and no waits.
+/// The input with these choices and bytes.
 pub fn script(steps: impl IntoIterator<Item = (u8, Vec<u8>)>) -> Vec<u8> {
     let steps = steps.into_iter().map(|(choice, bytes)| [vec![choice], bytes].concat());
     steps.collect::<Vec<_>>().join(&MARK[..])
