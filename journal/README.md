@@ -16,6 +16,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 - [Copy while serving](copy-while-serving.md). Why a move pauses its flows for the hand-over alone.
 - [Number by slot, acknowledge by bundle](acknowledgements.md). How packets stay in order, and are kept until they are processed.
 - [A backlog must not leave in one burst](backlogs.md). What a returning switch did to the queues beyond the tier.
+- [One packet that the fabric cannot carry](path-mtu.md). How any packet crosses any path, and how a narrow one is found.
 - [Workers remember slots, not moves](no-memory-of-moves.md). How a late order does no harm, in bounded memory.
 - [The planner](planner.md). Which slots move, and where.
 
@@ -27,6 +28,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 - [Which ports an heir must rest](port-blocks.md). Why an heir can open NAT connections at once.
 - [The log is one value that every write compares](one-head.md). How a deposed leader is kept from writing.
 - [A member of the log that returns with an old or empty disk](log-disks.md). Why every restart of a member of the log is suspect.
+- [Who may speak for whom](speaking-for-others.md). Peers and their sides, limits on replies, and a VIP that becomes a public address.
 - [Trust between nodes](trust.md). What keeps a stranger from speaking for a node.
 
 ## Speed and memory
