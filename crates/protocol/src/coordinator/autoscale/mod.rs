@@ -35,6 +35,8 @@ use super::requests;
 const YIELD_FOR: Duration = Duration::from_mins(1);
 /// The least time between two tries at an operation, whatever came of the first.
 const COOLDOWN: Duration = Duration::from_secs(1);
+/// How often to look for a spare, while there is none.
+const LOOK_EVERY: Duration = Duration::from_millis(25);
 /// An operation of its own that has run this long may be replaced by one that grows further.
 const OVERTAKE_AFTER: Duration = Duration::from_secs(5);
 
@@ -43,6 +45,7 @@ pub struct Autoscaler {
     sizing: Sizing,
     balancing: Balancing,
     read_at: Time,
+    look_at: Time,
     tried_at: Time,
     /// The last operation, and when this leader last saw it run, or else first saw it.
     last_operation: Option<(OperationId, Time)>,
@@ -63,7 +66,8 @@ impl Autoscaler {
             records.extend(self.resize(office, &reading, config, wanted));
             self.balancing.note(now, reading.skew.filter(|_| ledger.running().is_none()));
         }
-        if records.is_empty() && now >= self.tried_at + COOLDOWN {
+        if records.is_empty() && now >= self.look_at.max(self.tried_at + COOLDOWN) {
+            self.look_at = now + LOOK_EVERY;
             records.extend(self.begin(office, config, wanted));
         }
     }
