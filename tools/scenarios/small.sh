@@ -3,11 +3,11 @@ set -eu
 folder=${1:?give the folder to write the scenarios to}
 mkdir -p "$folder"
 
-# scenario NAME ['KEY = VALUE']... <<STEPS: each KEY replaces its line below.
+# scenario NAME ['KEY = VALUE']... <<STEPS: each KEY replaces its line below, even one that is a comment.
 scenario() {
     name=$1 edits=
     shift
-    for line; do edits="$edits s|^${line%% *} = .*|$line|;"; done
+    for line; do edits="$edits s|^\\(# \\)*${line%% *} = .*|$line|;"; done
     sed "$edits" >"$folder/$name.toml" <<END
 name = "$name"
 seed = 1
@@ -29,6 +29,7 @@ max_flows_per_instance = 1_000_000
 move_buffer = "64MiB"
 udp_timeout = "120s"
 port_hold_down = "2s"
+# autoscale = { min = 1, max = 6 }
 
 [traffic]
 flows = 30_000
