@@ -5,6 +5,8 @@ tests:
     input_series:
       - {series: 'up{job="ferry-switch", instance="a:1"}', values: 1x5 0x9}
       - {series: ferry_tier_ports, values: 64000x5 stale}
+      - {series: ferry_coordinator_foreign_nodes, values: 0x5 stale}
+      - {series: 'ferry_coordinator_foreign_nodes{node="switch 2", identity="tier 7, history 8"}', values: _x6 1x9}
       - {series: ferry_tier_orphaned_slots, values: 0x5 7x9}
       - {series: ferry_tier_operation_running_seconds, values: 0x5 60+60x9}
       - {series: ferry_tier_fullest_slot_ratio, values: 0.5x5 0.9x9}
@@ -30,6 +32,13 @@ tests:
       - {series: 'ferry_worker_refused_total{worker="1.0", reason="no_flow"}', values: 0+9x15}
       - {series: 'ferry_worker_refused_total{worker="1.0", reason="ports_full"}', values: 0x5 9+9x9}
       - {series: 'ferry_worker_nat_log_lost_total{worker="1.0"}', values: 0x5 9x9}
+    alert_rule_test:
+      - alertname: FerryForeignNode
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: page, node: switch 2, identity: "tier 7, history 8"}
+            exp_annotations:
+              summary: switch 2 is of tier 7, history 8, which the log does not hold. No slot is dealt out while it runs.
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 5m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))

@@ -15,7 +15,14 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: No coordinator leads. Traffic goes on, but nothing can move, and a dead instance gets no heirs.
+          summary: No coordinator leads, or the log holds no tier. Traffic goes on, but nothing can move, and a dead instance gets no heirs.
+
+      - alert: FerryForeignNode
+        expr: max by (node, identity) (ferry_coordinator_foreign_nodes) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} is of {{ $labels.identity }}, which the log does not hold. No slot is dealt out while it runs."
 
       - alert: FerrySlotsOrphaned
         expr: max(ferry_tier_orphaned_slots) > 0

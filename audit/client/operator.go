@@ -43,6 +43,11 @@ func NewOperator(p *plan.Plan, ferry, out string, notes record.Notes) (*Operator
 		noted: map[string]bool{}, settings: p.FirstSettings()}
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(200 * time.Millisecond) {
 		status, err := api.Status()
+		if err != nil {
+			if refusal := o.found(); refusal != nil {
+				err = fmt.Errorf("%w; ferry init: %w", err, refusal)
+			}
+		}
 		if err == nil && len(status.Instances) == plan.Instances && o.run(record.Command{Words: []string{"scale", "3"}}) == tier.Done && status.Whole() {
 			return o, nil
 		}
@@ -50,6 +55,20 @@ func NewOperator(p *plan.Plan, ferry, out string, notes record.Notes) (*Operator
 			return nil, fmt.Errorf("the tier did not come up; see the nodes' logs. Its status: %+v (%v)", status, err)
 		}
 	}
+}
+
+// found begins the tier. That comes before the record, and so is not in it.
+func (o *Operator) found() error {
+	command := exec.Command(o.ferry, "init", o.plan.ConfigFile(), "--new", "--patience", "1s")
+	command.Env = o.environment()
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
+}
+
+func (o *Operator) environment() []string {
+	return []string{"FERRY_API=" + o.plan.Addresses(plan.Coordinator, plan.Node.Public), "FERRY_KEYS=" + o.plan.Keys()}
 }
 
 // Operate ends by asking for every instance, which a tier that has recovered must be able to give.
@@ -137,7 +156,7 @@ func (o *Operator) run(c record.Command, environment ...string) int {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	command := exec.CommandContext(ctx, o.ferry, c.Words...)
-	command.Env = append(environment, "FERRY_API="+o.plan.Addresses(plan.Coordinator, plan.Node.Public), "FERRY_KEYS="+o.plan.Keys())
+	command.Env = append(environment, o.environment()...)
 	var output, errors bytes.Buffer
 	command.Stdout, command.Stderr = &output, &errors
 	begin := record.Now()

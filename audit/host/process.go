@@ -38,7 +38,7 @@ func (h Host) arguments(node plan.Node) []string {
 	coordinators := h.Plan.Addresses(plan.Coordinator, plan.Node.Listen)
 	return append(map[plan.Kind][]string{
 		plan.Log:         {"log-member", "--members", members, "--disk", h.Disk(node)},
-		plan.Coordinator: {"coordinator", "--coordinators", coordinators, "--log", members, "--config", h.Plan.ConfigFile()},
+		plan.Coordinator: {"coordinator", "--coordinators", coordinators, "--log", members},
 		plan.Switch:      {"switch", "--coordinators", coordinators, "--listen", node.Listen().String(), "--edge", node.Public().String()},
 		plan.Instance: {"instance", "--coordinators", coordinators, "--listen", node.Listen().String(), "--workers", strconv.Itoa(plan.Workers),
 			"--nat-log", filepath.Join(h.Out, record.NATLogDir)},

@@ -150,8 +150,7 @@ impl Tier {
 
     /// Starts a coordinator that finds this in the log.
     pub fn elect(&mut self, log: Reply) {
-        let coordinator =
-            self.coordinator.insert(Coordinator::new(CoordinatorId(0), config(), 0, self.now, 0));
+        let coordinator = self.coordinator.insert(Coordinator::new(CoordinatorId(0), 0, self.now, 0));
         coordinator.poll(self.now, &mut Outbox::default());
         coordinator.handle_log(self.now, log);
         self.poll(LEADER);

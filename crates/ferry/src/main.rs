@@ -35,6 +35,8 @@ enum Command {
     Up(commands::up::Args),
     /// Stop the tier that `up` started, and remove its files.
     Down(commands::down::Args),
+    /// Found a tier on an empty log. `up` does this for its own.
+    Init(commands::init::Args),
     /// Show the instances, the switches and the last operation.
     Status(commands::status::Args),
     /// Grow or shrink the tier to a number of instances.
@@ -91,7 +93,7 @@ enum Command {
     /// Save the replicated log to a file, while the tier runs.
     Backup(log::backup::Options),
     /// Fill an empty log from a backup. This ends every connection.
-    Restore(log::backup::Options),
+    Restore(log::backup::Restoring),
     /// Print a shell's completion script.
     Completions(commands::completions::Args),
 }
@@ -105,6 +107,7 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Up(args) => commands::up::run(args),
         Command::Down(args) => commands::down::run(args),
+        Command::Init(args) => commands::init::run(args),
         Command::Status(args) => commands::status::run(args),
         Command::Scale { instances, args } => operation::run(Goal::Scale(instances), args),
         Command::Drain { id, args } => operation::run(Goal::Drain(InstanceId(id)), args),

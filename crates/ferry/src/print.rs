@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use ferry_wire::api::{AutoscaleStatus, Awaited, Goal, Operation, Outcome, Status};
+use ferry_wire::api::{AutoscaleStatus, Awaited, ForeignNode, Goal, Operation, Outcome, Status};
 use ferry_wire::survey::Survey;
 use indicatif::HumanCount;
 use serde::Serialize;
@@ -134,4 +134,11 @@ pub fn unseen(out: &mut dyn Write, survey: &Survey) -> io::Result<()> {
             writeln!(out, "{count} slots are left out. These workers did not answer: {}.", silent.join(", "))
         }
     }
+}
+
+pub fn foreign<'a>(out: &mut dyn Write, nodes: impl IntoIterator<Item = &'a ForeignNode>) -> io::Result<()> {
+    nodes.into_iter().try_for_each(|ForeignNode { node, identity, address }| {
+        let at = address.map(|address| format!(" at {address}")).unwrap_or_default();
+        writeln!(out, "foreign\t{node}{at} is of {identity}")
+    })
 }

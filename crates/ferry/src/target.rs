@@ -50,19 +50,22 @@ pub struct Target {
 }
 
 impl Target {
+    pub fn keys(&self) -> Result<PathBuf> {
+        match &self.keys {
+            Some(keys) if !self.api.is_empty() => Ok(keys.clone()),
+            _ => Ok(Folder::new(self.local.path())?.keys()),
+        }
+    }
+
     pub fn client(self) -> Result<Client> {
         if self.local.dir.is_some() && !self.api.is_empty() {
             bail!(BadInput(anyhow!(
                 "--dir and --api name two tiers; leave one out, or unset FERRY_DIR or FERRY_API"
             )));
         }
-        let (apis, keys) = match self.keys {
-            Some(keys) if !self.api.is_empty() => (self.api, keys),
-            _ => {
-                let folder = Folder::new(self.local.path())?;
-                (folder.layout()?.apis(), folder.keys())
-            }
-        };
+        let keys = self.keys()?;
+        let apis =
+            if self.api.is_empty() { Folder::new(self.local.path())?.layout()?.apis() } else { self.api };
         let token = match self.token {
             Some(token) => token,
             None if Token::Operator.path(&keys).exists() => Token::Operator.load(&keys)?,

@@ -21,7 +21,7 @@ use crate::driver::{Driver, Hooks, Remote, Setup};
 use crate::keys::{self, Keys, Role};
 use crate::log::Store;
 use crate::metrics::{self, Endpoint};
-use crate::{BadInput, config_file, health, member, sys};
+use crate::{BadInput, health, member, sys};
 
 const TRIM_EVERY: Duration = Duration::from_secs(3);
 
@@ -41,9 +41,6 @@ pub struct Options {
     /// The members of the log.
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true, value_parser = resolve)]
     pub log: Vec<SocketAddr>,
-    /// Founds the tier, if the log is empty. After that, `ferry config --set` changes the configuration.
-    #[arg(long, value_name = "FILE")]
-    pub config: PathBuf,
     /// Holds ca.pem, coordinator.pem, coordinator.key, operator.token and viewer.token.
     #[arg(long, value_name = "DIR")]
     pub keys: PathBuf,
@@ -57,7 +54,6 @@ pub fn run(options: Options, hooks: &impl Hooks) -> Result<()> {
         ConfigError::new("--id", format!("--coordinators has no position {id}; count from 0"))
     })?;
     let address = options.listen.unwrap_or(*reached_at);
-    let founding = config_file::founding(config_file::read(Some(&options.config))?)?;
     let node = NodeId::Coordinator(id);
     let setup = Setup {
         node,
@@ -67,7 +63,7 @@ pub fn run(options: Options, hooks: &impl Hooks) -> Result<()> {
         sockets: None,
     };
     let unix_us = sys::unix_us()?;
-    let machine = Coordinator::new(id, founding, u64::from_le_bytes(keys::random()), sys::now(), unix_us);
+    let machine = Coordinator::new(id, u64::from_le_bytes(keys::random()), sys::now(), unix_us);
     let driver = Driver::new(machine, setup, hooks)?;
     let remote = driver.remote();
     Endpoint::bind(&options.metrics)?

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use ferry_wire::NodeId;
+use ferry_wire::{Identity, NodeId};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
@@ -22,6 +22,7 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
+const FOUNDED: &str = "founded";
 const FABRIC_SECRET: &str = "fabric.secret";
 
 /// What a certificate entitles its holder to be.
@@ -102,6 +103,16 @@ impl Token {
     pub fn load(self, dir: &Path) -> Result<String> {
         read_secret(&self.path(dir))
     }
+}
+
+/// Leaves a note with the keys, which outlast any log, that a tier has been founded with them.
+pub fn note_founding(dir: &Path, identity: Identity) -> Result<()> {
+    let path = dir.join(FOUNDED);
+    fs::write(&path, format!("{identity}\n")).with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn note_of_founding(dir: &Path) -> Option<PathBuf> {
+    Some(dir.join(FOUNDED)).filter(|path| path.exists())
 }
 
 /// What switches and instances share, and derive the keys of their datagrams from.

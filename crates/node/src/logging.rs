@@ -37,6 +37,13 @@ pub(crate) fn event(node: NodeId, event: &Event) {
         Event::Fenced if matches!(node, NodeId::Switch(_)) => info!(%node, "out of the table"),
         Event::Fenced => warn!(%node, "out of the table: any flows here are dropped"),
         Event::Refused { reason } => error!(%node, reason, "refused"),
+        Event::Foreign { node: foreign, identity } if *foreign == node => {
+            error!(%node, %identity, "the coordinators do not have this tier or history")
+        }
+        Event::Foreign { node: foreign, identity } => {
+            error!(%node, %identity, "{foreign} is of another tier or history; no slot is dealt out while it is heard")
+        }
+        Event::LogLost { identity } => error!(%node, %identity, "the log no longer holds this history"),
         Event::Staying(Delay::Draining) => info!(%node, "draining, in order to exit"),
         Event::Staying(Delay::Forwarding) => info!(%node, "forwarding until the switches have moved on"),
         Event::Staying(Delay::Stuck(reason)) => warn!(%node, reason, "cannot drain yet, and keeps serving"),

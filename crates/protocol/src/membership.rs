@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_wire::event::Event;
-use ferry_wire::message::{Message, News, Order, Report, Transfer};
+use ferry_wire::log::Predecessor;
+use ferry_wire::message::{Introduction, Message, News, Order, Report, Transfer};
 use ferry_wire::survey::Answer;
 use ferry_wire::table::{Applicant, Change, Table, Version};
-use ferry_wire::{CoordinatorId, Epoch, Identity, Incarnation, NodeId, Owner, SlotId, Time};
+use ferry_wire::{CoordinatorId, Epoch, Identity, Incarnation, NodeId, Owner, SlotId, SwitchId, Time};
 
 use crate::{Outbox, soundness};
 
@@ -21,6 +22,8 @@ pub struct Membership {
     leader: CoordinatorId,
     table: Option<Table>,
     incarnation: Option<Incarnation>,
+    /// Whether this life has said that the coordinators have another history.
+    is_foreign: bool,
     join_at: Time,
     events: Vec<(Time, Event)>,
     messages: Vec<(NodeId, Option<SocketAddr>, Message)>,
@@ -34,6 +37,8 @@ pub enum Heard {
     /// That life is over.
     Fenced,
     Changed(Changed),
+    /// The leader of another history waits for [`Membership::introduce`].
+    Asked,
     /// It was not about the table.
     Order(Order),
 }
@@ -60,6 +65,7 @@ impl Membership {
             leader: CoordinatorId(0),
             table: None,
             incarnation: None,
+            is_foreign: false,
             join_at: Time::ZERO,
             events: Vec::new(),
             messages: Vec::new(),
@@ -93,14 +99,13 @@ impl Membership {
 
     /// Orders need no check of the leader's term: each states something that the log has committed.
     pub fn handle_order(&mut self, now: Time, from: CoordinatorId, of: Identity, order: Order) -> Heard {
-        // A log that was wiped and founded again knows nothing of the flows here, and gets no say over them.
-        if self.table.is_some() && of != self.identity() {
-            return Heard::Nothing;
+        if self.incarnation.is_some() && of != self.identity() {
+            return self.handle_foreign(now, &order);
         }
         self.leader = from;
         let changed = match order {
-            Order::Table(table) => self.replace(*table),
-            Order::Changes { after, changes } => self.advance(after, &changes),
+            Order::Table(table) if table.identity == of => self.replace(*table),
+            Order::Changes { after, changes } if of == self.identity() => self.advance(after, &changes),
             Order::Refused { nonce, reason } => {
                 if nonce == self.applicant.nonce && self.incarnation.is_none() {
                     self.note(now, Event::Refused { reason });
@@ -112,11 +117,37 @@ impl Membership {
         changed.map_or(Heard::Nothing, |changed| self.find_self(now, changed))
     }
 
+    /// Another history's leader knows nothing of the flows here, and gets no say over them, unless it shows
+    /// that the log of this one is lost.
+    fn handle_foreign(&mut self, now: Time, order: &Order) -> Heard {
+        match *order {
+            Order::Introduce => Heard::Asked,
+            Order::Outlasted(lost) if lost == self.identity() => self.end_life(now),
+            _ => Heard::Nothing,
+        }
+    }
+
+    /// `more` are the switches that this life knows of, and that its table may lack.
+    pub fn introduce(
+        &mut self,
+        now: Time,
+        to: CoordinatorId,
+        more: impl IntoIterator<Item = (SwitchId, SocketAddr)>,
+    ) {
+        let (identity, mut history) = (self.identity(), Predecessor::from(self.table()));
+        if !std::mem::replace(&mut self.is_foreign, true) {
+            self.note(now, Event::Foreign { node: self.node, identity });
+        }
+        history.switches.extend(more.into_iter().map(|(id, address)| (id, Some(address))));
+        let report = Report::Introduction(Introduction { address: self.address(), history });
+        self.messages.push((NodeId::Coordinator(to), None, Message::Report(identity, report)));
+    }
+
+    /// Only a node that has no life is offered the table of another history, and it has nothing to lose.
     fn replace(&mut self, table: Table) -> Option<Changed> {
         let follows = |own: &Table| {
-            own.identity == table.identity
-                && own.version < table.version
-                && soundness::successor(&table.config, &own.config)
+            own.identity != table.identity
+                || own.version < table.version && soundness::successor(&table.config, &own.config)
         };
         let taken = self.table.as_ref().is_none_or(follows) && soundness::table(&table);
         taken.then(|| Changed::everything(self.table.insert(table)))
@@ -143,7 +174,9 @@ impl Membership {
                 Change::Flipped { slots, .. } | Change::Inherited { slots, .. } => {
                     changed.slots.extend(slots)
                 }
-                Change::Configured { .. } | Change::Health { .. } => changed.config = true,
+                Change::Configured { .. } | Change::Prolonged { .. } | Change::Health { .. } => {
+                    changed.config = true
+                }
                 Change::TimeoutsFell => {}
                 Change::VotersProposed { .. } => {}
             }
@@ -165,13 +198,15 @@ impl Membership {
                 Heard::Joined
             }
             (Some(_), _) if listed == self.incarnation => Heard::Changed(changed),
-            (Some(_), _) => {
-                self.incarnation = None;
-                self.applicant.nonce = self.applicant.nonce.wrapping_add(1);
-                self.note(now, Event::Fenced);
-                Heard::Fenced
-            }
+            (Some(_), _) => self.end_life(now),
         }
+    }
+
+    fn end_life(&mut self, now: Time) -> Heard {
+        (self.incarnation, self.is_foreign) = (None, false);
+        self.applicant.nonce = self.applicant.nonce.wrapping_add(1);
+        self.note(now, Event::Fenced);
+        Heard::Fenced
     }
 
     /// This life, or the one that it has already asked for, is its last.

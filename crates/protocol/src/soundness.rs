@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use ferry_wire::log::Record;
+use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::table::{Change, Table};
+use ferry_wire::validate::MAX_LEASE;
 use ferry_wire::{Config, Epoch, MAX_SWITCHES, NodeId, SlotId};
 
 use crate::Ledger;
@@ -32,6 +33,7 @@ pub fn change(change: &Change, config: &Config) -> bool {
         Change::Flipped { slots, epoch, .. } | Change::Inherited { slots, epoch, .. } => {
             placing(slots, *epoch, config)
         }
+        Change::Prolonged { longest } => longest.validate().is_ok(),
         Change::Configured { config: new } => successor(new, config),
         Change::Joined { node: NodeId::Switch(id), .. } => id.0 < MAX_SWITCHES,
         _ => true,
@@ -44,6 +46,7 @@ pub fn record(record: &Record, config: &Config) -> bool {
             successor(new, config)
         }
         Record::Inherited { epoch, slots, .. } => placing(slots, *epoch, config),
+        Record::Preceded(by) => predecessor(by),
         Record::Planned(of) => placing(&of.slots, of.epoch, config),
         _ => true,
     }
@@ -55,9 +58,14 @@ pub fn ledger(ledger: &Ledger) -> bool {
     table(&ledger.table)
         && ledger.holdings == holdings
         && successor(ledger.config(), &ledger.table.config)
+        && ledger.takeover.as_ref().is_none_or(|takeover| predecessor(&takeover.from))
         && ledger.next_epoch.0 <= MAX_COUNT
         && ledger.operations.iter().all(|operation| operation.id <= MAX_COUNT.into())
         && ledger.moves.values().all(|open| placing(&open.of.slots, open.of.epoch, &ledger.table.config))
+}
+
+pub fn predecessor(predecessor: &Predecessor) -> bool {
+    predecessor.lease <= MAX_LEASE && predecessor.timeouts.validate().is_ok()
 }
 
 fn placing(slots: &[SlotId], epoch: Epoch, config: &Config) -> bool {

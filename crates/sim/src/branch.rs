@@ -77,6 +77,14 @@ pub enum Branch {
     SwitchGaveUp,
     ProposalReplaced,
     ExpiredAmidChangeOfVoters,
+    Restored,
+    /// From the same backup as the time before.
+    RestoredTwice,
+    FoundedOverLostTier,
+    /// A worker was still serving when a later history had begun.
+    LostHistoryServed,
+    /// A switch that a lost history may have had was forgotten.
+    OldSwitchForgotten,
 }
 
 impl Branch {

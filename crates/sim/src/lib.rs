@@ -5,6 +5,7 @@ mod branch;
 mod check;
 mod churn;
 mod dice;
+mod disaster;
 pub mod fault;
 pub mod model;
 mod nemesis;
@@ -27,7 +28,7 @@ pub use run::{
 };
 pub use setup::{Defect, NEXT_HOPS, Setup};
 pub use transcript::{Detail, Transcript};
-pub use world::{DRAIN, Stop, World};
+pub use world::{Backup, DRAIN, Stop, World};
 
 pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)

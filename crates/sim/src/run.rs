@@ -13,6 +13,7 @@ use ferry_wire::{Config, NodeId, Time};
 use crate::branch::Branches;
 use crate::check::{Promise, Violation, drained, settled};
 use crate::dice::Dice;
+use crate::disaster::Disasters;
 use crate::nemesis::{Nemesis, Reach};
 use crate::operator::{self, PATIENCE};
 use crate::setup::{Defect, Setup};
@@ -22,6 +23,9 @@ use crate::{autoscaling, churn, ms, upkeep, us};
 
 /// An operation that finds no room tries for half a minute before it gives up.
 const PATIENCE_WHEN_CROWDED: Duration = Duration::from_secs(45);
+
+/// How many runs go on, once the tier is as good as new, to lose its log.
+const DISASTER_PERCENT: u8 = 8;
 
 /// In every seed from this one on, the operator also does the chores of [`upkeep`].
 pub const CHORES_FROM: u64 = 1_000_000_000;
@@ -61,10 +65,7 @@ pub fn run(seed: u64, defect: Option<Defect>, detail: Detail) -> Run {
     let nemesis = Nemesis::draw(&setup, &mut dice);
     let mut world = World::new(setup, dice.fork(), detail);
     world.transcript.say(Time::ZERO, Detail::Causes, format_args!("{:?}\n{nemesis:?}", world.setup));
-    let verdict = catch_unwind(AssertUnwindSafe(|| {
-        suffer(&mut world, &nemesis, &mut dice)?;
-        recover(&mut world, &mut dice)
-    }));
+    let verdict = catch_unwind(AssertUnwindSafe(|| play(&mut world, &nemesis, &mut dice)));
     let verdict = verdict.unwrap_or_else(|panic| {
         let what = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         let what = what.unwrap_or_default().into();
@@ -74,7 +75,22 @@ pub fn run(seed: u64, defect: Option<Defect>, detail: Detail) -> Run {
     Run { verdict, transcript, branches: checker.branches, steps, simulated: now - Time::ZERO }
 }
 
-fn suffer(world: &mut World, nemesis: &Nemesis, dice: &mut Dice) -> Result<(), Violation> {
+fn play(world: &mut World, nemesis: &Nemesis, dice: &mut Dice) -> Result<(), Violation> {
+    begin(world, nemesis, dice)?;
+    suffer(world, nemesis, None, dice)?;
+    recover(world, None, dice)?;
+    // A lost log excuses much, so it comes only after all else has been judged.
+    let needs_it = matches!(world.setup.defect, Some(Defect::SharedHistory | Defect::InitAsNew));
+    if needs_it || dice.percent(DISASTER_PERCENT) {
+        let mut disasters = Disasters::new(world);
+        suffer(world, nemesis, Some(&mut disasters), dice)?;
+        recover(world, Some(&mut disasters), dice)?;
+    }
+    world.checker.finish(&world.nodes);
+    world.checker.verdict(world.now)
+}
+
+fn begin(world: &mut World, nemesis: &Nemesis, dice: &mut Dice) -> Result<(), Violation> {
     // Some tiers are not even left to start in peace.
     if nemesis.reach != Reach::Everything || dice.percent(85) {
         operator::start(world, 1 + dice.below(world.setup.threads.len()) as u16)?;
@@ -82,12 +98,28 @@ fn suffer(world: &mut World, nemesis: &Nemesis, dice: &mut Dice) -> Result<(), V
     } else {
         world.checker.allow_for_a_bad_start(&world.nodes);
     }
-    world.talking = true;
-    let end = world.now + world.setup.config.timing.lease * dice.pick(&[3, 6, 9]);
+    Ok(())
+}
+
+fn suffer(
+    world: &mut World,
+    nemesis: &Nemesis,
+    mut disasters: Option<&mut Disasters>,
+    dice: &mut Dice,
+) -> Result<(), Violation> {
+    (world.talking, world.healed) = (true, false);
+    let mut end = world.now + world.setup.config.timing.lease * dice.pick(&[3, 6, 9]);
+    let mut disaster_at = Time::NEVER;
+    if disasters.is_some() {
+        (disaster_at, end) = (world.now + ms(300), end + ms(6000));
+    }
     let longest_thought = ms(dice.pick(&[300, 1000]));
     let (mut strike_at, mut meddle_at) = (world.now + ms(100), world.now + ms(100));
     while world.now < end {
-        world.run_for(strike_at.min(meddle_at).min(end) - world.now)?;
+        world.run_for(strike_at.min(meddle_at).min(disaster_at).min(end) - world.now)?;
+        if let Some(disasters) = disasters.as_mut().filter(|_| world.now >= disaster_at) {
+            disaster_at = world.now + disasters.act(world, dice);
+        }
         if world.now >= strike_at {
             nemesis.act(world, dice);
             strike_at = world.now + dice.up_to(nemesis.gap * 2);
@@ -106,7 +138,7 @@ fn suffer(world: &mut World, nemesis: &Nemesis, dice: &mut Dice) -> Result<(), V
     Ok(())
 }
 
-fn recover(world: &mut World, dice: &mut Dice) -> Result<(), Violation> {
+fn recover(world: &mut World, disasters: Option<&mut Disasters>, dice: &mut Dice) -> Result<(), Violation> {
     let Setup { coordinators, config: Config { switches, .. }, .. } = world.setup;
     let churns = !world.setup.idle_switches.is_empty();
     let can_be_spared = |node: &NodeId| match node {
@@ -118,6 +150,7 @@ fn recover(world: &mut World, dice: &mut Dice) -> Result<(), Violation> {
         Some(dice.pick(&world.setup.nodes())).filter(can_be_spared).filter(|_| world.terminated.is_empty());
     world.heal(stays_down);
     world.run_for(world.stragglers_until - world.now + ms(1))?;
+    disasters.map_or(Ok(()), |disasters| disasters.finish(world, dice))?;
     if churns {
         churn::finish(world)?;
     }
@@ -136,7 +169,7 @@ fn recover(world: &mut World, dice: &mut Dice) -> Result<(), Violation> {
         world.nodes.iter().filter_map(|node| node.owner()).filter(|owner| owner.worker.thread() == 0).count();
     operator::achieve(world, &Goal::Scale(1 + dice.below(up) as u16))?;
     open_everywhere(world, dice)?;
-    conclude(world)
+    drain(world)
 }
 
 /// Sees a new connection open in every slot, once any quarantine has run.
@@ -156,14 +189,21 @@ fn open_everywhere(world: &mut World, dice: &mut Dice) -> Result<(), Violation> 
     })
 }
 
-/// Sends a last packet each way in every flow, lets the tier drain, and accounts for every packet.
+/// Drains the tier, and has the last word on it.
 pub fn conclude(world: &mut World) -> Result<(), Violation> {
+    drain(world)?;
+    world.checker.finish(&world.nodes);
+    world.checker.verdict(world.now)
+}
+
+/// Sends a last packet each way in every flow, lets the tier drain, and accounts for every packet.
+fn drain(world: &mut World) -> Result<(), Violation> {
     world.talking = false;
     let flows = world.traffic.flows();
     world.pace(flows.len(), |traffic, index| traffic.talk_both_ways(flows[index]))?;
     world.run_for(ms(50))?;
     world.run_until(PATIENCE, |world| settled(world).and(drained(world)))?;
-    world.checker.finish(&world.nodes);
+    world.checker.account_for_all();
     world.checker.verdict(world.now)
 }
 

@@ -80,6 +80,10 @@ pub enum Defect {
     LoseEgress,
     /// or is sent twice.
     DoubleEgress,
+    /// Every restore of a tier's backups gives the same history.
+    SharedHistory,
+    /// The operator restarts every node of a lost tier, and says that there never was one.
+    InitAsNew,
 }
 
 impl Setup {

@@ -6,11 +6,12 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::config::Connectionless;
 use crate::log::{Abort, Move};
 use crate::survey::{Answer, Query};
 use crate::table::Version;
 use crate::view::{Overview, SlotMap};
-use crate::{Config, CoordinatorId, Identity, Incarnation, InstanceId, SwitchId, WorkerId};
+use crate::{Config, ConfigFile, CoordinatorId, Identity, Incarnation, InstanceId, SwitchId, WorkerId};
 
 /// Operations are numbered from 1.
 pub type OperationId = u64;
@@ -19,6 +20,17 @@ pub type OperationId = u64;
 /// changes nothing more. Any other request with that key is rejected.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub enum Request {
+    /// Founds a tier on a log that holds none. Answers with the status.
+    Init {
+        config: Box<ConfigFile>,
+        old_tier: OldTier,
+        /// Where the old tier's were longer than those of `config`.
+        old_timeouts: Connectionless,
+        /// The tier's name, and its hash key if the file has none. Each try draws its own.
+        #[serde(skip)]
+        random: [u64; 3],
+        key: Option<String>,
+    },
     /// Starts an operation in place of any that runs, and answers once the log has it.
     Begin {
         goal: Goal,
@@ -54,7 +66,8 @@ pub enum Request {
 impl Request {
     pub fn key(&self) -> Option<&str> {
         match self {
-            Self::Begin { key, .. }
+            Self::Init { key, .. }
+            | Self::Begin { key, .. }
             | Self::Cancel { key }
             | Self::Configure { key, .. }
             | Self::Forget { key, .. } => key.as_deref(),
@@ -84,6 +97,16 @@ pub enum Response {
     Rejected(String),
     /// Ask the leader, or ask again soon. A change that was asked for may or may not be in the log.
     NotLeading(Option<CoordinatorId>),
+}
+
+/// The operator's word on what served a new tier's addresses before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum OldTier {
+    /// Nothing did.
+    None,
+    /// A tier did, and none of its switches and instances still runs in it.
+    Stopped,
 }
 
 /// What an operation is to bring about.
@@ -214,6 +237,21 @@ pub struct Status {
     pub operation: Option<Operation>,
     /// None unless the tier sizes itself.
     pub autoscale: Option<AutoscaleStatus>,
+    /// The nodes of other tiers or histories that have been heard within a lease.
+    pub foreign: Vec<ForeignNode>,
+    /// Why no slot would be dealt out just now, to a first owner or to an heir.
+    pub obstacle: Option<String>,
+}
+
+/// A node that reports to these coordinators, and takes no orders from them. It may be serving.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct ForeignNode {
+    /// Such as `switch 2`, or `worker 3.0` for the first thread of instance 3.
+    pub node: String,
+    pub identity: Identity,
+    /// None until it has said.
+    #[schema(value_type = Option<String>)]
+    pub address: Option<SocketAddr>,
 }
 
 impl Status {

@@ -200,9 +200,13 @@ impl Timeouts {
 
 /// The timeouts of flows that have no handshake. An heir must wait these out, or it would take an old flow for a new one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Connectionless {
+    #[serde(with = "humantime_serde")]
     pub udp: Duration,
+    #[serde(with = "humantime_serde")]
     pub dns_ntp: Duration,
+    #[serde(with = "humantime_serde")]
     pub icmp: Duration,
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::log::{Abort, Move, Record};
 use crate::message::{Delay, Departure};
 use crate::table::Version;
-use crate::{Epoch, Identity, Incarnation, SlotId, Time, WorkerId};
+use crate::{Epoch, Identity, Incarnation, NodeId, SlotId, Time, WorkerId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
@@ -19,6 +19,8 @@ pub enum Event {
     Fenced,
     /// The tier will not have this node. It exits.
     Refused { reason: String },
+    /// This node lives in another tier or history than the coordinators. It is said by them, and by the node.
+    Foreign { node: NodeId, identity: Identity },
 
     /// A worker that wants to exit must wait, for this new reason.
     Staying(Delay),
@@ -49,6 +51,8 @@ pub enum Event {
     Leading { term: u64 },
     /// A coordinator no longer leads.
     Deposed,
+    /// The log no longer holds the history that this coordinator had read.
+    LogLost { identity: Identity },
     /// A coordinator learned that the log has these records, which bring the table to `version`.
     /// The leader that wrote them says so before it acts on them; the others, when they read them.
     Logged { index: u64, version: Version, records: Vec<Record> },

@@ -1,14 +1,16 @@
 //! The replicated log: its records, and the two things that a coordinator asks of its store.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddrV4;
+use std::net::{SocketAddr, SocketAddrV4};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::api::{Goal, OperationId, Outcome};
-use crate::table::{Applicant, Version};
-use crate::{Config, CoordinatorId, Epoch, NodeId, Owner, SlotId, SwitchId};
+use crate::config::Connectionless;
+use crate::table::{Applicant, Table, Version};
+use crate::{Config, CoordinatorId, Epoch, Identity, NodeId, Owner, SlotId, SwitchId};
 
 /// One attempt to take some slots from one worker to another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -136,6 +138,47 @@ pub enum Record {
         epoch: Epoch,
         why: Abort,
     },
+    /// This history is not the first to serve these addresses. It adds to what was known of the others.
+    Preceded(Predecessor),
+    /// An operator says that this switch of an earlier history is not running.
+    Stopped {
+        switch: SwitchId,
+    },
+}
+
+/// What is known of the histories that came before this one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Predecessor {
+    /// Those that may be renewing its leases, each with its address if that is known.
+    pub switches: BTreeSet<(SwitchId, Option<SocketAddr>)>,
+    /// The longest that it is known to have had.
+    pub lease: Duration,
+    /// Likewise. Heirs wait these out.
+    pub timeouts: Connectionless,
+}
+
+impl From<&Table> for Predecessor {
+    fn from(table: &Table) -> Self {
+        Self {
+            switches: table.switches().map(|(id, member)| (id, Some(member.applicant.address))).collect(),
+            lease: table.config.timing.lease,
+            timeouts: table.longest,
+        }
+    }
+}
+
+impl Predecessor {
+    pub fn add(&mut self, more: &Self) {
+        self.switches.extend(&more.switches);
+        self.lease = self.lease.max(more.lease);
+        self.timeouts = self.timeouts.max(more.timeouts);
+    }
+
+    pub fn covers(&self, other: &Self) -> bool {
+        self.switches.is_superset(&other.switches)
+            && self.lease >= other.lease
+            && self.timeouts.max(other.timeouts) == self.timeouts
+    }
 }
 
 /// What became of a request that had an idempotency key. It has only digests of the two.
@@ -168,6 +211,8 @@ pub struct Batch {
 /// The one value that every write compares and replaces. The default stands for an empty store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
+    /// None until a tier is founded. A reader that finds another than it knew must begin again from nothing.
+    pub identity: Option<Identity>,
     pub term: u64,
     pub leader: CoordinatorId,
     /// Random for each process, so that a restarted leader is not taken for its predecessor.
@@ -200,7 +245,7 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
     /// `batches` run without a gap up to `head.index`, from the snapshot if there is one, and else
-    /// from `after`. There is a snapshot only if it is past `after`.
+    /// from `after`. There is a snapshot only if it is past `after`. If the head is before `after`, there is neither.
     Read {
         head: Head,
         snapshot: Option<Snapshot>,

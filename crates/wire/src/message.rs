@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::{Abort, Move};
+use crate::log::{Abort, Move, Predecessor};
 use crate::survey::{Answer, Query};
 use crate::table::{Applicant, Change, Table, Version};
 use crate::{Epoch, Identity, Incarnation, Owner, SlotId, SwitchId, Time, WorkerId};
@@ -37,6 +37,16 @@ pub enum Report {
     /// late request cannot fence a successor.
     Join(Applicant, Version),
     Member(Incarnation, News),
+    /// The answer to [`Order::Introduce`].
+    Introduction(Introduction),
+}
+
+/// What a life tells the leader of another history about its own.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Introduction {
+    pub address: SocketAddr,
+    /// All that it knows of it.
+    pub history: Predecessor,
 }
 
 /// What a switch knows of a life of a worker that it will never renew again.
@@ -164,6 +174,10 @@ pub enum Order {
     },
     /// To a switch: pass [`Self::Ask`] on to this party, and its answer back.
     PassOn(Owner, Move),
+    /// To a life in another history: say what you know of it.
+    Introduce,
+    /// To a life in that history: the sender's log has been written since yours began, so yours is lost.
+    Outlasted(Identity),
 }
 
 /// What keeps a worker from leaving.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
+use crate::api::ForeignNode;
 use crate::packet::Protocol;
 use crate::table::Version;
 use crate::{Incarnation, Owner, SlotId};
@@ -170,6 +171,8 @@ pub struct Survey {
     pub unseen: Vec<SlotId>,
     /// The workers that did not answer.
     pub silent: BTreeSet<Owner>,
+    /// These are of another tier or history, and may be serving the same addresses.
+    pub foreign: BTreeSet<ForeignNode>,
 }
 
 impl Survey {

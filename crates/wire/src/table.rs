@@ -106,16 +106,41 @@ pub struct Legacy {
 /// What takes a table from one version to the next.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
-    Joined { node: NodeId, member: Member },
-    Fenced { owner: Owner },
-    Flipped { slots: Vec<SlotId>, owner: Owner, epoch: Epoch },
-    Inherited { slots: Vec<SlotId>, owner: Owner, epoch: Epoch },
-    Configured { config: Box<Config> },
+    Joined {
+        node: NodeId,
+        member: Member,
+    },
+    Fenced {
+        owner: Owner,
+    },
+    Flipped {
+        slots: Vec<SlotId>,
+        owner: Owner,
+        epoch: Epoch,
+    },
+    Inherited {
+        slots: Vec<SlotId>,
+        owner: Owner,
+        epoch: Epoch,
+    },
+    Configured {
+        config: Box<Config>,
+    },
     TimeoutsFell,
-    Health { down: BTreeSet<SocketAddrV4> },
-    Forgot { switch: SwitchId },
-    VotersProposed { switches: BTreeSet<SwitchId> },
+    Health {
+        down: BTreeSet<SocketAddrV4>,
+    },
+    Forgot {
+        switch: SwitchId,
+    },
+    VotersProposed {
+        switches: BTreeSet<SwitchId>,
+    },
     VotersAdopted,
+    /// An earlier history had these timeouts.
+    Prolonged {
+        longest: Connectionless,
+    },
 }
 
 impl Table {
@@ -165,6 +190,9 @@ impl Table {
                 self.down = config.checked_backends().filter(|backend| self.down.contains(backend)).collect();
             }
             Change::TimeoutsFell => self.longest = self.config.timeouts.connectionless(),
+            Change::Prolonged { longest } => {
+                (self.longest, self.configured) = (self.longest.max(longest), self.version);
+            }
             Change::Health { ref down } => self.down.clone_from(down),
             Change::Forgot { switch } => {
                 self.members.remove(&NodeId::Switch(switch));

@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 
-use crate::config::{Autoscale, Edge, LONGEST_HOLD, Limits, Route, Timeouts, Timing, Vip};
+use crate::config::{Autoscale, Connectionless, Edge, LONGEST_HOLD, Limits, Route, Timeouts, Timing, Vip};
 use crate::packet::ipv4::is_one_host;
 use crate::{Config, Side, WorkerId};
 
 const MAX_SLOTS: u32 = 1 << 18;
 pub const MAX_SWITCHES: u16 = 4096;
 pub const MAX_PUBLIC_ADDRESSES: usize = 16_384;
+const MAX_TIMEOUT: Duration = Duration::from_hours(7 * 24);
+pub const MAX_LEASE: Duration = Duration::from_secs(600);
 const MAX_VIPS: usize = 4096;
 /// Over all VIPs. With the other bounds, it keeps a configuration inside one write to the log.
 const MAX_BACKENDS: usize = 32_768;
@@ -158,9 +160,17 @@ impl Vip {
     }
 }
 
+impl Connectionless {
+    pub fn validate(&self) -> Checked {
+        [("udp", self.udp), ("dns_ntp", self.dns_ntp), ("icmp", self.icmp)]
+            .into_iter()
+            .try_for_each(|(field, timeout)| within(field, timeout, Duration::ZERO..=MAX_TIMEOUT))
+    }
+}
+
 impl Timeouts {
     pub fn validate(&self) -> Checked {
-        let (shortest, longest) = (Duration::from_millis(100), Duration::from_hours(7 * 24));
+        let (shortest, longest) = (Duration::from_millis(100), MAX_TIMEOUT);
         within("udp", self.udp, shortest..=longest)?;
         within("dns_ntp", self.dns_ntp, shortest..=longest)?;
         within("icmp", self.icmp, shortest..=longest)?;
@@ -183,7 +193,7 @@ impl Limits {
 
 impl Timing {
     pub fn validate(&self) -> Checked {
-        within("lease", self.lease, Duration::from_millis(500)..=Duration::from_secs(600))?;
+        within("lease", self.lease, Duration::from_millis(500)..=MAX_LEASE)?;
         within("hold_deadline", self.hold_deadline, Duration::from_micros(100)..=LONGEST_HOLD)?;
         within(
             "health_interval",

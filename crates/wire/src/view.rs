@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::api::{Operation, Status};
+use crate::api::{ForeignNode, Operation, Status};
 use crate::log::Abort;
 use crate::table::Version;
 use crate::{Epoch, InstanceId, Owner};
@@ -17,6 +17,8 @@ pub struct SlotMap {
     pub workers: Vec<Owner>,
     /// In the order of their numbers, from 0.
     pub slots: Vec<SlotStatus>,
+    /// These are of another tier or history, and may be serving any slot.
+    pub foreign: Vec<ForeignNode>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -13,7 +13,7 @@ use crate::target::Target;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exit codes:\n  0  no conflict\n  1  a conflict\n  2  bad input\n  3  none found, but some slots could not be checked"
+    after_help = "Exit codes:\n  0  no conflict\n  1  a conflict, or a node of another tier or history\n  2  bad input\n  3  none found, but some slots could not be checked"
 )]
 pub struct Args {
     #[command(flatten)]
@@ -26,18 +26,22 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // Any other error would exit with 1, which is an answer here.
     let survey = args.target.client().map_err(BadInput)?.audit()?;
     args.format.print(&survey, print_audit)?;
-    Ok(ExitCode::from(match (survey.conflicts.is_empty(), survey.unseen.is_empty()) {
-        (false, _) => 1,
-        (true, true) => 0,
-        (true, false) => 3,
-    }))
+    Ok(ExitCode::from(
+        match (survey.conflicts.is_empty() && survey.foreign.is_empty(), survey.unseen.is_empty()) {
+            (false, _) => 1,
+            (true, true) => 0,
+            (true, false) => 3,
+        },
+    ))
 }
 
 fn print_audit(out: &mut dyn Write, survey: &Survey) -> io::Result<()> {
     for conflict in &survey.conflicts {
         writeln!(out, "slot {}: {}", conflict.slot(), explain(conflict))?;
     }
+    print::foreign(out, &survey.foreign)?;
     let verdict = match survey.conflicts.len() {
+        0 if !survey.foreign.is_empty() => "nodes of another tier or history may be serving too".into(),
         0 if survey.unseen.is_empty() => "each slot has one owner, and each public port one flow".into(),
         0 => "no conflict among those".into(),
         count => format!("conflicts found: {count}"),

@@ -1,9 +1,12 @@
 //! `ferry backup` saves the replicated log, and `ferry restore` fills an empty one from that.
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use ferry_node::log::backup::{self, Options};
+use ferry_node::log::backup::{self, Options, Restored, Restoring};
+
+use crate::print;
 
 pub fn save(options: Options) -> Result<ExitCode> {
     let index = backup::save(&options)?;
@@ -11,8 +14,15 @@ pub fn save(options: Options) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn restore(options: Options) -> Result<ExitCode> {
-    let index = backup::restore(&options)?;
-    println!("Restored the log, up to batch {index}. Now start the coordinators.");
+pub fn restore(restoring: Restoring) -> Result<ExitCode> {
+    let Restored { index, ledger } = backup::restore(&restoring)?;
+    println!("Restored the log, up to batch {index}, as {}.", ledger.table.identity);
+    let known = ledger.takeover.iter().flat_map(|takeover| &takeover.from.switches);
+    let switches: BTreeSet<_> = known.map(|&(id, _)| id).collect();
+    println!(
+        "It deals out its slots once these switches have joined: {}.",
+        print::list(&Vec::from_iter(switches))
+    );
+    println!("Any other must be stopped, or in reach of the coordinators. See `ferry status`.");
     Ok(ExitCode::SUCCESS)
 }

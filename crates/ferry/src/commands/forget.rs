@@ -26,7 +26,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Err(Error::Rejected(why)) if done > 0 => bail!("stopped at switch {id}: {why}"),
             answer => answer?,
         };
-        println!("Switch {id} is out of the table. It may join again, from any address.");
+        println!("Switch {id} is forgotten. It may join again, from any address.");
     }
     Ok(ExitCode::SUCCESS)
 }

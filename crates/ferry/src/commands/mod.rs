@@ -11,6 +11,7 @@ pub mod down;
 pub mod flow;
 pub mod forget;
 pub mod history;
+pub mod init;
 pub mod keys;
 pub mod roll;
 pub mod status;

@@ -24,6 +24,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
+    writeln!(out, "identity\t{}", status.identity)?;
     writeln!(out, "leader\tcoordinator {}, term {}", status.leader, status.term)?;
     writeln!(
         out,
@@ -47,6 +48,10 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     }
     status.instances.iter().try_for_each(|instance| print_paths(out, instance))?;
     print_silent_next_hops(out, status)?;
+    if let Some(obstacle) = &status.obstacle {
+        writeln!(out, "waiting\t{obstacle}")?;
+    }
+    print::foreign(out, &status.foreign)?;
     writeln!(out, "\nINSTANCE\tSTATE\tSLOTS\tFLOWS\tPACKETS/S\tBUSY\tADDRESS")?;
     for instance in &status.instances {
         let InstanceStatus { id, slots, address, .. } = instance;

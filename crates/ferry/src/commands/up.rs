@@ -83,7 +83,7 @@ fn stop_on_signal(mut signals: Signals, folder: &Folder) {
 fn begin_serving(tier: &Tier) -> Result<()> {
     let spinner = ProgressBar::new_spinner().with_message("waiting for every node to join");
     spinner.enable_steady_tick(Duration::from_millis(100));
-    let joined = tier.wait_until_joined(START_PATIENCE);
+    let joined = tier.found(START_PATIENCE).and_then(|()| tier.wait_until_joined(START_PATIENCE));
     spinner.finish_and_clear();
     joined?;
     let client = tier.client()?;

@@ -58,6 +58,7 @@ fn commands_ride_out_a_frozen_leader_and_restarts() {
     let tier = Tier::lay_out(Options::new(shell.dir(), FERRY, config)).unwrap();
     tier.start().unwrap();
     let patience = Duration::from_secs(60);
+    tier.found(patience).unwrap();
     let leader = Process::Coordinator(tier.wait_until_joined(patience).unwrap().leader);
     let client = tier.client().unwrap().with_patience(patience);
     let scale = |instances| {

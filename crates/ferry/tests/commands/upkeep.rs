@@ -19,6 +19,7 @@ fn start(shell: &Shell, instances: u16, spares: u16) -> Tier {
     let tier =
         Tier::lay_out(Options { shape: Shape { instances, spares, ..Shape::default() }, ..options }).unwrap();
     tier.start().unwrap();
+    tier.found(PATIENCE).unwrap();
     tier.wait_until_joined(PATIENCE).unwrap();
     shell.ok(&format!("scale {instances}"));
     tier
@@ -172,7 +173,7 @@ fn a_restored_log_takes_over_from_under_a_running_tier() {
     shell.ok(&format!("restore {log}"));
     eventually("the tier serves as the backup has it", || {
         let now = status(&shell);
-        let is_new = now.instances.iter().all(|it| u64::from(it.incarnation.0) > lost.version);
+        let is_new = now.identity != lost.identity && now.foreign.is_empty();
         is_new && (now.instances.len(), now.serving(), now.orphaned_slots) == (3, 2, 0)
     });
     shell.ok("scale 3");

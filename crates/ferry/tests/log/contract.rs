@@ -12,7 +12,7 @@ use ferry_node::local::Process;
 use ferry_node::log::Store;
 use ferry_protocol::Ledger;
 use ferry_wire::log::{Batch, Head, Record, Reply, Request, Snapshot};
-use ferry_wire::{Config, ConfigFile};
+use ferry_wire::{Config, ConfigFile, Identity};
 
 use crate::members::{ALL, CLIENT, Members, besides, eventually, links_of, settle};
 use crate::writer::{Writer, append, batch, head};
@@ -135,7 +135,8 @@ async fn a_backup_fills_an_empty_log_and_no_other() {
     let config = Config { mtu: 1500, ..config };
     let batch =
         Some(Batch { unix_us: 0, records: vec![Record::Configured { config: config.clone().into() }] });
-    let last = Request::Write { expect: head(3), head: head(4), batch, snapshot: None };
+    let founded = Head { identity: Some(Identity::at_founding(9)), ..head(4) };
+    let last = Request::Write { expect: head(3), head: founded, batch, snapshot: None };
     let mut store = old.store();
     for request in [append(1, None), append(2, None), append(3, Some(snapshot)), last] {
         assert_eq!(settle(&mut store, request).await, Reply::Written);
@@ -156,10 +157,10 @@ async fn a_backup_fills_an_empty_log_and_no_other() {
     assert!(!succeeds("restore", &new));
     let Reply::Read { head, snapshot: Some(restored), batches } = new.read_from(1).await else { panic!() };
     assert_eq!((head.index, batches), (restored.index, vec![]));
-    // It has both the snapshot and the batches, and is far ahead of anything that came after them.
-    let Ledger { table, next_epoch, .. } = ferry_wire::decode(&restored.bytes).unwrap();
+    // It has both the snapshot and the batches, in a history of its own.
+    let Ledger { table, .. } = ferry_wire::decode(&restored.bytes).unwrap();
     assert_eq!((table.identity.tier, table.config), (9, config));
-    assert!(head.index.min(table.version).min(next_epoch.0.into()) > 1 << 24);
+    assert!(head.identity == Some(table.identity) && table.identity.history != 9);
 }
 
 #[tokio::test]

@@ -91,6 +91,7 @@ impl<'a> Rig<'a> {
         self.hub.set_faults(self.nodes().map(|process| (process, self.standing_faults(process))));
         self.tier.start()?;
         self.tier.layout().processes().for_each(|process| self.admit(process));
+        self.keep_trying(|| self.tier.found(Duration::from_millis(200)))?;
         self.keep_trying(|| self.tier.wait_until_joined(Duration::from_millis(200)))?;
         let rewinds = |action: &Action| matches!(action, Action::Kill { disk: Disk::Old, .. });
         if self.scenario.steps.iter().any(|step| rewinds(&step.action)) {

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
-use ferry_wire::api::{Goal, History, Operation, OperationId, Plan, Status};
+use ferry_wire::api::{Goal, History, OldTier, Operation, OperationId, Plan, Status};
+use ferry_wire::config::Connectionless;
 use ferry_wire::survey::{Survey, Wanted};
 use ferry_wire::view::SlotMap;
 use ferry_wire::{Config, ConfigFile, SlotId, SwitchId};
@@ -19,7 +20,7 @@ use tokio::runtime::Runtime;
 
 use super::failure::Problem;
 use super::looking::{Audit, Search};
-use super::{Endpoint, IDEMPOTENCY_KEY, Reconfiguration, fresh_key};
+use super::{Endpoint, Founding, IDEMPOTENCY_KEY, Reconfiguration, fresh_key};
 
 /// How long one coordinator has to answer. One that is frozen still accepts connections.
 const ATTEMPT_PATIENCE: Duration = Duration::from_secs(2);
@@ -69,6 +70,16 @@ impl Client {
     /// How long each call keeps trying.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// Founds a tier. However often it is sent, it founds one.
+    pub fn init(
+        &self,
+        config: ConfigFile,
+        old_tier: OldTier,
+        old_timeouts: Connectionless,
+    ) -> Result<Status, Error> {
+        self.call(Method::POST, "/v1/init", Some(&Founding { config, old_tier, old_timeouts }))
     }
 
     /// Starts an operation in place of any that runs. However often it is sent, it starts once.
@@ -133,6 +144,7 @@ impl Client {
     ) -> Result<Survey, Error> {
         let (mut whole, mut progress_at) = (ask(None)?, Instant::now());
         while !whole.unseen.is_empty()
+            && whole.foreign.is_empty()
             && whole.flows.len() < Survey::MAX_FINDINGS
             && progress_at.elapsed() < self.patience
         {
@@ -146,6 +158,7 @@ impl Client {
                 progress_at = Instant::now();
             }
             whole.add_findings(more.flows, more.conflicts);
+            whole.foreign.extend(more.foreign);
             whole.slots_seen += more.slots_seen;
             whole.records_seen += more.records_seen;
             (whole.unseen, whole.silent) = (more.unseen, more.silent);

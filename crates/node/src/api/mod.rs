@@ -19,6 +19,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ferry_wire::ConfigFile;
+use ferry_wire::api::OldTier;
+use ferry_wire::config::Connectionless;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -34,6 +36,20 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
 /// A coordinator serves the API on the port after the one at which nodes reach it.
 pub(crate) fn address_of(coordinator: SocketAddr) -> SocketAddr {
     SocketAddr::new(coordinator.ip(), coordinator.port().saturating_add(1))
+}
+
+/// A new tier.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Founding {
+    /// It has the keys of the configuration file.
+    #[schema(value_type = Object)]
+    config: ConfigFile,
+    old_tier: OldTier,
+    /// The old tier's `udp`, `dns_ntp` and `icmp`, where they were longer than those of `config`.
+    #[serde(default)]
+    #[schema(value_type = Object)]
+    old_timeouts: Connectionless,
 }
 
 /// A new configuration. Both have the keys of the configuration file.

@@ -13,7 +13,7 @@ use utoipa::{IntoParams, OpenApi};
 
 use super::failure::{Failure, NotLeading, Problem};
 use super::server::Asker;
-use super::{IDEMPOTENCY_KEY, Reconfiguration, looking};
+use super::{Founding, IDEMPOTENCY_KEY, Reconfiguration, looking};
 
 const MAX_KEY_BYTES: usize = 128;
 
@@ -35,6 +35,7 @@ pub(super) use ask;
 
 pub fn router(asker: Asker) -> Router {
     Router::new()
+        .route("/v1/init", post(init))
         .route("/v1/operations", post(begin))
         .route("/v1/operations/{id}", get(operation))
         .route("/v1/plans", post(plan))
@@ -45,6 +46,20 @@ pub fn router(asker: Asker) -> Router {
         .route("/v1/switches/{id}/forget", post(forget))
         .merge(looking::router())
         .with_state(asker)
+}
+
+/// Found a tier, on a log that holds none. Until then every other request gets 409.
+#[utoipa::path(
+    post, path = "/v1/init", request_body = Founding, params(Keyed),
+    responses((status = 200, body = Status, description = "The log has it")),
+)]
+async fn init(State(asker): State<Asker>, headers: HeaderMap, founding: Body<Founding>) -> Answer<Status> {
+    let (key, Json(Founding { config, old_tier, old_timeouts })) = (key(&headers)?, founding?);
+    let random @ [_, hash_key @ ..] = [(); 3].map(|()| u64::from_le_bytes(crate::keys::random()));
+    config.clone().resolve(hash_key)?;
+    old_timeouts.validate().map_err(|error| error.inside("old_timeouts"))?;
+    let request = Request::Init { config: config.into(), old_tier, old_timeouts, random, key };
+    ask!(asker, request => Status).map(|status| Json(*status))
 }
 
 /// Start an operation, in place of any that runs.
@@ -172,7 +187,7 @@ async fn forget(
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Ferry", description = "Any coordinator answers. A viewer's token can use all that changes nothing, but cannot read the configuration."),
-    paths(begin, operation, plan, cancel, status, history, config, configure, forget),
+    paths(init, begin, operation, plan, cancel, status, history, config, configure, forget),
     components(schemas(Problem)),
     security(("token" = [])),
 )]

@@ -58,6 +58,7 @@ pub async fn survey(
         after.workers.iter().filter(|worker| before.workers.contains(worker) && !claims.contains_key(worker));
     let mut survey = Survey { silent: silent.copied().collect(), ..Survey::default() };
     let auditing = purpose == Purpose::CheckPorts;
+    survey.foreign.extend(after.foreign.iter().filter(|_| auditing).cloned());
     for slot in slots {
         let Some(owner) = steady_owner(slot, &before, &after) else {
             survey.unseen.push(slot);

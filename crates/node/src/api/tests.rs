@@ -99,7 +99,12 @@ fn a_conflict_is_told_even_if_the_leader_is_lost_before_the_audit_is_whole() {
     let rig = Rig::new(|_, asked| match asked {
         0 | 3 => {
             let slot = SlotStatus { owner: Some(OWNER), epoch: Epoch(1), lineage: Epoch(1), moving_to: None };
-            Response::Slots(SlotMap { version: 1, workers: vec![CLAIMANT], slots: vec![slot] })
+            Response::Slots(SlotMap {
+                version: 1,
+                workers: vec![CLAIMANT],
+                slots: vec![slot],
+                foreign: vec![],
+            })
         }
         1 => {
             let sight = Sight::Claims(vec![SlotId(0)]);
@@ -136,6 +141,7 @@ fn every_documented_endpoint_needs_a_token_and_every_change_the_operators() {
         [
             "GET /v1/config",
             "POST /v1/cancel",
+            "POST /v1/init",
             "POST /v1/operations",
             "POST /v1/switches/{id}/forget",
             "PUT /v1/config"

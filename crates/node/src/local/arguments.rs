@@ -15,10 +15,7 @@ impl Tier {
                 let disk = ("disk", self.folder.disk(id).into());
                 ("log-member", id.into(), vec![members, disk, ("listen", text(layout.log(id)))])
             }
-            Process::Coordinator(id) => {
-                let log = ("log", self.log_members());
-                ("coordinator", id.0.into(), vec![log, ("config", self.folder.config().into())])
-            }
+            Process::Coordinator(id) => ("coordinator", id.0.into(), vec![("log", self.log_members())]),
             Process::Switch(id) => {
                 ("switch", id.0, vec![("listen", text(layout.switch(id))), ("edge", text(layout.edge(id)))])
             }

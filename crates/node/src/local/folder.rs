@@ -73,7 +73,8 @@ impl Folder {
         Ok(running.len())
     }
 
-    pub(super) fn config(&self) -> PathBuf {
+    /// What the tier was founded with, for `ferry init` to found it with again.
+    pub fn config(&self) -> PathBuf {
         self.0.join(CONFIG)
     }
 

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use ferry_wire::Config;
-use ferry_wire::api::Status;
+use ferry_wire::api::{OldTier, Status};
 pub use ferry_wire::config_file::Shape;
 use nix::sys::signal::Signal;
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
@@ -33,6 +33,7 @@ pub use self::name::Process;
 pub use self::process::die_with_parent_if_asked;
 use self::process::{Identity, Spawner};
 use crate::api::Client;
+use crate::keys;
 
 /// What tier to start, and where.
 #[derive(Clone, Debug)]
@@ -149,6 +150,31 @@ impl Tier {
 
     fn is_spare(&self, process: Process) -> bool {
         matches!(process, Process::Switch(id) if id.0 >= self.options.config.switches)
+    }
+
+    /// Founds the tier as a new one, once its log and a coordinator are up.
+    pub fn found(&self, patience: Duration) -> Result<()> {
+        let client = self.client()?.with_patience(Duration::ZERO);
+        let deadline = Instant::now() + patience;
+        loop {
+            self.check_alive()?;
+            // An earlier try may have landed unanswered.
+            match client
+                .init((&self.options.config).into(), OldTier::None, Default::default())
+                .or_else(|_| client.status())
+            {
+                // A share's keys are not this tier's alone.
+                Ok(_) if self.options.share.is_some() => return Ok(()),
+                Ok(status) => return keys::note_founding(&self.folder.keys(), status.identity),
+                Err(error) if Instant::now() >= deadline => {
+                    bail!(
+                        "no tier is founded after {patience:?}: {error}. {}",
+                        self.last_words(Process::Log(0))
+                    )
+                }
+                Err(_) => std::thread::sleep(Duration::from_millis(25)),
+            }
+        }
     }
 
     /// Waits until every switch and instance has joined. The tier serves nothing until it is first scaled.

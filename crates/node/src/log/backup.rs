@@ -5,21 +5,20 @@ use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN};
 use ferry_protocol::Ledger;
-use ferry_wire::log::{Batch, Head, Reply, Request, Snapshot};
+use ferry_wire::SwitchId;
+use ferry_wire::log::{Batch, Head, Predecessor, Reply, Request, Snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::Store;
+use crate::config_file::OldTimeouts;
 use crate::sys::unix_us;
 
 /// Enough to sit out an election, or members that are still starting.
 const ATTEMPTS: usize = 5;
-/// A move takes three batches for one version of the table, and one that aborts takes them for none.
-const BATCHES_PER_VERSION: u64 = 16;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -33,9 +32,26 @@ pub struct Options {
     pub keys: PathBuf,
 }
 
+#[derive(Clone, Debug, clap::Args)]
+pub struct Restoring {
+    #[command(flatten)]
+    pub options: Options,
+    /// The switches that have been added since the backup. Leave one out only if it is stopped, or can reach
+    /// the coordinators: one that is cut off could keep old instances serving beside the new.
+    #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+    pub added_switches: Vec<u16>,
+    #[command(flatten)]
+    pub old_timeouts: OldTimeouts,
+}
+
+pub struct Restored {
+    /// Of the backup's last batch.
+    pub index: u64,
+    pub ledger: Ledger,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Backup {
-    taken_unix_us: u64,
     head: Head,
     snapshot: Option<(u64, Vec<u8>)>,
     batches: Vec<Batch>,
@@ -51,7 +67,7 @@ pub async fn save(options: &Options) -> Result<u64> {
     };
     ensure!(head.index > 0, "--log: it is empty, so there is nothing to save; keep the last backup");
     let snapshot = snapshot.map(|Snapshot { index, bytes }| (index, bytes));
-    let body = ferry_wire::encode(&Backup { taken_unix_us: unix_us()?, head, snapshot, batches });
+    let body = ferry_wire::encode(&Backup { head, snapshot, batches });
     let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&options.file);
     file.and_then(|mut file| file.write_all(&[digest(&body), body].concat()).and_then(|()| file.sync_all()))
         .with_context(|| {
@@ -60,38 +76,55 @@ pub async fn save(options: &Options) -> Result<u64> {
     Ok(head.index)
 }
 
-/// Fills an empty log, in one write, and returns the number of the backup's last batch.
+/// Fills a log that holds no tier, in one write, with a new history.
 #[tokio::main(flavor = "current_thread")]
-pub async fn restore(options: &Options) -> Result<u64> {
+pub async fn restore(restoring: &Restoring) -> Result<Restored> {
+    let options = &restoring.options;
     let path = options.file.display();
     let file = fs::read(&options.file).with_context(|| format!("cannot read {path}"))?;
     let whole = file.split_at_checked(SHA256_OUTPUT_LEN).filter(|(sum, body)| *sum == digest(body));
     let (_, body) = whole.with_context(|| format!("{path} is damaged, or is not a backup; use another"))?;
-    let Backup { taken_unix_us, head: last, snapshot, batches } = ferry_wire::decode(body)?;
+    let Backup { head: last, snapshot, batches } = ferry_wire::decode(body)?;
 
     let mut ledger = snapshot.map(|(_, bytes)| ferry_wire::decode(&bytes)).transpose()?;
     for Batch { unix_us, records } in &batches {
         records.iter().for_each(|record| Ledger::extend(&mut ledger, record, *unix_us));
     }
-    let mut ledger = ledger.with_context(|| format!("{path} is of a log that had no tier; use another"))?;
-    let now_us = unix_us()?;
-    let skip = ledger.restore(Duration::from_micros(now_us.saturating_sub(taken_unix_us)), now_us);
-    let skip =
-        u64::from(skip.context("the backup is too old, or this host's clock is wrong; found a new tier")?);
+    let ledger = ledger.with_context(|| format!("{path} is of a log that had no tier; use another"))?;
+    let since = Predecessor {
+        switches: restoring.added_switches.iter().map(|&id| (SwitchId(id), None)).collect(),
+        timeouts: restoring.old_timeouts.resolve()?,
+        ..Predecessor::default()
+    };
+    let ledger = ledger.restore(random(), &since, unix_us()?);
+    fill(&mut Store::new(&options.log, &options.keys)?, &ledger, last.index + 1).await?;
+    Ok(Restored { index: last.index, ledger })
+}
 
-    // Past its own index, a coordinator that still runs takes the snapshot in place of all that it knew.
-    let index = last.index + skip * BATCHES_PER_VERSION;
-    let head =
-        Head { index, term: last.term + skip, nonce: u64::from_ne_bytes(crate::keys::random()), ..last };
-    let snapshot = Some(Snapshot { index, bytes: ferry_wire::encode(&ledger) });
-    let mut store = Store::new(&options.log, &options.keys)?;
-    let reply =
-        insist(&mut store, Request::Write { expect: Head::default(), head, batch: None, snapshot }).await?;
-    ensure!(
-        reply == Reply::Written || reply == Reply::Conflict { head },
-        "the log is not empty; stop the coordinators, and start the members on empty disks"
-    );
-    Ok(last.index)
+/// Writes a ledger to a log that holds no tier. Coordinators may be writing its head meanwhile.
+async fn fill(store: &mut Store, ledger: &Ledger, index: u64) -> Result<()> {
+    // Never expect an empty store: a late copy of that write could fill the next log too, with the same history.
+    let claim = Head { nonce: random(), ..Head::default() };
+    let mut request = Request::Write { expect: Head::default(), head: claim, batch: None, snapshot: None };
+    let (identity, mut written) = (Some(ledger.table.identity), claim);
+    loop {
+        let found = match insist(store, request).await? {
+            Reply::Conflict { head } => head,
+            _ => written,
+        };
+        if found.identity == identity {
+            return Ok(());
+        }
+        ensure!(found.identity.is_none(), "the log holds a tier; start all its members on empty disks");
+        // No coordinator leads in term 0, so none waits for it.
+        written = Head { identity, index, ..claim };
+        let snapshot = Some(Snapshot { index, bytes: ferry_wire::encode(ledger) });
+        request = Request::Write { expect: found, head: written, batch: None, snapshot };
+    }
+}
+
+fn random() -> u64 {
+    u64::from_ne_bytes(crate::keys::random())
 }
 
 async fn insist(store: &mut Store, request: Request) -> Result<Reply> {

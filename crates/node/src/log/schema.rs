@@ -68,7 +68,12 @@ pub fn read_reply(after: u64, response: TxnResponse) -> Result<Reply> {
         }
         reached = index;
     }
-    ensure!(reached == head.index, "the head is at batch {}, and the reader at {reached}", head.index);
+    // A log that ends before the reader may be another than it read last, which the head shows.
+    ensure!(
+        reached == head.index.max(after),
+        "the head is at batch {}, and the reader at {reached}",
+        head.index
+    );
     Ok(Reply::Read { head, snapshot, batches })
 }
 

@@ -43,7 +43,16 @@ impl Store {
         match request {
             Request::Read { after } => {
                 let (response, _) = self.race(schema::transaction(request)).await;
-                schema::read_reply(after, response)
+                let reply = schema::read_reply(after, response)?;
+                if let Reply::Read { head, .. } = reply
+                    && head.index < after
+                {
+                    tracing::warn!(
+                        "the log ends at batch {}, and had {after}: it is lost or rewound",
+                        head.index
+                    );
+                }
+                Ok(reply)
             }
             Request::Write { head, .. } => {
                 let (response, sends) = self.race(schema::transaction(request)).await;

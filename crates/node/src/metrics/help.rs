@@ -68,6 +68,7 @@ pub fn of(name: &str) -> Option<&'static str> {
         "log_index" => "The last batch that this coordinator has read from the log.",
         "fenced_workers" => "Workers that are fenced, and whose lease may still be running.",
         "leaving_workers" => "Workers that have had SIGTERM and not yet left.",
+        "foreign_nodes" => "1 for each node of another tier or history that this coordinator hears, or 0.",
         "backends_down" => "Backends that fail their health checks.",
         "unbound_peers" => "Entries of edge.peers that name no side, and so may speak for any.",
         "configuration_pending" => "1 while new public addresses or peers wait for some switch.",

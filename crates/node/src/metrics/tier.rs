@@ -4,6 +4,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use ferry_protocol::Coordinator;
+use ferry_wire::api::ForeignNode;
 use ferry_wire::view::Overview;
 
 use super::Sheet;
@@ -14,12 +15,24 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Fails unless this coordinator leads, or knows who does, and so can answer at its API.
 pub fn gather(coordinator: &Remote<Coordinator>, sheet: &mut Sheet) -> Result<(), String> {
     let (answer, answered) = mpsc::sync_channel(1);
-    coordinator.try_call(move |machine, now| _ = answer.send(machine.overview(now)));
-    match answered.recv_timeout(PATIENCE) {
-        Ok(Ok(overview)) => write(&overview, sheet),
-        Ok(Err(Some(_leader))) => {}
-        Ok(Err(None)) => return Err("no coordinator leads; check that a majority of the log is up".into()),
-        Err(_) => return Err("the coordinator is too busy to answer".into()),
+    coordinator.try_call(move |machine, now| {
+        _ = answer.send((machine.overview(now), machine.awaits_founding(now), machine.foreign()));
+    });
+    let (overview, awaits_founding, foreign) =
+        answered.recv_timeout(PATIENCE).map_err(|_| "the coordinator is too busy to answer")?;
+    // Any coordinator tells of these, since they matter most when there is no tier to lead.
+    if foreign.is_empty() {
+        sheet.add("coordinator", "foreign_nodes", &[], 0);
+    }
+    for ForeignNode { node, identity, .. } in foreign {
+        sheet.add("coordinator", "foreign_nodes", &[("node", &node), ("identity", &identity)], 1);
+    }
+    match overview {
+        Ok(overview) => write(&overview, sheet),
+        Err(None) if !awaits_founding => {
+            return Err("no coordinator leads; check that a majority of the log is up".into());
+        }
+        Err(_) => {}
     }
     Ok(())
 }

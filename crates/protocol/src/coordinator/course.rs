@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use ferry_wire::api::{Operation, OperationId, Outcome};
 use ferry_wire::log::{Abort, Move, Record};
-use ferry_wire::table::Table;
 use ferry_wire::{Epoch, Owner, SlotId, Time};
 
 use super::fleet::{Fleet, Transfers, least_instances};
@@ -137,9 +136,12 @@ impl Course {
         records: &mut Vec<Record>,
     ) -> Result<(), String> {
         let workers = fleet.choose(&operation.goal, operation.instances)?;
-        if ledger.holdings.contains_key(&Owner::NOBODY) {
+        if !ledger.is_dealt_out() {
+            if let Some(obstacle) = fleet.watch.obstacle(now, ledger) {
+                return Err(obstacle.to_string());
+            }
             if fleet.have_tables(&workers) && fleet.can_lean_on_switches(now, now - self.progress_at) {
-                fleet.bequeath(&[Owner::NOBODY], &workers, Table::FIRST_EPOCH, records);
+                fleet.bequeath(&[Owner::NOBODY], &workers, ledger.dealing_epoch(), records);
             }
         } else if !ledger.has_orphans() {
             self.plan = Some(Plan { legs: legs(fleet.plan(&workers)?), workers, stale: false });

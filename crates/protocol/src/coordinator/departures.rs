@@ -46,6 +46,9 @@ impl Departures {
             return;
         }
         self.look_at = now + LOOK_EVERY;
+        if watch.is_taking_over(now, ledger) {
+            return;
+        }
         let (fleet, serving) = (Fleet::new(now, ledger, watch), ledger.serving());
         let goal = Goal::Keep(ledger.keep.unwrap_or(serving));
         if must_empty || fleet.size_after(&goal).is_ok_and(|size| size > serving) {

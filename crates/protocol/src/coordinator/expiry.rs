@@ -62,11 +62,12 @@ impl Expiry {
     ) {
         let over = |ago| now + longest_lease(ledger).saturating_sub(ago);
         for (owner, wait) in &mut self.waits {
-            // One that has yet to join will have every fence. But it may have joined the log that was lost.
-            let has = |fenced| version.map_or(fenced > ledger.restored, |version| fenced <= version);
-            let Some(&fenced) = ledger.fenced.get(owner).filter(|&&fenced| has(fenced)) else { continue };
-            // A restore's fences also stand for workers that the backup does not know, whose leases may be newer.
-            let fence = fences.iter().find(|fence| fence.owner == *owner && fenced > ledger.restored);
+            // One that has yet to join will have every fence.
+            let has = |fenced| version.is_none_or(|version| fenced <= version);
+            if !ledger.fenced.get(owner).copied().is_some_and(has) {
+                continue;
+            }
+            let fence = fences.iter().find(|fence| fence.owner == *owner);
             let (known_for, unrenewed_for) =
                 fence.map(|fence| (fence.known_for, fence.unrenewed_for)).unwrap_or_default();
             wait.leaders = wait.leaders.min(over(known_for));
@@ -107,24 +108,20 @@ fn longest_lease(ledger: &Ledger) -> Duration {
 #[cfg(test)]
 mod tests {
     use ferry_wire::log::Record;
-    use ferry_wire::{ConfigFile, Epoch, Incarnation, SlotId};
+    use ferry_wire::{ConfigFile, Incarnation};
 
     use super::*;
 
     #[test]
-    fn an_owner_that_died_long_ago_does_not_shorten_the_wait_after_a_restore() {
+    fn a_switch_that_gives_no_age_is_waited_for_a_whole_lease() {
         let owner = Owner { incarnation: Incarnation(1), ..Owner::default() };
-        let config = ConfigFile { slots: Some(1), switches: 1, ..ConfigFile::default() };
-        let mut ledger = Ledger::new(0, config.resolve([1, 2]).unwrap());
-        ledger.apply(&Record::Inherited { epoch: Epoch(1), heir: owner, slots: vec![SlotId(0)] }, 0);
+        let mut ledger = Ledger::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
         ledger.apply(&Record::VotersProposed { switches: [SwitchId(0)].into() }, 0);
-        ledger.restore(Duration::ZERO, 0).unwrap();
+        ledger.fenced.insert(owner, ledger.table.version);
 
-        let hour = Duration::from_hours(1);
-        let fence = Fence { owner, known_for: hour, unrenewed_for: hour };
-        let (mut expiry, now) = (Expiry::default(), Time::ZERO + hour);
+        let (mut expiry, now) = (Expiry::default(), Time::ZERO + Duration::from_hours(1));
         expiry.follow(now, &ledger);
-        expiry.count_switch(now, SwitchId(0), Some(ledger.table.version), &[fence], &ledger);
+        expiry.count_switch(now, SwitchId(0), Some(ledger.table.version), &[], &ledger);
         assert!(!expiry.is_due(now + ledger.table.config.timing.lease, owner, &ledger));
         assert!(expiry.is_due(now + longest_lease(&ledger), owner, &ledger));
     }

@@ -20,7 +20,7 @@ pub type Transfers = BTreeMap<(Owner, Owner), Vec<SlotId>>;
 
 pub struct Fleet<'a> {
     ledger: &'a Ledger,
-    watch: &'a Watch,
+    pub watch: &'a Watch,
     pub instances: BTreeMap<InstanceId, Instance>,
 }
 

@@ -3,14 +3,14 @@
 //! It has one write out at a time, and decides the next from the ledger once that is in. Whatever
 //! happened meanwhile shares the commit, and nothing is ever decided on a guess about the log.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ferry_wire::api::{Request, Response};
 use ferry_wire::event::Event;
 use ferry_wire::log::{Head, Record, Verdict};
 use ferry_wire::message::{News, Order};
 use ferry_wire::table::{Applicant, Version};
-use ferry_wire::{Incarnation, MAX_SWITCHES, NodeId, Owner, Peer, Time};
+use ferry_wire::{Identity, Incarnation, MAX_SWITCHES, NodeId, Owner, Peer, Time};
 
 use super::autoscale::Autoscaler;
 use super::course::Course;
@@ -19,12 +19,13 @@ use super::feed::Feed;
 use super::fleet::Fleet;
 use super::health::Health;
 use super::ledger::Ledger;
+use super::takeover::Evidence;
 use super::voters::Reconfiguration;
 use super::watch::Watch;
 use super::{receipts, requests, rollout};
 use crate::moves::Overseer;
 
-const MAX_WAITING_REQUESTS: usize = 256;
+pub const MAX_WAITING_REQUESTS: usize = 256;
 /// Each that joins is sent a copy of the whole table.
 const JOINS_PER_WRITE: usize = 32;
 
@@ -37,6 +38,7 @@ pub struct Leader {
     reconfiguration: Reconfiguration,
     autoscaler: Autoscaler,
     pub health: Health,
+    pub evidence: Evidence,
     /// Each with the life that it asked to replace. If another has joined since, it must ask again.
     joins: BTreeMap<NodeId, (Applicant, Option<Incarnation>)>,
     /// Requests for leases. Each is answered after a write that began after it came.
@@ -57,6 +59,7 @@ struct Writing {
     requests: Vec<(u64, Request)>,
     /// The requests for changes whose verdicts are in it.
     decided: Vec<(u64, Request, Verdict)>,
+    outlasted: BTreeSet<(NodeId, Identity)>,
 }
 
 impl Writing {
@@ -150,6 +153,8 @@ impl Leader {
     pub fn decide(&mut self, office: &mut Office) -> Vec<Record> {
         let (now, ledger) = (office.now, office.ledger);
         let mut records = Vec::new();
+        self.evidence.decide(ledger, office.watch, &mut records);
+        self.writing.outlasted.append(&mut self.evidence.outlasted);
         self.overseer.decide(ledger, &mut records);
         office.watch.decide(now, ledger, &mut records);
         self.health.decide(&ledger.table, &mut records);
@@ -199,7 +204,7 @@ impl Leader {
         let dead =
             ledger.holdings.keys().filter(|&&owner| owner != Owner::NOBODY && ledger.is_expired(owner));
         let dead: Vec<_> = dead.copied().collect();
-        if !dead.is_empty() {
+        if !dead.is_empty() && office.watch.obstacle(office.now, ledger).is_none() {
             let fleet = Fleet::new(office.now, ledger, office.watch);
             fleet.bequeath(&dead, &fleet.heirs(), ledger.next_epoch, records);
         }
@@ -230,7 +235,8 @@ impl Leader {
 
     pub fn handle_commit(&mut self, office: &mut Office, records: &[Record]) {
         let (now, ledger) = (office.now, office.ledger);
-        let Writing { since, asks, requests, decided } = std::mem::take(&mut self.writing);
+        let Writing { since, asks, requests, decided, outlasted } = std::mem::take(&mut self.writing);
+        self.feed.orders.extend(outlasted.into_iter().map(|(node, of)| (node, Order::Outlasted(of))));
         for record in records {
             self.overseer.handle_commit(now, record, ledger, office.events);
             if let Record::Joined { node, .. } = *record {
@@ -252,12 +258,7 @@ impl Leader {
             let response = requests::answer(office, self.course.as_ref(), request, verdict);
             office.responses.push((token, response));
         }
-        for (token, request) in requests {
-            match requests::read(office, self.course.as_ref(), request) {
-                Ok(response) => office.responses.push((token, response)),
-                Err(change) => self.changes.push_back((token, change)),
-            }
-        }
+        self.look_at(office, requests);
 
         let below = ledger.moves.keys().next().copied().unwrap_or(ledger.next_epoch);
         for (owner, asked_at) in asks.into_iter().filter(|&(owner, _)| ledger.is_member(owner)) {
@@ -265,6 +266,16 @@ impl Leader {
             let lease = Order::Lease { incarnation: owner.incarnation, asked_at };
             for order in [lease, Order::Closed { below, version: ledger.table.version }] {
                 self.feed.order(now, NodeId::Worker(owner.worker), order, ledger, office.watch);
+            }
+        }
+    }
+
+    /// For requests that came before the write that has just landed.
+    pub fn look_at(&mut self, office: &mut Office, requests: Vec<(u64, Request)>) {
+        for (token, request) in requests {
+            match requests::read(office, self.course.as_ref(), request) {
+                Ok(response) => office.responses.push((token, response)),
+                Err(change) => self.changes.push_back((token, change)),
             }
         }
     }

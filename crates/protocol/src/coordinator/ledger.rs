@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::autoscale::Wanted;
 use super::receipts::Receipts;
 use super::rollout::Rollout;
+use super::takeover::Takeover;
 use super::voters::Former;
 use crate::pace::Pace;
 
@@ -32,8 +33,8 @@ pub struct Ledger {
     pub(super) last_switch: SwitchId,
     /// The sets of voters that have been replaced, and have not expired.
     pub former_voters: Vec<Former>,
-    /// The version with which the log was last restored from a backup, or 0.
-    pub restored: Version,
+    /// Until the slots are dealt out, if this history is not the first to serve these addresses.
+    pub takeover: Option<Takeover>,
     /// How many slots each owner has, dead or alive. Those with none are left out.
     pub holdings: BTreeMap<Owner, u32>,
     /// The version in which a slot last changed hands.
@@ -73,7 +74,7 @@ impl Ledger {
             fenced: BTreeMap::new(),
             last_switch: SwitchId(0),
             former_voters: Vec::new(),
-            restored: 0,
+            takeover: None,
             placed: 0,
             emptied: BTreeMap::new(),
             leaving: BTreeSet::new(),
@@ -156,6 +157,8 @@ impl Ledger {
         match *record {
             Record::Founded { .. } | Record::Wanted { .. } => {}
             Record::Configured { ref config } => self.configure(config),
+            Record::Preceded(ref predecessor) => self.note_predecessor(predecessor),
+            Record::Stopped { switch } => self.note_stopped(switch),
             Record::Spread => self.finish_rollout(),
             Record::TimeoutsFell => self.change(Change::TimeoutsFell),
             Record::Health { ref down } => self.change(Change::Health { down: down.clone() }),
@@ -187,6 +190,7 @@ impl Ledger {
             Record::Inherited { epoch, heir, ref slots } => {
                 self.next_epoch = self.next_epoch.max(Epoch(epoch.0 + 1));
                 self.place(slots, heir, Change::Inherited { slots: slots.clone(), owner: heir, epoch });
+                self.takeover = None;
             }
             Record::Began { ref goal, instances, ref key } => {
                 self.begin(goal, instances, key.clone(), unix_us)

@@ -6,6 +6,8 @@ mod departures;
 mod expiry;
 mod feed;
 mod fleet;
+mod foreign;
+mod founding;
 mod health;
 mod leader;
 pub(crate) mod ledger;
@@ -15,6 +17,7 @@ mod replica;
 mod requests;
 mod restore;
 mod rollout;
+mod takeover;
 mod view;
 mod voters;
 pub(crate) mod watch;
@@ -22,45 +25,46 @@ pub(crate) mod watch;
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 
-use ferry_wire::api::{Request, Response};
+use ferry_wire::api::{ForeignNode, Request, Response};
 use ferry_wire::event::Event;
-use ferry_wire::log::{Record, Reply};
-use ferry_wire::message::{Message, Report};
+use ferry_wire::log::Reply;
+use ferry_wire::message::{Message, News, Order, Report};
 use ferry_wire::view::Overview;
 use ferry_wire::{Config, CoordinatorId, Identity, NodeId, Peer, Time};
 
+use self::founding::Founder;
 pub use self::health::Probe;
 use self::leader::{Leader, Office};
 pub use self::ledger::Ledger;
 use self::replica::{Learned, Replica};
 use self::watch::Watch;
-use crate::{Counter, Machine, Outbox};
+use crate::{Counter, Machine, Outbox, soundness};
 
 pub struct Coordinator {
-    /// What this coordinator writes first, if it finds the log empty.
-    founding: Record,
     /// The wall clock at one reading of the monotonic one.
     started: (Time, u64),
     replica: Replica,
     watch: Watch,
     leader: Option<Leader>,
+    /// Stands in for the leader while there is no tier.
+    founder: Founder,
     events: Vec<(Time, Event)>,
     responses: Vec<(u64, Response)>,
-    queries: Vec<(NodeId, Message)>,
+    messages: Vec<(NodeId, Message)>,
 }
 
 impl Coordinator {
     /// `seed` must be random, and new for each process.
-    pub fn new(id: CoordinatorId, founding: Config, seed: u64, now: Time, unix_us: u64) -> Self {
+    pub fn new(id: CoordinatorId, seed: u64, now: Time, unix_us: u64) -> Self {
         Self {
-            founding: Record::Founded { tier: seed, config: Box::new(founding) },
             started: (now, unix_us),
             replica: Replica::new(id, seed, now),
             watch: Watch::default(),
             leader: None,
+            founder: Founder::default(),
             events: Vec::new(),
             responses: Vec::new(),
-            queries: Vec::new(),
+            messages: Vec::new(),
         }
     }
 
@@ -81,14 +85,29 @@ impl Coordinator {
                 self.watch.expiry.note_election(now, earlier_writes_by);
                 self.events.push((now, Event::Leading { term: self.replica.head().term }));
             }
+            Learned::Committed(_) if self.ledger().is_none() => {
+                self.follow_foreign(now);
+                self.founder.refuse(&self.watch.foreign, &mut self.responses);
+            }
             Learned::Committed(records) => {
+                // These came before the write that founded the tier, and need wait for no other.
+                let founders = self.founder.take_confirmed();
                 if let Some((leader, mut office)) = self.in_office(now) {
                     leader.handle_commit(&mut office, &records);
+                    leader.look_at(&mut office, founders);
+                }
+                for (token, request) in self.founder.take_requests() {
+                    self.handle_request(now, token, request);
                 }
             }
             Learned::Deposed => {
-                self.leader.take().iter_mut().for_each(|leader| leader.drop_requests(&mut self.responses));
+                self.drop_requests();
+                self.leader = None;
                 self.events.push((now, Event::Deposed));
+            }
+            Learned::Lost(identity) => {
+                (self.watch, self.founder.knows_of_a_tier) = (Watch::default(), true);
+                self.events.push((now, Event::LogLost { identity }));
             }
         }
     }
@@ -97,8 +116,11 @@ impl Coordinator {
     pub fn handle_request(&mut self, now: Time, token: u64, request: Request) {
         if let Request::Query(worker, query) = request {
             return self
-                .queries
+                .messages
                 .push((NodeId::Worker(worker), Message::Query(self.identity(), token, query)));
+        }
+        if self.awaits_founding(now) {
+            return self.founder.queue_request(token, request, &mut self.responses);
         }
         match self.in_office(now) {
             Some((leader, mut office)) => leader.queue_request(&mut office, token, request),
@@ -112,6 +134,28 @@ impl Coordinator {
         let other = self.replica.other_leader(now);
         let (leader, office) = self.in_office(now).ok_or(other)?;
         Ok(Box::new(view::overview(&office, leader.course.as_ref())))
+    }
+
+    /// Whether this coordinator leads a log that holds no tier.
+    pub fn awaits_founding(&self, now: Time) -> bool {
+        self.ledger().is_none() && self.replica.is_sure(now)
+    }
+
+    /// The nodes of other tiers or histories that this coordinator hears, whether or not it leads.
+    pub fn foreign(&self) -> Vec<ForeignNode> {
+        self.watch.foreign.list()
+    }
+
+    fn follow_foreign(&mut self, now: Time) {
+        let ours = self.ledger().map(|ledger| ledger.table.identity);
+        self.watch.foreign.poll(now, ours, self.replica.current_at, &mut self.events);
+        self.founder.knows_of_a_tier |= self.watch.foreign.confirmed().next().is_some();
+    }
+
+    fn drop_requests(&mut self) {
+        self.leader.iter_mut().for_each(|leader| leader.drop_requests(&mut self.responses));
+        let waiting = self.founder.take_requests().into_iter();
+        self.responses.extend(waiting.map(|(token, _)| (token, Response::NotLeading(None))));
     }
 
     fn unix_us(&self, now: Time) -> u64 {
@@ -140,12 +184,53 @@ impl Coordinator {
         ))
     }
 
+    fn handle_report(&mut self, now: Time, from: NodeId, of: Identity, report: Report) {
+        let is_ours = self.ledger().is_some_and(|ledger| ledger.table.identity == of);
+        match report {
+            // One that has no life belongs nowhere, whatever table it last had.
+            Report::Join(applicant, version) => {
+                if let Some((leader, office)) = self.in_office(now) {
+                    leader.handle_join(&office, from, applicant, if is_ours { version } else { 0 });
+                }
+            }
+            Report::Member(incarnation, news) if is_ours => {
+                self.handle_news(now, Peer { node: from, incarnation }, &news)
+            }
+            Report::Member(..) => {
+                if self.watch.foreign.hear(now, from, of) && self.leader.is_some() {
+                    self.messages.push((from, Message::Order(self.identity(), Order::Introduce)));
+                }
+            }
+            Report::Introduction(introduction)
+                if is_ours || !soundness::predecessor(&introduction.history) => {}
+            Report::Introduction(introduction) => {
+                self.watch.foreign.handle_introduction(from, of, &introduction);
+                if let Some((leader, office)) = self.in_office(now) {
+                    leader.evidence.add(from, of, &introduction, office.ledger);
+                }
+            }
+        }
+    }
+
+    fn handle_news(&mut self, now: Time, from: Peer, news: &News) {
+        if let Some(ledger) =
+            self.replica.ledger.as_ref().filter(|ledger| ledger.table.member(from).is_some())
+        {
+            self.watch.handle_news(now, from, news, ledger);
+        }
+        if let Some((leader, mut office)) = self.in_office(now) {
+            leader.handle_news(&mut office, from, news);
+        }
+    }
+
     fn write(&mut self, now: Time) {
         let records = match self.in_office(now) {
             Some((leader, mut office)) => leader.decide(&mut office),
-            None => self.replica.ledger.is_none().then(|| self.founding.clone()).into_iter().collect(),
+            None => self.founder.begin_write(),
         };
-        let is_needed = !records.is_empty() || self.leader.as_ref().is_some_and(Leader::needs_a_write);
+        let is_needed = !records.is_empty()
+            || self.founder.needs_a_write()
+            || self.leader.as_ref().is_some_and(Leader::needs_a_write);
         if is_needed || self.replica.beat_is_due(now) {
             self.leader.iter_mut().for_each(|leader| leader.begin_write(now));
             self.replica.write(now, self.unix_us(now), records);
@@ -156,29 +241,14 @@ impl Coordinator {
 impl Machine for Coordinator {
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
         match message {
-            Message::Report(_, Report::Join(applicant, version)) => {
-                if let Some((leader, office)) = self.in_office(now) {
-                    leader.handle_join(&office, from, applicant, version);
-                }
-            }
-            Message::Report(of, Report::Member(..)) if of != self.identity() => {}
-            Message::Report(_, Report::Member(incarnation, news)) => {
-                let from = Peer { node: from, incarnation };
-                if let Some(ledger) =
-                    self.replica.ledger.as_ref().filter(|ledger| ledger.table.member(from).is_some())
-                {
-                    self.watch.handle_news(now, from, &news, ledger);
-                }
-                if let Some((leader, mut office)) = self.in_office(now) {
-                    leader.handle_news(&mut office, from, &news);
-                }
-            }
+            Message::Report(of, report) => self.handle_report(now, from, of, report),
             Message::Answer(token, answer) => self.responses.push((token, Response::Answer(answer))),
             Message::Order(..) | Message::Transfer { .. } | Message::Query(..) => {}
         }
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        self.follow_foreign(now);
         let mut wake =
             self.replica.ledger.as_ref().map_or(Time::NEVER, |ledger| self.watch.poll(now, ledger));
         // Switches that do not hear the leader are of no more use to it than if it did not hear them.
@@ -191,15 +261,15 @@ impl Machine for Coordinator {
             out.messages.extend(
                 leader.feed.orders.drain(..).map(|(to, order)| (to, None, Message::Order(identity, order))),
             );
-        } else if let Some(leader) = &mut self.leader {
-            leader.drop_requests(&mut self.responses);
+        } else if !self.awaits_founding(now) {
+            self.drop_requests();
         }
         if self.replica.can_write() {
             self.write(now);
         }
         let (request, log_wake) = self.replica.poll(now);
         out.log = request.or(out.log.take());
-        out.messages.extend(self.queries.drain(..).map(|(to, query)| (to, None, query)));
+        out.messages.extend(self.messages.drain(..).map(|(to, message)| (to, None, message)));
         out.events.append(&mut self.events);
         out.responses.append(&mut self.responses);
         wake.min(log_wake)

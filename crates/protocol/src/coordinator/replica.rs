@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ferry_wire::event::Event;
 use ferry_wire::log::{Batch, Head, Record, Reply, Request, Snapshot};
-use ferry_wire::{CoordinatorId, Time};
+use ferry_wire::{CoordinatorId, Identity, Time};
 
 use super::ledger::Ledger;
 use crate::soundness;
@@ -31,7 +31,11 @@ pub struct Replica {
     moved_at: Time,
     /// The request that has no final answer yet.
     request: Option<Request>,
-    /// When to send it, or if there is none, to make the next. Never, while one is out.
+    /// When that was first made,
+    asked_at: Time,
+    /// and the last that succeeded. The ledger has all that was logged before this.
+    pub current_at: Time,
+    /// When to send the request, or if there is none, to make the next. Never, while one is out.
     due: Time,
     snapshot_index: u64,
     /// Since when this coordinator has heard enough switches to fence a worker.
@@ -45,6 +49,8 @@ pub enum Learned {
     Elected(Time),
     Committed(Vec<Record>),
     Deposed,
+    /// The log holds another history than this, or none. The ledger is gone.
+    Lost(Identity),
 }
 
 impl Replica {
@@ -57,6 +63,8 @@ impl Replica {
             leading: false,
             moved_at: now,
             request: None,
+            asked_at: now,
+            current_at: Time::ZERO,
             due: now,
             snapshot_index: 0,
             hearing_since: None,
@@ -93,8 +101,13 @@ impl Replica {
 
     /// Starts a write. With no records it only proves, once it is answered, that this leader still led.
     pub fn write(&mut self, now: Time, unix_us: u64, records: Vec<Record>) {
+        let founded = match records.first() {
+            Some(&Record::Founded { tier, .. }) => Some(Identity::at_founding(tier)),
+            _ => None,
+        };
         let batch = (!records.is_empty()).then_some(Batch { unix_us, records });
         let head = Head {
+            identity: self.head.identity.or(founded),
             index: self.head.index + u64::from(batch.is_some()),
             beat: self.head.beat + 1,
             deaf: self.hearing_since.is_none(),
@@ -104,7 +117,11 @@ impl Replica {
             self.ledger.as_ref().filter(|_| self.head.index >= self.snapshot_index + SNAPSHOT_EVERY);
         let snapshot =
             snapshot.map(|ledger| Snapshot { index: self.head.index, bytes: ferry_wire::encode(ledger) });
-        (self.request, self.due) = (Some(Request::Write { expect: self.head, head, batch, snapshot }), now);
+        self.ask(now, Request::Write { expect: self.head, head, batch, snapshot });
+    }
+
+    fn ask(&mut self, now: Time, request: Request) {
+        (self.request, self.asked_at, self.due) = (Some(request), now, now);
     }
 
     /// The request to send now, if any, and when to ask again.
@@ -112,8 +129,11 @@ impl Replica {
         if now < self.due {
             return (None, self.due);
         }
+        if self.request.is_none() {
+            self.ask(now, Request::Read { after: self.head.index });
+        }
         self.due = Time::NEVER;
-        (Some(self.request.get_or_insert(Request::Read { after: self.head.index }).clone()), Time::NEVER)
+        (self.request.clone(), Time::NEVER)
     }
 
     pub fn handle_reply(&mut self, now: Time, reply: Reply, events: &mut Vec<(Time, Event)>) -> Learned {
@@ -121,6 +141,10 @@ impl Replica {
         self.due = now + READ_EVERY;
         match (request, reply) {
             (Request::Read { .. }, Reply::Read { head, snapshot, batches }) => {
+                if let Some(lost) = self.head.identity.filter(|&known| head.identity != Some(known)) {
+                    *self = Self::new(self.id, self.nonce, now);
+                    return Learned::Lost(lost);
+                }
                 self.catch_up(now, head, snapshot, batches, events);
                 Learned::Nothing
             }
@@ -137,6 +161,7 @@ impl Replica {
             // A conflict with the head that only this write could have made means that an earlier try landed.
             (Request::Write { head, batch, snapshot, .. }, Reply::Written | Reply::Conflict { .. }) => {
                 let replaced_seen_at = self.moved_at;
+                self.current_at = self.asked_at;
                 (self.head, self.moved_at, self.due) = (head, now, now + BEAT_EVERY);
                 self.snapshot_index = snapshot.map_or(self.snapshot_index, |snapshot| snapshot.index);
                 let records =
@@ -184,6 +209,7 @@ impl Replica {
         if head != self.head {
             (self.head, self.moved_at) = (head, now);
         }
+        self.current_at = self.asked_at;
         self.consider_taking_over(now);
     }
 
@@ -195,9 +221,8 @@ impl Replica {
             head.deaf && self.hearing_since.is_some_and(|since| now - since >= TAKE_OVER_AFTER);
         if hears_better || now - self.moved_at >= patience + TURN * self.id.0.into() {
             let (term, beat, deaf) = (head.term + 1, head.beat + 1, self.hearing_since.is_none());
-            let mine = Head { term, leader: self.id, nonce: self.nonce, index: head.index, beat, deaf };
-            self.request = Some(Request::Write { expect: head, head: mine, batch: None, snapshot: None });
-            self.due = now;
+            let mine = Head { term, leader: self.id, nonce: self.nonce, beat, deaf, ..head };
+            self.ask(now, Request::Write { expect: head, head: mine, batch: None, snapshot: None });
         }
     }
 

@@ -20,7 +20,7 @@ pub fn read(office: &Office, course: Option<&Course>, request: Request) -> Resul
         Request::DryRun(goal) => dry_run(office, &goal).map_or_else(Response::Rejected, Response::Plan),
         Request::Operation(id) => recall(ledger, id, course),
         Request::Status => Response::Status(status(office, course).into()),
-        Request::Slots => Response::Slots(view::slot_map(ledger)),
+        Request::Slots => Response::Slots(view::slot_map(office)),
         Request::Overview => Response::Overview(Box::new(view::overview(office, course))),
         Request::History => Response::History(History {
             operations: ledger.operations.iter().map(with_progress).collect(),
@@ -28,7 +28,8 @@ pub fn read(office: &Office, course: Option<&Course>, request: Request) -> Resul
         }),
         Request::Query(..) => unreachable!("the coordinator passes queries on"),
         Request::Config => Response::Config(Box::new(ledger.config().clone())),
-        Request::Begin { .. }
+        Request::Init { .. }
+        | Request::Begin { .. }
         | Request::Cancel { .. }
         | Request::Configure { .. }
         | Request::Forget { .. } => {
@@ -51,6 +52,7 @@ type Decision = Result<Option<Record>, String>;
 pub fn decide(office: &Office, request: &Request, records: &mut Vec<Record>) -> Verdict {
     let ledger = office.ledger;
     let decision = match request {
+        Request::Init { .. } => Err(format!("the log already holds {}", ledger.table.identity)),
         Request::Begin { goal, key } => begin(office, goal, key.clone()),
         Request::Cancel { .. } => cancel(ledger),
         Request::Configure { expect, config, .. } => configure(ledger, expect.as_deref(), config),
@@ -94,6 +96,12 @@ fn configure(ledger: &Ledger, expect: Option<&Config>, config: &Config) -> Decis
 
 fn forget(office: &Office, switch: SwitchId) -> Decision {
     let (ledger, node) = (office.ledger, NodeId::Switch(switch));
+    if office.watch.awaited_switches(ledger).contains(&switch) {
+        return match office.watch.foreign.confirmed().any(|(foreign, ..)| foreign == node) {
+            true => Err(format!("{node} is running in another history, or was a moment ago; stop it first")),
+            false => Ok(Some(Record::Stopped { switch })),
+        };
+    }
     let last = ledger.last_switch.0.max(ledger.table.config.switches - 1);
     if switch.0 > last {
         return Err(format!("there is no switch {switch}; this tier's are numbered from 0 to {last}"));

@@ -68,6 +68,8 @@ pub fn status(office: &Office, course: Option<&Course>) -> Status {
         unbound_peers: table.config.edge.unbound_peers().collect(),
         operation: ledger.operations.back().map(|last| with_progress(last, course)),
         autoscale: autoscale::status(office),
+        foreign: watch.foreign.list(),
+        obstacle: watch.obstacle(now, ledger).map(|obstacle| obstacle.to_string()),
     }
 }
 
@@ -109,7 +111,7 @@ fn idle_instances(&Office { now, ledger, ref watch, .. }: &Office) -> BTreeMap<I
     Fleet::new(now, ledger, watch).instances.into_iter().filter_map(status).collect()
 }
 
-pub fn slot_map(ledger: &Ledger) -> SlotMap {
+pub fn slot_map(&Office { ledger, ref watch, .. }: &Office) -> SlotMap {
     let status = |placement @ &Placement { epoch, lineage, .. }| SlotStatus {
         owner: living_owner(ledger, placement),
         epoch,
@@ -121,7 +123,7 @@ pub fn slot_map(ledger: &Ledger) -> SlotMap {
         open.of.slots.iter().for_each(|slot| slots[slot.index()].moving_to = Some(open.of.destination));
     }
     let workers = ledger.table.workers().map(|(owner, _)| owner).collect();
-    SlotMap { version: ledger.table.version, workers, slots }
+    SlotMap { version: ledger.table.version, workers, slots, foreign: watch.foreign.list() }
 }
 
 pub fn overview(office: &Office, course: Option<&Course>) -> Overview {

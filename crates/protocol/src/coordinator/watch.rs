@@ -13,8 +13,10 @@ use ferry_wire::voters::Voters;
 use ferry_wire::{Incarnation, NodeId, Owner, Peer, SlotId, SwitchId, Time};
 
 use super::expiry::Expiry;
+use super::foreign::Foreign;
 use super::ledger::Ledger;
 use super::paths::Paths;
+use super::takeover::Wait;
 use crate::pace::Pace;
 
 const LOOK_EVERY: Duration = Duration::from_millis(25);
@@ -27,6 +29,8 @@ pub struct Watch {
     suspects: BTreeMap<Owner, Time>,
     pub expiry: Expiry,
     pub paths: Paths,
+    pub foreign: Foreign,
+    pub(super) takeover: Wait,
     looked_at: Time,
     /// Whether enough switches are heard to fence a worker.
     pub hears_switches: bool,
@@ -226,6 +230,7 @@ impl Watch {
         self.paths.expire(now, &pace);
         self.suspect(now, ledger, &pace);
         self.count_fences(now, ledger);
+        self.follow_takeover(now, ledger);
         now + LOOK_EVERY
     }
 
@@ -276,46 +281,5 @@ impl Watch {
         }
         let expired = ledger.fenced.keys().filter(|&&owner| self.expiry.is_due(now, owner, ledger));
         records.extend(expired.map(|&owner| Record::Expired { owner }));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use ferry_wire::table::Applicant;
-    use ferry_wire::{ConfigFile, Epoch};
-
-    use super::*;
-
-    #[test]
-    fn a_switch_that_the_backup_does_not_list_may_still_be_renewing_leases() {
-        let config = ConfigFile { slots: Some(1), switches: 3, ..ConfigFile::default() };
-        let mut ledger = Ledger::new(0, config.resolve([1, 2]).unwrap());
-        let (address, formats) = ("127.0.0.1:1".parse().unwrap(), ferry_flows::FORMATS);
-        let applicant = Applicant { nonce: 0, process: 0, address, threads: 1, formats };
-        for node in [0, 1].map(SwitchId).map(NodeId::Switch) {
-            ledger.apply(&Record::Joined { node, applicant }, 0);
-        }
-        ledger.apply(&Record::VotersProposed { switches: [0, 1, 2].map(SwitchId).into() }, 0);
-        let owner = Owner { incarnation: Incarnation(1), ..Owner::default() };
-        ledger.apply(&Record::Inherited { epoch: Epoch(1), heir: owner, slots: vec![SlotId(0)] }, 0);
-        ledger.restore(Duration::ZERO, 0).unwrap();
-
-        let mut watch = Watch::default();
-        let mut expires_with = |switch: u16, seconds: u64| {
-            let (now, hour) = (Time::ZERO + Duration::from_secs(seconds), Duration::from_hours(1));
-            let node = NodeId::Switch(SwitchId(switch));
-            let news = News::Switch {
-                version: ledger.table.version,
-                silent: Vec::new(),
-                fences: Vec::new(),
-                departure: None,
-            };
-            let from = Peer { node, incarnation: ledger.table.members[&node].incarnation };
-            watch.handle_news(now, from, &news, &ledger);
-            watch.poll(now, &ledger);
-            watch.expiry.is_due(now + hour, owner, &ledger)
-        };
-        assert!(!expires_with(0, 1), "switches 1 and 2 are a majority");
-        assert!(expires_with(1, 2));
     }
 }

@@ -18,7 +18,7 @@ use ferry_wire::datagram::{Ack, Header, Malformed, read_value};
 use ferry_wire::event::Event;
 use ferry_wire::message::{Departure, Message, News, Order};
 use ferry_wire::table::{Applicant, Version};
-use ferry_wire::{Incarnation, NodeId, Owner, Peer, SwitchId, Time, WorkerId};
+use ferry_wire::{Identity, Incarnation, NodeId, Owner, Peer, SwitchId, Time, WorkerId};
 
 pub use self::leaving::Drain;
 use self::leaving::Leaving;
@@ -89,6 +89,11 @@ impl Switch {
         Self { id, membership, life: None, leaving: None, counts: Counts::default(), has_surplus: false }
     }
 
+    /// The history that it has a life in.
+    pub fn identity(&self) -> Option<Identity> {
+        self.life.as_ref().map(|_| self.membership.identity())
+    }
+
     /// True once after a backlog has been freed, which is when the allocator has memory to give back.
     pub fn take_surplus(&mut self) -> bool {
         std::mem::take(&mut self.has_surplus)
@@ -112,6 +117,7 @@ impl Machine for Switch {
                 self.life = Some(Life::new(self.id, &self.membership));
                 self.follow(now, &Changed::everything(self.membership.table()));
             }
+            Heard::Asked => self.membership.introduce(now, from, []),
             Heard::Fenced => self.life = None,
             Heard::Changed(changed) => self.follow(now, &changed),
             Heard::Order(Order::PassOn(to, of)) => {

@@ -28,6 +28,10 @@ impl Directory {
         self.0.len()
     }
 
+    pub fn addresses(&self) -> impl Iterator<Item = (SwitchId, SocketAddr)> {
+        self.0.iter().map(|(&id, &(_, address))| (id, address))
+    }
+
     /// Every switch once, beginning at this one.
     pub fn round_from(&self, first: SwitchId) -> impl Iterator<Item = SwitchId> {
         self.0.range(first..).chain(self.0.range(..first)).map(|(&id, _)| id)

@@ -171,6 +171,10 @@ impl Worker {
     fn handle_order(&mut self, now: Time, from: CoordinatorId, of: Identity, order: Order) {
         let changed = match self.membership.handle_order(now, from, of, order) {
             Heard::Nothing => return,
+            Heard::Asked => {
+                let switches = self.state.iter().flat_map(|state| state.directory.addresses());
+                return self.membership.introduce(now, from, switches);
+            }
             Heard::Fenced => return self.state = None,
             Heard::Order(Order::Stay(delay)) => return self.handle_delay(now, delay),
             Heard::Order(order) => {

@@ -23,7 +23,7 @@ struct Bench {
 impl Bench {
     /// It has read a snapshot of the tier, from a log whose last batch is this many later.
     fn start(tier: Tier, missing_batches: u64) -> Self {
-        let coordinator = Coordinator::new(CoordinatorId(0), config(""), 1, tier.now, 0);
+        let coordinator = Coordinator::new(CoordinatorId(0), 1, tier.now, 0);
         let snapshot = Some(Snapshot { index: 1, bytes: ferry_wire::encode(&tier.ledger) });
         let mut bench = Self { tier, coordinator, orders: Vec::new(), answers: 0 };
         bench.next_request();

@@ -22,7 +22,7 @@ impl Checker {
 
     /// A worker's process ends of its own accord. It may own only what it inherited and never heard of.
     pub fn exits(&mut self, node: &Node) {
-        if let Some(me) = node.owner().filter(|&me| self.ledger.is_member(me)) {
+        if let Some(me) = self.life_of(node).filter(|&me| self.ledger.is_member(me)) {
             let moved_here =
                 |placement: &Placement| placement.owner == me && placement.epoch > placement.lineage;
             if self.ledger.table.slots.iter().any(moved_here)

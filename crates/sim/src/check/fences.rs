@@ -34,6 +34,10 @@ impl Checker {
         self.troubles.badly_started.insert(worker);
     }
 
+    pub(super) fn allow_for_no_leader(&mut self, nodes: &[Node]) {
+        self.troubles.lost_leader.extend(nodes.iter().map(|node| node.id));
+    }
+
     pub fn fault(&mut self, fault: &Fault, nodes: &[Node]) {
         let sites = || nodes.iter().map(|node| Site::Node(node.id));
         let parted = |site, from: fn(Site) -> bool, medium| {
@@ -62,7 +66,8 @@ impl Checker {
             _ => return,
         };
         let life = self.ledger.table.members.get(&fenced).map(|member| member.incarnation);
-        let process = nodes.iter().find(|node| node.id == fenced).and_then(|node| node.process.as_ref());
+        let node = nodes.iter().find(|node| node.id == fenced && self.is_ours(node));
+        let process = node.and_then(|node| node.process.as_ref());
         if process.is_none_or(|process| process.incarnation != life) {
             return;
         }

@@ -5,6 +5,7 @@
 mod autoscaler;
 mod departures;
 mod fences;
+mod histories;
 mod owners;
 mod packets;
 mod paths;
@@ -20,9 +21,11 @@ use ferry_wire::api::{Outcome, Response};
 use ferry_wire::config::Limits;
 use ferry_wire::event::Event;
 use ferry_wire::log::{Batch, Record};
+use ferry_wire::table::Table;
 use ferry_wire::{NodeId, Time};
 
 use self::fences::Troubles;
+use self::histories::Histories;
 use self::owners::Owners;
 use self::packets::Packets;
 use self::paths::RoundTrips;
@@ -76,6 +79,7 @@ pub struct Checker {
     pub longest_delay: std::time::Duration,
     setup: Setup,
     ledger: Ledger,
+    histories: Histories,
     owners: Owners,
     packets: Packets,
     troubles: Troubles,
@@ -84,8 +88,8 @@ pub struct Checker {
     loosest: Loosest,
     /// Whether new connections may be refused for want of room.
     crowded: bool,
-    /// Each request with the log's index when it came.
-    unanswered: BTreeMap<(NodeId, u64), u64>,
+    /// Each request with how many logs had been lost when it came, and the log's index.
+    unanswered: BTreeMap<(NodeId, u64), (usize, u64)>,
     broken: Option<(Promise, String)>,
 }
 
@@ -108,6 +112,7 @@ impl Checker {
             longest_delay: Default::default(),
             setup: setup.clone(),
             ledger: Ledger::new(0, setup.config.clone()),
+            histories: Histories::default(),
             owners: Owners::new(setup.config.slots),
             packets: Packets::new(setup),
             troubles: Troubles::default(),
@@ -141,6 +146,9 @@ impl Checker {
 
     /// Judges a record at the instant at which the log takes it.
     pub fn record(&mut self, now: Time, record: &Record, nodes: &[Node]) {
+        if let Record::Founded { tier, config } = record {
+            self.history_begins(Ledger::new(*tier, *config.clone()), nodes);
+        }
         self.judge_step(record);
         self.judge_fence(record, nodes);
         self.judge_departure(record);
@@ -153,13 +161,16 @@ impl Checker {
             Record::Ended { outcome: Outcome::RolledBack, reason: Some(why), .. } if why == "cancelled" => {
                 self.branches.reach(Branch::OperationCancelled)
             }
+            Record::Stopped { .. } => self.branches.reach(Branch::OldSwitchForgotten),
             Record::Configured { .. } => self.branches.reach(Branch::Reconfigured),
             _ => {}
         }
         self.ledger.apply(record, 0);
         self.follow_config();
         if let Record::Inherited { slots, .. } = record {
-            self.packets.inherited(now, slots, self.ledger.table.version);
+            self.slots_are_dealt();
+            let Table { identity, version, .. } = self.ledger.table;
+            self.packets.inherited(now, slots, (self.histories.position(identity), version));
         }
         if matches!(record, Record::Expired { .. } | Record::Inherited { .. } | Record::RolledBack { .. }) {
             nodes.iter().for_each(|node| self.look_at(now, node, None));
@@ -199,17 +210,18 @@ impl Checker {
     }
 
     pub fn requested(&mut self, coordinator: NodeId, token: u64, log_index: u64) {
-        self.unanswered.insert((coordinator, token), log_index);
+        self.unanswered.insert((coordinator, token), (self.histories.lost, log_index));
     }
 
     pub fn answered(&mut self, coordinator: &Node, token: u64, response: &Response) {
         let (id, known) = (coordinator.id, coordinator.counters().get("log_index"));
+        let history = coordinator.identity().map_or(self.histories.lost, |it| self.histories.position(it));
         match self.unanswered.remove(&(id, token)) {
             None => self.fail(Promise::Log, format!("{id} answered request {token} twice")),
-            Some(logged) if known < logged && !matches!(response, Response::NotLeading(_)) => {
+            Some(logged) if (history, known) < logged && !matches!(response, Response::NotLeading(_)) => {
                 self.fail(
                     Promise::Log,
-                    format!("{id} answered from batch {known}, and the log had {logged}"),
+                    format!("{id} answered from {:?}, and the log had {logged:?}", (history, known)),
                 );
             }
             Some(_) => {}
@@ -237,12 +249,16 @@ impl Checker {
         }
     }
 
-    /// The last word, once everything has drained.
-    pub fn finish(&mut self, nodes: &[Node]) {
+    /// Once everything has drained, every packet and every request must have come to something.
+    pub fn account_for_all(&mut self) {
         self.judge_losses();
         if let Some(&(coordinator, token)) = self.unanswered.keys().next() {
             self.fail(Promise::Log, format!("{coordinator} never answered request {token}"));
         }
+    }
+
+    /// The last word.
+    pub fn finish(&mut self, nodes: &[Node]) {
         nodes.iter().for_each(|node| self.process_ends(node));
     }
 }

@@ -63,7 +63,7 @@ impl Checker {
 
     /// `proof` is the branch that was taken if this step made the node take over a slot.
     pub fn look_at(&mut self, now: Time, node: &Node, proof: Option<Branch>) {
-        let Some(me) = node.owner() else { return };
+        let Some(me) = self.life_of(node) else { return self.look_at_foreign(now, node) };
         let serving = node.serving(now);
         let (mut serves, mut usurped) = (false, None);
         for &slot in self.setup.busy_slots.iter().filter(|&&slot| serving(slot).is_some()) {
@@ -88,7 +88,7 @@ impl Checker {
 
     /// A worker has packets to send, or would have.
     pub fn sends(&mut self, node: &Node) {
-        if let Some(me) = node.owner().filter(|&me| self.ledger.is_expired(me)) {
+        if let Some(me) = self.life_of(node).filter(|&me| self.ledger.is_expired(me)) {
             self.fail(Promise::OneOwner, format!("{} serves after its expiry", Life(me)));
         }
     }
@@ -130,7 +130,7 @@ impl Checker {
     }
 
     pub(super) fn judge_worker(&mut self, node: &Node, when: Time, event: &Event) {
-        let Some(me) = node.owner() else { return };
+        let Some(me) = self.life_of(node) else { return };
         match *event {
             Event::Leased { until } => {
                 if until - when > self.setup.config.timing.lease {

@@ -11,13 +11,13 @@ use ferry_wire::config::Timeouts;
 use ferry_wire::datagram::{ENTRY_BYTES, FIRST_NUMBER};
 use ferry_wire::packet::tcp::Flags;
 use ferry_wire::table::Version;
-use ferry_wire::{Owner, Side, SlotId, SwitchId, Time};
+use ferry_wire::{Identity, Owner, Side, SlotId, SwitchId, Time};
 
 use super::voters::Draining;
 use super::{Checker, Promise, by_any_clock};
 use crate::setup::Setup;
 use crate::traffic::{CLIENT, Flow, Seen, Sent};
-use crate::world::node::Counters;
+use crate::world::node::{Counters, Node};
 use crate::{Branch, ms};
 
 const LONGEST_PAUSE: Duration = ms(50);
@@ -26,8 +26,8 @@ type Broken = (Promise, String);
 
 pub struct Packets {
     timeouts: Timeouts,
-    /// For each slot, the version of the table in which each generation began.
-    generations: Vec<Vec<Version>>,
+    /// For each slot, the history, by its position, and the version in which each generation began.
+    generations: Vec<Vec<(usize, Version)>>,
     switches: Vec<Ingress>,
     /// The lives of switches that ended, and whose end excuses no packet.
     owing: BTreeSet<(SwitchId, u32)>,
@@ -115,7 +115,7 @@ impl Packets {
         }
     }
 
-    pub fn inherited(&mut self, now: Time, slots: &[SlotId], version: Version) {
+    pub fn inherited(&mut self, now: Time, slots: &[SlotId], version: (usize, Version)) {
         self.inherited_at.extend(slots.iter().map(|&slot| (slot, now)));
         slots.iter().for_each(|slot| self.generations[slot.index()].push(version));
     }
@@ -191,8 +191,10 @@ impl Checker {
             >= counters.get("stored_bytes") / 2
     }
 
-    /// A switch has read a packet of this length, and these are its counters now.
-    pub fn offered(&mut self, now: Time, sent: &Sent, bytes: usize, counters: &Counters) {
+    /// A switch has read a packet of this length, and has not been polled.
+    pub fn offered(&mut self, now: Time, sent: &Sent, bytes: usize, node: &Node) {
+        let (counters, history) =
+            (&node.counters(), node.identity().map_or(0, |it| self.histories.position(it)));
         let Packets { switches, accepted, accepted_count, numbers, flows, generations, .. } =
             &mut self.packets;
         let switch = &mut switches[sent.switch.index()];
@@ -211,7 +213,7 @@ impl Checker {
             }
             return;
         }
-        let version = counters.get("table_version");
+        let version = (history, counters.get("table_version"));
         let generation = generations[sent.flow.slot.index()].partition_point(|&began| began <= version);
         *accepted_count += 1;
         let number =
@@ -239,11 +241,18 @@ impl Checker {
     }
 
     /// A packet reaches a next hop, after `transit` on the way there.
-    pub fn came_out(&mut self, now: Time, transit: Duration, from: Owner, seen: Seen) {
+    pub fn came_out(
+        &mut self,
+        now: Time,
+        transit: Duration,
+        (identity, from): (Identity, Owner),
+        seen: Seen,
+    ) {
+        let is_member = identity == self.ledger.table.identity && self.ledger.is_member(from);
         let judged = match seen {
             Seen::Refusal { flow, to, stamp } => {
                 self.follow_dead_flow(now, from, flow, to, stamp);
-                self.judge_refusal(now, from, flow, to)
+                self.judge_refusal(now, is_member, flow, to)
             }
             Seen::Passed { stamp, side, source, destination } => self
                 .judge_turn(now, transit, stamp)
@@ -406,13 +415,13 @@ impl Checker {
         }
     }
 
-    fn judge_refusal(&mut self, now: Time, by: Owner, flow: usize, to: usize) -> Result<(), Broken> {
+    fn judge_refusal(&mut self, now: Time, by_member: bool, flow: usize, to: usize) -> Result<(), Broken> {
         let History { flow, binding, reopened, open_syns, .. } = *self.account(flow, to)?;
         let generation = self.packets.generation(flow.slot);
         let short = self.crowded || flow.nat && self.setup.has_few_ports();
         match binding {
             // Its server may still write to the old binding. A UDP client has nothing to be wrong about.
-            _ if reopened && (flow.tcp || to != CLIENT) || !self.ledger.is_member(by) => {}
+            _ if reopened && (flow.tcp || to != CLIENT) || !by_member => {}
             None if short || generation > 1 && !flow.tcp => {}
             None => return Err((Promise::NotRefused, format!("there is room for {flow:?}"))),
             Some(binding) if binding.generation < generation => self.branches.reach(Branch::DeadFlowReset),

@@ -40,7 +40,8 @@ fn agrees(world: &World, node: &Node) -> Result<(), String> {
     };
     if let Role::Coordinator(coordinator) = &process.role {
         let same = |ledger: &ferry_protocol::Ledger| {
-            (&ledger.table.members, &ledger.table.slots) == (&table.members, &table.slots)
+            ledger.table.identity == table.identity
+                && (&ledger.table.members, &ledger.table.slots) == (&table.members, &table.slots)
         };
         return coordinator
             .ledger()
@@ -49,7 +50,7 @@ fn agrees(world: &World, node: &Node) -> Result<(), String> {
             .ok_or("has another table".into());
     }
     let counters = node.counters();
-    if listed.is_none() || listed != process.incarnation {
+    if listed.is_none() || listed != process.incarnation || !world.checker.is_ours(node) {
         return Err("has not joined".into());
     }
     if counters.get("table_version") != table.version {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use etherparse::{Icmpv4Type, NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
 use ferry_wire::config::Limits;
-use ferry_wire::{Epoch, NodeId, Owner, Time, edge};
+use ferry_wire::{Epoch, Identity, NodeId, Owner, Time, edge};
 
 use super::node::Input;
 use super::{Happening, World};
@@ -21,7 +21,7 @@ pub struct Path {
     pub delay: Duration,
     last_arrival: Time,
     /// Each with the time at which it was sent.
-    on_the_way: VecDeque<(Time, Owner, Vec<u8>)>,
+    on_the_way: VecDeque<(Time, (Identity, Owner), Vec<u8>)>,
 }
 
 #[derive(Default)]
@@ -57,7 +57,7 @@ impl World {
     }
 
     pub(super) fn send_egress(&mut self, at: usize, via: SocketAddr, datagram: Vec<u8>) {
-        let Some(from) = self.nodes[at].owner() else { return };
+        let Some(from) = self.nodes[at].identity().zip(self.nodes[at].owner()) else { return };
         let hop = NEXT_HOPS.iter().position(|&hop| hop == via).expect("no route has another");
         let is_marker = is_marker(via, &datagram);
         let copies = match self.setup.defect {
@@ -102,7 +102,13 @@ impl World {
         }
     }
 
-    fn reach_next_hop(&mut self, from: Owner, hop: usize, transit: Duration, datagram: &[u8]) {
+    fn reach_next_hop(
+        &mut self,
+        (identity, from): (Identity, Owner),
+        hop: usize,
+        transit: Duration,
+        datagram: &[u8],
+    ) {
         let ailment = self.ailment(hop);
         if let Some((switch, reply)) = echo_reply(NEXT_HOPS[hop], datagram) {
             if ailment.is_none() || ailment == Some(Ailment::Lossy) && self.dice.percent(50) {
@@ -116,7 +122,7 @@ impl World {
                 return self.checker.fail(Promise::Stable, format!("worker {} sent nonsense", from.worker));
             };
             self.say(Detail::Packets, format_args!("worker {} sent {seen:?}", from.worker));
-            self.checker.came_out(self.now, transit, from, seen);
+            self.checker.came_out(self.now, transit, (identity, from), seen);
             self.next_hops[hop].packets += 1;
             if ailment != Some(Ailment::Dead) {
                 self.traffic.receive(seen);

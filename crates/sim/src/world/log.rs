@@ -1,5 +1,6 @@
 //! The log's store, in memory.
 
+use ferry_protocol::Ledger;
 use ferry_wire::log::{Batch, Head, Reply, Request, Snapshot};
 
 pub struct Store {
@@ -7,13 +8,31 @@ pub struct Store {
     snapshot: Option<Snapshot>,
     /// Batch 1 comes first. Those that the snapshot covers are kept for the checker, and never read out.
     pub batches: Vec<Batch>,
+    old_batches: u64,
     compares: bool,
 }
 
 impl Store {
     pub fn new(old_batches: u64, compares: bool) -> Self {
         let batches = vec![Batch { unix_us: 0, records: Vec::new() }; old_batches as usize];
-        Self { head: Head { index: old_batches, ..Head::default() }, snapshot: None, batches, compares }
+        Self {
+            head: Head { index: old_batches, ..Head::default() },
+            snapshot: None,
+            batches,
+            old_batches,
+            compares,
+        }
+    }
+
+    /// Returns what it held.
+    pub fn wipe(&mut self) -> Vec<Batch> {
+        std::mem::replace(self, Self::new(self.old_batches, self.compares)).batches
+    }
+
+    pub fn fill(&mut self, ledger: &Ledger, index: u64) {
+        self.head = Head { identity: Some(ledger.table.identity), index, ..Head::default() };
+        self.snapshot = Some(Snapshot { index, bytes: ferry_wire::encode(ledger) });
+        self.batches.resize(index as usize, Batch { unix_us: 0, records: Vec::new() });
     }
 
     pub fn execute(&mut self, request: Request) -> Reply {

@@ -4,6 +4,7 @@
 
 mod edge;
 mod faults;
+mod histories;
 mod log;
 mod network;
 pub mod node;
@@ -17,11 +18,12 @@ use std::time::Duration;
 use ferry_protocol::{Ledger, Outbox};
 use ferry_wire::config::Limits;
 use ferry_wire::event::Moment;
-use ferry_wire::log::Move;
+use ferry_wire::log::{Batch, Move};
 use ferry_wire::message::Message;
-use ferry_wire::{CoordinatorId, InstanceId, NodeId, SlotId, SwitchId, Time, api};
+use ferry_wire::{CoordinatorId, Identity, InstanceId, NodeId, SlotId, SwitchId, Time, api};
 
 use self::edge::{NextHop, Path};
+pub use self::histories::Backup;
 use self::log::Store;
 use self::node::{Input, Node};
 pub use self::switches::{DRAIN, Stop};
@@ -67,6 +69,8 @@ pub struct World {
     agenda: BTreeMap<(Time, u64), Box<Happening>>,
     serial: u64,
     store: Store,
+    /// What each held. A coordinator may yet hear of it.
+    lost_logs: BTreeMap<Identity, Vec<Batch>>,
     /// Cuts and storms, and when each ends.
     faults: Vec<(Time, Fault)>,
     /// Likewise for narrow paths, which a tier must be able to live with.
@@ -78,7 +82,7 @@ pub struct World {
     paths: Vec<Vec<[Time; 2]>>,
     stalled: Vec<(NodeId, NodeId, Message)>,
     flood_until: Time,
-    healed: bool,
+    pub healed: bool,
     out: Outbox,
 }
 
@@ -136,6 +140,7 @@ impl World {
             agenda: BTreeMap::new(),
             serial: 0,
             store: Store::new(setup.old_batches, setup.defect != Some(Defect::NoComparison)),
+            lost_logs: BTreeMap::new(),
             faults: Vec::new(),
             narrows: Vec::new(),
             ambushes: Vec::new(),
@@ -198,7 +203,7 @@ impl World {
 
     /// The answer appears in `responses`, under the token that this returns.
     pub fn request(&mut self, to: CoordinatorId, request: api::Request) -> u64 {
-        if !matches!(request, api::Request::Configure { .. }) {
+        if !matches!(request, api::Request::Configure { .. } | api::Request::Init { .. }) {
             self.say(Detail::Causes, format_args!("operator asks coordinator {to}: {request:?}"));
         }
         let token = self.next_serial();

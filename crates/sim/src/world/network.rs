@@ -30,11 +30,16 @@ impl World {
                     self.carry(at, to, Medium::Messages, Input::Message(id, message))
                 }
                 (Output::Datagram(to, payload), Some(incarnation)) => {
+                    let identity = process.identity;
                     if !self.fits(id, to.node, payload.len() + IPV4_UDP_AND_SEAL_BYTES) {
                         continue;
                     }
-                    let input =
-                        Input::Datagram { from: Peer { node: id, incarnation }, to: to.incarnation, payload };
+                    let input = Input::Datagram {
+                        identity,
+                        from: Peer { node: id, incarnation },
+                        to: to.incarnation,
+                        payload,
+                    };
                     self.carry(at, to.node, Medium::Datagrams, input);
                 }
                 (Output::Datagram(..), None) => {}
@@ -165,7 +170,7 @@ impl World {
         }
     }
 
-    fn give_up(&mut self, coordinator: NodeId, ticket: u64) {
+    pub(super) fn give_up(&mut self, coordinator: NodeId, ticket: u64) {
         let at = self.now + self.dice.spread(ms(1), LOG_PATIENCE);
         self.stragglers_until = self.stragglers_until.max(at);
         self.schedule(at, Happening::Arrive(coordinator, Input::Log(ticket, Reply::Unknown.into())));

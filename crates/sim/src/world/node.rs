@@ -9,7 +9,7 @@ use ferry_protocol::{Coordinator, Counter, Machine, Outbox, Switch, Worker};
 use ferry_tamper::ForgetState;
 use ferry_wire::message::Message;
 use ferry_wire::table::{Applicant, Formats};
-use ferry_wire::{Incarnation, NodeId, Owner, Peer, SlotId, Time, api, log};
+use ferry_wire::{Identity, Incarnation, NodeId, Owner, Peer, SlotId, Time, api, log};
 
 use super::edge::Path;
 use crate::dice::Dice;
@@ -37,6 +37,7 @@ pub struct Process {
     pub thawed_at: Time,
     /// What the seal has been told, which is a turn behind the machine.
     pub incarnation: Option<Incarnation>,
+    pub identity: Identity,
     /// The latest life of each sender that the seal has heard.
     senders: BTreeMap<NodeId, Incarnation>,
     /// The log request that waits for its reply.
@@ -61,6 +62,7 @@ pub enum Role {
 pub enum Input {
     Message(NodeId, Message),
     Datagram {
+        identity: Identity,
         from: Peer,
         to: Incarnation,
         payload: Vec<u8>,
@@ -121,9 +123,9 @@ impl Node {
             Applicant { nonce, process: nonce as u32, address, threads, formats: FORMATS }
         };
         let role = match self.id {
-            NodeId::Coordinator(id) => Role::Coordinator(
-                Coordinator::new(id, setup.config.clone(), nonce, clock.read(now), 0).into(),
-            ),
+            NodeId::Coordinator(id) => {
+                Role::Coordinator(Coordinator::new(id, nonce, clock.read(now), 0).into())
+            }
             NodeId::Switch(id) => {
                 Role::Switch(Switch::new(id, applicant(1, id.0, 7000, 1), setup.coordinators).into())
             }
@@ -142,6 +144,7 @@ impl Node {
             clock,
             thawed_at: Time::ZERO,
             incarnation: None,
+            identity: Identity::default(),
             senders: BTreeMap::new(),
             ticket: None,
             streams: VecDeque::new(),
@@ -151,6 +154,16 @@ impl Node {
             spins: 0,
             forget_state: (setup.defect == Some(Defect::ForgetState)).then(ForgetState::default),
         }));
+    }
+
+    /// The history that a coordinator has read, or that a switch or a worker has its life in.
+    pub fn identity(&self) -> Option<Identity> {
+        let process = self.process.as_ref()?;
+        match &process.role {
+            Role::Coordinator(coordinator) => coordinator.ledger().map(|ledger| ledger.table.identity),
+            Role::Switch(switch) => switch.identity(),
+            Role::Worker(_) => process.incarnation.and(Some(process.identity)),
+        }
     }
 
     pub fn owner(&self) -> Option<Owner> {
@@ -201,8 +214,8 @@ impl Process {
     }
 
     /// The seal's rules, except that a second copy gets through.
-    pub fn unseals(&mut self, from: Peer, to: Incarnation) -> bool {
-        if self.incarnation != Some(to) {
+    pub fn unseals(&mut self, identity: Identity, from: Peer, to: Incarnation) -> bool {
+        if (self.identity, self.incarnation) != (identity, Some(to)) {
             return false;
         }
         let latest = self.senders.entry(from.node).or_default();
@@ -210,8 +223,8 @@ impl Process {
         *latest == from.incarnation
     }
 
-    pub fn change_life(&mut self, incarnation: Option<Incarnation>) {
-        self.incarnation = incarnation;
+    pub fn change_life(&mut self, identity: Identity, incarnation: Option<Incarnation>) {
+        (self.identity, self.incarnation) = (identity, incarnation);
         self.senders.clear();
     }
 

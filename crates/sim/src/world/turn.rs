@@ -90,7 +90,7 @@ impl World {
         self.nodes[at].process.is_some() && !self.nodes[at].frozen
     }
 
-    fn handle(&mut self, at: usize, input: Input) {
+    pub(super) fn handle(&mut self, at: usize, input: Input) {
         let Node { id, process: Some(process), .. } = &mut self.nodes[at] else { return };
         let (id, now) = (*id, process.clock.read(self.now));
         let mut proof = None;
@@ -108,8 +108,8 @@ impl World {
                 proof = Some(if ordered { Branch::ProofByTable } else { Branch::ProofByMessage });
                 process.machine().handle_message(now, from, message);
             }
-            (Input::Datagram { from, to, payload }, _) => {
-                if process.unseals(from, to) {
+            (Input::Datagram { identity, from, to, payload }, _) => {
+                if process.unseals(identity, from, to) {
                     self.transcript.datagram(self.now, from.node, id, &payload);
                     self.checker.note_datagram(now, &payload);
                     proof = Some(Branch::ProofByPacket);
@@ -120,12 +120,15 @@ impl World {
                 process.machine().handle_edge(now, NEXT_HOPS[0], &datagram);
                 self.transcript.say(self.now, Detail::Packets, format_args!("{id} reads {sent:?}"));
                 let bytes = datagram.len() - VXLAN_OVERHEAD;
-                self.checker.offered(self.now, &sent, bytes, &self.nodes[at].counters());
+                self.checker.offered(self.now, &sent, bytes, &self.nodes[at]);
             }
             (Input::Answer(datagram), _) => process.machine().handle_edge(now, NEXT_HOPS[0], &datagram),
             (Input::Log(ticket, reply), Role::Coordinator(coordinator)) => {
                 if process.ticket.take_if(|waiting| *waiting == ticket).is_some() {
                     coordinator.handle_log(now, *reply);
+                    if coordinator.awaits_founding(now) {
+                        self.found_the_first_tier(at);
+                    }
                 }
             }
             (Input::Request(token, request), Role::Coordinator(coordinator)) => {
@@ -159,7 +162,8 @@ impl World {
         let mut out = std::mem::take(&mut self.out);
         let mut cues: Vec<_> =
             out.events.drain(..).filter_map(|(when, event)| self.announce(at, when, &event)).collect();
-        for (to, _, message) in &out.messages {
+        let is_ours = self.checker.is_ours(&self.nodes[at]);
+        for (to, _, message) in out.messages.iter().filter(|_| is_ours) {
             cues.extend(self.checker.message(*to, message).and_then(|(epoch, cue)| self.step_of(epoch, cue)));
         }
         if out.egress.iter().any(|(via, datagram)| !is_marker(via, datagram)) {
@@ -177,16 +181,18 @@ impl World {
     fn announce(&mut self, at: usize, when: Time, event: &Event) -> Option<Cue> {
         let node = &mut self.nodes[at];
         self.transcript.event(self.now, node.id, event);
-        self.checker.event(node, when, event, &self.store.batches);
+        let is_current = |identity: &_| self.store.head.identity == Some(*identity);
+        let lost = node.identity().filter(|it| !is_current(it)).and_then(|it| self.lost_logs.get(&it));
+        self.checker.event(node, when, event, lost.unwrap_or(&self.store.batches));
         let process = node.process.as_mut()?;
         match *event {
-            Event::Joined { incarnation, .. } => {
-                process.change_life(Some(incarnation));
+            Event::Joined { identity, incarnation } => {
+                process.change_life(identity, Some(incarnation));
                 if let NodeId::Switch(id) = node.id {
                     self.route_to(id);
                 }
             }
-            Event::Fenced => process.change_life(None),
+            Event::Fenced => process.change_life(process.identity, None),
             Event::Leading { .. } => return Some(Cue::Elected),
             Event::Logged { ref records, .. } => {
                 let fences = records.iter().any(|record| matches!(record, Record::Fenced { .. }));

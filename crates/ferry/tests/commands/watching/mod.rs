@@ -5,6 +5,7 @@ mod audit;
 mod browser;
 mod flows;
 mod hosts;
+mod lost_log;
 mod metrics;
 mod page;
 mod switches;

@@ -25,6 +25,7 @@ function element(tag, properties) {
 function state({ status, unix_us }) {
   const { operation, orphaned_slots, instances } = status;
   const unreachable = instances.filter((instance) => !instance.reachable).map((instance) => instance.id);
+  if (status.obstacle) return [status.obstacle[0].toUpperCase() + status.obstacle.slice(1), "bad"];
   if (orphaned_slots > 0) return [`${count(orphaned_slots)} slots have no living owner`, "bad"];
   if (unreachable.length > 0) return [`Out of reach: instance ${unreachable.join(", ")}`, "bad"];
   const stalled = instances.filter((instance) => instance.stalled_at.length > 0).map((instance) => instance.id);

@@ -99,7 +99,7 @@ impl Autoscaler {
     }
 
     fn begin(&mut self, office: &Office, config: &Autoscale, wanted: &Wanted) -> Option<Record> {
-        let Office { now, ledger, .. } = *office;
+        let Office { now, ledger, ref watch, .. } = *office;
         let (size, may_balance) = match ledger.running() {
             None => (ledger.serving(), !wanted.by_operator),
             Some(own) if own.goal.is_autoscale() && !ledger.is_cancelled() => {
@@ -109,7 +109,10 @@ impl Autoscaler {
             Some(_) => return None,
         };
         let skew = self.balancing.due(now, config).filter(|_| may_balance);
-        if size == wanted.instances && skew.is_none() || is_in_flux(ledger) {
+        if size == wanted.instances && skew.is_none()
+            || is_in_flux(ledger)
+            || watch.is_taking_over(now, ledger)
+        {
             return None;
         }
         let goal = match next_size(office, size, wanted) {

@@ -1,0 +1,158 @@
+//! How a history takes over from one whose log is lost, and whose nodes may be serving still.
+//!
+//! No leader can renew their leases any more, but their switches can. So the first slot is dealt out only a
+//! lease after every switch that is known to have been theirs has begun a life here, and only while none of
+//! their nodes is heard.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use ferry_wire::log::{Predecessor, Record};
+use ferry_wire::message::Introduction;
+use ferry_wire::table::{Change, Table};
+use ferry_wire::{Epoch, Identity, NodeId, Owner, SwitchId, Time};
+use serde::{Deserialize, Serialize};
+
+use super::ledger::Ledger;
+use super::watch::Watch;
+use crate::pace::with_drift;
+
+/// What the log knows of earlier histories, until this one has dealt out its slots.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Takeover {
+    pub from: Predecessor,
+    /// Rises with each change, from which the wait begins again.
+    revision: u32,
+}
+
+impl Ledger {
+    pub(super) fn is_dealt_out(&self) -> bool {
+        !self.holdings.contains_key(&Owner::NOBODY)
+    }
+
+    /// The epoch in which to deal out the slots. In any but the first, their owners start as heirs do.
+    pub(super) fn dealing_epoch(&self) -> Epoch {
+        if self.takeover.is_some() { self.next_epoch } else { Table::FIRST_EPOCH }
+    }
+
+    pub(super) fn note_predecessor(&mut self, more: &Predecessor) {
+        if self.table.longest.max(more.timeouts) != self.table.longest {
+            self.change(Change::Prolonged { longest: more.timeouts });
+        }
+        let takeover = self.takeover.get_or_insert_default();
+        takeover.from.add(more);
+        takeover.revision = takeover.revision.wrapping_add(1);
+    }
+
+    pub(super) fn note_stopped(&mut self, switch: SwitchId) {
+        if let Some(takeover) = &mut self.takeover {
+            takeover.from.switches.retain(|&(id, _)| id != switch);
+            takeover.revision = takeover.revision.wrapping_add(1);
+        }
+    }
+}
+
+/// Why no slot may be dealt out just now, to a first owner or to an heir.
+pub enum Obstacle {
+    Foreign(String),
+    Switches(BTreeSet<SwitchId>),
+    Leases,
+}
+
+impl fmt::Display for Obstacle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "no slot is dealt out ")?;
+        match self {
+            Self::Foreign(names) => {
+                write!(f, "while nodes of another tier or history are heard; stop or restart {names}")
+            }
+            Self::Switches(ids) => {
+                let ids = ids.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+                write!(f, "until these switches of the lost log have joined: {ids}; ")?;
+                write!(f, "start them, or `ferry forget` those that are surely not running")
+            }
+            Self::Leases => write!(f, "until any leases from the lost log have run out"),
+        }
+    }
+}
+
+/// Since when no switch has been awaited, and as of which revision.
+#[derive(Default)]
+pub struct Wait(Option<(u32, Time)>);
+
+impl Watch {
+    /// The switches that may still be renewing the leases of an earlier history.
+    ///
+    /// To be listed is not enough: one that has asked to join may yet get a table that the lost log sent, and
+    /// begin a life there. One that has spoken from a life here never will.
+    pub fn awaited_switches(&self, ledger: &Ledger) -> BTreeSet<SwitchId> {
+        let named = ledger.takeover.iter().flat_map(|takeover| &takeover.from.switches);
+        let lives_here = |id, address: Option<_>| {
+            let member = ledger.table.members.get(&NodeId::Switch(id));
+            member.is_some_and(|member| address.is_none_or(|address| address == member.applicant.address))
+                && self.version(NodeId::Switch(id)) > 0
+        };
+        named.filter(|&&(id, address)| !lives_here(id, address)).map(|&(id, _)| id).collect()
+    }
+
+    pub(super) fn follow_takeover(&mut self, now: Time, ledger: &Ledger) {
+        let ready = ledger.takeover.as_ref().filter(|_| self.awaited_switches(ledger).is_empty());
+        self.takeover.0 = ready.map(|&Takeover { revision, .. }| {
+            self.takeover.0.filter(|&(seen, _)| seen == revision).unwrap_or((revision, now))
+        });
+    }
+
+    /// That may take any length of time, so the leader begins no operation of its own, which would give up.
+    pub fn is_taking_over(&self, now: Time, ledger: &Ledger) -> bool {
+        !ledger.is_dealt_out() && self.obstacle(now, ledger).is_some()
+    }
+
+    pub fn obstacle(&self, now: Time, ledger: &Ledger) -> Option<Obstacle> {
+        if self.foreign.any() {
+            return Some(Obstacle::Foreign(self.foreign.names()));
+        }
+        let (takeover, awaited) = (ledger.takeover.as_ref()?, self.awaited_switches(ledger));
+        if !awaited.is_empty() {
+            return Some(Obstacle::Switches(awaited));
+        }
+        let wait = with_drift(takeover.from.lease.max(ledger.table.config.timing.lease));
+        let is_over = |(revision, since)| revision == takeover.revision && now - since >= wait;
+        (!self.takeover.0.is_some_and(is_over)).then_some(Obstacle::Leases)
+    }
+}
+
+/// What foreign nodes have told the leader since its last write began.
+#[derive(Default)]
+pub struct Evidence {
+    predecessor: Option<Predecessor>,
+    /// Those of this tier, which are told to give up their lives once the log has what they know.
+    ///
+    /// That write also shows that this log outlasted theirs, which is the only order that histories have.
+    pub outlasted: BTreeSet<(NodeId, Identity)>,
+}
+
+impl Evidence {
+    pub fn add(&mut self, node: NodeId, of: Identity, introduction: &Introduction, ledger: &Ledger) {
+        self.predecessor.get_or_insert_default().add(&introduction.history);
+        // Another tier's flows are not this one's to end: it may be the founding that was the mistake.
+        if of.tier == ledger.table.identity.tier {
+            self.outlasted.insert((node, of));
+        }
+    }
+
+    /// Logs what is new. A tier that was founded as new learns here that it was not.
+    pub fn decide(&mut self, ledger: &Ledger, watch: &Watch, records: &mut Vec<Record>) {
+        let heard = watch.foreign.confirmed().next().map(|_| Predecessor::default());
+        let Some(mut found) = self.predecessor.take().or(heard).filter(|_| !ledger.is_dealt_out()) else {
+            return;
+        };
+        // One that is heard may be unable to hear, and so never introduce itself.
+        found.switches.extend(watch.foreign.confirmed().filter_map(|(node, ..)| match node {
+            NodeId::Switch(id) => Some((id, None)),
+            _ => None,
+        }));
+        if !ledger.takeover.as_ref().is_some_and(|takeover| takeover.from.covers(&found)) {
+            records.push(Record::Preceded(found));
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! One history serves at a time. A lost one may go on until a later one deals out its slots, and no longer.
+//!
+//! The steps of a lost history are judged only until the next begins, since the numbers in them then come again.
+
+use ferry_protocol::Ledger;
+use ferry_wire::{Identity, Owner, Time};
+
+use super::owners::Owners;
+use super::{Checker, Promise};
+use crate::Branch;
+use crate::world::node::Node;
+
+#[derive(Default)]
+pub struct Histories {
+    /// Oldest first. The last is the ledger's.
+    all: Vec<Identity>,
+    /// How many of them have lost their log.
+    pub lost: usize,
+    /// The last that dealt out its slots.
+    serving: Option<Identity>,
+}
+
+impl Histories {
+    pub fn position(&self, identity: Identity) -> usize {
+        self.all.iter().rposition(|&it| it == identity).unwrap_or(self.all.len())
+    }
+}
+
+impl Checker {
+    pub fn log_is_lost(&mut self, nodes: &[Node]) {
+        self.histories.lost = self.histories.all.len();
+        self.allow_for_no_leader(nodes);
+    }
+
+    pub fn history_begins(&mut self, ledger: Ledger, nodes: &[Node]) {
+        if let Some(last) = self.histories.all.last() {
+            let is_restored = ledger.table.identity.history != ledger.table.identity.tier;
+            if !is_restored {
+                self.branches.reach(Branch::FoundedOverLostTier);
+            } else if last.tier == ledger.table.identity.tier {
+                self.branches.reach(Branch::Restored);
+            }
+            self.allow_for_a_bad_start(nodes);
+        }
+        self.histories.all.push(ledger.table.identity);
+        (self.owners, self.ledger) = (Owners::new(ledger.table.config.slots), ledger);
+        self.follow_config();
+    }
+
+    pub(super) fn slots_are_dealt(&mut self) {
+        self.histories.serving = Some(self.ledger.table.identity);
+    }
+
+    /// Who a worker is to the ledger. None if it has no life, or has it in another history.
+    pub(super) fn life_of(&self, node: &Node) -> Option<Owner> {
+        node.owner().filter(|_| self.is_ours(node))
+    }
+
+    pub fn is_ours(&self, node: &Node) -> bool {
+        node.identity() == Some(self.ledger.table.identity)
+    }
+
+    pub(super) fn look_at_foreign(&mut self, now: Time, node: &Node) {
+        let (Some(identity), serving) = (node.identity(), node.serving(now)) else { return };
+        let Some(slot) = self.setup.busy_slots.iter().find(|&&slot| serving(slot).is_some()) else { return };
+        if self.histories.serving == Some(identity) {
+            self.branches.reach(Branch::LostHistoryServed);
+        } else {
+            let what =
+                format!("{} serves slot {slot} in {identity}, and a later one has dealt it out", node.id);
+            self.fail(Promise::OneOwner, what);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! The founding of the log, its loss, and the restoring of a backup.
+
+use ferry_protocol::Ledger;
+use ferry_wire::api::{OldTier, Request};
+use ferry_wire::log::Predecessor;
+use ferry_wire::{Config, ConfigFile, Identity, NodeId, SwitchId};
+
+use super::node::Input;
+use super::{Happening, World};
+use crate::fault::Site;
+use crate::setup::Defect;
+use crate::transcript::Detail;
+
+#[derive(Clone)]
+pub struct Backup {
+    pub ledger: Ledger,
+    index: u64,
+}
+
+impl World {
+    /// None while the log holds no tier.
+    pub fn identity(&self) -> Option<Identity> {
+        self.store.head.identity
+    }
+
+    /// Asks the coordinator that wrote last to found a tier. The answer appears under the token.
+    pub fn init(&mut self, config: &Config, old_tier: OldTier) -> u64 {
+        let request = init(config, old_tier, self.dice.any());
+        self.request(self.leader(), request)
+    }
+
+    /// The operator's first request is waiting for whoever is elected, until there has been a tier.
+    pub(super) fn found_the_first_tier(&mut self, at: usize) {
+        if self.identity().is_none() && self.lost_logs.is_empty() {
+            let token = self.next_serial();
+            self.handle(at, Input::Request(token, init(&self.setup.config, OldTier::None, token)));
+        }
+    }
+
+    pub fn back_up(&self) -> Backup {
+        Backup { ledger: self.ledger().clone(), index: self.store.head.index }
+    }
+
+    /// Every member starts again on an empty disk. What was on its way to them is lost with their connections.
+    pub fn lose_the_log(&mut self) {
+        let Some(identity) = self.identity() else { return };
+        self.say(Detail::Steps, format_args!("log: lost"));
+        self.lost_logs.insert(identity, self.store.wipe());
+        self.checker.log_is_lost(&self.nodes);
+        let on_its_way = |_: &_, it: &mut Box<Happening>| matches!(**it, Happening::Land { .. });
+        for (_, happening) in self.agenda.extract_if(.., on_its_way).collect::<Vec<_>>() {
+            if let Happening::Land { from, ticket: Some(ticket), .. } = *happening {
+                self.give_up(from, ticket);
+            }
+        }
+        // The operator's word was about another time, and their command has long since given up.
+        for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
+            process.streams.retain(|input| !matches!(input, Input::Request(_, Request::Init { .. })));
+        }
+    }
+
+    /// Does nothing unless the log is empty. `added` are the switches that the operator names.
+    pub fn restore(&mut self, backup: &Backup, added: &[SwitchId]) {
+        if self.identity().is_some() {
+            return;
+        }
+        self.say(Detail::Steps, format_args!("log: restored"));
+        let history = match self.setup.defect {
+            Some(Defect::SharedHistory) => !backup.ledger.table.identity.tier,
+            _ => self.dice.any(),
+        };
+        let since =
+            Predecessor { switches: added.iter().map(|&id| (id, None)).collect(), ..Predecessor::default() };
+        let ledger = backup.ledger.clone().restore(history, &since, 0);
+        self.store.fill(&ledger, backup.index + 1);
+        self.checker.history_begins(ledger, &self.nodes);
+    }
+
+    /// The switches and workers that are running, each with the history that it has a life in.
+    pub fn lives(&self) -> impl Iterator<Item = (NodeId, Identity)> {
+        self.nodes
+            .iter()
+            .filter(|node| !Site::Node(node.id).is_coordinator())
+            .filter_map(|node| Some((node.id, node.identity()?)))
+    }
+}
+
+fn init(config: &Config, old_tier: OldTier, tier: u64) -> Request {
+    let (config, key) = (ConfigFile::from(config).into(), Some(format!("init {tier}")));
+    Request::Init { config, old_tier, old_timeouts: Default::default(), random: [tier, 0, 0], key }
+}
