@@ -28,6 +28,7 @@ pub use self::leader::Overseer;
 pub use self::source::Source;
 use crate::membership::Membership;
 use crate::pace::Pace;
+use crate::worker::flowlets::Flowlets;
 use crate::worker::next_hops::NextHops;
 use crate::worker::slots::Slots;
 
@@ -42,6 +43,7 @@ pub struct Party<'a> {
     pub slots: &'a mut Slots,
     pub policy: &'a Policy,
     pub next_hops: &'a mut NextHops,
+    pub flowlets: &'a mut Flowlets,
     pub membership: &'a mut Membership,
 }
 

@@ -7,6 +7,7 @@ mod chores;
 mod datagrams;
 mod directory;
 mod egress;
+pub(crate) mod flowlets;
 mod follow;
 mod lease;
 mod leaving;
@@ -136,6 +137,7 @@ impl Worker {
             }
         }
         state.cx.now = now;
+        state.egress.flowlets.now = now;
         Some(Life { now, state, membership: &mut self.membership, counts: &mut self.counts })
     }
 
