@@ -119,7 +119,14 @@ impl World {
     pub fn new(setup: Setup, mut dice: Dice, detail: Detail) -> Self {
         let node = |id| {
             let paths = NEXT_HOPS.map(|_| Path::new(dice.up_to(setup.edge_delay)));
-            Node { id, due: Time::ZERO + dice.up_to(ms(5)), frozen: false, paths, process: None }
+            Node {
+                id,
+                due: Time::ZERO + dice.up_to(ms(5)),
+                frozen: false,
+                paths,
+                fabric_delay: Duration::ZERO,
+                process: None,
+            }
         };
         let nodes: Vec<_> = setup.nodes().into_iter().map(node).collect();
         let mut world = Self {

@@ -76,6 +76,9 @@ impl World {
     fn carry(&mut self, at: usize, to: NodeId, medium: Medium, input: Input) {
         let (from, receiver) = (self.nodes[at].id, self.position(to));
         let mut arrival = self.now + self.setup.latency / 4 + self.dice.up_to(self.setup.latency * 3 / 4);
+        if medium == Medium::Datagrams {
+            arrival = arrival + self.nodes[at].fabric_delay + self.nodes[receiver].fabric_delay;
+        }
         if medium == Medium::Messages || !self.setup.reorders {
             let last = &mut self.paths[at][receiver][usize::from(medium == Medium::Datagrams)];
             arrival = arrival.max(*last);

@@ -26,6 +26,8 @@ pub struct Node {
     pub due: Time,
     pub frozen: bool,
     pub paths: [Path; NEXT_HOPS.len()],
+    /// What is added to each datagram that it sends or is sent.
+    pub fabric_delay: Duration,
     pub process: Option<Box<Process>>,
 }
 

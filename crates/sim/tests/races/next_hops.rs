@@ -90,11 +90,20 @@ fn a_slot_that_falls_quiet_just_before_its_move_waits_for_what_it_sent_then() {
     let mut script = Script::new();
     script.distance(A, ms(18)).wait(s(1));
     script.world.talking = false;
-    script.wait(ms(100)).stream(ms(1)).grow();
-    while !script.reached(Branch::Flipped) {
-        script.wait(us(100));
+    script.wait(ms(100)).stream(ms(10)).grow().wait(ms(17));
+    assert!(!script.reached(Branch::Flipped));
+    script.wait(ms(100)).end();
+    assert_eq!(script.holds(), [Ok(0)]);
+}
+
+#[test]
+fn the_answer_to_a_marker_from_just_before_the_hold_does_not_end_it() {
+    // One of these has the worker's marker of each second on its way as the hold begins.
+    for phase in (0..1000).step_by(8) {
+        let mut script = Script::new();
+        script.distance(A, ms(10)).wait(ms(phase)).grow().stream(ms(40));
+        assert_eq!(script.holds(), [Ok(10)]);
     }
-    script.stream(ms(30)).end();
 }
 
 #[test]
@@ -127,6 +136,15 @@ fn a_path_that_is_longer_than_the_deadline_costs_time_and_not_order() {
 fn paths_that_are_all_long_do_not_break_the_bound_on_a_pause() {
     let mut script = Script::new();
     script.distance(A, ms(105)).distance(B, ms(100)).wait(s(3)).grow().stream(ms(300)).end();
+    assert_eq!(script.holds(), [Ok(30)]);
+}
+
+#[test]
+fn a_slow_way_back_from_the_switches_does_not_break_the_bound_on_a_pause() {
+    let mut script = Script::new();
+    script.now(&[A], Harm::Storm(Medium::Datagrams, Storm::default()), s(60));
+    script.world.nodes.iter_mut().filter(|node| A == node.id.into()).for_each(|a| a.fabric_delay = ms(80));
+    script.grow().stream(ms(1200)).end();
     assert_eq!(script.holds(), [Ok(30)]);
 }
 
