@@ -261,9 +261,6 @@ pub struct Timing {
     pub hold_deadline: Duration,
     #[serde(skip_serializing)]
     pub egress_guard: Obsolete,
-    /// If set, no move waits for a marker. A moved flow waits at its destination until it has been quiet this long.
-    #[serde(with = "humantime_serde")]
-    pub flowlet_guard: Option<Duration>,
     /// How often a backend's health is checked, and how long it has to answer.
     #[serde(with = "humantime_serde")]
     pub health_interval: Duration,
@@ -286,7 +283,6 @@ impl Default for Timing {
             lease: Duration::from_secs(2),
             hold_deadline: Duration::from_millis(20),
             egress_guard: Obsolete,
-            flowlet_guard: None,
             health_interval: Duration::from_secs(1),
             linger: None,
         }

@@ -219,8 +219,6 @@ pub enum Transfer {
     },
     /// Before the destination confirms a hand-over: how long its markers take by way of each next hop that is far.
     Transits(Vec<(SocketAddr, Duration)>),
-    /// Before a hand-over: the hash of each flow that has sent lately, and how long it must still wait.
-    Recent(Vec<(SlotId, u32, Duration)>),
     Release,
     /// From either party: the move is off.
     Abort(Abort),

@@ -56,7 +56,6 @@ impl Destination {
             (Some(receiving), Transfer::HandOver { number, patches, numbering, .. }) => {
                 receiving.install(party, number, &patches, Some(numbering))
             }
-            (Some(_), Transfer::Recent(recent)) => return party.flowlets.keep_back(party.now, &recent),
             (Some(_), Transfer::Release) => {
                 self.handle_release(party, epoch).then_some(()).ok_or(Abort::BadState)
             }

@@ -28,7 +28,6 @@ pub use self::leader::Overseer;
 pub use self::source::Source;
 use crate::membership::Membership;
 use crate::pace::Pace;
-use crate::worker::flowlets::Flowlets;
 use crate::worker::next_hops::NextHops;
 use crate::worker::slots::Slots;
 
@@ -43,7 +42,6 @@ pub struct Party<'a> {
     pub slots: &'a mut Slots,
     pub policy: &'a Policy,
     pub next_hops: &'a mut NextHops,
-    pub flowlets: &'a mut Flowlets,
     pub membership: &'a mut Membership,
 }
 

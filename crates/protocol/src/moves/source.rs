@@ -42,8 +42,6 @@ struct Sending {
     held_since: Option<Time>,
     /// As of the offer, which finds out before any pause how the paths are; and then as of the hold.
     in_flight: InFlight,
-    /// With a guard, what was sent before the offer has run it out by then.
-    watched_at: Time,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -93,11 +91,7 @@ impl Source {
             }
             return;
         }
-        let guard = party.membership.table().config.timing.flowlet_guard;
-        match guard {
-            Some(_) => party.flowlets.watch(&of.slots),
-            None => party.next_hops.watch(&of.slots),
-        }
+        party.next_hops.watch(&of.slots);
         let sending = Sending {
             of,
             stage: Stage::Installing { next: 0 },
@@ -107,7 +101,6 @@ impl Source {
             digest: 0,
             progress_at: party.now,
             held_since: None,
-            watched_at: party.now + guard.unwrap_or_default(),
             in_flight: InFlight::mark(party.next_hops),
         };
         sending.offer(party);
@@ -215,10 +208,6 @@ impl Sending {
         }
         self.held_since = Some(party.now);
         self.in_flight = InFlight::mark(party.next_hops);
-        if let Some(guard) = party.membership.table().config.timing.flowlet_guard {
-            let recent = party.flowlets.recent(party.now, &self.of.slots, guard);
-            self.tell(party, Transfer::Recent(recent));
-        }
         party.membership.note(party.now, Event::Held { epoch: self.of.epoch, slots: self.of.slots.clone() });
     }
 
@@ -312,7 +301,6 @@ impl Sending {
             Stage::Installing { next } if next < self.of.slots.len() => {}
             Stage::Installing { .. }
                 if self.catch_ups == 0 && !self.in_flight.is_measured(party.next_hops) => {}
-            Stage::Installing { .. } if party.now < self.watched_at => return Ok(self.watched_at),
             Stage::Installing { .. } if self.catch_ups == 0 => {
                 self.stage = Stage::Installed;
                 party.membership.tell_leader(News::Move(self.of.epoch, Progress::Installed));
@@ -347,7 +335,6 @@ impl Sending {
     fn release(self, party: &mut Party, flows: u64) {
         let Move { epoch, destination, .. } = self.of;
         party.next_hops.unwatch(&self.of.slots);
-        party.flowlets.unwatch(&self.of.slots);
         for &slot in &self.of.slots {
             if let Some(old) = party.slots.placement(slot) {
                 party.slots.place(slot, Placement { owner: destination, epoch, ..old });
@@ -361,7 +348,6 @@ impl Sending {
 
     fn resume(self, party: &mut Party, why: Abort) {
         party.next_hops.unwatch(&self.of.slots);
-        party.flowlets.unwatch(&self.of.slots);
         for &slot in &self.of.slots {
             if let Some(owned) = party.slots.get_mut(slot) {
                 owned.flows.end_export();

@@ -11,7 +11,6 @@ use ferry_wire::{Config, Owner, Peer, Side, SlotId, Time};
 use prefetch_index::prefetch_index;
 use strength_reduce::StrengthReducedU32;
 
-use super::flowlets::Flowlets;
 use super::next_hops::NextHops;
 use crate::Datagrams;
 use crate::membership::Membership;
@@ -20,7 +19,6 @@ const NO_ROUTE: &str = "no_route";
 
 pub struct Egress {
     pub next_hops: NextHops,
-    pub flowlets: Flowlets,
     /// For each side, longest prefix first.
     routes: [Vec<Route>; 3],
     /// In the order of their paths in `next_hops`.
@@ -66,7 +64,6 @@ impl Egress {
     pub fn new(config: &Config, payload_bytes: usize) -> Self {
         let mut egress = Self {
             next_hops: NextHops::new(config.slots),
-            flowlets: Flowlets::default(),
             routes: Default::default(),
             tunnels: Vec::new(),
             bundled: Vec::new(),
@@ -115,9 +112,6 @@ impl Egress {
     /// The error is the reason that the packet is counted under.
     #[inline(always)]
     pub fn send(&mut self, side: Side, slot: SlotId, packet: &[u8]) -> Result<(), &'static str> {
-        if !self.flowlets.is_idle() && !self.flowlets.passes(side, slot, packet) {
-            return Ok(());
-        }
         let destination = packet.get(offset_of!(ipv4::Header, destination)..).and_then(<[u8]>::first_chunk);
         let destination = u32::from_be_bytes(*destination.ok_or(NO_ROUTE)?);
         let route = self.routes[side as usize].iter().find(|route| destination & route.mask == route.network);
@@ -146,9 +140,6 @@ impl Egress {
         membership: &mut Membership,
         out: &mut Datagrams<SocketAddr>,
     ) -> Time {
-        while let Some((slot, packets)) = self.flowlets.pop(now) {
-            packets.iter().for_each(|(side, packet)| _ = self.send(*side, slot, packet));
-        }
         self.close_bundles();
         let wake = self.next_hops.poll(now, me, membership, |position, marker| {
             let tunnel = &mut self.tunnels[position];
@@ -160,7 +151,7 @@ impl Egress {
             }
         });
         out.append(&mut self.ready);
-        wake.min(self.flowlets.wake())
+        wake
     }
 
     pub fn shrink(&mut self) {

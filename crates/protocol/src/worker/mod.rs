@@ -7,7 +7,6 @@ mod chores;
 mod datagrams;
 mod directory;
 mod egress;
-pub(crate) mod flowlets;
 mod follow;
 mod lease;
 mod leaving;
@@ -137,7 +136,6 @@ impl Worker {
             }
         }
         state.cx.now = now;
-        state.egress.flowlets.now = now;
         Some(Life { now, state, membership: &mut self.membership, counts: &mut self.counts })
     }
 

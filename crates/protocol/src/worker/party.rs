@@ -21,7 +21,6 @@ impl Life<'_> {
             slots,
             policy: &cx.policy,
             next_hops: &mut egress.next_hops,
-            flowlets: &mut egress.flowlets,
             membership: self.membership,
         };
         (source, destination, party)

@@ -264,12 +264,3 @@ fn a_route_with_health_checks_avoids_a_dead_next_hop_until_it_is_back() {
         script.end();
     }
 }
-
-#[test]
-fn a_flowlet_guard_keeps_order_with_no_wait_in_the_hold() {
-    let mut setup = Setup::plain(2);
-    setup.config.timing.flowlet_guard = Some(ms(20));
-    let mut script = Script::with(setup);
-    script.distance(A, ms(10)).grow().stream(ms(100)).end();
-    assert_eq!(script.holds(), [Ok(0)]);
-}
