@@ -197,7 +197,7 @@ fn no_switch_starts_an_heir_that_has_missed_a_configuration_that_the_dead_owner_
 fn a_spare_whose_table_lacks_the_switches_is_an_heir_and_needs_no_leader() {
     let mut world = World::new(Setup::plain(2), Dice::new(0), Detail::Steps);
     world.strike(Fault { victims: SWITCHES[..2].to_vec(), harm: cut(&COORDINATORS), lasts: s(6) });
-    Script { world }
+    Script { world, stream: None }
         .skip(s(1))
         .begin(Goal::Scale(1))
         .skip(ms(4500))
@@ -225,7 +225,7 @@ fn a_spare_that_has_no_table_is_no_heir() {
 fn the_first_owner_is_not_dealt_its_slots_until_it_has_a_table() {
     let mut world = World::new(Setup { threads: vec![1], ..Setup::plain(2) }, Dice::new(0), Detail::Steps);
     world.strike(Fault { victims: COORDINATORS.to_vec(), harm: mute(&[A], STALLS), lasts: ms(900) });
-    Script { world }
+    Script { world, stream: None }
         .skip(ms(300))
         .begin(Goal::Scale(1))
         .expect_of(&["inherited"], ms(500), &[])

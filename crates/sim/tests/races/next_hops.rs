@@ -16,10 +16,11 @@ impl Script {
     /// Sends a packet of the slot that moves about every 100 µs, so that a release too soon is seen.
     #[track_caller]
     fn stream(&mut self, span: Duration) -> &mut Self {
+        let flow = *self.stream.get_or_insert_with(|| self.world.traffic.open(SlotId(1), true, false));
         let paces = span.as_micros() as usize / 20;
         let streamed = self.world.pace(paces, |traffic, index| {
             if index % 5 == 0 {
-                traffic.flood(SlotId(1))
+                traffic.talk_both_ways(flow)
             }
         });
         assert_eq!(streamed, Ok(()));
@@ -101,7 +102,7 @@ fn the_answer_to_a_marker_from_just_before_the_hold_does_not_end_it() {
     // One of these has the worker's marker of each second on its way as the hold begins.
     for phase in (0..1000).step_by(8) {
         let mut script = Script::new();
-        script.distance(A, ms(10)).wait(ms(phase)).grow().stream(ms(40));
+        script.distance(A, ms(10)).wait(ms(phase)).begin(Goal::Drain(InstanceId(0))).stream(ms(40));
         assert_eq!(script.holds(), [Ok(10)]);
     }
 }

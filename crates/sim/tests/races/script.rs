@@ -44,6 +44,8 @@ pub const fn s(seconds: u64) -> Duration {
 
 pub struct Script {
     pub world: World,
+    /// A flow that the script keeps busy itself.
+    pub stream: Option<usize>,
 }
 
 impl Script {
@@ -63,7 +65,7 @@ impl Script {
     pub fn silent(setup: Setup, seed: u64) -> Self {
         let mut world = World::new(setup, Dice::new(seed), Detail::Steps);
         operator::start(&mut world, 1).unwrap();
-        Self { world }
+        Self { world, stream: None }
     }
 
     pub fn now(&mut self, victims: &[Site], harm: Harm, lasts: Duration) -> &mut Self {
