@@ -2,9 +2,10 @@
 
 use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
+use etherparse::{SlicedPacket, TransportSlice};
 use ferry_node::local::{Folder, Process};
 use ferry_wire::api::{Operation, Outcome, Status};
 use ferry_wire::edge::{self, VXLAN_OVERHEAD};
@@ -13,6 +14,7 @@ use ferry_wire::{CoordinatorId, SwitchId};
 
 use crate::rig::{Shell, eventually, take_turn};
 
+const PATIENCE: Duration = Duration::from_secs(10);
 const INSIDE: &str = "FERRY_TEST_IS_IN_ITS_NAMESPACE";
 const SETTINGS: &str = r#"
     switches = 1
@@ -42,7 +44,7 @@ impl Scene {
         // With no segmentation offload, a filter sees each datagram as a wire would.
         sh(&format!("ip link set lo up mtu {mtu} gso_max_segs 1"));
         let (shell, host) = (Shell::new(), UdpSocket::bind("127.0.0.1:4789").unwrap());
-        host.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+        host.set_read_timeout(Some(PATIENCE)).unwrap();
         shell.write("ferry.toml", &format!("mtu = {mtu}\n{SETTINGS}"));
         shell.ok("up ferry.toml");
         let folder = Folder::new(&shell.dir().join(".ferry")).unwrap();
@@ -51,7 +53,7 @@ impl Scene {
 
     /// Sends an IP packet of this size in each of some flows, and sees it come out whole.
     fn passes(&self, flows: u16, bytes: usize) {
-        let (mut buffer, destination) = (vec![0; 1 << 16], "192.0.2.1:9".parse().unwrap());
+        let destination = "192.0.2.1:9".parse().unwrap();
         for flow in 0..flows {
             let payload: Vec<_> = (28..bytes).map(|at| (at % 251) as u8 ^ flow as u8).collect();
             let source = SocketAddrV4::new([10, 0, 0, 1].into(), 2000 + flow);
@@ -59,9 +61,21 @@ impl Scene {
                 (Packet { source, destination, transport: Transport::Udp, payload: &payload }, Vec::new());
             edge::write_vxlan(&mut datagram, 1, [2; 6], &packet.to_vec());
             self.host.send_to(&datagram, self.switch).unwrap();
-            let length = self.host.recv(&mut buffer).expect("the packet never came out");
-            assert!(buffer[VXLAN_OVERHEAD + 28..length] == payload);
+            assert!(self.next_udp_payload() == payload);
         }
+    }
+
+    /// Workers also send their next hop markers, which this one ignores.
+    fn next_udp_payload(&self) -> Vec<u8> {
+        let (mut buffer, deadline) = (vec![0; 1 << 16], Instant::now() + PATIENCE);
+        while let Some(length) = self.host.recv(&mut buffer).ok().filter(|_| Instant::now() < deadline) {
+            if let Some(TransportSlice::Udp(udp)) =
+                SlicedPacket::from_ip(&buffer[VXLAN_OVERHEAD..length]).unwrap().transport
+            {
+                return udp.payload().to_vec();
+            }
+        }
+        panic!("the packet never came out");
     }
 
     /// Drops, with no ICMP, what is larger than this between the tier's nodes.
