@@ -1,0 +1,48 @@
+# Switches that come and go
+
+**The problem.** A lease needed a majority of the switches that the configuration *declared*, and that number could never change. So the runbook
+said to declare more than you ran. With 8 declared and 3 running, `status` said "3 of 3", and a real ping lost 73% of its packets in 6 s without
+coordinators. A fourth switch in a tier of three was refused. And SIGTERM ended a switch at once, with whatever it had accepted.
+
+## Changing the quorum
+
+To count the switches that the table lists is not enough. A majority of {0, 1, 2} need not meet a majority of {0, …, 6}, and any node may
+be late to hear which it is. The model has both halves of that naive change. `BlockLatestSetOnly` gives a fenced worker a lease after its expiry in 6
+steps, and `ReplaceAtOnce` leaves no set with a majority in 4. Those two were modelled. The other options were only reasoned about.
+
+- *One switch at a time, as in Raft.* Majorities of neighbouring sets meet. But our fence needs only a *blocking* set, and one switch of two blocks them
+  and not three. Each step must also wait out a lease, so 200 switches would take minutes to start.
+- *Joint consensus, with the worker counting by its own table.* The old set can then be dropped only once every worker has confirmed the new. A
+  [stranded](stranded-workers.md) worker never does. Either it stalls all changes, or it is fenced, or its lease lapses as the switches that it knows retire.
+- *A few fixed voters, and the rest learners.* That only makes the change rarer. Traffic would hang on three switches of 200, which an operator would have to know.
+- **Joint consensus, with the switches saying what their renewals count for.** Each renewal names its sets and their majorities. What may be out of date
+  is then a switch's table and not a worker's, and the leader already knows how to wait for switches: an old set ends just as a fenced worker's lease does.
+
+The last one also deleted a rule. A worker used to be given slots only once its table listed a majority of the switches. Now a greeting has the address, and will do.
+
+**What it costs.** A renewal is a few bytes longer. For about 3 s after a change a fence must block the old set too. When newcomers are a majority of the new set,
+a suspicion starts again, since they have yet to miss the worker: by reasoning, heirs then come up to 1.75 s later.
+
+**Dead switches keep their votes.** Voting them out by a timeout is now safe, and we chose not to. The leader cannot tell a dead switch from one that only it has lost,
+and that one still helps to keep leases while the coordinators are away. It would not bring heirs either, because the old set could not expire. So `status` and an alert warn, and
+`ferry forget` is the cure. One exception was needed: with one of three dead, the next to leave would propose a set with no majority, and wait 40 s in vain.
+
+**Why the adoption waits 0.75 s.** A worker asks the switches in turn, over half a second. With a switch added every 160 ms and no wait, a stranded
+worker never had a majority in any one set, and its lease lapsed. So a change takes about 0.8 s, and those that come meanwhile share the next.
+
+## SIGTERM
+
+A switch cannot see the routes to it, so it takes a second with no packet to mean that they have moved. A fixed delay, as Kubernetes's `preStop` has, is too short for one router and
+wasteful with another (reasoned). Only packets that belong to some slot count: at first any datagram did, and a VXLAN network's ARP would have kept every switch until its timeout.
+
+A switch that exits always leaves the voters, even if it is only being restarted, because nobody knows that it will be back. That costs 0.8 s. It also means that a tier of two
+switches keeps its quorum while one restarts, which it did not before. The vote goes *after* the traffic: the last switch of a tier needs its own vote for as long as it has packets.
+
+## What went wrong
+
+- **We deleted too much of the old rule.** It had also kept slots from a worker that had *no* table, which can be greeted by nobody. Seed 1000000942 made such a spare an heir, and it was then fenced.
+- **A switch that had stopped renewing could get its set adopted**, if it was proposed just as it finished. Writing the model showed it, and a race then failed. 1,500 seeds had not.
+- **Three of the seventeen races passed without their rules**, until [each rule was taken out](mutants.md). In two, the timing let another rule do the work.
+- **The first model was too large**: any sets, with a fence, had not finished after 100 s. The two promises are now checked apart, and the fenced worker against three fixed series of sets.
+  It has three switches, and no late answers, which the older model of leases has.
+- Adding four switches to three to set up a zombie delayed its fence past the adoption, which is how we learned of the cost above.
