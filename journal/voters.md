@@ -42,7 +42,30 @@ switches keeps its quorum while one restarts, which it did not before. The vote 
 
 - **We deleted too much of the old rule.** It had also kept slots from a worker that had *no* table, which can be greeted by nobody. Seed 1000000942 made such a spare an heir, and it was then fenced.
 - **A switch that had stopped renewing could get its set adopted**, if it was proposed just as it finished. Writing the model showed it, and a race then failed. 1,500 seeds had not.
+- **A switch that had SIGTERM before it had joined exited at once**, and its request to join then landed. In seed 3000005946, one of some 30,000 with
+  such switches, it became a voter that never voted. It now waits for the answer.
 - **Three of the seventeen races passed without their rules**, until [each rule was taken out](mutants.md). In two, the timing let another rule do the work.
 - **The first model was too large**: any sets, with a fence, had not finished after 100 s. The two promises are now checked apart, and the fenced worker against three fixed series of sets.
   It has three switches, and no late answers, which the older model of leases has.
 - Adding four switches to three to set up a zombie delayed its fence past the adoption, which is how we learned of the cost above.
+
+## Measured
+
+All on a 32-core machine that other work shared, so the times are only indicative.
+
+| | before | after |
+| --- | --- | --- |
+| 8 declared and 3 running: a real ping, for 6 s with no coordinator | 73% lost | none lost |
+| the same tier: connections that open 10 s after an instance's crash | 12 of 20 | 20 of 20 |
+
+The second row also owes something to the changes in how heirs use ports.
+
+`switch-churn` terminates, adds and removes switches during rescales, at 316,000 packets a second. No run lost, doubled or reordered a packet.
+
+| five fresh seeds | passed | the runner's own lateness, worst of each run | longest pause | longest delay of a moved flow's packet |
+| --- | --- | --- | --- | --- |
+| debug build, 8 cores, load average about 50 | **0 of 5** | 47 to 966 ms | 8 to 175 ms | 63 to 1,122 ms |
+| release build, 16 cores, load average about 30 | 5 of 5 | 6 to 12 ms | 2.9 to 11.6 ms | 7.8 to 21.1 ms |
+
+The first five failed on time alone, and we put that down to the machine. The runner itself was late in each, and one run of the same scenario with no step for the switches, on 8 cores
+under a like load, held a packet for 84 ms with nothing moving. A switch exited 1.9 to 2.8 s after its SIGTERM; the longer when it had to wait for another's change of voters.

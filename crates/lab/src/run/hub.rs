@@ -48,6 +48,8 @@ struct State {
     counters: BTreeMap<(usize, NodeId), Counters>,
     history: History,
     joined: BTreeSet<SwitchId>,
+    /// The processes that have had SIGTERM. One that joins after that is not ready for it.
+    departing: BTreeSet<Process>,
     /// The coordinator with the highest term, if it still leads.
     leader: (u64, Option<CoordinatorId>),
 }
@@ -234,6 +236,7 @@ impl State {
         if self.leader.1.map(Process::Coordinator) == Some(process) {
             self.leader.1 = None;
         }
+        self.departing.remove(&process);
         line.send_faults(&self.faults.get(&process).cloned().unwrap_or_default());
         self.lines.insert(process, line);
     }
@@ -251,9 +254,10 @@ impl State {
                 }
                 (NodeId::Switch(id), Event::Joined { .. }) => {
                     self.joined.insert(id);
-                    notices.push(Notice::Readiness(id, true));
+                    notices.push(Notice::Readiness(id, !self.departing.contains(&node.into())));
                 }
                 (NodeId::Switch(id), Event::Departing(Departure::Draining)) => {
+                    self.departing.insert(node.into());
                     notices.push(Notice::Readiness(id, false))
                 }
                 (_, &Event::Logged { index, version, ref records }) => {

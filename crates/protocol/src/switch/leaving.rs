@@ -12,6 +12,9 @@ use super::Switch;
 /// How long past [`Drain::timeout`] a switch waits for its store to empty and for a leader: twice what it
 /// takes to find a dead owner an heir, and an election.
 const GRACE_LEASES: u32 = 5;
+/// A request to join may be on its way into the log. If the switch did not wait for the answer, it would be
+/// listed as a dead one is.
+const JOIN_PATIENCE: Duration = Duration::from_secs(3);
 
 /// How a switch tells that its traffic has gone elsewhere.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +33,8 @@ pub struct Leaving {
     steered: u64,
     busy_at: Time,
     closes_at: Time,
+    /// Until when it waits to hear that it has joined.
+    joins_by: Option<Time>,
 }
 
 impl Leaving {
@@ -44,8 +49,9 @@ impl Switch {
     pub fn leave(&mut self, now: Time, Drain { quiet, timeout }: Drain) {
         if self.leaving.is_none() {
             let (departure, steered) = (Departure::Draining, self.counts.steered);
+            let joins_by = self.life.is_none().then_some(now + JOIN_PATIENCE);
             self.leaving =
-                Some(Leaving { departure, quiet, steered, busy_at: now, closes_at: now + timeout });
+                Some(Leaving { departure, quiet, steered, busy_at: now, closes_at: now + timeout, joins_by });
             self.membership.join_no_more();
             self.membership.note(now, Event::Departing(departure));
         }
@@ -53,15 +59,22 @@ impl Switch {
 
     /// Whether it was asked to leave, and can now exit.
     pub fn has_left(&self) -> bool {
-        self.leaving.is_some() && self.life.is_none()
+        self.life.is_none() && self.leaving.as_ref().is_some_and(|leaving| leaving.joins_by.is_none())
     }
 
     pub(super) fn departure(&self) -> Option<Departure> {
         self.leaving.as_ref().map(|leaving| leaving.departure)
     }
 
-    /// The switch's own reports come often enough for this.
-    pub(super) fn poll_leaving(&mut self, now: Time) {
+    /// Returns when to poll again. For a switch that has joined, its own reports come often enough.
+    pub(super) fn poll_leaving(&mut self, now: Time) -> Time {
+        self.advance_departure(now);
+        let Some(leaving) = &mut self.leaving else { return Time::NEVER };
+        leaving.joins_by.take_if(|&mut by| now >= by || self.life.is_some());
+        leaving.joins_by.unwrap_or(Time::NEVER)
+    }
+
+    fn advance_departure(&mut self, now: Time) {
         let (Some(leaving), Some(life)) = (&mut self.leaving, &self.life) else { return };
         if std::mem::replace(&mut leaving.steered, self.counts.steered) != leaving.steered {
             leaving.busy_at = now;

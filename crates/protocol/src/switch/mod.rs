@@ -149,8 +149,8 @@ impl Machine for Switch {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        self.poll_leaving(now);
-        let (mut wake, departure) = (Time::NEVER, self.departure());
+        let mut wake = self.poll_leaving(now);
+        let departure = self.departure();
         if let Some(life) = &mut self.life {
             if now >= life.report_at {
                 life.report_at = now + life.pace.report();

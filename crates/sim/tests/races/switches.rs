@@ -221,6 +221,20 @@ fn an_id_that_is_used_again_numbers_its_packets_afresh() {
     script.end_headless();
 }
 
+#[test]
+fn a_switch_that_is_terminated_as_it_joins_is_not_left_in_the_table() {
+    let mut script = with_switches(2);
+    script.now(&[Site::Log], Harm::Freeze, ms(500)).add_switches(2..3).wait(ms(50)).stop_switch(2, FOR_GOOD);
+    script.expect_of(&["left", "exits"], s(4), &["log: left switch 2", "switch 2 exits"]).end_headless();
+}
+
+#[test]
+fn a_terminated_switch_that_nobody_answers_does_not_wait_long_to_join() {
+    let mut script = with_switches(2);
+    script.now(&CONTROL_PLANE, Harm::Crash, s(60)).add_switches(2..3).wait(ms(50)).stop_switch(2, FOR_GOOD);
+    script.expect(ms(3100), &["switch 2 exits"]).end();
+}
+
 /// The checker excuses no packet of a switch that exits in time.
 #[test]
 fn a_terminated_switch_waits_for_a_stalled_owner() {
