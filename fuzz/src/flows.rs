@@ -100,7 +100,8 @@ fn packets(input: &[u8]) {
         if step.choice & AS_IT_IS == 0 {
             mend(&mut packet);
         }
-        (bench.cx.now, bench.cx.room) = (bench.cx.now + step.wait, step.choice & NO_ROOM == 0);
+        bench.cx.now = bench.cx.now + step.wait;
+        bench.cx.refusal = (step.choice & NO_ROOM != 0).then_some(ferry_flows::Discard::TableFull);
         bench.process(Side::ALL[usize::from(step.choice & 3) % 3], &mut packet);
         if step.choice & THEN_MOVE != 0 {
             bench.slot.expire(&mut bench.cx, usize::MAX);

@@ -32,8 +32,8 @@ pub struct PortNote {
 pub struct Context {
     pub policy: Policy,
     pub now: Time,
-    /// Whether a new flow may open.
-    pub room: bool,
+    /// Why no new flow may open, if none may.
+    pub refusal: Option<Discard>,
     /// Kept only if it is there. Whoever puts it there empties it.
     pub port_notes: Option<Vec<PortNote>>,
     pub(crate) random: ChaCha12Rng,
@@ -47,7 +47,7 @@ impl Context {
         Self {
             policy,
             now: Time::ZERO,
-            room: true,
+            refusal: None,
             port_notes: None,
             random: ChaCha12Rng::from_seed(seed),
             reply: Vec::new(),

@@ -16,7 +16,7 @@ pub const SHRINK_EVERY: Duration = Duration::from_secs(3);
 /// The [`Machine::stride`] of a node that may have a message to answer at any moment.
 pub(crate) const SHORT_STRIDE: Duration = Duration::from_micros(100);
 
-/// A driver feeds a machine some inputs, reads its clock afresh, polls, and empties the outbox.
+/// A driver feeds a machine some inputs, has it work off others, reads its clock afresh, polls, and empties the outbox.
 pub trait Machine {
     /// A message from a connection whose certificate allows it to speak as `from`.
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message);
@@ -26,6 +26,14 @@ pub trait Machine {
 
     /// A datagram from the edge, which may be anything at all.
     fn handle_edge(&mut self, _now: Time, _from: SocketAddr, _datagram: &[u8]) {}
+
+    /// Which packets of the last datagram from the edge were shed, by their places in it.
+    fn shed(&self) -> &[u16] {
+        &[]
+    }
+
+    /// Does a turn's worth of the work that it has put off. While any is left, it asks to be polled at once.
+    fn work_off(&mut self, _now: Time) {}
 
     /// A turn that had something to do is over, and its output has been sent.
     fn handle_work(&mut self, _work: Work) {}

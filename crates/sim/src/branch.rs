@@ -61,6 +61,9 @@ pub enum Branch {
     NumbersWrapped,
     NoRoomToWait,
     StoreFull,
+    Overloaded,
+    Shed,
+    RefusedForOverload,
     TableFull,
     PortsFull,
     Quarantined,
@@ -88,6 +91,9 @@ pub enum Branch {
 }
 
 impl Branch {
+    /// Those that only seeds with overload can reach.
+    pub const OF_OVERLOAD: [Self; 3] = [Self::Overloaded, Self::Shed, Self::RefusedForOverload];
+
     /// Those that only a run in which switches come and go is sure to reach.
     pub const OF_SWITCHES: [Self; 4] =
         [Self::SwitchLeft, Self::SwitchGaveUp, Self::ProposalReplaced, Self::ExpiredAmidChangeOfVoters];
@@ -117,6 +123,8 @@ impl Branch {
             "old_switch" => Self::OldSwitchPacket,
             "buffer_full" => Self::NoRoomToWait,
             "store_full" => Self::StoreFull,
+            "open" => Self::Shed,
+            "overloaded" => Self::RefusedForOverload,
             "table_full" => Self::TableFull,
             "ports_full" => Self::PortsFull,
             "quarantine" => Self::Quarantined,

@@ -29,6 +29,8 @@ const DISASTER_PERCENT: u8 = 8;
 
 /// In every seed from this one on, the operator also does the chores of [`upkeep`].
 pub const CHORES_FROM: u64 = 1_000_000_000;
+/// In every seed from this one to the next, packets take time, and surges of them overload workers.
+pub const OVERLOAD_FROM: u64 = 1_900_000_000;
 /// In every seed from this one to [`FEW_PORTS_FROM`], switches are also added, terminated and removed.
 pub const SWITCHES_FROM: u64 = 2_000_000_000;
 /// In every odd seed from this one on, the tier also sizes itself.
@@ -58,6 +60,9 @@ pub fn run(seed: u64, defect: Option<Defect>, detail: Detail) -> Run {
     }
     if setup.chores {
         upkeep::narrow_routes(&mut setup.config);
+    }
+    if (OVERLOAD_FROM..SWITCHES_FROM).contains(&seed) {
+        setup.make_packets_dear(&mut dice);
     }
     if (SWITCHES_FROM..FEW_PORTS_FROM).contains(&seed) {
         churn::draw(&mut setup, &mut dice);
@@ -115,8 +120,9 @@ fn suffer(
     }
     let longest_thought = ms(dice.pick(&[300, 1000]));
     let (mut strike_at, mut meddle_at) = (world.now + ms(100), world.now + ms(100));
+    let mut surge_at = if world.setup.packet_cost.is_zero() { Time::NEVER } else { world.now };
     while world.now < end {
-        world.run_for(strike_at.min(meddle_at).min(disaster_at).min(end) - world.now)?;
+        world.run_for(strike_at.min(meddle_at).min(disaster_at).min(surge_at).min(end) - world.now)?;
         if let Some(disasters) = disasters.as_mut().filter(|_| world.now >= disaster_at) {
             disaster_at = world.now + disasters.act(world, dice);
         }
@@ -134,8 +140,37 @@ fn suffer(
             }
             meddle_at = world.now + dice.spread(us(1500), longest_thought);
         }
+        if world.now >= surge_at {
+            let percent = dice.pick(&[0, 0, 40, 120, 200]);
+            surge(world, percent, dice);
+            surge_at = world.now + dice.spread(ms(200), ms(2000));
+        }
     }
     Ok(())
+}
+
+/// Offers this many percent of what one worker can carry, unevenly over the switches.
+fn surge(world: &mut World, percent: u32, dice: &mut Dice) {
+    let weights: Vec<_> = (0..world.setup.config.switches).map(|_| dice.pick(&[1, 1, 10])).collect();
+    world.surge((world.setup.packet_cost * 100).checked_div(percent), &weights);
+}
+
+/// An operation that has room completes, however overloaded its sources are, and its destinations too.
+fn scale_under_overload(world: &mut World, instances: u16, dice: &mut Dice) -> Result<(), Violation> {
+    operator::insist(world, |world| {
+        let config = world.ledger().config().clone();
+        let limits = Limits { move_buffer: Limits::default().move_buffer, ..config.limits };
+        operator::configure(world, Config { limits, ..config })
+    })?;
+    operator::achieve(world, &Goal::Scale(instances))?;
+    open_everywhere(world, dice)?;
+    surge(world, dice.pick(&[120, 200]), dice);
+    for size in [1, instances] {
+        operator::achieve(world, &Goal::Scale(size))?;
+        world.run_for(ms(300))?;
+    }
+    surge(world, 0, dice);
+    world.run_for(ms(300))
 }
 
 fn recover(world: &mut World, disasters: Option<&mut Disasters>, dice: &mut Dice) -> Result<(), Violation> {
@@ -167,6 +202,10 @@ fn recover(world: &mut World, disasters: Option<&mut Disasters>, dice: &mut Dice
     autoscaling::finish(world)?;
     let up =
         world.nodes.iter().filter_map(|node| node.owner()).filter(|owner| owner.worker.thread() == 0).count();
+    if !world.setup.packet_cost.is_zero() {
+        surge(world, 0, dice);
+        scale_under_overload(world, up as u16, dice)?;
+    }
     operator::achieve(world, &Goal::Scale(1 + dice.below(up) as u16))?;
     open_everywhere(world, dice)?;
     drain(world)

@@ -159,6 +159,11 @@ impl Setup {
         }
     }
 
+    /// Floods and crowds go. Their bursts would then be overloads too brief to count as any.
+    pub fn make_packets_dear(&mut self, dice: &mut Dice) {
+        (self.packet_cost, self.flood_percent, self.crowd) = (us(dice.pick(&[100, 150])), 0, 0);
+    }
+
     pub fn nodes(&self) -> Vec<NodeId> {
         let coordinators = (0..self.coordinators).map(|id| NodeId::Coordinator(CoordinatorId(id)));
         let switches = self.switches().map(NodeId::Switch);
@@ -193,6 +198,7 @@ pub fn vary(config: &mut Config, dice: &mut Dice) {
         switch_store: dice.pick(&[ByteSize::kib(128), roomy.switch_store]),
         // The checker wants every packet passed or answered, and cannot tell which ones a limit has left out.
         stray_replies_per_s: 1_000_000,
+        ..roomy
     };
     let backend = |host| SocketAddrV4::new(Ipv4Addr::new(172, 16, 0, host), 8080);
     let backends = dice.some(&[1, 2, 3, 4]).into_iter();

@@ -80,6 +80,8 @@ struct Connection {
     finished: [bool; 2],
     sequence: [u32; 2],
     acknowledgement: [u32; 2],
+    /// How far the server had got when the client last heard from it.
+    acknowledged: u32,
     /// The other end keeps the flow alive. If that is the server, it takes no notice of errors.
     quiet_end: Option<usize>,
     /// How many turns that end has had.
@@ -99,6 +101,8 @@ pub struct Traffic {
     open: Vec<usize>,
     /// and those that seldom do, and never close.
     crowd: Vec<usize>,
+    /// While no new connection may open, a surge needs some of the old ones.
+    least_open: usize,
     /// For each stamp, the packet and the sequence number after it.
     sent: Vec<(Sent, u32)>,
     /// The flow in which the popular server has acknowledged each number. A reset tells no more than that.
@@ -119,6 +123,7 @@ impl Traffic {
             connections: Vec::new(),
             open: Vec::new(),
             crowd: Vec::new(),
+            least_open: 0,
             sent: Vec::new(),
             acknowledged: BTreeMap::new(),
             outgoing: Vec::new(),
@@ -133,7 +138,12 @@ impl Traffic {
                 let flow = self.dice.pick(&self.crowd);
                 self.talk_both_ways(flow);
             }
-            Some(flow) if self.dice.percent(7) || self.open.len() > MOST_OPEN => self.close(flow),
+            Some(flow)
+                if self.dice.percent(7) && self.open.len() > self.least_open
+                    || self.open.len() > MOST_OPEN =>
+            {
+                self.close(flow)
+            }
             Some(flow) if self.dice.percent(85) => {
                 let from = self.dice.pick(&[CLIENT, SERVER]);
                 self.take_turn(flow, from);
@@ -159,6 +169,28 @@ impl Traffic {
         if let Some(flow) = self.pick(|flow| flow.slot == slot && !flow.tcp) {
             self.send(flow, CLIENT, Flags::default(), bytes);
         }
+    }
+
+    /// One small packet of some open flow, which enters at this switch.
+    pub fn hum(&mut self, switch: SwitchId) {
+        self.least_open = MOST_OPEN / 2;
+        let start = self.dice.below(self.open.len().max(1));
+        let mut open = self.open[start..].iter().chain(&self.open).copied();
+        if let Some(flow) = open.find(|&flow| self.connections[flow].ready[CLIENT]) {
+            // A client keeps within its window, and needs an acknowledgement to go on.
+            let Connection { flow: Flow { tcp, .. }, sequence, acknowledged, .. } = self.connections[flow];
+            let is_full = tcp && sequence[CLIENT].wrapping_sub(acknowledged) > u32::from(u16::MAX / 2);
+            let from = if is_full { SERVER } else { CLIENT };
+            let usual = self.connections[flow].switches[from].replace(switch);
+            self.talk(flow, from);
+            self.connections[flow].switches[from] = usual;
+        }
+    }
+
+    /// The first packet of a connection whose client never tries again.
+    pub fn knock(&mut self, slot: SlotId, tcp: bool) {
+        self.open(slot, false, tcp);
+        self.open.pop();
     }
 
     /// Changes a record in the crowd's slot, or adds one.
@@ -236,6 +268,7 @@ impl Traffic {
             finished,
             sequence,
             acknowledgement: [0; 2],
+            acknowledged: sequence[CLIENT],
             quiet_end: [Some(CLIENT), None, Some(SERVER), None][number % 4].filter(|_| self.lopsided && !tcp),
             quiet_turns: 0,
         });
@@ -326,7 +359,8 @@ impl Traffic {
                 if !matches!(destination.to_bits() & !0xFFFF, TENANTS | CLIENTS) =>
             {
                 let quoted = Ipv4Header::from_slice(error.payload()).ok()?.0.identification;
-                let (sent, _) = self.sent.iter().skip(quoted.into()).step_by(1 << 16).next_back()?;
+                let mut alike = self.sent.iter().skip(quoted.into()).step_by(1 << 16);
+                let (sent, _) = alike.rfind(|(sent, _)| sent.from == SERVER && !sent.flow.tcp)?;
                 return Some(Seen::Refusal { flow: sent.flow.number, to: SERVER, stamp: Some(sent.stamp) });
             }
             _ => {
@@ -359,6 +393,9 @@ impl Traffic {
                 let first = !connection.ready[to];
                 if first || end.wrapping_sub(connection.acknowledgement[to]).cast_signed() > 0 {
                     connection.acknowledgement[to] = end;
+                }
+                if to == CLIENT {
+                    connection.acknowledged = connection.acknowledgement[SERVER];
                 }
                 if to == SERVER {
                     connection.back = Some((destination, source));

@@ -1,8 +1,8 @@
 //! A sample of seeds, and the evidence that passing it means something.
 
 use ferry_sim::{
-    AUTOSCALE_FROM, Branch, CHORES_FROM, Defect, Detail, FEW_PORTS_FROM, LOPSIDED_FROM, Promise,
-    SWITCHES_FROM, run, survey,
+    AUTOSCALE_FROM, Branch, CHORES_FROM, Defect, Detail, FEW_PORTS_FROM, LOPSIDED_FROM, OVERLOAD_FROM,
+    Promise, SWITCHES_FROM, run, survey,
 };
 
 const SAMPLE: u64 = 6000;
@@ -20,6 +20,7 @@ fn a_sample_of_seeds_passes_and_reaches_every_rare_branch() {
     assert!(failures.is_empty(), "{failures:#?}\nreplay one with `cargo run --bin simulate replay SEED`");
     let mut missed = survey.branches.missed();
     missed.retain(|branch| !Branch::OF_SWITCHES.contains(branch) && !OF_LOPSIDED.contains(branch));
+    missed.retain(|branch| !Branch::OF_OVERLOAD.contains(branch));
     assert_eq!(missed, [], "\n{}", survey.branches);
 }
 
@@ -99,4 +100,15 @@ fn a_sample_of_seeds_with_lopsided_traffic_passes_and_has_orphans() {
     let survey = survey(LOPSIDED_FROM..LOPSIDED_FROM + SAMPLE / 3, None, threads());
     assert_eq!(survey.failures, [].into());
     assert!(OF_LOPSIDED.iter().all(|&branch| survey.branches.runs(branch) > 0), "{}", survey.branches);
+}
+
+#[test]
+fn a_sample_of_seeds_that_overload_workers_passes() {
+    let survey = survey(OVERLOAD_FROM..OVERLOAD_FROM + SAMPLE / 60, None, threads());
+    assert_eq!(survey.failures, [].into());
+    assert!(
+        Branch::OF_OVERLOAD.iter().all(|&branch| survey.branches.runs(branch) > 0),
+        "{}",
+        survey.branches
+    );
 }

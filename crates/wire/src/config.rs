@@ -233,6 +233,9 @@ pub struct Limits {
     /// The unprocessed packets that a switch keeps for one worker.
     #[serde(serialize_with = "text::exact_size")]
     pub switch_store: ByteSize,
+    /// The same for all workers together. No one of them gets more than it leaves free.
+    #[serde(serialize_with = "text::exact_size")]
+    pub switch_store_total: ByteSize,
     /// The resets and ICMP errors that a worker sends for packets from outside that belong to no flow.
     pub stray_replies_per_s: u32,
 }
@@ -242,7 +245,8 @@ impl Default for Limits {
         Self {
             max_flows_per_instance: 8_000_000,
             move_buffer: ByteSize::mib(64),
-            switch_store: ByteSize::mib(64),
+            switch_store: ByteSize::mib(512),
+            switch_store_total: ByteSize::gib(1),
             stray_replies_per_s: 200,
         }
     }

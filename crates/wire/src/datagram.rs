@@ -28,6 +28,8 @@ pub const ENVELOPE_BYTES: usize = 40 + 8 + 32;
 /// What every path between nodes must carry: the datagram that any IPv4 host can take (RFC 791).
 pub const BASE_MTU: u16 = 576;
 pub const BASE_PAYLOAD_BYTES: usize = BASE_MTU as usize - ENVELOPE_BYTES;
+/// A share travels in fixed point.
+const WHOLE_SHARE: f32 = 65_536.0;
 pub const HEADER_BYTES: usize = size_of::<RawHeader>();
 pub const RUN_BYTES: usize = size_of::<RawRun>();
 pub const ENTRY_BYTES: usize = size_of::<RawEntry>();
@@ -49,15 +51,16 @@ pub enum Malformed {
 }
 
 /// What a payload begins with, which says what the rest is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Header {
     /// From a switch. `mark` counts the bytes that it has sent to this worker. With no runs it is a
     /// probe, which asks for acks at once. `unanswered` says that the worker has long owed the switch one.
-    Bundle { mark: u64, strain: Strain, unanswered: bool },
+    Bundle { mark: u64, strain: Strain, unanswered: bool, demand: Demand },
     /// From a worker that no longer owns the packets' slots. It passes on a switch's strain.
     Forwarded { strain: Strain },
-    /// To a switch. `mark` is the highest that has arrived from it.
-    Acks { mark: u64 },
+    /// To a switch. `mark` is the highest that has arrived from it. A saturated worker says what share to
+    /// `admit` of the packets for it.
+    Acks { mark: u64, admit: Option<f32> },
     /// To a switch: a request for a lease, and whether it has one that is being renewed.
     Ask { at: Time, leased: bool },
     /// From a switch: the lease that was asked for then. Its [`Vote`](crate::voters::Vote)s follow.
@@ -90,12 +93,22 @@ pub struct Piece {
     pub whole_bytes: u16,
 }
 
-/// A switch's reason, if it has one, why a worker should hold no slot just now.
+/// What a switch is offered for a worker, whether it admits it or not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Demand {
+    pub packets_per_s: u32,
+    /// The packets that it has accepted, and that the worker has yet to come to.
+    pub queued: u32,
+}
+
+/// What a switch asks of a worker for the sake of its store, or of a backlog.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Strain {
     #[default]
     None,
-    /// Its store for this worker is filling.
+    /// Its store for this worker is filling, so it wants its acks at once.
+    Filling,
+    /// Much of what fills it has been set aside, so a hold must end.
     Pressed,
     /// It is sending a long backlog, which may stand in queues beyond the worker and be overtaken there.
     Surging,
@@ -140,7 +153,7 @@ macro_rules! layouts {
 }
 
 layouts! {
-    struct RawHeader { kind: u8, flag: u8, value: U64 }
+    struct RawHeader { kind: u8, flag: u8, value: U64, load: [U32; 2] }
     struct RawRun { switch: U16, incarnation: U32, link: U16, bundle: U32, length: U16 }
     struct RawEntry { slot: U32, epoch: U32, number: U32, side: u8, index: u8, length: U16 }
     struct RawAck { link: U16, bundle: U32, processed: U128 }
@@ -156,11 +169,11 @@ fn peek<T: FromBytes + Immutable + KnownLayout + Unaligned>(bytes: &[u8]) -> Res
 impl Header {
     pub fn write(self, out: &mut Vec<u8>) {
         let (kind, flag, value) = match self {
-            Self::Bundle { mark, strain, unanswered } => {
+            Self::Bundle { mark, strain, unanswered, .. } => {
                 (if unanswered { 11 } else { 1 }, strain as u8, mark)
             }
             Self::Forwarded { strain } => (2, strain as u8, 0),
-            Self::Acks { mark } => (3, 0, mark),
+            Self::Acks { mark, admit } => (3, admit.is_some().into(), mark),
             Self::Ask { at, leased } => (4, leased.into(), at.as_nanos()),
             Self::Lease { asked_at } => (5, 0, asked_at.as_nanos()),
             Self::Greeting => (7, 0, 0),
@@ -172,18 +185,28 @@ impl Header {
             Self::PathAck { round, mtu } => (22, 0, u64::from(round) << 16 | u64::from(mtu)),
             Self::Marker => (40, 0, 0),
         };
-        out.extend_from_slice(RawHeader { kind, flag, value: value.into() }.as_bytes());
+        let load = match self {
+            Self::Bundle { demand, .. } => [demand.packets_per_s, demand.queued],
+            Self::Acks { admit: Some(share), .. } => [(share * WHOLE_SHARE) as u32, 0],
+            _ => [0; 2],
+        };
+        out.extend_from_slice(
+            RawHeader { kind, flag, value: value.into(), load: load.map(U32::new) }.as_bytes(),
+        );
     }
 
     /// The header, and what follows it.
     pub fn read(payload: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         let raw: &RawHeader = peek(payload)?;
         let (flag, value) = (raw.flag != 0, raw.value.get());
-        let strain = [Strain::None, Strain::Pressed, Strain::Surging][usize::from(raw.flag.min(2))];
+        let strain =
+            [Strain::None, Strain::Filling, Strain::Pressed, Strain::Surging][usize::from(raw.flag.min(3))];
+        let load = raw.load.map(|number| number.get());
+        let demand = Demand { packets_per_s: load[0], queued: load[1] };
         let header = match raw.kind {
-            1 | 11 => Self::Bundle { mark: value, strain, unanswered: raw.kind == 11 },
+            1 | 11 => Self::Bundle { mark: value, strain, unanswered: raw.kind == 11, demand },
             2 => Self::Forwarded { strain },
-            3 => Self::Acks { mark: value },
+            3 => Self::Acks { mark: value, admit: flag.then(|| load[0] as f32 / WHOLE_SHARE) },
             4 => Self::Ask { at: Time::from_nanos(value), leased: flag },
             5 => Self::Lease { asked_at: Time::from_nanos(value) },
             7 => Self::Greeting,
@@ -312,6 +335,10 @@ impl Piece {
 }
 
 impl Ack {
+    /// An ack of no packet says that the worker has held or forwarded some of the bundle, or cannot use it yet.
+    /// The bundle is then no part of that worker's queue.
+    pub const SET_ASIDE: u128 = 0;
+
     pub fn write(self, out: &mut Vec<u8>) {
         let raw =
             RawAck { link: self.link.into(), bundle: self.bundle.into(), processed: self.processed.into() };
@@ -337,9 +364,13 @@ mod tests {
     const LABEL: Label =
         Label { slot: SlotId(5), epoch: Epoch(4), number: 17, side: Side::Backends, index: 127 };
 
+    const DEMAND: Demand = Demand { packets_per_s: 70_000, queued: 900 };
+    const HEADER: Header =
+        Header::Bundle { mark: 1 << 40, strain: Strain::Surging, unanswered: true, demand: DEMAND };
+
     fn bundle() -> Vec<u8> {
         let mut payload = Vec::new();
-        Header::Bundle { mark: 1 << 40, strain: Strain::Surging, unanswered: true }.write(&mut payload);
+        HEADER.write(&mut payload);
         ORIGIN.write_run(&mut payload, |out| LABEL.write_entry(out, b"packet"));
         payload
     }
@@ -348,7 +379,7 @@ mod tests {
     fn a_bundle_reads_back() {
         let payload = bundle();
         let (header, mut body) = Header::read(&payload).unwrap();
-        assert_eq!(header, Header::Bundle { mark: 1 << 40, strain: Strain::Surging, unanswered: true });
+        assert_eq!(header, HEADER);
         let (origin, mut entries) = Origin::read_run(&mut body).unwrap();
         assert_eq!(origin, ORIGIN);
         assert_eq!(Label::read_entry(&mut entries), Ok((LABEL, &b"packet"[..])));

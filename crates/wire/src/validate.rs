@@ -187,7 +187,8 @@ impl Limits {
         within("max_flows_per_instance", self.max_flows_per_instance, workers..=1_000_000_000)?;
         within("stray_replies_per_s", self.stray_replies_per_s, 0..=100_000_000)?;
         within("move_buffer", self.move_buffer, ByteSize::kib(1)..=ByteSize::gib(64))?;
-        within("switch_store", self.switch_store, ByteSize::kib(128)..=ByteSize::gib(2))
+        within("switch_store", self.switch_store, ByteSize::kib(128)..=ByteSize::gib(2))?;
+        within("switch_store_total", self.switch_store_total, ByteSize::kib(256)..=ByteSize::gib(64))
     }
 }
 

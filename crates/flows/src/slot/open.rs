@@ -72,8 +72,8 @@ impl Slot {
         if self.quarantine.refuses(key, cx.policy.pool.ports_of(self.id), now_ns, &cx.policy) {
             return Err(Discard::Quarantine);
         }
-        if !cx.room || self.table.is_full() {
-            return Err(Discard::TableFull);
+        if let Some(why) = cx.refusal.or(self.table.is_full().then_some(Discard::TableFull)) {
+            return Err(why);
         }
         let mapping = match closed.map(|closed| self.table.get(closed).flow.mapping()) {
             _ if key.way == Way::ToVip => self.choose_backend(key, closed, now_ns, &cx.policy)?,

@@ -96,7 +96,7 @@ fn a_flood_of_syns_stops_at_the_limit_and_harms_no_open_flow() {
     tier.balances(&tcp(CLIENT, OTHER_VIP, SYN, 0, 0));
     tier.forwards(Backends, &tcp(BACKEND, CLIENT, SYN_ACK, 0, 1), Outside);
     for n in 0..120_000 {
-        tier.cx.room = tier.counts().0 < 100_000;
+        tier.cx.refusal = (tier.counts().0 >= 100_000).then_some(Discard::TableFull);
         tier.send(Outside, &tcp(nth(SERVER, n), VIP, SYN, 0, 0));
         tier.balances(&tcp(CLIENT, OTHER_VIP, ACK, 1, 1));
     }

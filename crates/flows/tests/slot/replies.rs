@@ -72,7 +72,7 @@ fn tenants_backends_and_new_connections_are_always_answered() {
     assert_eq!(answered(tier, Tenants, |n| tcp(nth(TENANT, n), SERVER, ACK, 0, 0)), FLOOD);
     assert_eq!(answered(tier, Backends, |n| udp(BACKEND, nth(CLIENT, n))), FLOOD);
     assert_eq!(answered(tier, Outside, |n| tcp(nth(CLIENT, n), OTHER_VIP, SYN, 0, 0)), FLOOD);
-    tier.cx.room = false;
+    tier.cx.refusal = Some(Discard::TableFull);
     assert_eq!(answered(tier, Outside, |n| udp(nth(CLIENT, n), VIP)), FLOOD);
 }
 

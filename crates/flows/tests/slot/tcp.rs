@@ -247,9 +247,9 @@ fn a_window_is_scaled_by_its_own_end_and_only_if_both_offer() {
 fn a_new_syn_reopens_a_closed_flow_if_there_is_room() {
     let mut c = Connection::established();
     assert_eq!(c.client(RST, 1, 0, 0), PASSES);
-    c.tier.cx.room = false;
+    c.tier.cx.refusal = Some(Discard::TableFull);
     assert_eq!(c.client(SYN, FAR, 0, 0), Err(Discard::TableFull));
-    c.tier.cx.room = true;
+    c.tier.cx.refusal = None;
     assert_eq!(c.client(SYN, FAR, 0, 0), PASSES);
     assert_eq!(c.server(ACK, 1, 1, 0), Err(Discard::NoFlow), "the server had not heard, and is reset");
     assert_eq!([c.server(SYN_ACK, FAR, FAR + 1, 0), c.client(ACK, FAR + 1, FAR + 1, 9)], [PASSES; 2]);

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use ferry_protocol::Outbox;
+use ferry_protocol::{Outbox, Work};
 use ferry_wire::message::Message;
 use ferry_wire::{NodeId, Time};
 
@@ -38,6 +38,12 @@ pub trait Tap: Send + 'static {
 
     /// The machine has had a datagram, or a poll, and has processed this many packets in all.
     fn processed(&mut self, _packets: u64) {}
+
+    /// The machine has shed the packets at these places of a datagram from the edge.
+    fn shed(&mut self, _datagram: &[u8], _places: &[u16]) {}
+
+    /// A turn that had something to do is over.
+    fn worked(&mut self, _work: Work) {}
 
     /// The machine has been polled, and nothing of its output has left yet.
     fn polled(&mut self, _out: &Outbox) {}

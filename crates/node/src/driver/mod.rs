@@ -62,6 +62,8 @@ pub struct Driver<M, T> {
     hurried_turns: u8,
     /// How much of this turn has gone on moving state.
     on_moves: Duration,
+    /// Whether the sockets had more when they were last read.
+    has_unread: bool,
     publish_at: Time,
     turns: u64,
     stopped: bool,
@@ -89,6 +91,7 @@ impl<M: Machine, T: Tap> Driver<M, T> {
             nap_until: Time::ZERO,
             hurried_turns: 0,
             on_moves: Duration::ZERO,
+            has_unread: false,
             publish_at: Time::ZERO,
             turns: 0,
             stopped: false,
@@ -108,10 +111,12 @@ impl<M: Machine, T: Tap> Driver<M, T> {
     /// may read the turn's `events`.
     pub fn run(mut self, mut finish: impl FnMut(&mut M, &mut Outbox)) -> Result<()> {
         sys::sharpen_timers();
+        let mut ended = sys::now();
         while !self.stopped {
             let woken = self.wait();
-            let began = sys::now();
-            let until = began + self.machine.stride();
+            // With work left over there was no waiting, however long the look at the sockets took.
+            let began = if self.deadline <= ended || self.has_unread { ended } else { sys::now() };
+            let until = sys::now() + self.machine.stride();
             let heard = self.take_messages(woken, until)?;
             let mut worked = heard || began >= self.deadline;
             // A message may be a step of a hand-over, which pauses flows. Datagrams yield to it, for a while.
@@ -121,15 +126,19 @@ impl<M: Machine, T: Tap> Driver<M, T> {
                 self.hurried_turns = 0;
                 worked |= self.take_datagrams(until) != Found::Nothing;
             }
+            self.machine.work_off(sys::now());
+            self.tap.processed(self.machine.processed_packets());
             self.poll();
             self.announce()?;
             self.send();
             finish(&mut self.machine, &mut self.out);
             self.out.events.clear();
             self.turns += 1;
-            let work = Work { began, ended: sys::now(), on_moves: std::mem::take(&mut self.on_moves) };
+            ended = sys::now();
+            let work = Work { began, ended, on_moves: std::mem::take(&mut self.on_moves) };
             if worked {
                 self.machine.handle_work(work);
+                self.tap.worked(work);
             }
             self.publish();
         }
@@ -199,6 +208,7 @@ impl<M: Machine, T: Tap> Driver<M, T> {
             now >= self.nap_until || now >= self.deadline && now + self.machine.nap() / 2 >= self.nap_until;
         let Some(sockets) = self.sockets.as_mut().filter(|_| is_awake) else { return Found::Nothing };
         let found = sockets.receive(&mut self.machine, &mut self.tap, until);
+        self.has_unread = found == Found::More;
         match found {
             Found::Nothing => {}
             Found::Emptied => self.nap_until = sys::now() + self.machine.nap(),

@@ -82,7 +82,8 @@ impl Sockets {
         });
         let edge = self.edge.as_mut().map_or(Found::Nothing, |edge| {
             drain(edge, &mut self.inbox, until, |now, from, datagram| {
-                machine.handle_edge(now, from, datagram)
+                machine.handle_edge(now, from, datagram);
+                tap.shed(datagram, machine.shed());
             })
         });
         fabric.max(edge)

@@ -39,12 +39,16 @@ pub fn of(name: &str) -> Option<&'static str> {
         "bundles_sent_total" => "Bundles sent to workers.",
         "bundled_packets_total" => "Packets in the bundles sent to workers.",
         "resent_packets_total" => "Packets sent to a worker again.",
+        "shed_total" => {
+            "Packets turned away for an overloaded worker: of `new` connections, or of `open` ones."
+        }
         "stored_bytes" => "Packets that no worker has processed yet.",
 
         // Workers.
         "flows" => "Open flows, with those that moves are bringing in.",
         "slots" => "Slots owned.",
         "leased" => "1 while the worker may serve.",
+        "congested" => "1 while the worker cannot carry what it is offered, and refuses new connections.",
         "busy_seconds_total" => "Time spent on packets, and on moves. Waiting for either is not counted.",
         "open_moves" => "Moves that have begun and not ended.",
         "pause_seconds" => {

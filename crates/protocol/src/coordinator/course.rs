@@ -2,6 +2,7 @@
 //!
 //! None of this is in the log. A new leader plans afresh from where the slots are.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -16,6 +17,9 @@ use super::watch::Watch;
 /// The size of a move. Larger ones need fewer commits, and hold more flows at once for longer.
 pub const MOVE_SLOTS: usize = 64;
 pub const MOVE_FLOWS: u64 = 8000;
+/// The share of a worker that one move may take. A flip hands the destination that share of the source's queue at
+/// once, and until the switches have the flip they cannot shed for the destination.
+const MOVE_BUSY: f64 = 0.125;
 /// How many moves one worker takes part in at once.
 pub const MOVES_PER_WORKER: u32 = 6;
 const FIRST_RETRY: Duration = Duration::from_millis(10);
@@ -91,7 +95,7 @@ impl Course {
 
         let mut end = None;
         if self.plan.is_none() && at_rest && now >= self.plan_at {
-            match self.make_plan(now, operation, &Fleet::new(now, ledger, watch), ledger, records) {
+            match self.make_plan(now, operation, watch, ledger, records) {
                 Ok(()) => self.short_since = None,
                 Err(reason) => {
                     self.plan_at = now + PLAN_RETRY;
@@ -131,10 +135,11 @@ impl Course {
         &mut self,
         now: Time,
         operation: &Operation,
-        fleet: &Fleet,
+        watch: &Watch,
         ledger: &Ledger,
         records: &mut Vec<Record>,
     ) -> Result<(), String> {
+        let fleet = Fleet::new(now, ledger, watch);
         let workers = fleet.choose(&operation.goal, operation.instances)?;
         if !ledger.is_dealt_out() {
             if let Some(obstacle) = fleet.watch.obstacle(now, ledger) {
@@ -144,7 +149,7 @@ impl Course {
                 fleet.bequeath(&[Owner::NOBODY], &workers, ledger.dealing_epoch(), records);
             }
         } else if !ledger.has_orphans() {
-            self.plan = Some(Plan { legs: legs(fleet.plan(&workers)?), workers, stale: false });
+            self.plan = Some(Plan { legs: legs(fleet.plan(&workers)?, watch), workers, stale: false });
         }
         Ok(())
     }
@@ -181,7 +186,13 @@ impl Course {
     }
 }
 
-fn legs(transfers: Transfers) -> Vec<Leg> {
+/// What helps most goes first: the legs that take most off their sources, and in each the slots that take most
+/// for the flows that must be copied.
+fn legs(mut transfers: Transfers, watch: &Watch) -> Vec<Leg> {
+    let busy = |slot: &SlotId| u64::from(watch.load(*slot).busy_ppm);
+    for slots in transfers.values_mut() {
+        slots.sort_by_key(|slot| (busy(slot) << 16) / (1 + u64::from(watch.load(*slot).flows)));
+    }
     let leg = |((source, destination), slots)| Leg {
         source,
         destination,
@@ -190,7 +201,9 @@ fn legs(transfers: Transfers) -> Vec<Leg> {
         failures: 0,
         not_before: Time::ZERO,
     };
-    transfers.into_iter().map(leg).collect()
+    let mut legs: Vec<_> = transfers.into_iter().map(leg).collect();
+    legs.sort_by_cached_key(|leg| Reverse(leg.slots.iter().map(busy).sum::<u64>()));
+    legs
 }
 
 impl Plan {
@@ -220,11 +233,11 @@ impl Leg {
     }
 
     fn next_move(&mut self, epoch: Epoch, watch: &Watch) -> Move {
-        let mut flows = 0;
+        let (mut flows, mut busy) = (0, 0.0);
         let fits = |slot: &&SlotId| {
-            let first = flows == 0;
-            flows += u64::from(watch.load(**slot).flows);
-            first || flows <= MOVE_FLOWS >> self.failures
+            let (first, load) = (flows == 0 && busy == 0.0, watch.load(**slot));
+            (flows, busy) = (flows + u64::from(load.flows), busy + load.busy());
+            first || flows <= MOVE_FLOWS >> self.failures && busy <= MOVE_BUSY
         };
         let slots: Vec<_> =
             self.slots.iter().rev().take(MOVE_SLOTS >> self.failures).take_while(fits).copied().collect();

@@ -134,12 +134,12 @@ impl Source {
         }
     }
 
-    /// Aborts the moves that hold packets, of those that `which` picks, for want of buffer.
-    pub fn abort_holds(&mut self, party: &mut Party, which: impl Fn(&Move) -> bool) {
+    /// Aborts the moves that hold packets, of those that `which` picks.
+    pub fn abort_holds(&mut self, party: &mut Party, why: Abort, which: impl Fn(&Move) -> bool) {
         for (_, sending) in
             self.moves.extract_if(.., |_, sending| sending.held_since.is_some() && which(&sending.of))
         {
-            sending.resume(party, Abort::Buffer);
+            sending.resume(party, why);
         }
     }
 

@@ -45,6 +45,10 @@ impl CatchUp {
         self.surging_until = self.until;
     }
 
+    pub fn is_under_way(&self, now: Time) -> bool {
+        now < self.until
+    }
+
     pub fn is_surging(&self, now: Time) -> bool {
         now < self.surging_until
     }

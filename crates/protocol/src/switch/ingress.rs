@@ -3,11 +3,11 @@
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
-use ferry_wire::datagram::{Header, Label, MAX_PACKET_BYTES};
+use ferry_wire::datagram::{ENTRY_BYTES, Header, Label, MAX_PACKET_BYTES};
 use ferry_wire::edge::{self, EdgeError};
 use ferry_wire::edge_peer::Sides;
 use ferry_wire::marker::Marker;
-use ferry_wire::{Epoch, Side, SlotId};
+use ferry_wire::{Epoch, Side, SlotId, Time};
 use prefetch_index::prefetch_index;
 
 use super::{Counts, Life};
@@ -19,19 +19,31 @@ struct Steered<'a> {
     slot: SlotId,
     side: Side,
     packet: &'a [u8],
+    /// In its datagram.
+    place: u16,
+}
+
+/// Why a packet gets no number.
+enum Refusal {
+    Dropped(&'static str),
+    Shed(&'static str),
+    StoreFull,
 }
 
 impl Life {
-    pub(super) fn handle_edge(&mut self, from: SocketAddr, datagram: &[u8], counts: &mut Counts) {
+    pub(super) fn handle_edge(&mut self, now: Time, from: SocketAddr, datagram: &[u8], counts: &mut Counts) {
         let sides = Sides::of(from.ip().to_canonical(), &self.edge.peers);
         if sides.is_empty() {
             return counts.dropped.count("unknown_peer");
         }
-        let mut packets = edge::packets(datagram).peekable();
+        let mut packets = edge::packets(datagram).zip(0..).peekable();
         while packets.peek().is_some() {
             let mut steered = ArrayVec::<_, BATCH_PACKETS>::new();
-            for packet in packets.by_ref().take(BATCH_PACKETS) {
-                match packet.map_err(edge_reason).and_then(|(vni, packet)| self.steer(sides, vni, packet)) {
+            for (packet, place) in packets.by_ref().take(BATCH_PACKETS) {
+                match packet
+                    .map_err(edge_reason)
+                    .and_then(|(vni, packet)| self.steer(sides, vni, packet, place))
+                {
                     Ok(packet) => steered.push(packet),
                     Err(_) if packet.is_ok_and(|(_, packet)| self.pass_on_answer(packet)) => {}
                     Err(reason) => counts.dropped.count(reason),
@@ -40,23 +52,29 @@ impl Life {
             counts.steered += steered.len() as u64;
             steered.iter().for_each(|packet| self.prefetch_link(packet));
             for packet in &steered {
-                match self.accept(packet) {
+                match self.accept(now, packet) {
                     Ok(()) => counts.packets += 1,
-                    Err(reason) => counts.dropped.count(reason),
+                    Err(refusal) => counts.refuse(refusal, packet.place),
                 }
             }
         }
     }
 
     #[inline]
-    fn steer<'a>(&self, sides: Sides, vni: u32, packet: &'a [u8]) -> Result<Steered<'a>, &'static str> {
+    fn steer<'a>(
+        &self,
+        sides: Sides,
+        vni: u32,
+        packet: &'a [u8],
+        place: u16,
+    ) -> Result<Steered<'a>, &'static str> {
         let side = self.edge.side(vni).ok_or("unknown_vni")?;
         if !sides.contains(side) {
             return Err("wrong_side");
         }
         let slot = self.policy.steer(side, packet).map_err(|discard| discard.name())?;
         prefetch_index(&self.routes, slot.index());
-        Ok(Steered { slot, side, packet })
+        Ok(Steered { slot, side, packet, place })
     }
 
     /// False unless the packet answers a marker. It is neither numbered nor kept: the worker sends another.
@@ -79,24 +97,43 @@ impl Life {
 
     /// A packet is dropped before it has a number, or not at all: a gap would stall its slot for ever.
     #[inline]
-    fn accept(&mut self, &Steered { slot, side, packet }: &Steered) -> Result<(), &'static str> {
+    fn accept(&mut self, now: Time, &Steered { slot, side, packet, .. }: &Steered) -> Result<(), Refusal> {
         let route = &mut self.routes[slot.index()];
         if route.epoch == Epoch(0) {
-            return Err("no_owner");
+            return Err(Refusal::Dropped("no_owner"));
         }
         if packet.len() > MAX_PACKET_BYTES {
-            return Err("too_long");
+            return Err(Refusal::Dropped("too_long"));
         }
         let link = &mut self.links[usize::from(route.link)];
-        if link.stored_bytes() >= self.store_bytes {
-            return Err("store_full");
+        link.admission.offer(now, packet).map_err(Refusal::Shed)?;
+        if link.stored_bytes() >= self.store.limit(link.stored_bytes()) {
+            return Err(Refusal::StoreFull);
         }
+        self.store.used_bytes += ENTRY_BYTES + packet.len();
         if link.stored_bytes() == 0 {
             self.busy.insert(route.link);
         }
-        link.push(Label { slot, epoch: route.epoch, number: route.next, side, index: 0 }, packet, &self.pace);
+        link.push(
+            now,
+            Label { slot, epoch: route.epoch, number: route.next, side, index: 0 },
+            packet,
+            &self.pace,
+        );
         route.next = route.next.wrapping_add(1);
         Ok(())
+    }
+}
+
+impl Counts {
+    #[cold]
+    fn refuse(&mut self, refusal: Refusal, place: u16) {
+        match refusal {
+            Refusal::Dropped(reason) => return self.dropped.count(reason),
+            Refusal::Shed(reason) => self.shed.count(reason),
+            Refusal::StoreFull => self.dropped.count("store_full"),
+        }
+        self.last_shed.push(place);
     }
 }
 

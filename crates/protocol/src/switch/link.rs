@@ -10,15 +10,18 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_wire::datagram::{
-    BASE_PAYLOAD_BYTES, ENTRY_BYTES, HEADER_BYTES, Header, Label, MAX_PACKETS, Origin, RUN_BYTES, Strain,
+    Ack, BASE_PAYLOAD_BYTES, Demand, ENTRY_BYTES, HEADER_BYTES, Header, Label, MAX_PACKETS, Origin,
+    RUN_BYTES, Strain,
 };
 use ferry_wire::message::Fence;
 use ferry_wire::{Owner, Peer, Time};
 use prefetch_index::prefetch_index;
 
 use super::Counts;
+use super::admission::Admission;
 use super::catch_up::CatchUp;
 use super::spares::Spares;
+use super::store::Store;
 use crate::Datagrams;
 use crate::fabric::Fabric;
 use crate::pace::{Pace, STALL};
@@ -32,6 +35,9 @@ const LONGEST_BACK_OFF: Duration = Duration::from_secs(2);
 const PROBE_AFTER: Duration = Duration::from_millis(8);
 /// A worker that has been silent for less than this may only be far away, and its packets must not wait.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// How much of its traffic a link may have on its way to a saturated worker, and in one bundle.
+const IN_SOCKET: Duration = Duration::from_millis(12);
+const LONGEST_BUNDLE: Duration = Duration::from_millis(2);
 /// The queue keeps room for this many, however idle it is.
 const KEPT_BUNDLES: usize = 64;
 
@@ -42,6 +48,12 @@ pub struct Link {
     stored_bytes: usize,
     /// What its path carried in one datagram when it last sent.
     payload_bytes: usize,
+    /// Those that are stored, and not set aside.
+    queued_packets: u32,
+    pub admission: Admission,
+    set_aside_bytes: usize,
+    /// What was stored when the first of that was set aside.
+    stored_before: usize,
     pub owner: Owner,
     /// None once the owner is fenced.
     pub address: Option<SocketAddr>,
@@ -81,8 +93,12 @@ struct Bundle {
     /// A bit for each packet that is not processed, and has not gone to another link.
     pending: u128,
     mark: u64,
+    /// When the switch accepted its oldest packet, or earlier.
+    accepted_at: Time,
     sent_at: Time,
     resends: u8,
+    /// See [`Ack::SET_ASIDE`].
+    set_aside: bool,
 }
 
 /// What a link needs to know in order to send.
@@ -91,7 +107,7 @@ pub(super) struct Turn<'a> {
     pub pace: &'a Pace,
     /// Whether a part-filled bundle may go.
     pub flush: bool,
-    pub store_bytes: usize,
+    pub store: &'a Store,
     pub out: &'a mut Datagrams<(Peer, SocketAddr)>,
     pub fabric: &'a mut Fabric,
     pub counts: &'a mut Counts,
@@ -113,6 +129,10 @@ impl Link {
             sent: 0,
             stored_bytes: 0,
             payload_bytes: usize::MAX,
+            queued_packets: 0,
+            admission: Admission::new(now),
+            set_aside_bytes: 0,
+            stored_before: 0,
             mark: 0,
             arrived: 0,
             quiet_since: now,
@@ -141,7 +161,7 @@ impl Link {
         self.stored_bytes
     }
 
-    pub fn has_unsent(&self) -> bool {
+    fn has_unsent(&self) -> bool {
         self.open.count > 0 || self.sent < self.bundles.len()
     }
 
@@ -154,18 +174,23 @@ impl Link {
 
     /// Stores a numbered packet. The link chooses the label's index.
     #[inline]
-    pub fn push(&mut self, label: Label, packet: &[u8], pace: &Pace) {
+    pub fn push(&mut self, accepted_at: Time, label: Label, packet: &[u8], pace: &Pace) {
         let bytes = ENTRY_BYTES + packet.len();
         let room = pace.payload_bytes.min(self.payload_bytes) - HEADER_BYTES - RUN_BYTES;
-        if self.open.count == MAX_PACKETS || self.open.entries.len() + bytes > room {
+        // A saturated worker takes a bundle whole, and a hand-over may be waiting for it.
+        let is_long = self.admission.is_saturated()
+            && accepted_at - self.open.accepted_at > LONGEST_BUNDLE + pace.linger;
+        if self.open.count == MAX_PACKETS || self.open.entries.len() + bytes > room || is_long {
             self.close();
         }
         let open = &mut self.open;
         let label = Label { index: open.count, ..label };
         label.write_entry(&mut open.entries, packet);
+        open.accepted_at = if open.count == 0 { accepted_at } else { open.accepted_at.min(accepted_at) };
         open.count += 1;
         open.pending |= label.bit();
         self.stored_bytes += bytes;
+        self.queued_packets += 1;
     }
 
     fn close(&mut self) {
@@ -178,12 +203,19 @@ impl Link {
     pub fn handle_ack(&mut self, bundle: u32, processed: u128) {
         let position = bundle.wrapping_sub(self.first.bundle) as usize;
         if position < self.sent {
+            let bundle = &mut self.bundles[position];
+            if processed == Ack::SET_ASIDE && !std::mem::replace(&mut bundle.set_aside, true) {
+                self.stored_before =
+                    if self.set_aside_bytes == 0 { self.stored_bytes } else { self.stored_before };
+                self.set_aside_bytes += bundle.entries.len();
+                self.queued_packets -= bundle.pending.count_ones();
+            }
             self.forget(position, processed);
             self.trim();
         }
     }
 
-    pub fn handle_mark(&mut self, now: Time, mark: u64, pace: &Pace) {
+    pub fn handle_mark(&mut self, now: Time, mark: u64, admit: Option<f32>, pace: &Pace) {
         if mark > self.arrived && mark <= self.mark {
             if self.is_silent_for(STALL, now, pace) {
                 self.catch_up.begin(now, now - self.quiet_since);
@@ -191,7 +223,18 @@ impl Link {
             self.arrived = mark;
             self.quiet_since = now;
             self.resend_at = now;
+            let queue = self.bundles.front().map_or(Duration::ZERO, |oldest| now - oldest.accepted_at);
+            self.admission.handle_word(admit, now + pace.word_lasts(queue));
         }
+    }
+
+    /// Oldest first.
+    fn stored(&self) -> impl Iterator<Item = &Bundle> {
+        self.bundles.iter().chain([&self.open]).filter(|bundle| bundle.pending != 0)
+    }
+
+    pub fn oldest_accepted(&self) -> Option<Time> {
+        self.stored().map(|bundle| bundle.accepted_at).min()
     }
 
     /// Offers each unprocessed packet to `take`, oldest first, and forgets those that it takes.
@@ -207,9 +250,11 @@ impl Link {
 
     fn forget(&mut self, position: usize, packets: u128) {
         let bundle = &mut self.bundles[position];
+        self.queued_packets -= if bundle.set_aside { 0 } else { (bundle.pending & packets).count_ones() };
         bundle.pending &= !packets;
         if bundle.pending == 0 && !bundle.entries.is_empty() {
             self.stored_bytes -= bundle.entries.len();
+            self.set_aside_bytes -= if bundle.set_aside { bundle.entries.len() } else { 0 };
             self.spares.put(std::mem::take(&mut bundle.entries));
         }
     }
@@ -243,13 +288,17 @@ impl Link {
         if self.oldest.0 != self.first.bundle {
             self.oldest = (self.first.bundle, turn.now);
         }
+        // What a switch reads after a stall of its own was offered all through the stall.
+        if !self.catch_up.is_under_way(turn.now) {
+            self.admission.measure(turn.now);
+        }
         if turn.now >= self.resend_at.max(self.catch_up.next_at) {
             self.resend(to, turn);
         }
-        if turn.flush && self.may_send(turn.now, turn.pace) {
+        if turn.flush && self.is_ready(turn.now, turn.pace) {
             self.close();
         }
-        while self.sent < self.bundles.len() && self.may_send(turn.now, turn.pace) {
+        while self.sent < self.bundles.len() && self.is_ready(turn.now, turn.pace) {
             self.send(self.sent, to, turn);
             self.sent += 1;
         }
@@ -274,6 +323,7 @@ impl Link {
 
     fn resend(&mut self, to: (Peer, SocketAddr), turn: &mut Turn) {
         self.resend_at = Time::NEVER;
+        let horizon = self.horizon(turn.now, turn.pace);
         for position in 0..self.sent {
             let bundle = &self.bundles[position];
             if bundle.pending == 0 || bundle.mark > self.arrived {
@@ -282,7 +332,7 @@ impl Link {
             let due = (bundle.sent_at + self.patience(position, turn.pace)).max(self.catch_up.next_at);
             if due > turn.now {
                 self.resend_at = self.resend_at.min(due);
-            } else if self.may_send(turn.now, turn.pace) {
+            } else if self.may_send(turn.now, turn.pace) && bundle.accepted_at <= horizon {
                 turn.counts.resent_packets += u64::from(bundle.pending.count_ones());
                 if HEADER_BYTES + RUN_BYTES + bundle.entries.len() > BASE_PAYLOAD_BYTES {
                     turn.fabric.check(to.0);
@@ -309,8 +359,27 @@ impl Link {
         self.address.is_some() && bundle == self.first.bundle && now - since >= pace.silence()
     }
 
+    /// Whether it has a bundle that has never been sent, and may send it.
+    pub fn is_ready(&self, now: Time, pace: &Pace) -> bool {
+        let next = self.bundles.get(self.sent).unwrap_or(&self.open);
+        self.has_unsent()
+            && self.address.is_some()
+            && self.may_send(now, pace)
+            && next.accepted_at <= self.horizon(now, pace)
+    }
+
+    /// What was accepted after this stays here for now. A saturated worker's queue is kept at the switches, where
+    /// it cannot overflow, and a flip can send it elsewhere. Since this window is
+    /// one of time, each switch is served in proportion to its traffic, and one that is behind a little faster.
+    fn horizon(&self, now: Time, pace: &Pace) -> Time {
+        let oldest = self.admission.is_saturated().then(|| self.stored().find(|bundle| !bundle.set_aside));
+        oldest.flatten().map_or(Time::NEVER, |&Bundle { accepted_at, .. }| {
+            accepted_at + IN_SOCKET + pace.ack_delay + (now - accepted_at) / 8
+        })
+    }
+
     /// What a silent worker is sent is likely to be lost, or to go stale in its socket.
-    pub fn may_send(&self, now: Time, pace: &Pace) -> bool {
+    fn may_send(&self, now: Time, pace: &Pace) -> bool {
         self.mark - self.arrived < pace.window_bytes
             && now >= self.catch_up.next_at
             && !self.is_silent_for(LONGEST_ROUND_TRIP, now, pace)
@@ -350,14 +419,27 @@ impl Link {
             self.quiet_since = turn.now;
         }
         self.mark += bytes as u64;
-        let strain = if self.catch_up.is_surging(turn.now) {
+        Header::Bundle {
+            mark: self.mark,
+            strain: self.strain(turn),
+            unanswered: self.is_silent_for(STALL, turn.now, turn.pace),
+            demand: Demand { packets_per_s: self.admission.packets_per_s, queued: self.queued_packets },
+        }
+    }
+
+    /// A store that was full before a hold, or is full of what the worker has yet to come to, is not the hold's doing.
+    fn strain(&self, turn: &Turn) -> Strain {
+        let quarter = turn.store.limit(self.stored_bytes) / 4;
+        let by_holds = self.set_aside_bytes.min(self.stored_bytes.saturating_sub(self.stored_before));
+        if self.catch_up.is_surging(turn.now) {
             Strain::Surging
-        } else if self.stored_bytes > turn.store_bytes / 2 {
+        } else if self.stored_bytes > 2 * quarter && by_holds > quarter {
             Strain::Pressed
+        } else if self.stored_bytes > quarter {
+            Strain::Filling
         } else {
             Strain::None
-        };
-        Header::Bundle { mark: self.mark, strain, unanswered: self.is_silent_for(STALL, turn.now, turn.pace) }
+        }
     }
 }
 

@@ -1,11 +1,13 @@
 //! An ingress switch: numbers each packet within its slot, and keeps it until the owner has processed it.
 
+mod admission;
 mod catch_up;
 mod ingress;
 mod leaving;
 mod link;
 mod routes;
 mod spares;
+mod store;
 mod stranded;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +26,7 @@ pub use self::leaving::Drain;
 use self::leaving::Leaving;
 use self::link::{Link, Turn};
 use self::routes::Route;
+use self::store::Store;
 use crate::fabric::Fabric;
 use crate::membership::{Changed, Heard, Membership};
 use crate::pace::{Pace, STALL};
@@ -50,7 +53,7 @@ struct Life {
     edge: Edge,
     hash_key: [u64; 2],
     pace: Pace,
-    store_bytes: usize,
+    store: Store,
     routes: Vec<Route>,
     links: Vec<Link>,
     link_of: BTreeMap<Owner, u16>,
@@ -81,6 +84,9 @@ struct Counts {
     bundled_packets: u64,
     resent_packets: u64,
     dropped: Tally,
+    shed: Tally,
+    /// The places of those that were shed, or found the store full, in the last datagram.
+    last_shed: Vec<u16>,
 }
 
 impl Switch {
@@ -141,11 +147,16 @@ impl Machine for Switch {
     }
 
     fn handle_edge(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+        self.counts.last_shed.clear();
         let Some(life) = &mut self.life else { return self.counts.dropped.count("not_joined") };
         if self.leaving.as_ref().is_some_and(|leaving| leaving.is_closed(now)) {
             return self.counts.dropped.count("leaving");
         }
-        life.handle_edge(from, datagram, &mut self.counts);
+        life.handle_edge(now, from, datagram, &mut self.counts);
+    }
+
+    fn shed(&self) -> &[u16] {
+        &self.counts.last_shed
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
@@ -186,6 +197,7 @@ impl Machine for Switch {
         ];
         counters.extend(Fabric::counters(self.life.as_ref().map(|life| &life.fabric)));
         counters.extend(self.counts.dropped.counters("dropped_total"));
+        counters.extend(self.counts.shed.counters("shed_total"));
         counters
     }
 }
@@ -200,7 +212,7 @@ impl Life {
             edge: config.edge.clone(),
             pace: Pace::new(membership.table()),
             hash_key: config.hash_key,
-            store_bytes: config.limits.switch_store.as_u64() as usize,
+            store: Store::new(&config.limits),
             routes: vec![Route::default(); config.slots as usize],
             links: Vec::new(),
             link_of: BTreeMap::new(),
@@ -231,13 +243,13 @@ impl Life {
         let (header, body) = Header::read(&payload)?;
         let own_link = self.link_of.get(&from).map(|&link| usize::from(link));
         match header {
-            Header::Acks { mark } => {
+            Header::Acks { mark, admit } => {
                 for ack in Ack::read_all(body)? {
                     let link = self.links.get_mut(usize::from(ack.link)).ok_or(Malformed::OutOfRange)?;
                     link.handle_ack(ack.bundle, ack.processed);
                 }
                 if let Some(link) = own_link {
-                    self.links[link].handle_mark(now, mark, &self.pace);
+                    self.links[link].handle_mark(now, mark, admit, &self.pace);
                 }
             }
             Header::Ask { at, leased } => {
@@ -271,16 +283,16 @@ impl Life {
         if now - self.wake_at >= STALL {
             self.links.iter_mut().for_each(|link| link.catch_up.begin(now, now - self.wake_at));
         }
-        let ready =
-            |link: &Link| link.has_unsent() && link.address.is_some() && link.may_send(now, &self.pace);
+        let ready = |link: &Link| link.is_ready(now, &self.pace);
         self.busy.retain(|&link| self.links[usize::from(link)].stored_bytes() > 0);
         let busy = || self.busy.iter().map(|&link| usize::from(link));
         let flush = now >= self.flush_at && busy().any(|link| ready(&self.links[link]));
         if flush {
             self.flush_at = now + self.pace.linger;
         }
+        self.store.used_bytes = busy().map(|link| self.links[link].stored_bytes()).sum();
         let (pace, fabric) = (&self.pace, &mut self.fabric);
-        let mut turn = Turn { now, pace, flush, store_bytes: self.store_bytes, out, fabric, counts };
+        let mut turn = Turn { now, pace, flush, store: &self.store, out, fabric, counts };
         let wake = busy().map(|link| self.links[link].poll(&mut turn)).min().unwrap_or(Time::NEVER);
         if busy().any(|link| ready(&self.links[link])) { wake.min(self.flush_at) } else { wake }
     }

@@ -8,6 +8,7 @@ use ferry_wire::table::Table;
 use ferry_wire::{Epoch, NodeId, Owner, Time};
 
 use super::link::Link;
+use super::store::Store;
 use super::{Counts, Life};
 use crate::membership::Changed;
 use crate::pace::Pace;
@@ -28,7 +29,7 @@ impl Life {
         if changed.config {
             self.policy = Policy::of(table);
             self.edge = table.config.edge.clone();
-            self.store_bytes = table.config.limits.switch_store.as_u64() as usize;
+            self.store = Store::new(&table.config.limits);
         }
         if changed.config || changed.members {
             self.fabric.follow(now, NodeId::Switch(self.id), table);
@@ -87,6 +88,7 @@ impl Life {
     /// Takes off a link the packets of the slots that have left it: to the new owner, or away with their lineage.
     fn reroute(&mut self, now: Time, from: u16, counts: &mut Counts) {
         let behind = self.links[usize::from(from)].is_behind(now, &self.pace);
+        let accepted_at = self.links[usize::from(from)].oldest_accepted().unwrap_or(now);
         let mut moving = Vec::new();
         self.links[usize::from(from)].give_up(|label, packet| {
             let route = self.routes[label.slot.index()];
@@ -102,7 +104,7 @@ impl Life {
             let to = self.routes[label.slot.index()].link;
             self.busy.insert(to);
             let link = &mut self.links[usize::from(to)];
-            link.push(label, packet, &self.pace);
+            link.push(accepted_at, label, packet, &self.pace);
             if behind {
                 link.catch_up.take_over(now);
             }

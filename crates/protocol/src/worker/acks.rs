@@ -58,7 +58,7 @@ impl Acks {
     pub fn processed(&mut self, origin: Origin, processed: u128, due: Time) {
         let Some(debt) = self.debt(origin.switch, origin.incarnation) else { return };
         let Origin { link, bundle, .. } = origin;
-        match debt.acks.last_mut() {
+        match debt.acks.last_mut().filter(|last| ![last.processed, processed].contains(&Ack::SET_ASIDE)) {
             Some(last) if (last.link, last.bundle) == (link, bundle) => last.processed |= processed,
             _ => debt.acks.push(Ack { link, bundle, processed }),
         }
@@ -90,6 +90,7 @@ impl Acks {
         now: Time,
         directory: &Directory,
         pace: &Pace,
+        admit: Option<f32>,
         out: &mut Datagrams<(Peer, SocketAddr)>,
     ) -> Time {
         if now < self.due {
@@ -109,7 +110,7 @@ impl Acks {
                 .path_to(switch, debt.incarnation)
                 .filter(|(to, _)| to.incarnation == debt.incarnation)
             {
-                debt.write(to, out);
+                debt.write(to, admit, out);
             }
             debt.acks.clear();
             (debt.echoed, debt.due) = (debt.mark, Time::NEVER);
@@ -125,13 +126,14 @@ impl Debt {
     }
 
     /// The mark goes in the last datagram: any sooner, and the packets of the others would look lost.
-    fn write(&self, to: (Peer, SocketAddr), out: &mut Datagrams<(Peer, SocketAddr)>) {
+    fn write(&self, to: (Peer, SocketAddr), admit: Option<f32>, out: &mut Datagrams<(Peer, SocketAddr)>) {
         let per_datagram = (BASE_PAYLOAD_BYTES - HEADER_BYTES) / ACK_BYTES;
         let mut rest = &self.acks[..];
         loop {
             let acks = rest.split_off(..per_datagram.min(rest.len())).unwrap_or_default();
             out.push(to, |out| {
-                Header::Acks { mark: if rest.is_empty() { self.mark } else { self.echoed } }.write(out);
+                Header::Acks { mark: if rest.is_empty() { self.mark } else { self.echoed }, admit }
+                    .write(out);
                 acks.iter().for_each(|ack| ack.write(out));
             });
             if rest.is_empty() {

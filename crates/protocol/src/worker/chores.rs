@@ -35,7 +35,7 @@ impl Chores {
 impl Life<'_> {
     /// Does those that are due, and returns when to look again.
     pub fn do_chores(&mut self, out: &mut Outbox) -> Time {
-        let (now, State { chores, slots, cx, egress, forwards, words, fabric, pace, .. }) =
+        let (now, State { chores, overload, slots, cx, egress, forwards, words, fabric, pace, .. }) =
             (self.now, &mut *self.state);
         if now < chores.not_before {
             return chores.tick_at.max(chores.not_before);
@@ -47,7 +47,7 @@ impl Life<'_> {
         }
         if (now >= chores.measure_at || slots.has_outgrown_measure()) && slots.count() > 0 {
             chores.measure_at = now + LOAD_WINDOW;
-            let loads = slots.measure(now, self.counts.packet_cost.measure(now));
+            let loads = slots.measure(now, self.counts.packet_cost.measure(now), overload.take_demand());
             self.membership.tell_coordinators(News::Load(loads));
         }
         if now >= chores.report_at {

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use ferry_wire::datagram::{Header, Malformed, Strain, read_value};
+use ferry_wire::log::Abort;
 use ferry_wire::{NodeId, Peer};
 
-use super::{CALM_AFTER, Life};
+use super::Life;
+use super::queue::Receipt;
 use crate::pace::STALL;
 
 impl Life<'_> {
@@ -48,22 +50,20 @@ impl Life<'_> {
             }
             // To the switches, a worker without a lease is one that is not there.
             _ if !self.state.lease.holds(now) => {}
-            (Header::Bundle { mark, strain, unanswered }, NodeId::Switch(switch)) => {
-                let is_urgent = body.is_empty() || strain == Strain::Pressed;
-                let delay = if is_urgent { Duration::ZERO } else { pace.ack_delay };
-                let marks = mark.saturating_sub(body.len() as u64)..mark;
-                self.state.acks.arrived(now, (switch, from.incarnation), marks, delay, &pace);
+            (Header::Bundle { mark, strain, unanswered, demand }, NodeId::Switch(switch)) => {
+                let is_urgent = body.is_empty() || matches!(strain, Strain::Filling | Strain::Pressed);
+                let within = if is_urgent { Duration::ZERO } else { pace.ack_delay };
+                let marks = Some(((switch, from.incarnation), mark.saturating_sub(body.len() as u64)..mark));
                 self.counts.bundles += 1;
+                self.state.overload.handle_demand(now, switch, demand, &pace);
                 self.relieve(strain);
                 // Left to the switch, what has piled up in the socket comes again at the pace of a backlog.
                 let has_piled_up = unanswered && now - self.state.woke_at < STALL;
-                if !has_piled_up {
-                    self.gather(body, now + delay)?;
-                }
+                self.take_packets(Receipt { marks, within }, if has_piled_up { &[] } else { body })?;
             }
             (Header::Forwarded { strain }, NodeId::Worker(_)) => {
                 self.relieve(strain);
-                self.gather(body, now + pace.linger)?;
+                self.take_packets(Receipt { marks: None, within: pace.linger }, body)?;
             }
             _ => return Err(Malformed::OutOfRange),
         }
@@ -73,11 +73,15 @@ impl Life<'_> {
     /// A switch's store fills with what is held, whether here or by a later owner that it has not heard of.
     fn relieve(&mut self, strain: Strain) {
         self.state.forwards.strain = self.state.forwards.strain.max(strain);
-        if strain == Strain::Surging {
-            self.state.calm_at = self.now + CALM_AFTER;
-        }
-        if strain != Strain::None {
-            self.abort_holds(|_| true);
+        match strain {
+            Strain::None | Strain::Filling => {}
+            Strain::Pressed => self.abort_holds(Abort::Buffer, |_| true),
+            Strain::Surging => {
+                self.state.calm.disturb(self.now);
+                if self.now < self.state.calm.at() {
+                    self.abort_holds(Abort::Stalled, |_| true);
+                }
+            }
         }
     }
 }

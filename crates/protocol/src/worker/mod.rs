@@ -3,6 +3,7 @@
 mod acks;
 mod batch;
 mod busy;
+mod calm;
 mod chores;
 mod datagrams;
 mod directory;
@@ -11,10 +12,12 @@ mod follow;
 mod lease;
 mod leaving;
 pub(crate) mod next_hops;
+mod overload;
 mod packet_cost;
 mod packets;
 mod party;
 mod queries;
+mod queue;
 pub(crate) mod slots;
 
 use std::net::SocketAddr;
@@ -29,12 +32,15 @@ use ferry_wire::{CoordinatorId, Identity, NodeId, Owner, Peer, SlotId, Time, Wor
 use self::acks::Acks;
 use self::batch::Batch;
 use self::busy::Busy;
+use self::calm::Calm;
 use self::chores::Chores;
 use self::directory::Directory;
 use self::egress::{Egress, Forwards};
 use self::lease::Lease;
 use self::leaving::Leaving;
+use self::overload::Overload;
 use self::packet_cost::PacketCost;
+use self::queue::Queue;
 use self::slots::Slots;
 use crate::fabric::Fabric;
 use crate::machine::SHORT_STRIDE;
@@ -48,8 +54,6 @@ use crate::{Counter, Datagrams, Machine, Outbox, Work};
 const LONGEST_NAP: Duration = Duration::from_millis(4);
 /// For a worker that is in no move, and so has no hand-over to answer.
 const LONG_STRIDE: Duration = Duration::from_micros(300);
-/// How long the queues beyond this worker are given to empty after a switch's backlog.
-const CALM_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Worker {
     id: WorkerId,
@@ -70,17 +74,20 @@ struct State {
     cx: Context,
     source: Source,
     destination: Destination,
+    queue: Queue,
     batch: Batch,
     egress: Egress,
     forwards: Forwards,
     acks: Acks,
     fabric: Fabric,
+    overload: Overload,
+    /// How many more packets that have waited this turn may process.
+    late_allowance: usize,
     /// Answers to the questions that switches have passed on.
     words: Datagrams<(Peer, SocketAddr)>,
     /// When this worker last ran again after a stall of its own.
     woke_at: Time,
-    /// It takes part in no hand-over before this.
-    calm_at: Time,
+    calm: Calm,
     chores: Chores,
 }
 
@@ -104,6 +111,8 @@ struct Counts {
     bundles: u64,
     duplicates: u64,
     forwarded: u64,
+    /// Those that were held, forwarded or left to their switch.
+    set_aside: u64,
     peak_held_bytes: u64,
     busy: Busy,
     packet_cost: PacketCost,
@@ -132,7 +141,7 @@ impl Worker {
             state.woke_at = now;
             // The switches will tell of their backlogs, but a step of a move may be read first.
             if now >= state.cx.now + LONG_STALL {
-                state.calm_at = now + CALM_AFTER;
+                state.calm.disturb(now);
             }
         }
         state.cx.now = now;
@@ -156,14 +165,17 @@ impl Worker {
             cx,
             source: Source::default(),
             destination: Destination::default(),
+            queue: Queue::default(),
             batch: Batch::default(),
             egress: Egress::new(config, pace.payload_bytes),
             forwards: Forwards::default(),
             acks: Acks::new(),
             fabric: Fabric::default(),
             words: Datagrams::default(),
+            overload: Overload::default(),
+            late_allowance: packets::LATE_PER_TURN,
             woke_at: Time::ZERO,
-            calm_at: Time::ZERO,
+            calm: Calm::default(),
             chores: Chores::default(),
         }));
     }
@@ -234,9 +246,18 @@ impl Machine for Worker {
         }
     }
 
+    fn work_off(&mut self, now: Time) {
+        if let Some(mut life) = self.life(now) {
+            life.work_off_queue();
+        }
+    }
+
     fn handle_work(&mut self, work: Work) {
         self.counts.busy.add(work);
         self.counts.packet_cost.note_turn(self.counts.busy.on_packets, self.counts.packets);
+        if let Some(state) = &mut self.state {
+            state.overload.handle_work(work, self.counts.packets, &state.pace);
+        }
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
@@ -287,6 +308,7 @@ impl Machine for Worker {
             gauge("slots", |state| state.slots.count() as u64),
             gauge("open_moves", |state| state.open_moves() as u64),
             gauge("silent_next_hops", |state| state.egress.next_hops.silent().count() as u64),
+            gauge("congested", |state| state.overload.is_congested().into()),
             gauge("leased", |state| state.lease.holds(state.cx.now).into()),
         ];
         counters.extend(self.counts.busy.counters());
@@ -321,11 +343,13 @@ impl Life<'_> {
             self.state.chores.put_off(now);
         }
         self.dispatch_stirred();
+        let move_wake = move_wake.min(self.process_unblocked());
         if !self.state.words.is_empty() {
             out.datagrams.append(&mut self.state.words);
         }
         let wake = lease_wake.min(move_wake).min(self.do_chores(out));
         let state = &mut *self.state;
+        let wake = if state.queue.is_empty() { wake } else { now };
 
         // What was processed under a lease that has since lapsed waits for the next one, or for the fence.
         if !state.lease.holds(now) {
@@ -333,6 +357,7 @@ impl Life<'_> {
         }
         let wake = wake.min(state.egress.flush(now, state.me, self.membership, &mut out.egress));
         state.forwards.flush(&mut out.datagrams);
-        wake.min(state.acks.poll(now, &state.directory, &state.pace, &mut out.datagrams))
+        let admit = state.overload.admit();
+        wake.min(state.acks.poll(now, &state.directory, &state.pace, admit, &mut out.datagrams))
     }
 }

@@ -1,12 +1,13 @@
 //! A worker's packet path: each numbered packet is processed, kept waiting, forwarded, or left to its switch.
 
 use std::cmp::Ordering;
+use std::collections::btree_map::Entry;
 
-use ferry_flows::Verdict;
-use ferry_wire::Time;
-use ferry_wire::datagram::{FIRST_NUMBER, Label, Malformed, Origin};
-use ferry_wire::log::Move;
+use ferry_flows::{Discard, Verdict};
+use ferry_wire::datagram::{Ack, FIRST_NUMBER, Label, Malformed, Origin};
+use ferry_wire::log::{Abort, Move};
 use ferry_wire::message::Cursor;
+use ferry_wire::{SlotId, SwitchId, Time};
 
 use super::batch::{Arrival, PREFETCHED_PACKETS, Run};
 use super::slots::Waiting;
@@ -15,6 +16,10 @@ use super::{Counts, Life};
 /// The room for packets that come out of turn, however small the buffer for moves is. With none, each
 /// round of resends would get only as far as its first reordering, and a backlog might never clear.
 const OUT_OF_TURN_BYTES: u64 = 256 << 10;
+
+/// How many packets that have waited may be processed in one turn. One resend can unblock a whole queue, and a
+/// hand-over must not wait for that.
+pub const LATE_PER_TURN: usize = 64;
 
 impl Life<'_> {
     /// Takes in the runs of one datagram, to be acknowledged by `ack_at`.
@@ -32,7 +37,7 @@ impl Life<'_> {
         if self.state.lease.holds(self.now) {
             for run in 0..batch.runs.len() {
                 let Run { origin, ref packets, ack_at } = batch.runs[run];
-                let mut processed = 0;
+                let (mut processed, set_aside) = (0, self.counts.set_aside);
                 for position in packets.clone() {
                     if position % PREFETCHED_PACKETS == 0 {
                         batch.prefetch(position, &self.state.slots);
@@ -47,6 +52,9 @@ impl Life<'_> {
                 }
                 if processed != 0 {
                     self.state.acks.processed(origin, processed, ack_at);
+                }
+                if self.counts.set_aside > set_aside {
+                    self.state.acks.processed(origin, Ack::SET_ASIDE, ack_at);
                 }
             }
         }
@@ -107,7 +115,7 @@ impl Life<'_> {
                 let unblocks = !owned.waiting.is_empty();
                 self.process(origin, label, packet);
                 if unblocks {
-                    self.process_successors(origin, label);
+                    self.process_successors(label.slot, origin.switch);
                 }
             }
         }
@@ -117,7 +125,10 @@ impl Life<'_> {
     /// Processes a packet whose turn it is, in a slot that this worker serves.
     fn process(&mut self, origin: Origin, label: Label, packet: &mut [u8]) {
         let state = &mut *self.state;
-        state.cx.room = state.slots.has_room_for(1);
+        state.cx.refusal = match state.slots.has_room_for(1) {
+            true => state.overload.is_congested().then_some(Discard::Overloaded),
+            false => Some(Discard::TableFull),
+        };
         let Some(owned) = state.slots.get_mut(label.slot) else { return };
         owned.advance(&origin, &label);
 
@@ -142,27 +153,54 @@ impl Life<'_> {
         self.counts.count_processed(sent);
     }
 
-    /// Processes the packets that were waiting for this one.
-    fn process_successors(&mut self, origin: Origin, mut last: Label) {
-        while let Some(owned) = self.state.slots.get_mut(last.slot)
-            && let Some(mut next) =
-                owned.waiting.remove(&(origin.switch, origin.incarnation, last.number.wrapping_add(1)))
+    /// Processes the waiting packets of this slot and switch whose turn has come, or leaves them for the next poll.
+    fn process_successors(&mut self, slot: SlotId, switch: SwitchId) {
+        while let Some(owned) = self.state.slots.get_mut(slot).filter(|owned| !owned.held)
+            && let Some(&Cursor { incarnation, next }) = owned.cursors.get(switch.index())
+            && let Entry::Occupied(entry) = owned.waiting.entry((switch, incarnation, next))
         {
+            if self.state.late_allowance == 0 {
+                return self.state.slots.unblocked.push_back((slot, switch));
+            }
+            let mut next = entry.remove();
+            self.state.late_allowance -= 1;
             self.state.slots.waiting_bytes -= next.packet.len() as u64;
             self.process(next.origin, next.label, &mut next.packet);
             self.acknowledge_late(&next);
-            last = next.label;
         }
+    }
+
+    /// Goes on with what earlier turns had no time for, and returns when to do so again. It ends the turn.
+    pub fn process_unblocked(&mut self) -> Time {
+        let leased = self.may_serve_waiting();
+        while leased
+            && self.state.late_allowance > 0
+            && let Some((slot, switch)) = self.state.slots.unblocked.pop_front()
+        {
+            self.process_successors(slot, switch);
+        }
+        self.state.late_allowance = LATE_PER_TURN;
+        if leased && !self.state.slots.unblocked.is_empty() { self.now } else { Time::NEVER }
     }
 
     /// Deals with the packets of slots that have just been resumed or released.
     pub fn dispatch_stirred(&mut self) {
-        let leased = self.state.lease.holds(self.now);
+        let leased = self.may_serve_waiting();
         for mut waiting in std::mem::take(&mut self.state.slots.stirred).into_iter().filter(|_| leased) {
-            if self.dispatch(waiting.origin, waiting.label, &mut waiting.packet) {
+            let Waiting { origin, label, .. } = waiting;
+            if self.state.slots.get(label.slot).is_some_and(|it| !it.held && it.is_next(&origin, &label)) {
+                // Its successors, which come next here, will wait behind it.
+                self.wait(origin, label, &waiting.packet);
+                self.state.slots.unblocked.push_back((label.slot, origin.switch));
+            } else if self.dispatch(origin, label, &mut waiting.packet) {
                 self.acknowledge_late(&waiting);
             }
         }
+    }
+
+    /// They were read under a lease, which may have lapsed since.
+    fn may_serve_waiting(&self) -> bool {
+        self.state.lease.holds(self.now)
     }
 
     /// The switch has seen the mark of this packet's bundle, and will soon send it again unless told.
@@ -174,17 +212,22 @@ impl Life<'_> {
     #[cold]
     fn hold(&mut self, origin: Origin, label: Label, packet: &mut [u8]) -> bool {
         if self.state.slots.waiting_bytes + packet.len() as u64 > self.state.slots.max_waiting_bytes {
-            self.abort_holds(|of| of.slots.contains(&label.slot));
+            // What fills the buffer then is the queue that stood before the hold.
+            if self.state.overload.is_congested() {
+                return self.leave_to_switch("buffer_full");
+            }
+            self.abort_holds(Abort::Buffer, |of| of.slots.contains(&label.slot));
             return self.dispatch(origin, label, packet);
         }
         self.wait(origin, label, packet);
+        self.counts.set_aside += 1;
         self.counts.peak_held_bytes = self.counts.peak_held_bytes.max(self.state.slots.waiting_bytes);
         false
     }
 
-    pub fn abort_holds(&mut self, which: impl Fn(&Move) -> bool) {
+    pub fn abort_holds(&mut self, why: Abort, which: impl Fn(&Move) -> bool) {
         let (source, _, mut party) = self.parties();
-        source.abort_holds(&mut party, which);
+        source.abort_holds(&mut party, why, which);
         self.dispatch_stirred();
     }
 
@@ -219,12 +262,14 @@ impl Life<'_> {
         // Only the switch will hear whether it arrives, so the path is probed for as long as it is in use.
         self.state.fabric.check(to.0);
         self.counts.forwarded += 1;
+        self.counts.set_aside += 1;
         false
     }
 
     /// Does nothing with a packet. It is not lost: its switch still has it.
     fn leave_to_switch(&mut self, reason: &'static str) -> bool {
         self.counts.left_to_switch.count(reason);
+        self.counts.set_aside += 1;
         false
     }
 }

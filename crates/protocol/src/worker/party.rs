@@ -10,13 +10,13 @@ use crate::moves::{Destination, Party, Source};
 
 impl Life<'_> {
     pub fn parties(&mut self) -> (&mut Source, &mut Destination, Party<'_>) {
-        let State { me, pace, lease, slots, cx, source, destination, calm_at, egress, .. } = &mut *self.state;
+        let State { me, pace, lease, slots, cx, source, destination, calm, egress, .. } = &mut *self.state;
         let (now, leased) = (self.now, lease.holds(self.now));
         let party = Party {
             now,
             me: *me,
             leased,
-            calm_at: *calm_at,
+            calm_at: calm.at(),
             pace,
             slots,
             policy: &cx.policy,

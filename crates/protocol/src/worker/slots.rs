@@ -1,6 +1,6 @@
 //! What a worker knows of every slot, and all that it has of its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::slice;
 use std::time::Duration;
 
@@ -35,6 +35,8 @@ pub struct Slots {
     pub max_waiting_bytes: u64,
     /// Packets that were waiting in slots that have since been resumed or released.
     pub stirred: Vec<Waiting>,
+    /// Where a waiting packet's turn may have come.
+    pub unblocked: VecDeque<(SlotId, SwitchId)>,
     /// The flows of slots that have just left. Freeing them can wait until the release is on its way.
     pub retired: Vec<Slot>,
 }
@@ -154,6 +156,7 @@ impl Slots {
             waiting_bytes: 0,
             max_waiting_bytes: 0,
             stirred: Vec::new(),
+            unblocked: VecDeque::new(),
             retired: Vec::new(),
         };
         slots.configure(config, threads);
@@ -307,8 +310,8 @@ impl Slots {
         self.flows > self.measured_flows + self.measured_flows / 32 + 64
     }
 
-    /// Each slot's flows, and its recent load.
-    pub fn measure(&mut self, now: Time, packet_cost_s: f64) -> Vec<SlotLoad> {
+    /// Each slot's flows, and its recent load. That includes what was shed: each packet stands for `demand`.
+    pub fn measure(&mut self, now: Time, packet_cost_s: f64, demand: f64) -> Vec<SlotLoad> {
         self.measured_flows = self.flows;
         let measure = |&slot: &SlotId| {
             let owned = self.known[slot.index()].owned.as_mut()?;
@@ -316,7 +319,7 @@ impl Slots {
             if window >= MIN_LOAD_WINDOW {
                 owned.counted_since = now;
                 owned.packets_per_s =
-                    Some((std::mem::take(&mut owned.packets) as f64 / window.as_secs_f64()) as u32);
+                    Some((std::mem::take(&mut owned.packets) as f64 * demand / window.as_secs_f64()) as u32);
             }
             owned.packets_per_s.map(|_| owned.load(slot, packet_cost_s))
         };

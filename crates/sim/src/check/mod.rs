@@ -6,6 +6,7 @@ mod autoscaler;
 mod departures;
 mod fences;
 mod histories;
+mod overload;
 mod owners;
 mod packets;
 mod paths;
@@ -26,6 +27,7 @@ use ferry_wire::{NodeId, Time};
 
 use self::fences::Troubles;
 use self::histories::Histories;
+use self::overload::Overloads;
 use self::owners::Owners;
 use self::packets::Packets;
 use self::paths::RoundTrips;
@@ -82,6 +84,7 @@ pub struct Checker {
     histories: Histories,
     owners: Owners,
     packets: Packets,
+    overloads: Overloads,
     troubles: Troubles,
     round_trips: RoundTrips,
     /// The most that any configuration so far has allowed.
@@ -115,6 +118,7 @@ impl Checker {
             histories: Histories::default(),
             owners: Owners::new(setup.config.slots),
             packets: Packets::new(setup),
+            overloads: Overloads::default(),
             troubles: Troubles::default(),
             round_trips: RoundTrips::new(),
             loosest: Loosest {

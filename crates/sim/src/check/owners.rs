@@ -12,6 +12,7 @@ use ferry_wire::message::{Message, Order, Transfer};
 use ferry_wire::table::Table;
 use ferry_wire::{Epoch, NodeId, Owner, SlotId, Time};
 
+use super::packets::LONGEST_PAUSE;
 use super::{Checker, Promise};
 use crate::fault::Cue;
 use crate::transcript::Life;
@@ -179,7 +180,9 @@ impl Checker {
             self.loosest.hold_deadline
         };
         let thawed_at = node.process.as_ref().map_or(Time::ZERO, |process| process.thawed_at);
-        if when > (held_at + longest).max(thawed_at) + us(20) {
+        // A turn's packets are paid for after its poll, and no timer fires until they have been.
+        let turn = (self.last_turn(node.id) * 21 / 20).min(LONGEST_PAUSE.saturating_sub(longest));
+        if when > (held_at + longest).max(thawed_at) + turn + us(20) {
             self.fail(
                 Promise::BoundedPause,
                 format!("{} held for {:?} in e{epoch}", node.id, when - held_at),

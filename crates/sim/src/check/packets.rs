@@ -13,6 +13,7 @@ use ferry_wire::packet::tcp::Flags;
 use ferry_wire::table::Version;
 use ferry_wire::{Identity, Owner, Side, SlotId, SwitchId, Time};
 
+use super::overload::WORD_TAKES;
 use super::voters::Draining;
 use super::{Checker, Promise, by_any_clock};
 use crate::setup::Setup;
@@ -20,7 +21,7 @@ use crate::traffic::{CLIENT, Flow, Seen, Sent};
 use crate::world::node::{Counters, Node};
 use crate::{Branch, ms};
 
-const LONGEST_PAUSE: Duration = ms(50);
+pub const LONGEST_PAUSE: Duration = ms(50);
 
 type Broken = (Promise, String);
 
@@ -54,6 +55,7 @@ struct Ingress {
     full: u64,
     leaving: u64,
     draining: Option<Draining>,
+    shed: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -206,6 +208,13 @@ impl Checker {
                 rose(&mut switch.unready, counters.of_reason("not_joined") + counters.of_reason("no_owner"));
             let full = rose(&mut switch.full, counters.of_reason("store_full"));
             let left = rose(&mut switch.leaving, counters.of_reason("leaving")) && may_refuse;
+            let shed = rose(&mut switch.shed, counters.of_reason("new") + counters.of_reason("open"));
+            // A small store may be full of an overload's queue before that counts as one.
+            let is_queue =
+                || self.was_beyond_reach(now) || !self.longest_queue(sent.flow.slot, now).is_zero();
+            if shed && self.had_overloaded_owner(sent.flow.slot, now, WORD_TAKES) || full && is_queue() {
+                return;
+            }
             // A move must abort before a store fills, unless the packets' own path is at fault.
             let excused = || self.troubles.on_data_path || self.is_swamped(now, sent.switch, counters);
             if !(unready || left || full && excused()) {
@@ -252,7 +261,7 @@ impl Checker {
         let judged = match seen {
             Seen::Refusal { flow, to, stamp } => {
                 self.follow_dead_flow(now, from, flow, to, stamp);
-                self.judge_refusal(now, is_member, flow, to)
+                self.judge_refusal(now, (from, is_member), flow, to)
             }
             Seen::Passed { stamp, side, source, destination } => self
                 .judge_turn(now, transit, stamp)
@@ -313,7 +322,8 @@ impl Checker {
             return Err((Promise::InOrder, format!("a later packet has overtaken {sent:?}")));
         }
         self.longest_delay = self.longest_delay.max(now - at);
-        if now - at > LONGEST_PAUSE + transit && !self.troubles.on_data_path {
+        let queued = || (now - at).saturating_sub(transit) <= self.longest_queue(sent.flow.slot, now);
+        if now - at > LONGEST_PAUSE + transit && !self.troubles.on_data_path && !queued() {
             return Err((Promise::BoundedPause, format!("{sent:?} took {:?}", now - at)));
         }
         Ok(packet)
@@ -415,10 +425,17 @@ impl Checker {
         }
     }
 
-    fn judge_refusal(&mut self, now: Time, by_member: bool, flow: usize, to: usize) -> Result<(), Broken> {
+    fn judge_refusal(
+        &mut self,
+        now: Time,
+        (by, by_member): (Owner, bool),
+        flow: usize,
+        to: usize,
+    ) -> Result<(), Broken> {
         let History { flow, binding, reopened, open_syns, .. } = *self.account(flow, to)?;
         let generation = self.packets.generation(flow.slot);
-        let short = self.crowded || flow.nat && self.setup.has_few_ports();
+        let overloaded = self.was_overloaded(by.worker, now, WORD_TAKES);
+        let short = self.crowded || overloaded || flow.nat && self.setup.has_few_ports();
         match binding {
             // Its server may still write to the old binding. A UDP client has nothing to be wrong about.
             _ if reopened && (flow.tcp || to != CLIENT) || !by_member => {}

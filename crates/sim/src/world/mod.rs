@@ -82,6 +82,8 @@ pub struct World {
     paths: Vec<Vec<[Time; 2]>>,
     stalled: Vec<(NodeId, NodeId, Message)>,
     flood_until: Time,
+    /// While there is a surge: the mean time between its packets, and the switches, each as often as its weight.
+    surge: Option<(Duration, Vec<SwitchId>)>,
     pub healed: bool,
     out: Outbox,
 }
@@ -104,6 +106,8 @@ enum Happening {
     RouteAround(SwitchId),
     /// The hosts' steady traffic,
     Chatter,
+    /// what they send on top of it in a surge,
+    Surge,
     /// and what they aim at a move.
     Stir(SlotId),
     Flood {
@@ -155,6 +159,7 @@ impl World {
             paths: vec![vec![[Time::ZERO; 2]; nodes.len()]; nodes.len()],
             stalled: Vec::new(),
             flood_until: Time::ZERO,
+            surge: None,
             healed: false,
             out: Outbox::default(),
             nodes,
@@ -208,6 +213,14 @@ impl World {
         })
     }
 
+    /// From now on open flows carry a small packet more in each `gap`, spread over the switches by these weights.
+    pub fn surge(&mut self, gap: Option<Duration>, weights: &[u8]) {
+        let each = |(id, &weight): (u16, &u8)| std::iter::repeat_n(SwitchId(id), weight.into());
+        self.surge = gap.map(|gap| (gap, (0..).zip(weights).flat_map(each).collect()));
+        self.agenda.retain(|_, happening| !matches!(**happening, Happening::Surge));
+        self.schedule(self.now, Happening::Surge);
+    }
+
     /// The answer appears in `responses`, under the token that this returns.
     pub fn request(&mut self, to: CoordinatorId, request: api::Request) -> u64 {
         if !matches!(request, api::Request::Configure { .. } | api::Request::Init { .. }) {
@@ -253,6 +266,13 @@ impl World {
                 self.schedule(self.now + gap, Happening::Chatter);
                 if self.talking {
                     self.traffic.stir_anywhere();
+                }
+            }
+            Happening::Surge => {
+                if let Some((gap, switches)) = &self.surge {
+                    self.traffic.hum(self.dice.pick(switches));
+                    let next = self.now + self.dice.up_to(*gap * 2);
+                    self.schedule(next, Happening::Surge);
                 }
             }
             Happening::Stir(slot) => self.traffic.stir(&[slot]),

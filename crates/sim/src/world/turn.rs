@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ferry_protocol::Work;
+use ferry_wire::datagram::Header;
 use ferry_wire::edge::VXLAN_OVERHEAD;
 use ferry_wire::event::Event;
 use ferry_wire::log::Record;
@@ -77,8 +78,11 @@ impl World {
 
     /// A turn happens in an instant, and the node then pays for it by taking no other.
     fn spend(&mut self, at: usize, time: Duration) {
-        let Node { process: Some(process), due, .. } = &mut self.nodes[at] else { return };
-        if !time.is_zero() {
+        let Node { id, process: Some(process), due, .. } = &mut self.nodes[at] else { return };
+        if let NodeId::Worker(worker) = *id
+            && !self.setup.packet_cost.is_zero()
+        {
+            self.checker.worked(worker, self.now + time, time);
             process.busy_until = self.now + time;
             *due = process.busy_until.max(*due);
             let [began, ended] = [self.now, process.busy_until].map(|at| process.clock.read(at));
@@ -113,6 +117,11 @@ impl World {
                     self.transcript.datagram(self.now, from.node, id, &payload);
                     self.checker.note_datagram(now, &payload);
                     proof = Some(Branch::ProofByPacket);
+                    if let (NodeId::Worker(to), Ok((Header::Forwarded { .. }, _))) =
+                        (id, Header::read(&payload))
+                    {
+                        self.checker.forwarded(self.now, to);
+                    }
                     process.machine().handle_datagram(now, from, &payload);
                 }
             }
@@ -143,13 +152,16 @@ impl World {
     fn poll(&mut self, at: usize, inputs: u32) {
         let Node { id, process: Some(process), due, .. } = &mut self.nodes[at] else { return };
         let (id, now) = (*id, process.clock.read(self.now));
+        let packets_before = process.packets();
+        process.machine().work_off(now);
         let wake = process.machine().poll(now, &mut self.out);
         let unread = !(process.streams.is_empty() && process.sockets.is_empty());
         *due = if unread { Time::ZERO } else { process.clock.when(wake) }.max(self.now + TURN);
         if self.setup.defect == Some(Defect::LateTimers) && matches!(id, NodeId::Worker(_)) {
             *due = *due + ms(30);
         }
-        process.spins = if inputs == 0 && wake <= now { process.spins + 1 } else { 0 };
+        let is_idle = inputs == 0 && process.packets() == packets_before;
+        process.spins = if is_idle && wake <= now { process.spins + 1 } else { 0 };
         if process.spins > MOST_SPINS {
             self.checker.fail(Promise::Converges, format!("{id} never sleeps"));
         }

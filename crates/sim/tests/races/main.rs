@@ -9,6 +9,7 @@ mod histories;
 mod leases;
 mod moves;
 mod next_hops;
+mod overload;
 mod packets;
 mod paths;
 mod ports;

@@ -1,0 +1,77 @@
+//! The packets that a saturated worker has read, and has yet to come to.
+//!
+//! It reads its socket as fast as ever, so that no lease, marker or step of a move waits behind packets.
+//! Those it queues here, and works off in short turns. The switches keep this queue short, and the rest themselves.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use ferry_wire::datagram::Malformed;
+use ferry_wire::{Incarnation, SwitchId};
+
+use super::Life;
+
+/// More is dropped, as a full socket would drop it.
+const MOST_BYTES: usize = 64 << 20;
+const DATAGRAMS_PER_TURN: usize = 256;
+
+#[derive(Default)]
+pub struct Queue {
+    datagrams: VecDeque<(Receipt, Vec<u8>)>,
+    bytes: usize,
+}
+
+/// What is owed for a datagram of packets. A mark is acknowledged only once its turn has come, or else the
+/// switch would take the packets for lost.
+pub struct Receipt {
+    pub marks: Option<((SwitchId, Incarnation), Range<u64>)>,
+    pub within: Duration,
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.datagrams.is_empty()
+    }
+}
+
+impl Life<'_> {
+    pub fn take_packets(&mut self, receipt: Receipt, body: &[u8]) -> Result<(), Malformed> {
+        let queue = &mut self.state.queue;
+        if queue.is_empty() && !self.state.overload.is_behind() {
+            return self.serve(receipt, body);
+        }
+        if queue.bytes < MOST_BYTES {
+            queue.bytes += size_of::<Receipt>() + body.len();
+            queue.datagrams.push_back((receipt, body.to_vec()));
+        }
+        Ok(())
+    }
+
+    /// Serves a turn's worth of packets, or one datagram. Those that it only holds or forwards cost little.
+    pub fn work_off_queue(&mut self) {
+        if self.state.queue.is_empty() {
+            return;
+        }
+        self.dispatch_batch();
+        let (enough, mut datagrams) =
+            (self.counts.packets + self.state.overload.packets_per_turn(), 0..DATAGRAMS_PER_TURN);
+        while self.counts.packets + (self.state.batch.packets.len() as u64) < enough
+            && datagrams.next().is_some()
+            && let Some((receipt, body)) = self.state.queue.datagrams.pop_front()
+        {
+            self.state.queue.bytes -= size_of::<Receipt>() + body.len();
+            if self.state.lease.holds(self.now) && self.serve(receipt, &body).is_err() {
+                self.counts.dropped.count("malformed_datagram");
+            }
+        }
+        self.dispatch_batch();
+    }
+
+    fn serve(&mut self, receipt: Receipt, body: &[u8]) -> Result<(), Malformed> {
+        if let Some((switch, marks)) = receipt.marks {
+            self.state.acks.arrived(self.now, switch, marks, receipt.within, &self.state.pace);
+        }
+        self.gather(body, self.now + receipt.within)
+    }
+}

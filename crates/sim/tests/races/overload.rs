@@ -1,0 +1,161 @@
+//! Workers that are offered more than they can carry, and ones that only seem to be.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use ferry_sim::fault::{Harm, Site};
+use ferry_sim::{Branch, Setup, ms, operator, us};
+use ferry_wire::SlotId;
+use ferry_wire::api::Goal;
+
+use crate::script::*;
+
+/// Each worker carries 10,000 packets a second.
+const CARRIES: f64 = 10_000.0;
+
+fn setup() -> Setup {
+    Setup { packet_cost: us(100), ..Setup::plain(16) }
+}
+
+impl Script {
+    /// Offers this many times what one worker carries, spread over the switches by these weights.
+    fn offer(&mut self, load: f64, weights: [u8; 3]) -> &mut Self {
+        self.world.surge(Duration::try_from_secs_f64(1.0 / (CARRIES * load)).ok(), &weights);
+        self
+    }
+
+    fn count(&self, site: Site, name: &str, reason: Option<&str>) -> u64 {
+        let node = self.world.nodes.iter().find(|node| site == node.id.into()).unwrap();
+        let counters = node.counters().0.into_iter();
+        let named = counters.filter(|it| it.name == name && reason.is_none_or(|_| it.reason == reason));
+        named.map(|counter| counter.value).sum()
+    }
+
+    fn shed(&self) -> u64 {
+        SWITCHES.iter().map(|&switch| self.count(switch, "shed_total", None)).sum()
+    }
+
+    /// The share of its packets that each switch sheds in the next second.
+    fn shed_shares(&mut self) -> [f64; 3] {
+        let counts = |script: &Self| {
+            SWITCHES
+                .map(|switch| ["shed_total", "packets_total"].map(|name| script.count(switch, name, None)))
+        };
+        let (before, after) = (counts(self), counts(self.wait(s(1))));
+        [0, 1, 2].map(|switch| {
+            let [shed, accepted] = [0, 1].map(|kind| (after[switch][kind] - before[switch][kind]) as f64);
+            shed / (shed + accepted)
+        })
+    }
+
+    fn finish(&mut self) {
+        self.offer(0.0, EVEN).wait(ms(300)).end();
+    }
+}
+
+const EVEN: [u8; 3] = [1, 1, 1];
+const UNEVEN: [u8; 3] = [16, 3, 1];
+
+#[test]
+fn an_overloaded_worker_is_scaled_out_with_no_abort_though_its_stores_are_full() {
+    let mut setup = setup();
+    setup.config.limits.switch_store = ByteSize::kib(128);
+    let mut script = Script::with(setup);
+    // A cut fills the stores, and the overload keeps them so.
+    script.offer(2.0, [1, 0, 0]).now(&[A], cut(&SWITCHES), ms(150)).wait(ms(300));
+    assert!(script.count(SWITCHES[0], "stored_bytes", None) > 64 << 10);
+    script.begin(Goal::Scale(3)).wait(ms(500));
+    assert!(!script.reached(Branch::AbortedForBuffer));
+    assert_eq!(script.world.ledger().serving(), 3);
+    script.finish();
+}
+
+#[test]
+fn what_a_worker_cannot_carry_is_shed_alike_at_every_switch_and_the_rest_waits_little() {
+    for (load, weights) in [(1.2, EVEN), (2.0, EVEN), (2.0, UNEVEN)] {
+        let mut script = Script::with(setup());
+        script.offer(load, weights).wait(s(2));
+        let processed = script.count(A, "packets_total", None);
+        for share in script.shed_shares() {
+            assert!((share - (1.0 - 1.0 / load)).abs() < 0.08, "{share} at {load} with {weights:?}");
+        }
+        let carried = (script.count(A, "packets_total", None) - processed) as f64;
+        assert!(carried > 0.98 * CARRIES, "{carried} at {load} with {weights:?}");
+        script.finish();
+        assert!(script.world.checker.longest_delay < ms(250));
+    }
+}
+
+#[test]
+fn a_switch_that_comes_late_to_an_overload_gets_its_share() {
+    let mut script = Script::with(setup());
+    script.offer(2.0, [1, 0, 0]).wait(s(1)).offer(2.0, EVEN).wait(s(1));
+    let shares = script.shed_shares();
+    assert!(shares.iter().all(|share| (share - 0.5).abs() < 0.08), "{shares:?}");
+    script.finish();
+}
+
+#[test]
+fn nothing_is_shed_once_the_tier_has_grown() {
+    let mut script = Script::with(setup());
+    script.offer(1.5, UNEVEN).wait(s(1));
+    operator::achieve(&mut script.world, &Goal::Scale(3)).unwrap();
+    let shed = script.wait(ms(300)).shed();
+    assert_eq!((shed > 0, script.wait(s(1)).shed()), (true, shed));
+    script.finish();
+}
+
+#[test]
+fn a_stall_of_a_second_sheds_and_refuses_nothing_at_forty_percent() {
+    for weights in [EVEN, UNEVEN] {
+        for (victim, harm) in [(A, Harm::Freeze), (A, cut(&SWITCHES)), (SWITCHES[0], Harm::Freeze)] {
+            let mut script = Script::with(setup());
+            script.offer(0.38, weights).wait(ms(300)).now(&[victim], harm.clone(), s(1)).wait(s(3));
+            assert!(victim != A || script.reached(Branch::Overloaded));
+            let refused = script.count(A, "refused_total", Some("overloaded"));
+            assert_eq!((script.shed(), refused), (0, 0), "{victim:?} {harm:?} {weights:?}");
+            script.finish();
+        }
+    }
+}
+
+#[test]
+fn new_connections_give_way_before_open_ones() {
+    let mut script = Script::with(setup());
+    script.offer(0.7, EVEN).wait(ms(500));
+    let mut open_for_a_second = |tcp| {
+        for _ in 0..4000 {
+            script.world.traffic.knock(SlotId(0), tcp);
+            script.wait(us(250));
+        }
+        let shed = |reason| SWITCHES.map(|switch| script.count(switch, "shed_total", Some(reason)));
+        (shed("new").iter().sum::<u64>(), shed("open"), script.count(A, "refused_total", Some("overloaded")))
+    };
+    let (_, at_first, _) = open_for_a_second(true);
+    let (new, open, refused) = open_for_a_second(true);
+    assert!(new > 1000 && open == at_first && refused > 1000, "{new} {at_first:?} {open:?} {refused}");
+    // Only a worker can tell that a datagram would open a flow.
+    assert!(open_for_a_second(false).2 > refused + 1000);
+    script.finish();
+}
+
+#[test]
+fn switches_that_keep_stalling_do_not_put_off_an_overloaded_workers_hand_overs() {
+    let mut script = Script::with(setup());
+    script.offer(2.5, EVEN).wait(ms(500));
+    for turn in 0..20 {
+        script.now(&[SWITCHES[turn % 3]], Harm::Freeze, ms(260)).wait(ms(100));
+        if turn == 5 {
+            script.grow();
+        }
+    }
+    assert!(script.reached(Branch::Flipped), "{}", script.world.transcript);
+    script.finish();
+}
+
+#[test]
+fn a_saturated_worker_keeps_its_lease_from_the_switches_alone() {
+    let mut script = Script::with(setup());
+    script.offer(3.0, EVEN).now(&CONTROL_PLANE, Harm::Freeze, s(4)).now(&[A], cut(&SWITCHES), ms(1));
+    script.wait(s(4)).offer(0.0, EVEN).wait(ms(300)).end_with_no_lapse();
+}
