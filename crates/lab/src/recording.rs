@@ -10,7 +10,7 @@ use ferry_wire::{Config, InstanceId, NodeId, Time, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::check::Span;
-use crate::hooks::protocol::Impairment;
+use crate::hooks::protocol::{Busy, Impairment};
 use crate::scenario::Scenario;
 use crate::series::Series;
 use crate::traffic::Outcome;
@@ -86,6 +86,8 @@ pub struct Trace {
     pub counters: Vec<(NodeId, Counters)>,
     /// How many flows each worker said that it had in memory, about once a second.
     pub flows_in_memory: Vec<(Time, WorkerId, u64)>,
+    /// In order for each worker. Stretches in which it did little, and nothing for a move, are missing.
+    pub busy: Vec<(WorkerId, Busy)>,
 }
 
 pub type Counters = Vec<(String, Option<String>, u64)>;

@@ -25,6 +25,7 @@ pub struct Report {
     pub refused: u64,
     /// The share of the public ports that was taken when the first connection was refused.
     pub pool_use_at_first_refusal: Option<f64>,
+    pub shed: Shed,
     pub traffic: Traffic,
     pub operations: Vec<Operation>,
     pub pause_ms: Percentiles,
@@ -74,6 +75,14 @@ pub struct Excused {
     pub sent_on_waking: u64,
 }
 
+/// What switches turned away before they had accepted it, excused or not.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Shed {
+    pub packets: u64,
+    pub first_s: Option<f64>,
+    pub last_s: Option<f64>,
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Traffic {
     pub flows: u64,
@@ -104,6 +113,8 @@ pub struct Operation {
     pub aborts: BTreeMap<Abort, u64>,
     pub logged_s: f64,
     pub settled_s: f64,
+    /// The workers' time on moving state.
+    pub cpu_s: f64,
     pub flow_imbalance: f64,
     pub load_imbalance: f64,
 }
@@ -144,6 +155,8 @@ pub struct Delays {
     pub quiet: Percentiles,
     pub moved: Percentiles,
     pub unmoved: Percentiles,
+    /// With `max_delay`, the packets of an overloaded worker. They are in none of the above.
+    pub overloaded: Percentiles,
     /// Packets whose own path a step harmed. They are in none of the others.
     pub faulted: Percentiles,
 }

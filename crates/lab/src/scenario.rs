@@ -189,6 +189,11 @@ pub struct Expect {
     pub max_pause: Option<Duration>,
     pub outcome: Expected,
     pub refusals: bool,
+    /// Whether switches may shed packets for an overloaded worker.
+    pub shedding: bool,
+    /// For every packet. An overloaded worker's have it in place of `max_pause`.
+    #[serde(with = "humantime_serde")]
+    pub max_delay: Option<Duration>,
     pub min_aborted_moves: u32,
     /// How many times some host is harmed in each way, from outside.
     pub power_losses: u16,

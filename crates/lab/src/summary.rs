@@ -51,6 +51,7 @@ impl Report {
             ("delay, quiet", self.delay_ms.quiet),
             ("delay, moved flows", self.delay_ms.moved),
             ("delay, unmoved flows", self.delay_ms.unmoved),
+            ("delay, overloaded workers", self.delay_ms.overloaded),
             ("delay, on a faulted path", self.delay_ms.faulted),
         ];
         for (name, Percentiles { p50, p99, p999, max, samples }) in rows {
@@ -93,6 +94,13 @@ impl Report {
         ];
         if let Some(list) = list(counts) {
             writeln!(f, "Excused     {list}")?;
+        }
+        if let Some((first_s, last_s)) = self.shed.first_s.zip(self.shed.last_s) {
+            writeln!(
+                f,
+                "Shed        {} packets, from {first_s:.3} s to {last_s:.3} s",
+                grouped(self.shed.packets)
+            )?;
         }
         list([(self.refused, "new connections")]).map_or(Ok(()), |list| writeln!(f, "Refused     {list}"))
     }

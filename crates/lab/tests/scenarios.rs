@@ -250,3 +250,15 @@ fn a_runner_that_is_killed_as_its_tier_starts_takes_the_tier_with_it() {
     runner.wait().unwrap();
     await_processes(0);
 }
+
+#[test]
+fn an_overloaded_worker_sheds_until_it_is_scaled_out() {
+    let report = Bench::new().run("rescue-small.toml", &[], 0);
+    let (scale, shed) = (&report["operations"][0], &report["shed"]);
+    let settled_at = scale["at_s"].as_f64().unwrap() + scale["settled_s"].as_f64().unwrap();
+    assert!(
+        shed["packets"].as_u64() > Some(10_000) && shed["last_s"].as_f64() < Some(settled_at + 1.0),
+        "{shed}"
+    );
+    assert!(report["refused"].as_u64() > Some(0) && scale["cpu_s"].as_f64() > Some(0.0));
+}

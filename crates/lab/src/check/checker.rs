@@ -10,9 +10,10 @@ use super::delay::Recorder;
 use super::flow::{Flows, Marks, Millis};
 use super::ledger::{Absent, Entry, Fate, LOST_AFTER, Ledger};
 use super::refusal::Refusal;
+use super::shed::Tally;
 use super::{
     Delays, Direction, Finding, Findings, Flags, FlowId, Kind, Layout, Packet, Protocol, Segment, Service,
-    ShardId, Span, Stamp, Tuple, resident,
+    ShardId, Shed, Span, Stamp, Tuple, resident,
 };
 
 /// A refusal excuses one packet of any age, and all that its flow sent from this long before. It does
@@ -43,6 +44,11 @@ pub struct Verdict {
     /// Packets that did not come out, of flows that were refused.
     pub refused_packets: u64,
     pub refused_spoofed: u64,
+    /// Those that may be excused,
+    pub shed: Vec<Shed>,
+    /// and all of them.
+    pub shed_packets: u64,
+    pub shed_span: Option<Span>,
 }
 
 /// The most that one shard should meet. Room for it is made at once; more only costs time.
@@ -56,6 +62,8 @@ pub struct Expected {
     pub phases: usize,
     /// The scenario's own. The runner may lengthen the tier's on a crowded machine, which must not blunt the check.
     pub linger: Duration,
+    /// Whether a packet that is shed may be excused.
+    pub shedding: bool,
 }
 
 impl Expected {
@@ -72,6 +80,12 @@ pub struct Checker<E> {
     pub delays: Recorder,
     refused_packets: u64,
     refused_spoofed: u64,
+    /// If shedding may be excused. It never is in a packet that is sent from `sweep_at` on.
+    shed: Option<Tally>,
+    pub sweep_at: Time,
+    shed_packets: u64,
+    /// When those were sent.
+    pub shed_span: Option<Span>,
     ledger: Ledger,
     findings: Findings,
     /// By [`Side`].
@@ -85,6 +99,10 @@ impl<E> Checker<E> {
         Self {
             flows: Flows::new(expected, &config.timeouts, now),
             delays: Recorder::new(layout.local_slots(), SLOW + 4 * expected.linger, expected.phases),
+            shed: expected.shedding.then(|| Tally::new(shard, layout.local_slots(), now)),
+            sweep_at: Time::NEVER,
+            shed_packets: 0,
+            shed_span: None,
             layout,
             refused_packets: 0,
             refused_spoofed: 0,
@@ -98,6 +116,11 @@ impl<E> Checker<E> {
     /// How many packets are awaited that are not overdue, and how many that are.
     pub fn awaited(&self) -> (usize, usize) {
         self.ledger.awaited()
+    }
+
+    /// When the oldest of those that are not overdue was to be sent.
+    pub fn awaited_since(&self) -> Time {
+        self.ledger.oldest_recent().map_or(Time::NEVER, |entry| entry.scheduled)
     }
 
     /// Makes the flow one of a flood, which the tier may refuse or forget as it likes.
@@ -116,6 +139,9 @@ impl<E> Checker<E> {
         let last = std::mem::replace(&mut flow.last_serial[direction as usize], serial);
         let previous = if flow.awaited == 0 { serial } else { last };
         flow.awaited += 1;
+        if let Some(tally) = &mut self.shed {
+            tally.note_sent(flow.slot, segment.flags, scheduled);
+        }
         self.ledger.push(Entry {
             scheduled,
             flow: id,
@@ -196,6 +222,31 @@ impl<E> Checker<E> {
             && packet.destination == flow.tuple.client
     }
 
+    /// Takes a switch's word that it has shed a packet. If that comes out all the same, it is a duplicate.
+    #[cold]
+    pub fn receive_shed(&mut self, switch: SwitchId, serial: u32, now: Time) -> Option<Passage> {
+        let entry = match self.ledger.get(serial) {
+            Ok(&mut entry) if entry.switch == switch => entry,
+            _ => {
+                let why =
+                    || format!("switch {switch} says that it shed packet {serial}, which it did not have");
+                self.findings.add_unlisted(Kind::Corrupted, why);
+                return None;
+            }
+        };
+        let flow = &mut self.flows[entry.flow];
+        flow.awaited -= 1;
+        self.ledger.strike_out(serial, &mut flow.last_serial[entry.direction as usize]);
+        let (slot, sent) = (flow.slot, Span::at(entry.scheduled));
+        self.shed_packets += 1;
+        self.shed_span = Some(self.shed_span.map_or(sent, |span| span.joined(sent)));
+        match self.shed.as_mut().filter(|_| entry.scheduled < self.sweep_at) {
+            Some(tally) => tally.note_shed(slot, entry.segment.flags, switch, Span::between(sent.first, now)),
+            None => self.report(Kind::Lost, &entry, "its switch shed it"),
+        }
+        Some(passage(&entry))
+    }
+
     /// Something came out that answers to nothing that went in.
     #[cold]
     pub fn stray(&mut self, why: &str, bytes: &[u8]) -> Option<Arrival> {
@@ -217,8 +268,27 @@ impl<E> Checker<E> {
     pub fn finish(mut self) -> Verdict {
         while self.ledger.poll_overdue(Time::NEVER).is_some() {}
         self.give_up_lost(Time::NEVER);
-        let Self { findings, delays, layout, refused_packets, refused_spoofed, .. } = self;
-        Verdict { findings, delays: delays.finish(layout.shard), refused_packets, refused_spoofed }
+        let Self {
+            findings,
+            delays,
+            layout,
+            refused_packets,
+            refused_spoofed,
+            shed,
+            shed_packets,
+            shed_span,
+            ..
+        } = self;
+        let shed = shed.map(Tally::finish).unwrap_or_default();
+        Verdict {
+            findings,
+            delays: delays.finish(layout.shard),
+            refused_packets,
+            refused_spoofed,
+            shed,
+            shed_packets,
+            shed_span,
+        }
     }
 
     #[inline(always)]

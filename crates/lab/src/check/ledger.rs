@@ -169,6 +169,28 @@ impl Ledger {
         Ok(before)
     }
 
+    /// Settles a packet that will never come out, and takes it out of its flow's line, whose `last` it may be.
+    /// Otherwise a later one could overtake an earlier one unseen.
+    pub fn strike_out(&mut self, serial: u32, last: &mut u32) {
+        let Ok(Entry { previous, .. }) = self.settle(serial) else { return };
+        let mut later = *last;
+        if later == serial {
+            *last = previous;
+        }
+        while let Ok(entry) = self.get(later)
+            && entry.previous != later
+        {
+            later = entry.previous;
+            if later == serial {
+                entry.previous = previous;
+            }
+        }
+    }
+
+    pub fn oldest_recent(&self) -> Option<&Entry> {
+        (self.first_recent < self.next_serial).then(|| &self.recent[self.position(self.first_recent as u32)])
+    }
+
     /// Marks whatever should have come out before `entry` and has not.
     #[inline]
     pub fn overtake(&mut self, entry: &Entry) {

@@ -13,6 +13,7 @@ mod ledger;
 mod memory;
 mod packet;
 mod refusal;
+mod shed;
 mod span;
 
 pub use checker::{Arrival, Checker, Expected, Passage, Verdict};
@@ -24,4 +25,5 @@ pub use layout::{Layout, LocalSlot, ShardId};
 pub use ledger::OVERDUE_AFTER;
 pub use memory::{resident, staggered};
 pub use packet::{Flags, Packet, Protocol, Segment, Stamp, WINDOW, WINDOW_SCALE};
+pub use shed::{Shed, ShedNotice};
 pub use span::Span;

@@ -1,8 +1,10 @@
 //! What a scenario may do to a node from inside. Only `ferry-lab`'s nodes have these.
 
+mod busy;
 mod network;
 pub mod protocol;
 mod runner;
+mod shed;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -11,15 +13,17 @@ use anyhow::{Context, Result};
 use ferry_node::driver::{self, Snapshot};
 use ferry_node::local::Process;
 use ferry_node::sys;
-use ferry_protocol::Outbox;
+use ferry_protocol::{Outbox, Work};
 use ferry_tamper::ForgetState;
 use ferry_wire::event::Event;
 use ferry_wire::message::Message;
 use ferry_wire::{NodeId, Time};
 
+use self::busy::Timesheet;
 use self::network::Network;
 use self::protocol::{Faults, ToRunner};
 use self::runner::Runner;
+use self::shed::Shed;
 
 /// A process's line to the scenario's runner.
 pub struct Hooks(Arc<Runner>);
@@ -37,9 +41,22 @@ impl driver::Hooks for Hooks {
     fn attach(&self, node: NodeId, counters: Arc<Snapshot>) -> Tap {
         self.0.attach(node, counters);
         let (runner, faults, network) = (self.0.clone(), Faults::default(), Network::new(node));
-        let mut tap = Tap { node, runner, revision: 0, faults, network, forget_state: None, packets: 0 };
+        let mut tap = Tap {
+            node,
+            runner,
+            revision: 0,
+            faults,
+            network,
+            forget_state: None,
+            packets: 0,
+            timesheet: Timesheet::default(),
+            shed: None,
+        };
         tap.refresh();
         tap.forget_state = tap.faults.forget_state.then(ForgetState::default);
+        if let NodeId::Switch(id) = node {
+            tap.shed = Some(Shed::new(id, &tap.faults.shards));
+        }
         tap
     }
 }
@@ -54,6 +71,8 @@ pub struct Tap {
     forget_state: Option<ForgetState>,
     /// Those whose extra work has been done.
     packets: u64,
+    timesheet: Timesheet,
+    shed: Option<Shed>,
 }
 
 impl Tap {
@@ -73,7 +92,7 @@ impl Tap {
 
 impl driver::Tap for Tap {
     fn deadline(&mut self) -> Time {
-        self.network().deadline()
+        self.network().deadline().min(self.shed.as_ref().map_or(Time::NEVER, |shed| shed.due))
     }
 
     fn hear(&mut self, from: NodeId, mut message: Message) -> Option<Message> {
@@ -96,8 +115,27 @@ impl driver::Tap for Tap {
         }
     }
 
+    fn shed(&mut self, datagram: &[u8], places: &[u16]) {
+        if let Some(shed) = self.shed.as_mut().filter(|_| !places.is_empty()) {
+            shed.note(sys::now(), datagram, places);
+        }
+    }
+
+    fn worked(&mut self, work: Work) {
+        if let NodeId::Worker(_) = self.node
+            && let Some(stretches) = self.timesheet.add(work)
+        {
+            self.runner.send(&ToRunner::Busy(self.node, stretches));
+        }
+    }
+
     /// Tells the runner, and stands still at each armed moment until it says to go on.
     fn polled(&mut self, out: &Outbox) {
+        if let Some(shed) =
+            self.shed.as_mut().filter(|shed| shed.due != Time::NEVER && shed.due <= sys::now())
+        {
+            shed.flush();
+        }
         if !out.events.is_empty() {
             self.runner.send(&ToRunner::Events(self.node, out.events.clone()));
         }

@@ -3,6 +3,7 @@
 //! The process dials the runner. Each frame is a little-endian `u32` length and a [`ferry_wire::encode`]d value.
 
 use std::io::Read;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -14,6 +15,8 @@ use ferry_wire::{NodeId, Time};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::check::Span;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToRunner {
     /// The first frame. The process then waits for [`ToProcess::Faults`] before it does anything else.
@@ -21,12 +24,22 @@ pub enum ToRunner {
     /// Written before the node sends anything that follows from them, so a kill hides nothing.
     /// Times are `CLOCK_BOOTTIME`.
     Events(NodeId, Vec<(Time, Event)>),
+    /// From a worker, in order.
+    Busy(NodeId, Vec<Busy>),
     /// An armed moment has come. The node's thread stands still until [`ToProcess::Continue`].
     Trapped(NodeId, Moment, Move),
     /// Answers [`ToProcess::Faults`], once they are in force.
     FaultsSet,
     /// Answers [`ToProcess::Count`], once for each of the process's nodes: name, reason and value.
     Counters(NodeId, Vec<(String, Option<String>, u64)>),
+}
+
+/// How much of a short stretch of time a worker spent on packets or moves, and on moves alone.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Busy {
+    pub span: Span,
+    pub busy: Duration,
+    pub on_moves: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +60,8 @@ pub struct Faults {
     pub update_lag: (Duration, Duration),
     /// What each packet that a worker processes costs it, on top of what it would.
     pub extra_work: Duration,
+    /// Where a switch tells each shard of the packets that it sheds.
+    pub shards: Vec<SocketAddr>,
     pub armed: Vec<Moment>,
     /// A destination loses the flows that it is sent: the defect that proves the checker sees one. It is read
     /// only when a node starts.

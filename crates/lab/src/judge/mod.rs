@@ -6,6 +6,7 @@ mod excuses;
 mod hosts;
 mod operations;
 mod outages;
+mod overload;
 mod promises;
 mod service;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use ferry_wire::Time;
 
 use self::excuses::Excuses;
 use self::outages::Death;
+use self::overload::Overloads;
 use self::service::Service;
 use self::timeline::Timeline;
 use crate::check::Kind;
@@ -36,6 +38,7 @@ struct Case<'a> {
     service: &'a Service,
     deaths: &'a [Death],
     excuses: Excuses<'a>,
+    overloads: Overloads,
 }
 
 impl Case<'_> {
@@ -49,8 +52,14 @@ pub fn judge(recording: &Recording) -> Report {
     let timeline = &Timeline::new(recording);
     let service = &Service::new(recording);
     let deaths = &outages::deaths(recording, timeline, service);
-    let case =
-        Case { recording, timeline, service, deaths, excuses: Excuses::new(recording, timeline, deaths) };
+    let case = Case {
+        recording,
+        timeline,
+        service,
+        deaths,
+        excuses: Excuses::new(recording, timeline, deaths),
+        overloads: Overloads::new(recording, timeline),
+    };
 
     // Each part fills in its figures, and adds a reason for each rule that they break.
     let mut report = Report {

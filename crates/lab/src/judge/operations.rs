@@ -25,6 +25,8 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
     for request in &case.recording.steps.requests {
         let verb = request.verb(scenario);
         let mut operation = Operation { verb, at_s: case.at_s(request.span.first), ..Operation::default() };
+        let moving = case.recording.trace.busy.iter().filter(|(_, busy)| busy.span.meets(request.span));
+        operation.cpu_s = seconds(moving.map(|(_, busy)| busy.on_moves).sum());
         let mut flaws = match request.answer {
             Some(Ok(id)) => follow(case, request, id, &mut operation),
             Some(Err(ref reason)) => {

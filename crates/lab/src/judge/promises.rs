@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 
 use super::service::Ownership;
-use super::{Case, cost};
+use super::{Case, cost, overload};
 use crate::check::{Finding, Kind};
 use crate::report::{Report, Violations};
 
 pub(super) fn judge(case: &Case, report: &mut Report) {
     let findings = &case.recording.traffic.findings;
     let mut counts = findings.unlisted.clone();
+    let shed = overload::judge(case, report);
     let mut first: BTreeMap<Kind, &Finding> = BTreeMap::new();
-    for finding in &findings.listed {
+    for finding in findings.listed.iter().chain(&shed) {
         if !excuse(case, finding, report) {
             *counts.entry(finding.kind).or_default() += finding.count;
             let earliest = first.entry(finding.kind).or_insert(finding);
@@ -90,18 +91,24 @@ fn judge_refusals(case: &Case, unexplained: u64, report: &mut Report) {
     let findings = &case.recording.traffic.findings;
     report.refused = findings.count(Kind::Refused);
     let refusals = findings.listed.iter().filter(|finding| finding.kind == Kind::Refused);
-    report.pool_use_at_first_refusal = refusals.map(|finding| finding.sent.first).min().and_then(|first| {
-        case.recording.censuses.iter().rfind(|census| census.at <= first).map(|census| census.pool_use)
-    });
+    report.pool_use_at_first_refusal =
+        refusals.clone().map(|finding| finding.sent.first).min().and_then(|first| {
+            case.recording.censuses.iter().rfind(|census| census.at <= first).map(|census| census.pool_use)
+        });
     // The workers count a flood's SYNs too. With no death, being full is why each of those was refused.
     let spoofed = if case.deaths.is_empty() { case.recording.traffic.totals.refused_spoofed } else { 0 };
     let while_full = cost::refusals_while_full(case.recording).saturating_sub(spoofed);
+    let may_be_overload = |finding: &&Finding| {
+        !case.excuses.in_dead_owners_share(finding) && overload::may_refuse(case, finding)
+    };
+    let in_overload: u64 = refusals.filter(may_be_overload).map(|finding| finding.count).sum();
+    let unexplained = unexplained - in_overload.min(cost::refusals_for_overload(case.recording));
     if report.refused > 0 && !case.recording.scenario.expect.refusals {
         report.reasons.push(format!("{} new connections were refused, and none may be", report.refused));
     } else if unexplained > while_full {
         let count = unexplained - while_full;
         report.reasons.push(format!(
-            "{count} new connections were refused with no full table or pool, nor a dead owner"
+            "{count} new connections were refused with no full table or pool, nor a dead or overloaded owner"
         ));
     }
 }

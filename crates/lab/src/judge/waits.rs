@@ -15,12 +15,13 @@ use crate::report::{DelayPoint, Delays, Percentiles, Report};
 
 pub(super) fn judge(case: &Case, report: &mut Report) {
     let (pauses, faulted_pauses) = pauses(case);
-    let [quiet, moved, unmoved, faulted] = delays(case);
+    let [quiet, moved, unmoved, overloaded, faulted] = delays(case);
     (report.pause_ms, report.faulted_pause_ms) = (pauses.percentiles(), faulted_pauses.percentiles());
     report.delay_ms = Delays {
         quiet: quiet.percentiles(),
         moved: moved.percentiles(),
         unmoved: unmoved.percentiles(),
+        overloaded: overloaded.percentiles(),
         faulted: faulted.percentiles(),
     };
     let points = case.recording.traffic.delays.over_time().into_iter().map(|point| DelayPoint {
@@ -44,6 +45,12 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
             let ms = milliseconds(longest);
             report.reasons.push(format!("{what} for {ms} ms at {at:.3} s, and `max_pause` is {limit:?}"));
         }
+    }
+    let (longest, at) =
+        [quiet, moved, unmoved, overloaded].map(|waits| waits.bound).into_iter().max().unwrap_or_default();
+    if let Some(limit) = case.recording.scenario.expect.max_delay.filter(|&limit| longest > limit) {
+        let (ms, at) = (milliseconds(longest), case.at_s(at));
+        report.reasons.push(format!("a packet took {ms} ms at {at:.3} s, and `max_delay` is {limit:?}"));
     }
 }
 
@@ -73,9 +80,10 @@ fn pauses(case: &Case) -> (Waits, Waits) {
     (counted, faulted)
 }
 
-/// Quiet, moved, unmoved and faulted.
-fn delays(case: &Case) -> [Waits; 4] {
-    let [mut quiet, mut moved, mut unmoved, mut faulted] = [(); 4].map(|()| Waits::new());
+/// Quiet, moved, unmoved, overloaded and faulted.
+fn delays(case: &Case) -> [Waits; 5] {
+    let has_max_delay = case.recording.scenario.expect.max_delay.is_some();
+    let [mut quiet, mut moved, mut unmoved, mut overloaded, mut faulted] = [(); 5].map(|()| Waits::new());
     let operations = moved_slots(case);
     let mut path = Vec::new();
     for &Sample { slot, switch, scheduled, delay, count } in &case.recording.traffic.delays.samples {
@@ -90,15 +98,18 @@ fn delays(case: &Case) -> [Waits; 4] {
             faulted.add(delay, count, sent);
             continue;
         };
+        // Slow packets that there was no room to keep one by one may be from any part of their phase.
+        let during = if switch.is_none() && delay > PROMISED_PAUSE / 2 { scheduled } else { wait };
         let running = operations.iter().filter(|(span, _)| span.meets(wait));
         let waits = match running.map(|(_, moves)| moves[slot.index()]).max() {
+            _ if has_max_delay && case.overloads.may_delay(slot, during) => &mut overloaded,
             None => &mut quiet,
             Some(true) => &mut moved,
             Some(false) => &mut unmoved,
         };
         waits.add(delay.saturating_sub(allowance + case.excuses.detours(&path, wait)), count, sent);
     }
-    [quiet, moved, unmoved, faulted]
+    [quiet, moved, unmoved, overloaded, faulted]
 }
 
 /// When each operation ran, and for each slot whether it tried to move it.

@@ -17,8 +17,9 @@ use ferry_wire::{CoordinatorId, NodeId, SwitchId, Time};
 use parking_lot::{Condvar, Mutex};
 
 use super::Notice;
+use crate::check::Span;
 use crate::history::{Commit, History};
-use crate::hooks::protocol::{Faults, ToProcess, ToRunner, frame, read_frame};
+use crate::hooks::protocol::{Busy, Faults, ToProcess, ToRunner, frame, read_frame};
 use crate::recording::{Counters, Trace};
 
 /// How long a node may take to answer. Another may be standing in a trap meanwhile.
@@ -42,8 +43,9 @@ struct State {
     faults: BTreeMap<Process, Faults>,
     lines: BTreeMap<Process, Line>,
     trace: Trace,
-    /// When each of its events came.
+    /// When each of its events came, and each of its stretches of work.
     heard: Vec<Time>,
+    busy_heard: Vec<Time>,
     /// By the number of the connection, so that a restarted process does not hide its predecessor.
     counters: BTreeMap<(usize, NodeId), Counters>,
     history: History,
@@ -154,6 +156,12 @@ impl Hub {
                 *until = ours((*node).into(), heard, *until);
             }
         }
+        for ((worker, Busy { span, .. }), heard) in
+            state.trace.busy.iter_mut().zip(state.busy_heard.drain(..))
+        {
+            let last = ours(NodeId::Worker(*worker).into(), heard, span.last);
+            *span = Span::before(last, span.length());
+        }
         let counters =
             std::mem::take(&mut state.counters).into_iter().map(|((_, node), counters)| (node, counters));
         Trace { counters: counters.collect(), ..std::mem::take(&mut state.trace) }
@@ -211,12 +219,18 @@ impl Shared {
                 self.state.lock().note_counters(number, node, counters);
                 self.note_answer(process, |line| line.uncounted.retain(|&other| other != node));
             }
+            ToRunner::Busy(NodeId::Worker(worker), stretches) => {
+                let (State { trace, busy_heard, .. }, now) =
+                    (&mut *self.state.lock(), ferry_node::sys::now());
+                trace.busy.extend(stretches.into_iter().map(|stretch| (worker, stretch)));
+                busy_heard.resize(trace.busy.len(), now);
+            }
             ToRunner::FaultsSet => {
                 self.note_answer(process, |line| {
                     line.faults_unanswered = line.faults_unanswered.saturating_sub(1)
                 });
             }
-            ToRunner::Hello(_) => {}
+            ToRunner::Hello(_) | ToRunner::Busy(..) => {}
         }
     }
 

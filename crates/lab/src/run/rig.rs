@@ -175,7 +175,8 @@ impl<'a> Rig<'a> {
         };
         let seed = self.scenario.seed ^ (kind << 62) ^ (u64::from(number) << 46);
         let (extra_work, forget_state) = (self.scenario.tier.extra_work, self.options.forget_state);
-        Faults { seed, update_lag, extra_work, forget_state, ..Faults::default() }
+        let shards = self.config.edge.routes[0].via.clone();
+        Faults { seed, update_lag, shards, extra_work, forget_state, ..Faults::default() }
     }
 }
 

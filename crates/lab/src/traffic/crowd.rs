@@ -19,7 +19,7 @@ use super::seats::Seats;
 use super::weighted::Weighted;
 use crate::check::{
     Arrival, Checker, Direction, Flags, FlowId, INTERVAL, OVERDUE_AFTER, Passage, Protocol, Segment, ShardId,
-    Stamp, staggered,
+    ShedNotice, Stamp, staggered,
 };
 
 /// Packets are lined up this many at a time, so that their cache misses can overlap.
@@ -198,6 +198,10 @@ impl Crowd {
     pub fn handle_datagrams<'a>(&mut self, datagrams: impl Iterator<Item = &'a [u8]>, now: Time) {
         let mut batch = ArrayVec::<_, BATCH>::new();
         for datagram in datagrams {
+            if let Some(notice) = ShedNotice::read(datagram) {
+                self.handle_shed(&notice, now);
+                continue;
+            }
             for packet in edge::packets(datagram) {
                 match packet {
                     Ok((vni, bytes)) => batch.push((vni, bytes, Stamp::find(bytes))),
@@ -226,14 +230,27 @@ impl Crowd {
         );
     }
 
+    fn handle_shed(&mut self, notice: &ShedNotice, now: Time) {
+        for &serial in &notice.serials {
+            if let Some(passage) = self.checker.receive_shed(notice.switch, serial, now) {
+                self.miss(&passage, now);
+            }
+        }
+    }
+
+    /// Takes note of a packet that has not come out, and may never.
+    fn miss(&mut self, &Passage { flow: id, direction, segment }: &Passage, now: Time) {
+        let flow = &self.checker.flows[id];
+        // Data is never sent again, so it need not cost a look at its flow.
+        if segment.filler_bytes == 0 && flow.ends.awaits(flow.tuple.protocol, direction, segment.flags) {
+            self.unanswered.push_back((now + (RESEND_AFTER - OVERDUE_AFTER), id, flow.ends.stage));
+        }
+    }
+
     /// Sends again what opens or closes a flow and has not arrived.
     pub fn handle_timeouts(&mut self, now: Time) {
-        while let Some(Passage { flow: id, direction, segment }) = self.checker.poll_overdue(now) {
-            let flow = &self.checker.flows[id];
-            // Data is never sent again, so it need not cost a look at its flow.
-            if segment.filler_bytes == 0 && flow.ends.awaits(flow.tuple.protocol, direction, segment.flags) {
-                self.unanswered.push_back((now + (RESEND_AFTER - OVERDUE_AFTER), id, flow.ends.stage));
-            }
+        while let Some(passage) = self.checker.poll_overdue(now) {
+            self.miss(&passage, now);
         }
         while let Some((_, id, stage)) = self.unanswered.pop_front_if(|&mut (until, ..)| until <= now) {
             let ends = &mut self.checker.flows[id].ends;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ferry_wire::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::check::{Delays, Findings};
+use crate::check::{Delays, Findings, Shed, Span};
 use crate::series::Series;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,10 @@ pub struct Outcome {
     /// Whole run: the connections begun in each [`INTERVAL`](crate::check::INTERVAL), by its start.
     pub opens: BTreeMap<Time, u64>,
     pub live_flows: Series,
+    /// The shed packets that an overload may excuse. Any others are among the findings, as lost.
+    pub shed: Vec<Shed>,
+    /// When the first and the last of them all were sent.
+    pub shed_span: Option<Span>,
 }
 
 /// Counts that cover only the measured traffic, unless they say otherwise.
@@ -40,6 +44,8 @@ pub struct Totals {
     pub refused_packets: u64,
     /// Whole run: a flood's SYNs that were refused. They are not among the findings.
     pub refused_spoofed: u64,
+    /// Whole run: packets that a switch said it had shed.
+    pub shed_packets: u64,
     /// Whole run: datagrams that our own sockets dropped, or could not send. Any makes the run invalid.
     pub socket_drops: u64,
     /// Whole run, as is the next. Beside the nodes' own counts, they show what the network dropped.
@@ -56,6 +62,10 @@ impl Outcome {
             (finding.sent, finding.opened) =
                 (finding.sent.shifted(ahead_ns), finding.opened.shifted(ahead_ns));
         }
+        for shed in &mut self.shed {
+            (shed.at, shed.span) = (shed.at.shifted(ahead_ns), shed.span.shifted(ahead_ns));
+        }
+        self.shed_span = self.shed_span.map(|span| span.shifted(ahead_ns));
         let opens = self.opens.into_iter().map(|(start, count)| (start.shifted(ahead_ns), count)).collect();
         Self { delays: self.delays.shifted(ahead_ns), opens, ..self }
     }
@@ -63,6 +73,8 @@ impl Outcome {
     pub fn merge(&mut self, other: Self) {
         self.findings.merge(other.findings);
         self.delays.merge(other.delays);
+        self.shed.extend(other.shed);
+        self.shed_span = self.shed_span.into_iter().chain(other.shed_span).reduce(Span::joined);
         self.live_flows.add(&other.live_flows);
         other.opens.into_iter().for_each(|(start, count)| *self.opens.entry(start).or_default() += count);
         let (ours, theirs) = (&mut self.totals, other.totals);
@@ -76,6 +88,7 @@ impl Outcome {
         ours.flows_at_end += theirs.flows_at_end;
         ours.refused_packets += theirs.refused_packets;
         ours.refused_spoofed += theirs.refused_spoofed;
+        ours.shed_packets += theirs.shed_packets;
         ours.socket_drops += theirs.socket_drops;
         ours.datagrams_sent += theirs.datagrams_sent;
         ours.datagrams_received += theirs.datagrams_received;

@@ -16,6 +16,9 @@ const OPEN_NS: f64 = 3000.0;
 const SPARE_SHARDS: f64 = 1.3;
 /// A shard fills about this many flows in a few seconds.
 const SHARD_FLOWS: u64 = 3_000_000;
+/// The longest queue that the fill and the sweep set out to give a worker, and roughly what it spends on a packet.
+pub const GENTLE_QUEUE: Duration = Duration::from_millis(15);
+const OPEN_COSTS: Duration = Duration::from_micros(3);
 /// The most slots that a shard can tell apart.
 const SHARD_SLOTS: u32 = 1 << 16;
 
@@ -31,6 +34,9 @@ pub struct Plan {
     rest_s: f64,
     steps: usize,
     linger: Duration,
+    shedding: bool,
+    /// How many packets the fill and the sweep may have in the tier at once, so as to overload no worker.
+    pub most_in_flight: usize,
 }
 
 impl Plan {
@@ -55,7 +61,22 @@ impl Plan {
             .map(|timeout| (timeout + MEMORY_MARGIN).min(scenario.duration).as_secs_f64());
         let (rest_s, steps) = (tcp_s + traffic.udp_share * udp_s, scenario.steps.len());
         let linger = scenario.tier.timing.linger_among(scenario.tier.switches);
-        Self { seed: scenario.seed, traffic, peak_flows: flows, peak_pps, peak_opens, rest_s, steps, linger }
+        let workers = usize::from(scenario.tier.instances) * usize::from(scenario.tier.workers);
+        let most_in_flight =
+            workers * GENTLE_QUEUE.div_duration_f64(OPEN_COSTS + scenario.tier.extra_work) as usize;
+        let shedding = scenario.expect.shedding;
+        Self {
+            shedding,
+            most_in_flight,
+            seed: scenario.seed,
+            traffic,
+            peak_flows: flows,
+            peak_pps,
+            peak_opens,
+            rest_s,
+            steps,
+            linger,
+        }
     }
 
     pub fn expected(&self, shard: ShardId) -> Expected {
@@ -69,6 +90,7 @@ impl Plan {
             // A step has a beginning and an end.
             phases: 1 + 2 * self.steps,
             linger: self.linger,
+            shedding: self.shedding,
         }
     }
 

@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use super::crowd::{BATCH, Crowd};
 use super::ends::Stage;
 use super::ingress::Datagram;
-use super::plan::Plan;
+use super::plan::{GENTLE_QUEUE, Plan};
 use super::schedule::{Demand, Pace};
 use super::seats::Seats;
 use super::{Command, Outcome, Totals};
@@ -26,6 +26,8 @@ const TURN_FLOWS: usize = 256;
 const RESHAPE_EVERY: Duration = Duration::from_millis(50);
 /// Seats that refusals left vacant are tried again at this share of all flows a second, at least.
 const REFILL_RATE: f64 = 0.02;
+/// The sweep waits this long after the last packet that was shed, for the queues to go.
+const CALM_AFTER: Duration = Duration::from_millis(500);
 /// After the sweep, how long to wait for a second copy of something; and for what is overdue.
 const QUIET_IF_COMPLETE: Duration = Duration::from_millis(100);
 const QUIET_IF_NOT: Duration = Duration::from_secs(2);
@@ -55,6 +57,8 @@ pub struct Shard {
     floods: Vec<(f64, Time)>,
     /// How many packets the fill and the sweep may have in the tier at once.
     window: usize,
+    /// While a packet has been out for this long, they have far fewer: the whole window may be at one worker.
+    slow_after: Duration,
     fill_retries: u32,
     udp_timeout: Duration,
     next_to_keep_alive: u32,
@@ -84,6 +88,7 @@ impl Shard {
         let crowd = Crowd::new(plan, config, id, now);
         // A switch's socket can take this much, even with no more room than Linux gives by default.
         let (each_switch, most) = if plan.traffic.edge == Edge::Vxlan { (256, 1024) } else { (1024, 32_768) };
+        let in_flight = plan.most_in_flight.min(each_switch * usize::from(config.switches));
         Self {
             id,
             phase: Phase::Filling,
@@ -92,7 +97,8 @@ impl Shard {
             elephant_pps: crowd.seats.elephants().len() as f64 * plan.traffic.elephants.pps_each as f64,
             crowd,
             floods: Vec::new(),
-            window: (each_switch * usize::from(config.switches) / id.count as usize).clamp(16, most),
+            window: (in_flight / id.count as usize).clamp(16, most),
+            slow_after: GENTLE_QUEUE + 4 * config.linger(),
             fill_retries: id.dealt(plan.traffic.flows) as u32 / 2 + 100,
             udp_timeout: config.timeouts.udp,
             next_to_keep_alive: 0,
@@ -197,9 +203,18 @@ impl Shard {
     }
 
     pub fn finish(self) -> Outcome {
-        let Verdict { findings, delays, refused_packets, refused_spoofed } = self.crowd.checker.finish();
-        let totals = Totals { refused_packets, refused_spoofed, ..self.measured };
-        Outcome { findings, delays, totals, opens: self.crowd.opens, live_flows: self.live_flows }
+        let Verdict { findings, delays, refused_packets, refused_spoofed, shed, shed_packets, shed_span } =
+            self.crowd.checker.finish();
+        let totals = Totals { refused_packets, refused_spoofed, shed_packets, ..self.measured };
+        Outcome {
+            findings,
+            delays,
+            totals,
+            shed,
+            shed_span,
+            opens: self.crowd.opens,
+            live_flows: self.live_flows,
+        }
     }
 
     fn wanted_seats(&self, now: Time) -> u32 {
@@ -207,7 +222,9 @@ impl Shard {
     }
 
     fn window_room(&self) -> usize {
-        self.window.saturating_sub(self.crowd.checker.awaited().0)
+        let is_slow = self.last_turn - self.crowd.checker.awaited_since() > self.slow_after;
+        let window = if is_slow { (self.window / 16).max(16) } else { self.window };
+        window.saturating_sub(self.crowd.checker.awaited().0)
     }
 
     /// A closed loop: a connection begins when the tier has room, so the fill is as fast as the tier.
@@ -320,7 +337,16 @@ impl Shard {
 
     /// Goes as fast as the tier allows, and even if nothing comes back, half as fast as the traffic did.
     fn sweep_on(&mut self, next_seat: u32, elapsed: Duration, now: Time) -> bool {
-        self.paces.packets.advance(self.demand.pps.at(now) / f64::from(self.id.count) / 4.0, elapsed, now);
+        let checker = &mut self.crowd.checker;
+        if checker.sweep_at == Time::NEVER
+            && checker.shed_span.is_some_and(|shed| now < shed.last + CALM_AFTER)
+        {
+            return false;
+        }
+        checker.sweep_at = checker.sweep_at.min(now);
+        // After shedding, the traffic's own pace is no measure of what the tier can take.
+        let share = if checker.shed_span.is_some() { 1.0 / 40.0 } else { 1.0 / 4.0 };
+        self.paces.packets.advance(self.demand.pps.at(now) / f64::from(self.id.count) * share, elapsed, now);
         let paced = std::iter::from_fn(|| self.paces.packets.take()).count();
         let seats = paced.max(self.window_room() / 2).min(TURN_FLOWS) as u32;
         let end = (next_seat + seats).min(self.crowd.seats.len());

@@ -1,0 +1,49 @@
+//! A switch names each packet that it sheds to the shard that sent it, so that only those are excused.
+
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use ferry_wire::{SwitchId, Time, edge};
+
+use crate::check::{ShedNotice, Stamp};
+
+/// Notices gather for this long, so that they cost a switch little.
+const LINGER: Duration = Duration::from_millis(2);
+
+pub struct Shed {
+    /// For each shard.
+    notices: Vec<(SocketAddr, ShedNotice)>,
+    socket: Option<UdpSocket>,
+    pub due: Time,
+}
+
+impl Shed {
+    pub fn new(switch: SwitchId, shards: &[SocketAddr]) -> Self {
+        let notices = shards.iter().map(|&shard| (shard, ShedNotice { switch, serials: Vec::new() }));
+        Self { notices: notices.collect(), socket: None, due: Time::NEVER }
+    }
+
+    /// `places` are in order.
+    pub fn note(&mut self, now: Time, datagram: &[u8], places: &[u16]) {
+        let mut places = places.iter().peekable();
+        let shed = edge::packets(datagram).zip(0..).filter(|(_, place)| places.next_if_eq(&place).is_some());
+        for stamp in shed.filter_map(|(packet, _)| Stamp::find(packet.ok()?.1)) {
+            if let Some((_, notice)) = self.notices.get_mut(stamp.shard as usize) {
+                notice.serials.push(stamp.serial);
+                self.due = self.due.min(now + LINGER);
+            }
+        }
+    }
+
+    /// A notice that is lost leaves its packets with no excuse.
+    pub fn flush(&mut self) {
+        self.due = Time::NEVER;
+        self.socket = self.socket.take().or_else(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok());
+        for (shard, notice) in &mut self.notices {
+            for datagram in notice.datagrams() {
+                self.socket.as_ref().map(|socket| socket.send_to(&datagram, *shard));
+            }
+            notice.serials.clear();
+        }
+    }
+}
