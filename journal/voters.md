@@ -43,7 +43,10 @@ switches keeps its quorum while one restarts, which it did not before. The vote 
 - **We deleted too much of the old rule.** It had also kept slots from a worker that had *no* table, which can be greeted by nobody. Seed 1000000942 made such a spare an heir, and it was then fenced.
 - **A switch that had stopped renewing could get its set adopted**, if it was proposed just as it finished. Writing the model showed it, and a race then failed. 1,500 seeds had not.
 - **A switch that had SIGTERM before it had joined exited at once**, and its request to join then landed. In seed 3000005946, one of some 30,000 with
-  such switches, it became a voter that never voted. It now waits for the answer.
+  such switches, it became a voter that never voted. It now waits for the answer. That mend then took the wait for a lull in its traffic, in about one seed in a thousand.
+- **The last switch served on after it had given up its vote**, if thin traffic came back. We had seen that corner, and judged that it could only delay packets. In seed 2000705981 it
+  ended flows: two workers that had lost only the leader had no lease, the switch said so, and they were fenced.
+- **A new tier waited for ever for a quorum of two switches**, one of which was dead (4 seeds in 60,000). The old rule had had a way out, which we had lost.
 - **Three of the seventeen races passed without their rules**, until [each rule was taken out](mutants.md). In two, the timing let another rule do the work.
 - **The first model was too large**: any sets, with a fence, had not finished after 100 s. The two promises are now checked apart, and the fenced worker against three fixed series of sets.
   It has three switches, and no late answers, which the older model of leases has.

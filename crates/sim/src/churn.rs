@@ -53,12 +53,15 @@ pub fn plot_a_split(world: &mut World, dice: &mut Dice) {
     act(world, dice);
 }
 
-/// Waits for the switches that had SIGTERM to exit, sees that one runs, and forgets those that never will.
-pub fn finish(world: &mut World) -> Result<(), Violation> {
+pub fn await_exits(world: &mut World) -> Result<(), Violation> {
     world.run_until(DRAIN.timeout + PATIENCE, |world| match world.stopping_switches.keys().next() {
         Some(id) => Err(format!("switch {id} has not exited")),
         None => Ok(()),
-    })?;
+    })
+}
+
+/// Sees that some switch runs, and forgets those that never will.
+pub fn finish(world: &mut World) -> Result<(), Violation> {
     if world.setup.switches().all(|id| world.idle_switches.contains(&id)) {
         world.add_switch(SwitchId(0));
     }

@@ -185,6 +185,7 @@ fn recover(world: &mut World, disasters: Option<&mut Disasters>, dice: &mut Dice
         Some(dice.pick(&world.setup.nodes())).filter(can_be_spared).filter(|_| world.terminated.is_empty());
     world.heal(stays_down);
     world.run_for(world.stragglers_until - world.now + ms(1))?;
+    churn::await_exits(world)?;
     disasters.map_or(Ok(()), |disasters| disasters.finish(world, dice))?;
     if churns {
         churn::finish(world)?;

@@ -261,6 +261,10 @@ impl Table {
         [&self.voters].into_iter().chain(&self.next_voters)
     }
 
+    pub fn has_voters(&self) -> bool {
+        self.voter_sets().any(|set| !set.switches.is_empty())
+    }
+
     pub fn has_voter(&self, id: SwitchId) -> bool {
         self.voter_sets().any(|set| set.switches.contains(&id))
     }

@@ -230,12 +230,19 @@ impl<'a> Fleet<'a> {
         }
     }
 
-    /// Whether the switches could keep an owner leased. If none has come within a lease, none is waited for.
+    /// Whether the switches could keep an owner leased. After a lease, only those that are about to vote are
+    /// waited for: the rest may never come.
     pub fn can_lean_on_switches(&self, now: Time, waited: Duration) -> bool {
-        let (table, pace) = (&self.ledger.table, self.ledger.pace());
-        let is_reachable = |(id, _)| self.watch.is_reachable(now, NodeId::Switch(id), &pace);
-        table.voter_sets().any(|set| self.watch.has_quorum(now, set, self.ledger))
-            || waited >= pace.lease && !table.switches().any(is_reachable)
+        let (Self { ledger, watch, .. }, pace) = (self, self.ledger.pace());
+        let is_voting = |id| {
+            ledger
+                .table
+                .voter_sets()
+                .any(|set| set.vote(id).is_some() && watch.is_voting(now, id, set, ledger))
+        };
+        let is_about_to = |(id, _)| !is_voting(id) && watch.is_worth_waiting_for(now, id, &pace);
+        ledger.table.voter_sets().any(|set| watch.has_quorum(now, set, ledger))
+            || waited >= pace.lease && !ledger.table.switches().any(is_about_to)
     }
 
     /// One that has yet to hear of its own joining can ask nobody for a lease.

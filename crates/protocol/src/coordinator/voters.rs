@@ -126,7 +126,7 @@ impl Reconfiguration {
         let able = watch.hears_switches && ledger.former_voters.len() < MOST_FORMER;
         let Some(switches) = wanted(office).filter(|_| able) else { return self.gathering_since = None };
         let (table, config) = (&ledger.table, &ledger.table.config);
-        if table.voter_sets().any(|set| !set.switches.is_empty()) {
+        if table.has_voters() {
             return records.push(Record::VotersProposed { switches });
         }
         // In a new tier the first to start would otherwise be the only voter for a while, and could not be spared.

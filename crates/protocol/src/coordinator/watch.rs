@@ -244,7 +244,10 @@ impl Watch {
                 witnesses.entry(worker).or_default().insert(id);
             }
         }
-        witnesses.retain(|_, witnesses| ledger.is_blocked_by(|id| witnesses.contains(&id)));
+        // With no voters, a worker that has lost only the leader has no lease either.
+        witnesses.retain(|_, witnesses| {
+            ledger.table.has_voters() && ledger.is_blocked_by(|id| witnesses.contains(&id))
+        });
         let since = |worker| self.suspects.get(&worker).copied().unwrap_or(now);
         self.suspects = witnesses.into_keys().map(|worker| (worker, since(worker))).collect();
     }

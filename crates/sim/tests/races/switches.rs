@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use ferry_sim::fault::{Cue, Harm, Site, Way};
-use ferry_sim::{Branch, DRAIN, Setup, Stop, ms};
+use ferry_sim::{Branch, DRAIN, Detail, Dice, Setup, Stop, World, ms};
 use ferry_wire::SwitchId;
-use ferry_wire::api::Request;
+use ferry_wire::api::{Goal, Request};
 
 use crate::script::*;
 
@@ -233,6 +233,44 @@ fn a_terminated_switch_that_nobody_answers_does_not_wait_long_to_join() {
     let mut script = with_switches(2);
     script.now(&CONTROL_PLANE, Harm::Crash, s(60)).add_switches(2..3).wait(ms(50)).stop_switch(2, FOR_GOOD);
     script.expect(ms(3100), &["switch 2 exits"]).end();
+}
+
+/// It is no voter, so only its traffic keeps it.
+#[test]
+fn a_switch_that_is_terminated_as_it_joins_serves_the_traffic_that_it_finds() {
+    let mut script = with_switches(2);
+    script.now(&[Site::Log], Harm::Freeze, ms(500)).add_switches(2..3).wait(ms(50));
+    script.world.traffic.switches.push(SwitchId(2));
+    script.stop_switch(2, Stop { routed_around_after: s(1), ..FOR_GOOD });
+    script.expect_of(&["exits"], s(1), &[]).expect_of(&["exits"], s(3), &["switch 2 exits"]).end();
+}
+
+/// With no voter only the leader renews leases, so to lose it would hold up packets, and look like a death.
+#[test]
+fn the_last_switch_takes_no_packet_once_it_has_given_up_its_vote() {
+    let mut script = with_switches(1);
+    script.world.talking = false;
+    script.at(Cue::VotersAdopted, A, cut(&COORDINATORS), s(60));
+    script.wait(ms(100)).stop_switch(0, FOR_GOOD).wait(ms(700)).world.talking = true;
+    script.expect_of(&["fenced", "exits"], ms(1200), &["switch 0 exits"]).end();
+}
+
+/// Packets for A keep the switch from exiting, and it hears from B that it has no lease.
+#[test]
+fn a_tier_with_no_voters_fences_nobody() {
+    let mut script = with_switches(1);
+    script.now(&[A], cut(&SWITCHES), s(60)).wait(ms(100)).world.talking = false;
+    script.at(Cue::VotersAdopted, B, cut(&COORDINATORS), s(60)).stop_switch(0, FOR_GOOD);
+    script.expect_of(&["fenced", "adopted"], s(8), &[ADOPTED]).end();
+}
+
+#[test]
+fn a_new_tier_does_not_wait_for_a_quorum_that_cannot_come() {
+    let mut setup = Setup::plain(2);
+    setup.config.switches = 2;
+    let mut script = Script { world: World::new(setup, Dice::new(0), Detail::Steps), stream: None };
+    script.wait(ms(500)).now(&[SWITCHES[1]], Harm::Crash, s(60)).skip(s(2)).begin(Goal::Scale(1));
+    script.expect_of(&["inherited"], s(3), &["log: inherited e1: [0, 1] by 0.0"]).end();
 }
 
 /// The checker excuses no packet of a switch that exits in time.
