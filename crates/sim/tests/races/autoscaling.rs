@@ -247,6 +247,16 @@ fn a_new_leader_finishes_what_the_old_one_wanted_and_begins_the_wait_for_a_shrin
 }
 
 #[test]
+fn a_restored_tier_goes_back_to_its_size_and_on_from_there() {
+    let mut tier = Tier::of_three();
+    let backup = tier.offer(0.0).run(ms(100)).script.world.back_up();
+    tier.script.world.lose_the_log();
+    tier.script.wait(ms(100)).world.restore(&backup, &[]);
+    assert_eq!(tier.run(s(6)).expect(&["Keep(3)"]).serving().len(), 3);
+    tier.run(s(3)).expect(&["Autoscale(2)"]).script.end();
+}
+
+#[test]
 fn it_does_not_shrink_while_an_instance_is_out_of_reach() {
     let mut tier = Tier::of_three();
     tier.offer(0.3).script.now(&[B], cut(&COORDINATORS), s(7));
