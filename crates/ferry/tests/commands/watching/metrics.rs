@@ -69,6 +69,7 @@ fn prometheus_scrapes_a_tier_and_sees_what_happens_to_it() {
     );
     scene.signal("switch-1", Signal::SIGCONT);
 
+    scene.shell.ok("autoscale --min 3 --max 3");
     for process in scene.layout.processes().filter(|process| !matches!(process, Process::Log(_))) {
         scene.shell.write("scrape", &scene.get(process, "/metrics").1);
         let scrape = std::fs::File::open(scene.file("scrape")).unwrap();
