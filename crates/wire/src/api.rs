@@ -325,7 +325,7 @@ pub struct InstanceStatus {
     pub slots: u32,
     pub flows: u64,
     pub packets_per_s: u64,
-    /// The share of its workers' time that those take.
+    /// The share of its workers' time that those take. It is over 1 if they are offered more than they can carry.
     pub busy: f64,
     /// The next hops that answer no marker from one of its workers. Each worker names 64 at most.
     #[schema(value_type = Vec<String>)]

@@ -88,7 +88,9 @@ pub fn of(name: &str) -> Option<&'static str> {
         "instances_wanted" => "How many instances the autoscaler wants to serve, whether or not so many run.",
         "instances_available" => "Instances that serve, and spares that the autoscaler may fill.",
         "instances_max" => "The most instances that the autoscaler may want.",
-        "instance_busy_ratio" => "The share of what the instance can carry that its packets take.",
+        "instance_busy_ratio" => {
+            "The share of what the instance can carry that its packets take, with any that are shed."
+        }
         "instance_reachable" => "1 if the leader has lately heard from all the instance's workers.",
         "instance_slots" => "Slots that the log gives to the instance.",
         "instance_flows" => "Flows in the instance's slots.",

@@ -116,11 +116,11 @@ fn it_grows_for_flows_as_it_does_for_packets() {
 }
 
 #[test]
-fn a_saturated_worker_is_taken_to_hide_some_of_its_load() {
+fn what_is_shed_counts_as_load() {
     let mut tier = Tier::new();
     (1..5).for_each(|spare| _ = tier.script.terminate(spare, s(60)));
-    let AutoscaleStatus { wanted, why, .. } = tier.offer(1.01).run(s(2)).status();
-    assert_eq!((wanted, &why[..21]), (3, "workers are saturated"));
+    let AutoscaleStatus { wanted, why, .. } = tier.offer(2.2).run(s(2)).status();
+    assert_eq!((wanted, &why[..21]), (4, "workers are offered 2"));
     tier.offer(0.0).run(s(1)).script.end();
 }
 

@@ -44,9 +44,8 @@ impl Reading {
             *(if hot.contains(&slot) { &mut share.hot } else { &mut share.busy }) += load.busy();
             share.flows += f64::from(load.flows) / capacity;
         }
-        let offered = |share: &Share| share.busy * Demand::offered_over_served(share.busy + share.hot);
         let demand = Demand {
-            busy: shares.values().map(offered).sum::<f64>() / threads,
+            busy: shares.values().map(|share| share.busy).sum::<f64>() / threads,
             flows: shares.values().map(|share| share.flows).sum::<f64>() / threads,
             dedicated: hot.len() as f64 / threads,
         };

@@ -25,10 +25,6 @@ const NOISE: f64 = 0.02;
 const UNCONFIRMED: f64 = 1.15;
 /// How far over `target_busy` a tier may be.
 const TOLERANCE: f64 = 1.15;
-/// A worker this busy no longer shows how much it is offered,
-const SATURATED: f64 = 0.93;
-/// and is taken to be offered this much more. If that is too little, the next reading says so again.
-const HIDDEN: f64 = 1.5;
 
 /// In instances that are full.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,10 +36,6 @@ pub struct Demand {
 }
 
 impl Demand {
-    pub fn offered_over_served(busy: f64) -> f64 {
-        if busy >= SATURATED { HIDDEN } else { 1.0 }
-    }
-
     fn load(&self) -> f64 {
         self.busy.max(self.flows)
     }
@@ -139,7 +131,7 @@ impl Cause {
         let shared = (f64::from(serving) - demand.dedicated).max(1.0);
         let mut state = match demand.busy / shared {
             _ if demand.flows > demand.busy => format!("tables are {} full", percent(demand.flows / shared)),
-            1.0.. => "workers are saturated".into(),
+            busy @ 1.0.. => format!("workers are offered {} of what they can carry", percent(busy)),
             busy => format!("workers are {} busy", percent(busy)),
         };
         if demand.dedicated > 0.0 {

@@ -1,5 +1,5 @@
 //! The law, against a tier that is modelled as a fluid: late and noisy reports, operations that take time,
-//! workers that saturate, and a cost that falls with load.
+//! and a cost that falls with load.
 
 use std::f64::consts::TAU;
 
@@ -104,11 +104,10 @@ fn run(case: &Case, seed: u64) -> Run {
         run.overloaded_s += if each > 0.95 { TICK_S } else { 0.0 };
         run.mean_size += f64::from(size) / ticks as f64;
         busy.truncate(9);
-        busy.push_front((each + OVERHEAD * (1.0 - each)).min(1.0) * f64::from(size));
+        busy.push_front((each + OVERHEAD * (1.0 - each).max(0.0)) * f64::from(size));
         let noise = REPORT_NOISE * (10.0 / f64::from(size)).sqrt();
         let mean = busy.iter().sum::<f64>() / busy.len() as f64;
-        let hidden = Demand::offered_over_served(mean / f64::from(size));
-        reports[tick % 10] = Some(mean * hidden * (1.0 + dice.random_range(-noise..noise)));
+        reports[tick % 10] = Some(mean * (1.0 + dice.random_range(-noise..noise)));
         if tick % 5 == 0 && tick >= 10 {
             let demand = Demand { busy: reports.iter().flatten().sum::<f64>() / 10.0, ..Demand::default() };
             sizing.note(Time::ZERO + Duration::from_millis(tick as u64 * 50), demand);
