@@ -62,6 +62,8 @@ pub struct Sizing {
     readings: VecDeque<(Time, Demand)>,
     /// Since when fewer instances would have done, and how many.
     surplus: Option<(Time, u16)>,
+    /// When it last grew, and for what load.
+    grown: Option<(Time, f64)>,
 }
 
 impl Sizing {
@@ -87,13 +89,18 @@ impl Sizing {
         decision.inspect(|_| self.surplus = None)
     }
 
-    fn grow(&self, size: u16, config: &Autoscale) -> Option<(u16, Cause)> {
-        let (level, rising) = self.level_and_trend()?;
+    fn grow(&mut self, size: u16, config: &Autoscale) -> Option<(u16, Cause)> {
+        let (&(now, demand), (level, rising)) = (self.readings.front()?, self.level_and_trend()?);
+        // Noise can hide a trend from one report to the next, but not from one growth to the next.
+        let lasting = self.grown.filter(|&(at, _)| now - at >= APART * 4);
+        let lasting = lasting.map_or(0.0, |(at, then)| (1.0 - then / level) / (now - at).as_secs_f64());
+        let rising = rising.max(lasting);
         let forecast = level * (1.0 + rising * HORIZON.as_secs_f64()).min(2.0);
-        let (_, demand) = self.readings.front()?;
         let needed = demand.instances(forecast, config.target_busy).min(config.max);
-        let is_short = demand.instances(level, upper_bound(config)) > size;
-        (is_short && needed > size).then_some((needed, Cause::High { rising }))
+        (demand.instances(level, upper_bound(config)) > size && needed > size).then(|| {
+            self.grown = Some((now, level));
+            (needed, Cause::High { rising })
+        })
     }
 
     /// By half at most, since a mistake this way sheds packets.
