@@ -7,8 +7,9 @@ use std::{env, fs, thread};
 
 use etherparse::{SlicedPacket, TransportSlice};
 use ferry_node::local::{Folder, Process};
-use ferry_wire::api::{Operation, Outcome, Status};
+use ferry_wire::api::{History, Operation, Outcome, Status};
 use ferry_wire::edge::{self, VXLAN_OVERHEAD};
+use ferry_wire::log::Abort;
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::{CoordinatorId, SwitchId};
 
@@ -145,4 +146,19 @@ fn a_black_hole_stops_no_packet_move_or_table_and_is_reported() {
     eventually("the path is shown", shown);
     let log = fs::read_to_string(scene.folder.output(Process::Switch(SwitchId(0)))).unwrap();
     assert!(log.lines().any(|line| line.contains("narrower") && line.contains("mtu=1300")), "{log}");
+
+    // A path that is known to be narrower than its connection's segments costs a move nothing. A new `mtu` has it probed at once.
+    scene.black_hole(1000);
+    scene.shell.write("ferry.toml", &scene.shell.ok("config").replace("mtu = 8900", "mtu = 8800"));
+    scene.shell.ok("config --set ferry.toml");
+    let shown =
+        || scene.shell.ok("status").contains("MTU 1000 to instance 1 from switches 0 and instances 0");
+    eventually("the path is shown", shown);
+    let stalled = || {
+        let moves = scene.shell.json::<History>("history").moves;
+        moves.iter().filter(|past| past.aborted == Some(Abort::Stalled)).count()
+    };
+    let before = stalled();
+    scene.shell.ok("scale 2");
+    assert_eq!(stalled(), before);
 }
