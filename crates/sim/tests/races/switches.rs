@@ -239,7 +239,7 @@ fn a_terminated_switch_that_nobody_answers_does_not_wait_long_to_join() {
 #[test]
 fn a_switch_that_is_terminated_as_it_joins_serves_the_traffic_that_it_finds() {
     let mut script = with_switches(2);
-    script.now(&[Site::Log], Harm::Freeze, ms(500)).add_switches(2..3).wait(ms(50));
+    script.now(&[SWITCHES[2]], deafness(), ms(500)).add_switches(2..3).wait(ms(50));
     script.world.traffic.switches.push(SwitchId(2));
     script.stop_switch(2, Stop { routed_around_after: s(1), ..FOR_GOOD });
     script.expect_of(&["exits"], s(1), &[]).expect_of(&["exits"], s(3), &["switch 2 exits"]).end();
