@@ -15,7 +15,7 @@ pub fn change_settings(world: &mut World, dice: &mut Dice) {
     let mut sizes = [(); 2].map(|()| 1 + dice.below(world.setup.threads.len() + 1) as u16);
     sizes.sort_unstable();
     let settings = Autoscale {
-        target_busy: dice.pick(&[0.1, 0.65]),
+        target_busy: dice.pick(&[0.1, 0.7]),
         shrink_after: Duration::from_secs(1),
         ..Autoscale::between(sizes[0], sizes[1])
     };

@@ -324,7 +324,7 @@ impl Autoscale {
 }
 
 fn default_target_busy() -> f64 {
-    0.65
+    0.7
 }
 
 fn default_shrink_after() -> Duration {

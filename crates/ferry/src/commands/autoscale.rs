@@ -32,7 +32,7 @@ struct Settings {
     /// The most instances that serve.
     #[arg(long, value_name = "N")]
     max: Option<u16>,
-    /// The share of a worker's time, and of its room for flows, to aim at. At first 0.65.
+    /// The share of a worker's time, and of its room for flows, to aim at. At first 0.7.
     #[arg(long, value_name = "SHARE")]
     target_busy: Option<f64>,
     /// For how long fewer instances must have been enough, before some are emptied. At first 10m.

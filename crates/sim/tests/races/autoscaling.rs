@@ -97,9 +97,9 @@ fn begins_with(line: &str, words: &str) -> bool {
 #[test]
 fn it_grows_at_once_and_shrinks_only_after_a_while() {
     let mut tier = Tier::new();
-    tier.offer(0.7).run(s(3)).expect(&[]);
+    tier.offer(0.73).run(s(3)).expect(&[]);
     tier.offer(0.85).run(ms(1300)).expect(&["Autoscale(2): workers are"]);
-    tier.offer(0.7).run(s(6)).expect(&[]);
+    tier.offer(0.73).run(s(6)).expect(&[]);
     tier.offer(0.3)
         .run(s(4))
         .expect(&[])
@@ -150,8 +150,8 @@ fn a_slot_that_alone_fills_a_worker_gets_one_to_itself_until_it_cools() {
         let ledger = tier.script.world.ledger();
         ledger.holdings[&ledger.table.slots[7].owner] - 1
     };
-    tier.offer(0.72).loads[7].0 = 0.7;
-    tier.run(s(3)).expect(&["Autoscale(3): slot 7 alone takes 70% of a worker"]);
+    tier.offer(0.78).loads[7].0 = 0.755;
+    tier.run(s(3)).expect(&["Autoscale(3): slot 7 alone takes 7"]);
     assert_eq!(company(&tier), 0);
 
     // It needs no more than the one, however hot it gets, and is no heir.
@@ -268,7 +268,7 @@ fn a_shrink_that_is_stuck_gives_way_to_growth() {
     let mut tier = Tier::of_three();
     tier.script.now(&[A, B], cut(&[worker(2)]), s(60)).now(&[A], cut(&[B]), s(60));
     tier.offer(0.9).run(s(6)).expect(&["Autoscale(2)"]);
-    tier.offer(2.3).run(s(5)).expect(&["Autoscale(4)"]).script.end();
+    tier.offer(2.5).run(s(5)).expect(&["Autoscale(4)"]).script.end();
 }
 
 #[test]

@@ -24,7 +24,7 @@ const NOISE: f64 = 0.02;
 /// One report alone can raise the load by this factor at most: it may be a backlog, let go at once.
 const UNCONFIRMED: f64 = 1.15;
 /// How far over `target_busy` a tier may be.
-const TOLERANCE: f64 = 1.15;
+const TOLERANCE: f64 = 1.1;
 
 /// In instances that are full.
 #[derive(Clone, Copy, Debug, Default)]

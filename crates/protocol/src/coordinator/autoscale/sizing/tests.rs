@@ -81,7 +81,7 @@ fn waves() -> Case {
 }
 
 fn spikes() -> Case {
-    case("spikes", 10, 3600.0, |at| if at % 97.0 > 96.7 { 8.0 } else { 5.0 })
+    case("spikes", 10, 3600.0, |at| if at % 97.0 > 96.7 { 8.8 } else { 5.5 })
 }
 
 fn steady() -> Case {
