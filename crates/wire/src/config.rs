@@ -306,20 +306,11 @@ pub struct Autoscale {
     /// For how long fewer instances must have been enough, before some are emptied.
     #[serde(default = "default_shrink_after", with = "humantime_serde")]
     pub shrink_after: Duration,
-    /// Size by thresholds and steps, the rival of target tracking.
-    #[serde(default)]
-    pub steps: bool,
 }
 
 impl Autoscale {
     pub fn between(min: u16, max: u16) -> Self {
-        Self {
-            min,
-            max,
-            target_busy: default_target_busy(),
-            shrink_after: default_shrink_after(),
-            steps: false,
-        }
+        Self { min, max, target_busy: default_target_busy(), shrink_after: default_shrink_after() }
     }
 }
 

@@ -63,7 +63,6 @@ impl Settings {
             max: self.max.unwrap_or(old.max),
             target_busy: self.target_busy.unwrap_or(old.target_busy),
             shrink_after: self.shrink_after.unwrap_or(old.shrink_after),
-            ..old
         })
     }
 }

@@ -4,7 +4,6 @@
 //! hence will need. It shrinks once fewer instances would have done for all of `shrink_after`. The gap between
 //! the two keeps it from flapping. The forecast never sets it off, because noise often looks like a trend.
 
-mod steps;
 #[cfg(test)]
 mod tests;
 
@@ -83,7 +82,6 @@ impl Sizing {
     pub fn decide(&mut self, size: u16, config: &Autoscale) -> Option<(u16, Cause)> {
         let decision = match size < config.min {
             true => Some((config.min, Cause::Least)),
-            false if config.steps => self.step(size, config),
             false => self.grow(size, config).or_else(|| self.shrink(size, config)),
         };
         decision.inspect(|_| self.surplus = None)
@@ -112,8 +110,8 @@ impl Sizing {
         (most < size && now - since >= config.shrink_after).then(|| (most.max(size.div_ceil(2)), Cause::Low))
     }
 
-    /// The load, and the share by which it rises each second. Only
-    /// a rise that three reports running have kept up is a trend: a step shows in two.
+    /// The load, and the share by which it rises each second. Only a rise that three reports running have
+    /// kept up is a trend: a step shows in two.
     fn level_and_trend(&self) -> Option<(f64, f64)> {
         let level = self.load_before(0)?.min(self.load_before(1)? * UNCONFIRMED);
         let rise = |report| Some(self.load_before(report)? - self.load_before(report + 1)?);

@@ -126,32 +126,6 @@ fn run(case: &Case, seed: u64) -> Run {
     run
 }
 
-#[test]
-#[ignore = "prints the table of the journal"]
-fn the_laws_side_by_side() {
-    for mut case in [surge(), steady(), evening(), flash_crowd(), slow_moves(), failover(), waves(), spikes()]
-    {
-        for steps in [true, false] {
-            case.config.steps = steps;
-            let runs: Vec<_> = (0..40).map(|seed| run(&case, seed)).collect();
-            let figure = |of: fn(&Run) -> f64| {
-                let (sum, worst) = runs.iter().map(of).fold((0.0, 0.0), |(s, w), x| (s + x, x.max(w)));
-                format!("{:.1} ({worst:.1})", sum / runs.len() as f64)
-            };
-            println!(
-                "| {} | {} | {} | {} | {} | {} | {:?}",
-                case.name,
-                if steps { "steps" } else { "tracking" },
-                figure(|run| run.overloaded_s),
-                figure(|run| run.sizes.len() as f64 - 1.0),
-                figure(|run| run.reversals() as f64),
-                figure(|run| run.mean_size),
-                &runs[0].sizes[..runs[0].sizes.len().min(16)],
-            );
-        }
-    }
-}
-
 fn runs(case: &Case) -> impl Iterator<Item = Run> {
     (0..10).map(|seed| run(case, seed))
 }
@@ -169,6 +143,13 @@ fn it_keeps_ahead_of_a_flash_crowd_and_of_an_evening_with_little_to_spare() {
         for run in runs(&case) {
             assert!(run.overloaded_s == 0.0 && run.reversals() <= 2 && run.mean_size < most, "{run:?}");
         }
+    }
+}
+
+#[test]
+fn it_catches_up_with_a_flash_crowd_even_if_its_moves_are_slow() {
+    for run in runs(&slow_moves()) {
+        assert!(run.overloaded_s < 7.0 && run.reversals() <= 1, "{run:?}");
     }
 }
 
