@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use ferry_wire::survey::Ends;
-use ferry_wire::{Epoch, SlotId};
+use ferry_wire::{Epoch, Identity, SlotId};
 use serde::{Deserialize, Serialize};
 
 use super::{EXTENSION, Entry, Line};
@@ -82,7 +82,7 @@ struct SlotHistory {
     /// From the end of a worker's lease until it learnt of its fence.
     unaware: Vec<(SystemTime, SystemTime)>,
     /// Whichever end of a move has been read first. Nothing happens to a slot between the two.
-    moves: BTreeMap<Epoch, SystemTime>,
+    moves: BTreeMap<(Identity, Epoch), SystemTime>,
 }
 
 /// One file, as far as it has been read.
@@ -149,18 +149,22 @@ impl History {
         match entry {
             Entry::Opened { slot, flow } => self.change(slot, time, Change::Opened(flow)),
             Entry::Freed { slot, flow } => self.change(slot, time, Change::Freed(flow)),
-            Entry::Took { epoch, slots, inherited } => {
+            Entry::Took { identity, epoch, slots, inherited } => {
                 for slot in slots {
                     reading.slots.insert(slot, time);
                     let history = self.slots.entry(slot).or_default();
-                    if inherited { history.emptied.push(time) } else { history.bridge(epoch, time) }
+                    if inherited {
+                        history.emptied.push(time)
+                    } else {
+                        history.bridge((identity, epoch), time)
+                    }
                 }
             }
-            Entry::Released { epoch, slots } => {
+            Entry::Released { identity, epoch, slots } => {
                 for slot in slots {
                     let history = self.slots.entry(slot).or_default();
                     history.covered.extend(reading.slots.remove(&slot).map(|since| (since, time)));
-                    history.bridge(epoch, time);
+                    history.bridge((identity, epoch), time);
                 }
             }
             Entry::Has { slots, of, .. } => {
@@ -248,10 +252,10 @@ impl History {
 }
 
 impl SlotHistory {
-    fn bridge(&mut self, epoch: Epoch, time: SystemTime) {
-        match self.moves.remove(&epoch) {
+    fn bridge(&mut self, of: (Identity, Epoch), time: SystemTime) {
+        match self.moves.remove(&of) {
             Some(other) => self.covered.push((time.min(other), time.max(other))),
-            None => _ = self.moves.insert(epoch, time),
+            None => _ = self.moves.insert(of, time),
         }
     }
 

@@ -13,7 +13,7 @@ mod tests;
 use std::time::SystemTime;
 
 use ferry_wire::survey::Ends;
-use ferry_wire::{Epoch, SlotId};
+use ferry_wire::{Epoch, Identity, SlotId};
 use serde::{Deserialize, Serialize};
 
 pub use self::history::{Ending, Gap, History, Holding, Verdict};
@@ -44,11 +44,15 @@ enum Entry {
     },
     /// If they are inherited, they come empty, and whatever flows they had are dead.
     Took {
+        #[serde(default)]
+        identity: Identity,
         epoch: Epoch,
         slots: Vec<SlotId>,
         inherited: bool,
     },
     Released {
+        #[serde(default)]
+        identity: Identity,
         epoch: Epoch,
         slots: Vec<SlotId>,
     },

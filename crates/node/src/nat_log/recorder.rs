@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use ferry_flows::PortNote;
 use ferry_wire::event::Event;
-use ferry_wire::{Epoch, SlotId, Time, WorkerId};
+use ferry_wire::{Epoch, Identity, SlotId, Time, WorkerId};
 
 use super::Entry;
 use super::scribe::Scribe;
@@ -32,6 +32,7 @@ const FAREWELL: Duration = Duration::from_secs(2);
 pub struct Recorder {
     queue: SyncSender<(Time, Entry)>,
     pub troubles: Arc<Troubles>,
+    identity: Identity,
     slots: BTreeSet<SlotId>,
     held: BTreeMap<Epoch, Vec<SlotId>>,
     leased_until: Time,
@@ -74,6 +75,7 @@ impl Recorder {
         Self {
             queue,
             troubles,
+            identity: Identity::default(),
             slots: BTreeSet::new(),
             held: BTreeMap::new(),
             leased_until: Time::ZERO,
@@ -117,17 +119,21 @@ impl Recorder {
                 self.leased_until = until;
                 mem::take(&mut self.unleased).into_iter().for_each(|(at, entry)| self.enqueue(at, entry));
             }
+            Event::Joined { identity, .. } => self.identity = identity,
             Event::Fenced => self.end_life(at),
             Event::Serving { epoch, ref slots, inherited } => {
                 self.slots.extend(slots);
-                self.send(at, Entry::Took { epoch, slots: slots.clone(), inherited });
+                self.send(
+                    at,
+                    Entry::Took { identity: self.identity, epoch, slots: slots.clone(), inherited },
+                );
             }
             Event::Held { epoch, ref slots } => _ = self.held.insert(epoch, slots.clone()),
             Event::Resumed { epoch, .. } => _ = self.held.remove(&epoch),
             Event::Released { epoch } => {
                 let slots = self.held.remove(&epoch).unwrap_or_default();
                 slots.iter().for_each(|slot| _ = self.slots.remove(slot));
-                self.send(at, Entry::Released { epoch, slots });
+                self.send(at, Entry::Released { identity: self.identity, epoch, slots });
             }
             _ => {}
         }

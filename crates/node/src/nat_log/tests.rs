@@ -31,11 +31,11 @@ fn freed(client: u8) -> Entry {
 }
 
 fn took(epoch: u32, inherited: bool) -> Entry {
-    Entry::Took { epoch: Epoch(epoch), slots: vec![SLOT], inherited }
+    Entry::Took { identity: Identity::default(), epoch: Epoch(epoch), slots: vec![SLOT], inherited }
 }
 
 fn released(epoch: u32) -> Entry {
-    Entry::Released { epoch: Epoch(epoch), slots: vec![SLOT] }
+    Entry::Released { identity: Identity::default(), epoch: Epoch(epoch), slots: vec![SLOT] }
 }
 
 fn has(slots: &[SlotId], lost: u64) -> Entry {
@@ -68,6 +68,14 @@ fn ask(files: &[&String], at: u64) -> String {
     let holding =
         dead.iter().fold(holding, |all, dead| format!("{all} or {}", dead.flow.client.ip().octets()[3]));
     gaps.iter().fold(holding, |all, gap| format!("{all}, gap {}..{}", show(gap.from), show(gap.until)))
+}
+
+#[test]
+fn an_epoch_that_comes_again_in_another_history_bridges_no_gap() {
+    let source = file(&[(1, took(1, true)), (10, opened(1)), (20, released(2))]);
+    let identity = Identity::at_founding(7);
+    let later = Entry::Took { identity, epoch: Epoch(2), slots: vec![SLOT], inherited: false };
+    assert!(ask(&[&source, &file(&[(90, later), (99, Entry::Alive)])], 50).ends_with("gap 20..50"));
 }
 
 #[test]
