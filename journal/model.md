@@ -54,6 +54,7 @@ at the other.
 | `mixed` | 2 | 1 | 1 | 1 | 1 | 1 + 1 | 2,453,273 |
 | `leases_end_before_expiry` | 1 | | 1 | any | | three switches; the leaders' renewals, then the switches' | 113,091 and 68,989 |
 | `the_voters_change_with_one_owner_and_no_gap` | 1 | | 1 | | | three switches, three sets of voters: any sets, then three fixed series with a fence | 56,496, and 2,150,771 in all |
+| `one_history_serves_at_a_time` | 1 in each | | | | | four histories, two switches | 350,672 |
 | `more_retries` | 3 | 4 | | | 1 | | 3,633,341 |
 | `more_fences` | 3 | 3 | 2 | | 1 | | 6,677,393 |
 | `more_elections` | 3 | 2 | 2 | 2 | | | 22,418,862 |
@@ -72,6 +73,9 @@ Each flaw drops one rule, and its test requires a trace that breaks the promise 
 | promise broken | by |
 | --- | --- |
 | one owner | `WriteWithoutComparing`, `RollBackBeforeDestinationExpires`, `InheritBeforeExpiry`, `InheritDuringMove`, `ResumeAfterRelease`, `ServeOnHandOver`, `TakeAnyPacketAsProof`, `AnswerButKeepCopy`, `DestinationRulesNothingOut`, `FollowOlderTable` |
+| one owner, across histories | `FoundWhenEmpty` and `SkipNumbers`, which are how it [used to be](histories.md); `DealWhileHeard`, `AwaitNoSwitch`, `CountListedSwitch`, `DealAtOnce`, `SealByTierAlone` |
+| no old flow is remapped | `FoundWhenEmpty`, `InitStartsFresh` |
+| no live history is outlasted | `OutlastWithoutWriting` |
 | no flip before the release | `FlipOnGrant` |
 | no serving after a rollback | `RollBackUnasked`, `AnswerWithoutAborting`, `SourceRulesNothingOut` |
 | never stuck | `AskDestinationFirst`, `BelieveFencedSource`, `ReleaseUnconfirmed`, `IgnoreFlipAsProof`, `DropCopyOnTimer`, `DropCopyAheadOfTable`, `NumberOnInNewLineage` |

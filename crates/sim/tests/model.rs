@@ -6,6 +6,7 @@
 use std::fmt::Debug;
 use std::hash::Hash;
 
+use ferry_sim::model::histories::{self, Histories};
 use ferry_sim::model::lease::{self, Grantors, Leases};
 use ferry_sim::model::voters::{self, Changes, Scope};
 use ferry_sim::model::{Flaw, Protocol};
@@ -24,6 +25,7 @@ trait Checkable:
 }
 
 impl Checkable for Protocol {}
+impl Checkable for Histories {}
 impl Checkable for Leases {}
 impl Checkable for Changes {}
 
@@ -162,6 +164,11 @@ bounds! {
 }
 
 #[test]
+fn one_history_serves_at_a_time() {
+    holds(Histories { flaw: None });
+}
+
+#[test]
 fn leases_end_before_expiry() {
     holds(Leases { grantors: Grantors::Leaders, flaw: None });
     holds(Leases { grantors: Grantors::Switches, flaw: None });
@@ -263,6 +270,26 @@ mod without_its_rule {
         ] {
             println!("{flaw:?}");
             breaks(Changes { scope, flaw: Some(flaw) }, "no lease once expired");
+        }
+    }
+
+    #[test]
+    fn a_history_takes_over_too_soon() {
+        use histories::Flaw::*;
+        for (flaw, promise) in [
+            (FoundWhenEmpty, "one owner"),
+            (FoundWhenEmpty, "no old flow is remapped"),
+            (SkipNumbers, "one owner"),
+            (InitStartsFresh, "no old flow is remapped"),
+            (DealWhileHeard, "one owner"),
+            (AwaitNoSwitch, "one owner"),
+            (CountListedSwitch, "one owner"),
+            (DealAtOnce, "one owner"),
+            (SealByTierAlone, "one owner"),
+            (OutlastWithoutWriting, "no live history is outlasted"),
+        ] {
+            println!("{flaw:?}");
+            breaks(Histories { flaw: Some(flaw) }, promise);
         }
     }
 

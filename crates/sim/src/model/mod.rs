@@ -7,10 +7,12 @@
 //!
 //! Leases need time, so they have a model of their own in [`lease`]. It shows that a worker has no lease once
 //! the log says `expired`, and [`voters`] shows the same while switches come and go.
+//! [`histories`] shows that no owner outlives a lost log into the next one.
 //! This model assumes just that, and lets a worker serve at any moment until then.
 
 mod flaw;
 mod heal;
+pub mod histories;
 mod leader;
 pub mod lease;
 mod log;
