@@ -156,3 +156,41 @@ impl Evidence {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::message::News;
+    use ferry_wire::table::Applicant;
+    use ferry_wire::{ConfigFile, Peer};
+
+    use super::*;
+
+    #[test]
+    fn a_switch_at_another_address_does_not_show_that_the_old_one_has_stopped() {
+        let (node, formats) = (NodeId::Switch(SwitchId(0)), ferry_flows::FORMATS);
+        let joined = |port| {
+            let address = ([10, 0, 0, 1], port).into();
+            Record::Joined {
+                node,
+                applicant: Applicant { nonce: 0, process: 0, address, threads: 1, formats },
+            }
+        };
+        let mut backup = Ledger::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        backup.apply(&joined(1), 0);
+        let is_awaited = [1, 2].map(|port| {
+            let (mut ledger, mut watch) =
+                (backup.clone().restore(1, &Predecessor::default(), 0), Watch::default());
+            ledger.apply(&joined(port), 0);
+            let from = Peer { node, incarnation: ledger.table.members[&node].incarnation };
+            let news = News::Switch {
+                version: ledger.table.version,
+                silent: vec![],
+                fences: vec![],
+                departure: None,
+            };
+            watch.handle_news(Time::ZERO, from, &news, &ledger);
+            !watch.awaited_switches(&ledger).is_empty()
+        });
+        assert_eq!(is_awaited, [false, true]);
+    }
+}

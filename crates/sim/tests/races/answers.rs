@@ -116,7 +116,8 @@ fn two_copies_that_meet_at_the_leader_count_once() {
     let mut script = Script::new();
     let refused = Request::Begin { goal: Goal::Scale(9), key: key() };
     let other = Request::Begin { goal: Goal::Scale(2), key: key() };
-    script.request(refused).request(other).wait(s(1));
+    // The first request begins a write, and the other two wait for the next together.
+    script.request(Request::Status).wait(us(100)).request(refused).request(other).wait(s(1));
     assert_eq!(script.world.ledger().serving(), 1);
 }
 
