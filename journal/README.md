@@ -28,6 +28,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 - [Which ports an heir must rest](port-blocks.md). Why an heir can open NAT connections at once.
 - [The log is one value that every write compares](one-head.md). How a deposed leader is kept from writing.
 - [A member of the log that returns with an old or empty disk](log-disks.md). Why every restart of a member of the log is suspect.
+- [A lost log, and what comes after it](histories.md). Why only `ferry init` founds a tier, and how a restore takes over from nodes that still serve.
 - [Who may speak for whom](speaking-for-others.md). Peers and their sides, limits on replies, and a VIP that becomes a public address.
 - [Trust between nodes](trust.md). What keeps a stranger from speaking for a node.
 

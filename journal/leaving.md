@@ -26,7 +26,7 @@ made to wait until a majority of switches knew the newcomer. We first waived tha
 which was a wrong guess: 3 of 8,000 seeds still failed, with the leader cut off from the switches. The wait went when switches
 began to [renew a worker that they do not know yet](stranded-workers.md#a-worker-that-is-too-new-for-a-switch).
 
-**Restoring.** A restored log used to hand out again the epochs and incarnations that followed the backup, and with them the
+**Restoring** has since been [done another way](histories.md). A restored log used to hand out again the epochs and incarnations that followed the backup, and with them the
 [keys](trust.md) that are derived from incarnations. Only the instruction to stop every node made that safe. Counting restores in
 every message would be exact, but would change every format. Skipping ahead needs no new message: live nodes see a later table
 with themselves fenced, and the rules for a dead owner do the rest. It assumes fewer than 2²⁴ changes since the backup, plus 32 a

@@ -1,0 +1,81 @@
+# A lost log, and what comes after it
+
+## The problem
+
+Traffic outlives the log, because the switches renew the leases. So when all three disks are lost, the tier goes on, and
+whatever is written to the empty log next has to reckon with it. Two things did not.
+
+- **A coordinator that found the log empty founded a tier.** The units start coordinators at boot, so that took no command. The old
+  nodes ignored the new table and served on, restarted ones joined the new tier, and after a `scale` both handed out the same ports.
+- **A restore [skipped numbers](leaving.md)**, 2²⁴ and 32 for each second of the backup's age, so that running nodes would take its table
+  for a later one. A second restore of that backup skipped only 32 a second more than the first. A log that had been busier than that was
+  ahead of its successor: its nodes ignored the table, and their higher version even counted as having the fences.
+
+## Telling histories apart
+
+Only the last was built.
+
+- *Skip more.* Any number is a guess at a rate, and 32 bits allowed about 250 restores as it was.
+- *Count restores.* Two restores of one backup get the same count, which is the very case.
+- *Order histories by the wall clock.* Then a host with a wrong clock makes a history that nobody follows, or one that nothing can follow.
+- **A random identity for each founding and restore**, in every message and every key of the seal. PostgreSQL's system identifier and timeline are
+  the same two parts. Numbers may now come again, so the skip, the backup's age and the cases for a restore in the expiry are gone.
+
+Random numbers have no order, and a node must know which of two histories to leave. We first meant to keep a list of superseded histories in
+the table. Then we saw that the rule for leases already gives the order: a leader that has heard a node, and then written to its log, has
+a log that outlasted that node's. A lost log cannot write, so it can never send a later history's nodes away. That needs no state at all.
+
+## Old nodes that are not heard
+
+The old restore waited until enough of the backup's switches had its fences. That was sound only while the switches were fixed. Now that
+[they come and go](voters.md), the lost log may have replaced every one, and no count of the backup's says anything.
+
+- *Wait for a majority of each set that anyone names.* It ties this code to joint consensus, for an event that an operator attends anyway.
+- *Always ask for the operator's word*, as `init` does. A restore would then need every node stopped, though nearly always it can find them all itself.
+- **Wait for every switch that the backup, any surviving node or the operator names.** A dead one has to be forgotten by hand, and the status says which.
+
+What is left cannot be closed from inside. Let switches be added after the backup, let those and some workers be cut off from every
+coordinator, and let every other node that knew of them restart. That is the same, to the coordinators, as a tier in which nothing was added.
+`--added-switches` is for that, and the runbook asks for a backup after each change of switches.
+
+A switch counts once it has *spoken* from a life in the new history. The first plan was to count it once the log listed it. But it may have asked the
+lost log too, whose table is still on its way, and it would begin its life there. The model finds that in 11 steps.
+
+## Whether a tier is the first
+
+With nobody heard, a lost tier whose nodes are cut off looks just like none. So `init` cannot know, and we looked for the least that it can ask.
+
+- *Always start as an heir.* Then `ferry up` refuses UDP for two minutes, and it does nothing about old nodes that still run.
+- *A mark that `ferry keys` leaves, and the first `init` takes.* It needs no flag. But a copy of the keys from before still has it, and so do new keys for old addresses.
+- **The operator says which, and `--new` is checked against all that is known.** It is refused if the leader has known a tier or hears one, or if the keys'
+  folder has a note from an earlier `init`. That note is for the script that says `--new` each time it runs. And if an old node is heard
+  after all, before the slots are dealt out, the tier becomes an heir then.
+
+When the operator says that the old tier has stopped and its nodes are still heard, we found the tier and hold its slots, and do not refuse. A
+refusal would also strike a script that stops the nodes and founds at once, since they count as heard for a lease. Nodes of another *tier* are never
+sent away, though that would be as easy: the founding may be the mistake, and until they stop, their flows live.
+
+A founding is two writes, an election and then the records. With one, a copy whose answer was lost would expect an empty store, and could
+found the same identity again on the next empty log. `ferry restore` claims the head first for the same reason. That was only reasoned about.
+
+## What was run
+
+REPLACE_RUNS
+
+## Wrong guesses
+
+- The simulator first asked for its tier by a request every 10 ms. That shifted every seed's dice, and three races that had nothing to do with
+  founding failed: each leans on an order that its seed happens to give. The request now waits for whoever is elected, and is answered by the
+  write that founds, so every old seed replays as it did. For the same reason, and because a lost log excuses nearly any loss, the lost logs are a
+  second act, after the first has been judged.
+- The checker blamed the tier for a packet that was never answered, twice. Both times a restored configuration lacked something that the old flow had, once
+  its address and once its route. That is the documented price of an old backup, so the simulated operator now backs up after adding either.
+- It once put a packet in the wrong history, because it learned of a switch's new life a turn after the switch did.
+- `ferry who` matched the two ends of a move by epoch. With epochs that come again it could have bridged a gap between two histories, and been sure of what it did not know.
+
+## Not done
+
+- A log whose disks are all *rewound* keeps its identity, and is still not detected. A node whose version is ahead of a leader that can write would show it.
+- Two logs of one tier that are both alive, under the same coordinators' addresses, would send each other's nodes away in turn.
+- Only the leader's hearing holds the slots back. A node that reaches a follower alone is named in that follower's log and alert.
+- Each restore of one backup prefers the same quarter of the ports for its new flows, as the one before it did.
