@@ -75,7 +75,8 @@ REPLACE_RUNS
 
 ## Not done
 
-- A log whose disks are all *rewound* keeps its identity, and is still not detected. A node whose version is ahead of a leader that can write would show it.
+- A log whose disks are all *rewound* keeps its identity. Coordinators now refuse to lead one that is behind a node that they hear, which they do within the
+  700 ms that they wait anyway. With no such node in reach it is still not detected. Beginning a new history by itself would end every connection with no command.
 - Two logs of one tier that are both alive, under the same coordinators' addresses, would send each other's nodes away in turn.
 - Only the leader's hearing holds the slots back. A node that reaches a follower alone is named in that follower's log and alert.
 - Each restore of one backup prefers the same quarter of the ports for its new flows, as the one before it did.

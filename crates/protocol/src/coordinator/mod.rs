@@ -186,6 +186,9 @@ impl Coordinator {
 
     fn handle_report(&mut self, now: Time, from: NodeId, of: Identity, report: Report) {
         let is_ours = self.ledger().is_some_and(|ledger| ledger.table.identity == of);
+        if let Report::Member(_, News::Switch { version, .. } | News::Worker { version, .. }) = report {
+            self.replica.note_version(now, of, version);
+        }
         match report {
             // One that has no life belongs nowhere, whatever table it last had.
             Report::Join(applicant, version) => {

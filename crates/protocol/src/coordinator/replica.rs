@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ferry_wire::event::Event;
 use ferry_wire::log::{Batch, Head, Record, Reply, Request, Snapshot};
+use ferry_wire::table::Version;
 use ferry_wire::{CoordinatorId, Identity, Time};
 
 use super::ledger::Ledger;
@@ -40,6 +41,9 @@ pub struct Replica {
     snapshot_index: u64,
     /// Since when this coordinator has heard enough switches to fence a worker.
     hearing_since: Option<Time>,
+    /// The latest table that a node has said it has, and when it first did.
+    reported: Option<(Identity, Version, Time)>,
+    has_said_rewound: bool,
 }
 
 /// What a reply meant.
@@ -68,6 +72,8 @@ impl Replica {
             due: now,
             snapshot_index: 0,
             hearing_since: None,
+            reported: None,
+            has_said_rewound: false,
         }
     }
 
@@ -89,6 +95,13 @@ impl Replica {
 
     pub fn note_hearing(&mut self, now: Time, hears_switches: bool) {
         self.hearing_since = hears_switches.then(|| self.hearing_since.unwrap_or(now));
+    }
+
+    pub fn note_version(&mut self, now: Time, of: Identity, version: Version) {
+        let is_news = self.reported.is_none_or(|(known, latest, _)| known != of || latest < version);
+        if is_news && self.head.identity.is_none_or(|ours| ours == of) {
+            self.reported = Some((of, version, now));
+        }
     }
 
     pub fn can_write(&self) -> bool {
@@ -210,7 +223,22 @@ impl Replica {
             (self.head, self.moved_at) = (head, now);
         }
         self.current_at = self.asked_at;
-        self.consider_taking_over(now);
+        if !self.is_behind_a_node(now, events) {
+            self.consider_taking_over(now);
+        }
+    }
+
+    /// Either this read is a moment old, and there is a leader. Or the log's disks have been rewound, and a leader
+    /// would hand out again the numbers that the nodes have.
+    fn is_behind_a_node(&mut self, now: Time, events: &mut Vec<(Time, Event)>) -> bool {
+        let (Some(ledger), Some((identity, version, at))) = (&self.ledger, self.reported) else {
+            return false;
+        };
+        let is_behind = identity == ledger.table.identity && version > ledger.table.version;
+        if is_behind && at < self.current_at && !std::mem::replace(&mut self.has_said_rewound, true) {
+            events.push((now, Event::LogRewound { version }));
+        }
+        is_behind
     }
 
     fn consider_taking_over(&mut self, now: Time) {

@@ -272,3 +272,20 @@ fn a_route_that_comes_with_a_new_peer_waits_for_every_switch() {
     tier.log(Record::Spread);
     assert_eq!(tier.ledger.table.config.edge.routes.len(), 1);
 }
+
+#[test]
+fn no_coordinator_leads_a_log_that_is_behind_a_node_of_its_history() {
+    let takes_over = |versions_ahead| {
+        let tier = Tier::new("");
+        let coordinator = Coordinator::new(CoordinatorId(0), 1, tier.now, 0);
+        let snapshot = Some(Snapshot { index: 1, bytes: ferry_wire::encode(&tier.ledger) });
+        let head = Head { identity: Some(tier.ledger.table.identity), index: 1, ..Head::default() };
+        let mut bench = Bench { tier, coordinator, orders: Vec::new(), answers: 0 };
+        bench.next_request();
+        let (version, asked_at) = (bench.version() + versions_ahead, bench.tier.now);
+        bench.hear(bench.tier.owner(A), News::Worker { version, asked_at, leased: true });
+        bench.reply(Reply::Read { head, snapshot, batches: Vec::new() });
+        matches!(bench.next_request(), Request::Write { .. })
+    };
+    assert_eq!([0, 1].map(takes_over), [true, false]);
+}

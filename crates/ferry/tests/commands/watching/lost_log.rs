@@ -148,3 +148,18 @@ fn each_restore_of_one_backup_takes_over_from_the_last() {
     assert!(second.version < outrun, "the numbers have not come again, so this shows nothing");
     assert!(second.identity.tier == first.identity.tier && second.identity != first.identity);
 }
+
+#[test]
+fn nobody_leads_a_log_whose_disks_were_all_rewound() {
+    let scene = Scene::new();
+    let (Scene { shell, hosts, tier, .. }, log) = (&scene, [0, 1, 2].map(Process::Log));
+    log.into_iter().for_each(|member| tier.save_disk(member).unwrap());
+    shell.ok("scale 3");
+
+    log.into_iter().for_each(|member| tier.kill(member).unwrap());
+    scene.restart(|process| matches!(process, Process::Coordinator(_)));
+    log.into_iter().for_each(|member| tier.restart(member, Disk::Old).unwrap());
+    scene.logs(Process::Coordinator(CoordinatorId(0)), "the log is behind its nodes");
+    shell.fails("scale 1 --patience 0s", 3, "no leader");
+    hosts.open(tenant(1));
+}
