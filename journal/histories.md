@@ -60,7 +60,21 @@ found the same identity again on the next empty log. `ferry restore` claims the 
 
 ## What was run
 
-REPLACE_RUNS
+**Real processes**, a tier from `ferry up` with 1,024 slots, and two instances and a switch restarted after the loss. The figure is the sum of the slots that
+leased workers say they serve. One run of each.
+
+| | at `b04e135` | now |
+| --- | --- | --- |
+| all disks wiped, the coordinators restarted, `ferry scale 2` | 2,048, and `ferry audit` exits 0 | 1,024; `scale`, `status` and `audit` exit 2 and name the five old nodes |
+| one backup restored, 500 scales in 42 s, and restored again | 2,048, and `ferry audit` exits 0 | 1,024, all in the new history |
+
+**The model** has four histories and two switches, in 350,672 states. With `FoundWhenEmpty` it has two owners in 10 steps. With `SkipNumbers` it takes 15, and
+they are the defect as it was found: restore, outrun, restore.
+
+**The simulator** gives 8% of its seeds a second act, in which the log is lost several times among the usual faults, with some nodes cut off and others
+restarted. The operator restores the same backup or another, or founds a new tier, and does only what their word says. A restore with a shared identity breaks *one owner* there, and a
+false `--new` breaks *stable*. Of 48,000 fresh seeds at `645ca1d`, four failed. Two did so before any log was lost, one waited for a quorum by a rule that was being mended
+anyway, and the fourth is below.
 
 ## Wrong guesses
 
@@ -71,6 +85,8 @@ REPLACE_RUNS
 - The checker blamed the tier for a packet that was never answered, twice. Both times a restored configuration lacked something that the old flow had, once
   its address and once its route. That is the documented price of an old backup, so the simulated operator now backs up after adding either.
 - It once put a packet in the wrong history, because it learned of a switch's new life a turn after the switch did.
+- A switch that had joined the new history, died and was forgotten was then awaited again, as one of the old, and had to be forgotten twice. A fresh seed found that.
+  The race written for it then showed that a late foreign node could name it a third time. The log now remembers which have stopped.
 - `ferry who` matched the two ends of a move by epoch. With epochs that come again it could have bridged a gap between two histories, and been sure of what it did not know.
 
 ## Not done

@@ -119,8 +119,8 @@ fn add_insult(world: &mut World, lease: Duration, dice: &mut Dice) {
 fn tidy(world: &mut World) {
     let ours = world.ledger().table.identity.tier;
     restart(world, world.lives().filter(|(_, identity)| identity.tier != ours).map(|(id, _)| id).collect());
-    let named = world.ledger().takeover.iter().flat_map(|takeover| &takeover.from.switches);
-    let awaited = |id: &SwitchId| named.clone().any(|(named, _)| named == id);
+    let takeover = world.ledger().takeover.as_ref();
+    let awaited = |id: &SwitchId| takeover.is_some_and(|it| it.switches().any(|(named, _)| named == *id));
     for switch in switches(world, false).filter(awaited).collect::<Vec<_>>() {
         world.request(world.leader(), Request::Forget { switch, key: None });
     }

@@ -158,7 +158,7 @@ impl Ledger {
             Record::Founded { .. } | Record::Wanted { .. } => {}
             Record::Configured { ref config } => self.configure(config),
             Record::Preceded(ref predecessor) => self.note_predecessor(predecessor),
-            Record::Stopped { switch } => self.note_stopped(switch),
+            Record::Stopped { switch } => self.note_stopped(switch, None),
             Record::Spread => self.finish_rollout(),
             Record::TimeoutsFell => self.change(Change::TimeoutsFell),
             Record::Health { ref down } => self.change(Change::Health { down: down.clone() }),
@@ -181,6 +181,8 @@ impl Ledger {
                 self.fenced.remove(&owner);
             }
             Record::Forgot { switch } | Record::SwitchLeft { switch } => {
+                let address = self.table.switch(switch).map(|member| member.applicant.address);
+                self.note_stopped(switch, address);
                 self.change(Change::Forgot { switch })
             }
             Record::VotersProposed { ref switches } => self.propose_voters(switches),

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::net::SocketAddr;
 
 use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::message::Introduction;
@@ -21,8 +22,22 @@ use crate::pace::with_drift;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Takeover {
     pub from: Predecessor,
+    /// Those of its switches that are known not to be running, whoever names them later.
+    stopped: BTreeSet<(SwitchId, Option<SocketAddr>)>,
     /// Rises with each change, from which the wait begins again.
     revision: u32,
+}
+
+impl Takeover {
+    /// Those that are not known to have stopped.
+    pub fn switches(&self) -> impl Iterator<Item = (SwitchId, Option<SocketAddr>)> {
+        self.from.switches.iter().copied().filter(|&(id, had)| {
+            let is_it = |&(stopped, at): &(SwitchId, Option<_>)| {
+                stopped == id && at.zip(had).is_none_or(|(at, had)| at == had)
+            };
+            !self.stopped.iter().any(is_it)
+        })
+    }
 }
 
 impl Ledger {
@@ -44,9 +59,10 @@ impl Ledger {
         takeover.revision = takeover.revision.wrapping_add(1);
     }
 
-    pub(super) fn note_stopped(&mut self, switch: SwitchId) {
+    /// With an address, a switch of that id that had another is still awaited.
+    pub(super) fn note_stopped(&mut self, switch: SwitchId, at: Option<SocketAddr>) {
         if let Some(takeover) = &mut self.takeover {
-            takeover.from.switches.retain(|&(id, _)| id != switch);
+            takeover.stopped.insert((switch, at));
             takeover.revision = takeover.revision.wrapping_add(1);
         }
     }
@@ -86,13 +102,13 @@ impl Watch {
     /// To be listed is not enough: one that has asked to join may yet get a table that the lost log sent, and
     /// begin a life there. One that has spoken from a life here never will.
     pub fn awaited_switches(&self, ledger: &Ledger) -> BTreeSet<SwitchId> {
-        let named = ledger.takeover.iter().flat_map(|takeover| &takeover.from.switches);
+        let named = ledger.takeover.iter().flat_map(Takeover::switches);
         let lives_here = |id, address: Option<_>| {
             let member = ledger.table.members.get(&NodeId::Switch(id));
             member.is_some_and(|member| address.is_none_or(|address| address == member.applicant.address))
                 && self.version(NodeId::Switch(id)) > 0
         };
-        named.filter(|&&(id, address)| !lives_here(id, address)).map(|&(id, _)| id).collect()
+        named.filter(|&(id, address)| !lives_here(id, address)).map(|(id, _)| id).collect()
     }
 
     pub(super) fn follow_takeover(&mut self, now: Time, ledger: &Ledger) {

@@ -250,6 +250,15 @@ fn a_restore_waits_a_lease_from_when_a_dead_switch_is_forgotten() {
     script.request(forget(1)).request(forget(2)).deals_nothing(s(2), "have run out").takes_over(s(5));
 }
 
+#[test]
+fn a_switch_that_has_joined_is_not_waited_for_again_once_it_is_forgotten() {
+    let mut script = Script::new();
+    let backup = script.world.back_up();
+    script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(6)).lose_the_log().restore(&backup).wait(s(2));
+    script.now(&[SWITCHES[1]], Harm::Crash, s(60)).wait(s(2));
+    script.request(Request::Forget { switch: SwitchId(1), key: None }).takes_over(s(8));
+}
+
 /// Its table comes from the lost log only after the new one has listed it.
 #[test]
 fn a_switch_that_has_only_asked_to_join_may_yet_begin_a_life_in_the_lost_history() {
