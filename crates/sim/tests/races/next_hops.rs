@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use ferry_sim::fault::{Ailment, Cue, Harm, Medium, Storm};
 use ferry_sim::{Branch, NEXT_HOPS, Setup, ms, us};
 use ferry_wire::api::{Goal, Request, Response};
@@ -101,8 +102,8 @@ fn a_slot_that_falls_quiet_just_before_its_move_waits_for_what_it_sent_then() {
 fn the_answer_to_a_marker_from_just_before_the_hold_does_not_end_it() {
     // One of these has the worker's marker of each second on its way as the hold begins.
     for phase in (0..1000).step_by(8) {
-        let mut script = Script::new();
-        script.distance(A, ms(10)).wait(ms(phase)).begin(Goal::Drain(InstanceId(0))).stream(ms(40));
+        let mut script = Script::with(Setup { commit: ms(20), ..Setup::plain(2) });
+        script.distance(A, ms(10)).wait(ms(phase)).begin(Goal::Drain(InstanceId(0))).stream(ms(120));
         assert_eq!(script.holds(), [Ok(10)]);
     }
 }
@@ -231,6 +232,29 @@ fn a_source_that_stalls_before_it_sends_still_keeps_the_guard() {
     script.at(Cue::Reached(Moment::Granted), A, Harm::Freeze, us(300));
     script.at(Cue::HandingOver, A, Harm::Freeze, ms(2)).grow().flood(2000).end();
     assert_eq!(script.holds(), [Ok(12)]);
+}
+
+#[test]
+fn a_small_buffer_lets_neither_a_long_path_nor_a_dead_next_hop_block_a_move() {
+    for dead_for in [Duration::ZERO, FOR_EVER] {
+        let mut setup = Setup::plain(2);
+        setup.config.limits.move_buffer = ByteSize::kib(1);
+        let mut script = Script::with(setup);
+        script.afflict(0, Ailment::Dead, dead_for).wait(s(2)).distance(A, ms(9));
+        script.grow().stream(ms(100)).end();
+        assert!(matches!(script.holds()[..], [Ok(9 | 10)]), "{:?}", script.holds());
+    }
+}
+
+#[test]
+fn with_a_small_store_too_a_full_buffer_aborts_the_move_and_nothing_is_dropped() {
+    let mut setup = Setup::plain(2);
+    setup.config.limits.move_buffer = ByteSize::kib(1);
+    setup.config.limits.switch_store = ByteSize::kib(128);
+    let mut script = Script::with(setup);
+    script.distance(A, ms(9)).grow().stream(ms(30));
+    assert!(matches!(script.holds()[0], Err(..2)), "{:?}", script.holds());
+    script.end();
 }
 
 #[test]
