@@ -1,5 +1,7 @@
 //! What a worker lends to each of its slots in turn, and what it gets back.
 
+use std::time::Duration;
+
 use ferry_wire::survey::Ends;
 use ferry_wire::{Side, SlotId, Time};
 use rand_chacha::ChaCha12Rng;
@@ -32,6 +34,8 @@ pub struct PortNote {
 pub struct Context {
     pub policy: Policy,
     pub now: Time,
+    /// How long a packet that is still to come may have waited inside the tier. A flow is kept that much longer.
+    pub lag: Duration,
     /// Why no new flow may open, if none may.
     pub refusal: Option<Discard>,
     /// Kept only if it is there. Whoever puts it there empties it.
@@ -47,12 +51,19 @@ impl Context {
         Self {
             policy,
             now: Time::ZERO,
+            lag: Duration::ZERO,
             refusal: None,
             port_notes: None,
             random: ChaCha12Rng::from_seed(seed),
             reply: Vec::new(),
             stray_replies: TokenBucket::default(),
         }
+    }
+
+    /// The reading of a slot's clock by which flows have ended, when it reads `now_ns`.
+    #[inline]
+    pub(crate) fn due_ns(&self, now_ns: u64) -> u64 {
+        now_ns.saturating_sub(self.lag.as_nanos() as u64)
     }
 
     /// The IP packet of the latest [`Verdict::Reply`].

@@ -57,7 +57,8 @@ impl Bench {
         Header::Ask { at, leased: true }.write_with(&asker, &mut ask);
         let out = self.turn(|switch, now| switch.handle_datagram(now, worker, &ask));
         out.datagrams.iter().any(|(to, answer)| {
-            to == (worker, asker.1) && Header::read(answer).unwrap().0 == Header::Lease { asked_at: at }
+            to == (worker, asker.1)
+                && Header::read(answer).unwrap().0 == Header::Lease { asked_at: at, waited: Duration::ZERO }
         })
     }
 

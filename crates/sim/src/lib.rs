@@ -27,6 +27,7 @@ pub use run::{
     conclude, run, survey,
 };
 pub use setup::{Defect, NEXT_HOPS, Setup};
+pub use traffic::SERVER;
 pub use transcript::{Detail, Transcript};
 pub use world::{Backup, DRAIN, Stop, World};
 

@@ -180,11 +180,14 @@ impl Traffic {
             // A client keeps within its window, and needs an acknowledgement to go on.
             let Connection { flow: Flow { tcp, .. }, sequence, acknowledged, .. } = self.connections[flow];
             let is_full = tcp && sequence[CLIENT].wrapping_sub(acknowledged) > u32::from(u16::MAX / 2);
-            let from = if is_full { SERVER } else { CLIENT };
-            let usual = self.connections[flow].switches[from].replace(switch);
-            self.talk(flow, from);
-            self.connections[flow].switches[from] = usual;
+            self.talk_through(flow, if is_full { SERVER } else { CLIENT }, switch);
         }
+    }
+
+    pub fn talk_through(&mut self, flow: usize, from: usize, switch: SwitchId) {
+        let usual = self.connections[flow].switches[from].replace(switch);
+        self.talk(flow, from);
+        self.connections[flow].switches[from] = usual;
     }
 
     /// The first packet of a connection whose client never tries again.

@@ -9,6 +9,7 @@
 
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -63,8 +64,9 @@ pub enum Header {
     Acks { mark: u64, admit: Option<f32> },
     /// To a switch: a request for a lease, and whether it has one that is being renewed.
     Ask { at: Time, leased: bool },
-    /// From a switch: the lease that was asked for then. Its [`Vote`](crate::voters::Vote)s follow.
-    Lease { asked_at: Time },
+    /// From a switch: the lease that was asked for then. Its [`Vote`](crate::voters::Vote)s follow. The oldest
+    /// packet in its store has `waited` no longer than this.
+    Lease { asked_at: Time, waited: Duration },
     /// From a life of a switch that the worker has not asked for a lease, and so may not know of. Its address follows.
     Greeting,
     /// From a switch, for the leader: was there a release? The [`Move`](crate::log::Move) follows.
@@ -175,7 +177,7 @@ impl Header {
             Self::Forwarded { strain } => (2, strain as u8, 0),
             Self::Acks { mark, admit } => (3, admit.is_some().into(), mark),
             Self::Ask { at, leased } => (4, leased.into(), at.as_nanos()),
-            Self::Lease { asked_at } => (5, 0, asked_at.as_nanos()),
+            Self::Lease { asked_at, .. } => (5, 0, asked_at.as_nanos()),
             Self::Greeting => (7, 0, 0),
             Self::Question => (8, 0, 0),
             Self::Word => (9, 0, 0),
@@ -188,6 +190,7 @@ impl Header {
         let load = match self {
             Self::Bundle { demand, .. } => [demand.packets_per_s, demand.queued],
             Self::Acks { admit: Some(share), .. } => [(share * WHOLE_SHARE) as u32, 0],
+            Self::Lease { waited, .. } => [waited.as_micros().try_into().unwrap_or(u32::MAX), 0],
             _ => [0; 2],
         };
         out.extend_from_slice(
@@ -208,7 +211,10 @@ impl Header {
             2 => Self::Forwarded { strain },
             3 => Self::Acks { mark: value, admit: flag.then(|| load[0] as f32 / WHOLE_SHARE) },
             4 => Self::Ask { at: Time::from_nanos(value), leased: flag },
-            5 => Self::Lease { asked_at: Time::from_nanos(value) },
+            5 => Self::Lease {
+                asked_at: Time::from_nanos(value),
+                waited: Duration::from_micros(load[0].into()),
+            },
             7 => Self::Greeting,
             8 => Self::Question,
             9 => Self::Word,

@@ -106,7 +106,7 @@ impl Slot {
         let protocol = lookup.key.kind.protocol();
         let way = lookup.key.way;
         let place = match self.table.find_hashed(lookup.hash, &lookup.key) {
-            Some(place) if self.is_open(place, now_ns) => place,
+            Some(place) if self.is_open(place, cx.due_ns(now_ns)) => place,
             found => self.place_stranger(found, lookup, payload, now_ns, cx)?,
         };
         let to = self.table.get(place).flow.leaving(way);
@@ -142,9 +142,9 @@ impl Slot {
     }
 
     #[inline]
-    fn is_open(&self, place: Place, now_ns: u64) -> bool {
+    fn is_open(&self, place: Place, due_ns: u64) -> bool {
         let record = self.table.get(place);
-        !record.is_closed() && !record.deadline.has_passed(now_ns)
+        !record.is_closed() && !record.deadline.has_passed(due_ns)
     }
 
     /// Forgets flows whose time is up, looking at about `budget` records. Returns whether it finished a
@@ -153,7 +153,9 @@ impl Slot {
         let now_ns = self.clock.read_ns(cx.now);
         self.ports.hold_downs.sweep(now_ns);
         self.quarantine.facts.sweep(now_ns);
-        self.table.expire(now_ns, budget, |record| end_flow(self.id, &mut self.ports, &record, now_ns, cx))
+        self.table.expire(cx.due_ns(now_ns), budget, |record| {
+            end_flow(self.id, &mut self.ports, &record, now_ns, cx)
+        })
     }
 
     fn insert(&mut self, record: Record, pool: &Pool) -> Place {

@@ -34,7 +34,7 @@ impl Slot {
     /// Forgets a record that is due, so that a timeout holds however late `expire` comes.
     fn unless_due(&mut self, found: Option<Place>, now_ns: u64, cx: &mut Context) -> Option<Place> {
         let place = found?;
-        if self.table.get(place).deadline.has_passed(now_ns) {
+        if self.table.get(place).deadline.has_passed(cx.due_ns(now_ns)) {
             self.remove(place, now_ns, cx);
             return None;
         }
@@ -76,7 +76,7 @@ impl Slot {
             return Err(why);
         }
         let mapping = match closed.map(|closed| self.table.get(closed).flow.mapping()) {
-            _ if key.way == Way::ToVip => self.choose_backend(key, closed, now_ns, &cx.policy)?,
+            _ if key.way == Way::ToVip => self.choose_backend(key, closed, cx.due_ns(now_ns), &cx.policy)?,
             // The port is held down so that no stranger gets the old flow's packets. These are the same two ends.
             Some(port) if !cx.policy.pool.is_retired(port) => port,
             _ => self.choose_port(key, now_ns, cx)?,
@@ -95,7 +95,9 @@ impl Slot {
 
     fn choose_port(&mut self, key: &Key, now_ns: u64, cx: &mut Context) -> Result<SocketAddrV4, Discard> {
         let port = self.unused_port(key, now_ns, cx).or_else(|| {
-            self.table.expire_all(now_ns, |record| end_flow(self.id, &mut self.ports, &record, now_ns, cx));
+            self.table.expire_all(cx.due_ns(now_ns), |record| {
+                end_flow(self.id, &mut self.ports, &record, now_ns, cx)
+            });
             self.unused_port(key, now_ns, cx)
         });
         port.ok_or(Discard::PortsFull)
@@ -124,14 +126,14 @@ impl Slot {
         &self,
         key: &Key,
         replaced: Option<Place>,
-        now_ns: u64,
+        due_ns: u64,
         policy: &Policy,
     ) -> Result<SocketAddrV4, Discard> {
         let backends = policy.vips.get(&key.tuple.destination).ok_or(Discard::NoVip)?;
         let rival = |backend| {
             let found = self.table.find(&Flow::new(key.kind, key.tuple, backend).server_key());
             let record = self.table.get(found.filter(|_| found != replaced)?);
-            Some(record).filter(|record| !record.deadline.has_passed(now_ns))
+            Some(record).filter(|record| !record.deadline.has_passed(due_ns))
         };
         let best = |usable: &dyn Fn(SocketAddrV4) -> bool| {
             balance::choose(backends, key.tuple, &policy.hasher, usable)

@@ -82,6 +82,8 @@ pub struct Link {
     resend_at: Time,
     /// Which bundle was the oldest at the last poll, and since when it has been.
     oldest: (u32, Time),
+    /// Packets from other links are older than those before them: the last bundle that has any, and the oldest.
+    taken_over: Option<(u32, Time)>,
     pub catch_up: CatchUp,
     spares: Spares,
 }
@@ -139,6 +141,7 @@ impl Link {
             probed_at: now,
             resend_at: Time::NEVER,
             oldest: (first.bundle.wrapping_sub(1), now),
+            taken_over: None,
             catch_up: CatchUp::default(),
             spares: Spares::default(),
         }
@@ -223,8 +226,7 @@ impl Link {
             self.arrived = mark;
             self.quiet_since = now;
             self.resend_at = now;
-            let queue = self.bundles.front().map_or(Duration::ZERO, |oldest| now - oldest.accepted_at);
-            self.admission.handle_word(admit, now + pace.word_lasts(queue));
+            self.admission.handle_word(admit, now + pace.word_lasts(now - self.oldest_accepted()));
         }
     }
 
@@ -233,8 +235,17 @@ impl Link {
         self.bundles.iter().chain([&self.open]).filter(|bundle| bundle.pending != 0)
     }
 
-    pub fn oldest_accepted(&self) -> Option<Time> {
-        self.stored().map(|bundle| bundle.accepted_at).min()
+    /// Never, if it stores nothing.
+    pub fn oldest_accepted(&self) -> Time {
+        let first = self.stored().next().map_or(Time::NEVER, |bundle| bundle.accepted_at);
+        self.taken_over.map_or(first, |(_, accepted_at)| accepted_at.min(first))
+    }
+
+    /// Stores a packet that another link has given up.
+    pub fn take_over(&mut self, accepted_at: Time, label: Label, packet: &[u8], pace: &Pace) {
+        self.push(accepted_at, label, packet, pace);
+        let oldest = self.taken_over.map_or(accepted_at, |(_, oldest)| oldest.min(accepted_at));
+        self.taken_over = Some((self.origin(self.bundles.len()).bundle, oldest));
     }
 
     /// Offers each unprocessed packet to `take`, oldest first, and forgets those that it takes.
@@ -261,6 +272,7 @@ impl Link {
 
     fn trim(&mut self) {
         while self.bundles.pop_front_if(|bundle| bundle.pending == 0).is_some() {
+            self.taken_over.take_if(|&mut (last, _)| last == self.first.bundle);
             self.first = self.origin(1);
             self.sent = self.sent.saturating_sub(1);
         }

@@ -264,8 +264,9 @@ impl Life {
                 }
                 let votes: Vec<_> =
                     membership.table().voter_sets().filter_map(|set| set.vote(self.id)).collect();
+                let waited = self.longest_wait(now);
                 self.notes.push((from.into(), address), |out| {
-                    Header::Lease { asked_at: at }.write_with(&votes, out)
+                    Header::Lease { asked_at: at, waited }.write_with(&votes, out)
                 });
                 self.tell_heir((from, address), version, membership.table());
             }
@@ -295,6 +296,12 @@ impl Life {
         let mut turn = Turn { now, pace, flush, store: &self.store, out, fabric, counts };
         let wake = busy().map(|link| self.links[link].poll(&mut turn)).min().unwrap_or(Time::NEVER);
         if busy().any(|link| ready(&self.links[link])) { wake.min(self.flush_at) } else { wake }
+    }
+
+    /// Of a packet for any worker that is not fenced, since its slot may yet move to any other.
+    fn longest_wait(&self, now: Time) -> Duration {
+        let links = self.busy.iter().map(|&link| &self.links[usize::from(link)]);
+        now - links.filter(|link| link.address.is_some()).map(Link::oldest_accepted).min().unwrap_or(now)
     }
 
     /// Returns whether there is a surplus.

@@ -88,7 +88,7 @@ impl Life {
     /// Takes off a link the packets of the slots that have left it: to the new owner, or away with their lineage.
     fn reroute(&mut self, now: Time, from: u16, counts: &mut Counts) {
         let behind = self.links[usize::from(from)].is_behind(now, &self.pace);
-        let accepted_at = self.links[usize::from(from)].oldest_accepted().unwrap_or(now);
+        let accepted_at = self.links[usize::from(from)].oldest_accepted();
         let mut moving = Vec::new();
         self.links[usize::from(from)].give_up(|label, packet| {
             let route = self.routes[label.slot.index()];
@@ -104,7 +104,7 @@ impl Life {
             let to = self.routes[label.slot.index()].link;
             self.busy.insert(to);
             let link = &mut self.links[usize::from(to)];
-            link.push(accepted_at, label, packet, &self.pace);
+            link.take_over(accepted_at, label, packet, &self.pace);
             if behind {
                 link.catch_up.take_over(now);
             }

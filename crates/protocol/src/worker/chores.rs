@@ -35,13 +35,16 @@ impl Chores {
 impl Life<'_> {
     /// Does those that are due, and returns when to look again.
     pub fn do_chores(&mut self, out: &mut Outbox) -> Time {
-        let (now, State { chores, overload, slots, cx, egress, forwards, words, fabric, pace, .. }) =
-            (self.now, &mut *self.state);
+        let (
+            now,
+            State { chores, overload, watermark, slots, cx, egress, forwards, words, fabric, pace, .. },
+        ) = (self.now, &mut *self.state);
         if now < chores.not_before {
             return chores.tick_at.max(chores.not_before);
         }
         if now >= chores.tick_at {
             chores.tick_at = now + TICK;
+            watermark.raise(now, pace);
             slots.retired.clear();
             slots.expire(self.membership.table(), cx, slots.count().div_ceil(TICKS_PER_LAP));
         }

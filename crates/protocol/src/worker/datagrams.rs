@@ -26,7 +26,8 @@ impl Life<'_> {
                 let answer = (read_value(body)?, switch);
                 self.state.egress.next_hops.handle_answer(now, answer, &pace, self.membership);
             }
-            (Header::Lease { asked_at }, NodeId::Switch(switch)) => {
+            (Header::Lease { asked_at, waited }, NodeId::Switch(switch)) => {
+                self.state.watermark.handle_word(switch, asked_at, waited);
                 self.state.egress.next_hops.note_switch_round_trip(switch, now - asked_at);
                 self.state.lease.handle_switch_renewal(switch, read_value(body)?, asked_at + pace.lease)
             }

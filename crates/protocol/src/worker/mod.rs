@@ -19,6 +19,7 @@ mod party;
 mod queries;
 mod queue;
 pub(crate) mod slots;
+mod watermark;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -42,6 +43,7 @@ use self::overload::Overload;
 use self::packet_cost::PacketCost;
 use self::queue::Queue;
 use self::slots::Slots;
+use self::watermark::Watermark;
 use crate::fabric::Fabric;
 use crate::machine::SHORT_STRIDE;
 use crate::membership::{Changed, Heard, Membership};
@@ -72,6 +74,7 @@ struct State {
     directory: Directory,
     slots: Slots,
     cx: Context,
+    watermark: Watermark,
     source: Source,
     destination: Destination,
     queue: Queue,
@@ -144,7 +147,7 @@ impl Worker {
                 state.calm.disturb(now);
             }
         }
-        state.cx.now = now;
+        (state.cx.now, state.cx.lag) = (now, state.watermark.lag(now, &state.pace));
         Some(Life { now, state, membership: &mut self.membership, counts: &mut self.counts })
     }
 
@@ -163,6 +166,7 @@ impl Worker {
             directory: Directory::default(),
             slots: Slots::new(config, self.membership.threads()),
             cx,
+            watermark: Watermark::default(),
             source: Source::default(),
             destination: Destination::default(),
             queue: Queue::default(),

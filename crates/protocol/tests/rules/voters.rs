@@ -15,7 +15,8 @@ fn votes_in_two_sets_do_not_add_up() {
     let mut serves_after = |switch: usize, proposed| {
         let (now, from, mut answer) =
             (workers.tier.now, workers.tier.life(NodeId::Switch(SWITCHES[switch])), Vec::new());
-        Header::Lease { asked_at: now }.write_with(&vec![Vote { proposed, majority: 2 }], &mut answer);
+        Header::Lease { asked_at: now, waited: ms(0) }
+            .write_with(&vec![Vote { proposed, majority: 2 }], &mut answer);
         workers.machine(A).handle_datagram(now, from, &answer);
         workers.poll(A);
         workers.serves(A)

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use ferry_sim::fault::{Harm, Site};
-use ferry_sim::{Branch, Setup, ms, operator, us};
-use ferry_wire::SlotId;
+use ferry_sim::{Branch, SERVER, Setup, ms, operator, us};
 use ferry_wire::api::Goal;
+use ferry_wire::{InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
 
@@ -158,4 +158,23 @@ fn a_saturated_worker_keeps_its_lease_from_the_switches_alone() {
     let mut script = Script::with(setup());
     script.offer(3.0, EVEN).now(&CONTROL_PLANE, Harm::Freeze, s(4)).now(&[A], cut(&SWITCHES), ms(1));
     script.wait(s(4)).offer(0.0, EVEN).wait(ms(300)).end_with_no_lapse();
+}
+
+/// UDP is forgotten after 2 s here. The reply is accepted well before that, and processed well after.
+#[test]
+fn a_packet_that_waits_does_not_outlive_its_flow() {
+    let cut_from_one = cut(&[SWITCHES[0]]);
+    for (harm, drains) in [(Harm::Freeze, false), (cut_from_one.clone(), false), (cut_from_one, true)] {
+        let mut script = Script::silent(Setup::plain(2), 0);
+        let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, false);
+        script.wait(ms(1500)).now(&[A], harm, if drains { s(3) } else { ms(1200) }).wait(ms(10));
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        if drains {
+            script.wait(ms(1500)).begin(Goal::Drain(InstanceId(0)));
+        }
+        script.wait(s(2));
+        assert_eq!([A, B].map(|worker| script.count(worker, "refused_total", None)), [0; 2]);
+        let flows = |script: &Script| [A, B].map(|worker| script.count(worker, "flows", None));
+        assert_eq!(flows(script.wait(s(12))), [0; 2]);
+    }
 }
