@@ -1,8 +1,12 @@
 //! What a switch keeps, and what it sends again.
 
+use std::net::SocketAddrV4;
+
+use ferry_flows::Policy;
 use ferry_protocol::{Machine, Switch};
 use ferry_wire::datagram::{Ack, Header, Label, Origin};
 use ferry_wire::log::Record;
+use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::{Epoch, NodeId, Side, WorkerId, edge};
 
 use crate::tier::*;
@@ -32,12 +36,16 @@ impl Bench {
 
     /// Offers packets of one flow, and returns the bundles that leave in the next 20 ms.
     fn offer(&mut self, packets: usize) -> Vec<Bundle> {
+        self.offer_copies(&packet(), packets)
+    }
+
+    fn offer_copies(&mut self, packet: &[u8], packets: usize) -> Vec<Bundle> {
         let mut datagram = Vec::new();
         edge::write_vxlan(
             &mut datagram,
             self.tier.ledger.table.config.edge.vni(Side::Tenants),
             [2; 6],
-            &packet(),
+            packet,
         );
         (0..packets).for_each(|_| self.switch.handle_edge(self.tier.now, address(1), &datagram));
         let mut bundles = Vec::new();
@@ -110,4 +118,25 @@ fn a_late_acknowledgement_frees_nothing_that_a_links_next_owner_was_sent() {
     assert_eq!(bench.offer(1)[0].origin.link, old[0].origin.link);
     bench.acknowledge(B, &old[0], 1);
     assert!(counter(&bench.switch, "stored_bytes") > 0);
+}
+
+#[test]
+fn the_store_has_a_bound_in_all_and_a_worker_that_does_not_answer_leaves_room_for_the_next() {
+    let mut bench = Bench::new("limits.switch_store_total = '1MiB'");
+    bench.tier.inherit(B, Epoch(2), &SLOTS[1..2]);
+    bench.tier.inherit(C, Epoch(3), &SLOTS[2..]);
+    bench.send_table();
+    let policy = Policy::of(&bench.tier.ledger.table);
+    let to_slot = |slot| {
+        let (client, destination) = ([10, 0, 0, 1].into(), "192.0.2.1:443".parse().unwrap());
+        let packet = |port| {
+            let source = SocketAddrV4::new(client, port);
+            Packet { source, destination, transport: Transport::Udp, payload: &[0; 200] }.to_vec()
+        };
+        (1..).map(packet).find(|packet| policy.steer(Side::Tenants, packet) == Ok(slot)).unwrap()
+    };
+    for (slot, stored_kib) in [(SLOTS[0], 512), (SLOTS[1], 768), (SLOTS[2], 896)] {
+        bench.offer_copies(&to_slot(slot), 10_000);
+        assert_eq!(counter(&bench.switch, "stored_bytes") >> 10, stored_kib);
+    }
 }

@@ -178,3 +178,34 @@ fn a_packet_that_waits_does_not_outlive_its_flow() {
         assert_eq!(flows(script.wait(s(12))), [0; 2]);
     }
 }
+
+#[test]
+fn the_slots_that_take_most_off_a_source_move_first_and_a_few_at_a_time() {
+    let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(64) });
+    script.offer(1.5, EVEN).skip(s(2));
+    operator::achieve(&mut script.world, &Goal::Scale(2)).unwrap();
+    let moves: Vec<_> = script.world.ledger().past_moves.iter().map(|past| past.of.slots.len()).collect();
+    // Only a few of the slots have traffic, and each of those is about a tenth of a worker.
+    assert!(moves.len() > 2 && moves[0] < 3 && moves[moves.len() - 1] > 10, "{moves:?}");
+    script.finish();
+}
+
+#[test]
+fn a_hold_that_takes_in_an_overloads_queue_is_not_aborted_for_it() {
+    let mut setup = Setup { packet_cost: us(100), ..Setup::plain(1) };
+    setup.config.limits.move_buffer = ByteSize::kib(1);
+    let mut script = Script::with(setup);
+    script.offer(2.0, EVEN).wait(s(1)).begin(Goal::Drain(InstanceId(0))).wait(ms(300));
+    assert!(script.reached(Branch::Flipped) && !script.reached(Branch::AbortedForBuffer));
+    script.finish();
+}
+
+/// The marker's answer comes to the socket that the packets do.
+#[test]
+fn a_saturated_sources_pause_does_not_wait_behind_its_packets() {
+    let mut script = Script::with(setup());
+    script.offer(2.0, EVEN).wait(s(1)).grow().wait(ms(500));
+    let pauses: Vec<_> = script.world.ledger().past_moves.iter().map(|past| past.held_us).collect();
+    assert!(!pauses.is_empty() && pauses.iter().all(|&held_us| held_us < 10_000), "{pauses:?}");
+    script.finish();
+}
