@@ -7,7 +7,7 @@ use ferry_wire::config_file::ConfigFile;
 use ferry_wire::{SlotId, SwitchId, Time, edge};
 
 use super::fake_tier::{FakeTier, Parts};
-use crate::check::ShardId;
+use crate::check::{ShardId, ShedNotice, Stamp};
 use crate::scenario::Scenario;
 use crate::scenario::tests::plain_with;
 use crate::traffic::plan::Plan;
@@ -28,12 +28,16 @@ pub struct Transit {
 /// Says what really comes out for a packet.
 type Defect = Box<dyn FnMut(Transit) -> Vec<Parts>>;
 
+/// Says whether a switch reports a packet as shed, and whether it has really shed it.
+type Sheds = Box<dyn FnMut(&Parts) -> (bool, bool)>;
+
 pub struct Bench {
     pub now: Time,
     pub tier: FakeTier,
     pub defect: Defect,
     /// Switches that keep what they get, for as long as this names them.
     pub frozen: Vec<SwitchId>,
+    pub sheds: Sheds,
     pub shards: Vec<Shard>,
     /// What each switch has yet to pass on.
     queues: Vec<VecDeque<Parts>>,
@@ -64,6 +68,7 @@ impl Bench {
             tier: FakeTier::new(&config),
             defect: Box::new(sound),
             frozen: Vec::new(),
+            sheds: Box::new(|_| (false, false)),
             shards,
             queues,
         }
@@ -111,6 +116,16 @@ impl Bench {
             (0..self.queues.len() as u16).map(SwitchId).filter(|switch| !self.frozen.contains(switch))
         {
             for input in std::mem::take(&mut self.queues[switch.index()]) {
+                let (is_named, is_shed) = (self.sheds)(&input);
+                if let Some(stamp) = Stamp::find(&input.bytes()).filter(|_| is_named) {
+                    let notice = ShedNotice { switch, serials: vec![stamp.serial] };
+                    let datagrams: Vec<_> = notice.datagrams().collect();
+                    self.shards[stamp.shard as usize]
+                        .handle_datagrams(datagrams.iter().map(Vec::as_slice), now);
+                }
+                if is_shed {
+                    continue;
+                }
                 let (slot, output) = self.tier.process(input.clone(), now);
                 for output in (self.defect)(Transit { switch, slot, input, output }) {
                     let mut datagram = Vec::new();

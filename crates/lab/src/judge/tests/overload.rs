@@ -1,0 +1,117 @@
+//! What an overloaded worker excuses, and what it does not.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use ferry_wire::{NodeId, Owner, SlotId, SwitchId};
+
+use super::stage::{A, B, C, Stage, ms};
+use super::{assert_fails, assert_passes};
+use crate::check::{Kind, Shed, Span};
+use crate::hooks::protocol::Busy;
+
+impl Stage {
+    /// A rescale at 1 s, under a scenario that allows for overload. A is overloaded from 0.3 s until 1.1 s.
+    fn overloaded() -> Self {
+        let mut stage = Self::rescale();
+        let expect = &mut stage.recording.scenario.expect;
+        (expect.shedding, expect.refusals, expect.max_delay) = (true, true, Some(Duration::from_millis(250)));
+        stage.works(A, 200..1100, 100);
+        stage
+    }
+
+    fn works(&mut self, owner: Owner, during: Range<u64>, percent: u64) {
+        let (busy, on_moves) = (Duration::from_micros(50 * percent), Duration::from_millis(1));
+        let stretch = |at| (owner.worker, Busy { span: Span::between(ms(at), ms(at + 5)), busy, on_moves });
+        self.recording.trace.busy.extend(during.step_by(5).map(stretch));
+    }
+
+    /// Of 10,000 packets.
+    fn sheds(&mut self, slot: u32, at: u64, packets: u32) {
+        let (slot, span, switch) = (SlotId(slot), Span::between(ms(at), ms(at + 19)), SwitchId(0));
+        let shed = Shed { slot, at: ms(at), packets, span, switch, plain_sent: 10_000, plain_shed: packets };
+        self.recording.traffic.shed.push(shed);
+    }
+}
+
+#[test]
+fn packets_may_be_shed_for_an_overloaded_worker_and_its_time_on_moves_is_reported() {
+    let mut stage = Stage::overloaded();
+    [300, 1100].into_iter().for_each(|at| stage.sheds(1, at, 5000));
+    assert_eq!(assert_passes(&stage).operations[0].cpu_s, 0.012);
+}
+
+#[test]
+fn they_may_not_before_it_is_overloaded_or_afterwards_or_for_another() {
+    for (slot, at, others_percent) in [(1, 260, 0), (1, 1200, 0), (4, 500, 0), (4, 500, 94), (0, 1080, 0)] {
+        let mut stage = Stage::overloaded();
+        stage.works(B, 200..1100, others_percent);
+        stage.sheds(slot, at, 7);
+        let report = stage.judge();
+        assert_eq!(report.violations.lost, 7, "slot {slot} at {at}");
+        assert!(report.reasons[0].contains("with no overloaded worker"), "{report}");
+    }
+}
+
+#[test]
+fn a_moving_slot_may_shed_no_more_than_its_workers_others() {
+    let with = |moving| {
+        let mut stage = Stage::overloaded();
+        [(0, moving), (1, 5000), (2, 5000)]
+            .into_iter()
+            .for_each(|(slot, shed)| stage.sheds(slot, 1000, shed));
+        stage
+    };
+    assert_passes(&with(5200));
+    assert_fails(&with(6000), "moving slots shed 10.0% more");
+}
+
+#[test]
+fn only_an_overloaded_workers_packets_have_max_delay_in_place_of_max_pause() {
+    let with = |slot, at, delay_ms| {
+        let mut stage = Stage::overloaded();
+        stage.slow_packet(slot, at, delay_ms);
+        stage
+    };
+    assert_eq!(assert_passes(&with(1, 1010, 240)).delay_ms.overloaded.max, 240.0);
+    assert_fails(&with(1, 1010, 260), "`max_delay`");
+    assert_fails(&with(4, 1010, 60), "`max_pause`");
+    assert_fails(&with(4, 9000, 260), "`max_delay`");
+
+    let mut without = with(1, 1010, 60);
+    without.recording.scenario.expect.max_delay = None;
+    assert_fails(&without, "`max_pause`");
+}
+
+#[test]
+fn an_overload_excuses_delay_for_only_a_second_afterwards() {
+    let mut stage = Stage::overloaded();
+    stage.recording.steps.requests[0].span.last = ms(3000);
+    stage.slow_packet(1, 2050, 60);
+    assert_passes(&stage);
+    stage.slow_packet(1, 2150, 60);
+    assert_fails(&stage, "`max_pause`");
+}
+
+#[test]
+fn an_overloaded_sources_pause_is_bounded_all_the_same() {
+    let mut stage = Stage::overloaded();
+    let is_served = |event: &_| matches!(event, ferry_wire::event::Event::Serving { inherited: false, .. });
+    stage.retime(is_served, 1080);
+    assert_fails(&stage, "a slot was paused");
+}
+
+#[test]
+fn only_an_overloaded_worker_may_refuse_connections_for_overload() {
+    let with = |slot, at, counted| {
+        let mut stage = Stage::overloaded();
+        stage.finds(Kind::Refused, slot, at..=at + 100, 9);
+        let counters = vec![("refused_total".into(), Some("overloaded".into()), counted)];
+        stage.recording.trace.counters.push((NodeId::Worker(C.worker), counters));
+        stage
+    };
+    assert_passes(&with(1, 400, 9));
+    for stage in [with(1, 400, 8), with(4, 400, 9), with(1, 1100, 9), with(1, 100, 9)] {
+        assert_fails(&stage, "nor a dead or overloaded owner");
+    }
+}
