@@ -213,6 +213,7 @@ impl Link {
                 self.set_aside_bytes += bundle.entries.len();
                 self.queued_packets -= bundle.pending.count_ones();
             }
+            self.admission.processed += (bundle.pending & processed).count_ones();
             self.forget(position, processed);
             self.trim();
         }
@@ -226,7 +227,8 @@ impl Link {
             self.arrived = mark;
             self.quiet_since = now;
             self.resend_at = now;
-            self.admission.handle_word(admit, now + pace.word_lasts(now - self.oldest_accepted()));
+            let queue = now - self.oldest_accepted();
+            self.admission.handle_word(admit, queue, now + pace.word_lasts(queue));
         }
     }
 
