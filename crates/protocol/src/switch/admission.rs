@@ -23,8 +23,6 @@ pub struct Admission {
     shed_until: Time,
     counted_since: Time,
     pub packets_per_s: u32,
-    pub processed: u32,
-    processed_per_s: f32,
     random: fastrand::Rng,
 }
 
@@ -48,8 +46,6 @@ impl Admission {
             shed_until: now,
             counted_since: now,
             packets_per_s: 0,
-            processed: 0,
-            processed_per_s: 0.0,
             random,
         }
     }
@@ -82,14 +78,9 @@ impl Admission {
         Err(reason)
     }
 
-    /// A prototype. Of the worker's word it takes only that it is saturated. It then admits as much as the worker
-    /// has lately taken from this switch: more while its own queue is short, and less while that is long.
-    pub fn handle_word(&mut self, admit: Option<f32>, queue: Duration, until: Time) {
-        let pressure = (1.0 + (0.07 - queue.as_secs_f32()) / 0.2).max(0.7);
-        let room = self.processed_per_s * pressure / self.packets_per_s.max(1) as f32;
-        let may_shed = |&word: &f32| word == 0.0 && queue >= crate::pace::STALL;
-        self.excess = admit.map(|word| if may_shed(&word) { (1.0 - room).max(0.0) } else { 0.0 });
-        self.shed_until = until;
+    /// Takes the worker's word: the share to `admit`, if it is saturated.
+    pub fn handle_word(&mut self, admit: Option<f32>, until: Time) {
+        (self.excess, self.shed_until) = (admit.map(|share| 1.0 - share), until);
         if self.excess.is_none_or(|excess| excess <= 0.0) {
             self.debt = 0.0;
         }
@@ -104,8 +95,6 @@ impl Admission {
         let span = now - self.counted_since;
         if span >= RATE_OVER {
             self.packets_per_s = (std::mem::take(&mut self.packets) as f32 / span.as_secs_f32()) as u32;
-            let processed_per_s = std::mem::take(&mut self.processed) as f32 / span.as_secs_f32();
-            self.processed_per_s += (processed_per_s - self.processed_per_s) / 2.0;
             self.counted_since = now;
         }
     }

@@ -213,7 +213,6 @@ impl Link {
                 self.set_aside_bytes += bundle.entries.len();
                 self.queued_packets -= bundle.pending.count_ones();
             }
-            self.admission.processed += (bundle.pending & processed).count_ones();
             self.forget(position, processed);
             self.trim();
         }
@@ -227,8 +226,7 @@ impl Link {
             self.arrived = mark;
             self.quiet_since = now;
             self.resend_at = now;
-            let queue = now - self.oldest_accepted();
-            self.admission.handle_word(admit, queue, now + pace.word_lasts(queue));
+            self.admission.handle_word(admit, now + pace.word_lasts(now - self.oldest_accepted()));
         }
     }
 

@@ -66,7 +66,7 @@ impl Overload {
 
     /// None unless it is behind. From then on the switches keep its queue for it, even if they admit all.
     pub fn admit(&self) -> Option<f32> {
-        self.is_behind().then(|| self.room.map_or(1.0, |_| 0.0))
+        self.is_behind().then(|| self.room.unwrap_or(1.0).min(1.0))
     }
 
     /// As many as have lately taken [`TURN`], sending and all.
@@ -109,7 +109,7 @@ impl Overload {
             self.slices.rotate_left(1);
             self.slices[SLICES - 1] = std::mem::take(&mut self.filling);
             self.room = self.capacity().map(|capacity| self.room(work.ended, capacity, pace));
-            self.admitted = (self.admitted.0 + 1.0, self.admitted.1 + self.room.unwrap_or(1.0).min(1.0));
+            self.admitted = (self.admitted.0 + 1.0, self.admitted.1 + self.admit().unwrap_or(1.0));
         }
     }
 
