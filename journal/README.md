@@ -45,6 +45,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 ## Operating a tier
 
 - [Any coordinator answers](api.md). Why a caller need not know who leads.
+- [A tier that sizes itself](autoscaling.md). What busy time hides, and two control laws.
 - [SIGTERM, rolling, and restoring](leaving.md). How instances are replaced under a supervisor, and how the runbook was tried.
 - [Changing the configuration under traffic](live-configuration.md). Why a new address waits for every switch.
 - [Seeing a tier without slowing it](seeing.md). What watching a live tier costs it.
