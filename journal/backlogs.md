@@ -63,6 +63,7 @@ is that a frozen worker finds [that much in its socket](#a-worker-that-wakes). T
 
 A backlog of more than 4.8 s leaves faster than twelve times, and a network that cannot carry twelve times one switch's traffic
 may still drop. A network that stalls one host's packets for longer than a round trip and `egress_guard` may still reorder a moved flow.
+[Markers](next-hops.md) have since mended that.
 
 ## A worker that wakes
 

@@ -1,0 +1,91 @@
+# Order as far as the next hop
+
+## The problem
+
+A source released as soon as its last packets had left its network card. If its path to the next hop was longer than the
+destination's, the destination's first packets arrived first. A run across machines, with two instances 10 ms further away, reordered
+348 packets. There was a setting for this, `egress_guard`, but it was 0 by default, could be 10 ms at the default deadline, and paused
+every move for its whole length. Nothing noticed a dead next hop either.
+
+No scenario could show it, since loopback's paths are all alike. The step `impair` with `from = "edge"` came first (3463e53). At that commit
+`uneven-paths` reordered 265 to 303 packets in each of four runs.
+
+## Three designs
+
+1. **Markers** (3b4ef0b). The source sends an ICMP echo down each path behind its last packets, and releases when the answer is back.
+2. **Flowlets** (d9b62aa, removed in f8cbe0a). The source releases at once, and names the flows that have sent within a guard of 20 ms. The
+   destination keeps back just those flows' packets until the guard has run. It needs nothing of the next hop.
+3. **Return through the ingress switch**, which knows the order. We only reasoned about this. It is exact, but every packet would cross the
+   fabric twice, at rest too, and a switch would need a buffer to reorder in, and a rule for the gaps that dropped packets leave.
+
+On an idle machine of 32 cores, in turn, four fresh seeds each. Times are milliseconds, and delays leave out the step's own.
+
+| | before | markers | flowlets |
+| --- | --- | --- | --- |
+| `eighth`: pause, median | 0.52–0.58 | 0.88–1.12 | 0.59–0.62 |
+| pause, p99 | 1.16, 1.28, 1.52, 1.59 | 1.41, 1.47, 1.67, **4.85** | 1.23, 1.24, 1.31, 1.48 |
+| moved flows' delay, p99.9 | 3.5–5.8 | 3.4–9.2 | 18.4–18.8 |
+| first scale settled in | 0.27–0.38 s | 0.26–0.34 s | 0.48–0.58 s |
+| `uneven-paths`: reordered | 265–303 | 0 | 0 |
+| longest pause | 0.6–1.6 | 10.9–11.5 | 0.8–1.0 |
+| moved flows' delay, p99 | 0.9–1.1 | 1.3–2.0 | 13.4–14.0 |
+| `uneven-smoke` with 30 ms for 10: reordered | not run | 0, with pauses of 31 | 53–117 |
+
+**Markers won.** Flowlets have the better *pause*, but only because their wait is somewhere that the pause does not count. What a client
+sees is the delay, and there every busy flow pays the whole guard in every move, on an even network too. And a guard is still a guess: beyond
+it they reorder, and nobody is told. Markers cost what the path costs, and find a dead next hop on the way. We did not find the cause of the 4.85 ms.
+That run's packets were also slower when nothing moved (p99 1.8 against 1.3).
+
+## Making a stock Linux answer
+
+We once set this idea aside: "VXLAN has none, and a ping may take another path than the packets". Both go away if the ping is *inside* the tunnel.
+The trouble is that a configuration has no inner address for a next hop, and a worker has no socket that could take an ICMP reply.
+
+- **To whom.** Linux answers for any of its addresses on any device, so the outer address in `via` serves as the inner one. That fails where the device
+  is in another namespace, as in our own audit. Hence `gateway`.
+- **From whom.** From a public address or a VIP. Every next hop must route those to the tier already, and so the echo passes a strict `rp_filter`,
+  which the real clients now have on. The reply comes to a switch, which passes it on.
+- **Cost at a switch.** The identifier is 0, which no flow has. So a switch looks for answers only among packets that it would have dropped.
+
+Only reasoned about: *ARP* needs no route back, but an edge bundle cannot carry it, and it has room for 46 bits and no signature. *A reply straight to the worker*
+saves the switch's leg, but needs a raw socket and fails a strict `rp_filter`. *A BFD echo* needs a next hop that forwards, and a tenant's host does not.
+*Port unreachable* and *time exceeded* are rate-limited.
+
+With the shipped program, Linux next hops in namespaces and two instances 10 ms further away, iperf3 got 5 datagrams out of order before, and the captures now
+match packet for packet. Across six virtual machines, with the lab's traffic at 28,000 packets a second and two instances 10 ms further from it, five seeds each:
+
+| | reordered | longest pause, ms |
+| --- | --- | --- |
+| b04e135 | 23, 23, 24, 43, 46 | 3.4–7.8 |
+| markers | none | 14.1–18.8 |
+
+## Where no answer can come in time
+
+Always waiting for the answer is exact, and was our first plan. Four cases spoil it.
+
+- **A dead next hop** would block every move, and cannot be told from one that drops pings. So a silent path gets a guard of 10 ms, which was the most that
+  `egress_guard` could be, and its last round trip. That made the setting needless, and the wait for the network card before a hand-over too. We kept
+  the calm after a backlog: a hold in the middle of one would only run into its deadline.
+- **Finding that out during the hold** would cost a pause and an abort. So markers also go with the install, and the move waits for those.
+- **Paths that are all long** need no wait at all, yet the answer takes the whole round trip. With slow switches it is the way *back* that is long: 80 ms in
+  `slow-switches`. So beyond 20 ms the source compares its path with the destination's, less the leg from the switch, and if they are alike it waits 30 ms at most.
+  That is more than such paths require. We chose the margin over the pause, since the comparison is of past packets. Across machines, with both 30 ms away,
+  a packet was held for 34 ms and then travelled for 31, and that run failed on `max_pause`. It reordered nothing, where b04e135 reordered 165.
+- **A source that really is 60 ms further** cannot keep both promises. It waits: 70 ms in `source-far-from-the-edge`.
+
+**Failover among `via`** is off by default, like a VIP's health check. A next hop also falls silent when the switch that it answers through has died,
+and two next hops keep no order between them. An operator whose next hops are interchangeable should turn it on.
+
+## Wrong guesses
+
+- That a slightly longer hold harms nobody. `one-elephant-and-no-buffer` fills its 4 KiB in 240 µs, and had passed because a hold sometimes took less. With markers its drain
+  took 7.7 s and 39 aborts. Any long or silent path would have blocked a busy slot for good. Now packets that overflow *after* the confirmation are left to their switches, so a move aborts for
+  its buffer just where it did before. The first form of that let a flood fill a store of 128 KiB while the slot waited for a resend, as the simulator showed at once, so it needs a roomy store.
+- Two of the races for these rules passed with the rule taken out, and a third depended on which slot the planner chose.
+- The runner's step first added its delay twice, once for each of an instance's two listeners. The tier failed as expected, so only the delays in the report gave it away.
+- On four shared cores `uneven-paths` failed four runs of five on `max_pause`, with nothing reordered. Packets there took 44 to 108 ms when nothing moved. On eight it passed five of five.
+
+## Left
+
+An answer waits in its switch's socket like any packet, for up to `linger`, which is 8 ms with 200 switches. The paths do not require that. A second socket on the
+edge's port, with a filter in the kernel, could wake the switch for answers alone. We did not build it, because switches that do not nap would make it needless.
