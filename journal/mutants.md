@@ -15,7 +15,7 @@ the digest and the count, the second look at the lease before sending, and a des
 The price is that a rule must be one expression, and that the list is written by hand. It shows that the listed rules are tested,
 and not that every rule is listed. A rule whose code or test has gone is reported as stale.
 
-**What it found.** Of the first 143 rules, about 60 could be taken out with every race and every test of `protocol` and `flows` still passing.
+**What it found.** Of the first 143 rules, 57 could be taken out with every race and every test of `protocol` and `flows` still passing.
 The seeded runs would have caught some of those. We did not find out how many, at a minute of CPU each: a rule that one seed in
 thousands depends on loses its test whenever the draws change. No rule turned out to be wrong.
 
