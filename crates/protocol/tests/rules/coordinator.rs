@@ -93,6 +93,27 @@ impl Bench {
         self.hear(owner, News::Worker { version: self.version(), asked_at: self.tier.now, leased: true });
     }
 
+    /// Every switch has the table, gives no age for any fence, and has lost these workers.
+    fn hear_switches(&mut self, silent: &[Owner]) {
+        for node in SWITCHES.map(NodeId::Switch) {
+            let (version, silent) = (self.version(), silent.into());
+            let news = News::Switch { version, silent, fences: Vec::new(), departure: None };
+            self.report(node, Report::Member(self.tier.life(node).incarnation, news));
+        }
+    }
+
+    /// How long the switches must keep saying so until it logs such a record.
+    fn time_until(&mut self, silent: &[Owner], wanted: fn(&Record) -> bool) -> Duration {
+        let since = self.tier.now;
+        while self.tier.now - since < LEASE * 2 {
+            self.hear_switches(silent);
+            if self.commit().iter().any(wanted) {
+                return self.tier.now - since;
+            }
+        }
+        panic!("it was never logged");
+    }
+
     fn has_renewed(&self) -> bool {
         self.orders.iter().any(|order| matches!(order, Order::Lease { .. }))
     }
@@ -193,6 +214,25 @@ fn the_leader_does_not_renew_a_fenced_worker() {
     bench.ask_for_lease(owner);
     (0..3).for_each(|_| _ = bench.commit());
     assert!(!bench.has_renewed());
+}
+
+/// When a partition heals, the leader may hear the switches' old complaints before it hears the worker.
+#[test]
+fn a_worker_that_has_long_been_silent_is_not_fenced_on_the_switches_first_word() {
+    let mut bench = Bench::leading(Tier::new(""));
+    let (lost, fenced) = (bench.tier.owner(A), |record: &Record| matches!(record, Record::Fenced { .. }));
+    assert!(!bench.logs(LEASE * 2, fenced));
+    assert!(bench.time_until(&[lost], fenced) >= ms(750));
+}
+
+#[test]
+fn switches_that_give_no_age_are_waited_out_for_a_lease_and_a_tenth() {
+    let mut tier = Tier::new("");
+    tier.log(Record::Fenced { owner: tier.owner(A) });
+    let (mut bench, expired) =
+        (Bench::leading(tier), |record: &Record| matches!(record, Record::Expired { .. }));
+    assert!(!bench.logs(LEASE * 2, expired));
+    assert!(bench.time_until(&[], expired) >= LEASE + LEASE / 10);
 }
 
 #[test]

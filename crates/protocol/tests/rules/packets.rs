@@ -1,6 +1,7 @@
 //! The packets that a worker does not process, forward or acknowledge.
 
 use ferry_wire::datagram::{Ack, Header, Label, Origin};
+use ferry_wire::message::Order;
 use ferry_wire::{Epoch, Incarnation};
 
 use crate::tier::*;
@@ -74,4 +75,20 @@ fn a_late_table_does_not_replace_a_newer_one() {
     workers.send_table(A);
     workers.order(A, old);
     assert_eq!(workers.count(A, "table_version"), workers.tier.ledger.table.version);
+}
+
+#[test]
+fn changes_that_come_twice_or_after_a_gap_are_not_applied() {
+    let mut workers = Workers::new("");
+    let first = workers.tier.ledger.table.version;
+    let [early, late] = [2, 3].map(|epoch| {
+        let after = workers.tier.ledger.table.version;
+        workers.tier.inherit(B, Epoch(epoch), &[SLOT]);
+        Order::Changes { after, changes: workers.tier.ledger.changes_after(after).unwrap() }
+    });
+    let gained = [&late, &early, &early, &late].map(|order| {
+        workers.order(A, order.clone());
+        workers.count(A, "table_version") - first
+    });
+    assert_eq!(gained, [0, 1, 1, 2]);
 }
