@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use ferry_protocol::{Coordinator, Machine};
 use ferry_wire::api::{self, Goal};
-use ferry_wire::log::{Abort, Head, Record, Reply, Request, Snapshot};
-use ferry_wire::message::{Message, News, Order, Progress, Report};
+use ferry_wire::log::{Abort, Head, Predecessor, Record, Reply, Request, Snapshot};
+use ferry_wire::message::{Introduction, Message, News, Order, Progress, Report};
 use ferry_wire::table::{Applicant, Version};
-use ferry_wire::{CoordinatorId, Epoch, InstanceId, NodeId, Owner, WorkerId};
+use ferry_wire::{CoordinatorId, Epoch, Identity, Incarnation, InstanceId, NodeId, Owner, WorkerId};
 
 use crate::tier::*;
 
@@ -76,6 +76,13 @@ impl Bench {
         self.coordinator.handle_message(self.tier.now, from, message);
     }
 
+    /// From a worker in another history of this tier.
+    fn hear_foreigner(&mut self, report: Report) {
+        let ours = self.tier.ledger.table.identity;
+        let message = Message::Report(Identity { history: ours.history + 1, ..ours }, report);
+        self.coordinator.handle_message(self.tier.now, NodeId::Worker(A), message);
+    }
+
     fn hear(&mut self, from: Owner, news: News) {
         self.report(NodeId::Worker(from.worker), Report::Member(from.incarnation, news));
     }
@@ -102,11 +109,12 @@ impl Bench {
         }
     }
 
-    /// How long the switches must keep saying so until it logs such a record.
+    /// How long the switches must keep saying so until it logs such a record. B is heard all along.
     fn time_until(&mut self, silent: &[Owner], wanted: fn(&Record) -> bool) -> Duration {
         let since = self.tier.now;
         while self.tier.now - since < LEASE * 2 {
             self.hear_switches(silent);
+            self.ask_for_lease(self.tier.owner(B));
             if self.commit().iter().any(wanted) {
                 return self.tier.now - since;
             }
@@ -328,4 +336,47 @@ fn no_coordinator_leads_a_log_that_is_behind_a_node_of_its_history() {
         matches!(bench.next_request(), Request::Write { .. })
     };
     assert_eq!([0, 1].map(takes_over), [true, false]);
+}
+
+fn inherited(record: &Record) -> bool {
+    matches!(record, Record::Inherited { .. })
+}
+
+/// A has expired, and its slots wait for heirs.
+fn bereaved() -> Tier {
+    let mut tier = Tier::new("");
+    let owner = tier.owner(A);
+    tier.inherit(B, EPOCH, &[SLOT]);
+    tier.log(Record::Fenced { owner });
+    tier.log(Record::Expired { owner });
+    tier
+}
+
+/// That write may have landed long ago, in a log that has since been lost and that the node's history outlasts.
+#[test]
+fn a_write_that_began_before_a_foreign_nodes_answer_does_not_end_its_life() {
+    let mut bench = Bench::leading(Tier::new(""));
+    bench.next_request();
+    let history = Predecessor::from(&bench.tier.ledger.table);
+    bench.hear_foreigner(Report::Introduction(Introduction { address: address(1), history }));
+    for told in [false, true] {
+        bench.reply(Reply::Written);
+        bench.next_request();
+        assert_eq!(bench.orders.iter().any(|order| matches!(order, Order::Outlasted(_))), told);
+    }
+}
+
+#[test]
+fn one_report_from_a_foreign_node_holds_heirs_back_for_a_lease() {
+    assert!(Bench::leading(bereaved()).time_until(&[], inherited) < SOON);
+    let mut bench = Bench::leading(bereaved());
+    bench.hear_foreigner(Report::Member(Incarnation(1), News::Behind { version: 1, missed: 2 }));
+    assert!(bench.time_until(&[], inherited) >= LEASE);
+}
+
+#[test]
+fn a_takeover_waits_out_the_lost_historys_longer_lease_and_a_tenth() {
+    let mut tier = bereaved();
+    tier.log(Record::Preceded(Predecessor { lease: ms(3000), ..Predecessor::default() }));
+    assert!(Bench::leading(tier).time_until(&[], inherited) >= ms(3300));
 }
