@@ -1,5 +1,7 @@
 # Which ports an heir must rest
 
+This design has since been [replaced](hold-down.md).
+
 **The problem.** Nobody knows which ports a dead owner was using, so its heir rested all of them for 120 s. With one
 of four instances killed, 26% of all new NAT connections were refused for those two minutes, in a pool that was 4% used.
 
