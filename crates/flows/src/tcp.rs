@@ -136,7 +136,9 @@ impl Tracker {
     pub fn is_proof(&self, segment: &Segment) -> bool {
         match self.phase {
             _ if segment.opens() => false,
-            Phase::SynSent => true,
+            Phase::SynSent => {
+                segment.flags.any(Flags::SYN | Flags::RST) || !self.acknowledges_more(CLIENT, segment)
+            }
             Phase::Closed if self.acknowledges_latest(CLIENT, segment) => true,
             _ if self.restarting && segment.flags.any(Flags::SYN | Flags::RST) => true,
             _ if segment.flags.any(Flags::RST) => self.sequence_is_in_window(SERVER, segment),
@@ -250,8 +252,7 @@ impl Tracker {
             }
             CLIENT if segment.opens() => *self = Self::open(segment),
             SERVER if segment.opens() || answers && segment.flags.any(Flags::SYN) => self.answer(segment),
-            SERVER if answers => return Err(Discard::TcpWindow),
-            SERVER => return Err(Discard::NoFlow),
+            SERVER if !answers => return Err(Discard::NoFlow),
             _ => return Ok(Effect::Keep),
         }
         Ok(Effect::Renew)

@@ -100,3 +100,15 @@ fn nor_does_it_long_after_the_death() {
     tier.maps(&tcp(TENANT, SERVER, RST, 1, 0));
     tier.answers(Outside, &old, Discard::NoFlow).reset();
 }
+
+/// The client has sent no data, so its backend still acknowledges just the SYN of which the heir has seen a late copy.
+#[test]
+fn a_segment_that_acknowledges_the_syn_is_that_clients_own_and_is_not_swallowed() {
+    let mut heir = Tier::heir(&config(1));
+    heir.balances(&tcp(CLIENT, VIP, SYN, 0, 0));
+    heir.forwards(Backends, &tcp(BACKEND, CLIENT, ACK, 500, 1), Outside);
+    heir.answers(Outside, &tcp(CLIENT, VIP, ACK, 1, 500), Discard::NoFlow).reset();
+
+    let port = heir.maps(&tcp(TENANT, SERVER, SYN, 0, 0));
+    heir.discards(Outside, &tcp(SERVER, port, ACK, 500, 1), Discard::TcpWindow);
+}
