@@ -52,9 +52,10 @@ pub struct Ends {
 const _: () = assert!(size_of::<Flow<Ends>>() == 64);
 
 impl Ends {
-    /// Initial sequence numbers end in 16 zeros, so that the unscaled window of a SYN is one unit of `limit`.
+    /// Initial sequence numbers lie early in a unit of `limit`, so that the unscaled window of a SYN covers the rest of it.
+    /// Their lower halves vary too, or one old connection in 65,536 would have the very numbers of the next.
     pub fn new(stage: Stage, initial: [u16; 2]) -> Self {
-        let next = initial.map(|upper| u32::from(upper) << 16 | 1);
+        let next = [0, 1].map(|way| u32::from(initial[way]) << 16 | u32::from(initial[way ^ 1] >> 1) | 1);
         Self {
             stage,
             unwanted: false,
