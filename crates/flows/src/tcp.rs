@@ -74,8 +74,9 @@ pub struct Tracker {
     window: [u16; 2],
     /// Four bits for each end.
     scales: u8,
-    /// The client's latest segment was a SYN, so it may have forgotten the connection and begun another.
-    restarting: bool,
+    /// The client's latest segment was a SYN, so it may have forgotten the connection and begun another. There is
+    /// room only for a [`mark`] of its number. Otherwise 0.
+    restart: u8,
     phase: Phase,
 }
 
@@ -140,7 +141,7 @@ impl Tracker {
                 segment.flags.any(Flags::SYN | Flags::RST) || !self.acknowledges_more(CLIENT, segment)
             }
             Phase::Closed if self.acknowledges_latest(CLIENT, segment) => true,
-            _ if self.restarting && segment.flags.any(Flags::SYN | Flags::RST) => true,
+            _ if self.answers_restart(segment) => true,
             _ if segment.flags.any(Flags::RST) => self.sequence_is_in_window(SERVER, segment),
             _ => self.is_in_window(SERVER, segment) || self.answers_again(segment),
         }
@@ -157,7 +158,7 @@ impl Tracker {
         let to = from ^ 1;
         self.advance(from, segment);
         self.window[from] = self.window[from].max(segment.window);
-        self.restarting &= from == SERVER;
+        self.restart *= u8::from(from == SERVER);
         self.acknowledged[to] = std::hint::select_unpredictable(
             self.acknowledges_more(to, segment),
             segment.acknowledgement,
@@ -267,7 +268,7 @@ impl Tracker {
             Ok(self.close())
         } else if self.sequence_is_in_window(from, segment) {
             Ok(Effect::Shorten)
-        } else if self.is_late(from, segment.sequence) || (self.restarting && from == SERVER) {
+        } else if self.is_late(from, segment.sequence) || (from == SERVER && self.answers_restart(segment)) {
             Ok(Effect::Keep)
         } else {
             Err(Discard::TcpWindow)
@@ -279,13 +280,15 @@ impl Tracker {
     #[cold]
     fn track_late_syn(&mut self, from: usize, segment: &Segment) -> Result<Effect, Discard> {
         if segment.opens() {
-            let is_copy = self.phase == Phase::SynReceived && segment.end == self.sent[CLIENT];
-            self.restarting |= from == CLIENT && !is_copy;
+            let is_copy = self.sent[CLIENT].wrapping_sub(segment.sequence) <= LEAST_WINDOW_BYTES;
+            if from == CLIENT && !is_copy {
+                self.restart = mark(segment.end);
+            }
             return Ok(Effect::Keep);
         }
         match from {
             SERVER if self.answers_again(segment) => self.answer(segment),
-            SERVER if self.restarting && !self.is_in_window(SERVER, segment) => {
+            SERVER if self.answers_restart(segment) && !self.is_in_window(SERVER, segment) => {
                 // The new SYN's numbers were not kept: the answer has one, and the scale is at most this.
                 *self = Self::default();
                 self.sent[CLIENT] = segment.acknowledgement;
@@ -296,6 +299,12 @@ impl Tracker {
             _ => return self.track_data(from, &Segment { window: 0, ..*segment }),
         }
         Ok(Effect::Renew)
+    }
+
+    fn answers_restart(&self, segment: &Segment) -> bool {
+        segment.flags.any(Flags::SYN | Flags::RST)
+            && segment.flags.any(Flags::ACK)
+            && self.restart == mark(segment.acknowledgement)
     }
 
     /// Whether this is the server's second answer to one SYN, from another number than its first.
@@ -390,4 +399,9 @@ impl Tracker {
     fn set_scale(&mut self, end: usize, scale: u8) {
         self.scales ^= (self.scale(end) ^ scale) << (4 * end);
     }
+}
+
+/// Never 0, and nearly always the same for an answer that acknowledges a SYN's data as for one that does not.
+fn mark(number: u32) -> u8 {
+    number.to_be_bytes()[0].max(1)
 }

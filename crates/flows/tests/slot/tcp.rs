@@ -266,6 +266,17 @@ fn a_syn_replaces_an_open_connection_only_if_the_server_agrees() {
     c.lasts(Timeouts::default().tcp_established);
 }
 
+/// One that was long delayed may be of an earlier connection between the same ports, and another client's.
+#[test]
+fn after_a_late_syn_only_the_answer_to_that_syn_passes() {
+    for sequence in [0, FAR] {
+        let mut c = Connection::established();
+        assert_eq!(c.client(SYN, sequence, 0, 0), PASSES);
+        assert_eq!([SYN_ACK, RST_ACK].map(|flags| c.server(flags, FAR, 2 * FAR, 0)), [OUT_OF_WINDOW; 2]);
+        assert_eq!([c.server(ACK, 1, 1, 9), c.client(ACK, 1, 10, 0)], [PASSES; 2]);
+    }
+}
+
 /// The heir cannot tell that SYN from a new one. The connection's other segments show what it was.
 #[test]
 fn a_late_copy_of_its_syn_does_not_carry_a_dead_owners_connection_to_a_new_mapping() {
