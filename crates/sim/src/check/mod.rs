@@ -100,6 +100,8 @@ struct Loosest {
     hold_deadline: Duration,
     guard: Duration,
     move_buffer_bytes: u64,
+    /// The shortest. A restore may bring a longer one back while workers still go by this.
+    udp_timeout: Duration,
     mtu: u16,
 }
 
@@ -125,6 +127,7 @@ impl Checker {
                 hold_deadline: Duration::ZERO,
                 guard: Duration::MAX,
                 move_buffer_bytes: 0,
+                udp_timeout: Duration::MAX,
                 mtu: 0,
             },
             crowded: false,
@@ -185,6 +188,7 @@ impl Checker {
         let (config, loosest) = (&self.ledger.table.config, &mut self.loosest);
         loosest.hold_deadline = loosest.hold_deadline.max(config.timing.hold_deadline);
         loosest.guard = loosest.guard.min(config.timing.hold_deadline / 2);
+        loosest.udp_timeout = loosest.udp_timeout.min(config.timeouts.udp);
         loosest.move_buffer_bytes = loosest.move_buffer_bytes.max(config.limits.move_buffer.as_u64());
         loosest.mtu = loosest.mtu.max(config.mtu);
         self.crowded |= config.limits.max_flows_per_instance < Limits::default().max_flows_per_instance;

@@ -337,7 +337,7 @@ impl Checker {
     ) -> Result<(), Broken> {
         let (Packets { flows, timeouts, .. }, flow) = (&mut self.packets, packet.sent.flow);
         let history = flows.get_mut(&flow.number).expect("it was accepted");
-        let (opens, udp_timeout) = (packet.sent.opens(), self.ledger.table.config.timeouts.udp);
+        let (opens, udp_timeout) = (packet.sent.opens(), self.loosest.udp_timeout);
         history.open_syns -= u32::from(opens);
         history.check_handshake(packet)?;
         history.reopened |= opens && history.binding.is_some_and(|binding| binding.closing);
