@@ -71,9 +71,9 @@ impl Index {
         self.entries >= self.buckets.len() * COMFORTABLE_ENTRIES
     }
 
-    /// An empty index, a quarter larger.
+    /// An empty index, half as large again.
     pub fn larger(&self) -> Self {
-        Self::with_buckets(self.buckets.len() * 5 / 4 + 1)
+        Self::with_buckets(self.buckets.len() * 3 / 2 + 1)
     }
 
     #[inline]
