@@ -4,6 +4,7 @@
 //! reach, or is caught by a second rule as well. `make mutants` shows that each test fails without its rule.
 
 mod coordinator;
+mod histories;
 mod leases;
 mod moves;
 mod packets;
