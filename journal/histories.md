@@ -74,7 +74,10 @@ they are the defect as it was found: restore, outrun, restore.
 **The simulator** gives 8% of its seeds a second act, in which the log is lost several times among the usual faults, with some nodes cut off and others
 restarted. The operator restores the same backup or another, or founds a new tier, and does only what their word says. A restore with a shared identity breaks *one owner* there, and a
 false `--new` breaks *stable*. Of 48,000 fresh seeds at `645ca1d`, four failed. Two did so before any log was lost, one waited for a quorum by a rule that was being mended
-anyway, and the fourth is below.
+anyway, and the fourth is below. Of 40,000 more, with that mended, one failed, by an error of the checker's.
+
+Each of the 19 rules in `tools/mutants/histories.toml` fails a test when it is taken out. One survived at first, since no leader sends a foreign node a lease or
+a table; it now has a test that hands a worker one.
 
 ## Wrong guesses
 
@@ -84,6 +87,7 @@ anyway, and the fourth is below.
   second act, after the first has been judged.
 - The checker blamed the tier for a packet that was never answered, twice. Both times a restored configuration lacked something that the old flow had, once
   its address and once its route. That is the documented price of an old backup, so the simulated operator now backs up after adding either.
+- It held a worker of the lost history to the restored configuration's `timeouts.udp`.
 - It once put a packet in the wrong history, because it learned of a switch's new life a turn after the switch did.
 - A switch that had joined the new history, died and was forgotten was then awaited again, as one of the old, and had to be forgotten twice. A fresh seed found that.
   The race written for it then showed that a late foreign node could name it a third time. The log now remembers which have stopped.
