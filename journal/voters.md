@@ -46,6 +46,8 @@ switches keeps its quorum while one restarts, which it did not before. The vote 
   such switches, it became a voter that never voted. It now waits for the answer. That mend then took the wait for a lull in its traffic, in about one seed in a thousand.
 - **The last switch served on after it had given up its vote**, if thin traffic came back. We had seen that corner, and judged that it could only delay packets. In seed 2000705981 it
   ended flows: two workers that had lost only the leader had no lease, the switch said so, and they were fenced.
+- **After the last switch had left, we made the next one a voter in the record that it joined by**, so that its traffic would have a quorum at once. But it might never hear of that, and
+  a second switch then carried traffic with none (seed 2000100855). Now no switch takes a packet until a set has been adopted. That one rule replaced two special cases.
 - **A new tier waited for ever for a quorum of two switches**, one of which was dead (4 seeds in 60,000). The old rule had had a way out, which we had lost.
 - **Three of the first seventeen races passed without their rules**, until [each rule was taken out](mutants.md). In two, the timing let another rule do the work.
 - **The first model was too large**: any sets, with a fence, had not finished after 100 s. The two promises are now checked apart, and the fenced worker against three fixed series of sets.
@@ -73,4 +75,4 @@ The second row also owes something to the changes in how heirs use ports.
 The first five failed on time alone, and we put that down to the machine. The runner itself was late in each, and one run of the same scenario with no step for the switches, on 8 cores
 under a like load, held a packet for 84 ms with nothing moving. A switch exited 1.9 to 2.8 s after its SIGTERM; the longer when it had to wait for another's change of voters.
 
-After the last mend, 30,000 fresh seeds in which switches come and go had one failure. It had nothing to do with them: the checker judged a worker of a lost log by a restored backup's UDP timeout.
+Before the last of those mends, 30,000 fresh seeds in which switches come and go had one failure. It had nothing to do with them: the checker judged a worker of a lost log by a restored backup's UDP timeout.

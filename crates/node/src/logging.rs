@@ -50,6 +50,7 @@ pub(crate) fn event(node: NodeId, event: &Event) {
         Event::Staying(Delay::Draining) => info!(%node, "draining, in order to exit"),
         Event::Staying(Delay::Forwarding) => info!(%node, "forwarding until the switches have moved on"),
         Event::Staying(Delay::Stuck(reason)) => warn!(%node, reason, "cannot drain yet, and keeps serving"),
+        Event::Ready(ready) => info!(%node, ready, "readiness has changed"),
         Event::Departing(Departure::Draining) => {
             info!(%node, "not ready; serving until the traffic has gone")
         }

@@ -32,6 +32,8 @@ impl Bench {
         for node in [NodeId::Switch(SWITCH), NodeId::Worker(WorkerId(0))] {
             ledger.apply(&Record::Joined { node, applicant }, 0);
         }
+        ledger.apply(&Record::VotersProposed { switches: [SWITCH].into() }, 0);
+        ledger.apply(&Record::VotersAdopted, 0);
         let switch = Switch::new(SWITCH, applicant, 1);
         let mut bench = Self { ledger, switch, address, now: Time::ZERO, out: Outbox::default() };
         bench.inherit(Epoch(1));

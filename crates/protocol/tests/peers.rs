@@ -18,6 +18,8 @@ fn switch(peers: &[(&str, Option<Side>)]) -> Switch {
     for node in [NodeId::Switch(SwitchId(0)), NodeId::Worker(WorkerId(0))] {
         ledger.apply(&Record::Joined { node, applicant }, 0);
     }
+    ledger.apply(&Record::VotersProposed { switches: [SwitchId(0)].into() }, 0);
+    ledger.apply(&Record::VotersAdopted, 0);
     let (heir, _) = ledger.table.workers().next().unwrap();
     ledger.apply(&Record::Inherited { epoch: Epoch(1), heir, slots }, 0);
     let mut switch = Switch::new(SwitchId(0), applicant, 1);

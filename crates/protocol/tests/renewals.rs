@@ -29,6 +29,9 @@ impl Bench {
         let switch = Switch::new(SwitchId(0), applicant, 1);
         let mut bench = Self { ledger, switch, applicant, worker: Owner::default(), now: Time::ZERO };
         bench.ledger.apply(&Record::Joined { node: NodeId::Switch(SwitchId(0)), applicant }, 0);
+        // Another switch votes, so that this one is free to leave.
+        bench.ledger.apply(&Record::VotersProposed { switches: [SwitchId(1)].into() }, 0);
+        bench.ledger.apply(&Record::VotersAdopted, 0);
         bench.send_table();
         bench.ledger.apply(&Record::Joined { node: NodeId::Worker(WorkerId(0)), applicant }, 0);
         bench.worker = bench.ledger.table.workers().next().unwrap().0;

@@ -24,7 +24,9 @@ pub enum Event {
 
     /// A worker that wants to exit must wait, for this new reason.
     Staying(Delay),
-    /// A switch that wants to exit has got this far. From the first of these on it is not ready.
+    /// Whether traffic should be routed to this switch: it has joined, the tier has voters, and it is not leaving.
+    Ready(bool),
+    /// A switch that wants to exit has got this far.
     Departing(Departure),
     /// It has waited as long as it may, and exits though the table lists it, with whatever it still keeps.
     GaveUp { stored_bytes: u64 },

@@ -261,8 +261,9 @@ impl Table {
         [&self.voters].into_iter().chain(&self.next_voters)
     }
 
+    /// A set that is only proposed does not count: it may never have a majority that is voting.
     pub fn has_voters(&self) -> bool {
-        self.voter_sets().any(|set| !set.switches.is_empty())
+        !self.voters.switches.is_empty()
     }
 
     pub fn has_voter(&self, id: SwitchId) -> bool {

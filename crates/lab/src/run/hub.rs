@@ -12,7 +12,6 @@ use anyhow::{Context, Result, bail};
 use ferry_node::local::Process;
 use ferry_wire::event::Event;
 use ferry_wire::log::Record;
-use ferry_wire::message::Departure;
 use ferry_wire::{CoordinatorId, NodeId, SwitchId, Time};
 use parking_lot::{Condvar, Mutex};
 
@@ -50,8 +49,6 @@ struct State {
     counters: BTreeMap<(usize, NodeId), Counters>,
     history: History,
     joined: BTreeSet<SwitchId>,
-    /// The processes that have had SIGTERM. One that joins after that is not ready for it.
-    departing: BTreeSet<Process>,
     /// The coordinator with the highest term, if it still leads.
     leader: (u64, Option<CoordinatorId>),
 }
@@ -250,7 +247,6 @@ impl State {
         if self.leader.1.map(Process::Coordinator) == Some(process) {
             self.leader.1 = None;
         }
-        self.departing.remove(&process);
         line.send_faults(&self.faults.get(&process).cloned().unwrap_or_default());
         self.lines.insert(process, line);
     }
@@ -266,13 +262,9 @@ impl State {
                 (NodeId::Coordinator(id), Event::Deposed) => {
                     self.leader.1 = self.leader.1.filter(|&leader| leader != id);
                 }
-                (NodeId::Switch(id), Event::Joined { .. }) => {
+                (NodeId::Switch(id), &Event::Ready(ready)) => {
                     self.joined.insert(id);
-                    notices.push(Notice::Readiness(id, !self.departing.contains(&node.into())));
-                }
-                (NodeId::Switch(id), Event::Departing(Departure::Draining)) => {
-                    self.departing.insert(node.into());
-                    notices.push(Notice::Readiness(id, false))
+                    notices.push(Notice::Readiness(id, ready));
                 }
                 (_, &Event::Logged { index, version, ref records }) => {
                     let known = self.history.last_operation();

@@ -340,6 +340,7 @@ impl Tier {
         self.layout.processes().filter(|&process| !self.is_spare(process)).find(|&process| match process {
             Process::Switch(id) => {
                 !status.switches.iter().any(|it| it.id == id && it.reachable && it.version > 0 && it.voter)
+                    || status.quorum.voters == 0
             }
             Process::Instance(id) => !(status.instances.iter())
                 .any(|it| it.id == id && it.reachable && it.workers == self.layout.shape.workers),

@@ -26,6 +26,7 @@ pub struct Vitals {
     joined: AtomicBool,
     /// Kept apart from the counters, which are published too seldom for a router that waits for this.
     departing: AtomicBool,
+    ready: AtomicBool,
     /// One for each bound, and one for what is above them all.
     pauses: [AtomicU64; PAUSE_BOUNDS_US.len() + 1],
     paused_us: AtomicU64,
@@ -46,6 +47,7 @@ impl Observer {
             published_ns: sys::now().as_nanos().into(),
             joined: false.into(),
             departing: false.into(),
+            ready: false.into(),
             pauses: Default::default(),
             paused_us: 0.into(),
             aborted_holds: 0.into(),
@@ -63,6 +65,7 @@ impl Observer {
                 self.held_since.clear();
                 self.vitals.joined.store(*event != Event::Fenced, Relaxed);
             }
+            Event::Ready(ready) => self.vitals.ready.store(ready, Relaxed),
             Event::Departing(_) => self.vitals.departing.store(true, Relaxed),
             Event::Held { epoch, .. } => _ = self.held_since.insert(epoch, at),
             Event::Released { epoch } => self.end_pause(at, epoch),
@@ -104,6 +107,7 @@ impl Vitals {
             NodeId::Switch(_) | NodeId::Worker(_) if !self.joined.load(Relaxed) => {
                 Err(format!("{} has not joined the tier", self.node))
             }
+            NodeId::Switch(_) if !self.ready.load(Relaxed) => Err("the tier has no voters yet".into()),
             NodeId::Worker(_) if is("leaving") => Err(format!("{} is leaving", self.node)),
             NodeId::Worker(_) if !is("leased") => Err(format!("{} has no lease", self.node)),
             _ => Ok(()),

@@ -234,14 +234,13 @@ impl<'a> Fleet<'a> {
     /// waited for: the rest may never come.
     pub fn can_lean_on_switches(&self, now: Time, waited: Duration) -> bool {
         let (Self { ledger, watch, .. }, pace) = (self, self.ledger.pace());
-        let is_voting = |id| {
-            ledger
-                .table
-                .voter_sets()
-                .any(|set| set.vote(id).is_some() && watch.is_voting(now, id, set, ledger))
+        let voters = &ledger.table.voters;
+        let is_due = |id| {
+            !ledger.table.has_voters()
+                || voters.switches.contains(&id) && !watch.is_voting(now, id, voters, ledger)
         };
-        let is_about_to = |(id, _)| !is_voting(id) && watch.is_worth_waiting_for(now, id, &pace);
-        ledger.table.voter_sets().any(|set| watch.has_quorum(now, set, ledger))
+        let is_about_to = |(id, _)| is_due(id) && watch.is_worth_waiting_for(now, id, &pace);
+        watch.has_quorum(now, voters, ledger)
             || waited >= pace.lease && !ledger.table.switches().any(is_about_to)
     }
 

@@ -171,7 +171,6 @@ impl Ledger {
                 self.change(Change::Joined { node, member: Member { incarnation, applicant } });
                 if let NodeId::Switch(id) = node {
                     self.last_switch = self.last_switch.max(id);
-                    self.enrol_first_voter(id);
                 }
             }
             Record::Fenced { owner } => self.fence(owner),

@@ -16,7 +16,7 @@ use ferry_wire::log::Record;
 use ferry_wire::message::Departure;
 use ferry_wire::table::{Change, Version};
 use ferry_wire::voters::Voters;
-use ferry_wire::{NodeId, Owner, SwitchId, Time};
+use ferry_wire::{NodeId, SwitchId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::leader::Office;
@@ -59,16 +59,6 @@ impl Ledger {
         self.end_voters(displaced);
     }
 
-    /// A switch carries traffic as soon as it has joined. If that traffic has no voters to keep it going, the
-    /// switch becomes one in the same write.
-    pub(super) fn enrol_first_voter(&mut self, id: SwitchId) {
-        let table = &self.table;
-        let has_none = table.next_voters.as_ref().unwrap_or(&table.voters).switches.is_empty();
-        if has_none && !self.holdings.contains_key(&Owner::NOBODY) {
-            self.propose_voters(&[id].into());
-        }
-    }
-
     fn end_voters(&mut self, voters: Option<Voters>) {
         let voters = voters.filter(|voters| !voters.switches.is_empty());
         self.former_voters.extend(voters.map(|voters| Former { voters, ended: self.table.version }));
@@ -109,12 +99,13 @@ impl Reconfiguration {
         }
     }
 
-    /// Each worker is first given the time to be greeted by the new switches, and to ask them all.
+    /// Each worker is first given the time to be greeted by the new switches, and to ask them all. With no
+    /// voters yet there is nothing to lose, and the switches take no packets meanwhile.
     fn adopt(&mut self, next: &Voters, &Office { now, ledger, .. }: &Office, records: &mut Vec<Record>) {
         let pace = ledger.pace();
         self.at_work_since.take_if(|(proposed, _)| *proposed != next.proposed);
         let (_, since) = *self.at_work_since.get_or_insert((next.proposed, now));
-        if now - since >= pace.lease_round() + pace.report() {
+        if now - since >= pace.lease_round() + pace.report() || !ledger.table.has_voters() {
             records.push(Record::VotersAdopted);
         }
     }
@@ -122,14 +113,19 @@ impl Reconfiguration {
     fn propose(&mut self, office: &Office, records: &mut Vec<Record>) {
         let Office { now, ledger, ref watch, .. } = *office;
         self.at_work_since = None;
+        let (table, config) = (&ledger.table, &ledger.table.config);
         // A leader that is out of touch cannot tell who should vote, and could not see the old set expire.
         let able = watch.hears_switches && ledger.former_voters.len() < MOST_FORMER;
-        let Some(switches) = wanted(office).filter(|_| able) else { return self.gathering_since = None };
-        let (table, config) = (&ledger.table, &ledger.table.config);
-        if table.has_voters() {
+        // But with no voters, the traffic waits for some.
+        let is_urgent = ledger.is_dealt_out() && !table.has_voters();
+        let Some(switches) = wanted(office).filter(|_| able || is_urgent) else {
+            return self.gathering_since = None;
+        };
+        if ledger.is_dealt_out() || table.voter_sets().any(|set| !set.switches.is_empty()) {
             return records.push(Record::VotersProposed { switches });
         }
-        // In a new tier the first to start would otherwise be the only voter for a while, and could not be spared.
+        // A new tier has no traffic until its voters are voting. It waits for them all, or else the first to
+        // start would be the only one for a while, and could not be spared.
         let waited = now - *self.gathering_since.get_or_insert(now);
         if switches.len() >= config.switches.into() || waited >= config.timing.lease {
             records.extend([Record::VotersProposed { switches }, Record::VotersAdopted]);
@@ -159,7 +155,8 @@ fn is_at_work(voters: &Voters, &Office { now, ledger, ref watch, .. }: &Office) 
             .all(|(id, _)| watch.departure(id, ledger) >= Some(Departure::Resigning));
     }
     let is_late = |id| voters.switches.contains(&id) && watch.is_worth_waiting_for(now, id, &ledger.pace());
-    watch.has_quorum(now, voters, ledger) && !watch.switches_without(voters.proposed, ledger).any(is_late)
+    let waits = ledger.table.has_voters() && watch.switches_without(voters.proposed, ledger).any(is_late);
+    watch.has_quorum(now, voters, ledger) && !waits
 }
 
 /// The switches that should vote, unless the latest set has just those.
@@ -169,9 +166,9 @@ fn is_at_work(voters: &Voters, &Office { now, ledger, ref watch, .. }: &Office) 
 fn wanted(&Office { now, ledger, ref watch, .. }: &Office) -> Option<BTreeSet<SwitchId>> {
     let (table, pace) = (&ledger.table, ledger.pace());
     let latest = &table.next_voters.as_ref().unwrap_or(&table.voters).switches;
-    let is_in_touch = |id| {
-        watch.has_heard(NodeId::Switch(id), ledger) && watch.is_reachable(now, NodeId::Switch(id), &pace)
-    };
+    // One that is heard and cannot hear would never vote in a new set.
+    let is_reachable = |id| watch.is_worth_waiting_for(now, id, &pace);
+    let is_in_touch = |id| watch.has_heard(NodeId::Switch(id), ledger) && is_reachable(id);
     let stays = |&id: &SwitchId| {
         watch.departure(id, ledger) < Some(Departure::Resigning) && (latest.contains(&id) || is_in_touch(id))
     };
@@ -180,7 +177,6 @@ fn wanted(&Office { now, ledger, ref watch, .. }: &Office) -> Option<BTreeSet<Sw
     if wanted.switches == *latest && table.next_voters.is_none() {
         return None;
     }
-    let is_reachable = |id| watch.is_reachable(now, NodeId::Switch(id), &pace);
     if (1..wanted.majority()).contains(&wanted.count(is_reachable)) {
         wanted.switches.retain(|&id| is_reachable(id));
     }

@@ -44,6 +44,8 @@ impl Life {
                     .map_err(edge_reason)
                     .and_then(|(vni, packet)| self.steer(sides, vni, packet, place))
                 {
+                    // Its owner's lease would hang on the leader alone.
+                    Ok(_) if !self.has_voters => counts.dropped.count("no_voters"),
                     Ok(packet) => steered.push(packet),
                     Err(_) if packet.is_ok_and(|(_, packet)| self.pass_on_answer(packet)) => {}
                     Err(reason) => counts.dropped.count(reason),

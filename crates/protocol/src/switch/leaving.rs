@@ -33,8 +33,6 @@ pub struct Leaving {
     steered: u64,
     busy_at: Time,
     closes_at: Time,
-    /// Whether it has closed before that, because no voter is left to keep its packets' owners leased.
-    is_last: bool,
     /// Until when it waits to hear that it has joined.
     joins_by: Option<Time>,
 }
@@ -42,7 +40,7 @@ pub struct Leaving {
 impl Leaving {
     /// Whether the switch takes no more packets.
     pub fn is_closed(&self, now: Time) -> bool {
-        self.departure == Departure::Done || self.is_last || now >= self.closes_at
+        self.departure == Departure::Done || now >= self.closes_at
     }
 }
 
@@ -52,17 +50,10 @@ impl Switch {
         if self.leaving.is_none() {
             let (departure, steered) = (Departure::Draining, self.counts.steered);
             let joins_by = self.life.is_none().then_some(now + JOIN_PATIENCE);
-            self.leaving = Some(Leaving {
-                departure,
-                quiet,
-                steered,
-                busy_at: now,
-                closes_at: now + timeout,
-                is_last: false,
-                joins_by,
-            });
-            self.membership.join_no_more();
+            self.leaving =
+                Some(Leaving { departure, quiet, steered, busy_at: now, closes_at: now + timeout, joins_by });
             self.membership.note(now, Event::Departing(departure));
+            self.life.iter_mut().for_each(|life| life.report_at = now);
         }
     }
 
@@ -80,17 +71,20 @@ impl Switch {
         self.advance_departure(now);
         let Some(leaving) = &mut self.leaving else { return Time::NEVER };
         leaving.joins_by.take_if(|&mut by| now >= by || self.life.is_some());
+        if leaving.joins_by.is_none() {
+            self.membership.join_no_more();
+        }
         leaving.joins_by.unwrap_or(Time::NEVER)
     }
 
     fn advance_departure(&mut self, now: Time) {
         let (Some(leaving), Some(life)) = (&mut self.leaving, &self.life) else { return };
         let has_had_packets = std::mem::replace(&mut leaving.steered, self.counts.steered) != leaving.steered;
-        // Until it had joined, it could not tell whether packets came.
-        if has_had_packets || leaving.joins_by.is_some() {
+        // A lull counts only while the switch would have taken packets.
+        let awaits_voters = leaving.departure == Departure::Draining && !self.membership.table().has_voters();
+        if has_had_packets || leaving.joins_by.is_some() || awaits_voters {
             leaving.busy_at = now;
         }
-        leaving.is_last |= leaving.departure == Departure::Resigning && !self.membership.table().has_voters();
         let is_drained = now - leaving.busy_at >= leaving.quiet || leaving.is_closed(now);
         let gives_up = now >= leaving.closes_at + life.pace.lease * GRACE_LEASES;
         let is_needed = || self.membership.table().has_voter(self.id) || life.stored_bytes() > 0;

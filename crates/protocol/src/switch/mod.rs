@@ -41,6 +41,8 @@ pub struct Switch {
     membership: Membership,
     life: Option<Life>,
     leaving: Option<Leaving>,
+    /// As it last said.
+    is_ready: bool,
     counts: Counts,
     has_surplus: bool,
 }
@@ -53,6 +55,7 @@ struct Life {
     edge: Edge,
     hash_key: [u64; 2],
     pace: Pace,
+    has_voters: bool,
     store: Store,
     routes: Vec<Route>,
     links: Vec<Link>,
@@ -92,7 +95,15 @@ struct Counts {
 impl Switch {
     pub fn new(id: SwitchId, applicant: Applicant, coordinators: u8) -> Self {
         let membership = Membership::new(NodeId::Switch(id), applicant, coordinators);
-        Self { id, membership, life: None, leaving: None, counts: Counts::default(), has_surplus: false }
+        Self {
+            id,
+            membership,
+            life: None,
+            leaving: None,
+            is_ready: false,
+            counts: Counts::default(),
+            has_surplus: false,
+        }
     }
 
     /// The history that it has a life in.
@@ -103,6 +114,13 @@ impl Switch {
     /// True once after a backlog has been freed, which is when the allocator has memory to give back.
     pub fn take_surplus(&mut self) -> bool {
         std::mem::take(&mut self.has_surplus)
+    }
+
+    fn tell_readiness(&mut self, now: Time) {
+        let is_ready = self.leaving.is_none() && self.life.is_some() && self.membership.table().has_voters();
+        if std::mem::replace(&mut self.is_ready, is_ready) != is_ready {
+            self.membership.note(now, Event::Ready(is_ready));
+        }
     }
 
     fn follow(&mut self, now: Time, changed: &Changed) {
@@ -161,6 +179,7 @@ impl Machine for Switch {
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         let mut wake = self.poll_leaving(now);
+        self.tell_readiness(now);
         let departure = self.departure();
         if let Some(life) = &mut self.life {
             if now >= life.report_at {
@@ -211,6 +230,7 @@ impl Life {
             policy: Policy::new(config),
             edge: config.edge.clone(),
             pace: Pace::new(membership.table()),
+            has_voters: false,
             hash_key: config.hash_key,
             store: Store::new(&config.limits),
             routes: vec![Route::default(); config.slots as usize],

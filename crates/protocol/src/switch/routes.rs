@@ -25,7 +25,7 @@ pub struct Route {
 
 impl Life {
     pub(super) fn follow(&mut self, now: Time, table: &Table, changed: &Changed, counts: &mut Counts) {
-        self.pace = Pace::new(table);
+        (self.pace, self.has_voters) = (Pace::new(table), table.has_voters());
         if changed.config {
             self.policy = Policy::of(table);
             self.edge = table.config.edge.clone();

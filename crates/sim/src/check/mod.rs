@@ -204,6 +204,7 @@ impl Checker {
                 }
             }
             Event::NextHop { answers: false, .. } => self.branches.reach(Branch::NextHopSilent),
+            Event::Ready(false) => self.judge_unreadiness(node),
             Event::Leading { .. } if !self.ledger.moves.is_empty() => {
                 self.branches.reach(Branch::LeaderChangedMidMove)
             }

@@ -204,8 +204,10 @@ impl Checker {
         let may_refuse = switch.draining.as_mut().is_some_and(|draining| draining.may_refuse(now));
         if std::mem::replace(&mut switch.packets, packets) == packets {
             let rose = |seen: &mut u64, count| std::mem::replace(seen, count) != count;
-            let unready =
-                rose(&mut switch.unready, counters.of_reason("not_joined") + counters.of_reason("no_owner"));
+            let unready = rose(
+                &mut switch.unready,
+                ["not_joined", "no_voters", "no_owner"].map(|reason| counters.of_reason(reason)).iter().sum(),
+            );
             let full = rose(&mut switch.full, counters.of_reason("store_full"));
             let left = rose(&mut switch.leaving, counters.of_reason("leaving")) && may_refuse;
             let shed = rose(&mut switch.shed, counters.of_reason("new") + counters.of_reason("open"));

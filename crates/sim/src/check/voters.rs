@@ -6,7 +6,7 @@ use ferry_protocol::Ledger;
 use ferry_wire::log::Record;
 use ferry_wire::{NodeId, SwitchId, Time};
 
-use super::{Checker, by_any_clock};
+use super::{Checker, Promise, by_any_clock};
 use crate::Branch;
 use crate::fault::{Fault, Harm};
 use crate::world::DRAIN;
@@ -47,6 +47,17 @@ impl Checker {
             self.packets.owe_all(id);
         }
         self.process_ends(node);
+    }
+
+    /// Only SIGTERM, or the end of its life, may take a switch out of service.
+    pub(super) fn judge_unreadiness(&mut self, node: &Node) {
+        let lives = node.process.as_ref().is_some_and(|process| process.incarnation.is_some());
+        if let NodeId::Switch(id) = node.id
+            && lives
+            && self.packets.draining(id).is_none()
+        {
+            self.fail(Promise::NothingLost, format!("switch {id} has stopped being ready"));
+        }
     }
 
     pub(super) fn note_voters(&mut self, record: &Record) {

@@ -45,7 +45,7 @@ impl World {
     }
 
     pub(super) fn route_to(&mut self, id: SwitchId) {
-        if !self.traffic.switches.contains(&id) && !self.stopping_switches.contains_key(&id) {
+        if !self.traffic.switches.contains(&id) {
             self.traffic.switches.retain(|id| !self.idle_switches.contains(id));
             self.traffic.switches.push(id);
         }

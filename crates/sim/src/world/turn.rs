@@ -200,11 +200,13 @@ impl World {
         match *event {
             Event::Joined { identity, incarnation } => {
                 process.change_life(identity, Some(incarnation));
+            }
+            Event::Fenced => process.change_life(process.identity, None),
+            Event::Ready(true) => {
                 if let NodeId::Switch(id) = node.id {
                     self.route_to(id);
                 }
             }
-            Event::Fenced => process.change_life(process.identity, None),
             Event::Leading { .. } => return Some(Cue::Elected),
             Event::Logged { ref records, .. } => {
                 let fences = records.iter().any(|record| matches!(record, Record::Fenced { .. }));

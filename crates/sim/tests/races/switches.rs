@@ -96,7 +96,7 @@ fn a_set_that_most_of_its_switches_have_not_heard_of_is_not_adopted() {
     for id in 2..4 {
         script.at(Cue::VotersProposed, switch(id), deafness(), s(60));
     }
-    script.add_switches(2..4).expect_of(&["adopted"], s(6), &[]).end_headless();
+    script.add_switches(2..4).expect_of(&["adopted"], s(3), &[]).end_headless();
 }
 
 #[test]
@@ -205,12 +205,35 @@ fn a_dead_voter_does_not_keep_a_live_one_from_leaving() {
         .end_headless();
 }
 
+/// The only switch has left. Two come, and the control plane dies at some moment soon after.
 #[test]
-fn a_switch_that_follows_the_last_one_votes_as_soon_as_it_takes_packets() {
+fn after_the_last_switch_no_other_takes_packets_until_a_quorum_is_voting() {
+    for (first_is_deaf, dies_after_ms) in
+        [false, true].into_iter().flat_map(|deaf| (0..12).map(move |step| (deaf, step * 10)))
+    {
+        let mut script = with_switches(1);
+        script.stop_switch(0, FOR_GOOD).skip(DRAIN.timeout + s(2));
+        assert_eq!(script.voters(), [0; 0]);
+        if first_is_deaf {
+            script.now(&[SWITCHES[1]], deafness(), s(60));
+        }
+        script.add_switches(1..2).wait(ms(10)).add_switches(2..3).wait(ms(dies_after_ms));
+        script.now(&CONTROL_PLANE, Harm::Crash, s(60)).wait(s(5));
+        let is_routed = script.world.traffic.switches != [SwitchId(0)];
+        assert!(is_routed || dies_after_ms < 100);
+        if is_routed {
+            script.end_with_no_lapse();
+        }
+    }
+}
+
+#[test]
+fn a_switch_that_stops_hearing_does_not_keep_the_first_voters_from_forming() {
     let mut script = with_switches(1);
     script.stop_switch(0, FOR_GOOD).skip(DRAIN.timeout + s(2));
-    assert_eq!(script.voters(), [0; 0]);
-    script.add_switches(1..2).wait(ms(10)).end_headless();
+    script.at(Cue::VotersProposed, SWITCHES[1], deafness(), s(60)).add_switches(1..3).wait(s(7));
+    assert_eq!((script.voters(), script.world.ledger().table.next_voters.is_none()), (vec![2], true));
+    script.end_headless();
 }
 
 #[test]
@@ -233,6 +256,17 @@ fn a_terminated_switch_that_nobody_answers_does_not_wait_long_to_join() {
     let mut script = with_switches(2);
     script.now(&CONTROL_PLANE, Harm::Crash, s(60)).add_switches(2..3).wait(ms(50)).stop_switch(2, FOR_GOOD);
     script.expect(ms(3100), &["switch 2 exits"]).end();
+}
+
+#[test]
+fn a_switch_that_is_terminated_as_it_joins_asks_again_for_a_table_that_was_lost() {
+    let mut script = with_switches(2);
+    script
+        .now(&COORDINATORS, mute(&[SWITCHES[2]], BREAKS), ms(500))
+        .add_switches(2..3)
+        .wait(ms(50))
+        .stop_switch(2, FOR_GOOD);
+    script.expect_of(&["left", "exits"], s(4), &["log: left switch 2", "switch 2 exits"]).end_headless();
 }
 
 /// It is no voter, so only its traffic keeps it.
