@@ -41,6 +41,9 @@ switches keeps its quorum while one restarts, which it did not before. The vote 
 ## What went wrong
 
 - **We deleted too much of the old rule.** It had also kept slots from a worker that had *no* table, which can be greeted by nobody. Seed 1000000942 made such a spare an heir, and it was then fenced.
+- **A new tier dealt its slots to a spare 27 ms before it fenced it** (seed 20023166, one of 600,000). Moves already avoided such a worker, and first owners and heirs did not.
+- **A tier that starts with one switch of three depends on that one** until the others have become voters. If it dies for good before then, heirs wait for `ferry forget`. Two
+  seeds of 600,000 did that, and the simulator's operator now does as `status` tells it. Before, such a tier had no quorum at all until a second switch came.
 - **A switch that had stopped renewing could get its set adopted**, if it was proposed just as it finished. Writing the model showed it, and a race then failed. 1,500 seeds had not.
 - **A switch that had SIGTERM before it had joined exited at once**, and its request to join then landed. In seed 3000005946, one of some 30,000 with
   such switches, it became a voter that never voted. It now waits for the answer. That mend then took the wait for a lull in its traffic, in about one seed in a thousand.

@@ -145,7 +145,7 @@ impl Course {
             if let Some(obstacle) = fleet.watch.obstacle(now, ledger) {
                 return Err(obstacle.to_string());
             }
-            if fleet.have_tables(&workers) && fleet.can_lean_on_switches(now, now - self.progress_at) {
+            if fleet.can_own(now, &workers) && fleet.can_lean_on_switches(now, now - self.progress_at) {
                 fleet.bequeath(&[Owner::NOBODY], &workers, ledger.dealing_epoch(), records);
             }
         } else if !ledger.has_orphans() {

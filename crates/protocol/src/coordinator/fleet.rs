@@ -244,18 +244,22 @@ impl<'a> Fleet<'a> {
             || waited >= pace.lease && !ledger.table.switches().any(is_about_to)
     }
 
-    /// One that has yet to hear of its own joining can ask nobody for a lease.
-    pub fn have_tables(&self, workers: &[Owner]) -> bool {
-        workers.iter().all(|owner| self.watch.has_heard(NodeId::Worker(owner.worker), self.ledger))
+    /// Whether spares may be given slots. One that has yet to hear of its own joining can ask nobody for a
+    /// lease, and one that is on its way to a fence would end the flows that it was given.
+    pub fn can_own(&self, now: Time, workers: &[Owner]) -> bool {
+        workers.iter().all(|&owner| {
+            self.watch.has_heard(NodeId::Worker(owner.worker), self.ledger)
+                && !self.watch.is_in_peril(now, owner, self.ledger)
+        })
     }
 
     /// Who inherits: the instances that serve or, if none is left, as many spares as served last. Those
     /// that are leaving, and have not been emptied, come after all others, and so do workers that a hot slot fills.
-    pub fn heirs(&self) -> Vec<Owner> {
+    pub fn heirs(&self, now: Time) -> Vec<Owner> {
         let reachable = || self.instances.values().filter(|instance| instance.reachable && !instance.leaving);
         let mut heirs: Vec<_> = reachable().filter(|instance| instance.slots > 0).collect();
         if heirs.is_empty() {
-            let spares = reachable().filter(|spare| self.have_tables(&spare.workers));
+            let spares = reachable().filter(|spare| self.can_own(now, &spare.workers));
             heirs.extend(spares.take(self.ledger.operations.back().map_or(1, |last| last.instances.into())));
         }
         if heirs.is_empty() {

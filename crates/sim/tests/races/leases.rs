@@ -233,6 +233,18 @@ fn the_first_owner_is_not_dealt_its_slots_until_it_has_a_table() {
         .end();
 }
 
+/// A has been without a lease for long enough to be suspected, and is fenced a moment later.
+#[test]
+fn a_new_tier_deals_no_slot_to_a_worker_that_is_about_to_be_fenced() {
+    let world = World::new(Setup { threads: vec![1], ..Setup::plain(2) }, Dice::new(0), Detail::Steps);
+    Script { world, stream: None }
+        .skip(ms(500))
+        .now(&[&COORDINATORS[..], &SWITCHES].concat(), mute(&[A], BREAKS), s(60))
+        .skip(ms(1900))
+        .begin(Goal::Scale(1))
+        .expect_of(&["inherited", "fenced"], s(3), &[FENCED]);
+}
+
 /// B starts again while one of two switches is cut off from the coordinators, so that switch does not list it. Then A dies.
 fn owner_dies_beside_an_unlisted_spare(mut setup: Setup) -> Script {
     setup.config.switches = 2;
