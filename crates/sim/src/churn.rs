@@ -1,7 +1,7 @@
 //! The nemesis's dealings with the fleet of switches: it adds them, restarts them and retires them.
 
 use ferry_wire::api::Request;
-use ferry_wire::{NodeId, SwitchId};
+use ferry_wire::{NodeId, SwitchId, Time};
 
 use crate::check::{Violation, settled};
 use crate::dice::Dice;
@@ -66,10 +66,27 @@ pub fn finish(world: &mut World) -> Result<(), Violation> {
         world.add_switch(SwitchId(0));
     }
     world.run_until(PATIENCE, |world| {
-        let is_listed = |id: &&SwitchId| world.ledger().table.members.contains_key(&NodeId::Switch(**id));
-        let Some(&id) = world.idle_switches.iter().find(is_listed) else { return Ok(()) };
-        world.request(world.leader(), Request::Forget { switch: id, key: None });
-        Err(format!("switch {id} is still listed"))
+        forget_the_missed(world).map_or(Ok(()), |id| Err(format!("switch {id} is still listed")))
     })?;
-    world.run_until(PATIENCE * 5, |world| settled(world))
+    world.run_until(PATIENCE * 5, |world| {
+        forget_the_missed(world);
+        settled(world)
+    })
+}
+
+/// Asks that a switch be forgotten which will never run again, if it was retired, or is the only voter of some
+/// set. No heir can be named without that one. Any other that is dead, the tier must do without by itself.
+pub fn forget_the_missed(world: &mut World) -> Option<SwitchId> {
+    let ledger = world.ledger();
+    let is_gone = |id| {
+        world
+            .nodes
+            .iter()
+            .any(|node| node.id == NodeId::Switch(id) && node.process.is_none() && node.due == Time::NEVER)
+    };
+    let is_missed =
+        |id| world.idle_switches.contains(&id) || ledger.voter_sets().any(|set| set.switches == [id].into());
+    let switch = ledger.table.switches().map(|(id, _)| id).find(|&id| is_gone(id) && is_missed(id))?;
+    world.request(world.leader(), Request::Forget { switch, key: None });
+    Some(switch)
 }

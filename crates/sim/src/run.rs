@@ -191,8 +191,14 @@ fn recover(world: &mut World, disasters: Option<&mut Disasters>, dice: &mut Dice
         churn::finish(world)?;
     }
     let roomy = Limits::default().max_flows_per_instance;
-    let crowded = world.ledger().table.config.limits.max_flows_per_instance < roomy;
-    world.run_until(if crowded { PATIENCE_WHEN_CROWDED } else { PATIENCE }, |world| settled(world))?;
+    let mut settles = |world: &mut World| {
+        churn::forget_the_missed(world);
+        settled(world)
+    };
+    // A change of configuration may still be on its way into the log.
+    let is_crowded = |world: &World| world.ledger().table.config.limits.max_flows_per_instance < roomy;
+    world.run_until(PATIENCE, |world| if is_crowded(world) { Ok(()) } else { settles(world) })?;
+    world.run_until(PATIENCE_WHEN_CROWDED, &mut settles)?;
 
     operator::insist(world, |world| {
         let config = world.ledger().config().clone();
