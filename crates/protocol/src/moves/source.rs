@@ -7,7 +7,7 @@ use ferry_wire::event::Event;
 use ferry_wire::log::{Abort, Move};
 use ferry_wire::message::{News, Numbering, Patch, Progress, Transfer};
 use ferry_wire::table::Placement;
-use ferry_wire::{Epoch, Owner, SlotId, Time};
+use ferry_wire::{Epoch, Owner, Time};
 
 use super::in_flight::InFlight;
 use super::{Party, digest};
@@ -70,11 +70,6 @@ impl Source {
 
     pub fn is_holding(&self) -> bool {
         self.moves.values().any(|sending| sending.held_since.is_some())
-    }
-
-    /// Whether the destination has confirmed this slot's hand-over.
-    pub fn awaits_only_markers(&self, slot: SlotId) -> bool {
-        self.moves.values().any(|sending| sending.awaits_only_markers() && sending.of.slots.contains(&slot))
     }
 
     pub fn sends_to(&self, epoch: Epoch, destination: Owner) -> bool {
@@ -216,10 +211,6 @@ impl Sending {
         party.membership.note(party.now, Event::Held { epoch: self.of.epoch, slots: self.of.slots.clone() });
     }
 
-    fn awaits_only_markers(&self) -> bool {
-        self.held_since.is_some() && self.confirmed == self.sent
-    }
-
     fn has_part_to_send(&self) -> bool {
         matches!(self.stage, Stage::Installing { next } if next < self.of.slots.len())
             && self.sent - self.confirmed < WINDOW_PARTS
@@ -291,7 +282,7 @@ impl Sending {
     /// Takes whatever step is due, and says when to look again, or how the move ends.
     fn advance(&mut self, party: &mut Party) -> Result<Time, End> {
         let mut hold_deadline = party.membership.table().config.timing.hold_deadline;
-        if self.awaits_only_markers() {
+        if self.held_since.is_some() && self.confirmed == self.sent {
             hold_deadline += self.in_flight.plan(party.next_hops, hold_deadline);
         }
         let deadline = |sending: &Self| sending.held_since.map_or(Time::NEVER, |since| since + hold_deadline);

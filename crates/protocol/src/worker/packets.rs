@@ -3,7 +3,6 @@
 use std::cmp::Ordering;
 use std::collections::btree_map::Entry;
 
-use bytesize::ByteSize;
 use ferry_flows::{Discard, Verdict};
 use ferry_wire::datagram::{Ack, FIRST_NUMBER, Label, Malformed, Origin};
 use ferry_wire::log::{Abort, Move};
@@ -21,8 +20,6 @@ const OUT_OF_TURN_BYTES: u64 = 256 << 10;
 /// How many packets that have waited may be processed in one turn. One resend can unblock a whole queue, and a
 /// hand-over must not wait for that.
 pub const LATE_PER_TURN: usize = 64;
-/// A smaller store could fill while a slot waits for one of its packets to be sent again.
-const ROOMY_STORE: ByteSize = ByteSize::mib(16);
 
 impl Life<'_> {
     /// Takes in the runs of one datagram, to be acknowledged by `ack_at`.
@@ -217,11 +214,6 @@ impl Life<'_> {
         if self.state.slots.waiting_bytes + packet.len() as u64 > self.state.slots.max_waiting_bytes {
             // What fills the buffer then is the queue that stood before the hold.
             if self.state.overload.is_congested() {
-                return self.leave_to_switch("buffer_full");
-            }
-            // Another attempt would wait just as long for the same paths, so no slot this busy could ever move.
-            let store = self.membership.table().config.limits.switch_store;
-            if self.state.source.awaits_only_markers(label.slot) && store >= ROOMY_STORE {
                 return self.leave_to_switch("buffer_full");
             }
             self.abort_holds(Abort::Buffer, |of| of.slots.contains(&label.slot));

@@ -45,11 +45,10 @@ impl World {
         self.next_hops[hop].ailment = Some((ailment, self.now + lasts));
     }
 
-    /// A long hold fills a small buffer and a small store every time, so a tier that has to finish its moves keeps its long
+    /// A long hold fills a small buffer every time, so a tier that has to finish its moves keeps its long
     /// paths and its mute next hops only if it has the room.
     fn is_spared(&self) -> bool {
-        let (limits, roomy) = (&self.ledger().table.config.limits, Limits::default());
-        self.healed && limits.move_buffer < roomy.move_buffer && limits.switch_store < roomy.switch_store
+        self.healed && self.ledger().table.config.limits.move_buffer != Limits::default().move_buffer
     }
 
     fn ailment(&self, hop: usize) -> Option<Ailment> {

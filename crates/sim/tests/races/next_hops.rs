@@ -235,22 +235,9 @@ fn a_source_that_stalls_before_it_sends_still_keeps_the_guard() {
 }
 
 #[test]
-fn a_small_buffer_lets_neither_a_long_path_nor_a_dead_next_hop_block_a_move() {
-    for dead_for in [Duration::ZERO, FOR_EVER] {
-        let mut setup = Setup::plain(2);
-        setup.config.limits.move_buffer = ByteSize::kib(1);
-        let mut script = Script::with(setup);
-        script.afflict(0, Ailment::Dead, dead_for).wait(s(2)).distance(A, ms(9));
-        script.grow().stream(ms(100)).end();
-        assert!(matches!(script.holds()[..], [Ok(9 | 10)]), "{:?}", script.holds());
-    }
-}
-
-#[test]
-fn with_a_small_store_too_a_full_buffer_aborts_the_move_and_nothing_is_dropped() {
+fn a_buffer_that_fills_during_a_wait_for_markers_aborts_the_move_and_nothing_is_dropped() {
     let mut setup = Setup::plain(2);
     setup.config.limits.move_buffer = ByteSize::kib(1);
-    setup.config.limits.switch_store = ByteSize::kib(128);
     let mut script = Script::with(setup);
     script.distance(A, ms(9)).grow().stream(ms(30));
     assert!(matches!(script.holds()[0], Err(..2)), "{:?}", script.holds());
