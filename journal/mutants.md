@@ -28,6 +28,10 @@ The survivors were of three kinds.
 
 So `crates/protocol/tests/rules` hands one machine exactly the input that a rule is there for. Some fifty such tests take 20 ms.
 
+Rules that were written afterwards mostly came with their entries. A second reading of the protocol added 39, for slots, flows and histories.
+Four of those had no test, all in a takeover: the write before a foreign node is told to give up its life, the lease for which it counts
+as heard, the lost history's longer lease, and the tenth for drift.
+
 **Wrong guesses.**
 
 - That the races named `a_leader_that_wakes…` test the rule that a request waits for a write that began after it. They pass without
