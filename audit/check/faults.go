@@ -207,18 +207,23 @@ func (t *timeline) traceControl(passed [plan.Switches]spans) {
 		t.stale[id] = union(t.unsettled, t.out[id].extended(mendsWithin), t.outOfTouch(name))
 	}
 	// A fence counts only once so many switches have it that "every majority includes one of them".
-	unfenceable := t.when(func(_ moment, now instant) bool {
-		return most(plan.Switch, func(id int, _ string) bool { return uncontrolled[id].meets(at(now)) || t.out[id].meets(at(now)) })
+	unfenceable := t.when(func(m moment, now instant) bool {
+		return most(plan.Switch, func(id int, _ string) bool { return uncontrolled[id].meets(at(now)) || t.mayNotVote(id, m, now) })
 	})
 	for id := range plan.Switches {
 		t.noHeirs[id] = union(uncontrolled[id], unfenceable, t.stalls)
 	}
 }
 
+// mayNotVote is true of a switch that is out, or that had SIGTERM and "gives up its vote". The latter loses no packet.
+func (t *timeline) mayNotVote(switchID int, m moment, now instant) bool {
+	return t.out[switchID].meets(at(now)) || m.has(record.Term, plan.Name(plan.Switch, switchID))
+}
+
 // leaseless is when neither the leader nor most switches are sure to renew the instance's leases, if `parted` links fail.
 func (t *timeline) leaseless(name string, parted func(m moment, a, b string) bool) spans {
 	return t.when(func(m moment, now instant) bool {
-		noSwitches := most(plan.Switch, func(id int, s string) bool { return parted(m, name, s) || t.out[id].meets(at(now)) })
+		noSwitches := most(plan.Switch, func(id int, s string) bool { return parted(m, name, s) || t.mayNotVote(id, m, now) })
 		noLeader := t.unsettled.meets(at(now)) || m.partedFromACoordinator(name, parted)
 		return m.has(record.Freeze, name) || noSwitches && noLeader
 	})

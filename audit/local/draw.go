@@ -80,13 +80,32 @@ func drawLeaver(random *rand.Rand, s scene, others []blow) []blow {
 		lasts: pick(random, 0, between(random, 0, 1500)),
 		disk:  kept,
 	}
-	struck := slices.ContainsFunc(others, func(other blow) bool {
-		return (other.kind == record.Kill || other.kind == record.Freeze) && slices.Contains(other.nodes, b.nodes[0])
-	})
-	if random.IntN(3) > 0 || struck {
+	if random.IntN(3) > 0 || b.clashes(others) {
 		return nil
 	}
 	return []blow{b}
+}
+
+// drawLeavingSwitch does the same to a switch. It comes a little late, so that it often has packets for a struck instance.
+func drawLeavingSwitch(random *rand.Rand, s scene, others []blow) []blow {
+	b := blow{
+		kind:  record.Term,
+		nodes: s.one(plan.Switch, random.IntN(plan.Switches)),
+		after: pick(random, between(random, 0, 300), between(random, 0, 2500)),
+		lasts: pick(random, 0, between(random, 0, 1500)),
+		disk:  kept,
+	}
+	if random.IntN(3) > 0 || b.clashes(others) {
+		return nil
+	}
+	return []blow{b}
+}
+
+// clashes says that another blow kills or freezes the same node.
+func (b blow) clashes(others []blow) bool {
+	return slices.ContainsFunc(others, func(other blow) bool {
+		return (other.kind == record.Kill || other.kind == record.Freeze) && slices.Contains(other.nodes, b.nodes[0])
+	})
 }
 
 func drawBlow(random *rand.Rand, s scene) blow {

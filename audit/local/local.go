@@ -69,7 +69,7 @@ func Run(dir, ferry string, options Options, clientArguments []string) (err erro
 	for !exists(filepath.Join(dir, record.PacketsFile)) && len(ended) == 0 {
 		time.Sleep(100 * time.Millisecond)
 	}
-	begin, random, leavers := time.Now(), p.Random("faults"), p.Random("leavers")
+	begin, random, leavers, leavingSwitches := time.Now(), p.Random("faults"), p.Random("leavers"), p.Random("leaving switches")
 	for time.Sleep(5 * time.Second); time.Since(begin) < options.Duration-calmEnding && len(ended) == 0; {
 		if err := d.keepOldDisks(); err != nil {
 			return err
@@ -89,6 +89,7 @@ func Run(dir, ferry string, options Options, clientArguments []string) (err erro
 		scene := d.awaitMove(wanted)
 		blows := draw(random, scene)
 		blows = append(blows, drawLeaver(leavers, scene, blows)...)
+		blows = append(blows, drawLeavingSwitch(leavingSwitches, scene, blows)...)
 		if sparing {
 			blows = scene.spare(blows)
 		}
@@ -219,13 +220,10 @@ func (d *driver) strike(b blow, fault *record.Fault) error {
 		}
 		return d.restart(b)
 	case record.Term:
-		if process := *d.processes[b.nodes[0]]; !process.Terminate(leavesWithin) {
-			d.Notes.Add(record.Note{Begin: record.Now(), Exit: &record.Exit{Node: b.nodes[0].Name(), Overdue: true}})
-			process.Kill()
-			process.Wait()
+		if b.nodes[0].Kind == plan.Switch {
+			return d.terminateBehindRouter(b)
 		}
-		time.Sleep(b.lasts)
-		return d.restart(b)
+		return d.terminate(b)
 	case record.Loss:
 		fault.Remark = fmt.Sprintf("(%d%%)", b.lossPercent)
 	}
@@ -234,6 +232,16 @@ func (d *driver) strike(b blow, fault *record.Fault) error {
 	}
 	time.Sleep(b.lasts)
 	return d.network.mend(fault)
+}
+
+func (d *driver) terminate(b blow) error {
+	if process := *d.processes[b.nodes[0]]; !process.Terminate(leavesWithin) {
+		d.Notes.Add(record.Note{Begin: record.Now(), Exit: &record.Exit{Node: b.nodes[0].Name(), Overdue: true}})
+		process.Kill()
+		process.Wait()
+	}
+	time.Sleep(b.lasts)
+	return d.restart(b)
 }
 
 func (d *driver) restart(b blow) (err error) {

@@ -21,7 +21,7 @@ const (
 	Partition FaultKind = "partition"
 	OneWay    FaultKind = "one-way" // loses what Nodes send
 	Loss      FaultKind = "loss"
-	Term      FaultKind = "term" // SIGTERM to an instance, until it has exited and is started again
+	Term      FaultKind = "term" // SIGTERM, until the node is started again, and a switch is ready
 )
 
 // A Fault is a line `BEGIN END KIND NODES [OTHERS] [# remark]`, with the times in Unix seconds.
