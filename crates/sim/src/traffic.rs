@@ -80,6 +80,8 @@ struct Connection {
     finished: [bool; 2],
     sequence: [u32; 2],
     acknowledgement: [u32; 2],
+    /// How much of its own each end has heard to be acknowledged. It sends no more than a window beyond.
+    heard: [u32; 2],
     /// How far the server had got when the client last heard from it.
     acknowledged: u32,
     /// The other end keeps the flow alive. If that is the server, it takes no notice of errors.
@@ -103,8 +105,8 @@ pub struct Traffic {
     crowd: Vec<usize>,
     /// While no new connection may open, a surge needs some of the old ones.
     least_open: usize,
-    /// For each stamp, the packet and the sequence number after it.
-    sent: Vec<(Sent, u32)>,
+    /// For each stamp, the packet, the sequence number after it, and what it acknowledges.
+    sent: Vec<(Sent, u32, u32)>,
     /// The flow in which the popular server has acknowledged each number. A reset tells no more than that.
     acknowledged: BTreeMap<u32, usize>,
     /// VXLAN datagrams for the switches.
@@ -271,6 +273,7 @@ impl Traffic {
             finished,
             sequence,
             acknowledgement: [0; 2],
+            heard: sequence,
             acknowledged: sequence[CLIENT],
             quiet_end: [Some(CLIENT), None, Some(SERVER), None][number % 4].filter(|_| self.lopsided && !tcp),
             quiet_turns: 0,
@@ -321,7 +324,10 @@ impl Traffic {
 
         // A SYN has the numbers just before the data, however often it is sent.
         let length = bytes as u32 + u32::from(flags.any(Flags::SYN | Flags::FIN));
-        if !flags.any(Flags::SYN) && !connection.finished[from] {
+        // With its window full, an end sends its last numbers again.
+        let unheard = connection.sequence[from].wrapping_sub(connection.heard[from]);
+        let fits = flags.any(Flags::FIN) || unheard + length <= u16::MAX.into();
+        if !flags.any(Flags::SYN) && !connection.finished[from] && fits {
             connection.sequence[from] = connection.sequence[from].wrapping_add(length);
         }
         // Nothing may follow a FIN, so a later stamp takes the place of the last data.
@@ -340,7 +346,7 @@ impl Traffic {
         }
         let mut datagram = Vec::with_capacity(edge::VXLAN_OVERHEAD + packet.len());
         edge::write_vxlan(&mut datagram, self.edge.vni(flow.side_of(from)), [2; 6], &packet);
-        self.sent.push((sent, end));
+        self.sent.push((sent, end, connection.acknowledgement[from]));
         self.outgoing.push((sent, datagram));
     }
 
@@ -363,7 +369,7 @@ impl Traffic {
             {
                 let quoted = Ipv4Header::from_slice(error.payload()).ok()?.0.identification;
                 let mut alike = self.sent.iter().skip(quoted.into()).step_by(1 << 16);
-                let (sent, _) = alike.rfind(|(sent, _)| sent.from == SERVER && !sent.flow.tcp)?;
+                let (sent, ..) = alike.rfind(|(sent, ..)| sent.from == SERVER && !sent.flow.tcp)?;
                 return Some(Seen::Refusal { flow: sent.flow.number, to: SERVER, stamp: Some(sent.stamp) });
             }
             _ => {
@@ -391,11 +397,15 @@ impl Traffic {
             Seen::Refusal { flow, .. } if self.dice.percent(50) => self.open.retain(|&open| open != flow),
             Seen::Refusal { .. } => {}
             Seen::Passed { stamp, source, destination, .. } => {
-                let (sent @ Sent { flow, from, flags, .. }, end) = self.sent[stamp as usize];
+                let (sent @ Sent { flow, from, flags, .. }, end, acknowledges) = self.sent[stamp as usize];
                 let (connection, to) = (&mut self.connections[flow.number], from ^ 1);
                 let first = !connection.ready[to];
                 if first || end.wrapping_sub(connection.acknowledgement[to]).cast_signed() > 0 {
                     connection.acknowledgement[to] = end;
+                }
+                let unheard = connection.sequence[to].wrapping_sub(connection.heard[to]);
+                if flags.any(Flags::ACK) && acknowledges.wrapping_sub(connection.heard[to]) <= unheard {
+                    connection.heard[to] = acknowledges;
                 }
                 if to == CLIENT {
                     connection.acknowledged = connection.acknowledgement[SERVER];
