@@ -21,6 +21,7 @@ tests:
       - {series: ferry_tier_voters, values: 4x15}
       - {series: ferry_tier_voters_reachable, values: 3x5 2x9}
       - {series: 'ferry_switch_dropped_total{switch="1", reason="store_full"}', values: 0x5 9+9x9}
+      - {series: 'ferry_switch_shed_total{switch="1", reason="open"}', values: 0x5 9+9x9}
       - {series: 'ferry_switch_stalled_links{switch="1"}', values: 0x5 1x9}
       - {series: 'ferry_switch_narrow_paths{switch="1"}', values: 0x15}
       - {series: 'ferry_worker_narrow_paths{worker="1.0"}', values: 0 0 1 0 0 0 2x9}
@@ -43,4 +44,4 @@ tests:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 5m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 14m
-        exp_samples: [{labels: "{}", value: 20}]
+        exp_samples: [{labels: "{}", value: 21}]
