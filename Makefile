@@ -35,7 +35,8 @@ faults: build
 	target/release/ferry-lab suite --seeds 5 --jobs $(JOBS) scenarios/faults/*.toml
 
 # Likewise, but these need 32 cores to themselves.
-LARGE_FAULTS = control-faults owner-faults switch-churn buffer-blowup eighth-leader-killed eighth-log-frozen
+LARGE_FAULTS = control-faults owner-faults switch-churn buffer-blowup eighth-leader-killed eighth-log-frozen \
+	rescue rescue-leader-killed rescue-destination-killed
 large-faults: build
 	target/release/ferry-lab suite --seeds 5 $(patsubst %,scenarios/%.toml,$(LARGE_FAULTS))
 

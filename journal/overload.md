@@ -1,0 +1,79 @@
+# Overload
+
+A tier is scaled up because it is busy. Yet at `b04e135` an overloaded worker could not be relieved. Its switches' stores filled, every hold was aborted
+for the buffer, and the operation rolled back after 30 s, while packets queued for up to 12 s. Nothing was ever shed until a store was full.
+Every scenario had workers with time to spare, so none showed it.
+
+The simulator was first given a cost for each packet. Six races in `crates/sim/tests/races/overload.rs` then failed. Among them, the scale aborted for the buffer,
+switches that kept stalling put off hand-overs for ever, and a worker that leaned on the switches for its lease was never drained.
+
+## Who decides what to shed
+
+Only a switch can shed, since only there can a packet be dropped before it has a number. But there may be 200 of them, and none sees the others. Both designs were built.
+
+- **A. Each switch by itself** (`6a8b820`), in the manner of CoDel: from its own queue, and the rate of its own acknowledgements. It needs nothing on the wire.
+- **B. The worker's word.** Switches say what they are offered and have queued. The worker knows its capacity, and names one share for all to admit.
+
+These are from the simulator, with three switches and a worker that carries 10,000 packets a second. The triples are the shares that each switch shed.
+
+| offered | A | B |
+| --- | --- | --- |
+| 1.2 times capacity | .11 .19 .24 | .18 .18 .18 |
+| twice, evenly | .49 .50 .51 | .50 .50 .50 |
+| twice, as 16 : 3 : 1 | .53 .45 .01 | .50 .50 .50 |
+| twice, and one switch comes late | .31 .58 .62, and 148 ms at worst | .50 .50 .50, and 116 ms |
+| 38%, and the worker stalls for 1 s | shed 2 to 5 packets in three runs of six | nothing in six |
+
+**B was kept.** To a switch, a stall and an overload are the same long queue, and only the worker knows that it could carry far more than is offered. And a switch that
+goes by its own acknowledgements keeps whatever share it happens to have. A does spare a light switch, which some would call fair. But which switch a flow comes
+through is chance, so the fair thing is that every flow loses alike.
+
+Credits were only reasoned about. Dividing a capacity among 200 switches needs their demands anyway, and a share is the same for all, and right for a switch that has just come.
+
+A mixture was tried first, with a ratio from the worker that each switch bent by the age of its own queue. Packets took 330 to 430 ms, and light switches were treated
+unlike heavy ones. The queue is now summed at the worker too.
+
+## Where the queue stands
+
+A pause is 50 ms at most, and the queue is longer than that. So nothing that a move needs may wait in it.
+
+1. **In the switches, by a window in bytes.** No one size suits both 3 switches and 200. It is now in time: about 20 ms of what the link admits.
+2. **Widening that window as the delay grew** was meant for distant workers. It fed on itself once the worker's socket overflowed, and packets took 1.9 s. The delay now counts for an eighth.
+3. **Sharing the driver's time** between the socket and the connections was enough while all of a move went by TCP. Then a hand-over began to wait for
+   [a marker](../docs/protocol.md#order-as-far-as-the-next-hop), whose answer comes to the socket that the packets do.
+4. **So a worker that is behind reads everything at once,** and queues only the bundles. It costs a copy, but only then. The driver's sharing was deleted.
+
+A wrong guess: that forwarded packets should count towards a worker's capacity, at a discount. The estimate went negative. They are cheap, and now count for nothing.
+
+## Why holds aborted
+
+A switch asked for an abort whenever its store was half full, though under overload it was so before the hold, and would be after. It now asks only if packets that were
+set aside have made it grow by a quarter of its limit.
+
+## Packets that outlive their flows
+
+A packet that is accepted in time, and then waits, could find its flow gone and its port another's. A short queue makes that rare, but a stall does not respect it.
+Dropping old packets would break promise 3. So flows end by a watermark, as a stream processor's windows do. It keeps each flow up to half a second longer.
+
+## Measured
+
+Six fresh seeds each at `d9a8c00`, on 32 idle cores, with twice the traffic that the tier can carry. Nothing was lost, doubled or reordered in any.
+
+| scenario | passed | settled in | latest packet | longest pause | shed after it had settled |
+| --- | --- | --- | --- | --- | --- |
+| `rescue` | 6 | 0.47 to 0.71 s | 132 to 158 ms | 2 to 50 ms | nothing |
+| `rescue-leader-killed` | 5 | 1.19 to 1.59 s, and once **5.07 s** | 142 to 191 ms | 2 to 7 ms | nothing |
+| `rescue-destination-killed` | 5 | 2.46 to 2.62 s | 148 to 200 ms | 2 to 50 ms, and once **53.7 ms** | nothing |
+
+`tools/overload/run` overloads the program that ships, with plain VXLAN: 400,000 packets a second for a worker that carried 275,000 to 303,000. In six runs of six it settled
+within 0.23 s with no abort, and the latest packet took 85 to 112 ms. On a machine that was busy with other work, it failed twice at ordinary priority, with packets
+shed after the rescale and some unaccounted for; it did not yet count refusals or full sockets then. At 4.6 times capacity it failed too, with a packet at 272 ms.
+
+## What is left
+
+- **A sudden step.** Nothing may be shed until a worker has been busy for 100 ms, so a step to *n* times capacity delays packets by about (*n* − 1) × 120 ms. In the simulator
+  that was 187 ms at 2.5 times, and 411 ms at 4.
+- **Two seeds of 3,000 in the simulator pass 250 ms:** 1900102765 (339 ms) and 1900102981 (261 ms). Both have a store of 128 KiB, and in both one switch's packets wait much longer than
+  the others'. The cause was not found.
+- **A destination that forwarding overloads** is beyond the reach of a switch that has not heard of the flip.
+- A distant worker's round trip counts as queue, so it is shed for sooner. Overload through 200 switches has not been measured.
