@@ -48,7 +48,7 @@ impl Life<'_> {
         Ok(())
     }
 
-    /// Serves a turn's worth of packets, or one datagram. Those that it only holds or forwards cost little.
+    /// Serves a turn's worth of packets, or one datagram. Those that it only holds or forwards, or has had before, cost little.
     pub fn work_off_queue(&mut self) {
         if self.state.queue.is_empty() {
             return;
@@ -56,13 +56,16 @@ impl Life<'_> {
         self.dispatch_batch();
         let (enough, mut datagrams) =
             (self.counts.packets + self.state.overload.packets_per_turn(), 0..DATAGRAMS_PER_TURN);
-        while self.counts.packets + (self.state.batch.packets.len() as u64) < enough
+        while self.counts.packets < enough
             && datagrams.next().is_some()
             && let Some((receipt, body)) = self.state.queue.datagrams.pop_front()
         {
             self.state.queue.bytes -= size_of::<Receipt>() + body.len();
             if self.state.lease.holds(self.now) && self.serve(receipt, &body).is_err() {
                 self.counts.dropped.count("malformed_datagram");
+            }
+            if self.counts.packets + self.state.batch.packets.len() as u64 >= enough {
+                self.dispatch_batch();
             }
         }
         self.dispatch_batch();
