@@ -55,6 +55,11 @@ set aside have made it grow by a quarter of its limit.
 A packet that is accepted in time, and then waits, could find its flow gone and its port another's. A short queue makes that rare, but a stall does not respect it.
 Dropping old packets would break promise 3. So flows end by a watermark, as a stream processor's windows do. It keeps each flow up to half a second longer.
 
+## What the simulator found later
+
+- **A worker that never slept.** Copies of packets that it had processed counted against its turn, so it took a thousand turns to throw them away, three at a time. Only what it processes counts now.
+- **Packets that never came out,** where a switch had shed one direction of a connection for seconds. The simulator's other end had sent far past its window, which no TCP does.
+
 ## Measured
 
 Six fresh seeds each at `d9a8c00`, on 32 idle cores, with twice the traffic that the tier can carry. Nothing was lost, doubled or reordered in any.
@@ -73,7 +78,8 @@ shed after the rescale and some unaccounted for; it did not yet count refusals o
 
 - **A sudden step.** Nothing may be shed until a worker has been busy for 100 ms, so a step to *n* times capacity delays packets by about (*n* − 1) × 120 ms. In the simulator
   that was 187 ms at 2.5 times, and 411 ms at 4.
-- **Two seeds of 3,000 in the simulator pass 250 ms:** 1900102765 (339 ms) and 1900102981 (261 ms). Both have a store of 128 KiB, and in both one switch's packets wait much longer than
-  the others'. The cause was not found.
+- **The two failures above have no known cause.** Neither came again with its seed on another machine, and their logs were not kept.
+- **About one overloaded seed in 1,500 of the simulator passes 250 ms,** and one took 574 ms. In those that were read, slots went back and forth between saturated workers, so that
+  packets stood in one queue after another, or one switch's packets waited much longer than the others'. The check has been left to fail.
 - **A destination that forwarding overloads** is beyond the reach of a switch that has not heard of the flip.
 - A distant worker's round trip counts as queue, so it is shed for sooner. Overload through 200 switches has not been measured.
