@@ -1,7 +1,7 @@
 //! The configuration, in the shape that packets need it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use ferry_wire::config::Backend;
 use ferry_wire::table::Table;
@@ -25,6 +25,8 @@ pub struct Policy {
     /// Each VIP's backends that take new connections.
     pub(crate) vips: BTreeMap<SocketAddrV4, Vec<Backend>>,
     pub(crate) retired_vips: BTreeSet<SocketAddrV4>,
+    /// Where the errors come from that the tier sends as a router on the way.
+    pub(crate) router_address: Option<Ipv4Addr>,
     pub(crate) stray_replies_per_s: u32,
     pub(crate) waits: Waits,
 }
@@ -41,6 +43,7 @@ impl Policy {
             pool: Pool::new(&config.public, slots),
             vips: config.vips.iter().map(|vip| (vip.address, weighted(&vip.backends))).collect(),
             retired_vips: BTreeSet::new(),
+            router_address: config.own_addresses().first().copied(),
             stray_replies_per_s: config.limits.stray_replies_per_s,
             waits: Waits::new(&config.timeouts),
         }
@@ -50,6 +53,7 @@ impl Policy {
     pub fn of(table: &Table) -> Self {
         let retired_vips = table.retired_vips.iter().copied().collect();
         let mut policy = Self { retired_vips, ..Self::new(&table.config) };
+        policy.router_address = policy.router_address.or(table.retired_vips.last().map(|vip| *vip.ip()));
         policy.pool.reserve(&policy.retired_vips);
         policy.avoid(&table.down, &table.config);
         policy

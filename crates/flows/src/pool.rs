@@ -56,10 +56,6 @@ impl Pool {
         address.to_bits().wrapping_sub(run.first_address) < run.addresses
     }
 
-    pub fn first_address(&self) -> Option<Ipv4Addr> {
-        self.addresses.first().map(|public| public.address)
-    }
-
     #[inline(always)]
     fn position(&self, port: SocketAddrV4) -> Option<u32> {
         let address = port.ip().to_bits();

@@ -84,12 +84,6 @@ impl Policy {
             || self.vips.range(ports.clone()).next().is_some()
             || self.retired_vips.range(ports).next().is_some()
     }
-
-    /// Where the errors come from that the tier sends as a router on the way.
-    fn router_address(&self) -> Option<Ipv4Addr> {
-        let first_vip = || self.vips.keys().chain(&self.retired_vips).next().map(|vip| *vip.ip());
-        self.pool.first_address().or_else(first_vip)
-    }
 }
 
 fn answer<'a>(
@@ -108,10 +102,9 @@ fn answer<'a>(
             payload: &packet[..ip.header_bytes() + payload.len().min(icmp::QUOTED_PAYLOAD_BYTES)],
         })
     };
-    let ours =
-        if key.way.entry() == Side::Outside { Some(*back.source.ip()) } else { policy.router_address() };
+    let ours = if key.way.entry() == Side::Outside { Some(*back.source.ip()) } else { policy.router_address };
     Ok(match (reason, key.kind.protocol()) {
-        (Discard::TtlExceeded, _) => error(policy.router_address(), icmp::TIME_EXCEEDED, 0),
+        (Discard::TtlExceeded, _) => error(policy.router_address, icmp::TIME_EXCEEDED, 0),
         (_, Protocol::Tcp) => reset(key.way, payload)?.map(|transport| Packet {
             source: back.source,
             destination: back.destination,

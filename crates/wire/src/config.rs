@@ -40,6 +40,15 @@ pub struct Config {
 }
 
 impl Config {
+    /// Those that the tier may send from in its own name. A retired one is routed only until its flows have ended,
+    /// and may then be given back, so it is the last resort.
+    pub fn own_addresses(&self) -> Vec<Ipv4Addr> {
+        let public =
+            |retired| self.public.iter().filter(move |it| it.retired == retired).map(|it| it.address);
+        let in_use: Vec<_> = public(false).chain(self.vips.iter().map(|vip| *vip.address.ip())).collect();
+        if in_use.is_empty() { public(true).collect() } else { in_use }
+    }
+
     /// The most slots that leave each a thousand ports, so that none runs out long before the pool.
     pub fn default_slots(public_addresses: usize) -> u32 {
         let most = (public_addresses as u64 * u64::from(PORTS_PER_ADDRESS) / 1000).clamp(64, 16_384);

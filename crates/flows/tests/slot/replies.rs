@@ -98,3 +98,15 @@ fn a_retired_vip_refuses_every_new_connection() {
     tier.follow(&[&old, &Config { vips: Vec::new(), ..old.clone() }]);
     assert_eq!(answered(tier, Outside, |n| tcp(nth(CLIENT, n), VIP, SYN, 0, 0)), FLOOD);
 }
+
+/// It may have been given back, and be somebody else's.
+#[test]
+fn no_icmp_error_comes_from_a_retired_address_while_the_tier_has_another() {
+    let mut config = config(4);
+    config.public.push(public(2));
+    let mut from_after_retiring = |position: usize| {
+        config.public[position].retired = true;
+        *Tier::heir(&config).answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine).source.ip()
+    };
+    assert_eq!([0, 1].map(&mut from_after_retiring), [public(2).address, *VIP.ip()]);
+}

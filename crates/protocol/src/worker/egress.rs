@@ -104,8 +104,7 @@ impl Egress {
             routes.sort_by_key(|route| std::cmp::Reverse(route.mask));
         }
         self.next_hops.configure(positions);
-        let public = config.public.iter().map(|public| public.address);
-        self.sources = public.chain(config.vips.iter().map(|vip| *vip.address.ip())).collect();
+        self.sources = config.own_addresses();
         self.bundled = bundled.into_iter().collect();
     }
 

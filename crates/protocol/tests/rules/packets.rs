@@ -1,8 +1,13 @@
 //! The packets that a worker does not process, forward or acknowledge.
 
+use std::collections::BTreeSet;
+
+use ferry_wire::config::PublicAddress;
 use ferry_wire::datagram::{Ack, Header, Label, Origin};
+use ferry_wire::log::Record;
 use ferry_wire::message::Order;
-use ferry_wire::{Epoch, Incarnation};
+use ferry_wire::packet::ipv4;
+use ferry_wire::{Epoch, Incarnation, edge};
 
 use crate::tier::*;
 use crate::workers::*;
@@ -91,4 +96,29 @@ fn changes_that_come_twice_or_after_a_gap_are_not_applied() {
         workers.count(A, "table_version") - first
     });
     assert_eq!(gained, [0, 1, 1, 2]);
+}
+
+/// Once its flows have ended, nothing need route a retired address back to the tier.
+#[test]
+fn markers_come_from_a_retired_address_only_if_there_is_no_other() {
+    let sources = |second_is_retired: bool| {
+        let mut workers = Workers::new(ROUTE);
+        let mut config = workers.tier.ledger.table.config.clone();
+        config.public = [(1, true), (2, second_is_retired)]
+            .map(|(host, retired)| PublicAddress { address: [203, 0, 113, host].into(), retired })
+            .into();
+        workers.tier.log(Record::Configured { config: config.into() });
+        workers.tier.log(Record::Spread);
+        workers.send_table(A);
+        let mut hosts = BTreeSet::new();
+        for _ in 0..3000 {
+            workers.tier.now = workers.tier.now + ms(1);
+            for (_, datagram) in workers.renew(A).egress.iter() {
+                let (_, marker) = edge::packets(datagram).next().unwrap().unwrap();
+                hosts.insert(ipv4::split(marker).unwrap().0.source().octets()[3]);
+            }
+        }
+        Vec::from_iter(hosts)
+    };
+    assert_eq!([false, true].map(sources), [vec![2], vec![1, 2]]);
 }
