@@ -90,7 +90,8 @@ impl Slot {
         match self.translate(lookup, packet, cx) {
             Ok(way) => Verdict::Forward(way.exit()),
             Err(reason) => {
-                let may_be_old = self.quarantine.expects_old_flows(&lookup.key, self.clock.read_ns(cx.now));
+                let due_ns = cx.due_ns(self.clock.read_ns(cx.now));
+                let may_be_old = self.quarantine.expects_old_flows(&lookup.key, due_ns);
                 cx.reject(lookup, packet, reason, may_be_old)
             }
         }
@@ -152,7 +153,7 @@ impl Slot {
     pub fn expire(&mut self, cx: &mut Context, budget: usize) -> bool {
         let now_ns = self.clock.read_ns(cx.now);
         self.ports.hold_downs.sweep(now_ns);
-        self.quarantine.facts.sweep(now_ns);
+        self.quarantine.facts.sweep(cx.due_ns(now_ns));
         self.table.expire(cx.due_ns(now_ns), budget, |record| {
             end_flow(self.id, &mut self.ports, &record, now_ns, cx)
         })

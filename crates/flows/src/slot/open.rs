@@ -49,11 +49,11 @@ impl Slot {
             return Discard::WrongSlot;
         }
         if !lookup.is_error {
-            self.quarantine.note_stray(key, cx.policy.pool.ports_of(self.id), now_ns, &cx.policy);
+            self.quarantine.note_stray(key, cx.policy.pool.ports_of(self.id), now_ns, cx);
         }
         if self.unless_due(port.and_then(|port| self.table.find_port(port)), now_ns, cx).is_some() {
             Discard::WrongRemote
-        } else if self.quarantine.is_in_force(key, now_ns) {
+        } else if self.quarantine.is_in_force(key, cx.due_ns(now_ns)) {
             Discard::Quarantine
         } else {
             Discard::NoFlow
@@ -69,7 +69,7 @@ impl Slot {
         now_ns: u64,
         cx: &mut Context,
     ) -> Result<Place, Discard> {
-        if self.quarantine.refuses(key, cx.policy.pool.ports_of(self.id), now_ns, &cx.policy) {
+        if self.quarantine.refuses(key, cx.policy.pool.ports_of(self.id), now_ns, cx) {
             return Err(Discard::Quarantine);
         }
         if let Some(why) = cx.refusal.or(self.table.is_full().then_some(Discard::TableFull)) {
@@ -104,12 +104,13 @@ impl Slot {
     }
 
     fn unused_port(&mut self, key: &Key, now_ns: u64, cx: &mut Context) -> Option<SocketAddrV4> {
+        let due_ns = cx.due_ns(now_ns);
         let (Context { policy, random, .. }, remote) = (cx, key.tuple.destination);
         let quarter = Quarter::preferred(policy.hasher.remote(self.id, remote), self.deaths);
         loop {
             let allowed = |port| {
                 !self.ports.is_held_down(port, remote, now_ns, policy)
-                    && !self.quarantine.has_stream(remote, port, now_ns, policy)
+                    && !self.quarantine.has_stream(remote, port, due_ns, policy)
             };
             let port = self.ports.choose(quarter, &policy.pool, random, allowed)?;
             if self.table.find_port(port).is_none() {

@@ -3,6 +3,8 @@
 //! UDP and echoes have no SYN, so an old flow would pass for a new one, and be remapped. The heir refuses them until
 //! all would have timed out. But a server can keep a flow alive for ever while its client is silent. The heir sees
 //! that server's packets, and so knows half of such an *orphan*: its public port and remote end, or its client.
+//!
+//! These waits end as flows do, by [`Context::due_ns`]: a packet that was accepted in time may come late.
 
 use std::net::SocketAddrV4;
 use std::time::Duration;
@@ -10,12 +12,12 @@ use std::time::Duration;
 use ferry_wire::config::Connectionless;
 use serde::{Deserialize, Serialize};
 
-use crate::Policy;
 use crate::clock::Deadline;
 use crate::expiring::Expiring;
 use crate::hash::Hasher;
 use crate::record::{Key, Tuple, Way};
 use crate::timeouts::{Class, IdleTimeouts, idle_timeouts};
+use crate::{Context, Policy};
 
 /// The room for what is known of orphans, beside four entries for each of the slot's ports.
 const SPARE_ENTRIES: usize = 1 << 14;
@@ -88,31 +90,31 @@ impl Quarantine {
     }
 
     /// Whether any flow of this packet's class may still be an old one.
-    pub fn is_in_force(&self, key: &Key, now_ns: u64) -> bool {
-        !self.terms.refuses[key.class() as usize].has_passed(now_ns)
+    pub fn is_in_force(&self, key: &Key, due_ns: u64) -> bool {
+        !self.terms.refuses[key.class() as usize].has_passed(due_ns)
     }
 
     /// Whether a packet that has no flow is likely to belong to one of the dead owner's.
-    pub fn expects_old_flows(&self, key: &Key, now_ns: u64) -> bool {
-        self.is_in_force(key, now_ns)
-            || key.class() == Class::Tcp && !self.terms.owes_resets.has_passed(now_ns)
+    pub fn expects_old_flows(&self, key: &Key, due_ns: u64) -> bool {
+        self.is_in_force(key, due_ns)
+            || key.class() == Class::Tcp && !self.terms.owes_resets.has_passed(due_ns)
     }
 
     /// Whether a flow of the dead owner's may be live by a longer timeout than these.
-    pub fn allows_for_longer(&self, idle: &IdleTimeouts, now_ns: u64) -> bool {
+    pub fn allows_for_longer(&self, idle: &IdleTimeouts, due_ns: u64) -> bool {
         let Terms { timeouts, refuses, .. } = self.terms;
         [Class::Udp, Class::DnsNtp, Class::Echo].into_iter().any(|class| {
             let has_orphans = class == Class::Udp && self.facts.len() > 0;
             timeouts[class as usize] > idle[class as usize]
-                && (has_orphans || !refuses[class as usize].has_passed(now_ns))
+                && (has_orphans || !refuses[class as usize].has_passed(due_ns))
         })
     }
 
     /// Takes note of a server's packet that has no flow. The slot has so many `ports`.
-    pub fn note_stray(&mut self, key: &Key, ports: usize, now_ns: u64, policy: &Policy) {
-        let stream = Fact::Stream(key.tuple);
-        let is_known = self.knows(stream, now_ns, policy);
-        if key.class() != Class::Udp || !is_known && !self.is_in_force(key, now_ns) {
+    pub fn note_stray(&mut self, key: &Key, ports: usize, now_ns: u64, cx: &Context) {
+        let (stream, due_ns, policy) = (Fact::Stream(key.tuple), cx.due_ns(now_ns), &cx.policy);
+        let is_known = self.knows(stream, due_ns, policy);
+        if key.class() != Class::Udp || !is_known && !self.is_in_force(key, due_ns) {
             return;
         }
         let deadline = self.deadline(now_ns, policy);
@@ -128,14 +130,15 @@ impl Quarantine {
 
     /// Whether this client's packet must be refused instead of opening a flow. One that could be an orphan's is
     /// refused only once: anyone can send in a server's name, and must not bar that server for everyone.
-    pub fn refuses(&mut self, key: &Key, ports: usize, now_ns: u64, policy: &Policy) -> bool {
-        if self.is_in_force(key, now_ns) {
+    pub fn refuses(&mut self, key: &Key, ports: usize, now_ns: u64, cx: &Context) -> bool {
+        let (due_ns, policy) = (cx.due_ns(now_ns), &cx.policy);
+        if self.is_in_force(key, due_ns) {
             return true;
         }
         let told = Fact::Told(key.tuple);
         let is_suspect = key.class() == Class::Udp
-            && self.knows(Fact::awaited(key.way, key.tuple), now_ns, policy)
-            && !self.knows(told, now_ns, policy);
+            && self.knows(Fact::awaited(key.way, key.tuple), due_ns, policy)
+            && !self.knows(told, due_ns, policy);
         if is_suspect && self.facts.len() < 2 * room(ports) {
             self.facts.insert(told.digest(&policy.hasher), self.deadline(now_ns, policy));
         }
@@ -143,12 +146,12 @@ impl Quarantine {
     }
 
     /// Whether an orphan's server is still sending from `remote` to `port`.
-    pub fn has_stream(&self, remote: SocketAddrV4, port: SocketAddrV4, now_ns: u64, policy: &Policy) -> bool {
-        self.knows(Fact::Stream(Tuple { source: remote, destination: port }), now_ns, policy)
+    pub fn has_stream(&self, remote: SocketAddrV4, port: SocketAddrV4, due_ns: u64, policy: &Policy) -> bool {
+        self.knows(Fact::Stream(Tuple { source: remote, destination: port }), due_ns, policy)
     }
 
-    fn knows(&self, fact: Fact, now_ns: u64, policy: &Policy) -> bool {
-        self.facts.contains(fact.digest(&policy.hasher), now_ns)
+    fn knows(&self, fact: Fact, due_ns: u64, policy: &Policy) -> bool {
+        self.facts.contains(fact.digest(&policy.hasher), due_ns)
     }
 
     /// Until when a packet would have kept its flow alive.

@@ -112,3 +112,15 @@ fn a_segment_that_acknowledges_the_syn_is_that_clients_own_and_is_not_swallowed(
     let port = heir.maps(&tcp(TENANT, SERVER, SYN, 0, 0));
     heir.discards(Outside, &tcp(SERVER, port, ACK, 500, 1), Discard::TcpWindow);
 }
+
+#[test]
+fn a_packet_that_was_accepted_during_the_quarantine_is_refused_however_late_it_comes() {
+    let config = config(1);
+    let mut heir = Tier::heir(&config);
+    heir.wait(config.timeouts.udp + Duration::from_secs(1));
+    heir.cx.lag = Duration::from_secs(1) + MILLISECOND;
+    heir.expire();
+    heir.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
+    heir.wait(MILLISECOND);
+    heir.maps(&udp(TENANT, SERVER));
+}

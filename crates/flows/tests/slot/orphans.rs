@@ -101,3 +101,19 @@ fn streams_that_are_too_many_to_remember_prolong_the_quarantine_and_no_longer_th
     heir.wait(Timeouts::default().udp - BEAT);
     heir.maps(&request);
 }
+
+#[test]
+fn an_orphans_packet_that_was_accepted_in_time_is_known_however_late_it_comes() {
+    let config = config(1);
+    let old = Tier::new(&config).maps(&udp(TENANT, SERVER));
+    let mut heir = Tier::heir(&config);
+    for _ in 0..2 {
+        heir.wait(config.timeouts.udp + Duration::from_secs(1));
+        heir.cx.lag = Duration::from_secs(1) + MILLISECOND;
+        heir.expire();
+        heir.send(Outside, &udp(SERVER, old));
+    }
+    heir.wait(config.timeouts.udp + Duration::from_secs(1));
+    heir.expire();
+    heir.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
+}
