@@ -83,6 +83,8 @@ impl Coordinator {
             Learned::Elected(earlier_writes_by) => {
                 self.leader = Some(Leader::default());
                 self.watch.expiry.note_election(now, earlier_writes_by);
+                // It may have caught up since it last looked, and must fence nobody by a ledger that was old.
+                self.replica.ledger.iter().for_each(|ledger| self.watch.look(now, ledger));
                 self.events.push((now, Event::Leading { term: self.replica.head().term }));
             }
             Learned::Committed(_) if self.ledger().is_none() => {

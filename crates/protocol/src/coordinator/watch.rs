@@ -213,11 +213,16 @@ impl Watch {
         if now < self.looked_at + LOOK_EVERY {
             return self.looked_at + LOOK_EVERY;
         }
-        let pace = ledger.pace();
         // A coordinator that was itself frozen has seen nothing of that time.
-        if now - std::mem::replace(&mut self.looked_at, now) > pace.report() {
+        if now - std::mem::replace(&mut self.looked_at, now) > ledger.pace().report() {
             self.suspects.clear();
         }
+        self.look(now, ledger);
+        now + LOOK_EVERY
+    }
+
+    pub fn look(&mut self, now: Time, ledger: &Ledger) {
+        let pace = ledger.pace();
         for (&node, member) in &ledger.table.members {
             let contact = self.contact(now, Peer { node, incarnation: member.incarnation });
             if matches!(node, NodeId::Switch(_)) && contact.version < ledger.table.version {
@@ -231,7 +236,6 @@ impl Watch {
         self.suspect(now, ledger, &pace);
         self.count_fences(now, ledger);
         self.follow_takeover(now, ledger);
-        now + LOOK_EVERY
     }
 
     fn suspect(&mut self, now: Time, ledger: &Ledger, pace: &Pace) {

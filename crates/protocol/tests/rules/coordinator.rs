@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferry_protocol::{Coordinator, Machine};
 use ferry_wire::api::{self, Goal};
-use ferry_wire::log::{Abort, Head, Predecessor, Record, Reply, Request, Snapshot};
+use ferry_wire::log::{Abort, Batch, Head, Predecessor, Record, Reply, Request, Snapshot};
 use ferry_wire::message::{Introduction, Message, News, Order, Progress, Report};
 use ferry_wire::table::{Applicant, Version};
 use ferry_wire::{CoordinatorId, Epoch, Identity, Incarnation, InstanceId, NodeId, Owner, WorkerId};
@@ -231,6 +231,29 @@ fn a_worker_that_has_long_been_silent_is_not_fenced_on_the_switches_first_word()
     let (lost, fenced) = (bench.tier.owner(A), |record: &Record| matches!(record, Record::Fenced { .. }));
     assert!(!bench.logs(LEASE * 2, fenced));
     assert!(bench.time_until(&[lost], fenced) >= ms(750));
+}
+
+/// While its ledger lacked that life, it took no news from it.
+#[test]
+fn a_follower_that_catches_up_and_is_elected_at_once_does_not_fence_for_an_earlier_lifes_silence() {
+    let mut tier = Tier::new("");
+    let coordinator = Coordinator::new(CoordinatorId(0), 1, tier.now, 0);
+    let mut snapshot = Some(Snapshot { index: 1, bytes: ferry_wire::encode(&tier.ledger) });
+    let joined = Record::Joined { node: NodeId::Worker(A), applicant: applicant(1) };
+    tier.log(joined.clone());
+    let (lost, mut head) = (tier.owner(A), Head { term: 1, index: 1, ..Head::default() });
+    let mut bench = Bench { tier, coordinator, orders: Vec::new(), answers: 0 };
+    for beat in 0..40 {
+        bench.next_request();
+        bench.reply(Reply::Read { head: Head { beat, ..head }, snapshot: snapshot.take(), batches: vec![] });
+        bench.hear_switches(&[lost]);
+        bench.ask_for_lease(lost);
+    }
+    bench.next_request();
+    (head.index, head.deaf) = (2, true);
+    let batches = vec![Batch { unix_us: 0, records: vec![joined] }];
+    bench.reply(Reply::Read { head, snapshot: None, batches });
+    assert!(!bench.logs(SOON, |record| matches!(record, Record::Fenced { .. })));
 }
 
 #[test]
