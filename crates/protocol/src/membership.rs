@@ -177,8 +177,7 @@ impl Membership {
                 Change::Configured { .. } | Change::Prolonged { .. } | Change::Health { .. } => {
                     changed.config = true
                 }
-                Change::TimeoutsFell => {}
-                Change::VotersProposed { .. } => {}
+                Change::TimeoutsFell | Change::VotersProposed { .. } => {}
             }
         }
         (table.version > version).then_some(changed)

@@ -17,10 +17,10 @@ mod wanted;
 
 use std::time::Duration;
 
+use ferry_wire::Time;
 use ferry_wire::api::{AutoscaleStatus, Goal, OperationId};
 use ferry_wire::config::Autoscale;
 use ferry_wire::log::Record;
-use ferry_wire::{Owner, Time};
 
 use self::balancing::Balancing;
 use self::reading::Reading;
@@ -93,7 +93,7 @@ impl Autoscaler {
     }
 
     fn time_since_an_operation(&mut self, now: Time, ledger: &Ledger) -> Duration {
-        let last = ledger.operations.back().map_or(0, |operation| operation.id);
+        let last = ledger.last_operation();
         self.last_operation.take_if(|(seen, _)| *seen != last || ledger.running().is_some());
         now - self.last_operation.get_or_insert((last, now)).1
     }
@@ -132,7 +132,7 @@ impl Autoscaler {
 
 /// Whether heirs, or the emptying of an instance that is leaving, must come first.
 fn is_in_flux(ledger: &Ledger) -> bool {
-    ledger.must_empty() || ledger.has_orphans() && !ledger.holdings.contains_key(&Owner::NOBODY)
+    ledger.must_empty() || ledger.has_orphans() && ledger.is_dealt_out()
 }
 
 /// The size nearest to the wanted one that the tier can go to from `size`, if that is another.
