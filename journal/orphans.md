@@ -25,6 +25,11 @@ Refusing once would be a bar for DNS, where each lookup is a new flow. That is t
 timeout an heir takes DNS 5 s after it starts, whatever anyone sends. The price is that a tunnel which hides on port 53 must send every 5 s,
 unless `timeouts.dns_ntp` is raised.
 
+**Packets that wait.** At first these waits ended by the clock, although flows end by the switches' watermark. A reading of the code found that an old
+flow's packet which was accepted in time, and then waited out a stall of the heir, opened a new flow in silence. The simulator had not shown it, since it judged
+a flow's age when the packet came out. Now both end by the watermark. By reasoning, not by measurement, that costs half a second more of refusals, or up to
+8 s if a switch dies or leaves just then.
+
 **What is left.** Someone who keeps more than about 8,000 forged streams alive in a slot, from its quarantine on, keeps new UDP out of that slot
 for as long as he does. With bounded memory we saw no way to keep the promise otherwise. And a refusal is one ICMP packet, which may be lost.
 
