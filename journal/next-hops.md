@@ -36,6 +36,19 @@ sees is the delay, and there every busy flow pays the whole guard in every move,
 it they reorder, and nobody is told. Markers cost what the path costs, and find a dead next hop on the way. We did not find the cause of the 4.85 ms.
 That run's packets were also slower when nothing moved (p99 1.8 against 1.3).
 
+Later we ran b04e135 and d9a8c00 in turn in the same way. The second has much else that is new.
+
+| | b04e135 | d9a8c00 |
+| --- | --- | --- |
+| `eighth`, five seeds: pause, median | 0.46–0.60 | 0.88–1.04 |
+| pause, p99 | 0.96, 1.01, 1.04, 1.47, 1.97 | 1.27, 1.68, 1.73, 1.84, 1.84 |
+| moved flows' delay, p99.9 | 3.6–10.1 | 3.0–6.0 |
+| `idle-links`, with 200 switches, three seeds: longest pause | 1.4–1.6 | 8.6–9.2 |
+| moved flows' delay, p99 | 15.1–15.3 | 15.6–16.6 |
+| `uneven-paths`, five seeds | | all pass, with longest pauses of 10.8–11.2 |
+
+We had allowed `eighth`'s p99 to grow by 0.5 ms. Its median grew by 0.17 in the first sitting and by 0.69 in the second, so that is not shown.
+
 ## Making a stock Linux answer
 
 We once set this idea aside: "VXLAN has none, and a ping may take another path than the packets". Both go away if the ping is *inside* the tunnel.
@@ -63,8 +76,8 @@ match packet for packet. Across six virtual machines, with the lab's traffic at 
 
 Always waiting for the answer is exact, and was our first plan. Four cases spoil it.
 
-- **A dead next hop** would block every move, and cannot be told from one that drops pings. So a silent path gets a guard of 10 ms, which was the most that
-  `egress_guard` could be, and its last round trip. That made the setting needless, and the wait for the network card before a hand-over too. We kept
+- **A dead next hop** would block every move, and cannot be told from one that drops pings. So a silent path gets a guard of at least 20 ms, which is the most that
+  `egress_guard` could ever be. That made the setting needless, and the wait for the network card before a hand-over too. We kept
   the calm after a backlog: a hold in the middle of one would only run into its deadline.
 - **Finding that out during the hold** would cost a pause and an abort. So markers also go with the install, and the move waits for those.
 - **Paths that are all long** need no wait at all, yet the answer takes the whole round trip. With slow switches it is the way *back* that is long: 80 ms in
@@ -79,8 +92,10 @@ and two next hops keep no order between them. An operator whose next hops are in
 ## Wrong guesses
 
 - That a slightly longer hold harms nobody. `one-elephant-and-no-buffer` fills its 4 KiB in 240 µs, and had passed because a hold sometimes took less. With markers its drain
-  took 7.7 s and 39 aborts. Any long or silent path would have blocked a busy slot for good. Now packets that overflow *after* the confirmation are left to their switches, so a move aborts for
-  its buffer just where it did before. The first form of that let a flood fill a store of 128 KiB while the slot waited for a resend, as the simulator showed at once, so it needs a roomy store.
+  took 7.7 s and 39 aborts. We tried leaving the packets that overflow *after* the confirmation to their switches (2dd518f), and it passed five seeds of five. But those packets
+  came back at the switch's back-off, up to 65 ms later, and promise 5 says to abort, so that was removed in 302d47e. `move_buffer` must now hold a slot's packets for a round trip to the next hop, or for the guard.
+- That half of `hold_deadline` and the last round trip is guard enough. Six seeds of 600,000 reordered after a guard of 5 to 6 ms on a path of up to 16. A last round trip says nothing sure about a path that has
+  gone silent since. The guard is now 20 ms at least, and the simulator no longer makes any allowance for a path that was never measured.
 - Two of the races for these rules passed with the rule taken out, and a third depended on which slot the planner chose.
 - The runner's step first added its delay twice, once for each of an instance's two listeners. The tier failed as expected, so only the delays in the report gave it away.
 - On four shared cores `uneven-paths` failed four runs of five on `max_pause`, with nothing reordered. Packets there took 44 to 108 ms when nothing moved. On eight it passed five of five.

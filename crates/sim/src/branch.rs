@@ -32,8 +32,6 @@ pub enum Branch {
     ReleaseRolledBack,
     ThereAndBack,
     NextHopSilent,
-    /// A source released with no answer from a next hop that had never given it one.
-    ReleasedOnGuard,
     Inherited,
     /// An heir that no coordinator could reach was told by a switch.
     InheritedThroughSwitch,

@@ -9,7 +9,7 @@
 //! | near | on the answer | one round trip, within the longest hold |
 //! | far, and longer than the destination's | on the answer | one round trip: order comes before time |
 //! | far, as the destination's is | on the answer, or after the guard | the rest of the longest hold |
-//! | silent | on the answer, or after the guard | its last round trip, within the longest hold |
+//! | silent | on the answer, or after the guard | its last round trip or more, within the longest hold |
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -23,6 +23,8 @@ use crate::worker::next_hops::{NextHops, Pending};
 const ALIKE: Duration = Duration::from_millis(10);
 /// A hold waits for no longer one, since by then the leader would ask about the move, and so abort it.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(150);
+/// A silent path may have grown since it was last measured, or never have been.
+const SHORTEST_GUARD: Duration = Duration::from_millis(20);
 
 pub struct InFlight {
     /// Each marker, and the guard that may stand in for its answer.
@@ -51,11 +53,13 @@ impl InFlight {
     /// The first call settles how long to wait for each marker. Returns what that adds to `hold_deadline`.
     pub fn plan(&mut self, hops: &NextHops, hold_deadline: Duration) -> Duration {
         let room = LONGEST_HOLD.saturating_sub(hold_deadline);
+        let least = SHORTEST_GUARD.saturating_sub(hold_deadline / 2);
         let plan = |(pending, guard): &mut (Pending, Duration)| {
             let path = hops.outstanding(*pending)?;
             let theirs = self.theirs.get(&pending.via).copied().unwrap_or_default();
             let (extension, is_guarded) = match path.transit {
-                None => (path.round_trip.min(room), path.silent),
+                None if path.silent => (path.round_trip.min(room).max(least), true),
+                None => (path.round_trip.min(room), false),
                 Some(own) if own.saturating_sub(theirs) < ALIKE => (room, true),
                 Some(_) => (path.round_trip.min(LONGEST_ROUND_TRIP), false),
             };

@@ -98,7 +98,6 @@ pub struct Checker {
 
 struct Loosest {
     hold_deadline: Duration,
-    guard: Duration,
     move_buffer_bytes: u64,
     /// The shortest. A restore may bring a longer one back while workers still go by this.
     udp_timeout: Duration,
@@ -125,7 +124,6 @@ impl Checker {
             round_trips: RoundTrips::new(),
             loosest: Loosest {
                 hold_deadline: Duration::ZERO,
-                guard: Duration::MAX,
                 move_buffer_bytes: 0,
                 udp_timeout: Duration::MAX,
                 mtu: 0,
@@ -187,7 +185,6 @@ impl Checker {
     fn follow_config(&mut self) {
         let (config, loosest) = (&self.ledger.table.config, &mut self.loosest);
         loosest.hold_deadline = loosest.hold_deadline.max(config.timing.hold_deadline);
-        loosest.guard = loosest.guard.min(config.timing.hold_deadline / 2);
         loosest.udp_timeout = loosest.udp_timeout.min(config.timeouts.udp);
         loosest.move_buffer_bytes = loosest.move_buffer_bytes.max(config.limits.move_buffer.as_u64());
         loosest.mtu = loosest.mtu.max(config.mtu);
@@ -203,7 +200,6 @@ impl Checker {
                     self.fail(Promise::Log, format!("{} has another batch {index} than the log", node.id));
                 }
             }
-            Event::NextHop { answers: false, .. } => self.branches.reach(Branch::NextHopSilent),
             Event::Ready(false) => self.judge_unreadiness(node),
             Event::Leading { .. } if !self.ledger.moves.is_empty() => {
                 self.branches.reach(Branch::LeaderChangedMidMove)

@@ -143,6 +143,7 @@ impl Checker {
                 }
             }
             Event::Held { epoch, .. } => self.amend(epoch, |attempt| attempt.held_at = Some(when)),
+            Event::NextHop { answers: false, .. } => self.note_silence(me),
             Event::Resumed { epoch, .. } => self.judge_hold(node, when, epoch),
             Event::Released { epoch } => {
                 self.judge_hold(node, when, epoch);
@@ -160,10 +161,6 @@ impl Checker {
             Some(attempt) => change(attempt),
             None => self.fail(Promise::Steps, format!("e{epoch} is under way, and the log has no such move")),
         }
-    }
-
-    pub(super) fn held_at(&self, epoch: Epoch) -> Option<Time> {
-        self.owners.moves.get(&epoch)?.held_at
     }
 
     /// A hold ends by its deadline on its worker's own clock, or as soon as that worker thaws. Only once

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use etherparse::{Icmpv4Type, NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
 use ferry_wire::config::Limits;
-use ferry_wire::{Epoch, Identity, NodeId, Owner, Time, edge};
+use ferry_wire::{Identity, NodeId, Owner, Time, edge};
 
 use super::node::Input;
 use super::{Happening, World};
@@ -14,7 +14,7 @@ use crate::check::Promise;
 use crate::fault::Ailment;
 use crate::setup::{Defect, NEXT_HOPS};
 use crate::transcript::Detail;
-use crate::{Branch, us};
+use crate::us;
 
 /// It keeps its own order.
 pub struct Path {
@@ -86,19 +86,6 @@ impl World {
             self.nodes[at].paths[hop].on_the_way.pop_front_if(|(sent, ..)| *sent <= by)
         {
             self.reach_next_hop(from, hop, self.now - sent, &datagram);
-        }
-    }
-
-    /// The protocol takes a next hop that has never answered a worker to be no further than the guard.
-    /// So once that has run, the world makes it so.
-    pub(super) fn end_guard(&mut self, at: usize, epoch: Epoch, when: Time) {
-        for (hop, &via) in NEXT_HOPS.iter().enumerate() {
-            if self.nodes[at].paths[hop].last_arrival > Time::ZERO
-                && self.checker.has_kept_a_blind_guard(epoch, via, when)
-            {
-                self.checker.branches.reach(Branch::ReleasedOnGuard);
-                self.arrive_at_next_hop(at, hop, self.now);
-            }
         }
     }
 

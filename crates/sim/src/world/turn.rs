@@ -221,10 +221,7 @@ impl World {
             Event::Serving { epoch, .. } => return self.step_of(epoch, Cue::TakenOver),
             Event::Held { epoch, .. } => return self.step_of(epoch, Cue::Held),
             Event::Resumed { epoch, .. } => return self.step_of(epoch, Cue::Resumed),
-            Event::Released { epoch } => {
-                self.end_guard(at, epoch, when);
-                return self.step_of(epoch, Cue::Released);
-            }
+            Event::Released { epoch } => return self.step_of(epoch, Cue::Released),
             Event::Reached(moment, ref of) => return self.step_of(of.epoch, Cue::Reached(moment)),
             _ => {}
         }

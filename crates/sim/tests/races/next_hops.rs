@@ -208,7 +208,7 @@ fn neither_an_old_answer_nor_a_forged_one_ends_a_hold() {
 fn a_next_hop_that_dies_as_a_move_begins_is_reported_and_delays_it_by_half_a_second() {
     let mut script = Script::new();
     script.afflict(0, Ailment::Dead, s(3)).grow().stream(ms(700));
-    assert_eq!(script.holds(), [Ok(10)]);
+    assert_eq!(script.holds(), [Ok(20)]);
     assert_eq!(script.wait(s(1)).silent_in_status(), [1; 3]);
     assert_eq!(script.wait(ms(2400)).silent_in_status(), [0; 3]);
     script.end();
@@ -223,15 +223,24 @@ fn a_next_hop_that_has_turned_mute_is_given_its_last_round_trip_too() {
 }
 
 #[test]
+fn a_path_may_grow_while_its_next_hop_is_mute_whatever_the_deadline() {
+    let mut setup = Setup::plain(2);
+    setup.config.timing.hold_deadline = ms(10);
+    let mut script = Script::with(setup);
+    script.afflict(0, Ailment::Mute, FOR_EVER).wait(s(2)).distance(A, ms(18)).grow().stream(ms(100)).end();
+    assert_eq!(script.holds(), [Ok(20)]);
+}
+
+#[test]
 fn a_source_that_stalls_before_it_sends_still_keeps_the_guard() {
     let mut setup = Setup::plain(2);
     setup.config.timing.linger = Some(us(0));
     let mut script = Script::with(setup);
-    script.afflict(0, Ailment::Mute, FOR_EVER).wait(s(2)).distance(A, us(9900));
+    script.afflict(0, Ailment::Mute, FOR_EVER).wait(s(2)).distance(A, us(19_900));
     // The first freeze has it read the grant and some packets in one turn.
     script.at(Cue::Reached(Moment::Granted), A, Harm::Freeze, us(300));
-    script.at(Cue::HandingOver, A, Harm::Freeze, ms(2)).grow().flood(2000).end();
-    assert_eq!(script.holds(), [Ok(12)]);
+    script.at(Cue::HandingOver, A, Harm::Freeze, ms(2)).grow().flood(2500).end();
+    assert_eq!(script.holds(), [Ok(22)]);
 }
 
 #[test]
