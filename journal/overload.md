@@ -58,7 +58,8 @@ Dropping old packets would break promise 3. So flows end by a watermark, as a st
 ## What the simulator found later
 
 - **A worker that never slept.** Copies of packets that it had processed counted against its turn, so it took a thousand turns to throw them away, three at a time. Only what it processes counts now.
-- **Packets that never came out,** where a switch had shed one direction of a connection for seconds. The simulator's other end had sent far past its window, which no TCP does.
+- **Packets that never came out,** in nine seeds, all dropped as outside the TCP window. In eight, a server had gone over 64 KiB beyond the last that the tier had seen of it, which no
+  TCP does, so the simulator's ends now keep to a window. The ninth (1920003650 at `d9a8c00`) is unexplained.
 
 ## Measured
 
