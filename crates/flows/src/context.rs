@@ -36,6 +36,8 @@ pub struct Context {
     pub now: Time,
     /// How long a packet that is still to come may have waited inside the tier. A flow is kept that much longer.
     pub lag: Duration,
+    /// The longest wait that is allowed for, even if `lag` has missed it.
+    pub longest_lag: Duration,
     /// Why no new flow may open, if none may.
     pub refusal: Option<Discard>,
     /// Kept only if it is there. Whoever puts it there empties it.
@@ -52,6 +54,7 @@ impl Context {
             policy,
             now: Time::ZERO,
             lag: Duration::ZERO,
+            longest_lag: Duration::ZERO,
             refusal: None,
             port_notes: None,
             random: ChaCha12Rng::from_seed(seed),

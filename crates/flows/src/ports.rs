@@ -10,11 +10,11 @@ use std::ops::Range;
 use ferry_wire::SlotId;
 use rand_chacha::rand_core::Rng;
 
-use crate::Policy;
 use crate::expiring::Expiring;
 use crate::hash::scale;
 use crate::pool::Pool;
 use crate::record::Record;
+use crate::{Context, Policy};
 
 /// A scan favours the ports just after taken ones, so it comes only once this many draws have missed.
 const DRAWS: usize = 16;
@@ -70,8 +70,9 @@ impl Ports {
     }
 
     /// For a translated flow that has ended.
-    pub fn hold_down(&mut self, record: &Record, now_ns: u64, policy: &Policy) {
-        let (flow, deadline) = (record.flow, record.held_down_until(&policy.waits));
+    pub fn hold_down(&mut self, record: &Record, now_ns: u64, cx: &Context) {
+        let Context { policy, longest_lag, .. } = cx;
+        let (flow, deadline) = (record.flow, record.held_down_until(&policy.waits, *longest_lag));
         if !deadline.has_passed(now_ns) {
             self.hold_downs.insert(policy.hasher.digest(0, flow.mapping(), flow.server()), deadline);
         }

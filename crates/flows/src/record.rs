@@ -1,6 +1,7 @@
 //! What is known about one flow, and the four ways in which a packet can cross it.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
 
 use ferry_wire::Side;
 use ferry_wire::packet::Protocol;
@@ -64,12 +65,15 @@ impl Record {
     }
 
     /// When its port may serve another flow to the same remote end: the hold-down, from its last renewal.
-    pub fn held_down_until(&self, waits: &Waits) -> Deadline {
+    pub fn held_down_until(&self, waits: &Waits, longest_lag: Duration) -> Deadline {
         let protocol = self.flow.kind.protocol();
         // TCP that was not seen to close may have had, at any time, a reset that could not be checked.
         let is_unsure = protocol == Protocol::Tcp && !self.is_closed();
         let lifetime_ns = if is_unsure { 0 } else { self.lifetime_ns(protocol, waits) };
-        Deadline::after(self.deadline.as_ns().saturating_sub(lifetime_ns), waits.hold_down_ns)
+        let until = Deadline::after(self.deadline.as_ns().saturating_sub(lifetime_ns), waits.hold_down_ns);
+        // A reply that came in time may still be inside the tier, and only TCP could tell it from the next flow's.
+        let drained = Deadline::after(self.deadline.as_ns(), longest_lag.as_nanos() as u64);
+        if protocol != Protocol::Tcp && drained.as_ns() > until.as_ns() { drained } else { until }
     }
 
     /// Whether the flow has ended, and is kept only for its late packets and to keep its port.

@@ -174,7 +174,7 @@ impl Slot {
 /// For a flow that ends here, unlike one that a patch says has ended at the source.
 fn end_flow(slot: SlotId, ports: &mut Ports, record: &Record, now_ns: u64, cx: &mut Context) {
     if record.flow.kind.is_nat() {
-        ports.hold_down(record, now_ns, &cx.policy);
+        ports.hold_down(record, now_ns, cx);
     }
     free_port(ports, &record.flow, &cx.policy.pool);
     cx.note_port(slot, &record.flow, false);

@@ -148,6 +148,7 @@ impl Worker {
             }
         }
         (state.cx.now, state.cx.lag) = (now, state.watermark.lag(now, &state.pace));
+        state.cx.longest_lag = Watermark::longest_lag(&state.pace);
         Some(Life { now, state, membership: &mut self.membership, counts: &mut self.counts })
     }
 

@@ -30,11 +30,15 @@ impl Watermark {
 
     /// Only this raises it, since that takes a pass over the switches.
     pub fn raise(&mut self, now: Time, pace: &Pace) {
-        self.switches.retain(|_, &mut (asked_at, _)| now - asked_at < pace.lease * LONGEST_LAG_LEASES);
+        self.switches.retain(|_, &mut (asked_at, _)| now - asked_at < Self::longest_lag(pace));
         self.lowest = self.switches.values().map(|&(_, mark)| mark).min();
     }
 
     pub fn lag(&self, now: Time, pace: &Pace) -> Duration {
-        (now - self.lowest.unwrap_or(now)).min(pace.lease * LONGEST_LAG_LEASES)
+        (now - self.lowest.unwrap_or(now)).min(Self::longest_lag(pace))
+    }
+
+    pub fn longest_lag(pace: &Pace) -> Duration {
+        pace.lease * LONGEST_LAG_LEASES
     }
 }

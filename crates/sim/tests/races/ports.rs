@@ -3,8 +3,9 @@
 use ferry_sim::fault::{Harm, Site};
 use ferry_sim::traffic::{CLIENT, SERVER};
 use ferry_sim::{Branch, Setup, ms};
-use ferry_wire::SlotId;
+
 use ferry_wire::api::Goal;
+use ferry_wire::{SlotId, SwitchId};
 
 use crate::script::*;
 
@@ -96,4 +97,22 @@ fn heirs_wait_less_once_no_flow_has_the_old_timeout_whether_alive_or_orphaned() 
     kill(script, B);
     let new = script.world.traffic.open(SLOT, true, false);
     assert!(script.wait(ms(5)).world.traffic.is_answered(new));
+}
+
+/// A has not heard that switch for so long that its watermark leaves it out. The reply waits there for only 2 s.
+#[test]
+fn a_reply_that_waits_at_a_silent_switch_does_not_reach_the_next_tenant_of_its_port() {
+    let mut setup = Setup { busy_slots: vec![SLOT], lopsided: true, ..Setup::plain(2048) };
+    (setup.config.timeouts.udp, setup.config.timeouts.tcp_transitory) = (s(10), s(60));
+    let script = &mut Script::silent(setup, 0);
+    let flow = script.world.traffic.open(SLOT, true, false);
+    assert_eq!(open(script.wait(ms(5)), 32), 30);
+    script.now(&[A], cut(&SWITCHES[..1]), s(11)).wait(s(9));
+    script.world.traffic.switches = vec![SwitchId(0)];
+    script.world.traffic.talk(flow, SERVER);
+    script.world.traffic.switches = vec![SwitchId(1)];
+    // Every third flow has the same server.
+    let next = script.wait(ms(1800)).world.traffic.open(SLOT, true, false);
+    assert!(!script.wait(s(2)).world.traffic.is_answered(next));
+    assert_eq!(open(script, 1), 1, "the port is free towards others");
 }
