@@ -52,6 +52,7 @@ struct Ingress {
     /// Its counters as they last were.
     packets: u64,
     unready: u64,
+    no_voters: u64,
     full: u64,
     leaving: u64,
     draining: Option<Draining>,
@@ -97,6 +98,8 @@ struct Binding {
     closing: bool,
     /// Its client has been refused since its owner died.
     told: bool,
+    /// When its owner's last packet would have let it time out, if that owner has died.
+    lapses_at: Option<Time>,
 }
 
 impl Packets {
@@ -204,10 +207,11 @@ impl Checker {
         let may_refuse = switch.draining.as_mut().is_some_and(|draining| draining.may_refuse(now));
         if std::mem::replace(&mut switch.packets, packets) == packets {
             let rose = |seen: &mut u64, count| std::mem::replace(seen, count) != count;
-            let unready = rose(
-                &mut switch.unready,
-                ["not_joined", "no_voters", "no_owner"].map(|reason| counters.of_reason(reason)).iter().sum(),
-            );
+            // A tier that has had voters loses them only as its switches leave.
+            let may_lack_voters = packets == 0 || !self.setup.idle_switches.is_empty() || history > 0;
+            let unready =
+                rose(&mut switch.unready, counters.of_reason("not_joined") + counters.of_reason("no_owner"))
+                    || rose(&mut switch.no_voters, counters.of_reason("no_voters")) && may_lack_voters;
             let full = rose(&mut switch.full, counters.of_reason("store_full"));
             let left = rose(&mut switch.leaving, counters.of_reason("leaving")) && may_refuse;
             let shed = rose(&mut switch.shed, counters.of_reason("new") + counters.of_reason("open"));
@@ -268,7 +272,7 @@ impl Checker {
             Seen::Passed { stamp, side, source, destination } => self
                 .judge_turn(now, transit, stamp)
                 .and_then(|packet| match translation(&packet.sent, side, source, destination) {
-                    Err(_) if self.is_unasked_for(now, &packet.sent) => Ok(()),
+                    Err(_) if self.is_unasked_for(now, &packet, seen) => Ok(()),
                     to => self.judge_binding(now, &packet, to?),
                 }),
         };
@@ -277,10 +281,23 @@ impl Checker {
         }
     }
 
-    /// A UDP server that writes after its flow may have timed out cannot be told from the port's next one.
-    fn is_unasked_for(&self, now: Time, &Sent { flow, from, .. }: &Sent) -> bool {
-        let History { binding, reopened, .. } = self.packets.flows[&flow.number];
-        from != CLIENT && !flow.tcp && (reopened || binding.is_some_and(|binding| !binding.is_fresh(now)))
+    /// What a UDP server writes once its flow has lost its port cannot be told from what it writes to the port's next
+    /// flow. It must come out just as that would. One that was accepted in time is excused only if it has waited
+    /// longer than a watermark may lag.
+    fn is_unasked_for(&self, now: Time, &Accepted { sent, at, .. }: &Accepted, seen: Seen) -> bool {
+        let (Seen::Passed { side, source, destination, .. }, flows) = (seen, &self.packets.flows) else {
+            return false;
+        };
+        let is_alike = |flow: Flow| flow.nat && !flow.tcp && flow.target == sent.flow.target;
+        let next = flows.values().find(|next| next.flow.client == destination && is_alike(next.flow));
+        let (Some(next), Some(own)) = (next, flows[&sent.flow.number].binding) else { return false };
+        let has_moved_on =
+            flows[&sent.flow.number].reopened && next.binding.is_some_and(|it| it.to != own.to);
+        let is_too_old = now - at > by_any_clock(self.setup.config.timing.lease * 4);
+        sent.from != CLIENT
+            && is_alike(sent.flow)
+            && translation(&Sent { flow: next.flow, ..sent }, side, source, destination).is_ok()
+            && (has_moved_on || !own.is_fresh(at) || is_too_old)
     }
 
     /// What would have kept a UDP flow alive at its owner keeps it from being remapped in silence by an heir.
@@ -292,6 +309,7 @@ impl Checker {
         if flow.tcp || binding.generation >= self.packets.generation(flow.slot) || !binding.is_fresh(now) {
             return;
         }
+        binding.lapses_at.get_or_insert(binding.renewed_at + by_any_clock(binding.lifetime));
         let packet = stamp.and_then(|stamp| *self.packets.accepted.get(stamp as usize)?);
         if let Some(packet) = packet.filter(|packet| packet.generation > binding.generation && !reopened) {
             binding.renew(&packet, &self.packets.timeouts);
@@ -364,7 +382,8 @@ impl Checker {
                 return Err((Promise::Stable, "its client has not opened it with this owner".into()));
             }
             (Some(old), Some(to)) => {
-                let starts_over = packet.generation > old.generation && (opens || old.told);
+                let starts_over =
+                    packet.generation > old.generation && (opens || old.told && old.lapses_at <= Some(now));
                 if old.is_fresh(now) && !starts_over && !(flow.tcp && history.reopened) {
                     return Err((Promise::Stable, format!("{flow:?} was bound to {}", old.to)));
                 }
@@ -375,8 +394,15 @@ impl Checker {
         };
         let lifetime = if flow.tcp { timeouts.tcp_transitory } else { udp_timeout };
         let generation = packet.generation;
-        history.binding =
-            Some(Binding { to, generation, renewed_at: packet.at, lifetime, closing: false, told: false });
+        history.binding = Some(Binding {
+            to,
+            generation,
+            renewed_at: packet.at,
+            lifetime,
+            closing: false,
+            told: false,
+            lapses_at: None,
+        });
         if flow.nat { self.judge_port(now, flow.number, to, generation) } else { Ok(()) }
     }
 

@@ -69,7 +69,7 @@ impl World {
             _ => 1,
         };
         let delay = self.nodes[at].paths[hop].delay + self.dice.up_to(self.setup.edge_jitter);
-        let arrival = if self.is_spared() { self.now } else { self.now + delay };
+        let arrival = self.now + if self.is_spared() { delay.min(us(900)) } else { delay };
         let path = &mut self.nodes[at].paths[hop];
         let arrival = arrival.max(path.last_arrival);
         path.last_arrival = arrival;
