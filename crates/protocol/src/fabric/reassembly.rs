@@ -1,20 +1,25 @@
 //! Payloads that came in pieces. One that never comes whole is as if lost, and is sent again like any other.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferry_wire::datagram::{Malformed, Piece};
 use ferry_wire::{Peer, Time};
 
-/// The oldest gives way to one more. None is over 64 KiB, so this bounds the memory at 8 MiB.
-const MAX_PAYLOADS: usize = 128;
+/// The oldest payloads give way beyond this. A path may shuffle the pieces of a whole backlog, so it is no count of payloads.
+const MAX_BYTES: usize = 8 << 20;
+/// About what it takes to keep track of one.
+const OVERHEAD_BYTES: usize = 256;
 /// Pieces are sent together, so one that is this much later is not worth waiting for.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Reassembly {
-    /// Oldest first.
-    partials: VecDeque<Partial>,
+    /// By the order in which they began.
+    partials: BTreeMap<u64, Partial>,
+    /// The key there of each sender's number.
+    keys: BTreeMap<(Peer, u64), u64>,
+    bytes: usize,
     pub failures: u64,
 }
 
@@ -38,9 +43,9 @@ impl Reassembly {
         body: &[u8],
     ) -> Result<Option<Vec<u8>>, Malformed> {
         let (piece, bytes) = Piece::read(body)?;
-        let known = self.partials.iter().rposition(|it| (it.number, it.from) == (number, from));
-        let position = known.unwrap_or_else(|| self.begin(now, from, number, piece));
-        let partial = &mut self.partials[position];
+        let known = self.keys.get(&(from, number)).copied();
+        let key = known.unwrap_or_else(|| self.begin(now, from, number, piece));
+        let partial = self.partials.get_mut(&key).expect("it has a key");
         if (partial.bytes.len(), partial.count) != (piece.whole_bytes.into(), piece.count) {
             return Err(Malformed::OutOfRange);
         }
@@ -49,21 +54,34 @@ impl Reassembly {
         if partial.has.map(u128::count_ones).iter().sum::<u32>() < piece.count.into() {
             return Ok(None);
         }
-        Ok(self.partials.remove(position).map(|whole| whole.bytes))
+        Ok(Some(self.remove(key)))
     }
 
-    fn begin(&mut self, now: Time, from: Peer, number: u64, piece: Piece) -> usize {
-        if self.partials.len() == MAX_PAYLOADS {
-            self.partials.pop_front();
-            self.failures += 1;
-        }
+    fn begin(&mut self, now: Time, from: Peer, number: u64, piece: Piece) -> u64 {
         let bytes = vec![0; piece.whole_bytes.into()];
-        self.partials.push_back(Partial { from, number, since: now, bytes, count: piece.count, has: [0; 2] });
-        self.partials.len() - 1
+        self.bytes += OVERHEAD_BYTES + bytes.len();
+        self.give_up_while(|this, _| this.bytes > MAX_BYTES);
+        let key = self.partials.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.keys.insert((from, number), key);
+        self.partials
+            .insert(key, Partial { from, number, since: now, bytes, count: piece.count, has: [0; 2] });
+        key
+    }
+
+    fn remove(&mut self, key: u64) -> Vec<u8> {
+        let Partial { from, number, bytes, .. } = self.partials.remove(&key).expect("it has a key");
+        self.keys.remove(&(from, number));
+        self.bytes -= OVERHEAD_BYTES + bytes.len();
+        bytes
     }
 
     pub fn expire(&mut self, now: Time) {
-        while self.partials.pop_front_if(|partial| now - partial.since >= TIMEOUT).is_some() {
+        self.give_up_while(|_, oldest| now - oldest.since >= TIMEOUT);
+    }
+
+    fn give_up_while(&mut self, must: impl Fn(&Self, &Partial) -> bool) {
+        while let Some((&key, _)) = self.partials.first_key_value().filter(|(_, oldest)| must(self, oldest)) {
+            self.remove(key);
             self.failures += 1;
         }
     }
@@ -121,9 +139,18 @@ mod tests {
     #[test]
     fn payloads_that_never_come_whole_take_bounded_room_for_a_bounded_time() {
         let reassembly = &mut Reassembly::default();
-        (0..1000).for_each(|number| _ = add(reassembly, 0, &pieces(number, &[0; 1000])[0]));
-        assert_eq!(reassembly.partials.len(), MAX_PAYLOADS);
+        (0..1000).for_each(|number| _ = add(reassembly, 0, &pieces(number, &[0; 65_535])[0]));
+        assert_eq!(reassembly.partials.len(), 127);
         reassembly.expire(Time::ZERO + TIMEOUT);
         assert_eq!((reassembly.partials.len(), reassembly.failures), (0, 1000));
+        assert_eq!((reassembly.keys.len(), reassembly.bytes), (0, 0));
+    }
+
+    #[test]
+    fn a_backlog_comes_whole_though_every_second_piece_is_behind_all_the_first() {
+        let reassembly = &mut Reassembly::default();
+        let backlog: Vec<_> = (0..3000).map(|number| pieces(number, &[0; 900])).collect();
+        assert!(backlog.iter().all(|pieces| add(reassembly, 0, &pieces[0]) == Ok(None)));
+        assert!(backlog.iter().all(|pieces| matches!(add(reassembly, 0, &pieces[1]), Ok(Some(_)))));
     }
 }
