@@ -20,8 +20,8 @@ const LEAST_BUSY: Duration = Duration::from_millis(95);
 const WORD_TAKES: Duration = Duration::from_millis(50);
 /// How long after an overload a worker's packets may still be slow.
 const AFTERMATH: Duration = Duration::from_secs(1);
-/// How much greater a moving slot's share of shed packets may be than the others', beyond chance.
-const MOST_UNFAIRNESS: f64 = 0.03;
+/// How much greater chance may make a moving slot's share of shed packets than the others', in standard deviations.
+const MOST_UNFAIRNESS: f64 = 4.0;
 
 /// For each slot.
 pub struct Overloads(Vec<Vec<Spell>>);
@@ -174,7 +174,7 @@ fn judge_moving_slots(case: &Case, report: &mut Report) {
         *variance += moved.0 * (1.0 + moved.0 / others.0) / 4.0;
     }
     for (worker, [sent, excess, variance]) in sources {
-        if excess > sent * MOST_UNFAIRNESS + 4.0 * variance.sqrt() {
+        if excess > MOST_UNFAIRNESS * variance.sqrt() {
             let percent = ratio(excess * 100.0, sent);
             report
                 .reasons

@@ -63,7 +63,7 @@ fn a_moving_slot_may_shed_no_more_than_its_workers_others() {
         stage
     };
     assert_passes(&with(5200));
-    assert_fails(&with(6000), "moving slots shed 10.0% more");
+    assert_fails(&with(5300), "moving slots shed 3.0% more");
 }
 
 #[test]
