@@ -110,3 +110,16 @@ impl Priority {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shedding_ends_when_the_workers_word_runs_out() {
+        let (mut admission, until) = (Admission::new(Time::ZERO), Time::ZERO + RATE_OVER);
+        admission.handle_word(Some(0.5), until);
+        let sheds = [Time::ZERO, until].map(|now| (0..1000).any(|_| admission.offer(now, &[]).is_err()));
+        assert_eq!(sheds, [true, false]);
+    }
+}

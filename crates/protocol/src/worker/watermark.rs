@@ -42,3 +42,25 @@ impl Watermark {
         pace.lease * LONGEST_LAG_LEASES
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::ConfigFile;
+    use ferry_wire::table::Table;
+
+    use super::*;
+
+    #[test]
+    fn it_waits_for_the_switch_that_is_furthest_behind_for_four_leases_at_most() {
+        let pace = Pace::new(&Table::new(0, ConfigFile::default().resolve([1, 2]).unwrap()));
+        let (mut watermark, start) = (Watermark::default(), Time::ZERO + pace.lease * 10);
+        watermark.handle_word(SwitchId(0), start, pace.lease);
+        let lags = [0, 1, 4].map(|leases| {
+            let now = start + pace.lease * leases;
+            watermark.handle_word(SwitchId(1), now, Duration::ZERO);
+            watermark.raise(now, &pace);
+            watermark.lag(now, &pace)
+        });
+        assert_eq!(lags, [pace.lease, pace.lease * 2, Duration::ZERO]);
+    }
+}
