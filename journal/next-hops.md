@@ -100,7 +100,10 @@ and two next hops keep no order between them. An operator whose next hops are in
 - The runner's step first added its delay twice, once for each of an instance's two listeners. The tier failed as expected, so only the delays in the report gave it away.
 - On four shared cores `uneven-paths` failed four runs of five on `max_pause`, with nothing reordered. Packets there took 44 to 108 ms when nothing moved. On eight it passed five of five.
 
-## Left
+## An answer that waited out a nap
 
-An answer waits in its switch's socket like any packet, for up to `linger`, which is 8 ms with 200 switches. The paths do not require that. A second socket on the
-edge's port, with a filter in the kernel, could wake the switch for answers alone. We did not build it, because switches that do not nap would make it needless.
+An answer waited in its switch's socket like any packet, for up to `linger`, which is 8 ms with 200 switches. The paths do not require that.
+A second socket on the edge's port, with a filter in the kernel, could wake the switch for answers alone, but could not see into an edge bundle.
+We did not build it. A move already sends a marker with its offer, long before its hold, and the answers come back by the same way. So that marker
+says that a move is under way, and the switch that passes it on takes no nap for 250 ms. Only those switches pay, and only during an operation.
+An install that takes longer, with no other marker in between, still meets a nap.

@@ -28,6 +28,8 @@ pub struct Marker {
     pub sent_at: Time,
     /// Which of the tier's addresses it was sent from.
     pub source: u32,
+    /// The worker is moving slots away, so flows will soon be waiting for another answer by the same way.
+    pub is_moving: bool,
 }
 
 impl Marker {
@@ -69,7 +71,14 @@ mod tests {
 
     fn marker() -> Marker {
         let via = "192.0.2.11:4789".parse().unwrap();
-        Marker { from: Owner::default(), via, number: 7, sent_at: Time::from_nanos(9), source: 3 }
+        Marker {
+            from: Owner::default(),
+            via,
+            number: 7,
+            sent_at: Time::from_nanos(9),
+            source: 3,
+            is_moving: false,
+        }
     }
 
     fn request() -> Vec<u8> {

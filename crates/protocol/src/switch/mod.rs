@@ -74,6 +74,8 @@ struct Life {
     shrink_at: Time,
     /// When the switch last asked to be polled. One that runs much later has a backlog in its socket.
     wake_at: Time,
+    /// While it expects the answer to a marker that flows wait for, it takes no naps.
+    awake_until: Option<Time>,
     /// Since the last surplus.
     freed_bytes: usize,
 }
@@ -194,12 +196,14 @@ impl Machine for Switch {
             wake = life.send(now, &mut out.datagrams, &mut self.counts).min(life.report_at);
             wake = wake.min(life.fabric.poll(now, &mut self.membership, &mut out.datagrams));
             life.wake_at = wake.max(now);
+            life.awake_until.take_if(|until| now >= *until);
         }
         wake.min(self.membership.poll(now, out))
     }
 
     fn nap(&self) -> Duration {
-        self.life.as_ref().map_or(Duration::ZERO, |life| life.pace.linger)
+        let life = self.life.as_ref().filter(|life| life.awake_until.is_none());
+        life.map_or(Duration::ZERO, |life| life.pace.linger)
     }
 
     fn counters(&self) -> Vec<Counter> {
@@ -245,6 +249,7 @@ impl Life {
             report_at: Time::ZERO,
             shrink_at: Time::ZERO,
             wake_at: Time::NEVER,
+            awake_until: None,
             freed_bytes: 0,
         }
     }

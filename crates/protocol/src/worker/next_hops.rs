@@ -239,6 +239,7 @@ impl NextHops {
         }
         if now >= self.due_at {
             self.due_at = Time::NEVER;
+            let is_moving = self.moving.iter().any(|&slots| slots != 0);
             for (&via, &position) in &self.positions {
                 let path = &mut self.paths[position];
                 if now >= path.due_at() {
@@ -248,10 +249,8 @@ impl NextHops {
                         membership.note(now, Event::NextHop { via, answers: false });
                         self.report_at = now;
                     }
-                    send(
-                        position,
-                        Marker { from, via, number: self.next, sent_at: now, source: path.source },
-                    );
+                    let (number, source) = (self.next, path.source);
+                    send(position, Marker { from, via, number, sent_at: now, source, is_moving });
                     self.next += 1;
                 }
                 self.due_at = self.due_at.min(path.due_at());

@@ -80,6 +80,17 @@ fn a_source_holds_until_its_last_packets_have_arrived_and_no_longer() {
 }
 
 #[test]
+fn a_hold_does_not_wait_out_a_switchs_nap() {
+    for phase in 0..8 {
+        let mut setup = Setup::plain(2);
+        setup.config.timing.linger = Some(ms(8));
+        let mut script = Script::with(setup);
+        script.wait(ms(500 + phase)).stream(ms(20)).grow().stream(ms(100));
+        assert_eq!(script.holds(), [Ok(0)]);
+    }
+}
+
+#[test]
 fn a_slot_that_has_sent_nothing_lately_does_not_wait() {
     let mut script = Script::new();
     script.world.talking = false;
