@@ -107,3 +107,6 @@ A second socket on the edge's port, with a filter in the kernel, could wake the 
 We did not build it. A move already sends a marker with its offer, long before its hold, and the answers come back by the same way. So that marker
 says that a move is under way, and the switch that passes it on takes no nap for 250 ms. Only those switches pay, and only during an operation.
 An install that takes longer, with no other marker in between, still meets a nap.
+
+In one pair of short runs of `idle-links`, on eight cores of a busy machine, the median pause went from 6.0 to 1.9 ms, and the longest only from 9.8 to 8.5.
+We did not find what the slowest holds still wait for.
