@@ -67,8 +67,19 @@ An operation here costs a pause of a millisecond, and an instance costs money al
 
 ## On real processes
 
-The figures are at 6b5e606, on 16 cores of a busy machine. `unattended` passed with nothing shed or refused, in six operations: 3 → 4 → 8 → 10 → 9 → 5 → 3.
-`unattended-steady`, which starts overloaded, shed for 1.7 s, went to 7 and then held 6.
+Five fresh seeds each, at 302d47e, on 32 idle cores. The steps were compared on the model alone.
+
+| `unattended`: sizes after 3 | shed or refused | slowest operation | longest pause | latest packet |
+| --- | --- | --- | --- | --- |
+| 5, 9, 8, 4, 3 | none | 0.31 s | 2.2 ms | 15 ms |
+| 5, 8, 10, 9, 5, 3 | none | 0.32 s | 2.3 ms | 11 ms |
+| 4, 7, 10, 10, 9, 5, 3 | none | 0.26 s | 2.7 ms | 27 ms |
+| 5, 8, 10, 9, 5, 3 | none | 0.28 s | 2.9 ms | 16 ms |
+| 5, 9, 9, 8, 4, 3 | none | 0.34 s | 4.0 ms | 13 ms |
+
+`unattended-steady` starts 3 instances under 700,000 packets a second, which is more than they can carry. It shed for the first 1.5 to 1.9 s, and then held 5 or 6
+instances, after one to three operations. **One of the five failed** (seed 1282221590): a slot was paused for 53 ms during the first growth, while the sources
+were saturated. The other four had 4 to 8 ms. Its cause has not been found.
 
 ## What it does not do
 
