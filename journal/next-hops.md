@@ -94,6 +94,7 @@ and two next hops keep no order between them. An operator whose next hops are in
 - That a slightly longer hold harms nobody. `one-elephant-and-no-buffer` fills its 4 KiB in 240 µs, and had passed because a hold sometimes took less. With markers its drain
   took 7.7 s and 39 aborts. We tried leaving the packets that overflow *after* the confirmation to their switches (2dd518f), and it passed five seeds of five. But those packets
   came back at the switch's back-off, up to 65 ms later, and promise 5 says to abort, so that was removed in 302d47e. `move_buffer` must now hold a slot's packets for a round trip to the next hop, or for the guard.
+  The corner is unchanged, and since then failed two runs of six, by a drain that did not finish in time. Nothing was lost in them.
 - That half of `hold_deadline` and the last round trip is guard enough. Six seeds of 600,000 reordered after a guard of 5 to 6 ms on a path of up to 16. A last round trip says nothing sure about a path that has
   gone silent since. The guard is now 20 ms at least, and the simulator no longer makes any allowance for a path that was never measured.
 - Two of the races for these rules passed with the rule taken out, and a third depended on which slot the planner chose.

@@ -80,6 +80,8 @@ shed after the rescale and some unaccounted for; it did not yet count refusals o
 - **A sudden step.** Nothing may be shed until a worker has been busy for 100 ms, so a step to *n* times capacity delays packets by about (*n* − 1) × 120 ms. In the simulator
   that was 187 ms at 2.5 times, and 411 ms at 4.
 - **The two failures above have no known cause.** Neither came again with its seed on another machine, and their logs were not kept.
+  `unattended-steady` once paused for 53 ms too. Pauses that gather at 50 ms suggest the scheduler: Linux takes a core from a real-time thread for just that long
+  once it has [starved an ordinary one](sharing-a-machine.md) for 950 ms, and a saturated worker never sleeps. That is a guess, and has not been tested.
 - **About one overloaded seed in 1,500 of the simulator passes 250 ms,** and one took 574 ms. In those that were read, slots went back and forth between saturated workers, so that
   packets stood in one queue after another, or one switch's packets waited much longer than the others'. The check has been left to fail.
 - **A destination that forwarding overloads** is beyond the reach of a switch that has not heard of the flip.
