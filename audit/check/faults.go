@@ -19,6 +19,8 @@ const (
 	asksEvery = 250 * time.Millisecond
 	// The answer waits for a write, which comes "at least every 200 ms". We ask as much of the switches, which have no figure.
 	renewedWithin = asksEvery + 200*time.Millisecond
+	// A quarantine ends by the watermark, which is "as a rule under half a second behind the clock", and four leases at most.
+	usualLag, longestLag = 500 * time.Millisecond, 4 * plan.Lease
 )
 
 // The audit's own figures, where the documents give none.
@@ -68,6 +70,8 @@ type timeline struct {
 	slow   [plan.Switches][plan.Instances]spans
 	apart  [plan.Instances][plan.Instances]spans
 	perils []peril
+	// For each switch: when it may say nothing to any worker.
+	silent [plan.Switches]spans
 }
 
 // newTimeline takes `passed`: when the packets that came through each switch were sent.
@@ -211,6 +215,7 @@ func (t *timeline) traceControl(passed [plan.Switches]spans) {
 		return most(plan.Switch, func(id int, _ string) bool { return uncontrolled[id].meets(at(now)) || t.mayNotVote(id, m, now) })
 	})
 	for id := range plan.Switches {
+		t.silent[id] = t.when(func(m moment, now instant) bool { return t.mayNotVote(id, m, now) }).extended(mendsWithin)
 		t.noHeirs[id] = union(uncontrolled[id], unfenceable, t.stalls)
 	}
 }
@@ -272,6 +277,27 @@ func (t *timeline) tracePaths(instance int) {
 	for other := range plan.Instances {
 		t.apart[instance][other] = t.when(func(m moment, _ instant) bool { return m.harmed(name, plan.Name(plan.Instance, other)) }).extended(mendsWithin)
 	}
+}
+
+// lag is how far the watermark may be behind the clock. It stands still while a switch is silent, or keeps a packet for
+// any instance.
+func (t *timeline) lag(now instant) time.Duration {
+	lag := usualLag
+	consider := func(lists []spans) {
+		for _, list := range lists {
+			for _, s := range list.meeting(span{now - usualLag, now}) {
+				lag = max(lag, usualLag+now-s.begin)
+			}
+		}
+	}
+	consider(t.silent[:])
+	for id := range t.slow {
+		consider(t.slow[id][:])
+	}
+	for instance := range t.apart {
+		consider(t.apart[instance][:])
+	}
+	return min(lag, longestLag)
 }
 
 // passedOver is when a switch may be sending to an instance that has left: "A switch is passed over only if neither the

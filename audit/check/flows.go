@@ -255,7 +255,7 @@ func (c *checker) checkRefusals() {
 		f, s := &r.before, &c.slots[r.before.slot]
 		switch {
 		case f.over:
-		case f.first == 0 && s.mayRefuseNew(f.protocol, at(r.At)):
+		case f.first == 0 && s.mayRefuseNew(f.protocol, span{r.At - c.time.lag(r.At), r.At}):
 			c.report.refusedNew++
 		case f.first == 0:
 			c.report.add(WronglyRefused, r.At, "new flow %d %s was refused by %s", r.Flow, f, workerName(c.workers[r.From]))
