@@ -56,6 +56,7 @@ struct Life {
     hash_key: [u64; 2],
     pace: Pace,
     has_voters: bool,
+    is_voter: bool,
     store: Store,
     routes: Vec<Route>,
     links: Vec<Link>,
@@ -129,6 +130,7 @@ impl Switch {
         let departure = self.departure();
         if let Some(life) = &mut self.life {
             life.follow(now, self.membership.table(), changed, &mut self.counts);
+            life.offer_vote(self.membership.table(), self.membership.address());
             // The leader waits for this, both to settle an operation and to let a fenced worker expire.
             self.membership.tell_leader(life.news(now, &self.membership, departure));
         }
@@ -235,6 +237,7 @@ impl Life {
             edge: config.edge.clone(),
             pace: Pace::new(membership.table()),
             has_voters: false,
+            is_voter: false,
             hash_key: config.hash_key,
             store: Store::new(&config.limits),
             routes: vec![Route::default(); config.slots as usize],

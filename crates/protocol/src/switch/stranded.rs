@@ -26,8 +26,21 @@ impl Life {
 
     /// A worker that joined before this life did may not know of it, and so not ask it for a lease.
     pub(super) fn greet(&mut self, own_address: SocketAddr) {
-        let stranger = |link: &&Link| !link.has_asked && link.owner.incarnation < self.incarnation;
-        for link in self.links.iter().filter(stranger) {
+        let own = self.incarnation;
+        self.greet_those(own_address, |link| !link.has_asked && link.owner.incarnation < own);
+    }
+
+    /// Has owners ask for this switch's vote as soon as it has one. If it is among a tier's only voters, their
+    /// packets would otherwise wait for their next round.
+    pub(super) fn offer_vote(&mut self, table: &Table, own_address: SocketAddr) {
+        let was_voter = std::mem::replace(&mut self.is_voter, table.has_voter(self.id));
+        if self.is_voter && !was_voter {
+            self.greet_those(own_address, |link| link.slots > 0);
+        }
+    }
+
+    fn greet_those(&mut self, own_address: SocketAddr, which: impl Fn(&Link) -> bool) {
+        for link in self.links.iter().filter(|link| which(link)) {
             if let Some(address) = link.address {
                 self.notes
                     .push((link.owner.into(), address), |out| Header::Greeting.write_with(&own_address, out));

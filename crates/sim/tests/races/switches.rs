@@ -228,6 +228,18 @@ fn after_the_last_switch_no_other_takes_packets_until_a_quorum_is_voting() {
 }
 
 #[test]
+fn a_worker_that_the_leader_cannot_reach_has_its_lease_by_the_time_that_the_first_voters_are_ready() {
+    for phase in (0..500).step_by(50) {
+        let mut script = with_switches(1);
+        script.stop_switch(0, FOR_GOOD).skip(DRAIN.timeout + s(2));
+        script.now(&[A], cut(&COORDINATORS), s(60)).wait(s(3) + ms(phase)).add_switches(1..4).wait(ms(100));
+        assert_eq!(script.voters(), [1, 2, 3]);
+        let owner = script.world.nodes.iter().find(|node| A == node.id.into()).unwrap();
+        assert_eq!(owner.counters().get("leased"), 1);
+    }
+}
+
+#[test]
 fn a_switch_that_stops_hearing_does_not_keep_the_first_voters_from_forming() {
     let mut script = with_switches(1);
     script.stop_switch(0, FOR_GOOD).skip(DRAIN.timeout + s(2));
