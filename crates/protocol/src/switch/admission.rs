@@ -9,6 +9,10 @@ use ferry_wire::Time;
 use ferry_wire::packet::tcp::Flags;
 use ferry_wire::packet::{Protocol, ipv4, tcp};
 
+/// The reasons that a packet is shed under: it would open a connection, or belongs to one.
+pub const NEW: &str = "new";
+pub const OPEN: &str = "open";
+
 /// What is offered is measured over at least this.
 const RATE_OVER: Duration = Duration::from_millis(30);
 
@@ -66,9 +70,9 @@ impl Admission {
     #[cold]
     fn select(&mut self, excess: f32, priority: Priority) -> Result<(), &'static str> {
         let (spared_below, certain_at, reason) = match priority {
-            Priority::Opens => (0.0, 1.0, "new"),
-            Priority::Ordinary => (16.0, 32.0, "open"),
-            Priority::Closes => (32.0, 40.0, "open"),
+            Priority::Opens => (0.0, 1.0, NEW),
+            Priority::Ordinary => (16.0, 32.0, OPEN),
+            Priority::Closes => (32.0, 40.0, OPEN),
         };
         self.debt += excess;
         if self.debt <= spared_below + self.random.f32() * (certain_at - spared_below) {

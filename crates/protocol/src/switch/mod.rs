@@ -222,7 +222,12 @@ impl Machine for Switch {
         ];
         counters.extend(Fabric::counters(self.life.as_ref().map(|life| &life.fabric)));
         counters.extend(self.counts.dropped.counters("dropped_total"));
-        counters.extend(self.counts.shed.counters("shed_total"));
+        // These start at zero, or a rate, and so the alert, would miss the first burst.
+        counters.extend([admission::NEW, admission::OPEN].map(|reason| Counter {
+            name: "shed_total",
+            reason: Some(reason),
+            value: self.counts.shed.get(reason),
+        }));
         counters
     }
 }
