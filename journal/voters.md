@@ -79,3 +79,9 @@ The first five failed on time alone, and we put that down to the machine. The ru
 under a like load, held a packet for 84 ms with nothing moving. A switch exited 1.9 to 2.8 s after its SIGTERM; the longer when it had to wait for another's change of voters.
 
 Before the last of those mends, 30,000 fresh seeds in which switches come and go had one failure. It had nothing to do with them: the checker judged a worker of a lost log by a restored backup's UDP timeout.
+
+## Ready before anyone had its vote
+
+Three seeds of some 100,000 kept a packet for 50 to 150 ms. In the two that we read, every switch had left, new ones had become the voters and were ready, and an owner
+had no lease: it had asked them when they greeted it, before they had votes to give, and its next round was not yet due. A switch now greets the owners again
+when it becomes a voter.

@@ -242,7 +242,7 @@ impl Life {
             edge: config.edge.clone(),
             pace: Pace::new(membership.table()),
             has_voters: false,
-            is_voter: false,
+            is_voter: membership.table().has_voter(id),
             hash_key: config.hash_key,
             store: Store::new(&config.limits),
             routes: vec![Route::default(); config.slots as usize],
