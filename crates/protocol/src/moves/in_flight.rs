@@ -31,15 +31,15 @@ pub struct InFlight {
     markers: Vec<(Pending, Duration)>,
     /// The transit times of the destination's far paths.
     theirs: BTreeMap<SocketAddr, Duration>,
-    /// What the paths add to `hold_deadline`, once that is settled.
-    extension: Option<Duration>,
+    /// `hold_deadline` and what the paths add to it, once that is settled.
+    longest_hold: Option<Duration>,
 }
 
 impl InFlight {
     /// All that the moving slots have sent so far.
     pub fn mark(hops: &mut NextHops) -> Self {
         let markers = hops.mark().into_iter().map(|pending| (pending, Duration::MAX)).collect();
-        Self { markers, theirs: BTreeMap::new(), extension: None }
+        Self { markers, theirs: BTreeMap::new(), longest_hold: None }
     }
 
     pub fn is_measured(&self, hops: &NextHops) -> bool {
@@ -50,7 +50,8 @@ impl InFlight {
         self.theirs = theirs.iter().copied().collect();
     }
 
-    /// The first call settles how long to wait for each marker. Returns what that adds to `hold_deadline`.
+    /// The first call settles how long to wait for each marker. Returns how long the hold may then last, which
+    /// no later change of `hold_deadline` alters.
     pub fn plan(&mut self, hops: &NextHops, hold_deadline: Duration) -> Duration {
         let room = LONGEST_HOLD.saturating_sub(hold_deadline);
         let least = SHORTEST_GUARD.saturating_sub(hold_deadline / 2);
@@ -66,9 +67,9 @@ impl InFlight {
             *guard = if is_guarded { hold_deadline / 2 + extension } else { Duration::MAX };
             Some(extension)
         };
-        *self
-            .extension
-            .get_or_insert_with(|| self.markers.iter_mut().filter_map(plan).max().unwrap_or_default())
+        *self.longest_hold.get_or_insert_with(|| {
+            hold_deadline + self.markers.iter_mut().filter_map(plan).max().unwrap_or_default()
+        })
     }
 
     /// How long after its packets have left the source may release, unless more answers come.

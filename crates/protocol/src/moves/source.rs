@@ -283,7 +283,7 @@ impl Sending {
     fn advance(&mut self, party: &mut Party) -> Result<Time, End> {
         let mut hold_deadline = party.membership.table().config.timing.hold_deadline;
         if self.held_since.is_some() && self.confirmed == self.sent {
-            hold_deadline += self.in_flight.plan(party.next_hops, hold_deadline);
+            hold_deadline = self.in_flight.plan(party.next_hops, hold_deadline);
         }
         let deadline = |sending: &Self| sending.held_since.map_or(Time::NEVER, |since| since + hold_deadline);
         if party.now >= deadline(self) {

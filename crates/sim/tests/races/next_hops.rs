@@ -91,6 +91,20 @@ fn a_hold_does_not_wait_out_a_switchs_nap() {
 }
 
 #[test]
+fn a_deadline_that_is_raised_during_a_hold_does_not_add_to_what_the_path_has_added() {
+    let mut setup = Setup::plain(2);
+    setup.config.timing.hold_deadline = ms(10);
+    let mut script = Script::with(setup);
+    script.distance(A, ms(15)).wait(s(1)).grow();
+    while !script.world.transcript.lines.iter().any(|(_, line)| line.contains(" holds ")) {
+        script.stream(us(200));
+    }
+    script.afflict(0, Ailment::Mute, FOR_EVER).wait(ms(1));
+    script.configure(|config| config.timing.hold_deadline = ms(40)).wait(ms(100));
+    assert_eq!(script.holds()[0], Err(25));
+}
+
+#[test]
 fn a_slot_that_has_sent_nothing_lately_does_not_wait() {
     let mut script = Script::new();
     script.world.talking = false;
