@@ -83,5 +83,5 @@ Before the last of those mends, 30,000 fresh seeds in which switches come and go
 ## Ready before anyone had its vote
 
 Three seeds of some 100,000 kept a packet for 50 to 150 ms. In the two that we read, every switch had left, new ones had become the voters and were ready, and an owner
-had no lease: it had asked them when they greeted it, before they had votes to give, and its next round was not yet due. A switch now greets the owners again
-when it becomes a voter.
+had no lease: it had asked them when they greeted it, before they had votes to give, and its next round was not yet due. A switch now greets the workers again
+when it becomes a voter. Greeting only those with slots was not enough: in one seed of 250,000, a slot flipped to another just then.

@@ -30,12 +30,12 @@ impl Life {
         self.greet_those(own_address, |link| !link.has_asked && link.owner.incarnation < own);
     }
 
-    /// Has owners ask for this switch's vote as soon as it has one. If it is among a tier's only voters, their
-    /// packets would otherwise wait for their next round.
+    /// Has the workers ask for this switch's vote as soon as it has one. If it is among a serving tier's only
+    /// voters, packets would otherwise wait for their next round.
     pub(super) fn offer_vote(&mut self, table: &Table, own_address: SocketAddr) {
         let was_voter = std::mem::replace(&mut self.is_voter, table.has_voter(self.id));
-        if self.is_voter && !was_voter {
-            self.greet_those(own_address, |link| link.slots > 0);
+        if self.is_voter && !was_voter && self.links.iter().any(|link| link.slots > 0) {
+            self.greet_those(own_address, |_| true);
         }
     }
 
