@@ -55,6 +55,11 @@ set aside have made it grow by a quarter of its limit.
 A packet that is accepted in time, and then waits, could find its flow gone and its port another's. A short queue makes that rare, but a stall does not respect it.
 Dropping old packets would break promise 3. So flows end by a watermark, as a stream processor's windows do. It keeps each flow up to half a second longer.
 
+The watermark was not enough. The simulator's checker had excused any UDP reply that *came out* after its flow's timeout. Made to go by when the reply was
+accepted, it found one reaching the port's next tenant in 4 of 3,000 seeds with few ports. Two of those had waited for under four leases, so the watermark
+should have covered them, but it leaves out a switch that has long been silent. So the hold-down of UDP and echoes now lasts four leases past the timeout. The other two had waited
+longer, and that remains a limit. To end it, a packet would have to carry its age, and a record its birth; that was only reasoned about.
+
 ## What the simulator found later
 
 - **A worker that never slept.** Copies of packets that it had processed counted against its turn, so it took a thousand turns to throw them away, three at a time. Only what it processes counts now.

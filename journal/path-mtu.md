@@ -64,3 +64,8 @@ is switched when a turn sends the other kind: two system calls in a worker's tur
 
 **A wrong guess.** We took the fuzzer's seeds to follow the formats by themselves. They are the first datagrams of a recording, and a
 recording now begins with probes. Those are taken apart.
+
+## Room for reassembly
+
+It was first bounded at 128 payloads. In seed 1007002970 a path shuffled the pieces of a backlog of some 1,200 packets, each resend got about one through in order, and
+the switch had sent 280 MB without emptying its store. The bound is now the same 8 MiB at worst, but counted in bytes.
