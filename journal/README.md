@@ -69,3 +69,4 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 - [Judging real clients by a capture](real-clients.md). The kernel's own TCP through the tier.
 - [Fuzzing](fuzzing.md). No input may panic a node.
 - [Judging from outside](audit.md). A second judge, which takes nothing on trust from the tier.
+- [The audit's ledger](audit-runs.md). Its older runs, and the seventeen defects of its first rounds.

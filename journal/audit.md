@@ -115,7 +115,7 @@ resets so late that their packets counted as lost.
 
 ## The runs at ba92dea
 
-Six of twelve passed. The columns are those of [the audit](../docs/audit.md#runs), and the verdicts those of that commit's checker.
+Six of twelve passed. The columns are those of [the ledger](audit-runs.md#runs), and the verdicts those of that commit's checker.
 
 | where | seed | minutes | operations | faults | packets | stalled | longest delay | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -243,7 +243,7 @@ Neither rule catches a living owner that resets a flow just after a fault that c
 
 ## Every earlier run
 
-The numbered defects, and the table's columns, are those of [the audit](../docs/audit.md#defects-found). All runs had fresh seeds.
+The numbered defects, and the table's columns, are those of [the ledger](audit-runs.md#defects-found). All runs had fresh seeds.
 [Twelve more](#runs-of-the-newer-checks) are listed above.
 
 | commit | where | seed | minutes | operations | faults | packets | stalled | longest delay | verdict |
@@ -315,3 +315,79 @@ Before those:
 | 87ee005, 6022a92 | 8, of 4 to 14 minutes | 7 | One was too blind. |
 
 The runs that tried the fix of defect 11 are in [its journal](backlogs.md).
+
+## After histories, voters, markers and shedding
+
+Much of the protocol changed at once after d8808e3. Someone who wrote none of it ran the audit as the code moved, and attacked the new parts.
+The machine was busy with other work, and each run had four cores. [The audit](../docs/audit.md#the-result) has the runs of the last commit. These came before:
+
+| commit | seed | minutes | faults | switches terminated | packets | longest delay | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6b5e606 | 223498, `--narrow` | 4 | 70 | | 2.5 M | 10 ms | pass |
+| 6b5e606 | 776586 | 5 | 99 | | 3.1 M | 15 ms | pass |
+| d9a8c00 | 141195 | 8 | 155 | 10 | 5.0 M | 21 ms | pass |
+| b28cf98 | 548841, `--at-release` | 6 | 113 | 10 | 3.6 M | 13 ms | pass |
+| b28cf98 | 196344 | 8 | 143 | 19 | 4.9 M | 19 ms | pass |
+| 9385280 | 343590 | 7 | 130 | 19 | 4.3 M | 17 ms | **fail**: 38 echoes wrongly refused |
+| 6026c4f | 562492, `--narrow` | 7 | 129 | 15 | 4.3 M | 23 ms | **fail**: 70 likewise |
+
+### A quarantine that ends by the watermark
+
+**The problem.** Both failures were new echoes that an heir refused after its timeout had run out. In the first run there were four bursts, 0.6 to 2.7 s late.
+Three came while a switch was dead, and the fourth just after an instance had been frozen. Since cdc3404 a quarantine ends by the watermark, so that an old
+flow's packet which has waited is not remapped. The protocol said so, and the checker still went by the clock. UDP hid it, since it is allowed two timeouts.
+
+**Options.** Allowing four leases always was only reasoned about: it would double the wait that an heir may take here, with no fault at all. The checker now allows half a
+second, and more only from the start of a fault that may silence a switch or keep a packet in one, while that lasts, and up to four leases. That is
+looser than before, by what the protocol gave away. Both whole records pass under it. The second run had begun before the mend, and was judged without it first.
+
+**A wrong guess.** We first counted only faults between the heir and a switch, which was enough for the first record. But a switch tells of its oldest packet
+for *any* worker. So one stalled instance lengthens every quarantine in the tier, and DNS may then be refused until 15 s after a death.
+
+### Terminating switches
+
+**The problem.** A switch on SIGTERM loses nothing only if the router stops sending to it, and the audit's flows each keep to one switch.
+
+**Options.** Sending those flows through another switch was only reasoned about. It would reorder a flow lawfully, and so need a new excuse in
+the checks of order and of closing. We take the route away in the client's kernel, which also stops the kernel's own streams. A send that fails
+was never recorded, so no rule for packets changed.
+
+**Can it fail?** With `FERRY_DRAIN_TIMEOUT=1ms` a switch takes nothing while the router has yet to notice. Seed 424491 then failed, as it should,
+with 2,693 packets lost in seven terminations.
+
+### Attacks on what was new
+
+Scripts that shared no code with Ferry or the audit ran `ferry` with a namespace for each node. They numbered every packet, and looked for copies,
+reordering, remaps, two flows on a port, and packets that reached the wrong client. Timeouts were of seconds. They were not kept, and each ran once or
+twice, between 6b5e606 and 9385280. Nine ran again at 41e1af9, and passed; those of overload and of keys did not run again. None found a wrong answer.
+
+| attack | what happened |
+| --- | --- |
+| All three disks wiped, and the coordinators restarted | The old tier lost none of 20,348 packets. `scale`, `audit` and `init --new` were refused, with fresh keys too. After a false `--old-tier-stopped`, no slot was dealt out until the last old worker had gone. |
+| One backup restored three times: with all nodes heard, one instance unheard, or most switches unheard. And once with four switches that it lacked | It waited for each unheard switch, and served 4 s after the cut ended. Every old flow was refused. |
+| Ten switches terminated during rescales, with an instance frozen or cut off for up to 6 s | None of 201,459 packets was lost. |
+| Twelve changes between one and six switches, with the coordinators or the log stopped for 5 s at a random moment | None of 342,208 was lost. The longest delay was 143 ms, beside four other tiers on four cores. |
+| 2,000 UDP flows that only their servers kept alive, through one death and two, with moves, and 500 new flows a second to the same server. Likewise 300 balanced ones | Each dead flow's client was refused when it spoke, and no live one's. |
+| `timeouts.udp` lowered from 40 s to 3 s; then nothing, a death with new coordinators, or a restore from before it was raised | Open flows lived on, or were refused. None was remapped. |
+| Two deaths with 6,000 old TCP connections to one server, which went on sending | None of 16,608 new connections was refused. 1,306 ports were used again towards that server, and no old segment passed. |
+| 3,000 replies kept in a switch that was cut off, until after their flows' timeout | After 6.5 s all were delivered. After 8.1 s, which is over the four leases that are promised, none was. None reached another tenant. |
+| Idempotency keys across restarts, and nine copies of a request as the leader was killed | Each was decided once. |
+| Blind resets, strays, a peer on the wrong side, a retired VIP that joins the pool | As the documents say. |
+| A stall of a second, and rescales, with a worker up to 34% busy | Nothing was shed or lost, of 6.1 million. |
+| An overloaded worker rescaled, with the leader killed, either party frozen, a switch or the source terminated, or an instance killed; and by the autoscaler | Nothing was doubled, reordered or remapped. Where no node ended, what did not come out equalled what was counted as shed. |
+
+**Worth knowing.** While old servers kept their streams going, *every* new UDP flow to those servers in the dead slots was refused: half of 10,193
+after one death. That is the rule, which refuses each once, but a client that retries from a new port is refused again for as long as one stream lasts.
+
+**Rescales under overload were slow where cores were short.** With the whole tier and its traffic on four cores they took 2 to 18 s, and holds reached
+101 and 120 ms. With a core for each instance, on a later commit, they took 1.2 to 1.4 s, of which a party was frozen for one, and no hold was over 10 ms.
+At 600,000 packets a second the script's own next hop was the bottleneck, and dropped 11 million. Markers then came back late, moves aborted, and
+a rescale took 13 to 21 s. So a next hop that is itself overloaded slows moves, and more instances would not have helped it.
+
+**Seven runs of the scripts failed by their own errors.** Five sent a malformed request, misread an answer, or had stopped the flows that they waited for.
+One waited for the autoscaler to grow a tier that was 54% busy. In the last, six packets of an old UDP flow reached another tenant. The NAT log showed that
+the flow had timed out under a living owner: the script's loop skipped its first flow, whose server thus fell silent for longer than the timeout and the
+hold-down. With the loop mended, nothing was misdelivered.
+
+Of 46 cases in which stock programs run through a tier, 29 passed at d9a8c00, against 22 at b04e135. The rest need what Ferry says it lacks, such as
+fragments, IPv6 and paired addresses.

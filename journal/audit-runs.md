@@ -1,0 +1,134 @@
+# The audit's ledger
+
+The runs of [the audit](../docs/audit.md) up to d8808e3, and what they found. [Judging from outside](audit.md) has the reasons for its rules,
+and [the runs since](audit.md#after-histories-voters-markers-and-shedding).
+
+## The result at d8808e3
+
+The commit tested is **d8808e3**, in [sixteen runs](#runs) on virtual machines: 384 minutes, 239 million packets, 18,685 operations and 7,577 faults.
+**Fifteen runs passed, and one failed.** No limit was changed, and no run was repeated.
+
+- **We found no defect in Ferry.** The failure was [an error of the checker's](#the-run-that-failed), which missed the death of one slot.
+  Its verdict stands. The error is now mended, but only 45 s of that record were left to judge again. It could also excuse too much, for a few
+  seconds after a quiet slot's death, and the eleven runs beside it were not judged again.
+- **Four later runs of 30 minutes all passed**, under the mended checker and the old one alike. The mend was final before any of them had ended.
+- **No packet was doubled, reordered or changed, no flow was remapped, and no port or slot had two owners**, in any run.
+  No heir was late, and memory and descriptors did not grow.
+- **All three runs across five machines passed.**
+- The audit before this one, of ba92dea, [passed six of twelve](#earlier-runs). Its two defects, 6 and 17, are fixed. The faults that caused 6
+  came 66 times in the first twelve runs. No run aims at 17, which the simulator tests.
+
+## Runs
+
+All are of d8808e3, with fresh seeds. Faults are at random, unless they are [aimed](../docs/audit.md#how-it-works) at the release or at the leader. *Stalled* is the
+share of the run in which some core was. The longest delay leaves out stalls, and packets that the checker knew to have a fault on their path.
+
+| where | seed | minutes | operations | faults | packets | stalled | longest delay | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| one machine | 259691 | 30 | 1,439 | 581 | 18.7 M | 3.5% | 23 ms | pass |
+| one machine | 427666 | 30 | 1,432 | 622 | 18.6 M | 2.4% | 22 ms | **fail**: [the checker's error](#the-run-that-failed) |
+| one machine | 551022 | 30 | 1,534 | 622 | 18.7 M | 0.8% | 31 ms | pass |
+| one machine | 894971 | 30 | 1,499 | 601 | 18.7 M | 1.8% | 21 ms | pass |
+| one machine | 934691 | 30 | 1,441 | 657 | 18.7 M | 4.4% | 20 ms | pass |
+| one machine | 988735 | 30 | 1,490 | 647 | 18.7 M | 5.0% | 21 ms | pass |
+| one machine | 656883 | 15 | 722 | 271 | 9.3 M | 1.8% | 17 ms | pass |
+| at the release | 119629 | 30 | 1,195 | 676 | 18.5 M | 2.7% | 20 ms | pass |
+| at the leader | 452088 | 12 | 583 | 195 | 7.5 M | 1.5% | 14 ms | pass |
+| five machines | 638385 | 9 | 409 | 76 | 5.6 M | 4.5% | 30 ms | pass |
+| five machines | 317531 | 9 | 397 | 80 | 5.6 M | 7.7% | 33 ms | pass |
+| five machines | 417293 | 9 | 392 | 83 | 5.6 M | 4.2% | 32 ms | pass |
+| one machine, later | 3239 | 30 | 1,488 | 613 | 18.7 M | 2.1% | 21 ms | pass |
+| one machine, later | 83823 | 30 | 1,554 | 628 | 18.7 M | 2.2% | 20 ms | pass |
+| one machine, later | 635587 | 30 | 1,558 | 608 | 18.6 M | 2.2% | 20 ms | pass |
+| one machine, later | 941250 | 30 | 1,552 | 617 | 18.6 M | 2.2% | 21 ms | pass |
+
+In the first twelve, each machine has 8 cores. Five are a client and four hosts, with `--mtu 8900`, `--egress-guard 10ms` and `--slack 300ms`. Their faults were losses
+of power, partitions, and freezes of single nodes as a move was open. One host was replaced before the first run, because its hypervisor
+starved it even when idle. The verdicts are those of the checker at ca1726e. That of d8808e3 gives the same twelve.
+
+The four later runs began after the failure, side by side on one machine of 32 cores. Their verdicts are those of the mended checker, at f4e2327.
+That of ca1726e passes them too, and counts 14,377 deaths of slots where the mended one counts 13,460.
+
+### The run that failed
+
+Seed 427666 reports 90 packets lost, 15 flows wrongly reset and 8 wrongly refused, all in one slot. Its owner had been cut off for 2.25 s and was fenced.
+31 slots died with it, and had heirs 4.45 s after the cut began. The checker saw 30 of those deaths. For the other it took a later, idle moment
+for the silence, and a move in that moment for an escape. Given the true silence, it finds nothing in the run.
+[The journal](audit.md#a-death-that-the-checker-missed) has the evidence.
+
+The rule was [then replaced](audit.md#the-wait-for-an-heir). By that time only 45 s of the run's packets were left, round the cut. The old rule fails them,
+and the new one finds nothing in them. That is not the whole run, so the verdict stands.
+
+### Earlier runs
+
+The journal has [those of ba92dea](audit.md#the-runs-at-ba92dea) and [the rest](audit.md#every-earlier-run). Their verdicts stand.
+
+| commit | runs | passed | the others |
+| --- | --- | --- | --- |
+| ba92dea | 12 | 6 | Two failed on defect 6, and three on [errors of the audit's own](#the-checkers-errors). One proved too little, on a starved machine. None of the three across machines passed. |
+| c2a74e6, 0296adf | 12 | 11 | Seed 282148, on five machines, passed then. By the present checker it proves too little. |
+| f2be10e | 14 | 11 | Defects 15 and 16. One proved too little. |
+| 9d3aa01 | 6 | 5 | A limit of the checker's that was stricter than the protocol. |
+| 70609bf, 81d8cb0 | 10 | 7 | Defect 14. The same limit. A link between machines that stood still for 266 ms. |
+| b99e21b, 0311565 | 10 | 4 | The same limit. A slow host. Four could not start. |
+| before those | 38 | 17 | Defects 2 to 11, changes of owner that the checker did not yet know, pauses on a loaded machine, and three runs that were too blind. |
+
+## Defects found
+
+| | defect | found at | fix |
+| --- | --- | --- | --- |
+| 1 | The documented slot function gave the wrong slots: the key's halves are big-endian. | 896ac7a | protocol.md says so. |
+| 2 | An instance that could send and not receive got heirs after 5.8 s. | 3821cbf | f217d1e: 4.6 s. |
+| 3 | `cancel` answered while moves were open that then flipped. One told of 1 slot, and moved 63. | 3821cbf | 4e0d853: it waits for them. |
+| 4 | A replaced operation's counts still rose in `history` after its end. | fae1dc5 | Late moves count for the running operation. |
+| 5 | With the leader cut off from two switches of three, heirs waited for the cut to end: 9.6 s. | 561b576 | 941f975, 2b9c3e5: a follower takes over. |
+| 6 | Two members of the log that restarted as the third woke from a freeze both tried to copy from it. The log stayed down for 5.5 s more, and heirs came after 8 and 10 s. Two restarted members had once been seen to wait over 2 s, too. | fae1dc5, and ba92dea, seeds 185537 and 188050 | a9d5323: a member copies only from a leader that has a quorum. |
+| 7 | A switch's memory rose in steps and stayed: 13 to 28 MiB in 12 minutes. | fae1dc5 | Idle buffers are [given back](switch-memory.md). |
+| 8 | A source died in a move whose destination was cut off from the coordinators. The leader could neither ask nor fence it, so heirs waited for the cut to end: 6.6 s. | 6e8f1aa | The switches [carry the question and the answer](stranded-workers.md). |
+| 9 | An instance that was cut off from the leader did not hear of a switch's new life, and its lease lapsed. Packets waited up to 1.5 s. | 6e8f1aa | A new life [greets the workers](stranded-workers.md). |
+| 10 | Instances' memory crept, by 1 to 6 MiB in a long life. | 6e8f1aa | Buffers kept the room of the worst burst, and now [give it back](instance-memory.md). |
+| 11 | A returning switch's backlog left in one burst. Across machines, the hosts' queues lost 10,181 packets and reordered 31. | 6e8f1aa | A backlog is [spread out](backlogs.md), and puts off hand-overs. |
+| 12 | A late copy of a SYN opened a flow at an heir, and the dead owner's connection went on in it from a new port. **The audit missed this**, since it sent no late SYN. It does now, and catches the old code. | the simulator, seed 2865 | 53c5cd9: [it is reset](flow-table.md#a-late-syn-at-an-heir). |
+| 13 | A damaged log that lists more switches than the tier has made a count underflow. Only a build that checks overflows panicked. | the fuzzer, at 70609bf | ed2725e |
+| 14 | A leader that woke from a freeze answered `history` from its old state, and told of a finished operation as running. | 81d8cb0, seed 270915 | f2be10e: a request waits for a write that began after it came. |
+| 15 | Slots were moved to a worker that was about to be fenced, so flows of two healthy instances died with it. | f2be10e, seed 43143 | 3690b08: [no slot moves to one](fencing.md#flows-that-were-moved-to-the-doomed). |
+| 16 | A coordinator's memory crept, from 21 to 24 MiB in 13 minutes. | f2be10e, seed 40701 | d5e11ed: it [gives free memory back](switch-memory.md). |
+| 17 | If the leader died just before it would fence a dead owner, the heirs could take over 5 s. No run met this, but one came so near that we [aimed at it](audit.md#the-runs-at-ba92dea), and saw 5.05 s. | ba92dea | a015efa: the wait counts from the old leader's last write, and not from the election. |
+
+**Found by other means**, between 9d3aa01 and d8808e3: by reading, by the simulator and by other tests. The audit caught none of these.
+
+| defect | fix |
+| --- | --- |
+| A change of configuration whose first step was invalid stopped every node's table for good. | 809356d |
+| A change of configuration that was sent again could be logged twice, or be refused though it had been logged. | 91eaca9 |
+| A living heir that was too new for a switch's table was fenced when it lost the leader. | df812c7 |
+| A worker that woke from a freeze sent its backlog in one burst, and a slot that moved to it then could pause for over 50 ms. | 0a3eb0c, b2cb911 |
+| `ferry who` could give a wrong answer as certain, after a lapsed lease or across a gap. | b979509, 18c27c2 |
+| `ferry roll` took an instance that had only been fenced for one that was replaced, and could resume a roll that had finished. | 190b5f7, 48abe85, 75d0294 |
+| A command could exit with 2, which says that nothing was changed, when something was. With `FERRY_API` set, `--dir` acted on the wrong tier. | 71b1b73 |
+| A backup of an empty log succeeded, as did forgetting a switch that the tier cannot have. The API could answer with a reset in place of a refusal. | 56d17ce, 286701b, 79c94c9 |
+| A restore could leave a slot with two owners, if its backup lacked a switch. | f5715c9 |
+| A restore of a backup from before the first `scale` left running switches sending to fenced owners. | 042a9b2 |
+| On a nearly idle tier, an instance that was cut off from the coordinators could hold up every operation. | 7499954 |
+
+### The checker's errors
+
+Four showed at ba92dea, and the last at d8808e3. Each check was replaced, with a test that the old one fails. Someone else then [planted defects](audit.md#mending-the-checker)
+against the first four, and tightened one, before any run of d8808e3 was judged. [Four more](audit.md#the-wait-for-an-heir) got past the fifth, which was
+tightened before it judged any new run. The journal has the errors from before these too.
+
+| error | seed | fix |
+| --- | --- | --- |
+| A cut with one node on both sides was read as no cut. | 304235 | 3ee7eda |
+| An heir that was cut off before it had sent anything was not known to be on a packet's path. | 185537 | a2a7c7d |
+| `--slack` was taken out of an heir's five seconds. | 110937 | eeeccd5 |
+| A reset that passed unseen closed its flow, and its copies counted as lost. The same run listed a partition's end 1.3 s too soon. | 448880 | 36c5104, ca1726e |
+| A quiet slot's last gap was taken for its wait for an heir. That could hide a death, or date its end too late. | 427666 | 1e70a62, f4e2327 |
+
+## The simulator and the fuzzer
+
+These share Ferry's code, so they are no part of the audit. They ran beside it, on the code of d8808e3.
+
+- Of 100,000 [simulated](simulator.md) seeds from each of 0, 10⁹ and 10¹², none failed.
+- Each of the twelve [fuzz targets](fuzzing.md) took a million inputs with no failure. Their runs of 10 million were earlier: eleven
+  at 70609bf, and `log` at 9d3aa01, after the fix of defect 13.
