@@ -153,3 +153,22 @@ Each branch was reached in this many seeds:
 | `SpilledOnceLogged` | 1,746 | 147 | 7,418 |
 | `SpilledUnlogged` | 556 | 45 | 2,280 |
 | `HeirUsedCleanHalf` | 35,739 | 3,230 | 2,359 |
+
+## Many changes at once
+
+Markers, changing voters, histories, the new hold-downs and shedding were built side by side, and each was clean on some tens of thousands of seeds of its own.
+Together they were not. Each row is on fresh seeds, from all six ranges that do not overload workers unless it says otherwise.
+
+| commit | seeds | failed | causes |
+| --- | --- | --- | --- |
+| `d9a8c00` | 597,400, of which 8,400 overload | 61 | most were packets [left to the switches](next-hops.md#wrong-guesses) during a wait for markers; the rest are told of in [next-hops](next-hops.md), [voters](voters.md) and [overload](overload.md) |
+| `6026c4f` | 136,000 | 4 | [new voters that were ready too soon](voters.md#ready-before-anyone-had-its-vote) |
+| `c575153` | 248,000 | 4 | one more of those; and three in which `hold_deadline` was raised during a hold, and added to a wait that had been settled under the old one |
+| `41e1af9` | 167,000 | 0 | |
+| `41e1af9` | 2,400 that overload | 1 | a packet took 269 ms, where 250 is allowed: not mended |
+
+The last defects came in one seed of 50,000 or so, so a clean 167,000 does not show that there are no more.
+
+**A seed is a poor regression test.** Any new datagram or draw makes it another run, so most of `failed-seeds.txt` no longer replays what it once found. Each defect
+therefore has a race as well. A few races lean on their seed in the same way, and fail if start-up shifts by a little. One of those,
+`what_piled_up_in_a_frozen_workers_socket`, then saw 52 packets in a millisecond against its limit of 40, which may be a real burst.
