@@ -232,6 +232,8 @@ fn a_worker_that_the_leader_cannot_reach_has_its_lease_by_the_time_that_the_firs
     for phase in (0..500).step_by(50) {
         let mut script = with_switches(1);
         script.stop_switch(0, FOR_GOOD).skip(DRAIN.timeout + s(2));
+        // Packets would have it ask out of turn.
+        script.world.talking = false;
         script.now(&[A], cut(&COORDINATORS), s(60)).wait(s(3) + ms(phase)).add_switches(1..4).wait(ms(100));
         assert_eq!(script.voters(), [1, 2, 3]);
         let owner = script.world.nodes.iter().find(|node| A == node.id.into()).unwrap();
