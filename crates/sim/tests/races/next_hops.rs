@@ -126,7 +126,7 @@ fn a_slot_that_falls_quiet_just_before_its_move_waits_for_what_it_sent_then() {
 #[test]
 fn the_answer_to_a_marker_from_just_before_the_hold_does_not_end_it() {
     // One of these has the worker's marker of each second on its way as the hold begins.
-    for phase in (0..1000).step_by(8) {
+    for phase in (0..1200).step_by(5) {
         let mut script = Script::with(Setup { commit: ms(20), ..Setup::plain(2) });
         script.distance(A, ms(10)).wait(ms(phase)).begin(Goal::Drain(InstanceId(0))).stream(ms(120));
         assert_eq!(script.holds(), [Ok(10)]);
