@@ -283,7 +283,7 @@ impl Checker {
 
     /// What a UDP server writes once its flow has lost its port cannot be told from what it writes to the port's next
     /// flow. It must come out just as that would. One that was accepted in time is excused only if it has waited
-    /// longer than a watermark may lag.
+    /// longer than a watermark may lag, and its flow may have timed out meanwhile.
     fn is_unasked_for(&self, now: Time, &Accepted { sent, at, .. }: &Accepted, seen: Seen) -> bool {
         let (Seen::Passed { side, source, destination, .. }, flows) = (seen, &self.packets.flows) else {
             return false;
@@ -297,7 +297,7 @@ impl Checker {
         sent.from != CLIENT
             && is_alike(sent.flow)
             && translation(&Sent { flow: next.flow, ..sent }, side, source, destination).is_ok()
-            && (has_moved_on || !own.is_fresh(at) || is_too_old)
+            && (has_moved_on || !own.is_fresh(at) || is_too_old && !own.is_fresh(now))
     }
 
     /// What would have kept a UDP flow alive at its owner keeps it from being remapped in silence by an heir.
