@@ -33,3 +33,17 @@ the one socket, and drops it at once if it is closed.
 **A step at 0 s** comes before the leader has heard of the flows, so `too-little-room` has its scale admitted when it should be
 rejected. The runner was made to wait for the leader's figures. That hid a fault of the tier, so we took it out again, and the
 fault remains.
+
+## With markers, voters and shedding
+
+Each row is the matrix, the corners and `scenarios/faults`, once each on fresh seeds: 199 runs.
+
+| commit | where | passed |
+| --- | --- | --- |
+| `d9a8c00` | twelve virtual machines of 8 cores, two runs at a time on each | 199 |
+| `41e1af9` | eight such machines, on crowded hosts | 193 |
+| `41e1af9` | 32 idle cores, eight at a time | 199 |
+
+The six failures were all packets held up for 51 to 117 ms, and none had a violation. The hosts took from 4 to 39% as much time as the guests' programs ran, and
+in five of the six the runner itself was 14 to 84 ms late. To see whether it was the code, we ran two of the failed scenarios there, 64 runs with each of `2a4f0e8`
+and `41e1af9` in turn. All passed, with worst delays of 42 and 48 ms. So we put the failures down to the hosts, but did not trace them.

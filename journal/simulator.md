@@ -165,6 +165,7 @@ Together they were not. Each row is on fresh seeds, from all six ranges that do 
 | `6026c4f` | 136,000 | 4 | [new voters that were ready too soon](voters.md#ready-before-anyone-had-its-vote) |
 | `c575153` | 248,000 | 4 | one more of those; and three in which `hold_deadline` was raised during a hold, and added to a wait that had been settled under the old one |
 | `41e1af9` | 167,000 | 0 | |
+| the same product | 50,000 with one-sided UDP or few ports, under a stricter check of late replies | 0 | |
 | `41e1af9` | 2,400 that overload | 1 | a packet took 269 ms, where 250 is allowed: not mended |
 
 The last defects came in one seed of 50,000 or so, so a clean 167,000 does not show that there are no more.
