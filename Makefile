@@ -18,6 +18,7 @@ demo: build
 # Cargo runs one test binary at a time, and the tests that start real tiers take turns within theirs,
 # so no tier has to share its cores with another test.
 test: packages lint audit-test $(ETCD) $(SCHEMATHESIS)
+	tools/mutants/run --check
 	cargo test --workspace --locked --no-fail-fast
 
 # A small tier needs about two cores. Four leave room for its bursts.
