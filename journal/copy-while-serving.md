@@ -68,3 +68,10 @@ that ran late copy eight times more slowly (`a50c711`, removed in `0311565`). On
 
 It helps the p99, but made no failing run pass. With 64 instances at 12 Mpps, 25 of the 32 cores are busy before anything moves. Once all
 are, the profile shows every core idle for about 50 ms in each second, which we take for the kernel's limit on real-time threads.
+
+## A pass that never ended
+
+A pass left a slot only when all of its changes fitted one part. With 1,000 flows and 150,000 packets a second in one slot, and workers
+10 ms apart, more changed in each round trip than three parts carry, and a drain was unfinished after 55 s. The limit of three passes bounded nothing.
+A pass now takes only as many records as the slot had to export when the pass came to it. The changes are queued oldest first, so
+those are mostly the ones that it found. `a_slot_that_changes_faster_than_it_is_copied_still_moves` failed before, and passes.

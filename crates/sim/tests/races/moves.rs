@@ -1,10 +1,11 @@
 //! Who may end a move, and on whose word.
 
 use ferry_sim::fault::{Connections, Cue, Harm, Severs, Site, Way};
+use ferry_sim::traffic::{CLIENT, Traffic};
 use ferry_sim::{Setup, ms};
 use ferry_wire::api::{Goal, Request};
 use ferry_wire::event::Moment;
-use ferry_wire::{Epoch, InstanceId};
+use ferry_wire::{Epoch, InstanceId, SlotId};
 
 use crate::script::*;
 
@@ -281,4 +282,19 @@ fn a_move_to_a_worker_that_is_about_to_be_fenced_is_closed_and_not_planned_again
             &[PLANNED, "log: rolled back e2: Asked", "log: fenced 1.0"],
         )
         .end();
+}
+
+/// The workers are some 10 ms apart, there and back, and one slot's 3,000 flows carry 150,000 packets a second.
+#[test]
+fn a_slot_that_changes_faster_than_it_is_copied_still_moves() {
+    let script = &mut Script::silent(Setup { latency: ms(7), ..Setup::plain(2) }, 0);
+    script.wait(s(1));
+    assert_eq!(script.world.pace(3000, |traffic, _| _ = traffic.open(SlotId(0), false, false)), Ok(()));
+    script.wait(ms(600)).begin(Goal::Drain(InstanceId(0)));
+    let talk = |traffic: &mut Traffic, turn: usize| {
+        (0..3).for_each(|more| traffic.talk((turn * 3 + more) % 3000, CLIENT))
+    };
+    assert_eq!(script.world.pace(150_000, talk), Ok(()));
+    let ledger = script.world.ledger();
+    assert!(ledger.running().is_none(), "after 3 s: open {:?}, closed {:?}", ledger.moves, ledger.past_moves);
 }
