@@ -39,6 +39,14 @@ fn a_source_releases_nothing_on_the_confirmation_of_a_part_that_it_never_sent() 
 }
 
 #[test]
+fn a_source_takes_a_confirmation_only_from_the_moves_destination() {
+    let mut workers = Workers::new("");
+    let confirmed = workers.hand_over();
+    assert_eq!(workers.tell(C, A, &confirmed), Said::default());
+    assert_eq!(workers.tell(B, A, &confirmed).transfers, [Transfer::Release]);
+}
+
+#[test]
 fn a_source_with_no_lease_hands_nothing_over() {
     let mut workers = Workers::new("");
     workers.install();
