@@ -1,5 +1,6 @@
 //! What an operator can ask of a coordinator, and the answers.
 
+use std::fmt;
 use std::net::{SocketAddr, SocketAddrV4};
 
 use ipnet::IpNet;
@@ -11,7 +12,7 @@ use crate::log::{Abort, Move};
 use crate::survey::{Answer, Query};
 use crate::table::Version;
 use crate::view::{Overview, SlotMap};
-use crate::{Config, ConfigFile, CoordinatorId, Identity, Incarnation, InstanceId, SwitchId, WorkerId};
+use crate::{Config, ConfigFile, CoordinatorId, Identity, Incarnation, InstanceId, Side, SwitchId, WorkerId};
 
 /// Operations are numbered from 1.
 pub type OperationId = u64;
@@ -312,7 +313,9 @@ pub struct InstanceStatus {
     pub process: u32,
     pub workers: u16,
     pub reachable: bool,
-    /// All its workers have joined and are reachable, and it is not leaving.
+    /// The leader hears it, and yet it could not carry a flow.
+    pub cut_off: Option<CutOff>,
+    /// All its workers have joined and are reachable, and it is neither cut off nor leaving.
     pub ready: bool,
     /// It has had SIGTERM, and will exit once it is empty.
     pub leaving: bool,
@@ -330,6 +333,24 @@ pub struct InstanceStatus {
     /// The next hops that answer no marker from one of its workers. Each worker names 64 at most.
     #[schema(value_type = Vec<String>)]
     pub silent_next_hops: Vec<SocketAddr>,
+}
+
+/// What an instance cannot reach: the switches, or any next hop of one side.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CutOff {
+    Switches,
+    #[schema(value_type = String)]
+    NextHops(Side),
+}
+
+impl fmt::Display for CutOff {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Switches => write!(f, "cut off from the switches"),
+            Self::NextHops(side) => write!(f, "cut off from the next hops to the {side}"),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

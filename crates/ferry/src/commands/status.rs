@@ -114,6 +114,10 @@ fn print_quorum(out: &mut dyn Write, quorum: &Quorum) -> io::Result<()> {
 
 fn print_paths(out: &mut dyn Write, instance: &InstanceStatus) -> io::Result<()> {
     let InstanceStatus { id, narrow_paths, stalled_at, .. } = instance;
+    if let Some(cut_off) = instance.cut_off {
+        let advice = if instance.slots > 0 { format!(", or `ferry drain {id}`") } else { String::new() };
+        writeln!(out, "not ready\tinstance {id} is {cut_off}, and gets no slots; mend its network{advice}")?;
+    }
     for NarrowPaths { mtu, from_switches, from_instances } in narrow_paths {
         let from = [("switches", print::list(from_switches)), ("instances", print::list(from_instances))];
         let from = from.iter().filter(|(_, ids)| !ids.is_empty()).map(|(role, ids)| format!("{role} {ids}"));
@@ -145,6 +149,7 @@ fn print_silent_next_hops(out: &mut dyn Write, status: &Status) -> io::Result<()
 fn state(instance: &InstanceStatus, autoscales: bool) -> &'static str {
     match instance {
         InstanceStatus { reachable: false, .. } => "unreachable",
+        InstanceStatus { cut_off: Some(_), .. } => "cut off",
         InstanceStatus { stalled_at, .. } if !stalled_at.is_empty() => "stalled",
         InstanceStatus { leaving: true, .. } => "leaving",
         InstanceStatus { cordoned: true, .. } if autoscales => "cordoned",

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
-use ferry_wire::api::Goal;
+use ferry_wire::api::{CutOff, Goal};
 use ferry_wire::log::Record;
 use ferry_wire::table::Table;
 use ferry_wire::{Epoch, InstanceId, NodeId, Owner, SlotId, Time};
@@ -30,6 +30,7 @@ pub struct Instance {
     /// How many workers it should have.
     threads: u16,
     pub reachable: bool,
+    pub cut_off: Option<CutOff>,
     pub leaving: bool,
     pub cordoned: bool,
     pub slots: u32,
@@ -37,12 +38,17 @@ pub struct Instance {
 
 impl Instance {
     pub fn is_ready(&self) -> bool {
-        !self.leaving && self.reachable && self.workers.len() == usize::from(self.threads)
+        !self.leaving && self.is_in_touch() && self.workers.len() == usize::from(self.threads)
     }
 
-    /// Whether an operation may leave it slots, or give it some.
+    /// Whether its packets reach it and its reports arrive. If not, it may look idle and be anything but.
+    fn is_in_touch(&self) -> bool {
+        self.reachable && self.cut_off.is_none()
+    }
+
+    /// Whether an operation may leave it slots, or give it some. One that is not heard cannot be emptied.
     fn can_serve(&self) -> bool {
-        self.is_ready() || !self.leaving && self.slots > 0
+        self.is_ready() || !self.leaving && self.cut_off.is_none() && self.slots > 0
     }
 }
 
@@ -57,6 +63,7 @@ impl<'a> Fleet<'a> {
             instance.workers.push(owner);
             instance.threads = member.applicant.threads;
             instance.reachable &= watch.is_reachable(now, NodeId::Worker(owner.worker), &pace);
+            instance.cut_off = instance.cut_off.or(watch.cut_off(now, owner, &pace));
             instance.leaving |= ledger.leaving.contains(&owner);
             instance.cordoned = ledger.cordoned.contains_key(&owner.worker.instance());
             instance.slots += ledger.holdings.get(&owner).copied().unwrap_or(0);
@@ -64,12 +71,16 @@ impl<'a> Fleet<'a> {
         Self { ledger, watch, instances }
     }
 
-    fn serves(&self, id: InstanceId) -> bool {
+    pub fn serves(&self, id: InstanceId) -> bool {
         self.instances.get(&id).is_some_and(|instance| instance.slots > 0)
     }
 
     pub fn hears_all_that_serve(&self) -> bool {
-        self.instances.values().all(|instance| instance.reachable || instance.slots == 0)
+        self.instances.values().all(|instance| instance.is_in_touch() || instance.slots == 0)
+    }
+
+    pub fn cut_off(&self) -> impl Iterator<Item = (InstanceId, CutOff)> {
+        self.instances.iter().filter_map(|(&id, instance)| Some((id, instance.cut_off?)))
     }
 
     /// How many instances the autoscaler could have serve. Each of their workers needs a slot.
@@ -122,16 +133,23 @@ impl<'a> Fleet<'a> {
 
     /// The workers that should serve.
     pub fn choose(&self, goal: &Goal, size: u16) -> Result<Vec<Owner>, String> {
+        let fault = |(id, cut_off)| format!("instance {id} is {cut_off}");
+        if let Some(unfit) = self.cut_off().find(|&(id, _)| *goal == Goal::Fill(id)) {
+            return Err(fault(unfit));
+        }
+        let faults: String = self.cut_off().map(|unfit| format!("; {}", fault(unfit))).collect();
         let mut candidates = self.candidates(goal);
         let needed = least_instances(goal);
         // One that is leaving is expected back, and is emptied meanwhile.
         let expected = self.instances.values().filter(|instance| instance.leaving).count();
         if candidates.is_empty() {
-            return Err("there is no instance to take the flows; start one".into());
+            return Err(format!("there is no instance to take the flows{faults}; start one"));
         }
         if candidates.len() + expected < needed {
             let able = candidates.len();
-            return Err(format!("{needed} instances are needed and only {able} can serve; start more"));
+            return Err(format!(
+                "{needed} instances are needed and only {able} can serve{faults}; start more"
+            ));
         }
         candidates.truncate(size.into());
         let workers: Vec<_> = candidates.iter().flat_map(|instance| &instance.workers).copied().collect();
@@ -245,21 +263,23 @@ impl<'a> Fleet<'a> {
     }
 
     /// Whether spares may be given slots. One that has yet to hear of its own joining can ask nobody for a
-    /// lease, and one that is on its way to a fence would end the flows that it was given.
-    pub fn can_own(&self, now: Time, workers: &[Owner]) -> bool {
+    /// lease, and one that the switches have lost would end the flows that it was given.
+    pub fn can_own(&self, workers: &[Owner]) -> bool {
         workers.iter().all(|&owner| {
-            self.watch.has_heard(NodeId::Worker(owner.worker), self.ledger)
-                && !self.watch.is_in_peril(now, owner, self.ledger)
+            self.watch.has_heard(NodeId::Worker(owner.worker), self.ledger) && !self.watch.is_lost(owner)
         })
     }
 
     /// Who inherits: the instances that serve or, if none is left, as many spares as served last. Those
     /// that are leaving, and have not been emptied, come after all others, and so do workers that a hot slot fills.
-    pub fn heirs(&self, now: Time) -> Vec<Owner> {
-        let reachable = || self.instances.values().filter(|instance| instance.reachable && !instance.leaving);
+    /// Silent next hops rule nobody out: an heir is needed at once, and can be emptied later.
+    pub fn heirs(&self) -> Vec<Owner> {
+        let in_reach =
+            |instance: &&Instance| instance.reachable && instance.cut_off != Some(CutOff::Switches);
+        let reachable = || self.instances.values().filter(in_reach).filter(|instance| !instance.leaving);
         let mut heirs: Vec<_> = reachable().filter(|instance| instance.slots > 0).collect();
         if heirs.is_empty() {
-            let spares = reachable().filter(|spare| self.can_own(now, &spare.workers));
+            let spares = reachable().filter(|spare| self.can_own(&spare.workers));
             heirs.extend(spares.take(self.ledger.operations.back().map_or(1, |last| last.instances.into())));
         }
         if heirs.is_empty() {

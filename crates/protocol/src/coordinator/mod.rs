@@ -17,6 +17,7 @@ mod replica;
 mod requests;
 mod restore;
 mod rollout;
+mod sides;
 mod takeover;
 mod view;
 mod voters;

@@ -95,6 +95,7 @@ fn idle_instances(&Office { now, ledger, ref watch, .. }: &Office) -> BTreeMap<I
             process: first.applicant.process,
             workers: instance.workers.len() as u16,
             reachable: instance.reachable,
+            cut_off: instance.cut_off,
             ready: instance.is_ready(),
             leaving: instance.leaving,
             stalled_at: watch.paths.stalled_at(id),

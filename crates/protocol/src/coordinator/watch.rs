@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferry_wire::api::CutOff;
 use ferry_wire::log::Record;
 use ferry_wire::message::{Departure, Fence, News, SlotLoad};
 use ferry_wire::table::{Member, Version};
@@ -16,6 +17,7 @@ use super::expiry::Expiry;
 use super::foreign::Foreign;
 use super::ledger::Ledger;
 use super::paths::Paths;
+use super::sides::Sides;
 use super::takeover::Wait;
 use crate::pace::Pace;
 
@@ -29,6 +31,7 @@ pub struct Watch {
     suspects: BTreeMap<Owner, Time>,
     pub expiry: Expiry,
     pub paths: Paths,
+    sides: Sides,
     pub foreign: Foreign,
     pub(super) takeover: Wait,
     looked_at: Time,
@@ -73,7 +76,12 @@ impl Watch {
             News::Paths { ref narrow, ref stalled } => {
                 self.paths.handle_news(now, from.node, narrow, stalled)
             }
-            News::Silent(ref next_hops) => contact.silent_next_hops.clone_from(next_hops),
+            News::Silent(ref next_hops) => {
+                contact.silent_next_hops.clone_from(next_hops);
+                if let Some(worker) = from.owner() {
+                    self.sides.handle_report(now, worker, next_hops, &ledger.table.config.edge);
+                }
+            }
             News::Load(ref loads) => {
                 self.loads.resize(ledger.table.slots.len(), None);
                 for load in loads {
@@ -142,12 +150,22 @@ impl Watch {
         self.contacts.get(&node).is_none_or(|contact| now - contact.heard_at < pace.silence())
     }
 
-    /// Whether a worker is on its way to a fence, which would end any flows that it was given now. It may
-    /// be back in touch with a source already: what the switches say of it is always a little old.
-    pub fn is_in_peril(&self, now: Time, owner: Owner, ledger: &Ledger) -> bool {
-        let node = NodeId::Worker(owner.worker);
-        let is_deaf = || self.contacts.get(&node).is_some_and(|contact| contact.deaf_since.is_some());
-        self.suspects.contains_key(&owner) && (!self.is_reachable(now, node, &ledger.pace()) || is_deaf())
+    /// Whether the switches have lost a worker. No packet would reach a slot that it was given now, and it may be
+    /// on its way to a fence, even if a source is back in touch with it: what the switches say is a little old.
+    pub fn is_lost(&self, owner: Owner) -> bool {
+        self.suspects.contains_key(&owner)
+    }
+
+    /// A partition that has healed leaves everyone behind it under suspicion for less than this.
+    fn is_lost_for_long(&self, now: Time, owner: Owner, pace: &Pace) -> bool {
+        self.suspects.get(&owner).is_some_and(|&since| now - since >= pace.lease_round() + pace.report())
+    }
+
+    /// What keeps a worker that is heard from carrying flows. Unlike one that is not heard, it can be emptied.
+    pub fn cut_off(&self, now: Time, owner: Owner, pace: &Pace) -> Option<CutOff> {
+        let from_switches = self.is_lost_for_long(now, owner, pace).then_some(CutOff::Switches);
+        let cut_off = from_switches.or_else(|| self.sides.lost_by(now, owner).map(CutOff::NextHops));
+        cut_off.filter(|_| self.is_reachable(now, NodeId::Worker(owner.worker), pace))
     }
 
     /// Whether a switch that is behind may be about to catch up. One that is heard may yet be unable to hear.
@@ -234,6 +252,9 @@ impl Watch {
             ledger.table.switches().any(|(id, _)| is_heard(id)) && ledger.is_blocked_by(is_heard);
         self.paths.expire(now, &pace);
         self.suspect(now, ledger, &pace);
+        let is_heard = |owner: &Owner| self.is_reachable(now, NodeId::Worker(owner.worker), &pace);
+        let serving: Vec<_> = ledger.holdings.keys().copied().filter(is_heard).collect();
+        self.sides.look(now, &serving, |owner| ledger.is_member(owner));
         self.count_fences(now, ledger);
         self.follow_takeover(now, ledger);
     }
@@ -272,9 +293,9 @@ impl Watch {
     /// The fences and expiries that are due.
     pub fn decide(&self, now: Time, ledger: &Ledger, records: &mut Vec<Record>) {
         let pace = ledger.pace();
-        for (&owner, &since) in &self.suspects {
+        for &owner in self.suspects.keys() {
             // The suspicion must last, or a partition that heals would get everyone behind it fenced.
-            let lasting = now - since >= pace.lease_round() + pace.report();
+            let lasting = self.is_lost_for_long(now, owner, &pace);
             let lost = |contact: &Contact| {
                 let deaf = |since| now - since >= pace.lease - pace.lease_round();
                 now - contact.heard_at >= pace.lease || contact.deaf_since.is_some_and(deaf)

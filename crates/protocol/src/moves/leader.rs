@@ -124,7 +124,7 @@ impl Overseer {
             let wanted = running == Some(*operation)
                 && ledger.is_member(of.source)
                 && ledger.is_member(of.destination)
-                && !watch.is_in_peril(now, of.destination, ledger);
+                && !watch.is_lost(of.destination);
             if !wanted && !heard.asking {
                 (heard.asking, heard.order_at) = (true, Time::ZERO);
             }

@@ -263,6 +263,26 @@ fn it_does_not_shrink_while_an_instance_is_out_of_reach() {
     tier.run(s(10)).expect(&[]).run(s(3)).expect(&["Autoscale(2)"]).script.end();
 }
 
+/// No packet reaches B, so it looks idle, and so does the tier. The leader still hears it.
+#[test]
+fn an_instance_that_no_switch_reaches_is_replaced_and_not_filled() {
+    let mut tier = Tier::of_three();
+    tier.script.now(&[B], cut(&SWITCHES), s(60));
+    tier.run(ms(3300)).expect(&["Autoscale(3): instance 1 is cut off from the switches"]);
+    assert_eq!(tier.serving(), [0, 2, 3]);
+    assert!(!tier.run(s(12)).serving().contains(&1));
+    tier.script.end();
+}
+
+/// It cannot be emptied either, and the load that it hides would keep three busy.
+#[test]
+fn it_does_not_want_fewer_while_an_instance_is_cut_off() {
+    let mut tier = Tier::of_three();
+    tier.script.now(&[B], cut(&[&SWITCHES[..], &[0, 2, 3, 4].map(worker)].concat()), s(60));
+    assert_eq!(tier.run(s(8)).status().wanted, 3);
+    tier.script.end();
+}
+
 #[test]
 fn a_shrink_that_is_stuck_gives_way_to_growth() {
     let mut tier = Tier::of_three();

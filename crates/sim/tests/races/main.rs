@@ -13,5 +13,6 @@ mod overload;
 mod packets;
 mod paths;
 mod ports;
+mod readiness;
 mod script;
 mod switches;

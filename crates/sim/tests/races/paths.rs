@@ -28,7 +28,7 @@ impl Script {
         self
     }
 
-    fn status(&mut self) -> Status {
+    pub fn status(&mut self) -> Status {
         let token = self.world.request(self.world.leader(), Request::Status);
         let Response::Status(status) = &self.wait(ms(50)).world.responses[&token] else {
             panic!("no status")

@@ -43,10 +43,10 @@ function showCards({ instances, autoscale }, max_flows) {
   const [flows, packets] = [most("flows"), most("packets_per_s")];
   for (const instance of instances) {
     const { card } = berths.get(instance.id);
-    card.className = !instance.reachable ? "unreachable" : instance.slots > 0 ? "serving" : "spare";
+    card.className = !instance.reachable || instance.cut_off ? "unreachable" : instance.slots > 0 ? "serving" : "spare";
     card.title = `${instance.address}, incarnation ${instance.incarnation}`;
     card.querySelector("h3").textContent = `${list.className ? "#" : "Instance "}${instance.id}`;
-    const role = card.className === "spare" && instance.cordoned && autoscale ? "cordoned" : card.className;
+    const role = instance.cut_off ? "cut off" : card.className === "spare" && instance.cordoned && autoscale ? "cordoned" : card.className;
     card.querySelector(".role").textContent = role === "serving" ? `${count(instance.slots)} slots` : role;
     gauge(card.querySelector(".flows"), instance.flows, flows, " flows", instance.flows > 0.85 * max_flows);
     gauge(card.querySelector(".packets"), instance.packets_per_s, packets, " pkt/s", false);

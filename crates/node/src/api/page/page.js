@@ -28,6 +28,8 @@ function state({ status, unix_us }) {
   if (status.obstacle) return [status.obstacle[0].toUpperCase() + status.obstacle.slice(1), "bad"];
   if (orphaned_slots > 0) return [`${count(orphaned_slots)} slots have no living owner`, "bad"];
   if (unreachable.length > 0) return [`Out of reach: instance ${unreachable.join(", ")}`, "bad"];
+  const cutOff = instances.filter((instance) => instance.cut_off).map((instance) => instance.id);
+  if (cutOff.length > 0) return [`Cut off from its traffic: instance ${cutOff.join(", ")}`, "bad"];
   const stalled = instances.filter((instance) => instance.stalled_at.length > 0).map((instance) => instance.id);
   if (stalled.length > 0) return [`Packets are stuck on their way to instance ${stalled.join(", ")}`, "bad"];
   if (operation && !operation.outcome) {

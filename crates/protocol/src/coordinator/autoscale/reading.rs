@@ -17,7 +17,7 @@ use crate::coordinator::watch::Watch;
 pub struct Reading {
     pub demand: Demand,
     pub skew: Option<Skew>,
-    /// Whether every slot has an owner that is heard. If not, there may be more load than shows.
+    /// Whether every slot has an owner that is heard, and not cut off. If not, there may be more load than shows.
     pub is_whole: bool,
 }
 
@@ -61,6 +61,8 @@ impl Reading {
             None => balancing::skew(&fills, config),
         };
         let is_whole = !ledger.has_orphans() && fleet.hears_all_that_serve();
-        Self { demand, skew: skew.filter(|_| is_whole), is_whole }
+        let cut_off =
+            fleet.cut_off().find(|&(id, _)| fleet.serves(id)).map(|(id, from)| Skew::CutOff(id, from));
+        Self { demand, skew: cut_off.or(skew.filter(|_| is_whole)), is_whole }
     }
 }

@@ -1,0 +1,120 @@
+//! Which workers cannot send to one side of the tier, judged from the next hops that they report silent.
+//!
+//! Silence alone shows little: a next hop may be dead, or may answer few pings or none. So a worker is cut off
+//! from a side only if *no* next hop of that side answers it, while that side steadily answers those that serve.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ferry_wire::config::Edge;
+use ferry_wire::message::MAX_SILENT_NEXT_HOPS;
+use ferry_wire::{Owner, Side, Time};
+
+/// Workers probe once a second, each at its own moment. In this time all notice a next hop that has died.
+const SILENT_FOR: Duration = Duration::from_secs(2);
+/// A next hop that rations its answers leaves every worker without one now and then.
+const STEADY_FOR: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Sides {
+    workers: BTreeMap<Owner, [Standing; Side::ALL.len()]>,
+    /// Whether each side steadily answers at least half of the workers that serve.
+    is_answering: [bool; Side::ALL.len()],
+}
+
+#[derive(Clone, Copy)]
+struct Standing {
+    is_silent: bool,
+    since: Time,
+}
+
+impl Sides {
+    pub fn handle_report(&mut self, now: Time, from: Owner, silent: &[SocketAddr], edge: &Edge) {
+        let latest = Side::ALL.map(|side| Standing { is_silent: is_silent(side, silent, edge), since: now });
+        for (known, latest) in self.workers.entry(from).or_insert(latest).iter_mut().zip(latest) {
+            if known.is_silent != latest.is_silent {
+                *known = latest;
+            }
+        }
+    }
+
+    /// `serving` are the workers that have slots and are heard.
+    pub fn look(&mut self, now: Time, serving: &[Owner], is_member: impl Fn(Owner) -> bool) {
+        self.workers.retain(|&owner, _| is_member(owner));
+        self.is_answering = Side::ALL.map(|side| {
+            let standings = serving.iter().filter_map(|owner| Some(self.workers.get(owner)?[side as usize]));
+            let steady = standings.filter(|it| !it.is_silent && now - it.since >= STEADY_FOR).count();
+            steady > 0 && 2 * steady >= serving.len()
+        });
+    }
+
+    pub fn lost_by(&self, now: Time, worker: Owner) -> Option<Side> {
+        let standings = self.workers.get(&worker)?;
+        Side::ALL.into_iter().find(|&side| {
+            let Standing { is_silent, since } = standings[side as usize];
+            self.is_answering[side as usize] && is_silent && now - since >= SILENT_FOR
+        })
+    }
+}
+
+/// A report is in order, and one that is full says nothing of the next hops beyond its last.
+fn is_silent(side: Side, silent: &[SocketAddr], edge: &Edge) -> bool {
+    let is_covered = |via: &&SocketAddr| silent.len() < MAX_SILENT_NEXT_HOPS || Some(*via) <= silent.last();
+    let routes = edge.routes.iter().filter(|route| route.side == side);
+    let mut next_hops = routes.flat_map(|route| &route.via).filter(is_covered).peekable();
+    next_hops.peek().is_some() && next_hops.all(|via| silent.contains(via))
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::Incarnation;
+    use ferry_wire::config::Route;
+
+    use super::*;
+
+    /// Next hop 0 leads outside, and 1 to 100 are tenants' hosts. The first worker serves. Takes the next hops
+    /// that each worker finds silent in each second, and gives what the second has lost after ten.
+    fn lost(silent: impl Fn(u32, u64) -> std::ops::Range<u16>) -> Option<Side> {
+        let via = |port| SocketAddr::from(([10, 0, 0, 1], port));
+        let route = |port| Route {
+            side: if port == 0 { Side::Outside } else { Side::Tenants },
+            prefix: Default::default(),
+            via: vec![via(port)],
+            mac: [2; 6],
+            bundled: false,
+            gateway: None,
+            health_check: false,
+        };
+        let edge = Edge { routes: (0..=100).map(route).collect(), ..Edge::default() };
+        let worker = |id| Owner { incarnation: Incarnation(id), ..Owner::default() };
+        let (mut sides, mut now) = (Sides::default(), Time::ZERO);
+        for second in 0..=10 {
+            now = Time::ZERO + Duration::from_secs(second);
+            for id in 0..2 {
+                let report: Vec<_> = silent(id, second).take(MAX_SILENT_NEXT_HOPS).map(via).collect();
+                sides.handle_report(now, worker(id), &report, &edge);
+            }
+            sides.look(now, &[worker(0)], |_| true);
+        }
+        sides.lost_by(now, worker(1))
+    }
+
+    #[test]
+    fn one_side_is_enough_to_lose_however_many_next_hops_it_has() {
+        assert_eq!(lost(|worker, _| if worker == 1 { 0..1 } else { 0..0 }), Some(Side::Outside));
+        assert_eq!(lost(|worker, _| if worker == 1 { 1..101 } else { 0..0 }), Some(Side::Tenants));
+    }
+
+    #[test]
+    fn a_tenant_that_ignores_one_worker_does_not_put_it_out_of_service() {
+        assert_eq!(lost(|worker, _| if worker == 1 { 1..2 } else { 0..0 }), None);
+    }
+
+    #[test]
+    fn a_next_hop_that_is_mute_rations_its_answers_or_has_just_died_shows_nothing() {
+        assert_eq!(lost(|_, _| 0..1), None);
+        assert_eq!(lost(|worker, second| if worker == 1 || second % 4 == 0 { 0..1 } else { 0..0 }), None);
+        assert_eq!(lost(|worker, second| if worker == 1 && second >= 9 { 0..1 } else { 0..0 }), None);
+    }
+}

@@ -1,0 +1,70 @@
+//! An instance that the leader hears, and that could not carry a flow.
+
+use ferry_sim::fault::Harm;
+use ferry_sim::{NEXT_HOPS, Setup, ms};
+use ferry_wire::api::{CutOff, Goal, Outcome, Request, Response};
+use ferry_wire::config::Autoscale;
+use ferry_wire::{InstanceId, Side};
+
+use crate::script::*;
+
+fn serving(script: &Script) -> Vec<u16> {
+    script.world.ledger().holdings.keys().map(|owner| owner.worker.instance().0).collect()
+}
+
+fn refusal(script: &mut Script, goal: Goal) -> String {
+    let token = script.world.request(script.world.leader(), Request::DryRun(goal));
+    match &script.wait(ms(50)).world.responses[&token] {
+        Response::Rejected(reason) => reason.clone(),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Nothing that B sends gets to the next hop, which answers everyone else.
+#[test]
+fn no_slot_is_moved_to_an_instance_that_reaches_no_next_hop() {
+    let mut script = Script::new();
+    script.distance(B, s(3600)).wait(s(5));
+    script.configure(|config| config.autoscale = Some(Autoscale::between(2, 3))).wait(s(3));
+    assert_eq!(serving(&script), [0, 2]);
+}
+
+#[test]
+fn nor_to_one_that_has_lost_the_next_hops_of_one_side() {
+    let mut setup = Setup::plain(2);
+    let outside = setup.config.edge.routes.iter_mut().filter(|route| route.side == Side::Outside);
+    outside.for_each(|route| route.via = vec![NEXT_HOPS[1]]);
+    let mut script = Script::with(setup);
+    script.world.nodes.iter_mut().find(|node| B == node.id.into()).unwrap().paths[1].delay = s(3600);
+    assert_eq!(script.wait(s(5)).status().instances[1].cut_off, Some(CutOff::NextHops(Side::Outside)));
+    assert_eq!(serving(script.grow().wait(s(1))), [0, 2]);
+}
+
+#[test]
+fn a_spare_that_no_switch_reaches_is_passed_over_and_the_operator_is_told_why() {
+    let mut script = Script::with(Setup::plain(4));
+    script.now(&[B], cut(&SWITCHES), s(60)).wait(s(3));
+    let why = "instance 1 is cut off from the switches";
+    assert_eq!(refusal(&mut script, Goal::Fill(InstanceId(1))), why);
+    assert!(refusal(&mut script, Goal::Scale(3)).contains(why));
+    assert_eq!(serving(script.grow().wait(s(1))), [0, 2]);
+    script.end();
+}
+
+/// B was chosen before anybody knew, and for a while no state gets through to it either.
+#[test]
+fn an_operation_turns_to_another_spare_when_its_destination_is_found_to_be_cut_off() {
+    let mut script = Script::new();
+    script.now(&[B], cut(&SWITCHES), s(60)).now(&[B], cut(&[A]), s(3)).grow().wait(s(5));
+    assert_eq!(serving(&script), [0, 2]);
+    assert_eq!(script.world.ledger().operations.back().unwrap().outcome, Some(Outcome::Complete));
+    script.end();
+}
+
+#[test]
+fn an_instance_that_no_switch_reaches_is_no_heir() {
+    let mut script = Script::with(Setup::plain(6));
+    script.begin(Goal::Scale(3)).wait(s(1)).now(&[B], cut(&SWITCHES), s(60)).now(&[A], Harm::Crash, s(60));
+    assert_eq!(Vec::from_iter(script.wait(s(4)).world.ledger().holdings.values().copied()), [2, 4]);
+    script.end();
+}
