@@ -22,6 +22,7 @@ tests:
       - {series: ferry_tier_voters_reachable, values: 3x5 2x9}
       - {series: 'ferry_switch_dropped_total{switch="1", reason="store_full"}', values: 0x5 9+9x9}
       - {series: 'ferry_switch_shed_total{switch="1", reason="open"}', values: 0x5 9+9x9}
+      - {series: 'ferry_switch_packets_total{switch="1"}', values: 0+90x15}
       - {series: 'ferry_switch_stalled_links{switch="1"}', values: 0x5 1x9}
       - {series: 'ferry_switch_narrow_paths{switch="1"}', values: 0x15}
       - {series: 'ferry_worker_narrow_paths{worker="1.0"}', values: 0 0 1 0 0 0 2x9}

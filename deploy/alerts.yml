@@ -73,12 +73,13 @@ groups:
         annotations:
           summary: Too few switches are in reach to outlive the coordinators, or to fail over. Start the dead ones, or forget them.
 
+      # Bulk TCP fills any bottleneck, and finds its rate by losing a little. So only heavy shedding that lasts is a fault.
       - alert: FerryShedding
-        expr: sum(rate(ferry_switch_shed_total[1m])) > 0
-        for: 1m
+        expr: sum(rate(ferry_switch_shed_total[1m])) / (sum(rate(ferry_switch_shed_total[1m])) + sum(rate(ferry_switch_packets_total[1m]))) > 0.05
+        for: 5m
         labels: {severity: page}
         annotations:
-          summary: "The switches shed {{ $value | humanize }} packets a second, because a worker is overloaded. Scale up, or rebalance."
+          summary: "The switches shed {{ $value | humanizePercentage }} of all packets, because a worker is overloaded. Scale up, or rebalance."
 
       - alert: FerrySwitchDropping
         expr: rate(ferry_switch_dropped_total{reason="store_full"}[2m]) > 0
@@ -139,7 +140,7 @@ groups:
           summary: An instance is over 85% busy, and the autoscaler may add no more. Raise `max`.
 
       - alert: FerryRefusingConnections
-        expr: sum by (reason) (rate(ferry_worker_refused_total{reason=~"table_full|ports_full|no_backend|overloaded"}[2m])) > 0
+        expr: sum by (reason) (rate(ferry_worker_refused_total{reason=~"table_full|ports_full|no_backend"}[2m])) > 0
         for: 1m
         labels: {severity: page}
         annotations:

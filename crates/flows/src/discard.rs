@@ -55,8 +55,6 @@ reasons! {
     /// The client's address and port already reach every backend of this service through other VIPs.
     BackendClash = "backend_clash",
     TableFull = "table_full",
-    /// The worker cannot carry the flows that it has.
-    Overloaded = "overloaded",
     /// The slot has no public port that is free towards this remote end.
     PortsFull = "ports_full",
     /// The slot's last owner died, and this could be one of its flows.

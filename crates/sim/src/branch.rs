@@ -61,7 +61,7 @@ pub enum Branch {
     StoreFull,
     Overloaded,
     Shed,
-    RefusedForOverload,
+    SynShed,
     TableFull,
     PortsFull,
     Quarantined,
@@ -90,7 +90,7 @@ pub enum Branch {
 
 impl Branch {
     /// Those that only seeds with overload can reach.
-    pub const OF_OVERLOAD: [Self; 3] = [Self::Overloaded, Self::Shed, Self::RefusedForOverload];
+    pub const OF_OVERLOAD: [Self; 3] = [Self::Overloaded, Self::Shed, Self::SynShed];
 
     /// Those that only a run in which switches come and go is sure to reach.
     pub const OF_SWITCHES: [Self; 4] =
@@ -122,7 +122,7 @@ impl Branch {
             "buffer_full" => Self::NoRoomToWait,
             "store_full" => Self::StoreFull,
             "open" => Self::Shed,
-            "overloaded" => Self::RefusedForOverload,
+            "new" => Self::SynShed,
             "table_full" => Self::TableFull,
             "ports_full" => Self::PortsFull,
             "quarantine" => Self::Quarantined,

@@ -193,8 +193,9 @@ impl Traffic {
     }
 
     /// The first packet of a connection whose client never tries again.
-    pub fn knock(&mut self, slot: SlotId, tcp: bool) {
-        self.open(slot, false, tcp);
+    pub fn knock(&mut self, slot: SlotId, tcp: bool, is_answered: bool) {
+        let flow = self.open(slot, false, tcp);
+        self.connections[flow].quiet_end = (!is_answered).then_some(SERVER);
         self.open.pop();
     }
 
@@ -415,6 +416,7 @@ impl Traffic {
                 }
                 connection.ready[to] |= !sent.opens();
                 let answer = match to {
+                    SERVER if flow.tcp && connection.quiet_end == Some(SERVER) => return,
                     SERVER if sent.opens() => Flags::SYN | Flags::ACK,
                     SERVER if flags.any(Flags::FIN) && !connection.finished[to] => Flags::FIN | Flags::ACK,
                     _ if first || flags.any(Flags::FIN) => Flags::ACK,

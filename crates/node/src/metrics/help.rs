@@ -48,7 +48,7 @@ pub fn of(name: &str) -> Option<&'static str> {
         "flows" => "Open flows, with those that moves are bringing in.",
         "slots" => "Slots owned.",
         "leased" => "1 while the worker may serve.",
-        "congested" => "1 while the worker cannot carry what it is offered, and refuses new connections.",
+        "congested" => "1 while a queue stands because the worker has no time to spare.",
         "busy_seconds_total" => "Time spent on packets, and on moves. Waiting for either is not counted.",
         "open_moves" => "Moves that have begun and not ended.",
         "pause_seconds" => {

@@ -112,7 +112,7 @@ fn a_stall_of_a_second_sheds_and_refuses_nothing_at_forty_percent() {
             let mut script = Script::with(setup());
             script.offer(0.38, weights).wait(ms(300)).now(&[victim], harm.clone(), s(1)).wait(s(3));
             assert!(victim != A || script.reached(Branch::Overloaded));
-            let refused = script.count(A, "refused_total", Some("overloaded"));
+            let refused = script.count(A, "refused_total", None);
             assert_eq!((script.shed(), refused), (0, 0), "{victim:?} {harm:?} {weights:?}");
             script.finish();
         }
@@ -123,19 +123,45 @@ fn a_stall_of_a_second_sheds_and_refuses_nothing_at_forty_percent() {
 fn new_connections_give_way_before_open_ones() {
     let mut script = Script::with(setup());
     script.offer(0.7, EVEN).wait(ms(500));
-    let mut open_for_a_second = |tcp| {
+    // How many SYNs, and how many other packets, are shed in a second with 4,000 new connections.
+    let mut open_for_a_second = |tcp, is_answered| {
+        let shed = |script: &Script| {
+            let of = |reason| SWITCHES.map(|switch| script.count(switch, "shed_total", Some(reason)));
+            ["new", "open"].map(|reason| of(reason).iter().sum::<u64>())
+        };
+        let before = shed(&script);
         for _ in 0..4000 {
-            script.world.traffic.knock(SlotId(0), tcp);
+            script.world.traffic.knock(SlotId(0), tcp, is_answered);
             script.wait(us(250));
         }
-        let shed = |reason| SWITCHES.map(|switch| script.count(switch, "shed_total", Some(reason)));
-        (shed("new").iter().sum::<u64>(), shed("open"), script.count(A, "refused_total", Some("overloaded")))
+        [0, 1].map(|reason| shed(&script)[reason] - before[reason])
     };
-    let (_, at_first, _) = open_for_a_second(true);
-    let (new, open, refused) = open_for_a_second(true);
-    assert!(new > 1000 && open == at_first && refused > 1000, "{new} {at_first:?} {open:?} {refused}");
-    // Only a worker can tell that a datagram would open a flow.
-    assert!(open_for_a_second(false).2 > refused + 1000);
+    open_for_a_second(true, false);
+    let [new, open] = open_for_a_second(true, false);
+    assert!(new > 1000 && open == 0, "{new} {open}");
+    // Each SYN that gets through now brings two more packets, which come in waves that SYNs alone cannot make up for.
+    open_for_a_second(true, true);
+    let [new, open] = open_for_a_second(true, true);
+    assert!(new > 2500 && open < new / 5, "{new} {open}");
+    // A switch cannot tell that a datagram would open a flow, so that is shed like any other.
+    assert!(open_for_a_second(false, true)[1] > 1000);
+    assert_eq!(script.count(A, "refused_total", None), 0);
+    script.finish();
+}
+
+/// The senders do as TCP does: they speed up until packets are lost, and then slow down a little.
+#[test]
+fn bulk_senders_that_fill_a_worker_neither_reset_nor_shut_out_a_neighbours_connections() {
+    let mut script = Script::with(setup());
+    let (mut load, mut shed, mut opened) = (1.0, 0, Vec::new());
+    for _ in 0..400 {
+        opened.push(script.world.traffic.open(SlotId(0), true, true));
+        let shed_before = std::mem::replace(&mut shed, script.offer(load, EVEN).wait(ms(20)).shed());
+        load = if shed > shed_before + 4 { load * 0.99 } else { load + 0.01 };
+    }
+    let answered = opened.iter().filter(|&&flow| script.world.traffic.is_answered(flow)).count();
+    assert!(shed > 500 && answered > 360, "{shed} were shed, and {answered} answered");
+    assert_eq!(script.count(A, "refused_total", None), 0);
     script.finish();
 }
 
