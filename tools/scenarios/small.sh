@@ -29,6 +29,7 @@ max_flows_per_instance = 1_000_000
 move_buffer = "64MiB"
 udp_timeout = "120s"
 port_hold_down = "2s"
+# timing = { hold_deadline = "30ms" }
 # autoscale = { min = 1, max = 6 }
 
 [traffic]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 
-use crate::config::{Autoscale, Connectionless, Edge, LONGEST_HOLD, Limits, Route, Timeouts, Timing, Vip};
+use crate::config::{Autoscale, Connectionless, Edge, Limits, Route, Timeouts, Timing, Vip};
 use crate::packet::ipv4::is_one_host;
 use crate::{Config, Side, WorkerId};
 
@@ -195,7 +195,8 @@ impl Limits {
 impl Timing {
     pub fn validate(&self) -> Checked {
         within("lease", self.lease, Duration::from_millis(500)..=MAX_LEASE)?;
-        within("hold_deadline", self.hold_deadline, Duration::from_micros(100)..=LONGEST_HOLD)?;
+        // With less, an ordinary queue on the way to a next hop would be enough to reorder packets.
+        within("hold_deadline", self.hold_deadline, Duration::from_millis(20)..=Duration::from_millis(250))?;
         within(
             "health_interval",
             self.health_interval,

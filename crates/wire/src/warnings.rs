@@ -2,7 +2,7 @@
 
 use ipnet::IpNet;
 
-use crate::config::Edge;
+use crate::config::{Edge, LONGEST_HOLD};
 use crate::edge_peer::EdgePeer;
 use crate::{Config, Side};
 
@@ -14,7 +14,14 @@ impl Config {
                  write it like {{ side = \"outside\", prefix = \"{prefix}\" }}"
             )
         };
-        self.edge.unbound_peers().map(unbound).collect()
+        let deadline = self.timing.hold_deadline;
+        let long_hold = (deadline > LONGEST_HOLD).then(|| {
+            format!(
+                "timing.hold_deadline: {deadline:?} gives up the promise that a move pauses a flow for 50 ms at most; \
+                 keep it to {LONGEST_HOLD:?} unless the paths to a next hop differ by more"
+            )
+        });
+        self.edge.unbound_peers().map(unbound).chain(long_hold).collect()
     }
 
     /// What this takes away from `old` that open connections may need. No other change harms one.

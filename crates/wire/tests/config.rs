@@ -69,8 +69,8 @@ fn each_mistake_names_its_field() {
         ("172.16.0.3:8080", "172.16.0.3:0", "vips[0].backends[1]: "),
         ("udp = \"2m\"", "udp = \"0s\"", "timeouts.udp: "),
         ("move_buffer = \"64MiB\"", "move_buffer = 0", "limits.move_buffer: "),
-        ("hold_deadline = \"20ms\"", "hold_deadline = \"5s\"", "timing.hold_deadline: "),
-        ("hold_deadline = \"20ms\"", "hold_deadline = \"50ms\"", "timing.hold_deadline: "),
+        ("hold_deadline = \"30ms\"", "hold_deadline = \"251ms\"", "timing.hold_deadline: "),
+        ("hold_deadline = \"30ms\"", "hold_deadline = \"19ms\"", "timing.hold_deadline: "),
     ] {
         let error = read(&EXAMPLE.replace(right, wrong)).expect_err(wrong);
         assert!(error.contains(named), "{wrong}: {error}");
@@ -131,6 +131,15 @@ fn a_peer_with_no_side_is_taken_and_called_out() {
     assert_eq!(read(EXAMPLE).unwrap().warnings(), [""; 0]);
     let warnings = read(r#"edge.peers = ["192.0.2.0/24"]"#).unwrap().warnings();
     assert!(matches!(&warnings[..], [one] if one.starts_with("edge.peers: 192.0.2.0/24 may use any VNI")));
+}
+
+#[test]
+fn a_hold_deadline_that_gives_up_the_bound_on_a_pause_is_taken_and_called_out() {
+    assert_eq!(read(r#"timing.hold_deadline = "40ms""#).unwrap().warnings(), [""; 0]);
+    let warnings = read(r#"timing.hold_deadline = "41ms""#).unwrap().warnings();
+    assert!(
+        matches!(&warnings[..], [one] if one.starts_with("timing.hold_deadline: 41ms gives up the promise"))
+    );
 }
 
 #[test]

@@ -125,6 +125,7 @@ fn an_overlong_pause_fails_unless_its_own_path_was_harmed() {
 
     stage.harm(Harm::Frozen(Process::Log(0)), 1000, Some(2000));
     stage.harm(Harm::Frozen(Process::from(B)), 1030, Some(2000));
+    stage.harm(Harm::Detour { from: Process::from(A), longest: Duration::from_millis(60) }, 900, Some(2000));
     assert_fails(&stage, "paused for 51 ms");
 
     stage.impair(Process::from(A), Process::from(C), CUT, 1021, 1070);

@@ -69,10 +69,8 @@ fn pauses(case: &Case) -> (Waits, Waits) {
             Some(allowance) => {
                 let error = case.recording.clock_error(source.into(), next.into(), span.first);
                 let pause = span.length().saturating_sub(allowance);
-                // A wait for the source's last packets is reported in full, and allowed as long as their detour.
-                let detour = case.excuses.detours(&path[..1], Span::at(span.first));
                 counted.count(pause, 1);
-                counted.note_bound(pause.saturating_sub(detour) + error, span.first);
+                counted.note_bound(pause + error, span.first);
             }
             None => faulted.add(span.length(), 1, span.first),
         }

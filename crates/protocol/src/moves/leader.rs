@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ferry_wire::config::LONGEST_HOLD;
 use ferry_wire::event::{Event, Moment};
 use ferry_wire::log::{Abort, Move, Record};
 use ferry_wire::message::{Order, Progress};
@@ -117,6 +118,8 @@ impl Overseer {
         mut order: impl FnMut(NodeId, Order),
     ) -> Time {
         let running = ledger.running().filter(|_| !ledger.is_cancelled()).map(|operation| operation.id);
+        // The question would abort a hold that the operator has allowed to be long.
+        let long_hold = ledger.config().timing.hold_deadline.saturating_sub(LONGEST_HOLD);
         let mut wake = Time::NEVER;
         for (&epoch, OpenMove { of, granted, operation }) in &ledger.moves {
             // A move that an earlier leader began may be at any step.
@@ -129,7 +132,7 @@ impl Overseer {
                 (heard.asking, heard.order_at) = (true, Time::ZERO);
             }
             if now >= heard.order_at {
-                heard.order_at = now + PATIENCE;
+                heard.order_at = now + PATIENCE + long_hold;
                 let source = NodeId::Worker(of.source.worker);
                 match (heard.asking, granted) {
                     (true, _) => ask(of, ledger, &mut order),

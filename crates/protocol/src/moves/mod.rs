@@ -8,7 +8,7 @@
 //!     │ log: granted         │                       │
 //!     ├── Grant ────────────►├── HandOver ──────────►│
 //!     │                      │◄─ Confirm ────────────┤
-//!     │    the next hops answer its markers          │
+//!     │    its markers are answered, or time out     │
 //!     │◄─ Released ──────────┼── Release ───────────►│ serves
 //!     │ log: flipped         │                       │
 //!     └── to every switch

@@ -5,6 +5,7 @@
 //! so it is enough to look at each after its steps, and at all when the log takes a right away.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ferry_wire::event::Event;
 use ferry_wire::log::{Abort, Move, Record};
@@ -142,8 +143,11 @@ impl Checker {
                     self.branches.reach(Branch::LeaseLapsedUnfenced);
                 }
             }
-            Event::Held { epoch, .. } => self.amend(epoch, |attempt| attempt.held_at = Some(when)),
-            Event::NextHop { answers: false, .. } => self.note_silence(me),
+            Event::Held { epoch, .. } => {
+                self.holds.insert((node.id, epoch), None);
+                self.amend(epoch, |attempt| attempt.held_at = Some(when))
+            }
+            Event::NextHop { answers: false, .. } => self.branches.reach(Branch::NextHopSilent),
             Event::Resumed { epoch, .. } => self.judge_hold(node, when, epoch),
             Event::Released { epoch } => {
                 self.judge_hold(node, when, epoch);
@@ -164,18 +168,16 @@ impl Checker {
     }
 
     /// A hold ends by its deadline on its worker's own clock, or as soon as that worker thaws. Only once
-    /// the destination has confirmed may the paths to the next hops put that off.
+    /// the destination has confirmed may the time that it took to send put that off.
     fn judge_hold(&mut self, node: &Node, when: Time, epoch: Epoch) {
-        let Some(&Attempt { ref of, held_at: Some(held_at), hand_over, confirmed, .. }) =
+        let Some(&Attempt { held_at: Some(held_at), hand_over, confirmed, .. }) =
             self.owners.moves.get(&epoch)
         else {
             return;
         };
-        let longest = if hand_over == Some(confirmed) {
-            self.longest_hold(of.source)
-        } else {
-            self.loosest.hold_deadline
-        };
+        let sending = self.time_to_send(node.id, epoch, held_at);
+        let longest =
+            self.loosest.hold_deadline + if hand_over == Some(confirmed) { sending } else { Duration::ZERO };
         let thawed_at = node.process.as_ref().map_or(Time::ZERO, |process| process.thawed_at);
         // A turn's packets are paid for after its poll, and no timer fires until they have been.
         let turn = (self.last_turn(node.id) * 21 / 20).min(LONGEST_PAUSE.saturating_sub(longest));

@@ -1,45 +1,30 @@
-//! What a worker's markers have shown it, which is all that may lengthen its holds.
+//! How long a source may wait for its next hops: `hold_deadline` from when its last packets left, whatever they do.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ferry_wire::datagram::{Header, read_value};
-use ferry_wire::marker::Marker;
-use ferry_wire::{Owner, Time};
+use ferry_wire::{Epoch, NodeId, Time};
 
 use super::Checker;
-use crate::{Branch, ms};
+use crate::ms;
 
-/// For each life of a worker.
-pub type RoundTrips = BTreeMap<Owner, Answers>;
+/// A source that took longer to send must give up rather than lengthen the pause any further.
+const LONGEST_SENDING: Duration = ms(5);
 
-#[derive(Clone, Copy, Default)]
-pub struct Answers {
-    slowest: Duration,
-    ever_silent: bool,
-}
+/// For each hold that is open: when its source first polled again, and so had sent all that came before it.
+pub type Holds = BTreeMap<(NodeId, Epoch), Option<Time>>;
 
 impl Checker {
-    /// A worker reads a datagram. The time is by its own clock.
-    pub fn note_datagram(&mut self, when: Time, payload: &[u8]) {
-        if let Ok((Header::Marker, body)) = Header::read(payload)
-            && let Ok(Marker { from, sent_at, .. }) = read_value(body)
-        {
-            let answers = self.round_trips.entry(from).or_default();
-            answers.slowest = answers.slowest.max(when - sent_at);
+    /// A node is about to be polled. The time is by its own clock.
+    pub fn note_poll(&mut self, node: NodeId, when: Time) {
+        for (_, sent_at) in self.holds.range_mut((node, Epoch(0))..).take_while(|(key, _)| key.0 == node) {
+            sent_at.get_or_insert(when);
         }
     }
 
-    pub(super) fn note_silence(&mut self, worker: Owner) {
-        self.branches.reach(Branch::NextHopSilent);
-        self.round_trips.entry(worker).or_default().ever_silent = true;
-    }
-
-    /// For a hold that waits only for its markers.
-    pub(super) fn longest_hold(&self, source: Owner) -> Duration {
-        let Answers { slowest, ever_silent } = self.round_trips.get(&source).copied().unwrap_or_default();
-        let hold = self.loosest.hold_deadline + slowest.min(ms(150));
-        let hold = if ever_silent { hold.max(self.loosest.hold_deadline / 2 + ms(20)) } else { hold };
-        if slowest > ms(20) { hold.max(ms(40)) } else { hold.min(ms(40)) }
+    /// Forgets a hold, and says how much longer than the deadline it may have been if it waited only for markers.
+    pub(super) fn time_to_send(&mut self, source: NodeId, epoch: Epoch, held_at: Time) -> Duration {
+        let sent_at = self.holds.remove(&(source, epoch)).flatten();
+        sent_at.map_or(Duration::ZERO, |sent_at| (sent_at - held_at).min(LONGEST_SENDING))
     }
 }

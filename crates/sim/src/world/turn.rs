@@ -115,7 +115,6 @@ impl World {
             (Input::Datagram { identity, from, to, payload }, _) => {
                 if process.unseals(identity, from, to) {
                     self.transcript.datagram(self.now, from.node, id, &payload);
-                    self.checker.note_datagram(now, &payload);
                     proof = Some(Branch::ProofByPacket);
                     if let (NodeId::Worker(to), Ok((Header::Forwarded { .. }, _))) =
                         (id, Header::read(&payload))
@@ -153,6 +152,7 @@ impl World {
         let Node { id, process: Some(process), due, .. } = &mut self.nodes[at] else { return };
         let (id, now) = (*id, process.clock.read(self.now));
         let packets_before = process.packets();
+        self.checker.note_poll(id, now);
         process.machine().work_off(now);
         let wake = process.machine().poll(now, &mut self.out);
         let unread = !(process.streams.is_empty() && process.sockets.is_empty());

@@ -14,7 +14,9 @@ const SEEDS: u64 = 4;
 /// the protocol alone, since no simulated thread waits for a core.
 fn longest_delay(strike: fn(&mut Script)) -> Duration {
     let run = |seed| {
-        let mut script = Script::silent(Setup { packet_gap: us(200), ..Setup::plain(16) }, seed);
+        let mut setup = Setup { packet_gap: us(200), ..Setup::plain(16) };
+        setup.config.timing.hold_deadline = ms(20);
+        let mut script = Script::silent(setup, seed);
         script.world.talking = true;
         for instances in [3, 1] {
             strike(script.wait(ms(100)));
