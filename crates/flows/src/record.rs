@@ -45,10 +45,13 @@ impl Record {
     }
 
     /// Starts the flow's time afresh, for a packet that goes this way. `protocol` is the flow's.
+    ///
+    /// Only its client renews UDP or an echo (RFC 4787 REQ-6). If a server could, an heir would never know that the
+    /// last of a dead owner's flows had ended.
     #[inline(always)]
     pub fn renew(&mut self, protocol: Protocol, way: Way, now_ns: u64, waits: &Waits) {
-        let class = Class::of(protocol, self.flow.server().port());
-        if way.is_from_client() | class.is_renewed_by_server() {
+        if way.is_from_client() | (protocol == Protocol::Tcp) {
+            let class = Class::of(protocol, self.flow.server().port());
             self.timeout = self.timeout.max(waits.idle[class as usize]);
             self.deadline = Deadline::after(now_ns, self.lifetime_ns(protocol, waits));
         }

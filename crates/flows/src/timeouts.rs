@@ -29,13 +29,6 @@ impl Class {
             Protocol::Icmp => Self::Echo,
         }
     }
-
-    /// A server that only ever answers has no need to. If it could, so could anyone who sends in its name, and
-    /// an heir would have to go on refusing new queries to it.
-    #[inline(always)]
-    pub fn is_renewed_by_server(self) -> bool {
-        matches!(self, Self::Tcp | Self::Udp)
-    }
 }
 
 /// One for each [`Class`].

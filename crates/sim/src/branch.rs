@@ -69,8 +69,8 @@ pub enum Branch {
     PortReused,
     /// An heir gave out a port that a dead owner's flow had just had.
     InheritedPortReused,
-    /// A dead owner's UDP flow outlived an heir's quarantine on its server's packets, and its client was refused.
-    OrphanRefused,
+    /// A UDP server went on sending after its flow had timed out.
+    StreamOutlivedFlow,
     /// A flow went on after a longer silence than the timeout that was then in force.
     OldTimeoutKept,
     SwitchLeft,

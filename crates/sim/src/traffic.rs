@@ -84,7 +84,7 @@ struct Connection {
     heard: [u32; 2],
     /// How far the server had got when the client last heard from it.
     acknowledged: u32,
-    /// The other end keeps the flow alive. If that is the server, it takes no notice of errors.
+    /// The other end does most of the talking. If that is the server, it takes no notice of errors.
     quiet_end: Option<usize>,
     /// How many turns that end has had.
     quiet_turns: u32,

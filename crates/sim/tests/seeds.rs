@@ -7,7 +7,7 @@ use ferry_sim::{
 
 const SAMPLE: u64 = 6000;
 
-const OF_LOPSIDED: [Branch; 2] = [Branch::OrphanRefused, Branch::OldTimeoutKept];
+const OF_LOPSIDED: [Branch; 2] = [Branch::StreamOutlivedFlow, Branch::OldTimeoutKept];
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)
@@ -96,7 +96,7 @@ fn a_sample_of_seeds_with_the_autoscaler_passes_and_sets_it_to_work() {
 }
 
 #[test]
-fn a_sample_of_seeds_with_lopsided_traffic_passes_and_has_orphans() {
+fn a_sample_of_seeds_with_lopsided_traffic_passes_and_has_streams() {
     let survey = survey(LOPSIDED_FROM..LOPSIDED_FROM + SAMPLE / 3, None, threads());
     assert_eq!(survey.failures, [].into());
     assert!(OF_LOPSIDED.iter().all(|&branch| survey.branches.runs(branch) > 0), "{}", survey.branches);

@@ -97,6 +97,7 @@ fn a_timeout_is_exact_with_or_without_expire() {
         tier.wait(timeout - MILLISECOND);
         tier.expire();
         tier.forwards(Outside, &udp(SERVER, mapping), Tenants);
+        assert_eq!(tier.maps(&udp(TENANT, SERVER)), mapping);
     }
     assert_eq!(tier.counts(), (1, 1));
     tier.wait(timeout);

@@ -32,6 +32,7 @@ fn open_flows_keep_the_longest_timeout_that_they_have_had() {
             tier.wait(silence);
             assert_eq!(packets.each_ref().map(|packet| tier.maps(packet)), mappings);
             tier.forwards(Backends, &udp(BACKEND, CLIENT), Outside);
+            tier.balances(&udp(CLIENT, VIP));
         }
     }
     let new = tier.maps(&udp(TENANT, CLIENT));

@@ -52,13 +52,13 @@ fn a_slot_fills_with_no_control_plane() {
 }
 
 #[test]
-fn udp_that_its_server_keeps_alive_through_two_deaths_and_a_move_is_refused_and_not_remapped() {
-    let script = &mut quiet();
-    let flows = [true, false].map(|nat| script.world.traffic.open(SLOT, nat, false));
+fn a_stream_that_goes_on_through_two_deaths_and_a_move_reaches_no_other_tenant() {
+    let mut setup = Setup { busy_slots: vec![SLOT], lopsided: true, ..Setup::plain(2048) };
+    setup.config.timeouts.udp = s(10);
+    let script = &mut Script::silent(setup, 0);
+    let flow = script.world.traffic.open(SLOT, true, false);
     let stream = |script: &mut Script, seconds| {
-        for _ in 0..seconds {
-            flows.into_iter().for_each(|flow| script.wait(ms(500)).world.traffic.talk(flow, SERVER));
-        }
+        (0..seconds).for_each(|_| script.wait(s(1)).world.traffic.talk(flow, SERVER));
     };
     for owner in [A, B] {
         stream(script, 1);
@@ -67,8 +67,14 @@ fn udp_that_its_server_keeps_alive_through_two_deaths_and_a_move_is_refused_and_
     let heir = script.world.ledger().table.slots[SLOT.index()].owner.worker.instance();
     stream(script.begin(Goal::Drain(heir)), 5);
     assert_eq!(script.world.ledger().past_moves.back().map(|last| last.aborted), Some(None));
-    flows.into_iter().for_each(|flow| script.world.traffic.talk(flow, CLIENT));
-    assert!(script.wait(ms(5)).reached(Branch::OrphanRefused));
+    // Every third flow has the same server. The others leave one port, and then that is taken too.
+    let opens = |_: &usize| {
+        let flow = script.world.traffic.open(SLOT, true, false);
+        script.wait(ms(5)).world.traffic.is_answered(flow)
+    };
+    assert_eq!((0..33).filter(opens).count(), 31);
+    stream(script, 2);
+    assert!(script.wait(ms(5)).reached(Branch::StreamOutlivedFlow));
 }
 
 #[test]
@@ -83,17 +89,15 @@ fn udp_keeps_a_timeout_that_is_lowered_and_an_heir_waits_that_out() {
 }
 
 #[test]
-fn heirs_wait_less_once_no_flow_has_the_old_timeout_whether_alive_or_orphaned() {
+fn heirs_wait_less_once_no_flow_has_the_old_timeout_whether_its_owner_lives_or_not() {
     let script = &mut quiet();
     let flow = script.world.traffic.open(SLOT, true, false);
     script.wait(s(1)).configure(|config| config.timeouts.udp = s(1));
-    let stream = |script: &mut Script| {
-        (0..8).for_each(|_| script.wait(s(3)).world.traffic.talk(flow, SERVER));
-        assert_eq!(script.world.ledger().table.longest.udp, s(10));
-    };
-    stream(script);
-    stream(script.now(&[A], Harm::Crash, s(600)));
-    assert_eq!(script.wait(s(12)).world.ledger().table.longest.udp, s(1));
+    (0..8).for_each(|_| script.wait(s(3)).world.traffic.talk(flow, CLIENT));
+    assert_eq!(script.world.ledger().table.longest.udp, s(10));
+    script.now(&[A], Harm::Crash, s(600)).wait(s(11));
+    assert_eq!(script.world.ledger().table.longest.udp, s(10));
+    assert_eq!(script.wait(s(4)).world.ledger().table.longest.udp, s(1));
     kill(script, B);
     let new = script.world.traffic.open(SLOT, true, false);
     assert!(script.wait(ms(5)).world.traffic.is_answered(new));

@@ -1,0 +1,129 @@
+//! UDP servers that go on sending after their flows have ended.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use ferry_flows::{Discard, Verdict};
+use ferry_wire::Side::{Backends, Outside, Tenants};
+use ferry_wire::config::Timeouts;
+
+use crate::moving::moved;
+use crate::tier::*;
+
+/// A server that sends this often is never silent for a whole timeout.
+const BEAT: Duration = Duration::from_secs(50);
+const PORT: SocketAddrV4 = end([203, 0, 113, 1], 1536);
+
+/// Some tenant's UDP to `SERVER` that is in slot 0. Of 64,000 slots, that one has `PORT` and no other.
+fn request(tier: &Tier) -> Vec<u8> {
+    first_of_slot(tier, |client| udp(client, SERVER))
+}
+
+fn first_of_slot(tier: &Tier, packet: impl Fn(SocketAddrV4) -> Vec<u8>) -> Vec<u8> {
+    let mut packets = (0..).map(|n| packet(nth(TENANT, n)));
+    packets.find(|it| tier.cx.policy.steer(Tenants, it).unwrap().0 == 0).unwrap()
+}
+
+#[test]
+fn a_server_alone_keeps_no_flow_alive() {
+    let mut tier = Tier::new(&config(1));
+    let port = tier.maps(&udp(TENANT, SERVER));
+    tier.balances(&udp(CLIENT, VIP));
+    tier.wait(Timeouts::default().udp - MILLISECOND);
+    tier.forwards(Outside, &udp(SERVER, port), Tenants);
+    tier.forwards(Backends, &udp(BACKEND, CLIENT), Outside);
+    tier.wait(MILLISECOND);
+    tier.answers(Outside, &udp(SERVER, port), Discard::NoFlow);
+    tier.answers(Backends, &udp(BACKEND, CLIENT), Discard::NoFlow);
+}
+
+#[test]
+fn a_stream_keeps_its_port_from_udp_to_its_sender_until_it_has_been_silent_for_a_timeout() {
+    let config = config(64_000);
+    let mut tier = Tier::new(&config);
+    let request = request(&tier);
+    assert_eq!(tier.maps(&request), PORT);
+    for _ in 0..10 {
+        tier.wait(config.timeouts.udp - MILLISECOND);
+        tier.expire();
+        tier.send(Outside, &udp(SERVER, PORT));
+    }
+    let mut tier = moved(tier, &config, Duration::ZERO);
+    tier.wait(config.timeouts.udp - MILLISECOND);
+    tier.answers(Tenants, &request, Discard::PortsFull);
+    tier.wait(MILLISECOND);
+    assert_eq!(tier.maps(&request), PORT);
+}
+
+#[test]
+fn a_stream_bars_no_tcp() {
+    let mut heir = Tier::heir(&config(64_000));
+    heir.send(Outside, &udp(SERVER, PORT));
+    assert_eq!(heir.maps(&first_of_slot(&heir, |client| tcp(client, SERVER, SYN, 0, 0))), PORT);
+}
+
+#[test]
+fn a_servers_old_stream_reaches_no_other_tenant_after_any_number_of_deaths() {
+    let config = config(1);
+    let old = Tier::new(&config).maps(&udp(TENANT, SERVER));
+    for deaths in 1..=4 {
+        let mut heir = Tier::starting(after_deaths(deaths, &config), &config);
+        for _ in 0..5 {
+            heir.wait(BEAT);
+            heir.send(Outside, &udp(SERVER, old));
+        }
+        for n in 0..70_000 {
+            heir.send(Tenants, &udp(nth(TENANT, n), SERVER));
+        }
+        assert!(matches!(heir.send(Outside, &udp(SERVER, old)).0, Verdict::Reply(Outside, _)));
+        assert_eq!(heir.counts().1, 63_999);
+        assert_eq!(heir.maps(&udp(TENANT, CLIENT)), old, "towards another remote end it is free");
+    }
+}
+
+#[test]
+fn a_stream_that_begins_after_the_quarantine_is_nobodys() {
+    let mut heir = Tier::heir(&config(64_000));
+    heir.wait(Timeouts::default().udp);
+    heir.answers(Outside, &udp(SERVER, PORT), Discard::NoFlow);
+    heir.maps(&request(&heir));
+}
+
+#[test]
+fn a_stream_keeps_the_timeout_that_its_flow_may_have_had() {
+    let (long, mut short) = (config(64_000), config(64_000));
+    short.timeouts.udp = BEAT / 2;
+    let mut heir = Tier::starting(after_deaths(1, &long), &short);
+    for _ in 0..20 {
+        heir.send(Outside, &udp(SERVER, PORT));
+        heir.wait(BEAT);
+    }
+    heir.answers(Tenants, &request(&heir), Discard::PortsFull);
+}
+
+#[test]
+fn one_outside_host_neither_keeps_udp_out_of_an_heirs_slot_nor_fills_its_memory() {
+    let mut heir = Tier::heir(&config(64_000));
+    for _ in 0..4 {
+        (0..20_000).for_each(|n| _ = heir.send(Outside, &udp(nth(CLIENT, n), PORT)));
+        heir.wait(BEAT);
+    }
+    heir.slots[0].begin_export();
+    assert!(heir.slots[0].unexported() < 1100);
+    heir.maps(&request(&heir));
+}
+
+#[test]
+fn a_streams_packet_that_was_accepted_in_time_counts_however_late_it_comes() {
+    let config = config(64_000);
+    let mut heir = Tier::heir(&config);
+    for _ in 0..2 {
+        heir.wait(config.timeouts.udp + Duration::from_secs(1));
+        heir.cx.lag = Duration::from_secs(1) + MILLISECOND;
+        heir.expire();
+        heir.send(Outside, &udp(SERVER, PORT));
+    }
+    heir.wait(config.timeouts.udp + Duration::from_secs(1));
+    heir.expire();
+    heir.answers(Tenants, &request(&heir), Discard::PortsFull);
+}
