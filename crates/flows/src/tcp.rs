@@ -264,7 +264,9 @@ impl Tracker {
     /// whoever can guess a window can set `sent`.
     #[cold]
     fn track_reset(&mut self, from: usize, segment: &Segment) -> Result<Effect, Discard> {
-        if segment.sequence == self.acknowledged[from] {
+        // Until the handshake is done, the server's number is only what some SYN has claimed, and anyone can send one.
+        let is_receivers_word = from == CLIENT || self.phase != Phase::SynReceived;
+        if is_receivers_word && segment.sequence == self.acknowledged[from] {
             Ok(self.close())
         } else if self.sequence_is_in_window(from, segment) {
             Ok(Effect::Shorten)
@@ -288,7 +290,8 @@ impl Tracker {
         }
         match from {
             SERVER if self.answers_again(segment) => self.answer(segment),
-            SERVER if self.answers_restart(segment) && !self.is_in_window(SERVER, segment) => {
+            // Late copies of the old SYN and its answer look like a restart, but fit the connection as stragglers.
+            SERVER if self.answers_restart(segment) && self.judge_straggler(SERVER, segment).is_err() => {
                 // The new SYN's numbers were not kept: the answer has one, and the scale is at most this.
                 *self = Self::default();
                 self.sent[CLIENT] = segment.acknowledgement;

@@ -178,6 +178,38 @@ fn a_guessed_segment_does_not_set_the_number_that_a_reset_must_match() {
 }
 
 #[test]
+fn two_blind_packets_do_not_end_a_connection_that_is_opening() {
+    let mut tier = Tier::new(&config(1));
+    let port = tier.maps(&tcp(TENANT, SERVER, SYN, 1000, 0));
+    for flags in [SYN, RST] {
+        tier.send(Outside, &tcp(SERVER, port, flags, 0xBAD0_0000, 0));
+    }
+    tier.forwards(Outside, &tcp(SERVER, port, SYN_ACK, 5000, 1001), Tenants);
+    tier.maps(&tcp(TENANT, SERVER, ACK, 1001, 5001));
+    tier.wait(HOLD_DOWN * 3);
+    assert_eq!(tier.maps(&tcp(TENANT, SERVER, ACK, 1001, 5001)), port);
+}
+
+#[test]
+fn late_copies_of_a_handshake_do_not_end_its_connection() {
+    let (mut tier, mut sequence) = (Tier::new(&config(1)), 1001);
+    let syn = tcp(TENANT, SERVER, SYN, 1000, 0);
+    let port = tier.maps(&syn);
+    let syn_ack = tcp(SERVER, port, SYN_ACK, 5000, 1001);
+    tier.forwards(Outside, &syn_ack, Tenants);
+    for _ in 0..100 {
+        tier.maps(&packet(TENANT, SERVER, segment(ACK, sequence, 5001), &[0; 1000]));
+        sequence += 1000;
+        tier.forwards(Outside, &tcp(SERVER, port, ACK, 5001, sequence), Tenants);
+    }
+    tier.forwards(Outside, &packet(SERVER, port, segment(ACK, 5001, sequence), &[0; 10]), Tenants);
+
+    tier.send(Tenants, &syn);
+    tier.send(Outside, &syn_ack);
+    assert_eq!(tier.maps(&tcp(TENANT, SERVER, ACK, sequence, 5011)), port);
+}
+
+#[test]
 fn a_guessed_fin_does_not_end_a_download_to_a_client_that_has_finished() {
     let mut c = Connection::established();
     assert_eq!([c.client(FIN_ACK, 1, 1, 0), c.server(FIN_ACK, 3000, 2, 0)], [PASSES; 2]);
