@@ -246,11 +246,12 @@ impl Ledger {
     }
 
     /// Once an operation has ended, the tier stops making up its number if it has it, if that has
-    /// failed, or if the operator has called a halt.
+    /// failed, or if the operator has called a halt. A restored tier goes on trying until it has dealt out its slots.
     fn review_keep(&mut self) {
         let failed = self.operations.back().is_some_and(|last| {
             last.outcome == Some(Outcome::RolledBack)
-                && (matches!(last.goal, Goal::Keep(_)) || last.reason.as_deref() == Some(CANCELLED))
+                && (matches!(last.goal, Goal::Keep(_)) && self.is_dealt_out()
+                    || last.reason.as_deref() == Some(CANCELLED))
         });
         self.keep = self.keep.filter(|&size| !failed && (self.must_empty() || self.serving() < size));
     }

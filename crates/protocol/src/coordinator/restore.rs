@@ -16,6 +16,8 @@ impl Ledger {
     pub fn restore(mut self, history: u64, since: &Predecessor, unix_us: u64) -> Self {
         let size = self.keep.unwrap_or(0).max(self.serving());
         self.close_all(unix_us);
+        // The new history begins with all of the configuration in force, so the VIPs that it removes are retired.
+        self.finish_rollout();
 
         let (identity, config) = (Identity { history, ..self.table.identity }, self.config().clone());
         let new = Self::new(identity.tier, config);

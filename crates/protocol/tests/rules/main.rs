@@ -8,6 +8,7 @@ mod histories;
 mod leases;
 mod moves;
 mod packets;
+mod restores;
 mod store;
 mod tier;
 mod voters;
