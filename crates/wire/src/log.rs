@@ -1,7 +1,7 @@
 //! The replicated log: its records, and the two things that a coordinator asks of its store.
 
 use std::collections::BTreeSet;
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -155,6 +155,8 @@ pub struct Predecessor {
     pub lease: Duration,
     /// Likewise. Heirs wait these out.
     pub timeouts: Connectionless,
+    /// Its public addresses, in the order of its pool. Servers may still be sending to any of them.
+    pub public: Vec<Ipv4Addr>,
 }
 
 impl From<&Table> for Predecessor {
@@ -163,6 +165,7 @@ impl From<&Table> for Predecessor {
             switches: table.switches().map(|(id, member)| (id, Some(member.applicant.address))).collect(),
             lease: table.config.timing.lease,
             timeouts: table.longest,
+            public: table.config.public.iter().map(|public| public.address).collect(),
         }
     }
 }
@@ -172,12 +175,19 @@ impl Predecessor {
         self.switches.extend(&more.switches);
         self.lease = self.lease.max(more.lease);
         self.timeouts = self.timeouts.max(more.timeouts);
+        self.public.extend(self.lacked_addresses(more));
     }
 
     pub fn covers(&self, other: &Self) -> bool {
         self.switches.is_superset(&other.switches)
+            && self.lacked_addresses(other).is_empty()
             && self.lease >= other.lease
             && self.timeouts.max(other.timeouts) == self.timeouts
+    }
+
+    fn lacked_addresses(&self, other: &Self) -> Vec<Ipv4Addr> {
+        let known: BTreeSet<_> = self.public.iter().collect();
+        other.public.iter().filter(|address| !known.contains(address)).copied().collect()
     }
 }
 

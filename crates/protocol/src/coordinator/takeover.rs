@@ -6,8 +6,9 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 
+use ferry_wire::config::PublicAddress;
 use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::message::Introduction;
 use ferry_wire::table::{Change, Table};
@@ -54,9 +55,23 @@ impl Ledger {
         if self.table.longest.max(more.timeouts) != self.table.longest {
             self.change(Change::Prolonged { longest: more.timeouts });
         }
+        self.adopt_addresses(&more.public);
         let takeover = self.takeover.get_or_insert_default();
         takeover.from.add(more);
         takeover.revision = takeover.revision.wrapping_add(1);
+    }
+
+    /// Addresses that were added since the backup join the pool as retired. So the first owners see what old servers
+    /// send to them, and have kept those ports held down by the time that the operator adds them again.
+    fn adopt_addresses(&mut self, addresses: &[Ipv4Addr]) {
+        let mut wanted = self.config().clone();
+        let vips = wanted.vips.iter().map(|vip| *vip.address.ip());
+        let known: BTreeSet<_> = wanted.public.iter().map(|public| public.address).chain(vips).collect();
+        let added = addresses.iter().filter(|address| !known.contains(address));
+        wanted.public.extend(added.map(|&address| PublicAddress { address, retired: true }));
+        if wanted != *self.config() && self.validate_change(&wanted).is_ok() {
+            self.configure(&wanted);
+        }
     }
 
     /// With an address, a switch of that id that had another is still awaited.
@@ -149,11 +164,15 @@ pub struct Evidence {
 
 impl Evidence {
     pub fn add(&mut self, node: NodeId, of: Identity, introduction: &Introduction, ledger: &Ledger) {
-        self.predecessor.get_or_insert_default().add(&introduction.history);
-        // Another tier's flows are not this one's to end: it may be the founding that was the mistake.
+        let mut history = introduction.history.clone();
+        // Another tier's flows are not this one's to end, nor its addresses to take: it may be the founding that
+        // was the mistake.
         if of.tier == ledger.table.identity.tier {
             self.outlasted.insert((node, of));
+        } else {
+            history.public.clear();
         }
+        self.predecessor.get_or_insert_default().add(&history);
     }
 
     /// Logs what is new. A tier that was founded as new learns here that it was not.

@@ -2,6 +2,7 @@
 
 use ferry_protocol::Ledger;
 use ferry_wire::api::{Goal, Outcome};
+use ferry_wire::config::PublicAddress;
 use ferry_wire::edge_peer::EdgePeer;
 use ferry_wire::log::{Predecessor, Record};
 
@@ -25,4 +26,18 @@ fn a_restored_tier_goes_on_trying_until_it_has_dealt_out_its_slots() {
     ledger.apply(&Record::Began { goal: Goal::Keep(1), instances: 1, key: None }, 0);
     ledger.apply(&Record::Ended { operation: 1, outcome: Outcome::RolledBack, reason: None }, 0);
     assert_eq!(ledger.keep, Some(1));
+}
+
+#[test]
+fn an_address_that_was_added_since_the_backup_comes_back_retired_unless_the_backup_has_a_vip_there() {
+    let (backup, added) = (Ledger::new(1, config(VIP)), "192.0.2.7".parse().unwrap());
+    let mut lost = Ledger::new(1, config("")).table;
+    lost.config.add_public(&["192.0.2.7".into(), "198.51.100.1".into()]).unwrap();
+    let mut pool = backup.config().public.clone();
+    pool.push(PublicAddress { address: added, retired: true });
+
+    let mut restored = backup.restore(2, &Predecessor::default(), 0);
+    assert!(!restored.takeover.as_ref().unwrap().from.covers(&(&lost).into()));
+    restored.apply(&Record::Preceded((&lost).into()), 0);
+    assert_eq!(restored.table.config.public, pool);
 }
