@@ -236,6 +236,8 @@ pub struct Status {
     pub unbound_peers: Vec<IpNet>,
     /// The one that runs, or else the last.
     pub operation: Option<Operation>,
+    /// The pairs of instances between which its moves kept aborting, as far as this leader saw.
+    pub failing_pairs: Vec<[InstanceId; 2]>,
     /// None unless the tier sizes itself.
     pub autoscale: Option<AutoscaleStatus>,
     /// The nodes of other tiers or histories that have been heard within a lease.

@@ -67,6 +67,12 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
         writeln!(out)?;
         print::operation(out, operation)?;
     }
+    for [a, b] in &status.failing_pairs {
+        writeln!(
+            out,
+            "  moves between instances {a} and {b} kept aborting; check the round trip between them"
+        )?;
+    }
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 mod autoscale;
 mod course;
 mod departures;
+mod detours;
 mod expiry;
 mod feed;
 mod fleet;

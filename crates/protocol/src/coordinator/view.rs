@@ -67,6 +67,7 @@ pub fn status(office: &Office, course: Option<&Course>) -> Status {
         down: table.down.iter().copied().collect(),
         unbound_peers: table.config.edge.unbound_peers().collect(),
         operation: ledger.operations.back().map(|last| with_progress(last, course)),
+        failing_pairs: course.map(|course| course.detours.failing_pairs()).unwrap_or_default(),
         autoscale: autoscale::status(office),
         foreign: watch.foreign.list(),
         obstacle: watch.obstacle(now, ledger).map(|obstacle| obstacle.to_string()),

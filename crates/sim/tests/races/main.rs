@@ -5,6 +5,7 @@ mod autoscaling;
 mod configuration;
 mod delays;
 mod departures;
+mod detours;
 mod histories;
 mod leases;
 mod moves;

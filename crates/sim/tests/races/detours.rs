@@ -1,0 +1,34 @@
+//! Two workers that cannot complete a move between them.
+
+use ferry_sim::Setup;
+use ferry_wire::InstanceId;
+use ferry_wire::api::{Goal, Outcome};
+
+use crate::script::*;
+
+fn holdings(script: &Script) -> Vec<u32> {
+    script.world.ledger().holdings.values().copied().collect()
+}
+
+#[test]
+fn slots_go_by_way_of_a_third_worker_between_two_that_cannot_complete_a_move() {
+    let mut script = Script::with(Setup::plain(12));
+    script.grow().wait(s(1)).now(&[A], cut(&[worker(2)]), s(60)).begin(Goal::Scale(3));
+    let status = script.wait(s(10)).status();
+    assert_eq!(status.operation.unwrap().outcome, Some(Outcome::Complete));
+    assert_eq!((holdings(&script), status.failing_pairs), (vec![4; 3], vec![[0, 2].map(InstanceId)]));
+    script.end();
+}
+
+/// Only A has slots to give. The other five are all tried as relays, and none does better.
+#[test]
+fn a_destination_that_nobody_reaches_sets_off_few_moves_and_fills_no_relay() {
+    let mut script = Script::silent(Setup { threads: vec![1; 7], ..Setup::plain(700) }, 0);
+    script.now(&[worker(6)], cut(&[0, 1, 2, 3, 4, 5].map(worker)), s(200)).begin(Goal::Scale(7));
+    let operation = script.wait(s(90)).status().operation.unwrap();
+    assert_eq!(operation.outcome, Some(Outcome::RolledBack));
+    // After three aborts, a move has 8 slots.
+    assert_eq!(operation.slots_moved, 500 + 3 * 8);
+    assert!(holdings(&script)[1..].iter().all(|&slots| slots <= 108));
+    script.end();
+}
