@@ -166,7 +166,7 @@ impl<'a> Fleet<'a> {
 
     /// Hot slots get workers to themselves, unless the other flows would then have no room.
     pub fn plan(&self, workers: &[Owner]) -> Result<Transfers, String> {
-        let dedicated = hot::dedicate(&hot::slots(self.ledger, self.watch), workers, self.ledger);
+        let dedicated = hot::dedicate(workers, self.ledger, self.watch);
         match self.plan_around(&dedicated, workers) {
             Err(_) if !dedicated.is_empty() => self.plan_around(&BTreeMap::new(), workers),
             planned => planned,

@@ -168,6 +168,41 @@ fn a_slot_that_alone_fills_a_worker_gets_one_to_itself_until_it_cools() {
     tier.script.end();
 }
 
+/// Four workers have 3.5 workers' load, of which three slots take 0.72 each. Returns the packets shed in 3 s, once settled.
+fn shed_beside_three_hot_slots(autoscales: bool) -> u64 {
+    let mut tier = Tier::new();
+    if !autoscales {
+        tier.script.configure(|config| config.autoscale = None).wait(ms(100));
+    }
+    tier.script.begin(Goal::Scale(4)).wait(ms(300));
+    tier.offer(1.5);
+    // One on each of three workers, which are then 103% busy.
+    let placements = tier.script.world.ledger().table.slots.clone();
+    for instance in 0..3 {
+        let slot = placements.iter().position(|it| it.owner.worker.instance().0 == instance).unwrap();
+        tier.loads[slot].0 = 0.72;
+    }
+    tier.run(s(2));
+    if !autoscales {
+        tier.script.begin(Goal::Rebalance);
+    }
+    let shed = |tier: &Tier| {
+        let counters = tier.script.world.nodes.iter().flat_map(|node| node.counters().0);
+        counters.filter(|it| it.name == "shed_total").map(|it| it.value).sum::<u64>()
+    };
+    let before = shed(tier.run(s(8)));
+    shed(tier.run(s(3))) - before
+}
+
+#[test]
+fn hot_slots_get_workers_to_themselves_only_if_the_rest_can_be_carried() {
+    let [left_alone, autoscaled] = [false, true].map(shed_beside_three_hot_slots);
+    assert!(
+        autoscaled <= left_alone + left_alone / 4,
+        "{autoscaled} were shed, and {left_alone} with no autoscaler"
+    );
+}
+
 #[test]
 fn a_worker_that_is_near_its_limit_is_relieved_by_those_that_are_not() {
     let mut tier = Tier::of_three();

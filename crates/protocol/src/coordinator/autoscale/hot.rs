@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use ferry_wire::{Owner, SlotId};
 
+use super::sizing::upper_bound;
 use crate::coordinator::ledger::Ledger;
 use crate::coordinator::watch::Watch;
 
@@ -31,11 +32,29 @@ pub fn is_alone(slot: SlotId, ledger: &Ledger) -> bool {
     ledger.holdings.get(&owner(slot, ledger)) == Some(&1)
 }
 
-/// Which of these workers each of the hot slots is to have, so long as one is left for all the others.
+/// The hot slots that so many workers can afford to leave alone, the hottest first. One worker must be left for
+/// all the other slots, and those that are left must end up within their limit, or no fuller than a hot slot's.
+pub fn affordable(workers: usize, ledger: &Ledger, watch: &Watch) -> Vec<SlotId> {
+    let Some(config) = &ledger.table.config.autoscale else { return Vec::new() };
+    let busy = |slot| watch.load(slot).busy();
+    let mut hot = slots(ledger, watch);
+    hot.truncate(workers.saturating_sub(1));
+    let mut rest: f64 =
+        (0..ledger.table.config.slots).map(SlotId).filter(|it| !hot.contains(it)).map(busy).sum();
+    while let Some(&coolest) = hot.last()
+        && rest / (workers - hot.len()) as f64 > busy(coolest).max(upper_bound(config))
+    {
+        rest += busy(coolest);
+        hot.pop();
+    }
+    hot
+}
+
+/// Which of these workers each of the hot slots is to have, as far as they can afford it.
 ///
 /// Where a worker is empty, that takes one move. Otherwise the slot stays, and its company leaves.
-pub fn dedicate(hot: &[SlotId], workers: &[Owner], ledger: &Ledger) -> BTreeMap<SlotId, Owner> {
-    let mut hot: Vec<_> = hot.iter().copied().take(workers.len().saturating_sub(1)).collect();
+pub fn dedicate(workers: &[Owner], ledger: &Ledger, watch: &Watch) -> BTreeMap<SlotId, Owner> {
+    let mut hot = affordable(workers.len(), ledger, watch);
     hot.sort_by_key(|&slot| !is_alone(slot, ledger));
     let mut free = workers.to_vec();
     let choose = |slot| {

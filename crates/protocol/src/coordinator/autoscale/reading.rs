@@ -50,12 +50,15 @@ impl Reading {
             dedicated: hot.len() as f64 / threads,
         };
 
-        let crowded =
-            hot.iter().take(workers.len().saturating_sub(1)).find(|&&it| !hot::is_alone(it, ledger));
-        let shared = workers.iter().map(|&&owner| (owner, shares.get(&owner).copied().unwrap_or_default()));
-        let shared = shared.filter(|(_, share)| share.hot == 0.0);
-        let fills: Vec<_> =
-            shared.map(|(owner, share)| (owner.worker, share.busy.max(share.flows))).collect();
+        let alone = hot::affordable(workers.len(), ledger, watch);
+        let crowded = alone.iter().find(|&&slot| !hot::is_alone(slot, ledger));
+        let shared =
+            workers.iter().filter(|&&&owner| alone.iter().all(|&it| hot::owner(it, ledger) != owner));
+        let fill = |&&owner: &&Owner| {
+            let share = shares.get(&owner).copied().unwrap_or_default();
+            (owner.worker, (share.busy + share.hot).max(share.flows))
+        };
+        let fills: Vec<_> = shared.map(fill).collect();
         let skew = match crowded {
             Some(&slot) => Some(Skew::HotSlot { slot, busy: watch.load(slot).busy() }),
             None => balancing::skew(&fills, config),
