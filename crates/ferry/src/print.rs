@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use ferry_wire::api::{AutoscaleStatus, Awaited, ForeignNode, Goal, Operation, Outcome, Status};
@@ -55,15 +56,14 @@ pub fn why(goal: &Goal) -> Option<&str> {
 }
 
 pub fn autoscale(out: &mut dyn Write, status: &Status) -> io::Result<()> {
-    let Some(AutoscaleStatus { min, max, wanted, why, available, yielding, obstacle }) = &status.autoscale
+    let Some(AutoscaleStatus { min, max, wanted, why, why_age_s, available, yielding, obstacle }) =
+        &status.autoscale
     else {
         return writeln!(out, "autoscale\toff");
     };
-    writeln!(
-        out,
-        "autoscale\t{min} to {max} instances; {} serve, and it wants {wanted}: {why}",
-        status.serving()
-    )?;
+    writeln!(out, "autoscale\t{min} to {max} instances; {} serve, and it wants {wanted}", status.serving())?;
+    let age = humantime::format_duration(Duration::from_secs(*why_age_s));
+    writeln!(out, "\t{age} ago: {why}")?;
     if *yielding {
         writeln!(out, "\tit yields to an operator's command for now")?;
     }

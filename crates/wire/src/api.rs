@@ -281,6 +281,8 @@ pub struct AutoscaleStatus {
     pub wanted: u16,
     /// The last reason why the tier came to be at another size.
     pub why: String,
+    /// How long ago that was so. It need not be now.
+    pub why_age_s: u64,
     /// How many could serve: those that do, and the spares that are ready and not cordoned.
     pub available: u16,
     /// An operator's command stands for now, and `wanted` is what it asked for.

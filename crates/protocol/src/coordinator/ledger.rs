@@ -153,7 +153,7 @@ impl Ledger {
 
     /// A leader writes only what follows from the state that it read, so records need no checks here.
     pub fn apply(&mut self, record: &Record, unix_us: u64) {
-        self.follow_for_autoscaler(record);
+        self.follow_for_autoscaler(record, unix_us);
         match *record {
             Record::Founded { .. } | Record::Wanted { .. } => {}
             Record::Configured { ref config } => self.configure(config),

@@ -144,6 +144,20 @@ fn it_says_how_many_it_wants_and_fills_those_that_are_then_started() {
 }
 
 #[test]
+fn its_reason_names_the_hot_slot_and_says_how_old_it_is() {
+    let mut tier = Tier::new();
+    tier.offer(0.1).loads[7].0 = 0.8;
+    let then = tier.run(s(2)).status();
+    assert!(
+        begins_with(&then.why, "slot 7 alone takes 80% of a worker, and the other workers are"),
+        "{then:?}"
+    );
+    let later = tier.run(s(3)).status();
+    assert!(then.why_age_s <= 1 && later.why_age_s >= 3 && later.why == then.why, "{then:?}, {later:?}");
+    tier.script.end();
+}
+
+#[test]
 fn a_slot_that_alone_fills_a_worker_gets_one_to_itself_until_it_cools() {
     let mut tier = Tier::of_three();
     let company = |tier: &Tier| {

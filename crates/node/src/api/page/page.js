@@ -2,7 +2,7 @@
 
 import { showHarbour } from "./harbour.js";
 import { showPauses } from "./pauses.js";
-import { clock, count, goal, percent, roughly, span } from "./words.js";
+import { ago, clock, count, goal, percent, roughly, span } from "./words.js";
 
 const ASK_EVERY_MS = 200;
 const PATIENCE_MS = 2000;
@@ -91,9 +91,9 @@ function showSwitches({ status: { switches, version, quorum } }) {
 function showAutoscale({ status: { autoscale } }) {
   $("#autoscale").hidden = !autoscale;
   if (!autoscale) return;
-  const { min, max, wanted, why, available, yielding, obstacle } = autoscale;
+  const { min, max, wanted, why, why_age_s, available, yielding, obstacle } = autoscale;
   const trouble = obstacle ?? (wanted > available && `only ${available} can serve; start ${wanted - available} more`);
-  const wish = yielding ? `Yields to an operator’s command for now, at ${wanted}` : `Wants ${wanted}: ${why}`;
+  const wish = yielding ? `Yields to an operator’s command for now, at ${wanted}` : `Wants ${wanted}. ${ago(why_age_s)}: ${why}`;
   say("#autoscale h2", `Autoscaling from ${min} to ${max} instances`);
   say("#autoscale p", trouble ? `${wish}. But ${trouble}` : wish, trouble ? "bad" : "");
 }

@@ -12,6 +12,11 @@ export function span(us) {
   return `${size.toFixed(size < 1 ? 2 : size < 100 ? 1 : 0)} ${unit}`;
 }
 
+export function ago(seconds) {
+  const [size, unit] = seconds < 120 ? [seconds, "s"] : seconds < 7200 ? [seconds / 60, "min"] : [seconds / 3600, "h"];
+  return `${Math.floor(size)} ${unit} ago`;
+}
+
 // As the command that asks for it.
 export function goal(goal) {
   if (goal.autoscale) return `autoscale ${goal.autoscale.instances}`;

@@ -89,7 +89,8 @@ impl Autoscaler {
             return (calm_for >= YIELD_FOR.min(config.shrink_after)).then(|| wanted.clone().record());
         }
         let (instances, cause) = self.sizing.decide(wanted.instances, config)?;
-        Some(Record::Wanted { instances, why: cause.in_words(&reading.demand, ledger.serving(), config) })
+        let why = cause.in_words(&reading.demand, &reading.hot, ledger.serving(), config);
+        Some(Record::Wanted { instances, why })
     }
 
     fn time_since_an_operation(&mut self, now: Time, ledger: &Ledger) -> Duration {
@@ -157,6 +158,10 @@ pub fn status(office: &Office) -> Option<AutoscaleStatus> {
         max: config.max,
         wanted: wanted.instances,
         why: wanted.why,
+        why_age_s: ledger
+            .wanted
+            .as_ref()
+            .map_or(0, |it| office.unix_us.saturating_sub(it.why_unix_us) / 1_000_000),
         available: Fleet::new(now, ledger, watch).available(),
         yielding: wanted.by_operator,
         obstacle: goal.and_then(|goal| requests::plan(office, &goal).err()),

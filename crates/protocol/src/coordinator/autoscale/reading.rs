@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use ferry_wire::Owner;
 use ferry_wire::config::Autoscale;
+use ferry_wire::{Owner, SlotId};
 
 use super::balancing::{self, Skew};
 use super::hot;
@@ -16,6 +16,8 @@ use crate::coordinator::watch::Watch;
 
 pub struct Reading {
     pub demand: Demand,
+    /// The hot slots, the hottest first, each with the share of a worker that it takes.
+    pub hot: Vec<(SlotId, f64)>,
     pub skew: Option<Skew>,
     /// Whether every slot has an owner that is heard, and not cut off. If not, there may be more load than shows.
     pub is_whole: bool,
@@ -66,6 +68,7 @@ impl Reading {
         let is_whole = !ledger.has_orphans() && fleet.hears_all_that_serve();
         let cut_off =
             fleet.cut_off().find(|&(id, _)| fleet.serves(id)).map(|(id, from)| Skew::CutOff(id, from));
-        Self { demand, skew: cut_off.or(skew.filter(|_| is_whole)), is_whole }
+        let hot = hot.into_iter().map(|slot| (slot, watch.load(slot).busy())).collect();
+        Self { demand, hot, skew: cut_off.or(skew.filter(|_| is_whole)), is_whole }
     }
 }

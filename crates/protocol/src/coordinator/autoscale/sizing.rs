@@ -10,8 +10,8 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ferry_wire::Time;
 use ferry_wire::config::Autoscale;
+use ferry_wire::{SlotId, Time};
 
 pub const READ_EVERY: Duration = Duration::from_millis(250);
 /// Every worker reports in this time, so readings this far apart share no report.
@@ -132,15 +132,24 @@ pub fn upper_bound(config: &Autoscale) -> f64 {
 }
 
 impl Cause {
-    pub fn in_words(self, demand: &Demand, serving: u16, config: &Autoscale) -> String {
+    pub fn in_words(
+        self,
+        demand: &Demand,
+        hot: &[(SlotId, f64)],
+        serving: u16,
+        config: &Autoscale,
+    ) -> String {
         let shared = (f64::from(serving) - demand.dedicated).max(1.0);
         let mut state = match demand.busy / shared {
             _ if demand.flows > demand.busy => format!("tables are {} full", percent(demand.flows / shared)),
             busy @ 1.0.. => format!("workers are offered {} of what they can carry", percent(busy)),
             busy => format!("workers are {} busy", percent(busy)),
         };
-        if demand.dedicated > 0.0 {
-            state += ", besides those that hot slots fill";
+        if let [(slot, busy), ref others @ ..] = *hot {
+            let more =
+                if others.is_empty() { String::new() } else { format!(" (one of {} hot slots)", hot.len()) };
+            state =
+                format!("slot {slot} alone takes {} of a worker{more}, and the other {state}", percent(busy));
         }
         match self {
             Self::High { rising: 0.0 } => state,
