@@ -156,6 +156,10 @@ func (o *Operator) run(c record.Command, environment ...string) int {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	command := exec.CommandContext(ctx, o.ferry, c.Words...)
+	// The promises must hold in a tier that is shrunk too far, too.
+	if c.Words[0] == "scale" || c.Words[0] == "drain" {
+		command.Args = append(command.Args, "--force")
+	}
 	command.Env = append(environment, o.environment()...)
 	var output, errors bytes.Buffer
 	command.Stdout, command.Stderr = &output, &errors

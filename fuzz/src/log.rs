@@ -42,9 +42,11 @@ fn log(input: &[u8]) {
     tier.elect(Reply::Read { head, snapshot, batches });
     // Planning for the largest tier is bounded, but would take all of a run's time.
     if tier.coordinator().ledger().is_some_and(|ledger| ledger.table.slots.len() <= 64) {
-        for request in
-            [Request::Status, Request::Begin { goal: Goal::Rebalance, key: None }, Request::History]
-        {
+        for request in [
+            Request::Status,
+            Request::Begin { goal: Goal::Rebalance, force: true, key: None },
+            Request::History,
+        ] {
             tier.poll(LEADER);
             tier.ask(request);
             tier.now = tier.now + Duration::from_millis(30);

@@ -156,7 +156,7 @@ fn messages(input: &[u8]) {
         let sent @ Sent { to, .. } = address(&step, message);
         match (to, step.choice & BUSY != 0) {
             (LEADER, true) => {
-                tier.ask(Request::Begin { goal: Goal::Scale(2), key: None });
+                tier.ask(Request::Begin { goal: Goal::Scale(2), force: true, key: None });
                 tier.ask(Request::Status);
                 tier.poll(LEADER);
             }

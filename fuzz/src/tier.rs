@@ -244,7 +244,7 @@ pub struct Recording {
 
 pub fn record() -> Recording {
     let (mut tier, mut recording) = (Tier::default(), Recording::default());
-    tier.ask(api::Request::Begin { goal: Goal::Scale(2), key: None });
+    tier.ask(api::Request::Begin { goal: Goal::Scale(2), force: true, key: None });
     for round in 0..70 {
         let growing = round < 20;
         if growing && round % 5 == 0 {

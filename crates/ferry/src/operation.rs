@@ -19,6 +19,9 @@ pub struct Args {
     /// Return once the log has the operation. It runs on either way, even after Ctrl-C.
     #[arg(long, conflicts_with = "dry_run")]
     no_wait: bool,
+    /// Go ahead even if the instances that are left cannot carry the load.
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -26,7 +29,7 @@ pub struct Args {
 }
 
 pub fn run(goal: Goal, args: Args) -> Result<ExitCode> {
-    let client = args.target.client()?;
+    let client = args.target.client()?.with_force(args.force);
     if args.dry_run {
         return args.format.print(&client.dry_run(goal)?, print_plan);
     }
@@ -59,6 +62,9 @@ pub fn follow(client: &Client, operation: &Operation) -> Result<Operation> {
 
 fn print_plan(out: &mut dyn Write, plan: &Plan) -> io::Result<()> {
     writeln!(out, "These instances would serve: {}", print::list(&plan.serving))?;
+    if let Some(overload) = &plan.overload {
+        writeln!(out, "This needs --force: {overload}.")?;
+    }
     if plan.transfers.is_empty() {
         return writeln!(out, "Nothing would move.");
     }

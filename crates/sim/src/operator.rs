@@ -31,7 +31,7 @@ pub fn meddle(world: &mut World, dice: &mut Dice) {
         0 | 1 => Request::Cancel { key: None },
         2 => configure(world, changed_config(world, dice)),
         3 => dice.pick(&[Request::Status, Request::History, Request::DryRun(goal)]),
-        _ => Request::Begin { goal, key: None },
+        _ => Request::Begin { goal, force: true, key: None },
     };
     let anyone = CoordinatorId(dice.below(world.setup.coordinators.into()) as u8);
     world.request(if dice.percent(80) { world.leader() } else { anyone }, request);
@@ -75,7 +75,7 @@ pub fn insist(world: &mut World, request: impl Fn(&World) -> Request) -> Result<
 
 /// Takes the tier to a goal, and sees that it gets there.
 pub fn achieve(world: &mut World, goal: &Goal) -> Result<(), Violation> {
-    insist(world, |_| Request::Begin { goal: goal.clone(), key: None })?;
+    insist(world, |_| Request::Begin { goal: goal.clone(), force: true, key: None })?;
     world.run_until(PATIENCE, |world| {
         settled(world)?;
         let ledger = world.ledger();

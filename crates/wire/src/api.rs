@@ -35,6 +35,8 @@ pub enum Request {
     /// Starts an operation in place of any that runs, and answers once the log has it.
     Begin {
         goal: Goal,
+        /// Even if it leaves too few workers for the load.
+        force: bool,
         key: Option<String>,
     },
     /// Says what `Begin` would move.
@@ -197,6 +199,8 @@ impl Operation {
 pub struct Plan {
     pub serving: Vec<InstanceId>,
     pub transfers: Vec<PlannedTransfer>,
+    /// How it would overload the tier. If so, it is begun only by force.
+    pub overload: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -28,12 +28,15 @@ pub struct Args {
     /// List the instances that would be replaced, in order.
     #[arg(long)]
     dry_run: bool,
+    /// Drain each instance even if the others cannot carry the load meanwhile.
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     target: Target,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let client = args.target.client()?;
+    let client = args.target.client()?.with_force(args.force);
     let roll = if args.resume { Roll::resume(&client) } else { Roll::begin(&client) }?;
     if args.dry_run {
         println!("These instances would be replaced: {}", print::list(&roll.left));

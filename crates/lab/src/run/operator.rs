@@ -27,7 +27,8 @@ impl Operator {
     /// The thread is not joined: at the end it may be waiting for a leader that will never come.
     pub fn start(rig: &Rig) -> Self {
         let (calls, queue) = sync_channel(rig.scenario.steps.len());
-        let (client, notify) = (rig.client.clone().with_patience(PATIENCE), rig.notify.clone());
+        let (client, notify) =
+            (rig.client.clone().with_patience(PATIENCE).with_force(true), rig.notify.clone());
         thread::spawn(move || {
             let mut notices = queue.into_iter().filter_map(|(step, call)| make(&client, step, call));
             notices.try_for_each(|notice| notify.send(notice)).ok();

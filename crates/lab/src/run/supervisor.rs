@@ -80,6 +80,7 @@ impl Supervisor<'_> {
         let is_new = |it: &&InstanceStatus| it.ready && u64::from(it.incarnation.0) > before.version;
         match by {
             Means::Command => {
+                let client = &client.clone().with_force(true);
                 let roll = Roll::begin(client)?;
                 roll.left.iter().try_for_each(|&id| roll.replace(id, PATIENCE, self))?;
             }

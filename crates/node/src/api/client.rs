@@ -49,6 +49,7 @@ pub struct Client {
     turn: Arc<AtomicUsize>,
     token: String,
     patience: Duration,
+    force: bool,
     runtime: Arc<Runtime>,
 }
 
@@ -63,6 +64,7 @@ impl Client {
             turn: Arc::default(),
             token,
             patience: Duration::from_secs(15),
+            force: false,
             runtime: crate::one_thread_runtime()?.into(),
         })
     }
@@ -87,9 +89,14 @@ impl Client {
         self.begin_as(goal, "")
     }
 
+    /// Whether its operations begin even if they would overload the tier.
+    pub fn with_force(self, force: bool) -> Self {
+        Self { force, ..self }
+    }
+
     /// The same, under a key that begins with `label`, by which the history shows whose it is.
     pub(super) fn begin_as(&self, goal: Goal, label: &str) -> Result<Operation, Error> {
-        self.call_as(Method::POST, "/v1/operations", Some(&goal), label)
+        self.call_as(Method::POST, &format!("/v1/operations?force={}", self.force), Some(&goal), label)
     }
 
     pub fn dry_run(&self, goal: Goal) -> Result<Plan, Error> {

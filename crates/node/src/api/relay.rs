@@ -57,7 +57,8 @@ async fn read(body: Body) -> Result<Bytes, Failure> {
 
 /// None if that coordinator does not answer, or does not lead either.
 async fn pass_on(leader: &Endpoint, head: &Parts, body: Bytes) -> Option<Response> {
-    let mut request = leader.request(head.method.clone(), head.uri.path()).header(RELAYED, "1");
+    let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
+    let mut request = leader.request(head.method.clone(), target).header(RELAYED, "1");
     for name in [AUTHORIZATION.as_str(), CONTENT_TYPE.as_str(), IDEMPOTENCY_KEY] {
         if let Some(value) = head.headers.get(name) {
             request = request.header(name, value);

@@ -1,12 +1,13 @@
 //! The endpoints. Each turns HTTP into one question for the coordinator's state machine.
 
-use axum::extract::rejection::{JsonRejection, PathRejection};
-use axum::extract::{Path, State};
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use ferry_wire::api::{Goal, History, Operation, OperationId, Plan, Request, Response, Status};
 use ferry_wire::{ConfigFile, SwitchId};
+use serde::Deserialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa::{IntoParams, OpenApi};
@@ -65,12 +66,27 @@ async fn init(State(asker): State<Asker>, headers: HeaderMap, founding: Body<Fou
 /// Start an operation, in place of any that runs.
 #[utoipa::path(
     post, path = "/v1/operations", request_body = Goal,
-    params(Keyed),
+    params(Keyed, Forcing),
     responses((status = 200, body = Operation, description = "The log has it")),
 )]
-async fn begin(State(asker): State<Asker>, headers: HeaderMap, goal: Body<Goal>) -> Answer<Operation> {
+async fn begin(
+    State(asker): State<Asker>,
+    headers: HeaderMap,
+    forcing: Result<Query<Forcing>, QueryRejection>,
+    goal: Body<Goal>,
+) -> Answer<Operation> {
+    let Query(Forcing { force }) =
+        forcing.map_err(|it| Failure::new(StatusCode::BAD_REQUEST, it.body_text()))?;
     let key = key(&headers)?;
-    ask!(asker, Request::Begin { goal: goal?.0, key } => Operation).map(Json)
+    ask!(asker, Request::Begin { goal: goal?.0, force, key } => Operation).map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Forcing {
+    /// Shrink or drain even if the instances that are left cannot carry the load. Without it, that gets 409.
+    #[serde(default)]
+    force: bool,
 }
 
 /// The header of every request for a change, for the document.

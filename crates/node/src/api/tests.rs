@@ -74,12 +74,12 @@ fn a_follower_waits_out_an_election_and_passes_on_one_key() {
         _ => Response::Rejected("the leader's reason".into()),
     });
     let (status, body) =
-        rig.send(Method::POST, "/v1/operations", &rig.token(Token::Operator), r#"{"scale":5}"#);
+        rig.send(Method::POST, "/v1/operations?force=true", &rig.token(Token::Operator), r#"{"scale":5}"#);
     assert_eq!((status, body["error"].as_str()), (409, Some("the leader's reason")));
 
     let (who, requests): (Vec<_>, Vec<_>) = rig.asked.lock().drain(..).unzip();
     assert_eq!(who, [0, 0, 0, 1, 0, 1]);
-    assert!(matches!(&requests[0], Request::Begin { goal: Goal::Scale(5), key: Some(_) }));
+    assert!(matches!(&requests[0], Request::Begin { goal: Goal::Scale(5), force: true, key: Some(_) }));
     assert!(requests.iter().all(|request| *request == requests[0]));
 }
 

@@ -53,7 +53,7 @@ pub fn decide(office: &Office, request: &Request, records: &mut Vec<Record>) -> 
     let ledger = office.ledger;
     let decision = match request {
         Request::Init { .. } => Err(format!("the log already holds {}", ledger.table.identity)),
-        Request::Begin { goal, key } => begin(office, goal, key.clone()),
+        Request::Begin { goal, force, key } => begin(office, goal, *force, key.clone()),
         Request::Cancel { .. } => cancel(ledger),
         Request::Configure { expect, config, .. } => configure(ledger, expect.as_deref(), config),
         Request::Forget { switch, .. } => forget(office, *switch),
@@ -70,11 +70,14 @@ pub fn decide(office: &Office, request: &Request, records: &mut Vec<Record>) -> 
     verdict
 }
 
-fn begin(office: &Office, goal: &Goal, key: Option<String>) -> Decision {
+fn begin(office: &Office, goal: &Goal, force: bool, key: Option<String>) -> Decision {
     if goal.is_autoscale() {
         return Err("only the leader begins that; set `autoscale` in the configuration".into());
     }
-    let (instances, ..) = plan(office, goal)?;
+    let (instances, workers, transfers) = plan(office, goal)?;
+    if let Some(overload) = overload(office, &workers, &transfers).filter(|_| !force) {
+        return Err(format!("{overload}; to do it anyway, give --force, or ?force=true in the API"));
+    }
     Ok(Some(Record::Began { goal: goal.clone(), instances, key }))
 }
 
@@ -134,8 +137,36 @@ pub fn plan(office: &Office, goal: &Goal) -> Result<(u16, Vec<Owner>, Transfers)
     Ok((instances, workers, transfers))
 }
 
+/// Says so if a plan leaves fewer workers serving, and gives one of them more than it can carry. Any other plan
+/// is let through, since an overloaded tier is rescued by just such plans.
+fn overload(
+    Office { ledger, watch, .. }: &Office,
+    workers: &[Owner],
+    transfers: &Transfers,
+) -> Option<String> {
+    if workers.len() >= ledger.holdings.keys().filter(|&&owner| ledger.is_member(owner)).count() {
+        return None;
+    }
+    let mut busy = BTreeMap::<Owner, f64>::new();
+    for (slot, placement) in ledger.table.placements() {
+        *busy.entry(placement.owner).or_default() += watch.load(slot).busy();
+    }
+    for (&(source, destination), slots) in transfers {
+        let moved: f64 = slots.iter().map(|&slot| watch.load(slot).busy()).sum();
+        *busy.entry(source).or_default() -= moved;
+        *busy.entry(destination).or_default() += moved;
+    }
+    let takers = transfers.keys().map(|(_, destination)| (destination.worker.instance(), busy[destination]));
+    let (instance, busy) = takers.max_by(|a, b| a.1.total_cmp(&b.1)).filter(|&(_, busy)| busy > 1.0)?;
+    Some(format!(
+        "instance {instance} would be offered {:.0}% of what it can carry, and shed the excess",
+        busy * 100.0
+    ))
+}
+
 fn dry_run(office: &Office, goal: &Goal) -> Result<Plan, String> {
     let (_, workers, mut transfers) = plan(office, goal)?;
+    let overload = overload(office, &workers, &transfers);
     let mut serving: Vec<_> = workers.iter().map(|owner| owner.worker.instance()).collect();
     serving.sort_unstable();
     serving.dedup();
@@ -152,5 +183,5 @@ fn dry_run(office: &Office, goal: &Goal) -> Result<Plan, String> {
             sum.packets_per_s += u64::from(load.packets_per_s);
         }
     }
-    Ok(Plan { serving, transfers: sums.into_values().collect() })
+    Ok(Plan { serving, transfers: sums.into_values().collect(), overload })
 }

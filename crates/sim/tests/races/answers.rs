@@ -78,8 +78,8 @@ fn a_key_serves_one_request_of_any_kind() {
         [
             configuration(script, |_| {}),
             configuration(script, |config| config.mtu = 1400),
-            Request::Begin { goal: Goal::Scale(2), key: key() },
-            Request::Begin { goal: Goal::Scale(9), key: key() },
+            Request::Begin { goal: Goal::Scale(2), force: true, key: key() },
+            Request::Begin { goal: Goal::Scale(9), force: true, key: key() },
             Request::Cancel { key: key() },
             Request::Forget { switch: SwitchId(0), key: key() },
         ]
@@ -114,8 +114,8 @@ fn a_late_copy_of_a_refused_request_is_refused_too() {
 #[test]
 fn two_copies_that_meet_at_the_leader_count_once() {
     let mut script = Script::new();
-    let refused = Request::Begin { goal: Goal::Scale(9), key: key() };
-    let other = Request::Begin { goal: Goal::Scale(2), key: key() };
+    let refused = Request::Begin { goal: Goal::Scale(9), force: true, key: key() };
+    let other = Request::Begin { goal: Goal::Scale(2), force: true, key: key() };
     // The first request begins a write, and the other two wait for the next together.
     script.request(Request::Status).wait(us(100)).request(refused).request(other).wait(s(1));
     assert_eq!(script.world.ledger().serving(), 1);

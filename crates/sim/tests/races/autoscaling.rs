@@ -252,6 +252,24 @@ fn it_goes_short_rather_than_fill_an_instance_that_was_drained() {
 }
 
 #[test]
+fn a_shrink_that_would_overload_the_tier_needs_force_and_a_growth_never_does() {
+    let mut tier = Tier::of_three();
+    tier.script.configure(|config| config.autoscale = None);
+    let refusal =
+        |tier: &mut Tier, goal, force| match tier.run(s(1)).ask(Request::Begin { goal, force, key: None }) {
+            Response::Rejected(reason) => Some(reason),
+            _ => None,
+        };
+    let reason = refusal(&mut tier, Goal::Scale(1), false).unwrap();
+    assert!(begins_with(&reason, "instance 0 would be offered 160% of what it can carry"), "{reason}");
+    assert_eq!(refusal(&mut tier, Goal::Scale(2), false), None);
+    assert!(refusal(&mut tier, Goal::Drain(InstanceId(0)), false).is_some_and(|it| it.contains("--force")));
+    assert_eq!(refusal(&mut tier, Goal::Drain(InstanceId(0)), true), None);
+    assert_eq!(refusal(tier.offer(2.3).run(s(1)), Goal::Scale(2), false), None);
+    tier.offer(0.0).run(s(2)).script.end();
+}
+
+#[test]
 fn it_waits_for_an_operation_that_is_not_its_own() {
     let mut tier = Tier::new();
     tier.script.now(&[B], cut(&[A]), s(60)).begin(Goal::Scale(2)).wait(ms(100));
@@ -344,7 +362,7 @@ fn a_shrink_that_is_stuck_gives_way_to_growth() {
 fn nobody_else_can_speak_for_it_and_it_stops_when_it_is_turned_off() {
     let mut tier = Tier::new();
     let goal = Goal::Autoscale { instances: 2, why: String::new() };
-    assert!(matches!(tier.ask(Request::Begin { goal, key: None }), Response::Rejected(_)));
+    assert!(matches!(tier.ask(Request::Begin { goal, force: true, key: None }), Response::Rejected(_)));
     tier.script.configure(|config| config.autoscale = None);
     tier.offer(0.85).run(s(3)).expect(&[]).script.end();
 }

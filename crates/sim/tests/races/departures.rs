@@ -100,7 +100,7 @@ fn with_no_leader_only_an_unused_spare_exits() {
 #[test]
 fn a_build_that_cannot_read_the_state_is_given_none_and_the_operator_is_told_why() {
     let mut script = Script::with(Setup { foreign_builds: vec![InstanceId(1)], ..Setup::plain(2) });
-    let fill = Request::Begin { goal: Goal::Fill(InstanceId(1)), key: None };
+    let fill = Request::Begin { goal: Goal::Fill(InstanceId(1)), force: true, key: None };
     let token = script.world.request(script.world.leader(), fill);
     script.expect(s(1), &[]);
     let Response::Rejected(why) = &script.world.responses[&token] else { panic!("it was accepted") };

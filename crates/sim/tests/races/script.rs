@@ -86,7 +86,7 @@ impl Script {
     }
 
     pub fn begin(&mut self, goal: Goal) -> &mut Self {
-        self.request(Request::Begin { goal, key: None })
+        self.request(Request::Begin { goal, force: true, key: None })
     }
 
     /// Begins to move one of A's slots to B.
