@@ -36,8 +36,10 @@ pub struct Context {
     pub now: Time,
     /// How long a packet that is still to come may have waited inside the tier. A flow is kept that much longer.
     pub lag: Duration,
-    /// The longest wait that is allowed for, even if `lag` has missed it.
-    pub longest_lag: Duration,
+    /// The longest that the packet in hand can have waited since it reached the tier.
+    pub age: Duration,
+    /// How wrong that may be, beside the age of a flow.
+    pub age_error: Duration,
     /// Why no new flow may open, if none may.
     pub refusal: Option<Discard>,
     /// Kept only if it is there. Whoever puts it there empties it.
@@ -54,7 +56,8 @@ impl Context {
             policy,
             now: Time::ZERO,
             lag: Duration::ZERO,
-            longest_lag: Duration::ZERO,
+            age: Duration::ZERO,
+            age_error: Duration::ZERO,
             refusal: None,
             port_notes: None,
             random: ChaCha12Rng::from_seed(seed),
@@ -67,6 +70,12 @@ impl Context {
     #[inline]
     pub(crate) fn due_ns(&self, now_ns: u64) -> u64 {
         now_ns.saturating_sub(self.lag.as_nanos() as u64)
+    }
+
+    /// The earliest that the packet in hand can have reached the tier, by a slot's clock that reads `now_ns`.
+    #[inline]
+    pub(crate) fn arrived_ns(&self, now_ns: u64) -> u64 {
+        now_ns.saturating_sub(self.age.as_nanos() as u64)
     }
 
     /// The IP packet of the latest [`Verdict::Reply`].

@@ -24,7 +24,7 @@ pub struct Record {
     pub timeout: Timeout,
     /// Zero. It is room for a VNI.
     spare: [u8; 3],
-    /// Stays at its default unless the flow is TCP.
+    /// Any other flow keeps only its opening time here.
     pub tcp: Tracker,
 }
 
@@ -68,15 +68,17 @@ impl Record {
     }
 
     /// When its port may serve another flow to the same remote end: the hold-down, from its last renewal.
-    pub fn held_down_until(&self, waits: &Waits, longest_lag: Duration) -> Deadline {
+    pub fn held_down_until(&self, waits: &Waits, age_error: Duration) -> Deadline {
         let protocol = self.flow.kind.protocol();
         // TCP that was not seen to close may have had, at any time, a reset that could not be checked.
         let is_unsure = protocol == Protocol::Tcp && !self.is_closed();
         let lifetime_ns = if is_unsure { 0 } else { self.lifetime_ns(protocol, waits) };
         let until = Deadline::after(self.deadline.as_ns().saturating_sub(lifetime_ns), waits.hold_down_ns);
-        // A reply that came in time may still be inside the tier, and only TCP could tell it from the next flow's.
-        let drained = Deadline::after(self.deadline.as_ns(), longest_lag.as_nanos() as u64);
-        if protocol != Protocol::Tcp && drained.as_ns() > until.as_ns() { drained } else { until }
+        if protocol == Protocol::Tcp {
+            return until;
+        }
+        // Only its age tells a reply that came until then from the next flow's, and an age may err either way.
+        Deadline::after(until.as_ns().max(self.deadline.as_ns()), 2 * age_error.as_nanos() as u64)
     }
 
     /// Whether the flow has ended, and is kept only for its late packets and to keep its port.

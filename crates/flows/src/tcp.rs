@@ -87,6 +87,17 @@ impl Tracker {
         tracker
     }
 
+    /// For a flow that is not TCP, and so has room for when it was opened.
+    pub fn connectionless(opened_ns: u64) -> Self {
+        Self { sent: [opened_ns as u32, (opened_ns >> 32) as u32], ..Self::default() }
+    }
+
+    /// Of a [connectionless](Self::connectionless) flow, by its slot's clock.
+    #[inline]
+    pub fn opened_ns(&self) -> u64 {
+        u64::from(self.sent[1]) << 32 | u64::from(self.sent[0])
+    }
+
     #[inline]
     pub fn phase(&self) -> Phase {
         self.phase

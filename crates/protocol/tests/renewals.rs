@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferry_protocol::{Drain, Ledger, Machine, Outbox, Switch};
-use ferry_wire::datagram::Header;
+use ferry_wire::datagram::{HEADER_BYTES, Header, Renewal, read_value};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Fence, Message, News, Order, Report};
 use ferry_wire::table::Applicant;
@@ -61,7 +61,8 @@ impl Bench {
         let out = self.turn(|switch, now| switch.handle_datagram(now, worker, &ask));
         out.datagrams.iter().any(|(to, answer)| {
             to == (worker, asker.1)
-                && Header::read(answer).unwrap().0 == Header::Lease { asked_at: at, waited: Duration::ZERO }
+                && Header::read(answer).unwrap().0 == Header::Lease { asked_at: at }
+                && read_value::<Renewal>(&answer[HEADER_BYTES..]).unwrap().waited.is_zero()
         })
     }
 

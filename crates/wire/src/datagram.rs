@@ -11,11 +11,12 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use crate::voters::Vote;
 use crate::{Epoch, Incarnation, Side, SlotId, SwitchId, Time};
 
 /// The most packets in a switch's bundle: one for each bit of an [`Ack`].
@@ -64,9 +65,8 @@ pub enum Header {
     Acks { mark: u64, admit: Option<f32> },
     /// To a switch: a request for a lease, and whether it has one that is being renewed.
     Ask { at: Time, leased: bool },
-    /// From a switch: the lease that was asked for then. Its [`Vote`](crate::voters::Vote)s follow. The oldest
-    /// packet in its store has `waited` no longer than this.
-    Lease { asked_at: Time, waited: Duration },
+    /// From a switch: the lease that was asked for then. A [`Renewal`] follows.
+    Lease { asked_at: Time },
     /// From a life of a switch that the worker has not asked for a lease, and so may not know of. Its address follows.
     Greeting,
     /// From a switch, for the leader: was there a release? The [`Move`](crate::log::Move) follows.
@@ -84,6 +84,16 @@ pub enum Header {
     PathProbe { round: u32, mtu: u16 },
     /// From that worker: the probe has arrived.
     PathAck { round: u32, mtu: u16 },
+}
+
+/// What a switch says with a lease.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    pub votes: Vec<Vote>,
+    /// A reading of its clock, by which the worker tells a packet's age from its [`Stamp`].
+    pub clock: Time,
+    /// No packet that has reached it, and is not yet processed, has waited for longer.
+    pub waited: Duration,
 }
 
 /// One of the shares into which a payload is split. They are equal, but for the last, so that the kernel can
@@ -123,6 +133,25 @@ pub struct Origin {
     pub incarnation: Incarnation,
     pub link: u16,
     pub bundle: u32,
+    pub arrived: Stamp,
+}
+
+/// When packets reached their switch's host, by that switch's clock. It counts ticks of 134 ms, which last 18 years.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stamp(pub u32);
+
+impl Stamp {
+    const TICK_BITS: u32 = 27;
+
+    #[inline]
+    pub fn of(time: Time) -> Self {
+        Self((time.as_nanos() >> Self::TICK_BITS) as u32)
+    }
+
+    #[inline]
+    pub fn earliest(self) -> Time {
+        Time::from_nanos(u64::from(self.0) << Self::TICK_BITS)
+    }
 }
 
 /// What a switch says of one packet.
@@ -156,7 +185,7 @@ macro_rules! layouts {
 
 layouts! {
     struct RawHeader { kind: u8, flag: u8, value: U64, load: [U32; 2] }
-    struct RawRun { switch: U16, incarnation: U32, link: U16, bundle: U32, length: U16 }
+    struct RawRun { switch: U16, incarnation: U32, link: U16, bundle: U32, arrived: U32, length: U16 }
     struct RawEntry { slot: U32, epoch: U32, number: U32, side: u8, index: u8, length: U16 }
     struct RawAck { link: U16, bundle: U32, processed: U128 }
     struct RawPiece { index: u8, count: u8, whole_bytes: U16 }
@@ -177,7 +206,7 @@ impl Header {
             Self::Forwarded { strain } => (2, strain as u8, 0),
             Self::Acks { mark, admit } => (3, admit.is_some().into(), mark),
             Self::Ask { at, leased } => (4, leased.into(), at.as_nanos()),
-            Self::Lease { asked_at, .. } => (5, 0, asked_at.as_nanos()),
+            Self::Lease { asked_at } => (5, 0, asked_at.as_nanos()),
             Self::Greeting => (7, 0, 0),
             Self::Question => (8, 0, 0),
             Self::Word => (9, 0, 0),
@@ -190,7 +219,6 @@ impl Header {
         let load = match self {
             Self::Bundle { demand, .. } => [demand.packets_per_s, demand.queued],
             Self::Acks { admit: Some(share), .. } => [(share * WHOLE_SHARE) as u32, 0],
-            Self::Lease { waited, .. } => [waited.as_micros().try_into().unwrap_or(u32::MAX), 0],
             _ => [0; 2],
         };
         out.extend_from_slice(
@@ -211,10 +239,7 @@ impl Header {
             2 => Self::Forwarded { strain },
             3 => Self::Acks { mark: value, admit: flag.then(|| load[0] as f32 / WHOLE_SHARE) },
             4 => Self::Ask { at: Time::from_nanos(value), leased: flag },
-            5 => Self::Lease {
-                asked_at: Time::from_nanos(value),
-                waited: Duration::from_micros(load[0].into()),
-            },
+            5 => Self::Lease { asked_at: Time::from_nanos(value) },
             7 => Self::Greeting,
             8 => Self::Question,
             9 => Self::Word,
@@ -251,6 +276,7 @@ impl Origin {
             incarnation: self.incarnation.0.into(),
             link: self.link.into(),
             bundle: self.bundle.into(),
+            arrived: self.arrived.0.into(),
             length: ((out.len() - start - RUN_BYTES) as u16).into(),
         };
         out[start..start + RUN_BYTES].copy_from_slice(raw.as_bytes());
@@ -264,6 +290,7 @@ impl Origin {
             incarnation: Incarnation(raw.incarnation.get()),
             link: raw.link.get(),
             bundle: raw.bundle.get(),
+            arrived: Stamp(raw.arrived.get()),
         };
         let end = RUN_BYTES + usize::from(raw.length.get());
         let run = body.split_off(..end).ok_or(Malformed::Truncated)?;
@@ -366,7 +393,13 @@ impl Ack {
 mod tests {
     use super::*;
 
-    const ORIGIN: Origin = Origin { switch: SwitchId(7), incarnation: Incarnation(3), link: 2, bundle: 99 };
+    const ORIGIN: Origin = Origin {
+        switch: SwitchId(7),
+        incarnation: Incarnation(3),
+        link: 2,
+        bundle: 99,
+        arrived: Stamp(1234),
+    };
     const LABEL: Label =
         Label { slot: SlotId(5), epoch: Epoch(4), number: 17, side: Side::Backends, index: 127 };
 

@@ -139,7 +139,7 @@ impl Slot {
         let is_own_port = || mapping.port() >= FIRST_PORT && !policy.pool.is_foreign(self.id, mapping);
         let state_fits = match kind.protocol() {
             Protocol::Tcp => record.tcp.is_valid(),
-            Protocol::Udp | Protocol::Icmp => record.tcp == Tracker::default(),
+            Protocol::Udp | Protocol::Icmp => record.tcp == Tracker::connectionless(record.tcp.opened_ns()),
         };
         state_fits && (!kind.is_nat() || is_own_port())
     }

@@ -14,7 +14,14 @@ impl Life<'_> {
     pub fn follow(&mut self, changed: &Changed) {
         self.state.pace = Pace::new(self.membership.table());
         if changed.members {
-            self.state.directory.follow(self.membership.table());
+            let State { directory, clocks, lease, .. } = &mut *self.state;
+            directory.follow(self.membership.table());
+            // Otherwise a switch's first packets here would wait a round trip for its clock.
+            for (id, member) in self.membership.table().switches() {
+                if !clocks.knows(id, member.incarnation) {
+                    lease.ask_out_of_turn(id, member.incarnation);
+                }
+            }
         }
         if changed.config {
             let (state, config) = (&mut *self.state, &self.membership.table().config);

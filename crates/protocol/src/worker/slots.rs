@@ -251,6 +251,13 @@ impl Slots {
         }
     }
 
+    /// Has every slot look whether a waiting packet of this switch can go on.
+    pub fn unblock(&mut self, switch: SwitchId) {
+        if self.waiting_bytes > 0 {
+            self.unblocked.extend(self.owned.iter().map(|&slot| (slot, switch)));
+        }
+    }
+
     /// Drops the waiting packet that is furthest behind this one in its line, if any is. Otherwise the
     /// far end of a backlog could take all the room, and its near end advance by a packet a resend.
     pub fn evict_later(&mut self, origin: Origin, label: Label) -> bool {

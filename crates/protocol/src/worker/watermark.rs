@@ -38,7 +38,7 @@ impl Watermark {
         (now - self.lowest.unwrap_or(now)).min(Self::longest_lag(pace))
     }
 
-    pub fn longest_lag(pace: &Pace) -> Duration {
+    fn longest_lag(pace: &Pace) -> Duration {
         pace.lease * LONGEST_LAG_LEASES
     }
 }

@@ -7,7 +7,7 @@ use ferry_wire::datagram::{Ack, Header, Label, Origin};
 use ferry_wire::log::Record;
 use ferry_wire::message::Order;
 use ferry_wire::packet::ipv4;
-use ferry_wire::{Epoch, Incarnation, edge};
+use ferry_wire::{Epoch, Incarnation, NodeId, Peer, edge};
 
 use crate::tier::*;
 use crate::workers::*;
@@ -121,4 +121,20 @@ fn markers_come_from_a_retired_address_only_if_there_is_no_other() {
         Vec::from_iter(hosts)
     };
     assert_eq!([false, true].map(sources), [vec![2], vec![1, 2]]);
+}
+
+#[test]
+fn a_packet_waits_until_its_age_can_be_told_and_no_longer() {
+    let mut workers = Workers::new("");
+    let origin = workers.origin();
+    workers.receive_unannounced(A, origin, label(SLOT, 0));
+    let asks = |((to, _), payload): ((Peer, _), &[u8])| {
+        to.node == NodeId::Switch(origin.switch)
+            && matches!(Header::read(payload), Ok((Header::Ask { .. }, _)))
+    };
+    let has_asked = (0..2).any(|_| workers.poll(A).datagrams.iter().any(asks));
+    assert_eq!((has_asked, workers.count(A, "packets_total")), (true, 0));
+    workers.tell_clock(A, origin);
+    workers.poll(A);
+    assert_eq!(workers.count(A, "packets_total"), 1);
 }

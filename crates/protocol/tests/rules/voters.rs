@@ -2,7 +2,7 @@
 
 use ferry_protocol::Machine;
 use ferry_wire::NodeId;
-use ferry_wire::datagram::Header;
+use ferry_wire::datagram::{Header, Renewal};
 use ferry_wire::log::Record;
 use ferry_wire::voters::Vote;
 
@@ -15,8 +15,10 @@ fn votes_in_two_sets_do_not_add_up() {
     let mut serves_after = |switch: usize, proposed| {
         let (now, from, mut answer) =
             (workers.tier.now, workers.tier.life(NodeId::Switch(SWITCHES[switch])), Vec::new());
-        Header::Lease { asked_at: now, waited: ms(0) }
-            .write_with(&vec![Vote { proposed, majority: 2 }], &mut answer);
+        Header::Lease { asked_at: now }.write_with(
+            &Renewal { votes: vec![Vote { proposed, majority: 2 }], ..Renewal::default() },
+            &mut answer,
+        );
         workers.machine(A).handle_datagram(now, from, &answer);
         workers.poll(A);
         workers.serves(A)

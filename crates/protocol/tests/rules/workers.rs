@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use ferry_protocol::{Machine, Outbox, Worker};
-use ferry_wire::datagram::{FIRST_NUMBER, Header, Label, Origin, Strain};
+use ferry_wire::datagram::{FIRST_NUMBER, Header, Label, Origin, Renewal, Stamp, Strain};
 use ferry_wire::log::Move;
 use ferry_wire::message::{Message, News, Order, Progress, Report, Transfer};
 use ferry_wire::table::Table;
-use ferry_wire::{Incarnation, NodeId, Side, SlotId, WorkerId};
+use ferry_wire::{Incarnation, NodeId, Peer, Side, SlotId, WorkerId};
 
 use crate::tier::*;
 
@@ -107,11 +107,24 @@ impl Workers {
     /// Of the first bundle of switch 0.
     pub fn origin(&self) -> Origin {
         let incarnation = self.tier.life(NodeId::Switch(SWITCHES[0])).incarnation;
-        Origin { switch: SWITCHES[0], incarnation, link: 0, bundle: 0 }
+        Origin { switch: SWITCHES[0], incarnation, link: 0, bundle: 0, arrived: Stamp::of(self.tier.now) }
     }
 
-    /// A packet comes by way of C. The worker is not polled.
+    /// That life of the switch tells the worker its clock, and gives no vote.
+    pub fn tell_clock(&mut self, who: WorkerId, Origin { switch, incarnation, .. }: Origin) {
+        let (now, mut answer) = (self.tier.now, Vec::new());
+        Header::Lease { asked_at: now }
+            .write_with(&Renewal { clock: now, ..Renewal::default() }, &mut answer);
+        self.machine(who).handle_datagram(now, Peer { node: NodeId::Switch(switch), incarnation }, &answer);
+    }
+
+    /// A packet comes by way of C, from a switch whose clock is known. The worker is not polled.
     pub fn receive(&mut self, who: WorkerId, origin: Origin, label: Label) {
+        self.tell_clock(who, origin);
+        self.receive_unannounced(who, origin, label);
+    }
+
+    pub fn receive_unannounced(&mut self, who: WorkerId, origin: Origin, label: Label) {
         let (now, from, mut datagram) = (self.tier.now, self.tier.owner(C).into(), Vec::new());
         Header::Forwarded { strain: Strain::None }.write(&mut datagram);
         origin.write_run(&mut datagram, |out| label.write_entry(out, &packet()));

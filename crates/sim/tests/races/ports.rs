@@ -5,7 +5,7 @@ use ferry_sim::traffic::{CLIENT, SERVER};
 use ferry_sim::{Branch, Setup, ms};
 
 use ferry_wire::api::Goal;
-use ferry_wire::{SlotId, SwitchId};
+use ferry_wire::{InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
 
@@ -119,4 +119,49 @@ fn a_reply_that_waits_at_a_silent_switch_does_not_reach_the_next_tenant_of_its_p
     let next = script.wait(ms(1800)).world.traffic.open(SLOT, true, false);
     assert!(!script.wait(s(2)).world.traffic.is_answered(next));
     assert_eq!(open(script, 1), 1, "the port is free towards others");
+}
+
+/// A's slot has one UDP flow and no other free port. A is cut off from a switch for 30 s, where a reply waits from just
+/// before the flow times out. The port then goes to another tenant of the same server, whose flow `meanwhile` is given.
+fn reuse_the_port_of_a_waiting_reply(meanwhile: impl FnOnce(&mut Script, usize)) {
+    let mut setup = Setup { busy_slots: vec![SLOT], lopsided: true, ..Setup::plain(2048) };
+    (setup.config.timeouts.udp, setup.config.timeouts.tcp_transitory) = (s(10), s(60));
+    let script = &mut Script::silent(setup, 0);
+    let flow = script.world.traffic.open(SLOT, true, false);
+    assert_eq!(open(script.wait(ms(5)), 32), 30);
+    script.now(&[A], cut(&SWITCHES[..1]), s(30)).wait(s(9));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.world.traffic.switches = vec![SwitchId(1)];
+    // Every third flow has the same server.
+    let next = script.wait(s(20)).world.traffic.open(SLOT, true, false);
+    assert!(script.wait(ms(100)).world.traffic.is_answered(next));
+    meanwhile(script, next);
+    script.wait(s(3)).end();
+}
+
+#[test]
+fn a_reply_that_waits_for_over_four_leases_does_not_reach_the_next_tenant_of_its_port() {
+    reuse_the_port_of_a_waiting_reply(|_, _| {});
+}
+
+/// The switch puts both replies on the new owner's link, and each must keep its own age there.
+#[test]
+fn a_move_keeps_the_ages_of_flows_and_of_the_replies_that_wait_for_them() {
+    reuse_the_port_of_a_waiting_reply(|script, next| {
+        script.world.traffic.talk_through(next, SERVER, SwitchId(0));
+        script.wait(ms(5)).begin(Goal::Drain(InstanceId(0))).wait(ms(500));
+        assert_ne!(script.world.ledger().table.slots[SLOT.index()].owner.worker.instance(), InstanceId(0));
+    });
+}
+
+/// The flow opens during the cut, so it is hardly older than its reply.
+#[test]
+fn a_reply_that_waits_long_still_reaches_its_own_flow() {
+    let mut setup = Setup { busy_slots: vec![SLOT], drift_percent: 4, ..Setup::plain(2048) };
+    setup.config.timeouts.udp = s(100);
+    let script = &mut Script::silent(setup, 0);
+    script.wait(s(2)).world.traffic.switches = vec![SwitchId(1)];
+    let flow = script.now(&[A], cut(&SWITCHES[..1]), s(60)).wait(s(30)).world.traffic.open(SLOT, true, false);
+    script.wait(ms(5)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(s(32)).end();
 }

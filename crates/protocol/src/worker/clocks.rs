@@ -1,0 +1,151 @@
+//! How long a packet has waited in the tier, by this worker's clock.
+//!
+//! A packet is stamped with its arrival, by its switch's clock. Each lease from a switch has a reading of that clock,
+//! which was taken between the request and the answer. That relates the two clocks as NTP does, so it does not matter
+//! where the packet has been since: in a store, a socket or a hold, or at another worker.
+
+use std::time::Duration;
+
+use ferry_wire::datagram::Origin;
+use ferry_wire::{Incarnation, SwitchId, Time};
+
+/// How wrong an age may be. A stamp's tick, a sample's round trip and the doubt about drift add up to less. The rest
+/// is for moves, in which a slot's clock stands still for a moment.
+pub const AGE_ERROR: Duration = Duration::from_secs(1);
+/// A slower answer says too little of when the clock was read.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// A packet waits for a better sample if drift could make its age wrong by more than this.
+const MOST_DRIFT_NS: f64 = 250e6;
+/// No clock runs faster than another by more than this.
+const FASTEST: f64 = 1.1;
+
+/// By the id of the switch.
+#[derive(Default)]
+pub struct Clocks(Vec<Option<Clock>>);
+
+#[derive(Clone, Copy)]
+pub struct Sample {
+    pub asked_at: Time,
+    /// Of the switch's clock.
+    pub reading: Time,
+    pub answered_at: Time,
+}
+
+impl Sample {
+    fn round_trip(&self) -> Duration {
+        self.answered_at - self.asked_at
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Clock {
+    life: Incarnation,
+    first: Sample,
+    last: Sample,
+    /// The least and the most seconds that pass here in one of the switch's, going by those two. With only
+    /// [`FASTEST`], a packet that has waited for a minute would seem six seconds too old.
+    rates: [f64; 2],
+}
+
+impl Clocks {
+    pub fn handle_sample(&mut self, switch: SwitchId, life: Incarnation, last: Sample) {
+        if last.round_trip() > LONGEST_ROUND_TRIP {
+            return;
+        }
+        self.0.resize(self.0.len().max(switch.index() + 1), None);
+        let known = self.of(switch, life);
+        // A first sample that was slow would blur the rates for a long time.
+        let first =
+            known.map(|clock| clock.first).filter(|first| first.round_trip() <= last.round_trip() * 4);
+        let first = first.unwrap_or(last);
+        let rate = |span: Duration| span.div_duration_f64(last.reading - first.reading);
+        let rates = match last.reading > first.reading {
+            true => [last.asked_at - first.answered_at, last.answered_at - first.asked_at]
+                .map(|span| rate(span).clamp(1.0 / FASTEST, FASTEST)),
+            false => [1.0 / FASTEST, FASTEST],
+        };
+        self.0[switch.index()] = Some(Clock { life, first, last, rates });
+    }
+
+    pub fn knows(&self, switch: SwitchId, life: Incarnation) -> bool {
+        self.of(switch, life).is_some()
+    }
+
+    #[inline]
+    fn of(&self, switch: SwitchId, life: Incarnation) -> Option<&Clock> {
+        self.0.get(switch.index())?.as_ref().filter(|clock| clock.life == life)
+    }
+
+    /// The longest that the packets of this origin can have waited. None until their switch has told enough.
+    #[inline]
+    pub fn age(&self, now: Time, origin: &Origin) -> Option<Duration> {
+        let Clock { last, rates, .. } = self.of(origin.switch, origin.incarnation)?;
+        let later_ns =
+            origin.arrived.earliest().as_nanos().wrapping_sub(last.reading.as_nanos()).cast_signed() as f64;
+        let rate = rates[usize::from(later_ns < 0.0)];
+        // The packet may be older than this host's uptime, so its arrival is no `Time` here.
+        let age_ns = (now - last.asked_at).as_nanos() as f64 - later_ns * rate;
+        (later_ns.abs() * (rates[1] - rates[0]) <= MOST_DRIFT_NS)
+            .then_some(Duration::from_nanos(age_ns as u64))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::datagram::Stamp;
+
+    use super::*;
+
+    const SWITCH: SwitchId = SwitchId(3);
+    const LIFE: Incarnation = Incarnation(7);
+
+    fn at(seconds: f64) -> Time {
+        Time::ZERO + Duration::from_secs_f64(seconds)
+    }
+
+    fn origin(incarnation: Incarnation, arrived: Time) -> Origin {
+        Origin { switch: SWITCH, incarnation, link: 0, bundle: 0, arrived: Stamp::of(arrived) }
+    }
+
+    /// The switch is cut off from the 10th second to the 610th, and its packet may come before its next answer.
+    #[test]
+    fn an_age_is_never_too_small_nor_much_too_great_whatever_the_drift_and_the_wait() {
+        for rate in [0.91, 1.0, 1.09] {
+            let (mut clocks, theirs) = (Clocks::default(), |second| at(5000.0 + second * rate));
+            for second in [0.0, 10.0, 610.0] {
+                let (asked_at, answered_at) = (at(second), at(second + 0.002));
+                clocks.handle_sample(
+                    SWITCH,
+                    LIFE,
+                    Sample { asked_at, reading: theirs(second + 0.001), answered_at },
+                );
+                for arrived in [9.0, 300.0, 610.0] {
+                    let Some(age) = clocks.age(at(611.0), &origin(LIFE, theirs(arrived))) else {
+                        assert_eq!(second, 0.0, "one sample says nothing of the rate, but two do");
+                        continue;
+                    };
+                    let excess = age.as_secs_f64() - (611.0 - arrived);
+                    let is_close = excess < AGE_ERROR.as_secs_f64() / 2.0;
+                    assert!(excess >= 0.0 && is_close, "{excess} s too great: {rate}, {second}, {arrived}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_slow_answer_says_nothing_and_nor_does_that_of_another_life() {
+        let mut clocks = Clocks::default();
+        let mut knows_after = |life, round_trip| {
+            clocks.handle_sample(
+                SWITCH,
+                life,
+                Sample { asked_at: at(0.0), reading: at(9.0), answered_at: at(round_trip) },
+            );
+            clocks.age(at(6.0), &origin(LIFE, at(9.0))).is_some()
+        };
+        assert_eq!(
+            [knows_after(Incarnation(6), 0.1), knows_after(LIFE, 5.0), knows_after(LIFE, 0.1)],
+            [false, false, true]
+        );
+    }
+}
