@@ -143,7 +143,8 @@ fn stranded(worker: usize) -> [Sent<Vec<u8>>; 4] {
     Header::Greeting
         .write_with(&ledger().table.members[&PEERS[SWITCH].node].applicant.address, &mut greeting);
     Header::Question.write_with(&a_move(), &mut question);
-    Header::Word.write_with(&(a_move().epoch, Progress::Aborted(Abort::Asked)), &mut word);
+    Header::Word
+        .write_with(&(a_move().epoch, Progress::Aborted { why: Abort::Asked, held_us: 0 }), &mut word);
     Header::Inherit.write_with(&legacies, &mut inherit);
     let told = |what| Sent { from: SWITCH, to: worker, what };
     [told(greeting), told(question), Sent { from: worker, to: SWITCH, what: word }, told(inherit)]

@@ -119,7 +119,16 @@ pub fn operation(out: &mut dyn Write, operation: &Operation) -> io::Result<()> {
         HumanCount(operation.slots_moved.into()),
         millis(operation.longest_hold_us),
         operation.aborted_moves
-    )
+    )?;
+    if operation.unconfirmed_moves > 0 {
+        let (moves, next_hops) = (operation.unconfirmed_moves, list(&operation.unconfirmed_by));
+        writeln!(
+            out,
+            "  {moves} moves went unconfirmed: no echo came back in time from next hop {next_hops}"
+        )?;
+        writeln!(out, "  order was kept if the paths there differ by less than timing.hold_deadline")?;
+    }
+    Ok(())
 }
 
 /// Says what a search or an audit could not look at, if anything.

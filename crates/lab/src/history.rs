@@ -122,7 +122,7 @@ impl History {
             Record::Planned(ref of) => self.plan(of, commit.at),
             Record::Granted { epoch } => self.amend(epoch, |logged| logged.granted = Some(commit.at)),
             Record::Flipped { epoch, flows, .. } => self.flip(epoch, flows, commit),
-            Record::RolledBack { epoch, why } => {
+            Record::RolledBack { epoch, why, .. } => {
                 self.amend(epoch, |logged| (logged.aborted, logged.closed) = (Some(why), Some(commit.at)));
             }
             _ => {}

@@ -74,6 +74,10 @@ pub(crate) fn event(node: NodeId, event: &Event) {
         Event::Held { epoch, slots } => debug!(%node, %epoch, slots = slots.len(), "held"),
         Event::Resumed { epoch, why } => info!(%node, %epoch, ?why, "aborted a move and resumed"),
         Event::Released { epoch } => debug!(%node, %epoch, "released"),
+        Event::Unconfirmed { epoch, next_hops } => warn!(
+            %node, %epoch, ?next_hops,
+            "released a move with no answer from a next hop; order rests on the paths differing by less than `hold_deadline`"
+        ),
         Event::NextHop { via, answers: false } => warn!(%node, %via, "a next hop answers no marker"),
         Event::NextHop { via, answers: true } => info!(%node, %via, "a next hop answers again"),
         Event::Leading { term } => info!(%node, term, "leading"),

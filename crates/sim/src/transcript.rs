@@ -114,7 +114,7 @@ impl Transcript {
             }
             Record::Granted { epoch } => step(format_args!("granted e{epoch}")),
             Record::Flipped { epoch, .. } => step(format_args!("flipped e{epoch}")),
-            Record::RolledBack { epoch, why } => step(format_args!("rolled back e{epoch}: {why:?}")),
+            Record::RolledBack { epoch, why, .. } => step(format_args!("rolled back e{epoch}: {why:?}")),
         }
     }
 }

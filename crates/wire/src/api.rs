@@ -167,6 +167,13 @@ pub struct Operation {
     pub slots_left: u32,
     pub flows_moved: u64,
     pub aborted_moves: u32,
+    /// The moves that were released without a next hop's answer. They kept order as far as that next hop only if
+    /// the paths to it differ by less than `hold_deadline`.
+    pub unconfirmed_moves: u32,
+    /// The first few of those next hops.
+    #[schema(value_type = Vec<String>)]
+    pub unconfirmed_by: Vec<SocketAddr>,
+    /// Whether it ended in a release or an abort.
     pub longest_hold_us: u32,
     pub began_unix_us: u64,
     pub last_flip_unix_us: Option<u64>,
@@ -186,6 +193,8 @@ impl Operation {
             slots_left: 0,
             flows_moved: 0,
             aborted_moves: 0,
+            unconfirmed_moves: 0,
+            unconfirmed_by: Vec::new(),
             longest_hold_us: 0,
             began_unix_us,
             last_flip_unix_us: None,
@@ -405,4 +414,7 @@ pub struct PastMove {
     pub aborted: Option<Abort>,
     pub flows: u64,
     pub held_us: u32,
+    /// A next hop that had not answered its marker by the release, if any had not.
+    #[schema(value_type = Option<String>)]
+    pub unconfirmed_by: Option<SocketAddr>,
 }

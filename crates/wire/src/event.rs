@@ -46,6 +46,8 @@ pub enum Event {
     Resumed { epoch: Epoch, why: Abort },
     /// A source has given up what it held, for good.
     Released { epoch: Epoch },
+    /// It did so before these next hops had answered, so its last packets may yet be overtaken.
+    Unconfirmed { epoch: Epoch, next_hops: Vec<SocketAddr> },
     /// A next hop has stopped answering this worker's markers, or answers again.
     NextHop { via: SocketAddr, answers: bool },
 

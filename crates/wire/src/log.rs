@@ -43,6 +43,14 @@ pub enum Abort {
     Format,
 }
 
+/// How a hold went. Only its source knows, so it is all zero if word of the release came some other way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    pub held_us: u32,
+    /// A next hop that had not answered its marker by the release, if any had not.
+    pub unconfirmed_by: Option<SocketAddr>,
+}
+
 /// One decision of a leader's. The tier's state is what all of them come to, in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
@@ -132,11 +140,12 @@ pub enum Record {
     Flipped {
         epoch: Epoch,
         flows: u64,
-        held_us: u32,
+        hold: Hold,
     },
     RolledBack {
         epoch: Epoch,
         why: Abort,
+        held_us: u32,
     },
     /// This history is not the first to serve these addresses. It adds to what was known of the others.
     Preceded(Predecessor),

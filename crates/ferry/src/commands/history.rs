@@ -29,7 +29,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn print_operations(out: &mut dyn Write, history: &History) -> io::Result<()> {
-    writeln!(out, "ID\tBEGAN\tGOAL\tTOOK\tFLOWS\tLONGEST HOLD\tABORTED MOVES\tOUTCOME\tWHY")?;
+    writeln!(out, "ID\tBEGAN\tGOAL\tTOOK\tFLOWS\tLONGEST HOLD\tABORTED MOVES\tUNCONFIRMED\tOUTCOME\tWHY")?;
     history.operations.iter().try_for_each(|operation| {
         let cells = [
             operation.id.to_string(),
@@ -39,6 +39,10 @@ fn print_operations(out: &mut dyn Write, history: &History) -> io::Result<()> {
             HumanCount(operation.flows_moved).to_string(),
             print::millis(operation.longest_hold_us),
             operation.aborted_moves.to_string(),
+            match operation.unconfirmed_moves {
+                0 => "0".into(),
+                moves => format!("{moves}, by {}", print::list(&operation.unconfirmed_by)),
+            },
             print::outcome(operation),
             print::why(&operation.goal).unwrap_or_default().into(),
         ];
@@ -48,19 +52,25 @@ fn print_operations(out: &mut dyn Write, history: &History) -> io::Result<()> {
 
 fn print_moves(out: &mut dyn Write, history: &History) -> io::Result<()> {
     writeln!(out, "EPOCH\tCLOSED\tSOURCE\tDESTINATION\tSLOTS\tFLOWS\tHOLD\tOUTCOME")?;
-    history.moves.iter().try_for_each(|PastMove { of, closed_unix_us, aborted, flows, held_us }| {
-        let cells = [
-            of.epoch.to_string(),
-            date(*closed_unix_us),
-            of.source.worker.to_string(),
-            of.destination.worker.to_string(),
-            of.slots.len().to_string(),
-            HumanCount(*flows).to_string(),
-            print::millis(*held_us),
-            aborted.map_or("flipped".into(), |why| format!("rolled back ({why:?})")),
-        ];
-        writeln!(out, "{}", cells.join("\t"))
-    })
+    history.moves.iter().try_for_each(
+        |PastMove { of, closed_unix_us, aborted, flows, held_us, unconfirmed_by }| {
+            let cells = [
+                of.epoch.to_string(),
+                date(*closed_unix_us),
+                of.source.worker.to_string(),
+                of.destination.worker.to_string(),
+                of.slots.len().to_string(),
+                HumanCount(*flows).to_string(),
+                print::millis(*held_us),
+                match (aborted, unconfirmed_by) {
+                    (Some(why), _) => format!("rolled back ({why:?})"),
+                    (None, Some(via)) => format!("flipped, unconfirmed by {via}"),
+                    (None, None) => "flipped".into(),
+                },
+            ];
+            writeln!(out, "{}", cells.join("\t"))
+        },
+    )
 }
 
 fn date(unix_us: u64) -> String {

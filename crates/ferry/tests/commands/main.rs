@@ -2,6 +2,7 @@
 
 mod lifetime;
 mod narrow;
+mod next_hops;
 mod operating;
 mod rig;
 mod shipped;

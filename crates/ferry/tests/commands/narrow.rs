@@ -24,8 +24,8 @@ const SETTINGS: &str = r#"
     local = { instances = 1, spares = 1, coordinators = 1 }
 "#;
 
-struct Scene {
-    shell: Shell,
+pub struct Scene {
+    pub shell: Shell,
     folder: Folder,
     host: UdpSocket,
     switch: SocketAddr,
@@ -33,7 +33,7 @@ struct Scene {
 
 impl Scene {
     /// Runs the calling test again in a namespace, where alone this gives a tier.
-    fn new(mtu: u16) -> Option<Self> {
+    pub fn new(mtu: u16) -> Option<Self> {
         if env::var_os(INSIDE).is_none() {
             let (_turn, mut unshare) = (take_turn(), Command::new("unshare"));
             unshare.args(["--map-root-user", "--net"]).arg(env::current_exe().unwrap());
@@ -53,7 +53,7 @@ impl Scene {
     }
 
     /// Sends an IP packet of this size in each of some flows, and sees it come out whole.
-    fn passes(&self, flows: u16, bytes: usize) {
+    pub fn passes(&self, flows: u16, bytes: usize) {
         let destination = "192.0.2.1:9".parse().unwrap();
         for flow in 0..flows {
             let payload: Vec<_> = (28..bytes).map(|at| (at % 251) as u8 ^ flow as u8).collect();

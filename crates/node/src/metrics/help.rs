@@ -55,6 +55,9 @@ pub fn of(name: &str) -> Option<&'static str> {
             "How long each move held its slots at this source, whether it was released or aborted."
         }
         "aborted_holds_total" => "Moves that this source gave up while it held their slots.",
+        "unconfirmed_moves_total" => {
+            "Moves that this source released with no answer from a next hop, which its log names."
+        }
         "silent_next_hops" => "Next hops that answer none of this worker's markers.",
         "held_bytes" => "Packets that wait for a move, or for their turn.",
         "peak_held_bytes" => "The most that has waited during a move.",

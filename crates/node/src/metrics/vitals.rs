@@ -31,6 +31,7 @@ pub struct Vitals {
     pauses: [AtomicU64; PAUSE_BOUNDS_US.len() + 1],
     paused_us: AtomicU64,
     aborted_holds: AtomicU64,
+    unconfirmed_moves: AtomicU64,
 }
 
 /// Keeps the vitals up to date, on the node's own thread.
@@ -51,6 +52,7 @@ impl Observer {
             pauses: Default::default(),
             paused_us: 0.into(),
             aborted_holds: 0.into(),
+            unconfirmed_moves: 0.into(),
         };
         Self { vitals: Arc::new(vitals), held_since: BTreeMap::new() }
     }
@@ -69,6 +71,7 @@ impl Observer {
             Event::Departing(_) => self.vitals.departing.store(true, Relaxed),
             Event::Held { epoch, .. } => _ = self.held_since.insert(epoch, at),
             Event::Released { epoch } => self.end_pause(at, epoch),
+            Event::Unconfirmed { .. } => _ = self.vitals.unconfirmed_moves.fetch_add(1, Relaxed),
             Event::Resumed { epoch, .. } => {
                 self.vitals.aborted_holds.fetch_add(1, Relaxed);
                 self.end_pause(at, epoch);
@@ -145,6 +148,12 @@ impl Vitals {
                 seconds(self.paused_us.load(Relaxed)),
             );
             sheet.add(subject, "aborted_holds_total", &[(subject, id)], self.aborted_holds.load(Relaxed));
+            sheet.add(
+                subject,
+                "unconfirmed_moves_total",
+                &[(subject, id)],
+                self.unconfirmed_moves.load(Relaxed),
+            );
         }
     }
 }

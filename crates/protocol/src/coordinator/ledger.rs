@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ferry_wire::api::{Goal, Operation, OperationId, Outcome, PastMove};
-use ferry_wire::log::{Abort, Move, Record};
+use ferry_wire::log::{Abort, Hold, Move, Record};
 use ferry_wire::table::{Change, Member, Table, Version};
 use ferry_wire::{Config, Epoch, Incarnation, InstanceId, NodeId, Owner, SlotId, SwitchId};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,8 @@ use crate::pace::Pace;
 pub const CANCELLED: &str = "cancelled";
 const KEPT_OPERATIONS: usize = 256;
 const KEPT_MOVES: usize = 1024;
+/// An operation names no more next hops than this.
+const KEPT_NEXT_HOPS: usize = 8;
 /// A node that is further behind than this gets the whole table.
 const KEPT_CHANGES: usize = 8192;
 
@@ -208,8 +210,10 @@ impl Ledger {
                 self.moves.insert(of.epoch, OpenMove { of: of.clone(), granted: false, operation });
             }
             Record::Granted { epoch } => _ = self.moves.entry(epoch).and_modify(|open| open.granted = true),
-            Record::Flipped { epoch, flows, held_us } => self.close(epoch, None, flows, held_us, unix_us),
-            Record::RolledBack { epoch, why } => self.close(epoch, Some(why), 0, 0, unix_us),
+            Record::Flipped { epoch, flows, hold } => self.close(epoch, None, flows, hold, unix_us),
+            Record::RolledBack { epoch, why, held_us } => {
+                self.close(epoch, Some(why), 0, Hold { held_us, unconfirmed_by: None }, unix_us)
+            }
         }
     }
 
@@ -265,26 +269,32 @@ impl Ledger {
         }
     }
 
-    fn close(&mut self, epoch: Epoch, aborted: Option<Abort>, flows: u64, held_us: u32, unix_us: u64) {
+    fn close(&mut self, epoch: Epoch, aborted: Option<Abort>, flows: u64, hold: Hold, unix_us: u64) {
+        let Hold { held_us, unconfirmed_by } = hold;
         let Some(OpenMove { of, .. }) = self.moves.remove(&epoch) else { return };
         if aborted.is_none() {
             let owner = of.destination;
             self.place(&of.slots, owner, Change::Flipped { slots: of.slots.clone(), owner, epoch });
         }
         // What has ended never changes, so a move that outlasts its operation counts for the next, if any.
-        match self.running_mut() {
-            Some(operation) if aborted.is_some() => {
-                operation.aborted_moves = operation.aborted_moves.saturating_add(1)
-            }
-            Some(operation) => {
+        if let Some(operation) = self.running_mut() {
+            operation.longest_hold_us = operation.longest_hold_us.max(held_us);
+            if aborted.is_some() {
+                operation.aborted_moves = operation.aborted_moves.saturating_add(1);
+            } else {
                 operation.slots_moved = operation.slots_moved.saturating_add(of.slots.len() as u32);
                 operation.flows_moved = operation.flows_moved.saturating_add(flows);
-                operation.longest_hold_us = operation.longest_hold_us.max(held_us);
                 operation.last_flip_unix_us = Some(unix_us);
             }
-            None => {}
+            if let Some(via) = unconfirmed_by {
+                operation.unconfirmed_moves = operation.unconfirmed_moves.saturating_add(1);
+                if operation.unconfirmed_by.len() < KEPT_NEXT_HOPS && !operation.unconfirmed_by.contains(&via)
+                {
+                    operation.unconfirmed_by.push(via);
+                }
+            }
         }
-        let past = PastMove { of, closed_unix_us: unix_us, aborted, flows, held_us };
+        let past = PastMove { of, closed_unix_us: unix_us, aborted, flows, held_us, unconfirmed_by };
         push_bounded(&mut self.past_moves, past, KEPT_MOVES);
     }
 
@@ -340,8 +350,8 @@ mod tests {
             let (source, destination) = Default::default();
             Record::Planned(Move { epoch: Epoch(epoch), source, destination, slots: vec![SlotId(epoch)] })
         };
-        let flipped = |epoch| Record::Flipped { epoch: Epoch(epoch), flows: 7, held_us: 100 };
-        let rolled_back = Record::RolledBack { epoch: Epoch(3), why: Abort::Asked };
+        let flipped = |epoch| Record::Flipped { epoch: Epoch(epoch), flows: 7, hold: Hold::default() };
+        let rolled_back = Record::RolledBack { epoch: Epoch(3), why: Abort::Asked, held_us: 0 };
         let gave_up = Record::Ended { operation: 2, outcome: Outcome::RolledBack, reason: None };
         let mut told = Vec::new();
         let records = [began(), planned(2), planned(3), planned(4), began(), flipped(2), gave_up];

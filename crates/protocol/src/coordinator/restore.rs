@@ -45,8 +45,11 @@ impl Ledger {
     }
 
     fn close_all(&mut self, unix_us: u64) {
-        let mut records: Vec<_> =
-            self.moves.keys().map(|&epoch| Record::RolledBack { epoch, why: Abort::Fenced }).collect();
+        let mut records: Vec<_> = self
+            .moves
+            .keys()
+            .map(|&epoch| Record::RolledBack { epoch, why: Abort::Fenced, held_us: 0 })
+            .collect();
         records.extend(self.running().map(|operation| Record::Ended {
             operation: operation.id,
             outcome: Outcome::RolledBack,

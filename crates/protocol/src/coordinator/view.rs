@@ -150,7 +150,7 @@ fn living_owner(ledger: &Ledger, placement: &Placement) -> Option<Owner> {
     Some(placement.owner).filter(|&owner| ledger.is_member(owner))
 }
 
-fn summarise(&PastMove { ref of, closed_unix_us, aborted, flows, held_us }: &PastMove) -> MoveSummary {
+fn summarise(&PastMove { ref of, closed_unix_us, aborted, flows, held_us, .. }: &PastMove) -> MoveSummary {
     let (from, to) = (of.source.worker.instance(), of.destination.worker.instance());
     MoveSummary { epoch: of.epoch, from, to, closed_unix_us, aborted, flows, held_us }
 }

@@ -48,7 +48,7 @@ impl Overseer {
         let reached = match progress {
             Progress::Installed => (!heard.installed).then_some(Moment::InstalledNotLogged),
             Progress::Released { .. } => is_first_word.then_some(Moment::Released),
-            Progress::Aborted(_) => None,
+            Progress::Aborted { .. } => None,
         };
         match progress {
             Progress::Installed => heard.installed |= from == of.source,
@@ -94,13 +94,11 @@ impl Overseer {
             // then on the source's word counts for nothing, even that it released.
             let fenced = !ledger.is_member(open.of.source);
             let record = match (heard.source.filter(|_| !fenced), heard.destination) {
-                (Some(Progress::Released { flows, held_us }), _)
-                | (_, Some(Progress::Released { flows, held_us })) => {
-                    Record::Flipped { epoch, flows, held_us }
-                }
-                (Some(Progress::Aborted(why)), _) => Record::RolledBack { epoch, why },
+                (Some(Progress::Released { flows, hold }), _)
+                | (_, Some(Progress::Released { flows, hold })) => Record::Flipped { epoch, flows, hold },
+                (Some(Progress::Aborted { why, held_us }), _) => Record::RolledBack { epoch, why, held_us },
                 (_, word) if fenced && (word.is_some() || ledger.is_expired(open.of.destination)) => {
-                    Record::RolledBack { epoch, why: Abort::Fenced }
+                    Record::RolledBack { epoch, why: Abort::Fenced, held_us: 0 }
                 }
                 _ if heard.installed && !open.granted && !heard.asking => Record::Granted { epoch },
                 _ => continue,

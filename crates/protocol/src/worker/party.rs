@@ -1,7 +1,7 @@
 //! A worker as a party to moves: what it hears goes to its source or its destination.
 
 use ferry_wire::datagram::Header;
-use ferry_wire::log::{Abort, Move};
+use ferry_wire::log::{Abort, Hold, Move};
 use ferry_wire::message::{News, Order, Progress, Transfer};
 use ferry_wire::{Epoch, Incarnation, Owner, SwitchId};
 
@@ -29,7 +29,7 @@ impl Life<'_> {
     /// Serves the slots of a move, on proof of its release. False if none was handed over in this epoch.
     pub fn take_over(&mut self, epoch: Epoch) -> bool {
         let (_, destination, mut party) = self.parties();
-        destination.handle_release(&mut party, epoch)
+        destination.handle_release(&mut party, epoch, Hold::default())
     }
 
     pub fn obey(&mut self, order: Order) {
@@ -65,8 +65,8 @@ impl Life<'_> {
         destination.forget(&mut party, of.epoch);
         party.slots.rule_out(of);
         Some(match party.slots.saw_release(of) {
-            true => Progress::Released { flows: 0, held_us: 0 },
-            false => Progress::Aborted(Abort::Asked),
+            true => Progress::Released { flows: 0, hold: Hold::default() },
+            false => Progress::Aborted { why: Abort::Asked, held_us: 0 },
         })
     }
 

@@ -274,7 +274,7 @@ fn a_fenced_source_is_not_believed_that_it_released() {
     let mut bench = Bench::leading(tier);
     bench.commit();
     let believed = parties.map(|party| {
-        bench.hear(party, News::Move(EPOCH, Progress::Released { flows: 1, held_us: 1 }));
+        bench.hear(party, News::Move(EPOCH, Progress::Released { flows: 1, hold: Default::default() }));
         bench.logs(SOON, |record| matches!(record, Record::Flipped { .. }))
     });
     assert_eq!(believed, [false, true]);
@@ -285,7 +285,10 @@ fn while_the_source_is_a_member_only_its_word_rolls_a_move_back() {
     let mut bench = Bench::leading(mid_move());
     bench.commit();
     let believed = [B, A].map(|party| {
-        bench.hear(bench.tier.owner(party), News::Move(EPOCH, Progress::Aborted(Abort::Asked)));
+        bench.hear(
+            bench.tier.owner(party),
+            News::Move(EPOCH, Progress::Aborted { why: Abort::Asked, held_us: 0 }),
+        );
         bench.logs(SOON, |record| matches!(record, Record::RolledBack { .. }))
     });
     assert_eq!(believed, [false, true]);
@@ -297,7 +300,7 @@ fn a_cancelled_operation_ends_only_once_its_moves_have_closed() {
     tier.log(Record::Cancelled);
     let (mut bench, ended) = (Bench::leading(tier), |record: &Record| matches!(record, Record::Ended { .. }));
     assert!(!bench.logs(LEASE * 3, ended));
-    bench.hear(bench.tier.owner(A), News::Move(EPOCH, Progress::Aborted(Abort::Asked)));
+    bench.hear(bench.tier.owner(A), News::Move(EPOCH, Progress::Aborted { why: Abort::Asked, held_us: 0 }));
     assert!(bench.logs(SOON, ended));
 }
 

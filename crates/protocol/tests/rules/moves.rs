@@ -18,7 +18,7 @@ fn source_resumes_if_confirmed_with(change: fn(&mut u32, &mut u64, &mut u64)) {
     let Transfer::Confirm { number, flows, digest } = &mut confirmed[0] else { unreachable!() };
     change(number, flows, digest);
     let said = workers.tell(B, A, &confirmed);
-    assert_eq!(said.progress, [Progress::Aborted(Abort::BadState)]);
+    assert_eq!(said.progress, [Progress::Aborted { why: Abort::BadState, held_us: 0 }]);
     workers.tell(A, B, &said.transfers);
     assert!(workers.serves(A) && !workers.serves(B));
 }
@@ -43,7 +43,7 @@ fn a_source_takes_a_confirmation_only_from_the_moves_destination() {
     let mut workers = Workers::new("");
     let confirmed = workers.hand_over();
     assert_eq!(workers.tell(C, A, &confirmed), Said::default());
-    assert_eq!(workers.tell(B, A, &confirmed).transfers, [Transfer::Release]);
+    assert_eq!(workers.tell(B, A, &confirmed).transfers, [Transfer::Release(Default::default())]);
 }
 
 #[test]
@@ -92,7 +92,7 @@ fn a_question_that_overtakes_its_move_rules_it_out_at_either_party() {
     let offer = Workers::new("").offer();
     let mut workers = Workers::new("");
     for party in [A, B] {
-        assert_eq!(workers.ask(party).progress, [Progress::Aborted(Abort::Asked)]);
+        assert_eq!(workers.ask(party).progress, [Progress::Aborted { why: Abort::Asked, held_us: 0 }]);
     }
     assert_eq!(workers.offer().transfers, []);
     assert_eq!(workers.tell(A, B, &offer.transfers[..1]).transfers, STALLED);
@@ -161,7 +161,7 @@ fn a_destination_does_not_begin_a_move_again_once_it_is_aborted() {
 fn only_the_source_can_release() {
     let mut workers = Workers::new("");
     workers.hand_over();
-    workers.tell(C, B, &[Transfer::Release]);
+    workers.tell(C, B, &[Transfer::Release(Default::default())]);
     assert!(!workers.serves(B));
 }
 
@@ -169,7 +169,7 @@ fn only_the_source_can_release() {
 fn a_release_with_no_hand_over_before_it_starts_nothing() {
     let mut workers = Workers::new("");
     workers.install();
-    workers.tell(A, B, &[Transfer::Release]);
+    workers.tell(A, B, &[Transfer::Release(Default::default())]);
     assert!(!workers.serves(B));
 }
 
@@ -198,7 +198,7 @@ fn word_that_a_move_has_closed_waits_for_the_table_that_says_how() {
     let mut workers = Workers::new("");
     workers.hand_over();
     workers.tier.log(Record::Planned(workers.of.clone()));
-    workers.tier.log(Record::Flipped { epoch: workers.of.epoch, flows: 1, held_us: 0 });
+    workers.tier.log(Record::Flipped { epoch: workers.of.epoch, flows: 1, hold: Default::default() });
     workers.order(B, Order::Closed { below: Epoch(3), version: workers.tier.ledger.table.version });
     workers.send_table(B);
     assert!(workers.serves(B));

@@ -222,7 +222,7 @@ impl Checker {
                 require(attempt.confirmed > 0, "the destination has confirmed nothing")
             }),
             Record::Flipped { epoch, .. } => self.judge_flip(epoch),
-            Record::RolledBack { epoch, why } => self.judge_rollback(epoch, why),
+            Record::RolledBack { epoch, why, .. } => self.judge_rollback(epoch, why),
             _ => Ok(()),
         };
         if let Err(wrong) = judged {

@@ -5,6 +5,7 @@ use ferry_sim::traffic::{CLIENT, Traffic};
 use ferry_sim::{Setup, ms};
 use ferry_wire::api::{Goal, Request};
 use ferry_wire::event::Moment;
+use ferry_wire::log::Abort;
 use ferry_wire::{Epoch, InstanceId, SlotId};
 
 use crate::script::*;
@@ -297,4 +298,13 @@ fn a_slot_that_changes_faster_than_it_is_copied_still_moves() {
     assert_eq!(script.world.pace(150_000, talk), Ok(()));
     let ledger = script.world.ledger();
     assert!(ledger.running().is_none(), "after 3 s: open {:?}, closed {:?}", ledger.moves, ledger.past_moves);
+}
+
+#[test]
+fn a_hold_that_ends_in_an_abort_counts_as_a_pause() {
+    let mut script = Script::new();
+    let ledger = script.at(Cue::Held, B, Harm::Freeze, ms(40)).grow().wait(s(1)).world.ledger();
+    let moves: Vec<_> = ledger.past_moves.iter().map(|past| (past.aborted, past.held_us / 1000)).collect();
+    assert_eq!(moves, [(Some(Abort::Deadline), 30), (None, 0)]);
+    assert_eq!(ledger.operations.back().unwrap().longest_hold_us / 1000, 30);
 }

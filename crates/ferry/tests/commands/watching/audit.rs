@@ -164,7 +164,7 @@ impl Dupe {
                 numbering: vec![numbering],
                 configured: 0,
             },
-            Transfer::Release,
+            Transfer::Release(Default::default()),
         ];
         let (identity, (tell, told)) = (self.identity, std::sync::mpsc::channel());
         self.remote.call(move |worker, now| {

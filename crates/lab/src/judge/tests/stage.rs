@@ -115,7 +115,10 @@ impl Stage {
             stage.says(source, 1021, Event::Released { epoch });
             stage.says(C, 1022, Event::Serving { epoch, slots, inherited: false });
         }
-        stage.log(FLIPPED, moves.map(|of| Record::Flipped { epoch: of.epoch, flows: 100, held_us: 1000 }));
+        stage.log(
+            FLIPPED,
+            moves.map(|of| Record::Flipped { epoch: of.epoch, flows: 100, hold: Default::default() }),
+        );
         stage.apply(1040, FLIPPED);
         stage.log(1050, [Record::Ended { operation: 1, outcome: Outcome::Complete, reason: None }]);
         (0..6).for_each(|slot| stage.prompt_packets(slot, 1000));

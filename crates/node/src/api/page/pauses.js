@@ -43,9 +43,9 @@ export function showPauses({ moves, operations }, promise_us) {
   }
 
   moves.forEach((move, n) => {
-    const what = move.aborted ? `aborted: ${move.aborted}` : `${count(move.flows)} flows, ${span(move.held_us)}`;
+    const what = move.aborted ? `aborted: ${move.aborted}, ${span(move.held_us)}` : `${count(move.flows)} flows, ${span(move.held_us)}`;
     const dot = move.aborted
-      ? mark("text", { x: x(n + 0.5), y: floor, "text-anchor": "middle", class: "bad" }, "×")
+      ? mark("text", { x: x(n + 0.5), y: y(move.held_us), "text-anchor": "middle", class: "bad" }, "×")
       : move.held_us > 0 && mark("circle", { cx: x(n + 0.5), cy: y(move.held_us), r: 2.5 });
     if (dot) dot.append(mark("title", {}, `instance ${move.from} to ${move.to}, ${what}`));
   });
