@@ -30,8 +30,8 @@ matrix corners limits: build
 	rm -rf target/$@ && tools/scenarios/$@ target/$@
 	target/release/ferry-lab suite --seeds 1 --jobs $(JOBS) target/$@/*.toml
 
-# The fault scenarios, on five fresh seeds each. Runs that share the machine have ordinary priority, so
-# leave it otherwise idle: see journal/sharing-a-machine.md.
+# The fault scenarios, on five fresh seeds each. Runs have ordinary priority, so
+# leave the machine otherwise idle: see journal/sharing-a-machine.md.
 faults: build
 	target/release/ferry-lab suite --seeds 5 --jobs $(JOBS) scenarios/faults/*.toml
 
@@ -49,8 +49,8 @@ mutants: $(ETCD)
 fuzz:
 	fuzz/run $(FUZZ_INPUTS)
 
-# The machine's floors, then the figures and plots of docs/performance.md. It wants 32 idle cores, real-time
-# priority and a quarter of an hour. A run that fails is reported with the rest.
+# The machine's floors, then the figures and plots of docs/performance.md. It wants 32 idle cores
+# and a quarter of an hour. A run that fails is reported with the rest.
 BENCH = target/bench
 bench: build
 	rm -rf $(BENCH) && tools/scenarios/growth $(BENCH)/growth

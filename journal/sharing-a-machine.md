@@ -127,3 +127,23 @@ The three original runs had no probe, so their cause is inferred and not shown. 
 **Five `port-split` at once also lost packets**, in five runs, all with delays of over 1.3 s. That scenario rests a port for only
 1 s. In the three valid runs that we looked into, the lost packets (5, 12 and 87) were exactly as many as were refused as
 `wrong_remote`: the last packets of a closed connection had come after its port was given to another.
+
+## Ordinary priority by default
+
+**The problem.** Once Ferry could be overloaded on purpose, one saturated real-time worker was enough to stall the log. It need only share a
+core with the disk's interrupt: the kernel's `kblockd` thread was then ready and unserved for 0.9 s at a time. The watch that gives real-time priority up
+never saw it, since it waits for all the cores to be full. These runs of `rescue` are of `ea7ab77`:
+
+| cores | priority | runs | longest commit | settled, s |
+| --- | --- | --- | --- | --- |
+| 32 | real-time, a saturated worker on the core of the disk's interrupt | 4 | 751 to 1,284 ms | 0.42 to 0.55 |
+| 32 | ordinary, likewise | 2 | 3 to 5 ms | 0.42 to 0.44 |
+| 8 | real-time | 4 | 1.3 to 2.0 s | 8.0 to 10.5 |
+| 8 | real-time, sleeping 100 µs every 5 ms | 2 | | 8.2 to 8.3 |
+| 8 | real-time, but for the saturated worker | 2 | | 12 to 13 |
+| 8 | ordinary | 2 | 28 and 39 ms | 1.6 and 1.9 |
+
+Beside an ordinary busy thread, a saturated real-time worker was also stopped for 53 ms once a second, which is longer than a pause may be.
+
+**So the systemd units no longer ask for it, and the runner does only when told to.** That gives up the shorter tail in the first table above, and
+the shield against other work. Real-time priority is safe only for threads that are pinned away from the log and from the disk's interrupt.

@@ -31,7 +31,10 @@ pub struct Args {
     /// Begin the measured traffic at this time (2030-01-31T18:00:00.5Z), so that faults from outside can be timed.
     #[arg(long, value_name = "TIME")]
     start_at: Option<humantime::Timestamp>,
-    /// Leave the tier and the traffic at ordinary priority, even where real-time priority is allowed.
+    /// Run the tier and the traffic at real-time priority, where that is allowed. A saturated worker can then stall the log.
+    #[arg(long, overrides_with = "no_real_time")]
+    real_time: bool,
+    /// Run them at ordinary priority, as the systemd units do. This is the default.
     #[arg(long)]
     no_real_time: bool,
     /// Have destinations throw away the flows that they are sent, to show that a run can fail.
@@ -48,7 +51,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (forget_state, start_at) = (args.forget_state, args.start_at.map(Into::into));
     let options = Options { forget_state, start_at, ..args.input.options(&interrupted)? };
     // Spread over hosts, this only directs, and each host's own set-up decides its priorities.
-    let real_time = (!args.no_real_time && hosts.is_none()).then(RealTime::ask);
+    let real_time = (args.real_time && hosts.is_none()).then(RealTime::ask);
     let report = match ferry_lab::run::run(&scenario, hosts.as_ref(), &options) {
         Ok(recording) => Report { real_time: real_time.is_some_and(|it| it.is_held()), ..judge(&recording) },
         Err(error) => {

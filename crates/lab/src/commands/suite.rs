@@ -32,9 +32,9 @@ pub struct Args {
     /// Each run leaves its report, its output and its processes' logs in a folder under this one.
     #[arg(long, value_name = "FOLDER", default_value = "target/suite")]
     out: PathBuf,
-    /// Pass --no-real-time to each run. With more than one job, that is always done.
-    #[arg(long)]
-    no_real_time: bool,
+    /// Pass --real-time to each run. Real-time threads do not give way to one another, so runs cannot share cores.
+    #[arg(long, conflicts_with = "jobs")]
+    real_time: bool,
 }
 
 struct Run<'a> {
@@ -108,8 +108,7 @@ impl Run<'_> {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("run").arg(self.scenario).arg("--seed").arg(self.seed.to_string());
         command.arg("--report").arg(&report).arg("--logs").arg(&folder);
-        // Real-time threads do not give way to one another, so runs that share cores would hold each other up.
-        command.args((args.no_real_time || args.jobs.get() > 1).then_some("--no-real-time"));
+        command.args(args.real_time.then_some("--real-time"));
         ferry_node::sys::die_with_parent(command.stdout(output.try_clone()?).stderr(output));
         let verdict = match command.status()?.code() {
             Some(0) => Verdict::Pass,
