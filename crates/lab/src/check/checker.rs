@@ -195,10 +195,13 @@ impl<E> Checker<E> {
         let flow = &mut self.flows[entry.flow];
         flow.awaited -= 1;
         if flow.awaited > 0 {
+            if entry.fate.is_answered() {
+                self.ledger.answer_earlier(&entry);
+            }
             self.ledger.overtake(&entry);
         }
         self.delays.record(flow.slot, entry.switch, entry.scheduled, now);
-        if entry.fate == Fate::Overtaken {
+        if entry.fate.is_overtaken() {
             self.report(Kind::Reordered, &entry, "it came out after a later packet");
         }
         let packet = Packet::read(bytes, self.flows[entry.flow].tuple.protocol, stamp, entry.segment);
@@ -237,6 +240,9 @@ impl<E> Checker<E> {
         let flow = &mut self.flows[entry.flow];
         flow.awaited -= 1;
         self.ledger.strike_out(serial, &mut flow.last_serial[entry.direction as usize]);
+        if entry.fate.is_answered() {
+            self.ledger.answer_earlier(&entry);
+        }
         let (slot, sent) = (flow.slot, Span::at(entry.scheduled));
         self.shed_packets += 1;
         self.shed_span = Some(self.shed_span.map_or(sent, |span| span.joined(sent)));
@@ -460,7 +466,7 @@ impl<E> Checker<E> {
             let recent = entry.scheduled + REFUSAL_COVERS >= self.flows.held_until(entry.flow);
             let flow = &mut self.flows[entry.flow];
             flow.awaited -= 1;
-            if flow.marks.contains(Marks::REFUSED) && (recent || entry.fate == Fate::Answered) {
+            if flow.marks.contains(Marks::REFUSED) && (recent || entry.fate.is_answered()) {
                 self.refused_packets += 1;
             } else if now < entry.scheduled + LOST_AFTER {
                 self.report(Kind::Lost, &entry, "it was given up, with millions more overdue");

@@ -52,7 +52,18 @@ pub enum Fate {
     Answered,
     /// Still awaited, but a later packet that took the same way in has come out.
     Overtaken,
+    AnsweredAndOvertaken,
     Settled,
+}
+
+impl Fate {
+    pub fn is_answered(self) -> bool {
+        matches!(self, Self::Answered | Self::AnsweredAndOvertaken)
+    }
+
+    pub fn is_overtaken(self) -> bool {
+        matches!(self, Self::Overtaken | Self::AnsweredAndOvertaken)
+    }
 }
 
 /// Why a serial names no packet that is awaited.
@@ -197,10 +208,11 @@ impl Ledger {
         let way_in = |entry: &Entry| (entry.flow, entry.direction, entry.switch);
         let mut serial = entry.previous;
         while let Ok(earlier) = self.get(serial)
-            && matches!(earlier.fate, Fate::Awaited | Fate::Answered)
+            && !earlier.fate.is_overtaken()
             && way_in(earlier) == way_in(entry)
         {
-            earlier.fate = Fate::Overtaken;
+            earlier.fate =
+                if earlier.fate.is_answered() { Fate::AnsweredAndOvertaken } else { Fate::Overtaken };
             serial = earlier.previous;
         }
     }
@@ -212,6 +224,19 @@ impl Ledger {
             entry.fate = Fate::Answered;
             entry.previous
         })
+    }
+
+    /// A packet that a refusal was taken to answer has come out, or was shed. So the refusal was for one before it.
+    #[cold]
+    pub fn answer_earlier(&mut self, entry: &Entry) {
+        let mut serial = entry.previous;
+        while let Ok(earlier) = self.get(serial)
+            && earlier.fate.is_answered()
+            && earlier.previous != serial
+        {
+            serial = earlier.previous;
+        }
+        self.answer(serial);
     }
 
     /// The next packet to become overdue. It is still awaited.

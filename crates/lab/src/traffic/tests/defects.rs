@@ -247,6 +247,22 @@ fn a_packet_is_not_lost_because_its_refusal_was_slow() {
 }
 
 #[test]
+fn a_slow_refusal_answers_the_first_syn_if_the_second_is_let_through() {
+    let mut bench = Bench::new(|scenario| scenario.traffic.udp_share = 0.0).start();
+    bench.frozen = vec![SwitchId(0)];
+    bench.run_ms(1500);
+    let mut seen = std::collections::BTreeSet::new();
+    bench.defect = Box::new(move |transit| {
+        let is_first_syn =
+            transit.input.tcp().is_some_and(|tcp| tcp.syn && !tcp.ack && seen.insert(transit.input.ends()));
+        if is_first_syn { vec![transit.input.refusal()] } else { sound(transit) }
+    });
+    bench.frozen.clear();
+    bench.run_ms(100);
+    assert_eq!(kinds(&bench.finish()), [Refused]);
+}
+
+#[test]
 fn a_reply_that_outlasts_its_mapping_and_reaches_another_client_is_corrupted() {
     let mut bench = Bench::new(|scenario| {
         scenario.tier.udp_timeout = Duration::from_secs(1);
