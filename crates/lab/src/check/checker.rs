@@ -13,7 +13,7 @@ use super::refusal::Refusal;
 use super::shed::Tally;
 use super::{
     Delays, Direction, Finding, Findings, Flags, FlowId, Kind, Layout, Packet, Protocol, Segment, Service,
-    ShardId, Shed, Span, Stamp, Tuple, resident,
+    ShardId, Shed, Span, Stamp, SwitchCounts, Tuple, resident,
 };
 
 /// A refusal excuses one packet of any age, and all that its flow sent from this long before. It does
@@ -49,6 +49,8 @@ pub struct Verdict {
     /// and all of them.
     pub shed_packets: u64,
     pub shed_span: Option<Span>,
+    /// By switch.
+    pub switches: Vec<SwitchCounts>,
 }
 
 /// The most that one shard should meet. Room for it is made at once; more only costs time.
@@ -86,6 +88,7 @@ pub struct Checker<E> {
     shed_packets: u64,
     /// When those were sent.
     pub shed_span: Option<Span>,
+    switches: Vec<SwitchCounts>,
     ledger: Ledger,
     findings: Findings,
     /// By [`Side`].
@@ -103,6 +106,7 @@ impl<E> Checker<E> {
             sweep_at: Time::NEVER,
             shed_packets: 0,
             shed_span: None,
+            switches: Vec::new(),
             layout,
             refused_packets: 0,
             refused_spoofed: 0,
@@ -142,6 +146,10 @@ impl<E> Checker<E> {
         if let Some(tally) = &mut self.shed {
             tally.note_sent(flow.slot, segment.flags, scheduled);
         }
+        if self.switches.len() <= switch.index() {
+            self.switches.resize(switch.index() + 1, SwitchCounts::default());
+        }
+        self.switches[switch.index()].sent += 1;
         self.ledger.push(Entry {
             scheduled,
             flow: id,
@@ -245,6 +253,7 @@ impl<E> Checker<E> {
         }
         let (slot, sent) = (flow.slot, Span::at(entry.scheduled));
         self.shed_packets += 1;
+        self.switches[switch.index()].named += 1;
         self.shed_span = Some(self.shed_span.map_or(sent, |span| span.joined(sent)));
         match self.shed.as_mut().filter(|_| entry.scheduled < self.sweep_at) {
             Some(tally) => tally.note_shed(slot, entry.segment.flags, switch, Span::between(sent.first, now)),
@@ -294,6 +303,7 @@ impl<E> Checker<E> {
             shed,
             shed_packets,
             shed_span,
+            switches: self.switches,
         }
     }
 

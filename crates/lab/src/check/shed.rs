@@ -33,6 +33,14 @@ impl ShedNotice {
     }
 }
 
+/// What the runner itself counted of one switch's packets, in the whole run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SwitchCounts {
+    pub sent: u64,
+    /// Those that it named in a [`ShedNotice`].
+    pub named: u64,
+}
+
 /// What one slot was sent in one [`INTERVAL`] in which its shard had something shed.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shed {

@@ -109,7 +109,7 @@ fn largest_of_each<K: Ord>(values: impl Iterator<Item = (K, u64)>) -> BTreeMap<K
     largest
 }
 
-fn counters(recording: &Recording) -> impl Iterator<Item = (NodeId, &str, Option<&str>, u64)> {
+pub(super) fn counters(recording: &Recording) -> impl Iterator<Item = (NodeId, &str, Option<&str>, u64)> {
     recording.trace.counters.iter().flat_map(|(node, counters)| {
         counters.iter().map(|(name, reason, value)| (*node, name.as_str(), reason.as_deref(), *value))
     })

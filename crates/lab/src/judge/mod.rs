@@ -1,5 +1,6 @@
 //! From a [`Recording`] to a [`Report`]. Nothing here touches a process, a socket or a clock.
 
+mod accounts;
 mod cost;
 mod deaths;
 mod excuses;
@@ -74,6 +75,7 @@ pub fn judge(recording: &Recording) -> Report {
     judge_steps(&case, &mut report);
     hosts::judge(&case, &mut report);
     promises::judge(&case, &mut report);
+    accounts::judge(recording, &mut report);
     operations::judge(&case, &mut report);
     waits::judge(&case, &mut report);
     cost::judge(recording, &mut report);

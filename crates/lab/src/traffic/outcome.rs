@@ -6,7 +6,7 @@ use std::time::Duration;
 use ferry_wire::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::check::{Delays, Findings, Shed, Span};
+use crate::check::{Delays, Findings, Shed, Span, SwitchCounts};
 use crate::series::Series;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct Outcome {
     pub shed: Vec<Shed>,
     /// When the first and the last of them all were sent.
     pub shed_span: Option<Span>,
+    /// By switch.
+    pub switches: Vec<SwitchCounts>,
 }
 
 /// Counts that cover only the measured traffic, unless they say otherwise.
@@ -75,6 +77,10 @@ impl Outcome {
         self.delays.merge(other.delays);
         self.shed.extend(other.shed);
         self.shed_span = self.shed_span.into_iter().chain(other.shed_span).reduce(Span::joined);
+        self.switches.resize(self.switches.len().max(other.switches.len()), SwitchCounts::default());
+        for (ours, theirs) in self.switches.iter_mut().zip(other.switches) {
+            (ours.sent, ours.named) = (ours.sent + theirs.sent, ours.named + theirs.named);
+        }
         self.live_flows.add(&other.live_flows);
         other.opens.into_iter().for_each(|(start, count)| *self.opens.entry(start).or_default() += count);
         let (ours, theirs) = (&mut self.totals, other.totals);

@@ -7,7 +7,7 @@ use ferry_wire::{NodeId, Owner, SlotId, SwitchId};
 
 use super::stage::{A, B, C, Stage, ms};
 use super::{assert_fails, assert_passes};
-use crate::check::{Kind, Shed, Span};
+use crate::check::{Kind, Shed, Span, SwitchCounts};
 use crate::hooks::protocol::Busy;
 
 impl Stage {
@@ -114,4 +114,23 @@ fn only_an_overloaded_worker_may_refuse_connections_for_overload() {
     for stage in [with(1, 400, 8), with(4, 400, 9), with(1, 1100, 9), with(1, 100, 9)] {
         assert_fails(&stage, "nor a dead or overloaded owner");
     }
+}
+
+#[test]
+fn a_switchs_counters_must_match_what_it_was_sent_and_what_it_named() {
+    let with = |accepted, shed, named| {
+        let mut stage = Stage::overloaded();
+        stage.recording.traffic.switches = vec![SwitchCounts { sent: 1000, named }];
+        let counters = vec![
+            ("packets_total".into(), None, accepted),
+            ("shed_total".into(), Some("open".into()), shed),
+            ("dropped_total".into(), Some("store_full".into()), 10),
+        ];
+        stage.recording.trace.counters.push((NodeId::Switch(SwitchId(0)), counters));
+        stage
+    };
+    assert_passes(&with(900, 90, 100));
+    assert_fails(&with(901, 90, 100), "was sent 1000 packets, and counts 901 accepted");
+    assert_fails(&with(899, 90, 100), "was sent 1000 packets, and counts 899 accepted");
+    assert_fails(&with(901, 89, 100), "named 100 packets as shed, and counts 99");
 }
