@@ -12,8 +12,8 @@ use super::ledger::{Absent, Entry, Fate, LOST_AFTER, Ledger};
 use super::refusal::Refusal;
 use super::shed::Tally;
 use super::{
-    Delays, Direction, Finding, Findings, Flags, FlowId, Kind, Layout, Packet, Protocol, Segment, Service,
-    ShardId, Shed, Span, Stamp, SwitchCounts, Tuple, resident,
+    Delays, Direction, Finding, Findings, Flags, FlowId, Kind, Layout, Offered, Packet, Protocol, Segment,
+    Service, ShardId, Shed, Span, Stamp, SwitchCounts, Tuple, resident,
 };
 
 /// A refusal excuses one packet of any age, and all that its flow sent from this long before. It does
@@ -49,6 +49,7 @@ pub struct Verdict {
     /// and all of them.
     pub shed_packets: u64,
     pub shed_span: Option<Span>,
+    pub offered: Vec<Offered>,
     /// By switch.
     pub switches: Vec<SwitchCounts>,
 }
@@ -294,7 +295,7 @@ impl<E> Checker<E> {
             shed_span,
             ..
         } = self;
-        let shed = shed.map(Tally::finish).unwrap_or_default();
+        let (shed, offered) = shed.map(Tally::finish).unwrap_or_default();
         Verdict {
             findings,
             delays: delays.finish(layout.shard),
@@ -303,6 +304,7 @@ impl<E> Checker<E> {
             shed,
             shed_packets,
             shed_span,
+            offered,
             switches: self.switches,
         }
     }

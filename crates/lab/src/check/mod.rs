@@ -25,5 +25,5 @@ pub use layout::{Layout, LocalSlot, ShardId};
 pub use ledger::OVERDUE_AFTER;
 pub use memory::{resident, staggered};
 pub use packet::{Flags, Packet, Protocol, Segment, Stamp, WINDOW, WINDOW_SCALE};
-pub use shed::{Shed, ShedNotice, SwitchCounts};
+pub use shed::{Offered, Shed, ShedNotice, SwitchCounts};
 pub use span::Span;

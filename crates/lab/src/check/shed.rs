@@ -1,4 +1,6 @@
-//! The packets that switches say they have shed, counted by slot and time. The judge says which they might.
+//! The packets that were offered, and those that switches say they have shed, by slot and time. The judge says which they might.
+
+use std::collections::BTreeMap;
 
 use ferry_wire::{SlotId, SwitchId, Time};
 use serde::{Deserialize, Serialize};
@@ -41,7 +43,7 @@ pub struct SwitchCounts {
     pub named: u64,
 }
 
-/// What one slot was sent in one [`INTERVAL`] in which its shard had something shed.
+/// The packets of one slot that were sent in one [`INTERVAL`], and shed.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shed {
     pub slot: SlotId,
@@ -51,60 +53,80 @@ pub struct Shed {
     /// From the sending of the first that was shed until word of the last, which came from this switch.
     pub span: Span,
     pub switch: SwitchId,
-    /// Packets that neither open nor close a connection, which a switch has no reason to treat unalike.
-    pub plain_sent: u32,
-    pub plain_shed: u32,
 }
 
-/// Gathers one shard's [`Shed`]s.
+/// What one shard sent in one [`INTERVAL`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Offered {
+    /// The beginning of the interval.
+    pub at: Time,
+    pub packets: Vec<(SlotId, u32)>,
+    /// If any was shed: each packet that neither opens nor closes a connection, since a switch has no reason to treat
+    /// those unalike. A move may be far shorter than an interval, so each has its microsecond.
+    pub plain_sent: Vec<(SlotId, u16)>,
+    pub plain_shed: Vec<(SlotId, u16)>,
+}
+
+/// Gathers one shard's [`Shed`]s and [`Offered`]s.
 pub struct Tally {
     shard: ShardId,
     slots: usize,
     origin: Time,
-    /// By interval, and then by slot.
-    intervals: Vec<Vec<Shed>>,
+    intervals: Vec<Offered>,
+    shed: BTreeMap<(Time, SlotId), Shed>,
 }
 
 impl Tally {
     pub fn new(shard: ShardId, slots: usize, now: Time) -> Self {
         // Every shard of a host has the same intervals.
         let origin = Time::from_nanos(now.as_nanos() - now.as_nanos() % INTERVAL.as_nanos() as u64);
-        Self { shard, slots, origin, intervals: Vec::new() }
+        Self { shard, slots, origin, intervals: Vec::new(), shed: BTreeMap::new() }
     }
 
     #[inline]
-    pub fn note_sent(&mut self, slot: LocalSlot, flags: Flags, scheduled: Time) {
-        self.cell(slot, scheduled).plain_sent += u32::from(is_plain(flags));
+    pub fn note_sent(&mut self, local: LocalSlot, flags: Flags, scheduled: Time) {
+        let (interval, offset_us) = self.interval(scheduled);
+        let (slot, packets) = &mut interval.packets[usize::from(local.0)];
+        *packets += 1;
+        if is_plain(flags) {
+            interval.plain_sent.push((*slot, offset_us));
+        }
     }
 
-    pub fn note_shed(&mut self, slot: LocalSlot, flags: Flags, switch: SwitchId, span: Span) {
-        let cell = self.cell(slot, span.first);
-        (cell.span, cell.switch) = (if cell.packets == 0 { span } else { cell.span.joined(span) }, switch);
-        cell.packets += 1;
-        cell.plain_shed += u32::from(is_plain(flags));
+    pub fn note_shed(&mut self, local: LocalSlot, flags: Flags, switch: SwitchId, span: Span) {
+        let slot = self.shard.slot(local);
+        let (interval, offset_us) = self.interval(span.first);
+        interval.plain_shed.extend(is_plain(flags).then_some((slot, offset_us)));
+        let at = interval.at;
+        let shed = self.shed.entry((at, slot)).or_insert(Shed { slot, at, packets: 0, span, switch });
+        (shed.span, shed.switch) = (shed.span.joined(span), switch);
+        shed.packets += 1;
     }
 
-    pub fn finish(self) -> Vec<Shed> {
-        let shed = self.intervals.into_iter().filter(|cells| cells.iter().any(|cell| cell.packets > 0));
-        shed.flatten().collect()
+    pub fn finish(mut self) -> (Vec<Shed>, Vec<Offered>) {
+        for interval in self.intervals.iter_mut().filter(|interval| interval.plain_shed.is_empty()) {
+            interval.plain_sent = Vec::new();
+        }
+        (self.shed.into_values().collect(), self.intervals)
     }
 
+    /// With the microseconds from its beginning.
     #[inline]
-    fn cell(&mut self, slot: LocalSlot, scheduled: Time) -> &mut Shed {
-        let interval = ((scheduled - self.origin).as_nanos() as u64 / INTERVAL.as_nanos() as u64) as usize;
-        while self.intervals.len() <= interval {
+    fn interval(&mut self, scheduled: Time) -> (&mut Offered, u16) {
+        const INTERVAL_US: u64 = INTERVAL.as_micros() as u64;
+        let since_us = (scheduled - self.origin).as_micros() as u64;
+        let index = (since_us / INTERVAL_US) as usize;
+        while self.intervals.len() <= index {
             self.begin_interval();
         }
-        &mut self.intervals[interval][usize::from(slot.0)]
+        (&mut self.intervals[index], (since_us % INTERVAL_US) as u16)
     }
 
     #[cold]
     fn begin_interval(&mut self) {
         let at = self.origin + INTERVAL * self.intervals.len() as u32;
-        let (span, switch) = (Span::at(at), SwitchId(0));
-        let blank = |slot| Shed { slot, at, packets: 0, span, switch, plain_sent: 0, plain_shed: 0 };
-        let slots = (0..self.slots).map(|slot| self.shard.slot(LocalSlot(slot as u16)));
-        self.intervals.push(slots.map(blank).collect());
+        let packets = (0..self.slots).map(|slot| (self.shard.slot(LocalSlot(slot as u16)), 0)).collect();
+        self.intervals.push(Offered { at, packets, ..Offered::default() });
     }
 }
 

@@ -4,6 +4,7 @@ mod accounts;
 mod cost;
 mod deaths;
 mod excuses;
+mod fairness;
 mod hosts;
 mod operations;
 mod outages;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ferry_wire::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::check::{Delays, Findings, Shed, Span, SwitchCounts};
+use crate::check::{Delays, Findings, Offered, Shed, Span, SwitchCounts};
 use crate::series::Series;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct Outcome {
     pub shed: Vec<Shed>,
     /// When the first and the last of them all were sent.
     pub shed_span: Option<Span>,
+    /// Empty unless an overload may excuse something.
+    pub offered: Vec<Offered>,
     /// By switch.
     pub switches: Vec<SwitchCounts>,
 }
@@ -67,6 +69,7 @@ impl Outcome {
         for shed in &mut self.shed {
             (shed.at, shed.span) = (shed.at.shifted(ahead_ns), shed.span.shifted(ahead_ns));
         }
+        self.offered.iter_mut().for_each(|offered| offered.at = offered.at.shifted(ahead_ns));
         self.shed_span = self.shed_span.map(|span| span.shifted(ahead_ns));
         let opens = self.opens.into_iter().map(|(start, count)| (start.shifted(ahead_ns), count)).collect();
         Self { delays: self.delays.shifted(ahead_ns), opens, ..self }
@@ -76,6 +79,7 @@ impl Outcome {
         self.findings.merge(other.findings);
         self.delays.merge(other.delays);
         self.shed.extend(other.shed);
+        self.offered.extend(other.offered);
         self.shed_span = self.shed_span.into_iter().chain(other.shed_span).reduce(Span::joined);
         self.switches.resize(self.switches.len().max(other.switches.len()), SwitchCounts::default());
         for (ours, theirs) in self.switches.iter_mut().zip(other.switches) {

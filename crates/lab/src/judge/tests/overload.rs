@@ -7,7 +7,7 @@ use ferry_wire::{NodeId, Owner, SlotId, SwitchId};
 
 use super::stage::{A, B, C, Stage, ms};
 use super::{assert_fails, assert_passes};
-use crate::check::{Kind, Shed, Span, SwitchCounts};
+use crate::check::{Kind, Offered, Shed, Span, SwitchCounts};
 use crate::hooks::protocol::Busy;
 
 impl Stage {
@@ -26,10 +26,9 @@ impl Stage {
         self.recording.trace.busy.extend(during.step_by(5).map(stretch));
     }
 
-    /// Of 10,000 packets.
     fn sheds(&mut self, slot: u32, at: u64, packets: u32) {
         let (slot, span, switch) = (SlotId(slot), Span::between(ms(at), ms(at + 19)), SwitchId(0));
-        let shed = Shed { slot, at: ms(at), packets, span, switch, plain_sent: 10_000, plain_shed: packets };
+        let shed = Shed { slot, at: ms(at), packets, span, switch };
         self.recording.traffic.shed.push(shed);
     }
 }
@@ -55,11 +54,17 @@ fn they_may_not_before_it_is_overloaded_or_afterwards_or_for_another() {
 
 #[test]
 fn a_moving_slot_may_shed_no_more_than_its_workers_others() {
+    // Slot 0 moves from 1,004 ms. Each slot is sent 10,000 packets just after that, and far more just before.
     let with = |moving| {
         let mut stage = Stage::overloaded();
-        [(0, moving), (1, 5000), (2, 5000)]
-            .into_iter()
-            .for_each(|(slot, shed)| stage.sheds(slot, 1000, shed));
+        let mut offered = Offered { at: ms(1000), ..Offered::default() };
+        for (slot, shed) in [(0, moving), (1, 5000), (2, 5000)] {
+            for (offset_us, sent, shed) in [(3000, 100_000, 50_000), (6000, 10_000, shed)] {
+                offered.plain_sent.extend(vec![(SlotId(slot), offset_us); sent]);
+                offered.plain_shed.extend(vec![(SlotId(slot), offset_us); shed]);
+            }
+        }
+        stage.recording.traffic.offered.push(offered);
         stage
     };
     assert_passes(&with(5200));

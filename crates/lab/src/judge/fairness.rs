@@ -1,0 +1,70 @@
+//! Whether a slot shed more because it was moving.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ferry_wire::{SlotId, Time, WorkerId};
+
+use super::{Case, ratio};
+use crate::check::{INTERVAL, Span};
+use crate::history::LoggedMove;
+use crate::report::Report;
+
+/// How much greater chance may make a moving slot's share of shed packets than the others', in standard deviations.
+const MOST_UNFAIRNESS: f64 = 4.0;
+/// A packet is compared with those that were sent within the same stretch of this length.
+const STRETCH_NS: u64 = 5_000_000;
+
+/// Packets sent and shed.
+type Counts = [f64; 2];
+
+/// Over all of a source's moves, compares the packets of slots that were moving with its others of that time.
+pub(super) fn judge(case: &Case, report: &mut Report) {
+    let mut counts = BTreeMap::<(WorkerId, u64), [Counts; 2]>::new();
+    for offered in &case.recording.traffic.offered {
+        let moving = moving_slots(case, Span::between(offered.at, offered.at + INTERVAL));
+        if moving.is_empty() {
+            continue;
+        }
+        for (fate, packets) in [&offered.plain_sent, &offered.plain_shed].into_iter().enumerate() {
+            for &(slot, offset_us) in packets {
+                let sent = offered.at + Duration::from_micros(offset_us.into());
+                let mut moves = moving.get(&slot).into_iter().flatten();
+                let source = moves.find(|(span, _)| span.includes(sent)).map(|&(_, source)| source);
+                let tenure = case.timeline.tenures(slot).iter().find(|it| it.span.includes(sent));
+                if let Some(worker) = source.or(tenure.map(|tenure| tenure.owner.worker)) {
+                    let both = counts.entry((worker, sent.as_nanos() / STRETCH_NS)).or_default();
+                    both[usize::from(source.is_some())][fate] += 1.0;
+                }
+            }
+        }
+    }
+    // The packets of its moving slots, how many more than their share were shed, and the variance of that by chance.
+    let mut sources = BTreeMap::<WorkerId, [f64; 3]>::new();
+    for ((worker, _), [others, moved]) in counts.into_iter().filter(|(_, [others, _])| others[0] > 0.0) {
+        let [sent, excess, variance] = sources.entry(worker).or_default();
+        *sent += moved[0];
+        *excess += moved[1] - moved[0] * others[1] / others[0];
+        *variance += moved[0] * (1.0 + moved[0] / others[0]) / 4.0;
+    }
+    for (worker, [sent, excess, variance]) in sources {
+        if excess > MOST_UNFAIRNESS * variance.sqrt() {
+            let percent = ratio(excess * 100.0, sent);
+            report
+                .reasons
+                .push(format!("worker {worker}'s moving slots shed {percent:.1}% more than its others"));
+        }
+    }
+}
+
+/// The moves that were open at some moment of this span: from when to when, and their source.
+fn moving_slots(case: &Case, during: Span) -> BTreeMap<SlotId, Vec<(Span, WorkerId)>> {
+    let mut moving = BTreeMap::<_, Vec<_>>::new();
+    for LoggedMove { of, planned, closed, .. } in case.timeline.history.moves.values() {
+        let span = Span::between(*planned, closed.unwrap_or(Time::NEVER));
+        if span.meets(during) {
+            of.slots.iter().for_each(|&slot| moving.entry(slot).or_default().push((span, of.source.worker)));
+        }
+    }
+    moving
+}
