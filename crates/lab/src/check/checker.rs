@@ -67,6 +67,8 @@ pub struct Expected {
     pub linger: Duration,
     /// Whether a packet that is shed may be excused.
     pub shedding: bool,
+    /// Whether an overload may excuse anything at all.
+    pub overload: bool,
 }
 
 impl Expected {
@@ -83,8 +85,10 @@ pub struct Checker<E> {
     pub delays: Recorder,
     refused_packets: u64,
     refused_spoofed: u64,
-    /// If shedding may be excused. It never is in a packet that is sent from `sweep_at` on.
+    /// If an overload may excuse anything.
     shed: Option<Tally>,
+    /// Whether shedding may be excused. It never is in a packet that is sent from `sweep_at` on.
+    shedding: bool,
     pub sweep_at: Time,
     shed_packets: u64,
     /// When those were sent.
@@ -103,7 +107,8 @@ impl<E> Checker<E> {
         Self {
             flows: Flows::new(expected, &config.timeouts, now),
             delays: Recorder::new(layout.local_slots(), SLOW + 4 * expected.linger, expected.phases),
-            shed: expected.shedding.then(|| Tally::new(shard, layout.local_slots(), now)),
+            shedding: expected.shedding,
+            shed: expected.overload.then(|| Tally::new(shard, layout.local_slots(), now)),
             sweep_at: Time::NEVER,
             shed_packets: 0,
             shed_span: None,
@@ -256,7 +261,7 @@ impl<E> Checker<E> {
         self.shed_packets += 1;
         self.switches[switch.index()].named += 1;
         self.shed_span = Some(self.shed_span.map_or(sent, |span| span.joined(sent)));
-        match self.shed.as_mut().filter(|_| entry.scheduled < self.sweep_at) {
+        match self.shed.as_mut().filter(|_| self.shedding && entry.scheduled < self.sweep_at) {
             Some(tally) => tally.note_shed(slot, entry.segment.flags, switch, Span::between(sent.first, now)),
             None => self.report(Kind::Lost, &entry, "its switch shed it"),
         }

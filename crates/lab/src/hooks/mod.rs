@@ -49,6 +49,7 @@ impl driver::Hooks for Hooks {
             network,
             forget_state: None,
             packets: 0,
+            turn_packets: 0,
             timesheet: Timesheet::default(),
             shed: None,
         };
@@ -71,6 +72,7 @@ pub struct Tap {
     forget_state: Option<ForgetState>,
     /// Those whose extra work has been done.
     packets: u64,
+    turn_packets: u32,
     timesheet: Timesheet,
     shed: Option<Shed>,
 }
@@ -108,7 +110,9 @@ impl driver::Tap for Tap {
     }
 
     fn processed(&mut self, packets: u64) {
-        let work = self.faults.extra_work * (packets - std::mem::replace(&mut self.packets, packets)) as u32;
+        let new = (packets - std::mem::replace(&mut self.packets, packets)) as u32;
+        self.turn_packets += new;
+        let work = self.faults.extra_work * new;
         if !work.is_zero() {
             let until = sys::now() + work;
             while sys::now() < until {}
@@ -123,7 +127,7 @@ impl driver::Tap for Tap {
 
     fn worked(&mut self, work: Work) {
         if let NodeId::Worker(_) = self.node
-            && let Some(stretches) = self.timesheet.add(work)
+            && let Some(stretches) = self.timesheet.add(work, std::mem::take(&mut self.turn_packets))
         {
             self.runner.send(&ToRunner::Busy(self.node, stretches));
         }

@@ -40,6 +40,8 @@ pub struct Busy {
     pub span: Span,
     pub busy: Duration,
     pub on_moves: Duration,
+    /// Those that it processed.
+    pub packets: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

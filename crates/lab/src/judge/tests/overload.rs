@@ -22,7 +22,9 @@ impl Stage {
 
     fn works(&mut self, owner: Owner, during: Range<u64>, percent: u64) {
         let (busy, on_moves) = (Duration::from_micros(50 * percent), Duration::from_millis(1));
-        let stretch = |at| (owner.worker, Busy { span: Span::between(ms(at), ms(at + 5)), busy, on_moves });
+        let stretch = |at| {
+            (owner.worker, Busy { span: Span::between(ms(at), ms(at + 5)), busy, on_moves, packets: 100 })
+        };
         self.recording.trace.busy.extend(during.step_by(5).map(stretch));
     }
 
@@ -138,4 +140,29 @@ fn a_switchs_counters_must_match_what_it_was_sent_and_what_it_named() {
     assert_fails(&with(901, 90, 100), "was sent 1000 packets, and counts 901 accepted");
     assert_fails(&with(899, 90, 100), "was sent 1000 packets, and counts 899 accepted");
     assert_fails(&with(901, 89, 100), "named 100 packets as shed, and counts 99");
+}
+
+#[test]
+fn an_overload_that_an_operation_causes_excuses_nothing() {
+    // A is full from the command at 1 s until after the end. A packet costs it 40 µs.
+    let with = |earlier: Range<u64>, packets_per_s: u32, shed_at| {
+        let mut stage = Stage::overloaded();
+        stage.recording.trace.busy.clear();
+        stage.recording.steps.requests[0].span.last = ms(1300);
+        stage.works(A, earlier, 100);
+        stage.works(A, 1000..1600, 100);
+        let packets = vec![(SlotId(1), packets_per_s / 50), (SlotId(4), 1000)];
+        let offered = |at| Offered { at: ms(at), packets: packets.clone(), ..Offered::default() };
+        stage.recording.traffic.offered.extend((0..2000).step_by(20).map(offered));
+        stage.sheds(1, shed_at, 7);
+        stage.slow_packet(1, 1200, 60);
+        stage
+    };
+    for shed_at in [1200, 1550] {
+        let report = with(0..0, 22_000, shed_at).judge();
+        assert_eq!((report.violations.lost, report.delay_ms.unmoved.max), (7, 60.0), "{report}");
+    }
+    // It was overloaded within the second before, or its packets alone would fill it.
+    assert_passes(&with(200..400, 22_000, 1200));
+    assert_passes(&with(0..0, 24_000, 1200));
 }
