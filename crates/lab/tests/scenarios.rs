@@ -262,3 +262,9 @@ fn an_overloaded_worker_sheds_until_it_is_scaled_out() {
     );
     assert!(report["refused"].as_u64() > Some(0) && scale["cpu_s"].as_f64() > Some(0.0));
 }
+
+#[test]
+fn a_rescale_does_not_overload_a_worker_that_is_70_percent_busy() {
+    let report = Bench::new().run("rescale-at-70.toml", &[], 0);
+    assert!(report["operations"][0]["flows_moved"].as_u64() > Some(50_000));
+}
