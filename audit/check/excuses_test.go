@@ -88,6 +88,9 @@ func TestFaultsExcuseOnlyWhatTheDocumentsSay(t *testing.T) {
 	noCoordinators := fault(record.Kill, 4*second, "coordinator-0", "coordinator-1", "coordinator-2")
 	leaves := fault(record.Term, 4*second, "instance-0")
 	switchLeaves := fault(record.Term, 4*second, "switch-0")
+	// No packet comes through this one.
+	drained := fault(record.Term, 4*second, "switch-2")
+	drained.Begin -= second
 	blink := fault(record.Freeze, 200*time.Millisecond, "switch-0")
 	stall := []record.Note{{Begin: start + 11*second, End: start + 11*second + 60*time.Millisecond, Stall: true}}
 	starved := func(node string, length time.Duration) []record.Note {
@@ -119,7 +122,8 @@ func TestFaultsExcuseOnlyWhatTheDocumentsSay(t *testing.T) {
 		{"a switch's SIGTERM excuses no loss", except(fate{}), faults{switchLeaves, noCoordinators}, nil, kinds{Lost}},
 		{"nor a delay", except(slow), faults{switchLeaves, noCoordinators}, nil, kinds{Paused}},
 		{"nor a late heir", dies(16 * second), faults{owner, switchLeaves}, nil, kinds{LateHeir}},
-		{"but with another dead, and no leader, a lease may lapse", except(slow), faults{switchLeaves, noCoordinators, fault(record.Kill, 4*second, "switch-1")}, nil, nil},
+		{"but with another dead, and no leader, a lease may lapse", except(slow), faults{drained, noCoordinators, fault(record.Kill, 4*second, "switch-1")}, nil, nil},
+		{"though not while it drains", except(slow), faults{switchLeaves, noCoordinators, fault(record.Kill, 4*second, "switch-1")}, nil, kinds{Paused}},
 		{"a stall is taken off a delay", except(slow), nil, stall, nil},
 		{"but it excuses no loss", except(fate{}), nil, stall, kinds{Lost}},
 		{"a starved owner excuses a delay", except(slow), nil, starved("instance-0", 60*time.Millisecond), nil},

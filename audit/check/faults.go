@@ -72,6 +72,8 @@ type timeline struct {
 	perils []peril
 	// For each switch: when it may say nothing to any worker.
 	silent [plan.Switches]spans
+	// For each switch: when it had SIGTERM, and may have finished draining.
+	drained [plan.Switches]spans
 }
 
 // newTimeline takes `passed`: when the packets that came through each switch were sent.
@@ -208,27 +210,51 @@ func (t *timeline) traceControl(passed [plan.Switches]spans) {
 			t.out[id] = append(t.out[id], span{s.begin, joined})
 		}
 		t.out[id] = t.edged(union(t.out[id]))
+		t.drained[id] = t.edged(t.afterDraining(name, passed[id]))
 		t.stale[id] = union(t.unsettled, t.out[id].extended(mendsWithin), t.outOfTouch(name))
 	}
 	// A fence counts only once so many switches have it that "every majority includes one of them".
-	unfenceable := t.when(func(m moment, now instant) bool {
-		return most(plan.Switch, func(id int, _ string) bool { return uncontrolled[id].meets(at(now)) || t.mayNotVote(id, m, now) })
+	unfenceable := t.when(func(_ moment, now instant) bool {
+		return most(plan.Switch, func(id int, _ string) bool { return uncontrolled[id].meets(at(now)) || t.mayNotVote(id, now) })
 	})
 	for id := range plan.Switches {
-		t.silent[id] = t.when(func(m moment, now instant) bool { return t.mayNotVote(id, m, now) }).extended(mendsWithin)
+		t.silent[id] = t.when(func(_ moment, now instant) bool { return t.mayNotVote(id, now) }).extended(mendsWithin)
 		t.noHeirs[id] = union(uncontrolled[id], unfenceable, t.stalls)
 	}
 }
 
-// mayNotVote is true of a switch that is out, or that had SIGTERM and "gives up its vote". The latter loses no packet.
-func (t *timeline) mayNotVote(switchID int, m moment, now instant) bool {
-	return t.out[switchID].meets(at(now)) || m.has(record.Term, plan.Name(plan.Switch, switchID))
+// The defaults of FERRY_DRAIN_QUIET and FERRY_DRAIN_TIMEOUT.
+const drainQuiet, drainTimeout = time.Second, 30 * time.Second
+
+// afterDraining is what is left of each termination of a switch, which "serves until no packet has come for a second",
+// and only then "gives up its vote".
+func (t *timeline) afterDraining(name string, passed spans) (list spans) {
+	for _, f := range t.faults {
+		if !(moment{f}).has(record.Term, name) {
+			continue
+		}
+		busyUntil := f.Begin
+		for _, s := range passed.meeting(span{f.Begin, f.End}) {
+			if s.begin+t.doubt < busyUntil+drainQuiet {
+				busyUntil = max(busyUntil, s.end)
+			}
+		}
+		if drained := min(busyUntil+drainQuiet, f.Begin+drainTimeout) - t.doubt; drained < f.End {
+			list = append(list, span{drained, f.End})
+		}
+	}
+	return union(list)
+}
+
+// mayNotVote is true of a switch that is out, or that has drained. The latter loses no packet.
+func (t *timeline) mayNotVote(switchID int, now instant) bool {
+	return t.out[switchID].meets(at(now)) || t.drained[switchID].meets(at(now))
 }
 
 // leaseless is when neither the leader nor most switches are sure to renew the instance's leases, if `parted` links fail.
 func (t *timeline) leaseless(name string, parted func(m moment, a, b string) bool) spans {
 	return t.when(func(m moment, now instant) bool {
-		noSwitches := most(plan.Switch, func(id int, s string) bool { return parted(m, name, s) || t.mayNotVote(id, m, now) })
+		noSwitches := most(plan.Switch, func(id int, s string) bool { return parted(m, name, s) || t.mayNotVote(id, now) })
 		noLeader := t.unsettled.meets(at(now)) || m.partedFromACoordinator(name, parted)
 		return m.has(record.Freeze, name) || noSwitches && noLeader
 	})
