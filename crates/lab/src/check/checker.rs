@@ -257,12 +257,15 @@ impl<E> Checker<E> {
         if entry.fate.is_answered() {
             self.ledger.answer_earlier(&entry);
         }
-        let (slot, sent) = (flow.slot, Span::at(entry.scheduled));
+        let (slot, is_spoofed, sent) =
+            (flow.slot, flow.marks.contains(Marks::SPOOFED), Span::at(entry.scheduled));
         self.shed_packets += 1;
         self.switches[switch.index()].named += 1;
         self.shed_span = Some(self.shed_span.map_or(sent, |span| span.joined(sent)));
         match self.shed.as_mut().filter(|_| self.shedding && entry.scheduled < self.sweep_at) {
-            Some(tally) => tally.note_shed(slot, entry.segment.flags, switch, Span::between(sent.first, now)),
+            Some(tally) => {
+                tally.note_shed(slot, entry.segment.flags, is_spoofed, switch, Span::between(sent.first, now))
+            }
             None => self.report(Kind::Lost, &entry, "its switch shed it"),
         }
         Some(passage(&entry))

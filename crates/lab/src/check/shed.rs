@@ -50,6 +50,8 @@ pub struct Shed {
     /// The beginning of the interval.
     pub at: Time,
     pub packets: u32,
+    /// Those among them that would have opened a connection, floods apart.
+    pub syns: u32,
     /// From the sending of the first that was shed until word of the last, which came from this switch.
     pub span: Span,
     pub switch: SwitchId,
@@ -93,14 +95,23 @@ impl Tally {
         }
     }
 
-    pub fn note_shed(&mut self, local: LocalSlot, flags: Flags, switch: SwitchId, span: Span) {
+    pub fn note_shed(
+        &mut self,
+        local: LocalSlot,
+        flags: Flags,
+        is_spoofed: bool,
+        switch: SwitchId,
+        span: Span,
+    ) {
         let slot = self.shard.slot(local);
         let (interval, offset_us) = self.interval(span.first);
         interval.plain_shed.extend(is_plain(flags).then_some((slot, offset_us)));
         let at = interval.at;
-        let shed = self.shed.entry((at, slot)).or_insert(Shed { slot, at, packets: 0, span, switch });
+        let shed =
+            self.shed.entry((at, slot)).or_insert(Shed { slot, at, packets: 0, syns: 0, span, switch });
         (shed.span, shed.switch) = (shed.span.joined(span), switch);
         shed.packets += 1;
+        shed.syns += u32::from(flags == Flags::SYN && !is_spoofed);
     }
 
     pub fn finish(mut self) -> (Vec<Shed>, Vec<Offered>) {

@@ -73,12 +73,6 @@ pub(super) fn refusals_while_full(recording: &Recording) -> u64 {
     full.map(|(.., value)| value).sum()
 }
 
-pub(super) fn refusals_for_overload(recording: &Recording) -> u64 {
-    let overloaded =
-        counters(recording).filter(|counter| matches!(counter, (_, "refused_total", Some("overloaded"), _)));
-    overloaded.map(|(.., value)| value).sum()
-}
-
 pub(super) fn overflowed(recording: &Recording, switch: SwitchId) -> bool {
     counters(recording).any(|(node, name, reason, value)| {
         node == NodeId::Switch(switch)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferry_wire::{NodeId, Owner, SlotId, SwitchId};
 
-use super::stage::{A, B, C, Stage, ms};
+use super::stage::{A, B, Stage, ms};
 use super::{assert_fails, assert_passes};
 use crate::check::{Kind, Offered, Shed, Span, SwitchCounts};
 use crate::hooks::protocol::Busy;
@@ -30,7 +30,7 @@ impl Stage {
 
     fn sheds(&mut self, slot: u32, at: u64, packets: u32) {
         let (slot, span, switch) = (SlotId(slot), Span::between(ms(at), ms(at + 19)), SwitchId(0));
-        let shed = Shed { slot, at: ms(at), packets, span, switch };
+        let shed = Shed { slot, at: ms(at), packets, syns: 0, span, switch };
         self.recording.traffic.shed.push(shed);
     }
 }
@@ -109,18 +109,23 @@ fn an_overloaded_sources_pause_is_bounded_all_the_same() {
 }
 
 #[test]
-fn only_an_overloaded_worker_may_refuse_connections_for_overload() {
-    let with = |slot, at, counted| {
-        let mut stage = Stage::overloaded();
-        stage.finds(Kind::Refused, slot, at..=at + 100, 9);
-        let counters = vec![("refused_total".into(), Some("overloaded".into()), counted)];
-        stage.recording.trace.counters.push((NodeId::Worker(C.worker), counters));
-        stage
-    };
-    assert_passes(&with(1, 400, 9));
-    for stage in [with(1, 400, 8), with(4, 400, 9), with(1, 1100, 9), with(1, 100, 9)] {
-        assert_fails(&stage, "nor a dead or overloaded owner");
-    }
+fn a_reset_for_overload_is_wrong_whatever_the_scenario_allows() {
+    let mut stage = Stage::overloaded();
+    stage.finds(Kind::Refused, 1, 400..=500, 9);
+    let counters = vec![("refused_total".into(), Some("overloaded".into()), 9)];
+    stage.recording.trace.counters.push((NodeId::Worker(A.worker), counters));
+    assert_fails(&stage, "9 new connections were reset");
+    assert_eq!(stage.judge().violations.wrongly_reset, 9);
+}
+
+#[test]
+fn a_syn_that_is_shed_counts_as_refused() {
+    let mut stage = Stage::overloaded();
+    stage.sheds(1, 400, 20);
+    stage.recording.traffic.shed[0].syns = 9;
+    assert_eq!(assert_passes(&stage).refused, 9);
+    stage.recording.scenario.expect.refusals = false;
+    assert_fails(&stage, "none may be");
 }
 
 #[test]
