@@ -49,7 +49,7 @@ pub fn of(name: &str) -> Option<&'static str> {
         "slots" => "Slots owned.",
         "leased" => "1 while the worker may serve.",
         "congested" => "1 while a queue stands because the worker has no time to spare.",
-        "busy_seconds_total" => "Time spent on packets, and on moves. Waiting for either is not counted.",
+        "busy_seconds_total" => "Time on a core, spent on packets and on moves. No waiting is counted.",
         "open_moves" => "Moves that have begun and not ended.",
         "pause_seconds" => {
             "How long each move held its slots at this source, whether it was released or aborted."

@@ -16,6 +16,14 @@ pub fn now() -> Time {
     Time::from_nanos(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
 }
 
+/// For how long this thread has been on a core. Unlike [`now`], this costs a system call.
+pub fn cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for the write.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 /// The wall clock. No lease or timeout depends on it.
 pub fn unix_us() -> Result<u64, SystemTimeError> {
     Ok(UNIX_EPOCH.elapsed()?.as_micros() as u64)

@@ -87,14 +87,18 @@ fn a_nap_keeps_datagrams_waiting_but_not_messages() {
 fn the_machine_is_told_its_time_on_packets_and_on_moves_and_not_its_waits() {
     let tier = Tier::new();
     let (a, b, socket) = (tier.start(A), tier.start(B), UdpSocket::bind(ANY_PORT).unwrap());
-    a.remote.call(|probe, _| probe.cost = Duration::from_millis(20));
+    let ms = Duration::from_millis;
+    a.remote.call(move |probe, _| (probe.cost, probe.sleep) = (ms(20), ms(50)));
     a.join(1);
     let started = Instant::now();
-    std::thread::sleep(Duration::from_millis(200));
+    std::thread::sleep(ms(450));
     socket.send_to(b"packet", a.edge).unwrap();
     a.await_count("busy_ms", "", 20);
     assert_eq!(a.count("on_moves_ms", None), 0);
+    let idle = started.elapsed() - ms(a.count("occupied_ms", None));
+    assert!(idle > ms(400), "of its wait for input, only {idle:?} was left out");
     b.say(A, Some(a.address), part(1, 1));
     a.await_count("on_moves_ms", "", 20);
-    assert!(u128::from(a.count("busy_ms", None)) < started.elapsed().as_millis() - 100);
+    let [occupied, busy] = ["occupied_ms", "busy_ms"].map(|name| a.count(name, None));
+    assert!(occupied >= 140 && busy < 80, "it slept in its turns, and was busy for {busy} ms of {occupied}");
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use ferry_node::driver::{Driver, Hooks, Remote, Setup, Sockets};
 use ferry_node::keys::{FabricSecret, Keys};
-use ferry_node::sys::Udp;
+use ferry_node::sys::{Udp, cpu_time};
 use ferry_protocol::{Counter, Machine, Outbox, Work};
 use ferry_wire::event::Event;
 use ferry_wire::message::{Message, News, Order, Patch, Report, Transfer};
@@ -59,15 +59,25 @@ pub struct Probe {
     heard: Sender<Heard>,
     outputs: Vec<Output>,
     pub nap: Duration,
-    /// How long it takes over each message or datagram.
+    /// How long it works on each message or datagram, and how long it then sleeps.
     pub cost: Duration,
+    pub sleep: Duration,
+    occupied: Duration,
     busy: Duration,
     on_moves: Duration,
 }
 
+impl Probe {
+    fn take_time(&self) {
+        let until = cpu_time() + self.cost;
+        while cpu_time() < until {}
+        thread::sleep(self.sleep);
+    }
+}
+
 impl Machine for Probe {
     fn handle_message(&mut self, _: Time, from: NodeId, message: Message) {
-        thread::sleep(self.cost);
+        self.take_time();
         self.heard.send(Heard::Message(from, message)).ok();
     }
 
@@ -76,12 +86,13 @@ impl Machine for Probe {
     }
 
     fn handle_edge(&mut self, _: Time, _: SocketAddr, datagram: &[u8]) {
-        thread::sleep(self.cost);
+        self.take_time();
         self.heard.send(Heard::Edge(datagram.to_vec())).ok();
     }
 
     fn handle_work(&mut self, work: Work) {
-        self.busy += work.ended - work.began;
+        self.occupied += work.ended - work.began;
+        self.busy += work.on_core;
         self.on_moves += work.on_moves;
     }
 
@@ -95,7 +106,7 @@ impl Machine for Probe {
     }
 
     fn counters(&self) -> Vec<Counter> {
-        let times = [("busy_ms", self.busy), ("on_moves_ms", self.on_moves)];
+        let times = [("occupied_ms", self.occupied), ("busy_ms", self.busy), ("on_moves_ms", self.on_moves)];
         let times = times.map(|(name, time)| Counter::new(name, time.as_millis() as u64));
         [Counter::new("probes", 1)].into_iter().chain(times).collect()
     }
@@ -153,8 +164,8 @@ impl Tier {
             ),
         };
         let (sender, heard) = mpsc::channel();
-        let [nap, cost, busy, on_moves] = [Duration::ZERO; 4];
-        let probe = Probe { heard: sender, outputs: Vec::new(), nap, cost, busy, on_moves };
+        let [nap, cost, sleep, occupied, busy, on_moves] = [Duration::ZERO; 6];
+        let probe = Probe { heard: sender, outputs: Vec::new(), nap, cost, sleep, occupied, busy, on_moves };
         let driver = Driver::new(probe, setup, hooks).unwrap();
         let remote = driver.remote();
         let thread = Some(thread::spawn(|| driver.run(|_, _| {})));

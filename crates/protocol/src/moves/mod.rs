@@ -17,6 +17,7 @@
 mod destination;
 mod in_flight;
 mod leader;
+mod pre_copy;
 mod source;
 
 use ferry_flows::Policy;
@@ -25,9 +26,9 @@ use ferry_wire::{Owner, Time};
 
 pub use self::destination::Destination;
 pub use self::leader::Overseer;
+pub use self::pre_copy::PreCopy;
 pub use self::source::Source;
 use crate::membership::Membership;
-use crate::pace::Pace;
 use crate::worker::next_hops::NextHops;
 use crate::worker::slots::Slots;
 
@@ -38,7 +39,8 @@ pub struct Party<'a> {
     pub leased: bool,
     /// Until then it is working off a long backlog, and takes part in no hand-over.
     pub calm_at: Time,
-    pub pace: &'a Pace,
+    /// Until then it leaves its time to packets. See [`PreCopy`].
+    pub copy_at: Time,
     pub slots: &'a mut Slots,
     pub policy: &'a Policy,
     pub next_hops: &'a mut NextHops,

@@ -16,9 +16,8 @@ pub struct Busy {
 impl Busy {
     /// A turn as long as a stall is one, and says nothing of what packets cost.
     pub fn add(&mut self, work: Work) {
-        let length = work.ended - work.began;
-        if length < STALL {
-            self.on_packets += length.saturating_sub(work.on_moves);
+        if work.on_core < STALL {
+            self.on_packets += work.on_core.saturating_sub(work.on_moves);
             self.on_moves += work.on_moves;
         }
     }

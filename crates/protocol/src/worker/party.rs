@@ -10,14 +10,15 @@ use crate::moves::{Destination, Party, Source};
 
 impl Life<'_> {
     pub fn parties(&mut self) -> (&mut Source, &mut Destination, Party<'_>) {
-        let State { me, pace, lease, slots, cx, source, destination, calm, egress, .. } = &mut *self.state;
+        let State { me, pre_copy, lease, slots, cx, source, destination, calm, egress, .. } =
+            &mut *self.state;
         let (now, leased) = (self.now, lease.holds(self.now));
         let party = Party {
             now,
             me: *me,
             leased,
             calm_at: calm.at(),
-            pace,
+            copy_at: pre_copy.resumes_at,
             slots,
             policy: &cx.policy,
             next_hops: &mut egress.next_hops,

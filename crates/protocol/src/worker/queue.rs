@@ -50,10 +50,10 @@ impl Life<'_> {
 
     /// Serves a turn's worth of packets, or one datagram. Those that it only holds or forwards, or has had before, cost little.
     pub fn work_off_queue(&mut self) {
+        self.dispatch_batch();
         if self.state.queue.is_empty() {
             return;
         }
-        self.dispatch_batch();
         let (enough, mut datagrams) =
             (self.counts.packets + self.state.overload.packets_per_turn(), 0..DATAGRAMS_PER_TURN);
         while self.counts.packets < enough
