@@ -63,6 +63,8 @@ pub enum Header {
     /// To a switch. `mark` is the highest that has arrived from it. A saturated worker says what share to
     /// `admit` of the packets for it.
     Acks { mark: u64, admit: Option<f32> },
+    /// To a switch: a hold that had no room for some packets of this link is over, so it should send them again now.
+    Resend { link: u16 },
     /// To a switch: a request for a lease, and whether it has one that is being renewed.
     Ask { at: Time, leased: bool },
     /// From a switch: the lease that was asked for then. A [`Renewal`] follows.
@@ -207,6 +209,7 @@ impl Header {
             Self::Acks { mark, admit } => (3, admit.is_some().into(), mark),
             Self::Ask { at, leased } => (4, leased.into(), at.as_nanos()),
             Self::Lease { asked_at } => (5, 0, asked_at.as_nanos()),
+            Self::Resend { link } => (12, 0, link.into()),
             Self::Greeting => (7, 0, 0),
             Self::Question => (8, 0, 0),
             Self::Word => (9, 0, 0),
@@ -240,6 +243,7 @@ impl Header {
             3 => Self::Acks { mark: value, admit: flag.then(|| load[0] as f32 / WHOLE_SHARE) },
             4 => Self::Ask { at: Time::from_nanos(value), leased: flag },
             5 => Self::Lease { asked_at: Time::from_nanos(value) },
+            12 => Self::Resend { link: value as u16 },
             7 => Self::Greeting,
             8 => Self::Question,
             9 => Self::Word,
