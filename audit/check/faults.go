@@ -19,7 +19,7 @@ const (
 	asksEvery = 250 * time.Millisecond
 	// The answer waits for a write, which comes "at least every 200 ms". We ask as much of the switches, which have no figure.
 	renewedWithin = asksEvery + 200*time.Millisecond
-	// A quarantine ends by the watermark, which is "as a rule under half a second behind the clock", and four leases at most.
+	// A quarantine may end half a second late. A packet that came in time may then have waited, for which we allow four leases.
 	usualLag, longestLag = 500 * time.Millisecond, 4 * plan.Lease
 )
 

@@ -150,9 +150,18 @@ fn a_packet_that_was_accepted_during_the_quarantine_is_refused_however_late_it_c
     let config = config(1);
     let mut heir = Tier::heir(&config);
     heir.wait(config.timeouts.udp + Duration::from_secs(1));
-    heir.cx.lag = Duration::from_secs(1) + MILLISECOND;
+    heir.cx.age = Duration::from_secs(1) + MILLISECOND;
     heir.expire();
     heir.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
     heir.wait(MILLISECOND);
+    heir.maps(&udp(TENANT, SERVER));
+}
+
+#[test]
+fn a_later_one_is_not_refused_for_what_others_have_waited() {
+    let config = config(1);
+    let mut heir = Tier::heir(&config);
+    heir.wait(config.timeouts.udp);
+    heir.cx.lag = Duration::from_secs(8);
     heir.maps(&udp(TENANT, SERVER));
 }

@@ -120,6 +120,7 @@ fn a_streams_packet_that_was_accepted_in_time_counts_however_late_it_comes() {
     for _ in 0..2 {
         heir.wait(config.timeouts.udp + Duration::from_secs(1));
         heir.cx.lag = Duration::from_secs(1) + MILLISECOND;
+        heir.cx.age = heir.cx.lag;
         heir.expire();
         heir.send(Outside, &udp(SERVER, PORT));
     }
