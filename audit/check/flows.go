@@ -244,10 +244,9 @@ func (c *checker) checkReopenings() {
 }
 
 // mayRefuseNew says whether an heir may still be refusing a connection that was first tried in the span.
-// It takes TCP at once. A server may write to a dead UDP flow until the end of its timeout, and so keep it for a second one.
+// It takes TCP at once, and the rest after one timeout.
 func (s *slot) mayRefuseNew(protocol uint8, tried span) bool {
-	wait := map[uint8]time.Duration{plan.UDP: 2 * plan.UDPTimeout, plan.ICMP: plan.UDPTimeout}[protocol]
-	return protocol != plan.TCP && s.diedDuring(span{tried.begin - wait - mendsWithin, tried.end})
+	return protocol != plan.TCP && s.diedDuring(span{tried.begin - plan.UDPTimeout, tried.end})
 }
 
 func (c *checker) checkRefusals() {

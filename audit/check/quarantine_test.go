@@ -20,8 +20,10 @@ func TestAQuarantineOutlastsItsTimeoutOnlyWhileAPacketMayBeWaiting(t *testing.T)
 		faults    []record.Fault
 		wrong     bool
 	}{
-		{"the switches' word takes half a second", plan.ICMP, 22900 * ms, nil, false},
-		{"and no more", plan.ICMP, 23100 * ms, nil, true},
+		{"it may end half a second late", plan.ICMP, 22400 * ms, nil, false},
+		{"and no more", plan.ICMP, 22600 * ms, nil, true},
+		{"UDP has as long", plan.UDP, 22400 * ms, nil, false},
+		{"and no longer", plan.UDP, 22600 * ms, nil, true},
 		{"a switch is frozen", plan.ICMP, 26 * second, from(21*second, 6*second, record.Freeze, "switch-1"), false},
 		{"or has had SIGTERM", plan.ICMP, 26 * second, from(21*second, 6*second, record.Term, "switch-1"), false},
 		{"or is cut off from the heir", plan.ICMP, 26 * second, from(21*second, 6*second, record.Partition, "switch-1", "instance-2"), false},

@@ -14,6 +14,8 @@ use crate::recording::{Fault, Harm, Links, Recording};
 
 /// How long a dead owner excuses its slots, beside the switch's lag and any time with no coordinator or log.
 const DEAD_OWNER: Duration = Duration::from_secs(5);
+/// How much longer than one timeout an heir may refuse UDP.
+const QUARANTINE_GRACE: Duration = Duration::from_millis(500);
 /// A packet this young may still have been inside the tier when a fault struck.
 pub const PROMISED_PAUSE: Duration = Duration::from_millis(50);
 /// A path that has been mended gets this long to work off what piled up.
@@ -120,8 +122,7 @@ impl<'a> Excuses<'a> {
 
     /// Whether these refusals came from an heir that still had to be careful. It never has to be with TCP.
     pub fn in_dead_owners_share(&self, refusals: &Finding) -> bool {
-        // A server may write to a dead flow until the end of its timeout, and so keep it for a second one.
-        let careful = 2 * self.recording.config.timeouts.udp + DEAD_OWNER;
+        let careful = self.recording.config.timeouts.udp + QUARANTINE_GRACE;
         let after_restart =
             |time| self.timeline.restarts(refusals.slot).any(|at| at <= time && time <= at + careful);
         refusals.protocol == Protocol::Udp

@@ -270,6 +270,18 @@ fn the_promised_pause_holds_with_no_max_pause_and_just_after_a_fault() {
 }
 
 #[test]
+fn a_death_excuses_refusals_of_udp_for_one_timeout_and_half_a_second() {
+    let mut stage = Stage::new("refusals = true");
+    stage.recording.config.timeouts.udp = std::time::Duration::from_secs(2);
+    stage.harm(KILL_A, 3000, None);
+    stage.inherit(A, B, 5000, 7000);
+    stage.finds(Kind::Refused, 0, 7100..=9500, 8);
+    assert_passes(&stage);
+    stage.finds(Kind::Refused, 0, 9501..=9501, 1);
+    assert_fails(&stage, "no full table or pool");
+}
+
+#[test]
 fn a_death_excuses_the_resets_of_its_flows_and_nothing_that_is_wrong() {
     let mut stage = Stage::new("refusals = true");
     stage.harm(KILL_A, 3000, None);

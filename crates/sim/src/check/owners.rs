@@ -73,7 +73,10 @@ impl Checker {
             serves = true;
             if right.owner != Some(me) {
                 usurped = Some((slot, right.owner));
-            } else if let (Some(_), Some(proof)) = (right.awaited.take(), proof) {
+                continue;
+            }
+            self.quarantines.served(now, slot, right.awaited.is_some());
+            if let (Some(_), Some(proof)) = (right.awaited.take(), proof) {
                 self.branches.reach(proof);
             }
         }

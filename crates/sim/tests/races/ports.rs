@@ -77,6 +77,18 @@ fn a_stream_that_goes_on_through_two_deaths_and_a_move_reaches_no_other_tenant()
     assert!(script.wait(ms(5)).reached(Branch::StreamOutlivedFlow));
 }
 
+/// The checker allows one timeout and half a second.
+#[test]
+fn an_heir_takes_udp_again_after_one_timeout() {
+    let script = &mut quiet();
+    kill(script, A);
+    let opens = |_: &u32| {
+        let flow = script.world.traffic.open(SLOT, false, false);
+        script.wait(ms(100)).world.traffic.is_answered(flow)
+    };
+    assert!((30..50).contains(&(0..100).filter(opens).count()));
+}
+
 #[test]
 fn udp_keeps_a_timeout_that_is_lowered_and_an_heir_waits_that_out() {
     let script = &mut quiet();

@@ -1,0 +1,61 @@
+//! How long an heir may refuse UDP: for one timeout, and half a second.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ferry_wire::{SlotId, Time};
+
+use crate::ms;
+
+const GRACE: Duration = ms(500);
+
+#[derive(Default)]
+pub struct Quarantines(BTreeMap<SlotId, Quarantine>);
+
+struct Quarantine {
+    /// In true time, by the slowest clock.
+    timeout: Duration,
+    /// When the heir first served.
+    began: Option<Time>,
+    /// A slot's clock stands still for a part of each move, which begins no sooner than the grant.
+    granted_at: Time,
+    in_transit: Duration,
+}
+
+impl Quarantines {
+    pub fn inherited(&mut self, now: Time, slots: &[SlotId], udp_timeout: Duration) {
+        for &slot in slots {
+            let timeout = udp_timeout * 100 / 95;
+            self.0.insert(
+                slot,
+                Quarantine { timeout, began: None, granted_at: now, in_transit: Duration::ZERO },
+            );
+        }
+    }
+
+    pub fn granted(&mut self, now: Time, slots: &[SlotId]) {
+        for slot in slots {
+            self.0.entry(*slot).and_modify(|quarantine| quarantine.granted_at = now);
+        }
+    }
+
+    /// Its rightful owner serves the slot, and may have `just_moved` it in.
+    pub fn served(&mut self, now: Time, slot: SlotId, just_moved: bool) {
+        let Some(quarantine) = self.0.get_mut(&slot) else { return };
+        quarantine.began.get_or_insert(now);
+        if just_moved && quarantine.granted_at <= quarantine.end() {
+            quarantine.in_transit += now - quarantine.granted_at;
+        }
+    }
+
+    /// No packet that is accepted after this may be refused for a death.
+    pub fn end(&self, slot: SlotId) -> Time {
+        self.0.get(&slot).map_or(Time::ZERO, Quarantine::end)
+    }
+}
+
+impl Quarantine {
+    fn end(&self) -> Time {
+        self.began.map_or(Time::NEVER, |began| began + self.timeout + self.in_transit + GRACE)
+    }
+}
