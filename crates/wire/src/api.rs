@@ -234,6 +234,8 @@ pub struct Status {
     pub orphaned_slots: u32,
     pub ports: u64,
     pub ports_used: u64,
+    /// What went no further in the last second or so: harm first, and then strays.
+    pub discarded: Vec<Discarded>,
     pub instances: Vec<InstanceStatus>,
     pub switches: Vec<SwitchStatus>,
     /// How many the configuration says that there should be.
@@ -257,6 +259,27 @@ pub struct Status {
     pub foreign: Vec<ForeignNode>,
     /// Why no slot would be dealt out just now, to a first owner or to an heir.
     pub obstacle: Option<String>,
+}
+
+/// The packets that go no further for one reason, over all the switches and instances.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Discarded {
+    pub fate: Fate,
+    /// As the metrics label it.
+    pub reason: String,
+    pub per_s: u64,
+    /// The fault is in the packets: they are malformed, say, or belong to no flow.
+    pub stray: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Fate {
+    /// Turned away in silence by a switch, for a worker that is overloaded.
+    Shed,
+    /// Answered with a reset or an ICMP error.
+    Refused,
+    Dropped,
 }
 
 /// A node that reports to these coordinators, and takes no orders from them. It may be serving.

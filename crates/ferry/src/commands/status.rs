@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use ferry_wire::api::{InstanceStatus, NarrowPaths, Quorum, Status, SwitchStatus};
+use ferry_wire::api::{Discarded, Fate, InstanceStatus, NarrowPaths, Quorum, Status, SwitchStatus};
 use indicatif::HumanCount;
 
 use crate::print::{self, Format};
@@ -34,6 +34,7 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
         status.moves.len()
     )?;
     writeln!(out, "ports\t{} of {} in use", HumanCount(status.ports_used), HumanCount(status.ports))?;
+    print_discarded(out, &status.discarded)?;
     print_switches(out, status)?;
     print::autoscale(out, status)?;
     if !status.awaited.is_empty() {
@@ -74,6 +75,25 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
         )?;
     }
     Ok(())
+}
+
+fn print_discarded(out: &mut dyn Write, discarded: &[Discarded]) -> io::Result<()> {
+    let heading = |it: &Discarded| match it.fate {
+        _ if it.stray => "strays",
+        Fate::Shed => "SHED",
+        Fate::Refused => "REFUSED",
+        Fate::Dropped => "DROPPED",
+    };
+    let mut lines = BTreeMap::<_, BTreeMap<_, u64>>::new();
+    for it in discarded {
+        *lines.entry(heading(it)).or_default().entry(&it.reason).or_default() += it.per_s;
+    }
+    lines.iter().try_for_each(|(heading, reasons)| {
+        let total = HumanCount(reasons.values().sum());
+        let reasons: Vec<_> =
+            reasons.iter().map(|(why, &rate)| format!("{why} {}", HumanCount(rate))).collect();
+        writeln!(out, "{heading}\t{total} packets a second: {}", reasons.join(", "))
+    })
 }
 
 /// There may be hundreds, so only those that need attention get a line.

@@ -4,6 +4,7 @@ mod autoscale;
 mod course;
 mod departures;
 mod detours;
+mod discards;
 mod expiry;
 mod feed;
 mod fleet;

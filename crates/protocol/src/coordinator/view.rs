@@ -58,6 +58,7 @@ pub fn status(office: &Office, course: Option<&Course>) -> Status {
         orphaned_slots,
         ports: in_use * u64::from(PORTS_PER_ADDRESS),
         ports_used,
+        discarded: watch.discards.sums(now, pace.silence()),
         instances: instances.into_values().collect(),
         switches: table.switches().map(switch).collect(),
         expected_switches: table.config.switches,

@@ -13,6 +13,7 @@ use ferry_wire::table::{Member, Version};
 use ferry_wire::voters::Voters;
 use ferry_wire::{Incarnation, NodeId, Owner, Peer, SlotId, SwitchId, Time};
 
+use super::discards::Discards;
 use super::expiry::Expiry;
 use super::foreign::Foreign;
 use super::ledger::Ledger;
@@ -31,6 +32,7 @@ pub struct Watch {
     suspects: BTreeMap<Owner, Time>,
     pub expiry: Expiry,
     pub paths: Paths,
+    pub discards: Discards,
     sides: Sides,
     pub foreign: Foreign,
     pub(super) takeover: Wait,
@@ -82,6 +84,7 @@ impl Watch {
                     self.sides.handle_report(now, worker, next_hops, &ledger.table.config.edge);
                 }
             }
+            News::Discards(ref rates) => self.discards.handle_news(now, from.node, rates),
             News::Load(ref loads) => {
                 self.loads.resize(ledger.table.slots.len(), None);
                 for load in loads {

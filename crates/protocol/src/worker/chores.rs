@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use ferry_wire::Time;
+use ferry_wire::api::Fate;
 use ferry_wire::message::News;
 
-use super::{Life, State};
+use super::{Counts, Life, State};
 use crate::{Outbox, SHRINK_EVERY};
 
 const TICK: Duration = Duration::from_millis(20);
@@ -56,6 +57,10 @@ impl Life<'_> {
         if now >= chores.report_at {
             chores.report_at = now + pace.report();
             fabric.report(Vec::new(), self.membership);
+            let Counts { reporter, refused, dropped, .. } = self.counts;
+            if let Some(news) = reporter.poll(now, [(Fate::Refused, refused), (Fate::Dropped, dropped)]) {
+                self.membership.tell_coordinators(news);
+            }
         }
         if now >= chores.shrink_at {
             chores.shrink_at = now + SHRINK_EVERY;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferry_sim::fault::{Cue, Harm};
 use ferry_sim::{Setup, ms, us};
-use ferry_wire::api::{AutoscaleStatus, Goal, Request, Response};
+use ferry_wire::api::{AutoscaleStatus, Fate, Goal, Request, Response};
 use ferry_wire::config::Autoscale;
 use ferry_wire::{InstanceId, SlotId};
 
@@ -86,6 +86,11 @@ impl Tier {
     }
 }
 
+fn shed(tier: &Tier) -> u64 {
+    let counters = tier.script.world.nodes.iter().flat_map(|node| node.counters().0);
+    counters.filter(|it| it.name == "shed_total").map(|it| it.value).sum::<u64>()
+}
+
 /// A measured share may be a point off, with the luck of where its window ends.
 fn begins_with(line: &str, words: &str) -> bool {
     let Some((before, after)) = words.split_once('%') else { return line.starts_with(words) };
@@ -122,6 +127,19 @@ fn what_is_shed_counts_as_load() {
     let AutoscaleStatus { wanted, why, .. } = tier.offer(2.2).run(s(2)).status();
     assert_eq!((wanted, &why[..21]), (4, "workers are offered 2"));
     tier.offer(0.0).run(s(1)).script.end();
+}
+
+#[test]
+fn the_status_shows_what_is_shed_for_as_long_as_it_is() {
+    let mut tier = Tier::new();
+    tier.script.configure(|config| config.autoscale = None);
+    let before = shed(tier.offer(2.0).run(s(2)));
+    let counted = shed(tier.run(s(1))) - before;
+    let shown = tier.script.status().discarded;
+    let sum: u64 = shown.iter().filter(|it| it.fate == Fate::Shed && !it.stray).map(|it| it.per_s).sum();
+    assert!(counted > 1000 && sum.abs_diff(counted) < counted / 5, "{counted} were shed: {shown:?}");
+    assert_eq!(tier.offer(0.3).run(s(3)).script.status().discarded, []);
+    tier.script.end();
 }
 
 #[test]
@@ -200,10 +218,6 @@ fn shed_beside_three_hot_slots(autoscales: bool) -> u64 {
     if !autoscales {
         tier.script.begin(Goal::Rebalance);
     }
-    let shed = |tier: &Tier| {
-        let counters = tier.script.world.nodes.iter().flat_map(|node| node.counters().0);
-        counters.filter(|it| it.name == "shed_total").map(|it| it.value).sum::<u64>()
-    };
     let before = shed(tier.run(s(8)));
     shed(tier.run(s(3))) - before
 }

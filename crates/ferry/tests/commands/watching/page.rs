@@ -62,3 +62,25 @@ fn the_page_shows_a_rescale_a_late_switch_and_a_lost_coordinator() {
         browser.photograph("page-autoscale.png");
     });
 }
+
+/// The tier has room for few of the flows that are offered.
+#[test]
+fn the_page_and_the_status_show_refusals_for_as_long_as_they_last() {
+    let scene = Scene::new("[limits]\nmax_flows_per_instance = 100");
+    let browser = Browser::start(scene.layout.host);
+    browser.open(scene.greeting.split_whitespace().find(|word| word.starts_with("http://")).unwrap());
+    let steady = "$('#state.good')?.textContent.startsWith('Steady')";
+    browser.wait_until(steady);
+    scene.hosts.under_load(|| {
+        browser.wait_until("$('#state.bad')?.textContent.startsWith('Losing packets')");
+        browser.wait_until("$('#discarded').textContent.includes('table_full')");
+        browser.photograph("page-refusing.png");
+        let status = scene.shell.ok("status");
+        assert!(
+            status.lines().any(|line| line.starts_with("REFUSED") && line.contains("table_full")),
+            "{status}"
+        );
+    });
+    browser.wait_until(steady);
+    assert_eq!(browser.errors(), serde_json::json!([]));
+}

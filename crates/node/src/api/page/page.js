@@ -22,6 +22,11 @@ function element(tag, properties) {
   return Object.assign(document.createElement(tag), properties);
 }
 
+// What the tier turns away for reasons of its own, by fate. Strays are no sign of trouble.
+function harms({ discarded }) {
+  return Object.entries(Object.groupBy(discarded.filter((it) => !it.stray), (it) => it.fate));
+}
+
 function state({ status, unix_us }) {
   const { operation, orphaned_slots, instances } = status;
   const unreachable = instances.filter((instance) => !instance.reachable).map((instance) => instance.id);
@@ -32,12 +37,14 @@ function state({ status, unix_us }) {
   if (cutOff.length > 0) return [`Cut off from its traffic: instance ${cutOff.join(", ")}`, "bad"];
   const stalled = instances.filter((instance) => instance.stalled_at.length > 0).map((instance) => instance.id);
   if (stalled.length > 0) return [`Packets are stuck on their way to instance ${stalled.join(", ")}`, "bad"];
+  const harm = harms(status).map(([fate, kinds]) => `${count(sum(kinds, "per_s"))} ${fate}`).join(", ");
   if (operation && !operation.outcome) {
     const { slots_moved, slots_left } = operation;
     const settling = slots_left === 0 && status.switches.some((it) => it.reachable && it.version < status.version);
     const progress = settling ? "slots moved, waiting for switches" : `of ${count(slots_moved + slots_left)} slots moved`;
-    return [`${goal(operation.goal)}: ${count(slots_moved)} ${progress}`, "busy"];
+    return [`${goal(operation.goal)}: ${count(slots_moved)} ${progress}`, harm ? "bad" : "busy"];
   }
+  if (harm) return [`Losing packets: ${harm} a second`, "bad"];
   if (operation && unix_us - operation.ended_unix_us < LINGER_US) {
     const took = span(operation.ended_unix_us - operation.began_unix_us);
     const [outcome, tone] = ending(operation);
@@ -88,6 +95,18 @@ function showSwitches({ status: { switches, version, quorum } }) {
   $("#switches").replaceChildren(...switches.map((it) => element("i", { className: tone(it), title: `Switch ${it.id} ${trouble(it)}` })));
 }
 
+function showDiscarded({ status }) {
+  const strays = status.discarded.filter((it) => it.stray);
+  const line = (heading, kinds, className) => {
+    const reasons = Object.entries(Object.groupBy(kinds, (it) => it.reason));
+    const rates = reasons.map(([reason, some]) => `${reason} ${count(sum(some, "per_s"))}`);
+    return element("p", { className, textContent: `${heading}: ${rates.join(", ")}` });
+  };
+  const lines = harms(status).map(([fate, kinds]) => line(fate, kinds, "bad"));
+  if (strays.length > 0) lines.push(line("strays", strays, ""));
+  $("#discarded div").replaceChildren(...(lines.length > 0 ? lines : [element("p", { textContent: "none" })]));
+}
+
 function showAutoscale({ status: { autoscale } }) {
   $("#autoscale").hidden = !autoscale;
   if (!autoscale) return;
@@ -125,7 +144,7 @@ function show(overview) {
   const { leader, term, version, slots } = overview.status;
   say("#state", ...state(overview));
   say("#leader", `coordinator ${leader} leads · term ${term} · table ${count(version)} · ${count(slots)} slots`);
-  for (const part of [showLoad, showPause, showPool, showSwitches, showAutoscale, showOperations, showHarbour]) part(overview);
+  for (const part of [showLoad, showPause, showPool, showSwitches, showDiscarded, showAutoscale, showOperations, showHarbour]) part(overview);
   showPauses(overview, PROMISED_PAUSE_US);
 }
 
