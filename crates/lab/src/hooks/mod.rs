@@ -49,7 +49,6 @@ impl driver::Hooks for Hooks {
             network,
             forget_state: None,
             packets: 0,
-            turn_packets: 0,
             timesheet: Timesheet::default(),
             shed: None,
         };
@@ -72,7 +71,6 @@ pub struct Tap {
     forget_state: Option<ForgetState>,
     /// Those whose extra work has been done.
     packets: u64,
-    turn_packets: u32,
     timesheet: Timesheet,
     shed: Option<Shed>,
 }
@@ -106,12 +104,12 @@ impl driver::Tap for Tap {
     }
 
     fn next_heard(&mut self) -> Option<(NodeId, Message)> {
-        self.network().next_heard(sys::now())
+        self.network().next_heard(sys::now()).inspect(|_| self.timesheet.note_traffic())
     }
 
     fn processed(&mut self, packets: u64) {
         let new = (packets - std::mem::replace(&mut self.packets, packets)) as u32;
-        self.turn_packets += new;
+        self.timesheet.note_packets(new);
         let work = self.faults.extra_work * new;
         if !work.is_zero() {
             let until = sys::now() + work;
@@ -127,7 +125,7 @@ impl driver::Tap for Tap {
 
     fn worked(&mut self, work: Work) {
         if let NodeId::Worker(_) = self.node
-            && let Some(stretches) = self.timesheet.add(work, std::mem::take(&mut self.turn_packets))
+            && let Some(stretches) = self.timesheet.add(work, busy::thread_cpu())
         {
             self.runner.send(&ToRunner::Busy(self.node, stretches));
         }
@@ -135,6 +133,9 @@ impl driver::Tap for Tap {
 
     /// Tells the runner, and stands still at each armed moment until it says to go on.
     fn polled(&mut self, out: &Outbox) {
+        if !out.messages.is_empty() || !out.datagrams.is_empty() {
+            self.timesheet.note_traffic();
+        }
         if let Some(shed) =
             self.shed.as_mut().filter(|shed| shed.due != Time::NEVER && shed.due <= sys::now())
         {
