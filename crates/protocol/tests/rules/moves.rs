@@ -47,6 +47,19 @@ fn a_source_takes_a_confirmation_only_from_the_moves_destination() {
 }
 
 #[test]
+fn a_packet_that_overflows_the_buffer_aborts_only_its_own_move() {
+    let mut workers = Workers::new("[limits]\nmove_buffer = '1KiB'");
+    workers.install();
+    workers.wait(ms(10));
+    workers.of = Move { slots: vec![SLOTS[1]], ..workers.tier.a_move(3) };
+    workers.install();
+    [2, 3].into_iter().for_each(|epoch| _ = workers.order(A, Order::Grant(Epoch(epoch))));
+    assert!(!workers.serves(A));
+    assert!((0..100).any(|place| workers.processes(A, workers.origin(), label(SLOTS[1], place))));
+    assert!(!workers.serves(A));
+}
+
+#[test]
 fn a_source_with_no_lease_hands_nothing_over() {
     let mut workers = Workers::new("");
     workers.install();

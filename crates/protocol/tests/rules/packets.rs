@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ferry_wire::config::PublicAddress;
-use ferry_wire::datagram::{Ack, Header, Label, Origin};
+use ferry_wire::datagram::{Ack, Header, Label, Origin, Strain};
 use ferry_wire::log::Record;
 use ferry_wire::message::Order;
 use ferry_wire::packet::ipv4;
@@ -37,6 +37,51 @@ fn a_packet_that_waits_is_acknowledged_only_once_it_has_had_its_turn() {
     assert_eq!(acknowledged(&mut workers), [0; 0]);
     workers.receive(A, workers.origin(), label(SLOT, 0));
     assert!(acknowledged(&mut workers).contains(&1));
+}
+
+#[test]
+fn the_far_end_of_a_backlog_gives_up_its_room_to_a_packet_that_is_nearer_its_turn() {
+    let mut workers = Workers::new("[limits]\nmove_buffer = '1KiB'");
+    let beyond_the_room = 2 + (256 << 10) / packet().len() as u32;
+    for place in (2..=beyond_the_room).chain([1, 0]) {
+        workers.receive(A, workers.origin(), label(SLOT, place));
+        workers.poll(A);
+    }
+    workers.wait(ms(1));
+    assert!(workers.count(A, "packets_total") > 1);
+}
+
+#[test]
+fn a_switch_whose_store_is_filling_is_acknowledged_at_once() {
+    let is_acknowledged = |strain| {
+        let mut workers = Workers::new("");
+        let header = Header::Bundle { mark: 100, strain, unanswered: false, demand: Default::default() };
+        let origin = workers.origin();
+        // The first bundle shows a gap in the marks, which is acknowledged at once in any case.
+        workers.receive_under(header, A, origin, label(SLOT, 0));
+        acknowledged(&mut workers);
+        let header = Header::Bundle { mark: 101, strain, unanswered: false, demand: Default::default() };
+        workers.receive_under(header, A, Origin { bundle: 1, ..origin }, label(SLOT, 1));
+        let out = workers.poll(A);
+        out.datagrams
+            .iter()
+            .any(|(_, datagram)| matches!(Header::read(datagram), Ok((Header::Acks { .. }, _))))
+    };
+    assert_eq!([Strain::None, Strain::Filling].map(is_acknowledged), [false, true]);
+}
+
+#[test]
+fn word_that_a_switchs_store_is_filling_follows_its_packets_to_the_later_owner() {
+    let mut workers = Workers::new("");
+    workers.release();
+    let pressed = Header::Forwarded { strain: Strain::Pressed };
+    workers.receive_under(pressed, A, workers.origin(), label(SLOT, 1));
+    let out = workers.poll(A);
+    assert!(
+        out.datagrams
+            .iter()
+            .any(|(_, datagram)| Header::read(datagram).is_ok_and(|(header, _)| header == pressed))
+    );
 }
 
 #[test]

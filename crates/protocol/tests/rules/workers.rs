@@ -125,8 +125,17 @@ impl Workers {
     }
 
     pub fn receive_unannounced(&mut self, who: WorkerId, origin: Origin, label: Label) {
-        let (now, from, mut datagram) = (self.tier.now, self.tier.owner(C).into(), Vec::new());
-        Header::Forwarded { strain: Strain::None }.write(&mut datagram);
+        self.receive_under(Header::Forwarded { strain: Strain::None }, who, origin, label);
+    }
+
+    /// It comes straight from its switch if the header is a bundle's.
+    pub fn receive_under(&mut self, header: Header, who: WorkerId, origin: Origin, label: Label) {
+        let from = match header {
+            Header::Bundle { .. } => self.tier.life(NodeId::Switch(origin.switch)),
+            _ => self.tier.owner(C).into(),
+        };
+        let (now, mut datagram) = (self.tier.now, Vec::new());
+        header.write(&mut datagram);
         origin.write_run(&mut datagram, |out| label.write_entry(out, &packet()));
         self.machine(who).handle_datagram(now, from, &datagram);
     }
