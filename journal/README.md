@@ -63,7 +63,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 - [Taking each rule out](mutants.md). Which safety rules no test depended on.
 - [Keeping the test rig out of the program that ships](two-programs.md). Why there is a `ferry-lab`.
 - [The generator and the checker](checker.md). How each packet of a scenario is offered and checked.
-- [Judging a run](judging-a-run.md). Which losses a fault excuses.
+- [Judging a run](judging-a-run.md). Which losses a fault or an overload excuses.
 - [What the matrix found, and what it did not](fault-matrix.md). Faults in every role at every moment, on real processes.
 - [One scenario on many hosts](many-hosts.md). Running a scenario without one clock or one parent.
 - [Judging real clients by a capture](real-clients.md). The kernel's own TCP through the tier.

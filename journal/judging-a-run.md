@@ -31,3 +31,34 @@ also excused one packet of any age.
 **A heavy slot.** The first rule for an even load took an instance's heaviest slot out of its load and compared the rest with the mean.
 A planted test showed that it passed two heavy slots on one instance, which any planner could have parted. The slot
 is now taken out of the mean too.
+
+## What an overload may excuse
+
+**The problem.** A review planted defects in the product, and the judge passed five kinds. It excused the shedding that a rescale had itself caused. It took a
+sleeping worker for an overloaded one. It believed a switch that called a destroyed packet shed, or that shed without counting. And it read a moving slot's shedding
+by whole intervals of 20 ms, which is longer than many moves, so that shedding all of a moving slot's packets looked like 14% more.
+
+| planted defect | scenario | before | now | commit |
+| --- | --- | --- | --- | --- |
+| 0.7 ms more for each part of a move | `rescale-at-70`, with `shedding` and `max_delay` | passed 3 of 3 | fails `max_pause` | 2555ce5 |
+| a stall of 180 ms as a move begins | the same | passed | fails `max_pause` | 2555ce5 |
+| a worker sleeps, and switches shed for any queue | the same | 98% of the shedding was excused | none of 4,525 packets is | 6944c07 |
+| accepted packets are destroyed, and called shed | `rescue-small` | passed | each switch's account is wrong | 947c5ca |
+| shedding that no counter shows | the same | passed | likewise | 947c5ca |
+| a moving slot sheds 15% of what would have passed | the same | passed 3 of 3 | caught as 6.3% more, but see below | 6755c8d |
+
+Each "now" is one run. The last plant was caught while workers still counted waiting for a core as busy. Once they no longer did, six more runs missed it. They were on a
+crowded machine, where the source stopped shedding as its moves began, so there was little or nothing to compare.
+
+**When do packets alone fill a worker?** An overload that begins during an operation is still an excuse if they do. We only reasoned about asking whether the time
+on packets, less that on moves, is 95%. A worker that is working off the queue from a stall would pass that, and one whose moves take a third of its time could not. So the
+judge multiplies what the runner offered by what a packet costs, and takes the cost from before the operation if that is lower.
+
+**The judge reads the thread's CPU clock itself,** once a turn, and counts no turn that handled nothing. So neither a mistake in the driver's measure nor a thread that polls can
+make an excuse. Beside a product that still went by the wall clock, it found 1,800 to 2,900 packets shed with no overloaded worker in each of three runs.
+
+**What that costs.** A worker that gets under 95% of a core is never overloaded, however much it is offered, and so may shed nothing. Beside dozens of compilers,
+`rescue-small` at ordinary priority then delayed packets by up to 7 s, and failed most runs. A scenario with an overload needs cores of its own.
+
+**Late refusals** (43316bd). A refusal does not say which packet it answers, so the checker gave it to the flow's last. If that was a second SYN, which then came out or
+was shed, the first was called lost. The answer now passes back to the packet before.
