@@ -45,10 +45,10 @@ by whole intervals of 20 ms, which is longer than many moves, so that shedding a
 | a worker sleeps, and switches shed for any queue | the same | 98% of the shedding was excused | none of 4,525 packets is | 6944c07 |
 | accepted packets are destroyed, and called shed | `rescue-small` | passed | each switch's account is wrong | 947c5ca |
 | shedding that no counter shows | the same | passed | likewise | 947c5ca |
-| a moving slot sheds 15% of what would have passed | the same | passed 3 of 3 | caught as 6.3% more, but see below | 6755c8d |
+| a moving slot sheds 15% of what would have passed | the same | passed 3 of 3 | caught in 2 runs of 9 | 6755c8d |
 
-Each "now" is one run. The last plant was caught while workers still counted waiting for a core as busy. Once they no longer did, six more runs missed it. They were on a
-crowded machine, where the source stopped shedding as its moves began, so there was little or nothing to compare.
+Each "now" but the last is one run. The last plant was caught as 6.3% more, and at real-time priority as 7.3%. The seven runs that missed it had ordinary priority on a
+crowded machine, and workers that no longer counted waiting for a core as busy. The source then shed little or nothing during its moves, so there was nothing to compare.
 
 **When do packets alone fill a worker?** An overload that begins during an operation is still an excuse if they do. We only reasoned about asking whether the time
 on packets, less that on moves, is 95%. A worker that is working off the queue from a stall would pass that, and one whose moves take a third of its time could not. So the
