@@ -176,7 +176,7 @@ impl Tier {
 
     pub fn edge(&mut self, datagram: &[u8]) {
         let now = self.now;
-        self.machine(SWITCH).handle_edge(now, NEXT_HOP, datagram);
+        self.machine(SWITCH).handle_edge(now, now, NEXT_HOP, datagram);
     }
 
     pub fn message(&mut self, Sent { from, to, what }: Sent<Message>) {

@@ -55,7 +55,7 @@ impl Bench {
         let packet = Packet { source, destination, transport: Transport::Udp, payload: &[0; 200] }.to_vec();
         let mut datagram = Vec::new();
         edge::write_vxlan(&mut datagram, self.ledger.table.config.edge.vni(Side::Tenants), [2; 6], &packet);
-        (0..packets).for_each(|_| self.switch.handle_edge(self.now, self.address, &datagram));
+        (0..packets).for_each(|_| self.switch.handle_edge(self.now, self.now, self.address, &datagram));
     }
 
     /// Offers some packets, and returns how many the switch sends. The worker may acknowledge them.

@@ -38,7 +38,7 @@ fn fates(switch: &mut Switch, host: &str) -> [&'static str; 3] {
         edge::write_bundled(&mut bundle, vni, &packet);
         let [alone, bundled] = [alone, bundle].map(|datagram| {
             let before = switch.counters();
-            switch.handle_edge(Time::ZERO, format!("{host}:9").parse().unwrap(), &datagram);
+            switch.handle_edge(Time::ZERO, Time::ZERO, format!("{host}:9").parse().unwrap(), &datagram);
             let raised = switch.counters().into_iter().find(|counter| !before.contains(counter)).unwrap();
             raised.reason.unwrap_or(raised.name)
         });

@@ -98,7 +98,7 @@ fn what_is_no_packet_of_a_flow_does_not_keep_a_switch_from_leaving() {
     let mut bench = Bench::new();
     let (peer, drain) = (bench.applicant.address, Drain { quiet: SECOND * 2, timeout: SECOND * 30 });
     bench.turn(|switch, now| switch.leave(now, drain));
-    (0..3).for_each(|_| _ = bench.turn(|switch, now| switch.handle_edge(now, peer, b"chatter")));
+    (0..3).for_each(|_| _ = bench.turn(|switch, now| switch.handle_edge(now, now, peer, b"chatter")));
     assert!(!bench.ask(1), "it is not done");
 }
 

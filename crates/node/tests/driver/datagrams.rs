@@ -102,3 +102,23 @@ fn the_machine_is_told_its_time_on_packets_and_on_moves_and_not_its_waits() {
     let [occupied, busy] = ["occupied_ms", "busy_ms"].map(|name| a.count(name, None));
     assert!(occupied >= 140 && busy < 80, "it slept in its turns, and was busy for {busy} ms of {occupied}");
 }
+
+#[test]
+fn the_machine_is_told_when_each_datagram_from_the_edge_reached_the_host() {
+    const GAP: Duration = Duration::from_millis(200);
+    let tier = Tier::new();
+    let (switch, socket) = (tier.start(SWITCH), UdpSocket::bind(ANY_PORT).unwrap());
+    let (edge, (sender, told)) = (switch.edge, std::sync::mpsc::channel());
+    switch.join(1);
+    // The driver's own thread sends them, so it is stalled meanwhile.
+    switch.remote.call(move |_, _| {
+        for _ in 0..2 {
+            std::thread::sleep(GAP);
+            socket.send_to(b"packet", edge).unwrap();
+        }
+    });
+    (0..2).for_each(|_| _ = switch.hear());
+    switch.remote.call(move |probe, _| sender.send(probe.waits.clone()).unwrap());
+    let waits = told.recv_timeout(PATIENCE).unwrap();
+    assert!(waits[0] > waits[1] + GAP / 2, "{waits:?}");
+}

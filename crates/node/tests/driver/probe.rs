@@ -62,6 +62,8 @@ pub struct Probe {
     /// How long it works on each message or datagram, and how long it then sleeps.
     pub cost: Duration,
     pub sleep: Duration,
+    /// How long each datagram from the edge had been in its socket.
+    pub waits: Vec<Duration>,
     occupied: Duration,
     busy: Duration,
     on_moves: Duration,
@@ -85,7 +87,8 @@ impl Machine for Probe {
         self.heard.send(Heard::Datagram(from, payload.to_vec())).ok();
     }
 
-    fn handle_edge(&mut self, _: Time, _: SocketAddr, datagram: &[u8]) {
+    fn handle_edge(&mut self, now: Time, arrived_at: Time, _: SocketAddr, datagram: &[u8]) {
+        self.waits.push(now - arrived_at);
         self.take_time();
         self.heard.send(Heard::Edge(datagram.to_vec())).ok();
     }
@@ -165,7 +168,17 @@ impl Tier {
         };
         let (sender, heard) = mpsc::channel();
         let [nap, cost, sleep, occupied, busy, on_moves] = [Duration::ZERO; 6];
-        let probe = Probe { heard: sender, outputs: Vec::new(), nap, cost, sleep, occupied, busy, on_moves };
+        let probe = Probe {
+            heard: sender,
+            outputs: Vec::new(),
+            nap,
+            cost,
+            sleep,
+            waits: Vec::new(),
+            occupied,
+            busy,
+            on_moves,
+        };
         let driver = Driver::new(probe, setup, hooks).unwrap();
         let remote = driver.remote();
         let thread = Some(thread::spawn(|| driver.run(|_, _| {})));

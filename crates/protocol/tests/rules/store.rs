@@ -1,13 +1,14 @@
 //! What a switch keeps, and what it sends again.
 
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use ferry_flows::Policy;
 use ferry_protocol::{Machine, Switch};
-use ferry_wire::datagram::{Ack, Header, Label, Origin};
+use ferry_wire::datagram::{Ack, Header, Label, Origin, Renewal, read_value};
 use ferry_wire::log::Record;
 use ferry_wire::packet::build::{Packet, Transport};
-use ferry_wire::{Epoch, NodeId, Side, WorkerId, edge};
+use ferry_wire::{Epoch, NodeId, Side, Time, WorkerId, edge};
 
 use crate::tier::*;
 
@@ -47,13 +48,26 @@ impl Bench {
             [2; 6],
             packet,
         );
-        (0..packets).for_each(|_| self.switch.handle_edge(self.tier.now, address(1), &datagram));
+        (0..packets)
+            .for_each(|_| self.switch.handle_edge(self.tier.now, self.tier.now, address(1), &datagram));
         let mut bundles = Vec::new();
         for _ in 0..20 {
             self.tier.now = self.tier.now + ms(1);
             bundles.extend(self.tier.poll(&mut self.switch).datagrams.iter().filter_map(|(_, it)| read(it)));
         }
         bundles
+    }
+
+    /// The worker asks for a lease. In the same turn the switch then reads this from the edge, which arrived then.
+    fn ask(&mut self, from: WorkerId, edge: Option<Time>) -> Renewal {
+        let (now, mut datagram) = (self.tier.now, Vec::new());
+        Header::Ask { at: now, leased: true }
+            .write_with(&(self.tier.ledger.table.version, address(1)), &mut datagram);
+        self.switch.handle_datagram(now, self.tier.owner(from).into(), &datagram);
+        edge.inspect(|&arrived_at| self.switch.handle_edge(now, arrived_at, address(1), b"chatter"));
+        let out = self.tier.poll(&mut self.switch);
+        let mut payloads = out.datagrams.iter().map(|(_, payload)| Header::read(payload).unwrap());
+        read_value(payloads.find(|(header, _)| matches!(header, Header::Lease { .. })).unwrap().1).unwrap()
     }
 
     fn acknowledge(&mut self, from: WorkerId, bundle: &Bundle, processed: u128) {
@@ -139,4 +153,14 @@ fn the_store_has_a_bound_in_all_and_a_worker_that_does_not_answer_leaves_room_fo
         bench.offer_copies(&to_slot(slot), 10_000);
         assert_eq!(counter(&bench.switch, "stored_bytes") >> 10, stored_kib);
     }
+}
+
+/// It reads the requests for leases first, and a turn takes only the beginning of a backlog.
+#[test]
+fn a_switch_that_wakes_counts_the_wait_of_what_it_has_yet_to_read() {
+    let mut bench = Bench::new("");
+    let stalled_at = bench.tier.now;
+    bench.tier.now = stalled_at + ms(6500);
+    let waits = [Some(stalled_at), None].map(|edge| bench.ask(A, edge).waited);
+    assert_eq!(waits, [ms(6500), Duration::ZERO]);
 }

@@ -219,8 +219,9 @@ impl World {
 
     pub(super) fn send_traffic(&mut self) {
         for (sent, datagram) in std::mem::take(&mut self.traffic.outgoing) {
-            let input = Input::Edge(sent.into(), datagram);
-            self.schedule(self.now + us(20), Happening::Arrive(NodeId::Switch(sent.switch), input));
+            let arrival = self.now + us(20);
+            let input = Input::Edge(sent.into(), arrival, datagram);
+            self.schedule(arrival, Happening::Arrive(NodeId::Switch(sent.switch), input));
         }
     }
 }

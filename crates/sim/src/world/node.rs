@@ -69,7 +69,8 @@ pub enum Input {
         to: Incarnation,
         payload: Vec<u8>,
     },
-    Edge(Box<Sent>, Vec<u8>),
+    /// With when it reaches the host, in true time.
+    Edge(Box<Sent>, Time, Vec<u8>),
     /// From a next hop itself.
     Answer(Vec<u8>),
     Log(u64, Box<log::Reply>),

@@ -129,13 +129,14 @@ impl World {
                     process.machine().handle_datagram(now, from, &payload);
                 }
             }
-            (Input::Edge(sent, datagram), _) => {
-                process.machine().handle_edge(now, NEXT_HOPS[0], &datagram);
+            (Input::Edge(sent, arrival, datagram), _) => {
+                let arrived_at = process.clock.read(arrival);
+                process.machine().handle_edge(now, arrived_at, NEXT_HOPS[0], &datagram);
                 self.transcript.say(self.now, Detail::Packets, format_args!("{id} reads {sent:?}"));
                 let bytes = datagram.len() - VXLAN_OVERHEAD;
-                self.checker.offered(self.now, &sent, bytes, &self.nodes[at]);
+                self.checker.offered(self.now, arrival, &sent, bytes, &self.nodes[at]);
             }
-            (Input::Answer(datagram), _) => process.machine().handle_edge(now, NEXT_HOPS[0], &datagram),
+            (Input::Answer(datagram), _) => process.machine().handle_edge(now, now, NEXT_HOPS[0], &datagram),
             (Input::Log(ticket, reply), Role::Coordinator(coordinator)) => {
                 if process.ticket.take_if(|waiting| *waiting == ticket).is_some() {
                     coordinator.handle_log(now, *reply);

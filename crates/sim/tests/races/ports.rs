@@ -133,15 +133,15 @@ fn a_reply_that_waits_at_a_silent_switch_does_not_reach_the_next_tenant_of_its_p
     assert_eq!(open(script, 1), 1, "the port is free towards others");
 }
 
-/// A's slot has one UDP flow and no other free port. A is cut off from a switch for 30 s, where a reply waits from just
+/// A's slot has one UDP flow and no other free port. A switch is harmed for 30 s, and a reply waits there from just
 /// before the flow times out. The port then goes to another tenant of the same server, whose flow `meanwhile` is given.
-fn reuse_the_port_of_a_waiting_reply(meanwhile: impl FnOnce(&mut Script, usize)) {
+fn reuse_the_port_of_a_waiting_reply(harm: Harm, meanwhile: impl FnOnce(&mut Script, usize)) {
     let mut setup = Setup { busy_slots: vec![SLOT], lopsided: true, ..Setup::plain(2048) };
     (setup.config.timeouts.udp, setup.config.timeouts.tcp_transitory) = (s(10), s(60));
     let script = &mut Script::silent(setup, 0);
     let flow = script.world.traffic.open(SLOT, true, false);
     assert_eq!(open(script.wait(ms(5)), 32), 30);
-    script.now(&[A], cut(&SWITCHES[..1]), s(30)).wait(s(9));
+    script.now(&SWITCHES[..1], harm, s(30)).wait(s(9));
     script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
     script.world.traffic.switches = vec![SwitchId(1)];
     // Every third flow has the same server.
@@ -153,13 +153,21 @@ fn reuse_the_port_of_a_waiting_reply(meanwhile: impl FnOnce(&mut Script, usize))
 
 #[test]
 fn a_reply_that_waits_for_over_four_leases_does_not_reach_the_next_tenant_of_its_port() {
-    reuse_the_port_of_a_waiting_reply(|_, _| {});
+    reuse_the_port_of_a_waiting_reply(cut(&[A]), |_, _| {});
+}
+
+/// Both replies are in the same socket, and the switch reads them in the same instant.
+#[test]
+fn a_replys_age_runs_from_its_arrival_at_a_frozen_switch() {
+    reuse_the_port_of_a_waiting_reply(Harm::Freeze, |script, next| {
+        script.world.traffic.talk_through(next, SERVER, SwitchId(0))
+    });
 }
 
 /// The switch puts both replies on the new owner's link, and each must keep its own age there.
 #[test]
 fn a_move_keeps_the_ages_of_flows_and_of_the_replies_that_wait_for_them() {
-    reuse_the_port_of_a_waiting_reply(|script, next| {
+    reuse_the_port_of_a_waiting_reply(cut(&[A]), |script, next| {
         script.world.traffic.talk_through(next, SERVER, SwitchId(0));
         script.wait(ms(5)).begin(Goal::Drain(InstanceId(0))).wait(ms(500));
         assert_ne!(script.world.ledger().table.slots[SLOT.index()].owner.worker.instance(), InstanceId(0));

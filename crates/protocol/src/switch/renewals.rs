@@ -1,0 +1,49 @@
+//! A switch's answers to requests for leases. Each also says how long packets have waited here, for flows end by that.
+//!
+//! They go at the end of the turn, once the edge has been read too. Otherwise a switch that wakes from a stall would
+//! say that nothing waits, with seconds of packets in its socket.
+
+use std::net::SocketAddr;
+
+use ferry_wire::datagram::{Header, Renewal};
+use ferry_wire::table::Table;
+use ferry_wire::voters::Vote;
+use ferry_wire::{Owner, Peer, Time};
+
+use super::Life;
+use crate::Datagrams;
+
+#[derive(Default)]
+pub struct Renewals {
+    granted: Vec<Grant>,
+    /// When the last datagram that this turn read from the edge had arrived. Any that it left came later.
+    pub unread_since: Option<Time>,
+}
+
+struct Grant {
+    to: (Owner, SocketAddr),
+    asked_at: Time,
+    votes: Vec<Vote>,
+}
+
+impl Life {
+    pub(super) fn grant(&mut self, to: (Owner, SocketAddr), asked_at: Time, table: &Table) {
+        let votes = table.voter_sets().filter_map(|set| set.vote(self.id)).collect();
+        self.renewals.granted.push(Grant { to, asked_at, votes });
+    }
+
+    pub(super) fn send_renewals(&mut self, now: Time, out: &mut Datagrams<(Peer, SocketAddr)>) {
+        let unread_since = self.renewals.unread_since.take().unwrap_or(now);
+        for Grant { to: (owner, address), asked_at, votes } in self.renewals.granted.drain(..) {
+            // What waits for a fenced worker will be discarded.
+            let links = self
+                .busy
+                .iter()
+                .map(|&link| &self.links[usize::from(link)])
+                .filter(|link| link.address.is_some());
+            let waited = now - links.map(|link| link.oldest_accepted()).fold(unread_since, Time::min);
+            let renewal = Renewal { votes, clock: now, waited };
+            out.push((owner.into(), address), |out| Header::Lease { asked_at }.write_with(&renewal, out));
+        }
+    }
+}
