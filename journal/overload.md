@@ -58,7 +58,7 @@ Dropping old packets would break promise 3. So flows end by a watermark, as a st
 The watermark was not enough. The simulator's checker had excused any UDP reply that *came out* after its flow's timeout. Made to go by when the reply was
 accepted, it found one reaching the port's next tenant in 4 of 3,000 seeds with few ports. Two of those had waited for under four leases, so the watermark
 should have covered them, but it leaves out a switch that has long been silent. So the hold-down of UDP and echoes now lasts four leases past the timeout. The other two had waited
-longer, and that remains a limit. To end it, a packet would have to carry its age, and a record its birth; that was only reasoned about.
+longer, and that remains a limit. To end it, a packet would have to carry its age, and a record its birth. [That came later](ages.md), and replaced the four leases.
 
 ## What the simulator found later
 

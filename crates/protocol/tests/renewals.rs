@@ -62,7 +62,7 @@ impl Bench {
         out.datagrams.iter().any(|(to, answer)| {
             to == (worker, asker.1)
                 && Header::read(answer).unwrap().0 == Header::Lease { asked_at: at }
-                && read_value::<Renewal>(&answer[HEADER_BYTES..]).unwrap().waited.is_zero()
+                && read_value::<Renewal>(&answer[HEADER_BYTES..]).unwrap().waited.any.is_zero()
         })
     }
 

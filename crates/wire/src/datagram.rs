@@ -94,8 +94,16 @@ pub struct Renewal {
     pub votes: Vec<Vote>,
     /// A reading of its clock, by which the worker tells a packet's age from its [`Stamp`].
     pub clock: Time,
-    /// No packet that has reached it, and is not yet processed, has waited for longer.
-    pub waited: Duration,
+    pub waited: Waited,
+}
+
+/// The longest that a packet which has reached a switch, and is not yet processed, has waited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waited {
+    /// Of those for the slots that the asker's table gives it.
+    pub own: Duration,
+    /// Of those for any slot, which may be about to become the asker's.
+    pub any: Duration,
 }
 
 /// One of the shares into which a payload is split. They are equal, but for the last, so that the kernel can

@@ -3,9 +3,9 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use ferry_flows::Discard;
+use ferry_flows::{Discard, Verdict};
 use ferry_wire::Config;
-use ferry_wire::Side::Tenants;
+use ferry_wire::Side::{Outside, Tenants};
 use ferry_wire::config::Timeouts;
 
 use crate::moving::moved;
@@ -71,4 +71,25 @@ fn an_ended_flow_costs_a_move_nine_bytes_and_after_the_hold_down_nothing() {
         tier.slots[0].export(tier.cx.now, usize::MAX, &mut patch);
         assert!((bytes..bytes + 100).contains(&patch.len()) && tier.counts() == (0, 0));
     }
+}
+
+/// The answer reaches the tier as the hold-down ends, and its age is then reckoned as too small as it may be.
+#[test]
+fn an_answer_that_arrived_within_the_hold_down_reaches_no_other_tenant_though_its_age_errs() {
+    let (mut tier, config) = with_one_port_left();
+    let (resolver, error) = (end([198, 51, 100, 1], 53), Duration::from_secs(1));
+    tier.cx.age_error = error;
+    let port = tier.maps(&udp(TENANT, resolver));
+    tier.wait(config.timeouts.port_hold_down - MILLISECOND);
+    let mut waited = Duration::ZERO;
+    while tier.send(Tenants, &udp(nth(TENANT, 1), resolver)).0 != Verdict::Forward(Outside) {
+        tier.wait(error / 4);
+        waited += error / 4;
+        assert!(waited < error * 3);
+    }
+    tier.cx.age = waited.saturating_sub(error);
+    tier.answers(Outside, &udp(resolver, port), Discard::NoFlow);
+    // The new flow's own answer, at once, with an age that is as much too great.
+    tier.cx.age = error;
+    tier.forwards(Outside, &udp(resolver, port), Tenants);
 }

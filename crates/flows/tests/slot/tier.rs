@@ -253,7 +253,9 @@ pub fn take_shortcut(slot: &mut Slot, cx: &Context, side: Side, packet: &mut [u8
 /// The verdict, and the packet that goes out if any does.
 pub fn process(slot: &mut Slot, cx: &mut Context, side: Side, packet: &[u8]) -> (Verdict, Vec<u8>) {
     let mut packet = packet.to_vec();
-    if let Some(exit) = take_shortcut(slot, cx, side, &mut packet) {
+    if cx.age <= cx.age_error
+        && let Some(exit) = take_shortcut(slot, cx, side, &mut packet)
+    {
         return (Verdict::Forward(exit), packet);
     }
     let lookup = cx.policy.classify(side, &packet);

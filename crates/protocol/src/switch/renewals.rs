@@ -5,12 +5,13 @@
 
 use std::net::SocketAddr;
 
-use ferry_wire::datagram::{Header, Renewal};
-use ferry_wire::table::Table;
+use ferry_wire::datagram::{Header, Renewal, Waited};
+use ferry_wire::table::{Table, Version};
 use ferry_wire::voters::Vote;
 use ferry_wire::{Owner, Peer, Time};
 
 use super::Life;
+use super::link::Link;
 use crate::Datagrams;
 
 #[derive(Default)]
@@ -24,24 +25,30 @@ struct Grant {
     to: (Owner, SocketAddr),
     asked_at: Time,
     votes: Vec<Vote>,
+    /// The asker's table is newer, so packets for its slots may still be on other workers' links.
+    is_ahead: bool,
 }
 
 impl Life {
-    pub(super) fn grant(&mut self, to: (Owner, SocketAddr), asked_at: Time, table: &Table) {
+    pub(super) fn grant(&mut self, to: (Owner, SocketAddr), asked_at: Time, version: Version, table: &Table) {
         let votes = table.voter_sets().filter_map(|set| set.vote(self.id)).collect();
-        self.renewals.granted.push(Grant { to, asked_at, votes });
+        self.renewals.granted.push(Grant { to, asked_at, votes, is_ahead: version > table.version });
     }
 
     pub(super) fn send_renewals(&mut self, now: Time, out: &mut Datagrams<(Peer, SocketAddr)>) {
         let unread_since = self.renewals.unread_since.take().unwrap_or(now);
-        for Grant { to: (owner, address), asked_at, votes } in self.renewals.granted.drain(..) {
+        for Grant { to: (owner, address), asked_at, votes, is_ahead } in self.renewals.granted.drain(..) {
             // What waits for a fenced worker will be discarded.
             let links = self
                 .busy
                 .iter()
                 .map(|&link| &self.links[usize::from(link)])
                 .filter(|link| link.address.is_some());
-            let waited = now - links.map(|link| link.oldest_accepted()).fold(unread_since, Time::min);
+            let wait = |oldest: Option<Time>| now - oldest.unwrap_or(now).min(unread_since);
+            let any = wait(links.map(Link::oldest_accepted).min());
+            let own =
+                wait(self.link_of.get(&owner).map(|&link| self.links[usize::from(link)].oldest_accepted()));
+            let waited = Waited { own: if is_ahead { any } else { own }, any };
             let renewal = Renewal { votes, clock: now, waited };
             out.push((owner.into(), address), |out| Header::Lease { asked_at }.write_with(&renewal, out));
         }

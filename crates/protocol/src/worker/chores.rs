@@ -38,14 +38,34 @@ impl Life<'_> {
     pub fn do_chores(&mut self, out: &mut Outbox) -> Time {
         let (
             now,
-            State { chores, overload, watermark, slots, cx, egress, forwards, words, fabric, pace, .. },
+            State {
+                chores,
+                directory,
+                destination,
+                overload,
+                watermark,
+                slots,
+                cx,
+                egress,
+                forwards,
+                words,
+                fabric,
+                pace,
+                ..
+            },
         ) = (self.now, &mut *self.state);
         if now < chores.not_before {
             return chores.tick_at.max(chores.not_before);
         }
         if now >= chores.tick_at {
             chores.tick_at = now + TICK;
-            watermark.raise(now, pace);
+            if watermark.settled_at == Time::NEVER
+                && destination.open_moves() == 0
+                && slots.are_all_in(self.membership.table())
+            {
+                watermark.settled_at = now;
+            }
+            watermark.raise(now, pace, |switch| directory.has(switch));
             slots.retired.clear();
             slots.expire(self.membership.table(), cx, slots.count().div_ceil(TICKS_PER_LAP));
         }

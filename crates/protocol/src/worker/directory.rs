@@ -24,6 +24,10 @@ impl Directory {
         }
     }
 
+    pub fn has(&self, id: SwitchId) -> bool {
+        self.0.contains_key(&id)
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }

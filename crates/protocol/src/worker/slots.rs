@@ -181,6 +181,11 @@ impl Slots {
         self.owned.iter().copied()
     }
 
+    /// Whether the table has the flip of every slot that this worker has.
+    pub fn are_all_in(&self, table: &Table) -> bool {
+        self.owned().all(|slot| table.slots[slot.index()].epoch >= self.known[slot.index()].placement.epoch)
+    }
+
     #[inline]
     pub fn placement(&self, slot: SlotId) -> Option<Placement> {
         self.known.get(slot.index()).map(|known| known.placement)

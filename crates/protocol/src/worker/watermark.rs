@@ -1,11 +1,15 @@
-//! The time before which every packet that a switch has accepted has been processed.
+//! The time before which every packet for this worker's slots has been processed.
 //!
-//! Flows end by this, and not by the clock. Otherwise a packet that was accepted in time, and then waited, could
-//! find its flow gone or its port given to another. Each switch says with each lease how long its oldest has waited.
+//! Flows end by this, and not by the clock. Otherwise a packet that arrived in time, and then waited, could find its
+//! flow gone. Each switch says with each lease how long its oldest for this worker has waited.
+//!
+//! The packets of a slot that is moving here wait on the source's links. So from the offer of a move, until every
+//! switch has been asked by a table that has the flip, the packets for any worker count.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ferry_wire::datagram::Waited;
 use ferry_wire::{SwitchId, Time};
 
 use crate::pace::Pace;
@@ -15,27 +19,49 @@ const LONGEST_LAG_LEASES: u32 = 4;
 
 #[derive(Default)]
 pub struct Watermark {
-    /// For each switch, when it was last asked, and its watermark then.
-    switches: BTreeMap<SwitchId, (Time, Time)>,
-    lowest: Option<Time>,
+    switches: BTreeMap<SwitchId, Marks>,
+    /// Each is the lowest of any switch.
+    lowest: Option<Marks>,
+    /// Since when this worker's table has shown every slot that it has or is offered. Never, while it does not.
+    pub settled_at: Time,
+}
+
+/// When a switch was asked, and its watermarks then. See [`Waited`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Marks {
+    asked_at: Time,
+    own: Time,
+    any: Time,
+}
+
+impl Marks {
+    fn lower(self, other: Self) -> Self {
+        Self {
+            asked_at: self.asked_at.min(other.asked_at),
+            own: self.own.min(other.own),
+            any: self.any.min(other.any),
+        }
+    }
 }
 
 impl Watermark {
-    pub fn handle_word(&mut self, from: SwitchId, asked_at: Time, waited: Duration) {
-        let mark = Time::from_nanos((asked_at - Time::ZERO).saturating_sub(waited).as_nanos() as u64);
-        let known = self.switches.entry(from).or_default();
-        *known = (asked_at, mark).max(*known);
-        self.lowest = Some(self.lowest.map_or(mark, |lowest| lowest.min(mark)));
+    pub fn handle_word(&mut self, from: SwitchId, asked_at: Time, waited: Waited) {
+        let before = |waited| Time::ZERO + (asked_at - Time::ZERO).saturating_sub(waited);
+        let marks = Marks { asked_at, own: before(waited.own), any: before(waited.any) };
+        let known = self.switches.entry(from).or_insert(marks);
+        *known = marks.max(*known);
+        self.lowest = Some(self.lowest.map_or(marks, |lowest| lowest.lower(marks)));
     }
 
-    /// Only this raises it, since that takes a pass over the switches.
-    pub fn raise(&mut self, now: Time, pace: &Pace) {
-        self.switches.retain(|_, &mut (asked_at, _)| now - asked_at < Self::longest_lag(pace));
-        self.lowest = self.switches.values().map(|&(_, mark)| mark).min();
+    /// Only this raises it, since that takes a pass over the switches. One that is no longer listed has stopped.
+    pub fn raise(&mut self, now: Time, pace: &Pace, is_listed: impl Fn(SwitchId) -> bool) {
+        self.switches.retain(|&id, marks| is_listed(id) && now - marks.asked_at < Self::longest_lag(pace));
+        self.lowest = self.switches.values().copied().reduce(Marks::lower);
     }
 
     pub fn lag(&self, now: Time, pace: &Pace) -> Duration {
-        (now - self.lowest.unwrap_or(now)).min(Self::longest_lag(pace))
+        let mark = |marks: Marks| if marks.asked_at > self.settled_at { marks.own } else { marks.any };
+        (now - self.lowest.map_or(now, mark)).min(Self::longest_lag(pace))
     }
 
     fn longest_lag(pace: &Pace) -> Duration {
@@ -54,11 +80,11 @@ mod tests {
     fn it_waits_for_the_switch_that_is_furthest_behind_for_four_leases_at_most() {
         let pace = Pace::new(&Table::new(0, ConfigFile::default().resolve([1, 2]).unwrap()));
         let (mut watermark, start) = (Watermark::default(), Time::ZERO + pace.lease * 10);
-        watermark.handle_word(SwitchId(0), start, pace.lease);
+        watermark.handle_word(SwitchId(0), start, Waited { own: pace.lease, any: pace.lease });
         let lags = [0, 1, 4].map(|leases| {
             let now = start + pace.lease * leases;
-            watermark.handle_word(SwitchId(1), now, Duration::ZERO);
-            watermark.raise(now, &pace);
+            watermark.handle_word(SwitchId(1), now, Waited::default());
+            watermark.raise(now, &pace, |_| true);
             watermark.lag(now, &pace)
         });
         assert_eq!(lags, [pace.lease, pace.lease * 2, Duration::ZERO]);

@@ -6,9 +6,9 @@ use std::time::Duration;
 use ferry_flows::Policy;
 use ferry_protocol::{Machine, Switch};
 use ferry_wire::datagram::{Ack, Header, Label, Origin, Renewal, read_value};
-use ferry_wire::log::Record;
+use ferry_wire::log::{Move, Record};
 use ferry_wire::packet::build::{Packet, Transport};
-use ferry_wire::{Epoch, NodeId, Side, Time, WorkerId, edge};
+use ferry_wire::{Epoch, NodeId, Side, SlotId, Time, WorkerId, edge};
 
 use crate::tier::*;
 
@@ -33,6 +33,16 @@ impl Bench {
 
     fn send_table(&mut self) {
         self.tier.order(&mut self.switch, self.tier.table());
+    }
+
+    fn packet_for(&self, slot: SlotId) -> Vec<u8> {
+        let policy = Policy::of(&self.tier.ledger.table);
+        let (client, destination) = ([10, 0, 0, 1].into(), "192.0.2.1:443".parse().unwrap());
+        let packet = |port| {
+            let source = SocketAddrV4::new(client, port);
+            Packet { source, destination, transport: Transport::Udp, payload: &[0; 200] }.to_vec()
+        };
+        (1..).map(packet).find(|packet| policy.steer(Side::Tenants, packet) == Ok(slot)).unwrap()
     }
 
     /// Offers packets of one flow, and returns the bundles that leave in the next 20 ms.
@@ -140,17 +150,8 @@ fn the_store_has_a_bound_in_all_and_a_worker_that_does_not_answer_leaves_room_fo
     bench.tier.inherit(B, Epoch(2), &SLOTS[1..2]);
     bench.tier.inherit(C, Epoch(3), &SLOTS[2..]);
     bench.send_table();
-    let policy = Policy::of(&bench.tier.ledger.table);
-    let to_slot = |slot| {
-        let (client, destination) = ([10, 0, 0, 1].into(), "192.0.2.1:443".parse().unwrap());
-        let packet = |port| {
-            let source = SocketAddrV4::new(client, port);
-            Packet { source, destination, transport: Transport::Udp, payload: &[0; 200] }.to_vec()
-        };
-        (1..).map(packet).find(|packet| policy.steer(Side::Tenants, packet) == Ok(slot)).unwrap()
-    };
     for (slot, stored_kib) in [(SLOTS[0], 512), (SLOTS[1], 768), (SLOTS[2], 896)] {
-        bench.offer_copies(&to_slot(slot), 10_000);
+        bench.offer_copies(&bench.packet_for(slot), 10_000);
         assert_eq!(counter(&bench.switch, "stored_bytes") >> 10, stored_kib);
     }
 }
@@ -161,6 +162,38 @@ fn a_switch_that_wakes_counts_the_wait_of_what_it_has_yet_to_read() {
     let mut bench = Bench::new("");
     let stalled_at = bench.tier.now;
     bench.tier.now = stalled_at + ms(6500);
-    let waits = [Some(stalled_at), None].map(|edge| bench.ask(A, edge).waited);
+    let waits = [Some(stalled_at), None].map(|edge| bench.ask(A, edge).waited.own);
     assert_eq!(waits, [ms(6500), Duration::ZERO]);
+}
+
+/// A has the packet's slot, and the switch has yet to hear of the last record.
+#[test]
+fn a_switch_whose_table_is_behind_cannot_tell_whose_its_packets_are() {
+    let mut bench = Bench::new("");
+    bench.offer(1);
+    let before = bench.ask(B, None).waited.own;
+    bench.tier.ledger.table.version += 1;
+    assert_eq!([before, bench.ask(B, None).waited.own], [Duration::ZERO, ms(20)]);
+}
+
+#[test]
+fn a_packet_that_a_link_took_over_counts_though_it_stands_behind_a_later_one() {
+    let flip = |bench: &mut Bench, epoch, slot| {
+        let of = Move { slots: vec![slot], ..bench.tier.a_move(epoch) };
+        let epoch = of.epoch;
+        for record in [
+            Record::Planned(of),
+            Record::Granted { epoch },
+            Record::Flipped { epoch, flows: 0, hold: Default::default() },
+        ] {
+            bench.tier.log(record);
+        }
+        bench.send_table();
+    };
+    let mut bench = Bench::new("");
+    flip(&mut bench, 2, SLOTS[1]);
+    SLOTS[..2].iter().for_each(|&slot| _ = bench.offer_copies(&bench.packet_for(slot), 1));
+    let before = bench.ask(B, None).waited.own;
+    flip(&mut bench, 3, SLOTS[0]);
+    assert_eq!([before, bench.ask(B, None).waited.own], [ms(20), ms(40)]);
 }

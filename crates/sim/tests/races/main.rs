@@ -17,3 +17,4 @@ mod ports;
 mod readiness;
 mod script;
 mod switches;
+mod watermark;
