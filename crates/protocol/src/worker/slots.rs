@@ -60,6 +60,8 @@ pub struct Owned {
     packets: u64,
     /// Whether a move has stopped it.
     pub held: bool,
+    /// Whether one of its packets has aborted a move from here, for want of room.
+    pub has_overflowed: bool,
     pub flows: Slot,
     counted_since: Time,
     /// None until it has been here long enough to tell.
@@ -225,6 +227,7 @@ impl Slots {
             flows,
             cursors,
             held: false,
+            has_overflowed: false,
             waiting: BTreeMap::new(),
             packets: 0,
             counted_since: now,

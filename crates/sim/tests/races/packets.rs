@@ -39,6 +39,15 @@ fn a_packet_too_large_for_the_buffer_aborts_the_move_at_once() {
 }
 
 #[test]
+fn a_slot_that_overflows_the_buffer_in_every_hold_moves_at_the_second_try() {
+    let mut script = Script::with(small_buffer());
+    let moves = &script.begin(Goal::Drain(InstanceId(0))).flood(10_000).world.ledger().past_moves;
+    assert_eq!(moves.iter().filter(|past| past.aborted.is_some()).count(), 1, "{moves:?}");
+    assert!(script.world.ledger().running().is_none());
+    script.end();
+}
+
+#[test]
 fn a_hold_ends_before_it_fills_a_switchs_store() {
     let mut setup = Setup::plain(2);
     setup.config.limits.switch_store = ByteSize::kib(128);
