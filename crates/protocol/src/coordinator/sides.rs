@@ -29,10 +29,13 @@ struct Standing {
     since: Time,
 }
 
+/// A new worker has never been answered.
+const NEW: [Standing; Side::ALL.len()] = [Standing { is_silent: true, since: Time::ZERO }; Side::ALL.len()];
+
 impl Sides {
     pub fn handle_report(&mut self, now: Time, from: Owner, silent: &[SocketAddr], edge: &Edge) {
         let latest = Side::ALL.map(|side| Standing { is_silent: is_silent(side, silent, edge), since: now });
-        for (known, latest) in self.workers.entry(from).or_insert(latest).iter_mut().zip(latest) {
+        for (known, latest) in self.workers.entry(from).or_insert(NEW).iter_mut().zip(latest) {
             if known.is_silent != latest.is_silent {
                 *known = latest;
             }
@@ -50,7 +53,7 @@ impl Sides {
     }
 
     pub fn lost_by(&self, now: Time, worker: Owner) -> Option<Side> {
-        let standings = self.workers.get(&worker)?;
+        let standings = self.workers.get(&worker).unwrap_or(&NEW);
         Side::ALL.into_iter().find(|&side| {
             let Standing { is_silent, since } = standings[side as usize];
             self.is_answering[side as usize] && is_silent && now - since >= SILENT_FOR

@@ -40,6 +40,16 @@ fn nor_to_one_that_has_lost_the_next_hops_of_one_side() {
     assert_eq!(serving(script.grow().wait(s(1))), [0, 2]);
 }
 
+/// The autoscaler is waiting for a spare, and would fill it within milliseconds of its joining.
+#[test]
+fn a_new_instance_is_not_filled_until_a_next_hop_has_answered_it() {
+    let mut script = Script::new();
+    script.terminate(1, s(6)).terminate(2, s(60)).wait(s(1)).distance(B, s(3600));
+    script.configure(|config| config.autoscale = Some(Autoscale::between(2, 3)));
+    script.expect_of(&["began"], s(9), &[]);
+    assert!(script.status().instances[1].cut_off.is_some());
+}
+
 #[test]
 fn a_spare_that_no_switch_reaches_is_passed_over_and_the_operator_is_told_why() {
     let mut script = Script::with(Setup::plain(4));
