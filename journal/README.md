@@ -21,6 +21,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 - [Order as far as the next hop](next-hops.md). Why a source pings before it lets go.
 - [Workers remember slots, not moves](no-memory-of-moves.md). How a late order does no harm, in bounded memory.
 - [The planner](planner.md). Which slots move, and where.
+- [Who is fit to take flows](readiness.md). Instances that the leader hears and packets do not reach, and two hosts that are far apart.
 
 ## Surviving failures
 

@@ -85,5 +85,15 @@ were saturated. The other four had 4 to 8 ms. Its cause has not been found.
 
 - Plans even out packets, and not busy time. A slow host can be saturated in a tier that is not. Sizing by the dearest worker would mend that, and would let one noisy neighbour double the tier.
 - It does not grow while it yields, which includes the whole of a `ferry roll`.
-- At `max`, a hot slot keeps its worker to itself even if the others are overloaded and it leaves 30% unused.
 - It knows nothing of the time of day. An evening is slow enough to follow, and `min` can be raised ahead of a rush.
+
+## Hot slots in a tier that is short of workers
+
+Four simulated workers had 3.5 workers' load, of which three slots took 0.72 each. Those got a worker each, and the fourth got the other 21 slots: 3,749 packets were shed
+in 3 s, against 1,188 with the autoscaler off. The plan had checked that the rest had room for their flows, and not for their load. Since 82ad78a a slot is left alone only
+while the others stay within their limit, or no fuller than it is, and 1,147 are shed.
+
+## Reasons that had gone stale
+
+The page said "Wants 4: workers are 77% busy" above four idle instances, because the reason is that of the last change. It now comes with its age, which the log keeps. A growth for
+one download used to be explained by "workers are 0% busy, besides those that hot slots fill", and now names the slot (5b6bd97).

@@ -74,3 +74,14 @@ No. We compared `4d2106f` with `a105b3a`, which adds all of this, and the draini
 times each, on 32 EPYC cores. An instance's cost for a packet was 1,297 to 1,360 ns before and 1,321 to 1,350 after on a
 short `eighth`, and 318 to 335 against 308 to 326 on `throughput` at 3 Mpps. Memory rose by about 3 bytes a flow. Two
 of the later runs lost 11 and 12 s of CPU to their host, and one of them failed; its reasons were not kept.
+
+## Seeing harm
+
+The page said "Steady", in green, while half of all new connections were being reset: only the metrics counted that. Now each node tells the coordinators its rates by reason, once a
+second and only while there are any, and the status adds them up (96e8573). Having the leader scrape the metrics would have needed every node to serve them, which is optional.
+
+A headline that turned red for any discarded packet would always be red on the internet. So the reasons that lie in the packet are listed as strays, and every other one is harm,
+including any that is added later.
+
+`ferry scale 1` used to be accepted under a load that kept three instances full. It now needs `--force` (e57a804). Only a plan that leaves fewer workers is held back, since a rescue
+may well pass through overload. Followers used to pass a request on without its query, which would have dropped `?force=true` in silence.
