@@ -17,6 +17,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 - [Number by slot, acknowledge by bundle](acknowledgements.md). How packets stay in order, and are kept until they are processed.
 - [A backlog must not leave in one burst](backlogs.md). What a returning switch did to the queues beyond the tier.
 - [Overload](overload.md). What is shed, who decides, and how moves get through a saturated worker.
+- [The age of a packet](ages.md). How a reply that has waited is kept from the next client of its port.
 - [One packet that the fabric cannot carry](path-mtu.md). How any packet crosses any path, and how a narrow one is found.
 - [Order as far as the next hop](next-hops.md). Why a source pings before it lets go.
 - [Workers remember slots, not moves](no-memory-of-moves.md). How a late order does no harm, in bounded memory.

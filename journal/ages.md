@@ -1,0 +1,51 @@
+# The age of a packet
+
+A UDP reply names no flow. If it waits inside the tier until its port has gone to another client of the same server, nothing in it says so.
+
+## How we knew
+
+The hold-down lasted four leases past a flow's timeout, and the simulator excused any reply that had waited longer. Without that excuse, seeds of
+`make test` failed. Two more faults had the same root, a watermark that stood in for the packets' own ages:
+
+- A switch that woke from a stall answered requests for leases before it read its edge, and so said that nothing waited. Of 1,000 DNS answers that were sent
+  to a switch which was stopped for 6.5 s, 160 to 288 arrived, in nine runs.
+- One packet for a worker that was cut off kept every flow of the tier for 8 s longer, and so did a switch that had left. A slot that was 40% full refused a third of its new flows.
+
+## The rule
+
+A reply passes only to a flow that is older than the reply (c1992ad). It costs 4 bytes a run, and nothing a flow: the opening time lies where TCP has its
+numbers. A run that is under a second old needs no comparison, so the fast path has none.
+
+**Whose clock.** An age that the switch works out as it sends misses a stall after that, and any wait at a worker. So the run has the switch's clock, and each lease a reading of it.
+
+| way to turn a stamp into an age | what came of it |
+| --- | --- |
+| The last reading, and a tenth for drift | Only reasoned about. A reply that waited for a minute would seem 6 s too old, and be refused by its own flow. |
+| The drift from the first and the last reading | Built. Three seeds and a race refused a live flow's reply just after a cut had healed. We guessed that the readings were too few to tell the drift. |
+| The same, but a packet waits while the drift leaves 250 ms in doubt, and a much faster reading replaces the first | Chosen. Those seeds and the race pass. |
+
+The four leases of hold-down became 2 s. They cannot become nothing: an age is good to a second, and may err either way.
+
+## Arrival
+
+A packet's age runs from its arrival at the host (6f7e4fb). The time at which the socket was last seen empty would cost nothing, but it gives all that came during
+a stall the age of the stall. A flow that opened meanwhile, through another switch, would then refuse its own reply. So the edge socket has the kernel's timestamps,
+and the last time that it was empty only bounds them, in case the wall clock is set forward. They cost a control message for each datagram, or for each run
+that the kernel has coalesced. That cost has not been measured.
+
+A switch now answers requests for leases at the end of its turn. With the switch stopped for 6.5 s, all 1,000 answers arrived in three runs of three. After 9 s,
+which is beyond the watermark's four leases, none did, and none reached another client.
+
+The simulator's check of an heir's quarantine went by when a switch had read a packet, and half of the samples of seeds failed at first. It asked for a packet that had arrived in
+the quarantine to be given a new mapping. It now goes by arrival, and so does the check against remapping.
+
+## Whose packets count
+
+A switch reports the wait on the asker's own link (8bdd337). We had meant to hand a slot's watermark over with it, but the destination would still have to learn when each
+switch has the flip. So a switch reports the wait for any worker as well, and a destination goes by that from the offer until it has asked every switch by a table that has the flip.
+
+## What it stirred up
+
+A change in the number of datagrams shifts the simulator's dice, and three scripted races turned out to lean on them. The race of a frozen worker's socket needed its switch to have sent
+something early in the freeze, and failed on 2 of 20 seeds without any change. It now makes sure of that. The races of the order of moves, and of the
+log's word on unconfirmed moves, each failed at one commit and passed at the next. They are as they were.
