@@ -48,7 +48,7 @@ pub fn of(name: &str) -> Option<&'static str> {
         "flows" => "Open flows, with those that moves are bringing in.",
         "slots" => "Slots owned.",
         "leased" => "1 while the worker may serve.",
-        "congested" => "1 while a queue stands because the worker has no time to spare.",
+        "congested" => "1 while the worker has no time to spare, and a queue stands or grows.",
         "busy_seconds_total" => "Time on a core, spent on packets and on moves. No waiting is counted.",
         "open_moves" => "Moves that have begun and not ended.",
         "pause_seconds" => {
