@@ -164,6 +164,10 @@ fn scale_under_overload(world: &mut World, instances: u16, dice: &mut Dice) -> R
     })?;
     operator::achieve(world, &Goal::Scale(instances))?;
     open_everywhere(world, dice)?;
+    let was_talking = std::mem::take(&mut world.talking);
+    world.run_until(PATIENCE, |world| drained(world))?;
+    world.talking = was_talking;
+    world.forget_faults();
     surge(world, dice.pick(&[120, 200]), dice);
     for size in [1, instances] {
         operator::achieve(world, &Goal::Scale(size))?;

@@ -40,7 +40,7 @@ impl World {
         }
         let Fault { victims, harm, lasts } = &fault;
         self.say(Detail::Causes, format_args!("FAULT {victims:?} for {lasts:?}: {harm:?}"));
-        self.checker.fault(&fault, &self.nodes);
+        self.checker.struck(self.now, &fault, &self.nodes);
         let until = self.now + *lasts;
         let crash = match harm {
             Harm::Crash => true,
@@ -109,6 +109,7 @@ impl World {
         self.say(Detail::Causes, format_args!("HEALED"));
         self.healed = true;
         self.ambushes.clear();
+        self.checker.faults_end(self.now);
         self.end_faults(Time::NEVER);
         for node in &mut self.nodes {
             let gone = stays_down.is_some_and(|down| share_process(down, node.id));

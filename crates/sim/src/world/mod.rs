@@ -85,6 +85,8 @@ pub struct World {
     /// While there is a surge: the mean time between its packets, and the switches, each as often as its weight.
     surge: Option<(Duration, Vec<SwitchId>)>,
     pub healed: bool,
+    /// Those that the node whose turn it is has exported or installed in it.
+    turn_records: u32,
     out: Outbox,
 }
 
@@ -161,6 +163,7 @@ impl World {
             flood_until: Time::ZERO,
             surge: None,
             healed: false,
+            turn_records: 0,
             out: Outbox::default(),
             nodes,
             setup,
@@ -219,6 +222,13 @@ impl World {
         self.surge = gap.map(|gap| (gap, (0..).zip(weights).flat_map(each).collect()));
         self.agenda.retain(|_, happening| !matches!(**happening, Happening::Surge));
         self.schedule(self.now, Happening::Surge);
+    }
+
+    /// From now on no past fault excuses a delay, a drop or shedding. The tier must have healed and drained.
+    pub fn forget_faults(&mut self) {
+        if self.narrows.iter().all(|&(until, _)| until <= self.now) {
+            self.checker.forget_faults_on_data_path();
+        }
     }
 
     /// The answer appears in `responses`, under the token that this returns.

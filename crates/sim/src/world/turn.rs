@@ -7,7 +7,7 @@ use ferry_wire::datagram::Header;
 use ferry_wire::edge::VXLAN_OVERHEAD;
 use ferry_wire::event::Event;
 use ferry_wire::log::Record;
-use ferry_wire::message::Message;
+use ferry_wire::message::{Message, Transfer};
 use ferry_wire::{Epoch, NodeId, Time};
 
 use super::World;
@@ -23,6 +23,8 @@ use crate::{Branch, ms, us};
 pub const TURN: Duration = us(5);
 /// How long a turn goes on reading.
 const STRIDE: Duration = us(300);
+/// What a record takes in a patch.
+const RECORD_BYTES: usize = 52;
 const MOST_SPINS: u32 = 1000;
 
 impl World {
@@ -38,6 +40,7 @@ impl World {
         self.send(at, usize::MAX);
 
         // A driver stops reading when its time is up, so timers can fire with inputs still unread.
+        self.turn_records = 0;
         let (mut inputs, packets_before) = (0, self.packets(at));
         for streams in [true, false] {
             for _ in 0..self.dice.pick(&[1, 4, 64, 64]) {
@@ -71,27 +74,31 @@ impl World {
         self.nodes[at].process.as_ref().map_or(0, |process| process.packets())
     }
 
-    /// In this turn so far. Only packets take time.
+    /// In this turn so far. Only packets and records take time.
     fn time_spent(&self, at: usize, packets_before: u64) -> Duration {
-        self.setup.packet_cost * self.packets(at).saturating_sub(packets_before) as u32
+        self.setup.packet_cost * self.packets(at).saturating_sub(packets_before) as u32 + self.time_on_moves()
+    }
+
+    fn time_on_moves(&self) -> Duration {
+        if self.setup.packet_cost.is_zero() {
+            Duration::ZERO
+        } else {
+            self.setup.record_cost * self.turn_records
+        }
     }
 
     /// A turn happens in an instant, and the node then pays for it by taking no other.
     fn spend(&mut self, at: usize, time: Duration) {
+        let on_moves = self.time_on_moves();
         let Node { id, process: Some(process), due, .. } = &mut self.nodes[at] else { return };
         if let NodeId::Worker(worker) = *id
             && !self.setup.packet_cost.is_zero()
         {
-            self.checker.worked(worker, self.now + time, time);
+            self.checker.worked(worker, self.now + time, time, on_moves);
             process.busy_until = self.now + time;
             *due = process.busy_until.max(*due);
             let [began, ended] = [self.now, process.busy_until].map(|at| process.clock.read(at));
-            process.machine().handle_work(Work {
-                began,
-                ended,
-                on_core: ended - began,
-                on_moves: Duration::ZERO,
-            });
+            process.machine().handle_work(Work { began, ended, on_core: ended - began, on_moves });
         }
     }
 
@@ -113,6 +120,7 @@ impl World {
                     Detail::Messages,
                     format_args!("{id} from {from}: {message:?}"),
                 );
+                self.turn_records += records(&message);
                 let ordered = matches!(message, Message::Order(..));
                 proof = Some(if ordered { Branch::ProofByTable } else { Branch::ProofByMessage });
                 process.machine().handle_message(now, from, message);
@@ -180,6 +188,7 @@ impl World {
         let mut out = std::mem::take(&mut self.out);
         let mut cues: Vec<_> =
             out.events.drain(..).filter_map(|(when, event)| self.announce(at, when, &event)).collect();
+        self.turn_records += out.messages.iter().map(|(.., message)| records(message)).sum::<u32>();
         let is_ours = self.checker.is_ours(&self.nodes[at]);
         for (to, _, message) in out.messages.iter().filter(|_| is_ours) {
             cues.extend(self.checker.message(*to, message).and_then(|(epoch, cue)| self.step_of(epoch, cue)));
@@ -239,5 +248,16 @@ impl World {
         self.aim_traffic(&of.slots, cue);
         self.last_move = Some(of);
         Some(cue)
+    }
+}
+
+/// How many records a message carries, or as many as would be as long.
+fn records(message: &Message) -> u32 {
+    match message {
+        Message::Transfer {
+            transfer: Transfer::Part { patches, .. } | Transfer::HandOver { patches, .. },
+            ..
+        } => patches.iter().map(|patch| patch.bytes.len().div_ceil(RECORD_BYTES) as u32).sum(),
+        _ => 0,
     }
 }

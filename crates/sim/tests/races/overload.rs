@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use ferry_sim::fault::{Harm, Site};
+use ferry_sim::fault::{Cue, Harm, Site};
 use ferry_sim::{Branch, SERVER, Setup, ms, operator, us};
 use ferry_wire::api::Goal;
 use ferry_wire::{InstanceId, SlotId, SwitchId};
@@ -12,6 +12,8 @@ use crate::script::*;
 
 /// Each worker carries 10,000 packets a second.
 const CARRIES: f64 = 10_000.0;
+/// The share of that which the hosts send of their own accord.
+const BACKGROUND: f64 = 0.03;
 
 fn setup() -> Setup {
     Setup { packet_cost: us(100), ..Setup::plain(16) }
@@ -46,6 +48,26 @@ impl Script {
             let [shed, accepted] = [0, 1].map(|kind| (after[switch][kind] - before[switch][kind]) as f64);
             shed / (shed + accepted)
         })
+    }
+
+    fn open_quiet_flows(&mut self, flows: u32) -> &mut Self {
+        for flow in 0..flows {
+            self.world.traffic.knock(SlotId(flow % 16), true, true);
+            self.wait(us(500));
+        }
+        self.skip(s(1))
+    }
+
+    #[track_caller]
+    fn scale_with_no_harm(&mut self, instances: u16) {
+        self.world.checker.longest_delay = Duration::ZERO;
+        operator::achieve(&mut self.world, &Goal::Scale(instances)).unwrap();
+        self.wait(ms(500));
+        // Now and then a server writes to a flow that has timed out. The checker judges those refusals.
+        let [refused, strays] = [None, Some("no_flow")].map(|reason| self.count(A, "refused_total", reason));
+        assert_eq!((self.shed(), refused - strays), (0, 0));
+        assert!(self.world.checker.longest_delay < ms(50), "{:?}", self.world.checker.longest_delay);
+        self.finish();
     }
 
     fn finish(&mut self) {
@@ -102,6 +124,43 @@ fn nothing_is_shed_once_the_tier_has_grown() {
     operator::achieve(&mut script.world, &Goal::Scale(3)).unwrap();
     let shed = script.wait(ms(300)).shed();
     assert_eq!((shed > 0, script.wait(s(1)).shed()), (true, shed));
+    script.finish();
+}
+
+/// Copying the flows that move takes 150 ms of the source's time, which packets cannot spare all at once.
+#[test]
+fn scaling_out_a_nearly_full_worker_sheds_refuses_and_delays_nothing() {
+    for load in [0.7, 0.9] {
+        let mut script = Script::with(setup());
+        script.open_quiet_flows(22_000).offer(load - BACKGROUND, EVEN).wait(ms(500));
+        script.scale_with_no_harm(3);
+    }
+}
+
+/// Four sources that have time to spare could together take all of their destination's.
+#[test]
+fn a_nearly_full_destination_paces_its_sources() {
+    let mut script = Script::with(Setup { threads: vec![1; 5], record_cost: us(3), ..setup() });
+    script.open_quiet_flows(60_000).offer(0.75, EVEN).wait(ms(500));
+    operator::achieve(&mut script.world, &Goal::Scale(5)).unwrap();
+    script.wait(s(1)).scale_with_no_harm(1);
+}
+
+#[test]
+fn a_worker_that_was_overloaded_before_gives_a_move_a_fixed_share() {
+    let mut script = Script::with(setup());
+    script.open_quiet_flows(22_000).offer(2.5, EVEN).wait(s(1)).grow().wait(ms(800));
+    assert!(script.world.ledger().running().is_none());
+    script.finish();
+}
+
+/// The checker compares them. A move stays open for as long as the coordinators stand still.
+#[test]
+fn a_slot_that_is_long_in_moving_sheds_no_more_than_the_others() {
+    let mut script = Script::with(setup());
+    script.offer(2.0, EVEN).wait(s(1)).at(Cue::Held, Site::Log, Harm::Freeze, s(5));
+    let shed = script.begin(Goal::Scale(3)).wait(ms(100)).shed();
+    assert!(script.wait(s(4)).shed() > shed + 20_000 && !script.world.ledger().moves.is_empty());
     script.finish();
 }
 
