@@ -31,7 +31,8 @@ The four leases of hold-down became 2 s. They cannot become nothing: an age is g
 A packet's age runs from its arrival at the host (6f7e4fb). The time at which the socket was last seen empty would cost nothing, but it gives all that came during
 a stall the age of the stall. A flow that opened meanwhile, through another switch, would then refuse its own reply. So the edge socket has the kernel's timestamps,
 and the last time that it was empty only bounds them, in case the wall clock is set forward. They cost a control message for each datagram, or for each run
-that the kernel has coalesced. That cost has not been measured.
+that the kernel has coalesced. In a small C loop on loopback, `recvmmsg` took 577 to 593 ns a datagram with them, and 499 to 518 without.
+That is 15% for a peer that sends each packet by itself, and a few nanoseconds a packet in bundles of dozens. It was not measured on a tier.
 
 A switch now answers requests for leases at the end of its turn. With the switch stopped for 6.5 s, all 1,000 answers arrived in three runs of three. After 9 s,
 which is beyond the watermark's four leases, none did, and none reached another client.
