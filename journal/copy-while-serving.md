@@ -75,3 +75,6 @@ A pass left a slot only when all of its changes fitted one part. With 1,000 flow
 10 ms apart, more changed in each round trip than three parts carry, and a drain was unfinished after 55 s. The limit of three passes bounded nothing.
 A pass now takes only as many records as the slot had to export when the pass came to it. The changes are queued oldest first, so
 those are mostly the ones that it found. `a_slot_that_changes_faster_than_it_is_copied_still_moves` failed before, and passes.
+
+Once parts had grown to 512 records that race passed without the rule, so we added a case with twice the distance, flows and packets. It failed *with* the rule:
+three passes after the grant outlasted the leader's 200 ms, and every try was aborted as `asked`. Catching up now stops after 100 ms, in mid-pass if need be.

@@ -3,7 +3,7 @@
 use ferry_sim::fault::{Connections, Cue, Harm, Severs, Site, Way};
 use ferry_sim::traffic::{CLIENT, Traffic};
 use ferry_sim::{Setup, ms};
-use ferry_wire::api::{Goal, Request};
+use ferry_wire::api::{Goal, Outcome, Request};
 use ferry_wire::event::Moment;
 use ferry_wire::log::Abort;
 use ferry_wire::{Epoch, InstanceId, SlotId};
@@ -285,19 +285,23 @@ fn a_move_to_a_worker_that_is_about_to_be_fenced_is_closed_and_not_planned_again
         .end();
 }
 
-/// The workers are some 10 ms apart, there and back, and one slot's 3,000 flows carry 150,000 packets a second.
+/// The workers are some 10 ms apart, there and back, and one slot carries 150,000 packets a second; or twice both.
 #[test]
 fn a_slot_that_changes_faster_than_it_is_copied_still_moves() {
-    let script = &mut Script::silent(Setup { latency: ms(7), ..Setup::plain(2) }, 0);
-    script.wait(s(1));
-    assert_eq!(script.world.pace(3000, |traffic, _| _ = traffic.open(SlotId(0), false, false)), Ok(()));
-    script.wait(ms(600)).begin(Goal::Drain(InstanceId(0)));
-    let talk = |traffic: &mut Traffic, turn: usize| {
-        (0..3).for_each(|more| traffic.talk((turn * 3 + more) % 3000, CLIENT))
-    };
-    assert_eq!(script.world.pace(150_000, talk), Ok(()));
-    let ledger = script.world.ledger();
-    assert!(ledger.running().is_none(), "after 3 s: open {:?}, closed {:?}", ledger.moves, ledger.past_moves);
+    for (latency, flows, burst) in [(ms(7), 3000, 3), (ms(14), 6000, 6)] {
+        let script = &mut Script::silent(Setup { latency, ..Setup::plain(2) }, 0);
+        script.wait(s(1));
+        assert_eq!(script.world.pace(flows, |traffic, _| _ = traffic.open(SlotId(0), false, false)), Ok(()));
+        script.wait(ms(600)).begin(Goal::Drain(InstanceId(0)));
+        let talk = |traffic: &mut Traffic, turn: usize| {
+            (0..burst).for_each(|more| traffic.talk((turn * burst + more) % flows, CLIENT))
+        };
+        assert_eq!(script.world.pace(150_000, talk), Ok(()));
+        let ledger = script.world.ledger();
+        let outcome = ledger.operations.back().map(|operation| (&operation.goal, operation.outcome));
+        let drained = Some((&Goal::Drain(InstanceId(0)), Some(Outcome::Complete)));
+        assert_eq!(outcome, drained, "after 3 s: open {:?}, closed {:?}", ledger.moves, ledger.past_moves);
+    }
 }
 
 #[test]

@@ -277,12 +277,15 @@ fn the_slots_that_take_most_off_a_source_move_first_and_a_few_at_a_time() {
 
 #[test]
 fn a_hold_that_takes_in_an_overloads_queue_is_not_aborted_for_it() {
-    let mut setup = Setup { packet_cost: us(100), ..Setup::plain(1) };
-    setup.config.limits.move_buffer = ByteSize::kib(1);
-    let mut script = Script::with(setup);
-    script.offer(2.0, EVEN).wait(s(1)).begin(Goal::Drain(InstanceId(0))).wait(ms(300));
-    assert!(script.reached(Branch::Flipped) && !script.reached(Branch::AbortedForBuffer));
-    script.finish();
+    // With the longer latency, the buffer is full before the destination has confirmed.
+    for latency in [Setup::plain(1).latency, ms(5)] {
+        let mut setup = Setup { packet_cost: us(100), latency, ..Setup::plain(1) };
+        setup.config.limits.move_buffer = ByteSize::kib(1);
+        let mut script = Script::with(setup);
+        script.offer(2.0, EVEN).wait(s(1)).begin(Goal::Drain(InstanceId(0))).wait(ms(300));
+        assert!(script.reached(Branch::Flipped) && !script.reached(Branch::AbortedForBuffer));
+        script.finish();
+    }
 }
 
 /// The marker's answer comes to the socket that the packets do.
