@@ -19,7 +19,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 - [Overload](overload.md). What is shed, who decides, and how moves get through a saturated worker.
 - [The age of a packet](ages.md). How a reply that has waited is kept from the next client of its port.
 - [One packet that the fabric cannot carry](path-mtu.md). How any packet crosses any path, and how a narrow one is found.
-- [Order as far as the next hop](next-hops.md). Why a source pings before it lets go.
+- [Order as far as the next hop](next-hops.md). Why a source pings before it lets go, and waits no longer than one deadline.
 - [Workers remember slots, not moves](no-memory-of-moves.md). How a late order does no harm, in bounded memory.
 - [The planner](planner.md). Which slots move, and where.
 - [Who is fit to take flows](readiness.md). Instances that the leader hears and packets do not reach, and two hosts that are far apart.

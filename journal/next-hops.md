@@ -111,3 +111,43 @@ An install that takes longer, with no other marker in between, still meets a nap
 
 In one pair of short runs of `idle-links`, on eight cores of a busy machine, the median pause went from 6.0 to 1.9 ms, and the longest only from 9.8 to 8.5.
 We did not find what the slowest holds still wait for.
+
+## One rule in place of the table
+
+The four cases above became a table of paths, tried only on next hops that answer always or never. A real one rations its echoes. At 5 to 20 answers a second, the install's
+marker used up the answer, the path did not count as silent, and the hold got neither answer nor guard: a scale met 85 to 131 aborts, and ended only with the traffic. Answers that came
+20 to 120 ms late were taken for distance, and paused flows for up to 120 ms. A dead next hop paused slots that had never used it. One tenant's firewall could do each of these.
+
+| option | outcome |
+| --- | --- |
+| A fifth case: "silent" after two holds with no answer | A sketch settled in 0.3 to 0.8 s. It kept the table, and did nothing for late answers. |
+| Release on the answer, or when the last packet is 30 ms old by the turn that processed it | A prototype settled in 85 to 156 ms. But a source that stalled for 20 to 28 ms before sending reordered on paths that differ by 5 to 15 ms, and a slot paused for other slots' paths. |
+| The same, trusting only answers if the hold's turn took over 2 ms | 58 to 84 ms. A stall earlier in that turn was not covered. |
+| **Release on the answer, or 30 ms after the first poll that follows the marker's sending** (f73c1cf) | It covers a stall anywhere, and needs no clock for each packet. Paths are noted for each move, so concurrent moves do not wait for each other's. The product lost 73 lines. |
+
+Neither the sketch nor the prototypes were committed. The table is in f73c1cf's parent. The last design has a price: a slot that used a mute path at any time since its offer waits the whole deadline.
+
+With the shipped program on four cores of a very busy machine, and 24,000 packets a second:
+
+| the next hop | slots | `ferry scale 2` took | longest hold | aborts |
+| --- | --- | --- | --- | --- |
+| answers 5 echoes a second | 16 | 63 and 92 ms | 30.4 ms | 0 |
+| the same | 1,024 | 537 and 655 ms | 33.8 ms | 0 |
+| answers after 20 to 120 ms | 1,024 | 586 and 596 ms | 30.5 ms | 0 |
+
+Each such move waits 30 ms before its grant and 30 ms in its hold, and the eight or so moves of the larger tier added up. `uneven-paths` passed five fresh seeds, with longest pauses of
+16 to 24 ms while the runner itself was 9 to 15 ms late. `all-far-from-the-edge` passed, and so did `source-far-from-the-edge` with a deadline of 80 ms and a pause of 73.
+
+**What it gives up.** A source that is over 30 ms further away used to wait, and now reorders unless the deadline is raised. So the operator is told of each unconfirmed move (aa72939).
+The floor of 20 ms is there because a deadline of 10 reordered in 15 of the prototype's 3,000 seeds, whose paths differ by up to 16. The model has no next hops, and needed no change.
+
+## A buffer that fills during the wait
+
+With holds of 30 ms, an abort at `move_buffer` would let a mute next hop block a busy slot for ever. So we went back to leaving the overflow to the switches, and mended what had spoilt it: the
+source now asks for those packets when the hold ends (bbb0569). In the race they are then under 32 ms late.
+
+- `one-elephant-and-no-buffer` then passed five seeds of five, but one needed 19 aborts and all of its 2 s, since 4 KiB can fill before the destination has confirmed. So a slot now aborts
+  for the buffer only once (0be3494). Five more seeds had 0 to 4 aborts, and settled in 0.09 to 0.25 s. **One of those failed**, with packets of moved and unmoved flows alike 50.2 and 50.3 ms late, while no
+  pause was over 10.3 ms. The tier had four cores at ordinary priority, under a load average of over 100, and the runner was 19 ms late. We take that for the cause, and have not shown it.
+- We guessed that asking once was enough. In seed 4315 four switches answered at once, some packets did not get through, and they came again at the doubled back-off, 56 ms late.
+  The request now restarts the back-off (f3526e3), and seeds 0 to 7,999 pass, with no tier spared its long paths any more.
