@@ -197,3 +197,19 @@ fn a_packet_that_a_link_took_over_counts_though_it_stands_behind_a_later_one() {
     flip(&mut bench, 3, SLOTS[0]);
     assert_eq!([before, bench.ask(B, None).waited.own], [ms(20), ms(40)]);
 }
+
+#[test]
+fn packets_that_are_read_together_each_keep_the_stamp_of_their_arrival() {
+    let (mut bench, mut datagram) = (Bench::new(""), Vec::new());
+    edge::write_vxlan(
+        &mut datagram,
+        bench.tier.ledger.table.config.edge.vni(Side::Tenants),
+        [2; 6],
+        &packet(),
+    );
+    let arrivals = [bench.tier.now, bench.tier.now + ms(5000)];
+    bench.tier.now = arrivals[1];
+    arrivals.iter().for_each(|&at| bench.switch.handle_edge(arrivals[1], at, address(1), &datagram));
+    let stamps = Vec::from_iter(bench.offer(0).iter().map(|bundle| bundle.origin.arrived));
+    assert_eq!(stamps, arrivals.map(ferry_wire::datagram::Stamp::of));
+}

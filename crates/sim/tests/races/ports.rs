@@ -139,7 +139,9 @@ fn reuse_the_port_of_a_waiting_reply(harm: Harm, meanwhile: impl FnOnce(&mut Scr
     let mut setup = Setup { busy_slots: vec![SLOT], lopsided: true, ..Setup::plain(2048) };
     (setup.config.timeouts.udp, setup.config.timeouts.tcp_transitory) = (s(10), s(60));
     let script = &mut Script::silent(setup, 0);
-    let flow = script.world.traffic.open(SLOT, true, false);
+    // A then knows the switches' drift, and the slot their numbers, so that nothing keeps the reply from the shortcut.
+    let flow = script.wait(s(5)).world.traffic.open(SLOT, true, false);
+    script.wait(ms(5)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
     assert_eq!(open(script.wait(ms(5)), 32), 30);
     script.now(&SWITCHES[..1], harm, s(30)).wait(s(9));
     script.world.traffic.talk_through(flow, SERVER, SwitchId(0));

@@ -62,6 +62,9 @@ fn a_flow_that_has_moved_is_kept_for_a_packet_that_still_waits_for_its_old_owner
         deaf.into_iter().for_each(|site| _ = script.at(Cue::Held, site, unheard.clone(), s(3)));
         script.begin(Goal::Drain(InstanceId(0))).wait(ms(500));
         assert_eq!(owner(&script, SlotId(0)), InstanceId(1));
-        script.wait(s(5)).end();
+        script.wait(s(5));
+        let counters: Vec<_> = script.world.nodes.iter().flat_map(|node| node.counters().0).collect();
+        assert_eq!(counters.iter().find(|it| it.name == "refused_total" && it.value > 0), None);
+        script.end();
     }
 }
