@@ -61,9 +61,12 @@ pub fn autoscale(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     else {
         return writeln!(out, "autoscale\toff");
     };
-    writeln!(out, "autoscale\t{min} to {max} instances; {} serve, and it wants {wanted}", status.serving())?;
     let age = humantime::format_duration(Duration::from_secs(*why_age_s));
-    writeln!(out, "\t{age} ago: {why}")?;
+    writeln!(
+        out,
+        "autoscale\t{min} to {max} instances; {} serve, and it wants {wanted}: {why} (that was {age} ago)",
+        status.serving()
+    )?;
     if *yielding {
         writeln!(out, "\tit yields to an operator's command for now")?;
     }
