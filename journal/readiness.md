@@ -23,6 +23,8 @@ These rules were only reasoned about, but for the last:
   which workers notice up to a second apart. The second is for one that rations its answers, which leaves everybody silent in turn.
 
 A side's only next hop can still keep an instance out of service by ignoring that one alone. Nothing can tell that from a broken path.
+**It can do so by accident, and that is not mended.** With a next hop that answered one echo a second, the one serving worker's probes took every answer, and `ferry scale 2`
+was refused. With five a second it took 80 ms. Probing at irregular times might share the answers out, and was not tried.
 
 ## Wrong guesses
 
@@ -43,4 +45,5 @@ Across 36 machines, two hosts were a whole `hold_deadline` apart, there and back
 
 The danger is a destination that nobody reaches: slots would pile up on a relay, or go round for ever. So a relay holds one move's worth, and slots are passed on three times at most.
 In `far-pair` the scale used to be unfinished after 6 s and 14 aborts. With a relay it settled in 1.6 s after 3, and so did the drain.
+With the deadline at 30 ms, five fresh seeds on four cores all passed, and settled in 1.2 to 1.3 s. The longest pauses, 30 to 32 ms, are about the deadline at which those tries abort.
 A tier that grows from one worker to two has no relay, and does not turn to another spare.
