@@ -81,12 +81,11 @@ fn a_slow_answer_to_a_dead_owners_query_reaches_no_other_tenant() {
     let config = Config { timeouts: Timeouts::default(), ..config(64) };
     for deaths in 0..4 {
         let mut owner = Tier::starting(after_deaths(deaths, &config), &config);
-        ask(&mut owner, 0, 104);
-        let last = ask(&mut owner, 100_000, 1);
+        let old = ask(&mut owner, 0, 105);
         let mut heir = Tier::starting(after_deaths(deaths + 1, &config), &config);
         heir.cx = Context::new(Policy::new(&config), [8; 32]);
-        assert!(last.len() == 400 && ask(&mut heir, 200_000, 8).len() >= 1200);
-        for port in last {
+        assert!(old.len() >= 40_000 && ask(&mut heir, 200_000, 8).len() >= 1200);
+        for port in old {
             assert_ne!(heir.send(Outside, &udp(RESOLVER, port)).0, Verdict::Forward(Tenants));
         }
     }
