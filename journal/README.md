@@ -31,7 +31,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 - [Switches that come and go](voters.md). How the quorum follows them, and what a switch does on SIGTERM.
 - [Ports need not rest for everyone](hold-down.md). Why an ended flow costs nine bytes, and an heir can hand out any port at once.
 - [Which ports an heir must rest](port-blocks.md). The design that came before that one, and was deleted.
-- [A dead owner's UDP](orphans.md). Flows that only a server keeps alive, and timeouts that change.
+- [A dead owner's UDP](orphans.md). Why a server alone keeps no flow alive, and timeouts that change.
 - [What may close a TCP flow](resets.md). Why a guessed reset or FIN ends nothing.
 - [The log is one value that every write compares](one-head.md). How a deposed leader is kept from writing.
 - [A member of the log that returns with an old or empty disk](log-disks.md). Why every restart of a member of the log is suspect.

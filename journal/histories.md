@@ -93,10 +93,16 @@ a table; it now has a test that hands a worker one.
   The race written for it then showed that a late foreign node could name it a third time. The log now remembers which have stopped.
 - `ferry who` matched the two ends of a move by epoch. With epochs that come again it could have bridged a gap between two histories, and been sure of what it did not know.
 
+## Addresses that were added since the backup
+
+A restore forgot them, so no heir saw their streams, and once the operator had added them again, 603 of 2,000 old streams reached other tenants. Surviving nodes now name their pool, and what the backup
+lacks joins it as retired (bb1ea3d). None did in two runs after that. Retired, because nobody knows which survivor's configuration is the latest. We did not try a quarantine for every new address,
+which would need no survivor but would delay each ordinary addition by two minutes.
+
 ## Not done
 
 - A log whose disks are all *rewound* keeps its identity. Coordinators now refuse to lead one that is behind a node that they hear, which they do within the
   700 ms that they wait anyway. With no such node in reach it is still not detected. Beginning a new history by itself would end every connection with no command.
 - Two logs of one tier that are both alive, under the same coordinators' addresses, would send each other's nodes away in turn.
 - Only the leader's hearing holds the slots back. A node that reaches a follower alone is named in that follower's log and alert.
-- Each restore of one backup prefers the same quarter of the ports for its new flows, as the one before it did.
+- Each restore of one backup prefers the same eighth of the ports for its new flows, as the one before it did.

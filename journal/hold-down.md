@@ -51,6 +51,30 @@ query from a port that is by then another's. With DNS taken again after 5 s, tha
 ports towards each remote end. It needs only a count of deaths in the table, and it is only a preference: a hard rule would leave one remote end a
 quarter of the pool. It fails if a quarter was exhausted towards that remote end, or after four deaths, or by chance after a restore, which may not know the count.
 
+## Eighths, in opposite orders
+
+Quarters had two faults. An owner that had worn out its own spilled at random into its heir's, so slow DNS answers reached other tenants. And a refusal towards a worn-out remote end
+tried 288 ports, twice, so one tenant could stop a worker. One search mends both (1fc8ac9): it takes the parts in an order, and tries twelve ports of each. Single runs, on four cores:
+
+| | before | after |
+| --- | --- | --- |
+| 24,000 queries on one address, a kill, 24,000 more; late answers that reach another tenant | 3,202 | 0 |
+| 150,000 refused queries a second: the worker is busy | 100% | 60% and 67% |
+| meanwhile, of 10,000 new flows to a VIP | 3,614 pass | all pass |
+
+The same queries at a slot that is merely full kept the worker 40% busy. So this only raises the price of the attack. It takes a quota to end it.
+
+The orders were only reasoned about. Quarters in a cycle, with the next heir's last, meet as soon as the heir needs a second one. Quarters in plain opposite orders make a second heir begin just
+where the first owner did, and two deaths at once are common. With eighths, the last two can be swapped: neighbours still share nothing up to three quarters, and four owners each begin elsewhere. What
+is lost is that those four now keep apart for an eighth each, where it was a quarter.
+
+An heir now so seldom picks a dead owner's port that the runs with three instances met two old connections at most (`challenged_syns`). The checks of TCP's numbers rest on their unit tests.
+
+**Three instances and a full pool**, as `survivors-of-a-full-pool`, is in `make faults` again, and does not always pass. Of three batches of fresh seeds, 5 of 5, 4 of 5 and 5 of 6 passed. Seed 978307693 refused one connection, and 938305732 three.
+The first we looked into: it was a survivor's, for want of a port.
+In a model of one slot of 1,000 ports, with this traffic, the first refusal comes at 987 ports in use, and an exhaustive search does no better. Giving the latest freed ports to other remote ends first would make it 999.
+That is half a standard deviation of a slot's load, so it would make failures rarer and not end them, and it would undo the order above. It was not built. The cure is for a slot to borrow ports.
+
 ## Where the bytes go
 
 A record grew from 48 bytes to 52: two for [its timeout](orphans.md#timeouts-that-change) and three left for a VNI, less one saved on window scales. It has a fixed

@@ -33,6 +33,25 @@ a flow's age when the packet came out. Now both end by the watermark. By reasoni
 **What is left.** Someone who keeps more than about 8,000 forged streams alive in a slot, from its quarantine on, keeps new UDP out of that slot
 for as long as he does. With bounded memory we saw no way to keep the promise otherwise. And a refusal is one ICMP packet, which may be lost.
 
+## Orphans, deleted
+
+That last limit needed no forgery. One host with 11,000 source ports and 110 packets a second kept all new UDP out of a slot an hour after the death, and no
+amount of room mends that while a server alone can keep a flow alive. So the first option of the table now holds for all UDP (8e620e8). It took out the three
+kinds of fact, their set and their part of a patch: 54 lines fewer in all. The price is the one in the table: a client that only listens must send every two minutes.
+
+A server may now outlive its flow with no death at all, and its stream must still reach nobody else. So each of its packets renews a hold-down of that port towards it.
+These choices were only reasoned about:
+
+| choice | why |
+| --- | --- |
+| Every ended UDP flow is taken to have a stream, for one timeout | To know better, each reply would have to write to its record. It halves the rate of new UDP flows towards one remote end, to about 250 a second for each public address. DNS and NTP are exempt. |
+| A stream has a digest of its own | With the flow's, forged UDP to port 443 would bar TCP to that server too. |
+| An heir believes only so many streams, and forgets the rest | Memory must be bounded, and to refuse everyone was the defect. A stream that a flood has crowded out has only [the order of the ports](hold-down.md#eighths-in-opposite-orders) to protect it. |
+
+**The quarantine's end.** The simulator had excused an heir's refusals of UDP for ever, and the runner and the audit for two timeouts. All three now allow one timeout and half
+a second (f5a45a3). Seven of the ten tests of seeds then failed, because the quarantine ended by the watermark, which one silent switch holds back. With each packet judged by its own age
+(956b370) they pass, and so did 9,000 fresh seeds. On the shipped program DNS was refused for 5.44 s before, and 5.08 s after, in one run each.
+
 ## Timeouts that change
 
 A record now has its own timeout, in two bytes, which only rises. So the table must know the longest that any flow may have.
@@ -44,6 +63,8 @@ A record now has its own timeout, in two bytes, which only rises. So the table m
   load report when it has none. Once all have, the leader logs that the timeouts fell. At other times this costs nothing.
 
 ## How it is checked
+
+This was so while there were orphans. The checker now follows streams instead, and about half of those seeds have one.
 
 In seeds from 5 × 10¹¹ the simulator's UDP flows have a quiet end, a third of its translated flows share one server, and every change of
 configuration halves `timeouts.udp`. Its checker renews a dead flow for each packet that would have kept it alive. An orphan is refused in only about

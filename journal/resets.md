@@ -26,3 +26,9 @@ which is now 2 s.
 
 **A wrong guess.** We first let a closed flow pass a SYN-ACK only if it acknowledged the latest of the client's data. The simulator failed about one
 seed in 150: a copy that was delayed past the close is older than that. Its hosts also turned out to send data after their FIN, which the old rule never noticed.
+
+## Two more ways to end a healthy connection
+
+Both were shown by tests, and mended in c8854da. A bare SYN in the server's name set the number that a reset had to match, so two blind packets closed a connection that was opening.
+Until the handshake is done, the server's reset now closes nothing; a true one costs a record for `tcp_transitory`. And late copies of the SYN and its answer, after 64 KB, passed for a restart.
+An answer that fits as a straggler is now none. A true restart is thereby missed if both its numbers fall within 16 MB behind the old ones.
