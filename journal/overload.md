@@ -107,6 +107,18 @@ The simulator then began to charge for records, and found three mistakes.
 - **Seven idle milliseconds,** during a hold, ended a saturation, and shedding stopped for 100 ms. A saturation now lasts 40 ms longer, and the queue's target is 60 ms in place of 70.
 - **A worker's word lasted longer behind a long queue,** so switches shed for over 100 ms after an overload. It now lasts 50 ms and the ack delay, and every acknowledgement renews it.
 
+These runs shared the machine with builds and sweeps, at ordinary priority, each on five fresh seeds. Where the run's processes were *favoured*, their scheduling group had a nice value of −20.
+
+| scenario | build | favoured | passed | settled in | what failed |
+| --- | --- | --- | --- | --- | --- |
+| `rescale-busy` | `9bea6a1` | no | 1 | 0.40 to 0.68 s, in the four that were read | delays of 60 to 138 ms; nothing was shed |
+| `rescale-busy` | `9bea6a1` | yes | 5 | 0.16 to 0.45 s | |
+| `rescue` | just before | yes | 4 | 0.73 to 1.15 s | a packet took 403 ms before the scale |
+| `rescue` | `9bea6a1` | yes | 3 | 0.59 to 1.29 s | packets took 442 and 908 ms, and one run shed 253 packets with no worker overloaded |
+
+The likely cause is the wait for a core, which stops shedding (below), but that was not shown on an idle machine. Of 4,000 fresh overloaded seeds at `9bea6a1`, 83 broke `ShortQueue`, and
+two broke `BoundedPause`: 1970000104 with 252 ms, and 1970001680 with 52 ms. Shedding 15% more from moving slots fails the new check of fairness.
+
 ## What is left
 
 - **A sudden step.** Nothing may be shed until a worker has been busy for 100 ms, so a step to *n* times capacity delays packets by about (*n* − 1) × 120 ms. In the simulator
@@ -114,8 +126,8 @@ The simulator then began to charge for records, and found three mistakes.
 - **The two failures above have no known cause.** Neither came again with its seed on another machine, and their logs were not kept.
   `unattended-steady` once paused for 53 ms too. Pauses that gather at 50 ms suggest the scheduler: Linux takes a core from a real-time thread for just that long
   once it has [starved an ordinary one](sharing-a-machine.md) for 950 ms, and a saturated worker never sleeps. That is a guess, and has not been tested.
-- **About one overloaded seed in 60 of the simulator breaks `ShortQueue`**, which allows a flat 250 ms and no full store. `every_overloads_queue_is_short` shows it, and is
-  left out of `make test`. Most miss by under 20 ms, and the worst took 447 ms. In those that were read, a destination inherited its source's queue and then had to be busy
+- **About one overloaded seed in 50 of the simulator breaks `ShortQueue`**, which allows a flat 250 ms and no full store. `every_overloads_queue_is_short` shows it, and is
+  left out of `make test`. Most miss by under 20 ms, and one took 447 ms. In those that were read, a destination inherited its source's queue and then had to be busy
   for 100 ms before it could shed, or a fault kept a flip from the switches (below). A few packets pass 50 ms just before their worker counts as overloaded.
   Having hand-overs wait while the queue is over 100 ms took 19 failures in 600 seeds to 14. It was not kept, since it puts off the rescue that matters most.
 - **A worker that is denied 4% of its core sheds nothing,** however far behind it is. With builds running beside it at ordinary priority, `rescue` queued packets for 13 and 27 s.
