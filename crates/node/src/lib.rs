@@ -3,6 +3,7 @@
 pub mod api;
 pub mod config_file;
 pub mod coordinator;
+pub mod cores;
 mod counters;
 pub mod driver;
 mod health;

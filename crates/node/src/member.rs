@@ -8,6 +8,7 @@ use ferry_wire::NodeId;
 use ferry_wire::table::Applicant;
 use tracing::{info, warn};
 
+use crate::cores::Cores;
 use crate::driver::{Setup, Sockets};
 use crate::keys::{self, FabricSecret, Keys, Role};
 use crate::sys::Udp;
@@ -30,6 +31,10 @@ pub struct Options {
     /// The directory with the tier's keys
     #[arg(long, value_name = "DIR")]
     pub keys: PathBuf,
+    /// Pin each packet thread to one of these cores, where it polls while it has traffic. Keep the log, the coordinators
+    /// and the disk's interrupts off them
+    #[arg(long, env = "FERRY_CORES", value_name = "LIST")]
+    pub cores: Option<Cores>,
 }
 
 /// A process whose options have been checked, and whose keys are loaded.
@@ -40,6 +45,7 @@ pub(crate) struct Member {
     advertise: Option<SocketAddr>,
     keys: Keys,
     secret: FabricSecret,
+    cores: Option<Cores>,
     process: u32,
     threads: u16,
 }
@@ -61,6 +67,7 @@ impl Member {
             advertise,
             keys: Keys::load(&options.keys, role).context("--keys")?,
             secret: FabricSecret::load(&options.keys).context("--keys")?,
+            cores: options.cores,
             process: u32::from_ne_bytes(keys::random()),
             threads,
         })
@@ -68,7 +75,13 @@ impl Member {
 
     /// Opens the sockets of one of the process's nodes.
     pub fn open(&self, node: NodeId, edge: Option<Udp>) -> Result<(Setup, Applicant)> {
-        let thread = if let NodeId::Worker(worker) = node { worker.thread() } else { 0 };
+        let (process, thread) = match node {
+            NodeId::Worker(worker) => (worker.instance().index(), worker.thread()),
+            NodeId::Switch(switch) => (switch.index(), 0),
+            NodeId::Coordinator(_) => (0, 0),
+        };
+        // Dealt out by number, so that the nodes of a host can all be given one list.
+        let number = process * usize::from(self.threads) + usize::from(thread);
         let fabric = bind("--listen", for_thread("--listen", self.listen, thread)?)?;
         let bound = fabric.local_addr()?;
         let listener = matches!(node, NodeId::Worker(_)).then(|| std::net::TcpListener::bind(bound));
@@ -79,6 +92,7 @@ impl Member {
             node,
             keys: self.keys.clone(),
             listener,
+            core: self.cores.as_ref().map(|cores| cores.deal(number)),
             coordinators: self.coordinators.clone(),
             sockets: Some(Sockets::new(node, &self.secret, address, fabric, edge)?),
         };

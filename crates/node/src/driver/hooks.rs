@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ferry_protocol::{Outbox, Work};
 use ferry_wire::message::Message;
@@ -44,6 +45,9 @@ pub trait Tap: Send + 'static {
 
     /// A turn that had something to do is over.
     fn worked(&mut self, _work: Work) {}
+
+    /// A wait is over. The thread has spent this much processor time on polling, in all.
+    fn waited(&mut self, _polled: Duration) {}
 
     /// The machine has been polled, and nothing of its output has left yet.
     fn polled(&mut self, _out: &Outbox) {}

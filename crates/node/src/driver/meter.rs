@@ -24,12 +24,12 @@ pub struct Meter {
 }
 
 impl Meter {
-    /// For a turn that had something to do. `on_moves` is by the ordinary clock.
-    pub fn measure(&mut self, began: Time, ended: Time, on_moves: Duration) -> Work {
+    /// For a turn that had something to do. `on_moves` is by the ordinary clock, and `polled` is all the CPU time that has gone on polling.
+    pub fn measure(&mut self, began: Time, ended: Time, on_moves: Duration, polled: Duration) -> Work {
         let length = ended - began;
         self.in_turns += length;
         if ended - self.read_at >= READ_EVERY {
-            let before = std::mem::replace(&mut self.reading, sys::cpu_time());
+            let before = std::mem::replace(&mut self.reading, sys::cpu_time() - polled);
             self.waited += std::mem::take(&mut self.in_turns).saturating_sub(self.reading - before);
             self.read_at = ended;
         }

@@ -30,6 +30,9 @@ impl Tier {
             flags.push(("coordinators", list(layout.coordinators().map(|id| layout.coordinator(id)))));
             flags.extend(self.options.node_flags.iter().cloned());
         }
+        if matches!(process, Process::Switch(_) | Process::Instance(_)) {
+            flags.extend(self.options.cores.as_ref().map(|cores| ("cores", text(cores))));
+        }
         let flags = flags.into_iter().flat_map(|(name, value)| [format!("--{name}").into(), value]);
         [command.into()].into_iter().chain(flags).collect()
     }

@@ -33,6 +33,7 @@ pub use self::name::Process;
 pub use self::process::die_with_parent_if_asked;
 use self::process::{Identity, Spawner};
 use crate::api::Client;
+use crate::cores::Cores;
 use crate::keys;
 
 /// What tier to start, and where.
@@ -53,6 +54,8 @@ pub struct Options {
     pub detached: bool,
     /// Further flags for each switch, instance and coordinator, by name and value.
     pub node_flags: Vec<(&'static str, OsString)>,
+    /// For the packet threads of the switches and instances.
+    pub cores: Option<Cores>,
     /// Whether the log is reached through [`Layout::relays`], which the caller then serves.
     pub log_relays: bool,
     pub share: Option<Share>,
@@ -70,6 +73,7 @@ impl Options {
             host: None,
             detached: false,
             node_flags: Vec::new(),
+            cores: None,
             log_relays: false,
             share: None,
         }

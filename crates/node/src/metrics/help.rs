@@ -5,6 +5,9 @@ pub fn of(name: &str) -> Option<&'static str> {
         // Every node.
         "table_version" => "The version of the table that this node has.",
         "turns_total" => "Rounds of the node's loop: wait, read, send.",
+        "polling_seconds_total" => {
+            "Processor time that a thread with a core of its own spent looking for work."
+        }
         "connections" => "Open connections to other nodes.",
         "connections_closed_total" => "Connections to other nodes that ended.",
         "connections_rejected_total" => "Connections that came in and did not prove to be from a node.",

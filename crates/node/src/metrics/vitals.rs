@@ -130,6 +130,9 @@ impl Vitals {
                     let seconds = counter.value as f64 / 1e6;
                     sheet.add(subject, "busy_seconds_total", &[(subject, id), ("on", &on)], seconds)
                 }
+                None if counter.name == "polling_microseconds_total" => {
+                    sheet.add(subject, "polling_seconds_total", &[(subject, id)], counter.value as f64 / 1e6)
+                }
                 Some(reason) => {
                     sheet.add(subject, counter.name, &[(subject, id), ("reason", &reason)], counter.value)
                 }

@@ -161,6 +161,7 @@ impl Tier {
             node,
             keys: self.keys(node),
             listener: Some(listener),
+            core: None,
             coordinators: if node == COORDINATOR { Vec::new() } else { self.coordinators.clone() },
             sockets: Some(
                 Sockets::new(node, &self.secret(), address, fabric_socket, Some(edge_socket)).unwrap(),

@@ -118,6 +118,7 @@ impl Dupe {
             node,
             keys: Keys::load(&keys, Role::Instance).unwrap(),
             listener: Some(TcpListener::bind(address).unwrap()),
+            core: None,
             coordinators: scene
                 .layout
                 .coordinators()
