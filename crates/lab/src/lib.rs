@@ -6,6 +6,7 @@ mod check;
 mod history;
 pub mod hooks;
 pub mod judge;
+pub mod placement;
 pub mod priority;
 pub mod recording;
 pub mod relay;

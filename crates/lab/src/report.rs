@@ -14,6 +14,8 @@ pub struct Report {
     pub seed: u64,
     /// Whether the tier and the traffic ran at real-time priority from start to end.
     pub real_time: bool,
+    /// Those on which the packet threads were pinned, and polled.
+    pub cores: Option<String>,
     pub fabric: FabricKind,
     pub verdict: Verdict,
     pub reasons: Vec<String>,

@@ -60,6 +60,7 @@ impl Args {
             logs: self.logs,
             forget_state: false,
             start_at: None,
+            placement: None,
             interrupted,
             say: &|line| _ = writeln!(io::stderr(), "{line}"),
         })

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result};
 use ferry_lab::judge::judge;
+use ferry_lab::placement::Placement;
 use ferry_lab::priority::RealTime;
 use ferry_lab::report::{Report, Verdict};
 use ferry_lab::run::Options;
@@ -37,6 +38,9 @@ pub struct Args {
     /// Run them at ordinary priority, as the systemd units do. This is the default.
     #[arg(long)]
     no_real_time: bool,
+    /// Leave the packet threads to the kernel, as on a machine that the run must share. They then sleep, and do not poll.
+    #[arg(long)]
+    no_pinning: bool,
     /// Have destinations throw away the flows that they are sent, to show that a run can fail.
     #[arg(long, hide = true)]
     forget_state: bool,
@@ -49,11 +53,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let file = args.report.as_ref().map(create).transpose().map_err(BadInput)?;
     let interrupted = input::catch_signals()?;
     let (forget_state, start_at) = (args.forget_state, args.start_at.map(Into::into));
-    let options = Options { forget_state, start_at, ..args.input.options(&interrupted)? };
+    let placement = if args.no_pinning || hosts.is_some() { None } else { Placement::begin()? };
+    let cores = placement.as_ref().map(|placement| placement.cores.to_string());
+    let options = Options { forget_state, start_at, placement, ..args.input.options(&interrupted)? };
     // Spread over hosts, this only directs, and each host's own set-up decides its priorities.
     let real_time = (args.real_time && hosts.is_none()).then(RealTime::ask);
     let report = match ferry_lab::run::run(&scenario, hosts.as_ref(), &options) {
-        Ok(recording) => Report { real_time: real_time.is_some_and(|it| it.is_held()), ..judge(&recording) },
+        Ok(recording) => {
+            Report { real_time: real_time.is_some_and(|it| it.is_held()), cores, ..judge(&recording) }
+        }
         Err(error) => {
             let reasons = vec![format!("the run broke off: {error:#}")];
             Report { name: scenario.name, seed: scenario.seed, reasons, ..Report::default() }

@@ -109,6 +109,7 @@ impl Run<'_> {
         command.arg("run").arg(self.scenario).arg("--seed").arg(self.seed.to_string());
         command.arg("--report").arg(&report).arg("--logs").arg(&folder);
         command.args(args.real_time.then_some("--real-time"));
+        command.args((args.jobs.get() > 1).then_some("--no-pinning"));
         ferry_node::sys::die_with_parent(command.stdout(output.try_clone()?).stderr(output));
         let verdict = match command.status()?.code() {
             Some(0) => Verdict::Pass,

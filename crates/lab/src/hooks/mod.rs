@@ -8,6 +8,7 @@ mod shed;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ferry_node::driver::{self, Snapshot};
@@ -24,6 +25,7 @@ use self::network::Network;
 use self::protocol::{Faults, ToRunner};
 use self::runner::Runner;
 use self::shed::Shed;
+use crate::placement;
 
 /// A process's line to the scenario's runner.
 pub struct Hooks(Arc<Runner>);
@@ -51,6 +53,7 @@ impl driver::Hooks for Hooks {
             packets: 0,
             timesheet: Timesheet::default(),
             shed: None,
+            load_at: Time::ZERO,
         };
         tap.refresh();
         tap.forget_state = tap.faults.forget_state.then(ForgetState::default);
@@ -73,6 +76,8 @@ pub struct Tap {
     packets: u64,
     timesheet: Timesheet,
     shed: Option<Shed>,
+    /// When the runner is next told of the thread's load.
+    load_at: Time,
 }
 
 impl Tap {
@@ -128,6 +133,15 @@ impl driver::Tap for Tap {
             && let Some(stretches) = self.timesheet.add(work, busy::thread_cpu())
         {
             self.runner.send(&ToRunner::Busy(self.node, stretches));
+        }
+    }
+
+    fn waited(&mut self, polled: Duration) {
+        if self.faults.is_placed && !matches!(self.node, NodeId::Coordinator(_)) && sys::now() >= self.load_at
+        {
+            self.load_at = sys::now() + placement::EVERY;
+            let (thread, worked) = (nix::unistd::gettid().as_raw(), sys::cpu_time() - polled);
+            self.runner.send(&ToRunner::Load { thread, worked, polled });
         }
     }
 

@@ -26,6 +26,8 @@ pub enum ToRunner {
     Events(NodeId, Vec<(Time, Event)>),
     /// From a worker, in order.
     Busy(NodeId, Vec<Busy>),
+    /// From a thread that has been given a core: its id, and its processor time so far at work and on polling.
+    Load { thread: i32, worked: Duration, polled: Duration },
     /// An armed moment has come. The node's thread stands still until [`ToProcess::Continue`].
     Trapped(NodeId, Moment, Move),
     /// Answers [`ToProcess::Faults`], once they are in force.
@@ -64,6 +66,8 @@ pub struct Faults {
     pub extra_work: Duration,
     /// Where a switch tells each shard of the packets that it sheds.
     pub shards: Vec<SocketAddr>,
+    /// Whether the runner chooses the cores of packet threads, and so wants to hear their load.
+    pub is_placed: bool,
     pub armed: Vec<Moment>,
     /// A destination loses the flows that it is sent: the defect that proves the checker sees one. It is read
     /// only when a node starts.

@@ -1,12 +1,13 @@
 //! What the tier cost, and what its nodes counted.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ferry_node::local::Process;
 use ferry_wire::{NodeId, SwitchId};
 
 use super::ratio;
-use crate::recording::{Recording, Usage};
+use crate::recording::Recording;
 use crate::report::{Cost, Report};
 
 pub(super) fn judge(recording: &Recording, report: &mut Report) {
@@ -39,9 +40,16 @@ fn cost(recording: &Recording) -> Cost {
     let totals = recording.traffic.totals;
     let usage =
         |wanted: fn(&Process) -> bool| recording.usage.iter().filter(move |usage| wanted(&usage.process));
-    let instances = || usage(|process| matches!(process, Process::Instance(_)));
-    let per_packet = |nanos: u128| ratio(nanos as f64, totals.delivered_packets as f64);
-    let cpu = |usage: &Usage| usage.cpu.as_nanos();
+    let per_packet = |cpu: Duration| ratio(cpu.as_nanos() as f64, totals.delivered_packets as f64);
+    let polled = |wanted: fn(&Process) -> bool| -> Duration {
+        let polling = recording.trace.polling.iter();
+        polling
+            .filter(|(at, process, _)| recording.measured.includes(*at) && wanted(process))
+            .map(|it| it.2)
+            .sum()
+    };
+    let worked =
+        |wanted| usage(wanted).map(|usage| usage.cpu).sum::<Duration>().saturating_sub(polled(wanted));
     let switched = |wanted| {
         let named = counters(recording)
             .filter(|&(node, name, ..)| matches!(node, NodeId::Switch(_)) && name == wanted);
@@ -51,11 +59,9 @@ fn cost(recording: &Recording) -> Cost {
         usage(|process| matches!(process, Process::Coordinator(_))).map(|usage| usage.peak_rss_bytes);
     let fullest = recording.memory.peak();
     Cost {
-        instance_cpu_ns_per_packet: per_packet(instances().map(cpu).sum()),
-        switch_cpu_ns_per_packet: per_packet(
-            usage(|process| matches!(process, Process::Switch(_))).map(cpu).sum(),
-        ),
-        idle_polling_cores: 0.0,
+        instance_cpu_ns_per_packet: per_packet(worked(|process| matches!(process, Process::Instance(_)))),
+        switch_cpu_ns_per_packet: per_packet(worked(|process| matches!(process, Process::Switch(_)))),
+        idle_polling_cores: ratio(polled(|_| true).as_secs_f64(), recording.measured.length().as_secs_f64()),
         packets_per_datagram: ratio(switched("bundled_packets_total"), switched("bundles_sent_total")),
         instance_bytes_per_flow: ratio(
             recording.memory.at(fullest) as f64,

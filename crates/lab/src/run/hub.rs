@@ -13,12 +13,14 @@ use ferry_node::local::Process;
 use ferry_wire::event::Event;
 use ferry_wire::log::Record;
 use ferry_wire::{CoordinatorId, NodeId, SwitchId, Time};
+use nix::unistd::Pid;
 use parking_lot::{Condvar, Mutex};
 
 use super::Notice;
 use crate::check::Span;
 use crate::history::{Commit, History};
 use crate::hooks::protocol::{Busy, Faults, ToProcess, ToRunner, frame, read_frame};
+use crate::placement::Placement;
 use crate::recording::{Counters, Trace};
 
 /// How long a node may take to answer. Another may be standing in a trap meanwhile.
@@ -35,6 +37,7 @@ struct Shared {
     state: Mutex<State>,
     answered: Condvar,
     notify: SyncSender<Notice>,
+    placement: Option<Arc<Placement>>,
 }
 
 #[derive(Default)]
@@ -62,9 +65,14 @@ struct Line {
 }
 
 impl Hub {
-    pub fn listen(address: SocketAddr, notify: SyncSender<Notice>) -> Result<Self> {
+    pub fn listen(
+        address: SocketAddr,
+        notify: SyncSender<Notice>,
+        placement: Option<Arc<Placement>>,
+    ) -> Result<Self> {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
-        let shared = Arc::new(Shared { state: Mutex::default(), answered: Condvar::new(), notify });
+        let shared =
+            Arc::new(Shared { state: Mutex::default(), answered: Condvar::new(), notify, placement });
         let (accepting, serving) = (listener.try_clone()?, shared.clone());
         thread::Builder::new().name("hub".into()).spawn(move || {
             for (number, stream) in accepting.incoming().map_while(Result::ok).enumerate() {
@@ -197,8 +205,19 @@ impl Shared {
         self.state
             .lock()
             .greet(process, Line { number, stream, faults_unanswered: 0, uncounted: Vec::new() });
+        let mut threads = BTreeMap::new();
         while let Ok(frame) = read_frame(&mut reader) {
-            self.handle(process, number, frame);
+            match (frame, &self.placement) {
+                (ToRunner::Load { thread, worked, polled }, Some(placement)) => {
+                    placement.note(Pid::from_raw(thread), worked);
+                    let more = polled - threads.insert(thread, polled).unwrap_or_default();
+                    self.state.lock().trace.polling.push((ferry_node::sys::now(), process, more));
+                }
+                (frame, _) => self.handle(process, number, frame),
+            }
+        }
+        for thread in threads.into_keys() {
+            self.placement.iter().for_each(|placement| placement.forget(Pid::from_raw(thread)));
         }
         self.state.lock().lines.retain(|_, line| line.number != number);
         self.answered.notify_all();
@@ -227,7 +246,7 @@ impl Shared {
                     line.faults_unanswered = line.faults_unanswered.saturating_sub(1)
                 });
             }
-            ToRunner::Hello(_) | ToRunner::Busy(..) => {}
+            ToRunner::Hello(_) | ToRunner::Load { .. } | ToRunner::Busy(..) => {}
         }
     }
 

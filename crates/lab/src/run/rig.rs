@@ -63,7 +63,8 @@ impl<'a> Rig<'a> {
             "Starting {instances} instances, {spares} spares, {switches} switches, {coordinators} coordinators and the log"
         ));
         let (scratch, config) = (Scratch::new()?, config(scenario, hosts, routes));
-        let hub = Hub::listen(hosts.map_or((LOOPBACK, 0).into(), Hosts::hub), notify.clone())?;
+        let address = hosts.map_or((LOOPBACK, 0).into(), Hosts::hub);
+        let hub = Hub::listen(address, notify.clone(), options.placement.clone())?;
         let share = hosts.map(|hosts| hosts.share(None));
         let local = local_options(scenario, options, &scratch, &config, hub.address(), share);
         let (log_relays, tier) = (local.log_relays, Tier::lay_out(local)?);
@@ -176,7 +177,8 @@ impl<'a> Rig<'a> {
         let seed = self.scenario.seed ^ (kind << 62) ^ (u64::from(number) << 46);
         let (extra_work, forget_state) = (self.scenario.tier.extra_work, self.options.forget_state);
         let shards = self.config.edge.routes[0].via.clone();
-        Faults { seed, update_lag, shards, extra_work, forget_state, ..Faults::default() }
+        let is_placed = self.options.placement.is_some();
+        Faults { seed, update_lag, shards, extra_work, forget_state, is_placed, ..Faults::default() }
     }
 }
 
@@ -210,6 +212,7 @@ pub fn local_options(
         shape: scenario.tier.shape(),
         spare_switches: scenario.switches_ever() - scenario.tier.switches,
         node_flags: vec![("lab", hub.to_string().into())],
+        cores: options.placement.as_ref().map(|placement| placement.cores.clone()),
         log_relays: scenario.steps.iter().any(|step| step.action.harms_the_logs_links()),
         share,
         ..local::Options::new(scratch.path(), &options.binary, config.clone())

@@ -137,7 +137,7 @@ impl Bench {
         }
         for shard in &mut self.shards {
             while shard.advance(now) {}
-            shard.flush(now, |datagrams| {
+            shard.flush(|datagrams| {
                 for (switch, datagram) in datagrams {
                     let packets = edge::packets(datagram).map(Result::unwrap);
                     let packets = packets.map(|(vni, bytes)| Parts::parse(sides.side(vni).unwrap(), bytes));
