@@ -142,11 +142,15 @@ pub struct Elephants {
 }
 
 /// What carries packets between the tier's nodes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum FabricKind {
+    /// Shared memory within a host, and UDP between hosts.
     #[default]
+    Rings,
     Udp,
+    /// Every other switch keeps to UDP.
+    Mixed,
 }
 
 /// How packets travel between the endpoints and the tier.

@@ -9,7 +9,7 @@ use ferry_wire::table::Applicant;
 use tracing::{info, warn};
 
 use crate::cores::Cores;
-use crate::driver::{Setup, Sockets};
+use crate::driver::{Fabric, Setup, Sockets};
 use crate::keys::{self, FabricSecret, Keys, Role};
 use crate::sys::Udp;
 
@@ -35,6 +35,9 @@ pub struct Options {
     /// and the disk's interrupts off them
     #[arg(long, env = "FERRY_CORES", value_name = "LIST")]
     pub cores: Option<Cores>,
+    /// What carries packets between switches and instances
+    #[arg(long, env = "FERRY_FABRIC", default_value_t)]
+    pub fabric: Fabric,
 }
 
 /// A process whose options have been checked, and whose keys are loaded.
@@ -46,6 +49,7 @@ pub(crate) struct Member {
     keys: Keys,
     secret: FabricSecret,
     cores: Option<Cores>,
+    fabric: Fabric,
     process: u32,
     threads: u16,
 }
@@ -68,6 +72,7 @@ impl Member {
             keys: Keys::load(&options.keys, role).context("--keys")?,
             secret: FabricSecret::load(&options.keys).context("--keys")?,
             cores: options.cores,
+            fabric: options.fabric,
             process: u32::from_ne_bytes(keys::random()),
             threads,
         })
@@ -93,6 +98,7 @@ impl Member {
             keys: self.keys.clone(),
             listener,
             core: self.cores.as_ref().map(|cores| cores.deal(number)),
+            fabric: self.fabric,
             coordinators: self.coordinators.clone(),
             sockets: Some(Sockets::new(node, &self.secret, address, fabric, edge)?),
         };

@@ -80,6 +80,8 @@ pub enum Header {
     Inherit,
     /// From a switch: a next hop has answered the [`Marker`](crate::marker::Marker) that follows.
     Marker,
+    /// From a switch, to a worker that sleeps: there is something in their ring.
+    Wake,
     /// A [`Piece`] of the payload that its sender gave this number.
     Piece { number: u64 },
     /// To a worker, and padded to `mtu` bytes of IP.
@@ -143,6 +145,8 @@ pub struct Origin {
     pub incarnation: Incarnation,
     pub link: u16,
     pub bundle: u32,
+    /// It left the switch through a ring, and so is in no bundle that an [`Ack`] could name.
+    pub by_ring: bool,
     pub arrived: Stamp,
 }
 
@@ -195,7 +199,7 @@ macro_rules! layouts {
 
 layouts! {
     struct RawHeader { kind: u8, flag: u8, value: U64, load: [U32; 2] }
-    struct RawRun { switch: U16, incarnation: U32, link: U16, bundle: U32, arrived: U32, length: U16 }
+    struct RawRun { switch: U16, incarnation: U32, link: U16, bundle: U32, by_ring: u8, arrived: U32, length: U16 }
     struct RawEntry { slot: U32, epoch: U32, number: U32, side: u8, index: u8, length: U16 }
     struct RawAck { link: U16, bundle: U32, processed: U128 }
     struct RawPiece { index: u8, count: u8, whole_bytes: U16 }
@@ -226,6 +230,7 @@ impl Header {
             Self::PathProbe { round, mtu } => (21, 0, u64::from(round) << 16 | u64::from(mtu)),
             Self::PathAck { round, mtu } => (22, 0, u64::from(round) << 16 | u64::from(mtu)),
             Self::Marker => (40, 0, 0),
+            Self::Wake => (41, 0, 0),
         };
         let load = match self {
             Self::Bundle { demand, .. } => [demand.packets_per_s, demand.queued],
@@ -260,6 +265,7 @@ impl Header {
             21 => Self::PathProbe { round: (value >> 16) as u32, mtu: value as u16 },
             22 => Self::PathAck { round: (value >> 16) as u32, mtu: value as u16 },
             40 => Self::Marker,
+            41 => Self::Wake,
             _ => return Err(Malformed::OutOfRange),
         };
         Ok((header, &payload[HEADER_BYTES..]))
@@ -288,6 +294,7 @@ impl Origin {
             incarnation: self.incarnation.0.into(),
             link: self.link.into(),
             bundle: self.bundle.into(),
+            by_ring: self.by_ring.into(),
             arrived: self.arrived.0.into(),
             length: ((out.len() - start - RUN_BYTES) as u16).into(),
         };
@@ -302,6 +309,7 @@ impl Origin {
             incarnation: Incarnation(raw.incarnation.get()),
             link: raw.link.get(),
             bundle: raw.bundle.get(),
+            by_ring: raw.by_ring != 0,
             arrived: Stamp(raw.arrived.get()),
         };
         let end = RUN_BYTES + usize::from(raw.length.get());
@@ -410,6 +418,7 @@ mod tests {
         incarnation: Incarnation(3),
         link: 2,
         bundle: 99,
+        by_ring: false,
         arrived: Stamp(1234),
     };
     const LABEL: Label =

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, ensure};
 use ferry_lab::run::{Hosts, Options};
-use ferry_lab::scenario::{Edge, Scenario};
+use ferry_lab::scenario::{Edge, FabricKind, Scenario};
 use ferry_node::keys::Keys;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -23,6 +23,9 @@ pub struct Args {
     /// Use this edge instead of the scenario's.
     #[arg(long)]
     edge: Option<Edge>,
+    /// Use this fabric instead of the scenario's.
+    #[arg(long)]
+    fabric: Option<FabricKind>,
     /// Leave each process's log lines in this folder.
     #[arg(long, value_name = "FOLDER")]
     logs: Option<PathBuf>,
@@ -39,6 +42,7 @@ impl Args {
         let mut scenario = read_scenario(&self.scenario)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.traffic.edge = self.edge.unwrap_or(scenario.traffic.edge);
+        scenario.tier.fabric = self.fabric.unwrap_or(scenario.tier.fabric);
         let Some((list, keys)) = self.hosts.as_ref().zip(self.keys.as_ref()) else {
             ensure!(
                 (scenario.expect.power_losses, scenario.expect.partitions) == (0, 0),

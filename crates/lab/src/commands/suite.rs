@@ -26,6 +26,9 @@ pub struct Args {
     /// Run each scenario on this many fresh seeds, instead of once on its own.
     #[arg(long, value_name = "COUNT")]
     seeds: Option<NonZero<usize>>,
+    /// Pass --fabric to each run.
+    #[arg(long, value_name = "KIND")]
+    fabric: Option<String>,
     /// How many runs share the machine.
     #[arg(long, value_name = "COUNT", default_value = "1")]
     jobs: NonZero<usize>,
@@ -110,6 +113,7 @@ impl Run<'_> {
         command.arg("--report").arg(&report).arg("--logs").arg(&folder);
         command.args(args.real_time.then_some("--real-time"));
         command.args((args.jobs.get() > 1).then_some("--no-pinning"));
+        command.args(args.fabric.iter().flat_map(|fabric| ["--fabric", fabric]));
         ferry_node::sys::die_with_parent(command.stdout(output.try_clone()?).stderr(output));
         let verdict = match command.status()?.code() {
             Some(0) => Verdict::Pass,

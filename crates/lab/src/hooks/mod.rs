@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use ferry_node::driver::{self, Snapshot};
 use ferry_node::local::Process;
 use ferry_node::sys;
+use ferry_protocol::ring::Memory;
 use ferry_protocol::{Outbox, Work};
 use ferry_tamper::ForgetState;
 use ferry_wire::event::Event;
@@ -173,6 +174,10 @@ impl driver::Tap for Tap {
             messages.iter_mut().for_each(|(_, _, message)| defect.outgoing(message));
         }
         self.network().impair_messages(sys::now(), messages);
+    }
+
+    fn shares(&mut self, with: NodeId, own: &Memory) {
+        self.network().share(with, own.clone());
     }
 
     fn passes(&mut self, to: NodeId, address: SocketAddr, parts: [&[u8]; 2]) -> bool {

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_node::local::Process;
+use ferry_protocol::ring::Memory;
 use ferry_wire::message::Message;
 use ferry_wire::{NodeId, Time};
 use foldhash::quality::FixedState;
@@ -33,6 +34,8 @@ pub(super) struct Network {
     /// When the latest message to each peer is due: none after it may overtake it.
     last_due: BTreeMap<NodeId, Time>,
     orders: Line<(NodeId, Message)>,
+    /// This node's end of each of its rings.
+    rings: BTreeMap<NodeId, Memory>,
 }
 
 impl Network {
@@ -47,6 +50,7 @@ impl Network {
             messages: Line::new(),
             last_due: BTreeMap::new(),
             orders: Line::new(),
+            rings: BTreeMap::new(),
         }
     }
 
@@ -56,6 +60,16 @@ impl Network {
         }
         self.links = faults.links.iter().copied().collect();
         self.update_lag = faults.update_lag;
+        std::mem::take(&mut self.rings).into_iter().for_each(|(with, own)| self.share(with, own));
+    }
+
+    /// Shared memory cannot lose or delay a packet. So a ring on a bad link is closed, and its packets go by datagram.
+    pub fn share(&mut self, with: NodeId, own: Memory) {
+        if self.impairs(with) {
+            own.close();
+        } else {
+            self.rings.insert(with, own);
+        }
     }
 
     /// When something that is held back is due.

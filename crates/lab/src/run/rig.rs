@@ -24,7 +24,7 @@ use super::scratch::Scratch;
 use super::{Notice, Options};
 use crate::hooks::protocol::Faults;
 use crate::relay::Relays;
-use crate::scenario::{Action, Disk, LOG_MEMBERS, Scenario};
+use crate::scenario::{Action, Disk, FabricKind, LOG_MEMBERS, Scenario};
 use crate::traffic::addresses;
 
 pub const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
@@ -213,6 +213,11 @@ pub fn local_options(
         spare_switches: scenario.switches_ever() - scenario.tier.switches,
         node_flags: vec![("lab", hub.to_string().into())],
         cores: options.placement.as_ref().map(|placement| placement.cores.clone()),
+        keep_to_udp: match scenario.tier.fabric {
+            FabricKind::Rings => |_| false,
+            FabricKind::Udp => |_| true,
+            FabricKind::Mixed => |process| matches!(process, Process::Switch(id) if id.0 % 2 == 1),
+        },
         log_relays: scenario.steps.iter().any(|step| step.action.harms_the_logs_links()),
         share,
         ..local::Options::new(scratch.path(), &options.binary, config.clone())

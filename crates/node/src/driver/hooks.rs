@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ferry_protocol::ring::Memory;
 use ferry_protocol::{Outbox, Work};
 use ferry_wire::message::Message;
 use ferry_wire::{NodeId, Time};
@@ -54,6 +55,9 @@ pub trait Tap: Send + 'static {
 
     /// Replaces the messages that are about to leave with those that do.
     fn send_messages(&mut self, _messages: &mut Vec<(NodeId, Option<SocketAddr>, Message)>) {}
+
+    /// The machine is about to share a ring with this peer, and will write to this memory of it.
+    fn shares(&mut self, _with: NodeId, _own: &Memory) {}
 
     /// Whether a sealed datagram leaves now, untouched.
     fn passes(&mut self, _to: NodeId, _address: SocketAddr, _parts: [&[u8]; 2]) -> bool {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 
 use ferry_protocol::Counter;
+use ferry_protocol::ring::{Offer, Ring};
 use ferry_wire::Time;
 
 use crate::counters::Snapshot;
@@ -12,6 +13,7 @@ type Call<M> = Box<dyn FnOnce(&mut M, Time) + Send>;
 
 pub(super) enum Request<M> {
     Call(Call<M>),
+    Ring(Offer, Ring),
     Stop,
 }
 
@@ -49,6 +51,10 @@ impl<M> Remote<M> {
     /// The machine's and the driver's, as last published.
     pub fn counters(&self) -> Vec<Counter> {
         self.snapshot.latest()
+    }
+
+    pub(super) fn give_ring(&self, offer: Offer, ring: Ring) {
+        self.request(Request::Ring(offer, ring));
     }
 
     fn request(&self, request: Request<M>) {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use super::layout::LOG_MEMBERS;
 use super::{Process, Tier};
+use crate::driver::Fabric;
 
 impl Tier {
     pub(super) fn arguments(&self, process: Process) -> Vec<OsString> {
@@ -32,6 +33,7 @@ impl Tier {
         }
         if matches!(process, Process::Switch(_) | Process::Instance(_)) {
             flags.extend(self.options.cores.as_ref().map(|cores| ("cores", text(cores))));
+            flags.extend((self.options.keep_to_udp)(process).then(|| ("fabric", text(Fabric::Udp))));
         }
         let flags = flags.into_iter().flat_map(|(name, value)| [format!("--{name}").into(), value]);
         [command.into()].into_iter().chain(flags).collect()

@@ -56,6 +56,8 @@ pub struct Options {
     pub node_flags: Vec<(&'static str, OsString)>,
     /// For the packet threads of the switches and instances.
     pub cores: Option<Cores>,
+    /// The switches and instances that use UDP even with their neighbours.
+    pub keep_to_udp: fn(Process) -> bool,
     /// Whether the log is reached through [`Layout::relays`], which the caller then serves.
     pub log_relays: bool,
     pub share: Option<Share>,
@@ -74,6 +76,7 @@ impl Options {
             detached: false,
             node_flags: Vec::new(),
             cores: None,
+            keep_to_udp: |_| false,
             log_relays: false,
             share: None,
         }

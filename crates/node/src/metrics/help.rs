@@ -19,6 +19,10 @@ pub fn of(name: &str) -> Option<&'static str> {
 
         // Switches and workers.
         "packets_total" => "Packets that a switch accepted, or that a worker processed.",
+        "rings" => "Links that carry their packets through shared memory.",
+        "ring_packets_total" => "Packets that a switch wrote to shared memory.",
+        "ring_spills_total" => "Times that a link went over to datagrams, for a backlog or a full ring.",
+        "rings_closed_total" => "Rings that a worker let go of, or wrote nonsense to.",
         "leaving" => "1 once the node has had SIGTERM.",
         "dropped_total" => "Packets dropped with no answer.",
         "datagrams_received_total" => "Datagrams read from the sockets.",

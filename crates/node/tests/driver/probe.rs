@@ -162,6 +162,7 @@ impl Tier {
             keys: self.keys(node),
             listener: Some(listener),
             core: None,
+            fabric: Default::default(),
             coordinators: if node == COORDINATOR { Vec::new() } else { self.coordinators.clone() },
             sockets: Some(
                 Sockets::new(node, &self.secret(), address, fabric_socket, Some(edge_socket)).unwrap(),

@@ -104,7 +104,14 @@ mod tests {
     }
 
     fn origin(incarnation: Incarnation, arrived: Time) -> Origin {
-        Origin { switch: SWITCH, incarnation, link: 0, bundle: 0, arrived: Stamp::of(arrived) }
+        Origin {
+            switch: SWITCH,
+            incarnation,
+            link: 0,
+            bundle: 0,
+            by_ring: false,
+            arrived: Stamp::of(arrived),
+        }
     }
 
     /// The switch is cut off from the 10th second to the 610th, and its packet may come before its next answer.

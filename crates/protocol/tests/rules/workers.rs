@@ -107,7 +107,14 @@ impl Workers {
     /// Of the first bundle of switch 0.
     pub fn origin(&self) -> Origin {
         let incarnation = self.tier.life(NodeId::Switch(SWITCHES[0])).incarnation;
-        Origin { switch: SWITCHES[0], incarnation, link: 0, bundle: 0, arrived: Stamp::of(self.tier.now) }
+        Origin {
+            switch: SWITCHES[0],
+            incarnation,
+            link: 0,
+            bundle: 0,
+            by_ring: false,
+            arrived: Stamp::of(self.tier.now),
+        }
     }
 
     /// That life of the switch tells the worker its clock, and gives no vote.

@@ -119,6 +119,7 @@ impl Dupe {
             keys: Keys::load(&keys, Role::Instance).unwrap(),
             listener: Some(TcpListener::bind(address).unwrap()),
             core: None,
+            fabric: Default::default(),
             coordinators: scene
                 .layout
                 .coordinators()

@@ -1,0 +1,236 @@
+//! A ring in shared memory, which carries packets from a switch to a worker on the same host.
+//!
+//! With hundreds of switches a link has two or three packets in a millisecond, and a datagram and its acknowledgement
+//! cost far more than they do. So the ring *is* the switch's store. The switch copies in a **run** of packets. The
+//! worker copies it out, processes it, and moves its read position on, which is all the acknowledgement there is.
+//!
+//! ```text
+//! packets:   written | closed | demand | run, run, ...                        only the switch can write here
+//! receipts:  read    | closed | admit  | wake at | count | set aside, ...     only the worker writes here
+//! ```
+//!
+//! - **A packet is kept until it is processed.** The worker lists those that it only held or forwarded, as **set aside**.
+//!   The switch copies them out before it uses their room again.
+//! - **The switch can take back all that is unread**, and send it by datagram. It begins a new **lap**, which tells the
+//!   worker to skip the rest, and writes nothing more until the worker has confirmed that lap. The worker may have been
+//!   reading just then, but packets are numbered, so none is processed twice.
+//! - **An empty ring begins a new lap too.** So a thin link keeps to the first page of its ring, and to a few cache lines.
+//! - **Neither end trusts the other.** Each keeps its own position, checks the other's, and copies before it parses.
+//!   Whatever makes no sense closes this one ring, and the link goes on by datagram.
+//! - **A worker that sleeps says where it stopped**, and the switch sends it a datagram once it writes beyond that.
+
+mod reader;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering, fence};
+
+use ferry_wire::{Identity, Peer, Time};
+use serde::{Deserialize, Serialize};
+use yoke::Yoke;
+use yoke::erased::ErasedArcCart;
+
+pub(crate) use self::reader::Reader;
+pub(crate) use self::writer::{Progress, Run, Writer};
+
+/// What both memories begin with: the position of the end that writes there, and whether it has closed.
+const POSITION: usize = 0;
+const CLOSED: usize = 1;
+/// The rest of the switch's header.
+const DEMAND: usize = 2;
+const FIRST_RUN: usize = 3;
+/// The rest of the worker's.
+const ADMIT: usize = 2;
+const WAKE_AT: usize = 3;
+const SET_ASIDE_COUNT: usize = 4;
+const FIRST_SET_ASIDE: usize = 5;
+
+/// The header of a run: its length and count, and when its packets arrived. The entries follow, padded to a word.
+const RUN_WORDS: u64 = 2;
+/// A run's position, whether it is wanted again at once, and a bit for each of its packets that was set aside.
+const SET_ASIDE_WORDS: u64 = 4;
+const WORD_BYTES: usize = size_of::<u64>();
+
+/// Words that another process may read or write at any moment.
+#[derive(Clone)]
+pub struct Memory(Yoke<&'static [AtomicU64], ErasedArcCart>);
+
+/// Both memories begin as zeros, and have the size that [`Ring::words`] gives.
+#[derive(Clone)]
+pub struct Ring {
+    pub packets: Memory,
+    pub receipts: Memory,
+}
+
+/// A ring that a switch wants, if its worker is on the same host. Whoever drives the two gives it to both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub identity: Identity,
+    pub switch: Peer,
+    pub worker: Peer,
+    /// The worker's.
+    pub address: SocketAddr,
+    /// The switch's number for their link.
+    pub link: u16,
+    pub bytes: usize,
+}
+
+/// The other end has closed the ring, or has written what it never should.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Closed;
+
+impl Memory {
+    /// The words' address is kept beside their owner, which saves a cache miss at each use.
+    pub fn new(owner: impl AsRef<[AtomicU64]> + Send + Sync + 'static) -> Self {
+        Self(
+            Yoke::<&[AtomicU64], _>::attach_to_cart(Arc::new(owner), |owner| owner.as_ref()).erase_arc_cart(),
+        )
+    }
+
+    /// For a ring whose ends are in one process.
+    pub fn zeroed(words: usize) -> Self {
+        Self::new((0..words).map(|_| AtomicU64::new(0)).collect::<Vec<_>>())
+    }
+
+    #[inline]
+    pub fn words(&self) -> &[AtomicU64] {
+        self.0.get()
+    }
+
+    /// Tells the other end, which then closes too. Only for the memory that this end writes.
+    pub fn close(&self) {
+        self.words()[CLOSED].store(1, Ordering::Release);
+    }
+}
+
+impl Ring {
+    /// The size of each memory, for a ring of about this many bytes.
+    pub fn words(bytes: usize) -> usize {
+        FIRST_SET_ASIDE + (bytes / WORD_BYTES).next_power_of_two()
+    }
+
+    /// In words: a power of two. None if the memories have no size that [`Self::words`] gives.
+    fn capacity(&self) -> Option<u64> {
+        let words = self.packets.words().len();
+        let capacity = words.checked_sub(FIRST_SET_ASIDE)? as u64;
+        (capacity.is_power_of_two() && words == self.receipts.words().len()).then_some(capacity)
+    }
+}
+
+/// A lap, and how many words into it. It is one word, so that the other end sees both change at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Position(u64);
+
+impl Position {
+    const WORD_BITS: u32 = 48;
+
+    #[inline]
+    fn lap(self) -> u16 {
+        (self.0 >> Self::WORD_BITS) as u16
+    }
+
+    #[inline]
+    fn words(self) -> u64 {
+        self.0 & ((1 << Self::WORD_BITS) - 1)
+    }
+
+    #[inline]
+    fn start_of(lap: u16) -> Self {
+        Self(u64::from(lap) << Self::WORD_BITS)
+    }
+
+    #[inline]
+    fn after(self, words: u64) -> Self {
+        Self(self.0.wrapping_add(words))
+    }
+}
+
+/// The position that the other end has published, and all that it wrote before.
+#[inline]
+fn position_in(theirs: &[AtomicU64]) -> Result<Position, Closed> {
+    // Only a relaxed load is sure to work on memory that is mapped read-only.
+    let position = Position(theirs[POSITION].load(Ordering::Relaxed));
+    fence(Ordering::Acquire);
+    if theirs[CLOSED].load(Ordering::Relaxed) == 0 { Ok(position) } else { Err(Closed) }
+}
+
+/// The runs of a ring, which wrap around its end.
+#[derive(Clone, Copy)]
+struct Runs<'a>(&'a [AtomicU64]);
+
+#[derive(Clone, Copy)]
+struct RunHeader {
+    bytes: u32,
+    packets: u32,
+    accepted_at: Time,
+}
+
+impl RunHeader {
+    #[inline]
+    fn words(self) -> u64 {
+        RUN_WORDS + u64::from(self.bytes).div_ceil(WORD_BYTES as u64)
+    }
+}
+
+impl<'a> Runs<'a> {
+    #[inline]
+    fn of(packets: &'a [AtomicU64], capacity: u64) -> Self {
+        Self(&packets[FIRST_RUN..FIRST_RUN + capacity as usize])
+    }
+
+    #[inline]
+    fn word(self, at: Position) -> &'a AtomicU64 {
+        &self.0[at.0 as usize & (self.0.len() - 1)]
+    }
+
+    /// So many words from there on, which must be no more than the ring has: before its end, and after.
+    #[inline]
+    fn stretch(self, from: Position, words: usize) -> [&'a [AtomicU64]; 2] {
+        let (wrapped, rest) = self.0.split_at(from.0 as usize & (self.0.len() - 1));
+        let first = words.min(rest.len());
+        [&rest[..first], &wrapped[..words - first]]
+    }
+
+    #[inline]
+    fn header(self, at: Position) -> RunHeader {
+        let [sizes, time] = [0, 1].map(|word| self.word(at.after(word)).load(Ordering::Relaxed));
+        RunHeader { bytes: sizes as u32, packets: (sizes >> 32) as u32, accepted_at: Time::from_nanos(time) }
+    }
+
+    #[inline]
+    fn write(self, at: Position, header: RunHeader, entries: &[u8]) {
+        self.word(at).store(u64::from(header.bytes) | u64::from(header.packets) << 32, Ordering::Relaxed);
+        self.word(at.after(1)).store(header.accepted_at.as_nanos(), Ordering::Relaxed);
+        let (mut whole, rest) = entries.as_chunks();
+        let mut last = [0; WORD_BYTES];
+        last[..rest.len()].copy_from_slice(rest);
+        if !rest.is_empty() {
+            self.word(at.after(header.words() - 1)).store(u64::from_ne_bytes(last), Ordering::Relaxed);
+        }
+        for words in self.stretch(at.after(RUN_WORDS), whole.len()) {
+            for (word, bytes) in words.iter().zip(whole) {
+                word.store(u64::from_ne_bytes(*bytes), Ordering::Relaxed);
+            }
+            whole = &whole[words.len()..];
+        }
+    }
+
+    /// Appends the entries of a run that fits the ring.
+    #[inline]
+    fn copy(self, at: Position, header: RunHeader, out: &mut Vec<u8>) {
+        let end = out.len() + header.bytes as usize;
+        for words in self.stretch(at.after(RUN_WORDS), (header.words() - RUN_WORDS) as usize) {
+            out.extend(words.iter().flat_map(|word| word.load(Ordering::Relaxed).to_ne_bytes()));
+        }
+        out.truncate(end);
+    }
+}
+
+/// Where the entry with this number lies in the worker's list. Every run is longer than its entry, so the list cannot overflow.
+fn set_aside_entry(receipts: &[AtomicU64], capacity: u64, number: u64) -> [&AtomicU64; 4] {
+    let first = number.wrapping_mul(SET_ASIDE_WORDS);
+    [0, 1, 2, 3].map(|word| &receipts[FIRST_SET_ASIDE + ((first + word) & (capacity - 1)) as usize])
+}

@@ -1,0 +1,132 @@
+//! The worker's end of a ring. It never reads its own receipts back, so nothing that is written there can mislead it.
+
+use std::sync::atomic::Ordering;
+
+use ferry_wire::Time;
+use ferry_wire::datagram::{Demand, ENTRY_BYTES, MAX_PACKET_BYTES};
+use prefetch_index::prefetch_index;
+
+use super::*;
+
+/// No bundle is longer than a datagram.
+const LONGEST_RUN_BYTES: u32 = (ENTRY_BYTES + MAX_PACKET_BYTES).next_power_of_two() as u32;
+const LINE_WORDS: usize = 8;
+const PREFETCHED_LINES: usize = 12;
+
+pub struct Reader {
+    ring: Ring,
+    capacity: u64,
+    /// How far it has read, and how far the switch had written at the last look.
+    read: Position,
+    written: Position,
+    /// How many runs it has listed as set aside, in this lap.
+    set_aside: u64,
+    wake_at: Position,
+}
+
+impl Reader {
+    pub fn new(ring: Ring) -> Option<Self> {
+        let [read, written, wake_at] = [Position::default(); 3];
+        Some(Self { capacity: ring.capacity()?, ring, read, written, set_aside: 0, wake_at })
+    }
+
+    /// Whether a look would find anything.
+    #[inline]
+    pub fn has_news(&self) -> bool {
+        position_in(self.ring.packets.words()) != Ok(self.read)
+    }
+
+    /// Sees how far the switch has written, and returns how many words are unread. A new lap is confirmed here, so
+    /// every run that has been read must have been dealt with.
+    #[inline]
+    pub fn look(&mut self) -> Result<u64, Closed> {
+        self.written = position_in(self.ring.packets.words())?;
+        if self.written.lap() != self.read.lap() {
+            self.read = Position::start_of(self.written.lap());
+            if std::mem::take(&mut self.set_aside) > 0 {
+                self.ring.receipts.words()[SET_ASIDE_COUNT].store(0, Ordering::Relaxed);
+            }
+            if self.written == self.read {
+                self.acknowledge(None);
+            }
+        }
+        self.written
+            .words()
+            .checked_sub(self.read.words())
+            .filter(|&unread| unread <= self.capacity)
+            .ok_or(Closed)
+    }
+
+    #[inline]
+    pub fn prefetch_position(&self) {
+        prefetch_index(self.ring.packets.words(), POSITION);
+    }
+
+    #[inline]
+    pub fn prefetch_runs(&self) {
+        let first = FIRST_RUN + (self.read.0 & (self.capacity - 1)) as usize;
+        let (words, end) =
+            (self.ring.packets.words(), first + self.written.0.wrapping_sub(self.read.0) as usize);
+        let lines = (first - first % LINE_WORDS..end).step_by(LINE_WORDS);
+        lines.take(PREFETCHED_LINES).for_each(|word| prefetch_index(words, word));
+        prefetch_index(self.ring.receipts.words(), POSITION);
+    }
+
+    pub fn demand(&self) -> Demand {
+        let word = self.ring.packets.words()[DEMAND].load(Ordering::Relaxed);
+        Demand { packets_per_s: word as u32, queued: (word >> 32) as u32 }
+    }
+
+    /// How many words were unread at the last look, and still are.
+    #[inline]
+    pub fn unread(&self) -> u64 {
+        self.written.words() - self.read.words()
+    }
+
+    /// Appends the entries of the next run, of which there must be one. Gives its position, and when it arrived.
+    #[inline]
+    pub fn next(&mut self, out: &mut Vec<u8>) -> Result<(Position, Time), Closed> {
+        let (runs, at) = (Runs::of(self.ring.packets.words(), self.capacity), self.read);
+        let header = runs.header(at);
+        if header.bytes > LONGEST_RUN_BYTES || header.words() > self.unread() {
+            return Err(Closed);
+        }
+        runs.copy(at, header, out);
+        self.read = at.after(header.words());
+        Ok((at, header.accepted_at))
+    }
+
+    /// Has the switch go on keeping these packets of a run. Runs are listed in the order in which they were read.
+    pub fn set_aside(&mut self, run: Position, packets: u128, wanted_at_once: bool) {
+        let receipts = self.ring.receipts.words();
+        let values = [run.0, wanted_at_once.into(), packets as u64, (packets >> 64) as u64];
+        for (word, value) in set_aside_entry(receipts, self.capacity, self.set_aside).into_iter().zip(values)
+        {
+            word.store(value, Ordering::Relaxed);
+        }
+        self.set_aside += 1;
+        receipts[SET_ASIDE_COUNT].store(self.set_aside, Ordering::Release);
+    }
+
+    /// Lets the switch forget every packet that has been read, and not set aside.
+    #[inline]
+    pub fn acknowledge(&self, admit: Option<f32>) {
+        let receipts = self.ring.receipts.words();
+        receipts[ADMIT]
+            .store(admit.map_or(0, |share| share.max(f32::MIN_POSITIVE).to_bits().into()), Ordering::Relaxed);
+        receipts[POSITION].store(self.read.0, Ordering::Release);
+    }
+
+    /// Asks to be woken by whatever is written next. A sequentially consistent fence, and [`Self::has_news`], must follow.
+    pub fn ask_to_be_woken(&mut self) {
+        if std::mem::replace(&mut self.wake_at, self.read) != self.read {
+            self.ring.receipts.words()[WAKE_AT].store(self.read.0, Ordering::Relaxed);
+        }
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        self.ring.receipts.close();
+    }
+}

@@ -1,0 +1,256 @@
+//! The switch's end of a ring.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+
+use ferry_wire::Time;
+use ferry_wire::datagram::Demand;
+use prefetch_index::prefetch_index;
+
+use super::*;
+
+pub struct Writer {
+    ring: Ring,
+    capacity: u64,
+    /// How far it has written, and how far the worker can see that it has.
+    written: Position,
+    published: Position,
+    /// What was published before that, until the worker has been woken if need be.
+    unannounced: Option<Position>,
+    /// Everything before this is done with, or has been handed back. It is always the start of a run.
+    read: Position,
+    /// How many of the worker's list of runs that it set aside have been taken, in this lap.
+    set_aside_taken: u64,
+    /// Whether the worker has left the laps before this one, so that their room may be written over.
+    is_confirmed: bool,
+    /// Of all the unread runs.
+    bytes: usize,
+    packets: u32,
+    newest_accepted: Time,
+    /// Runs from another link may be older than those before them: how far into the lap the last such is, and the oldest.
+    stragglers: Option<(u64, Time)>,
+    /// The packets of unread runs that the switch no longer keeps here, by how far into the lap each run is.
+    forgotten: BTreeMap<u64, u128>,
+}
+
+/// A copy of a run.
+pub struct Run {
+    pub entries: Vec<u8>,
+    pub count: u8,
+    /// A bit for each packet that is still to be kept.
+    pub pending: u128,
+    pub accepted_at: Time,
+}
+
+/// What the worker has read since the last call.
+#[derive(Default)]
+pub struct Progress {
+    pub bytes: usize,
+    pub packets: u32,
+    /// The share that it wants admitted, if it is saturated.
+    pub admit: Option<f32>,
+}
+
+impl Writer {
+    pub fn new(ring: Ring) -> Option<Self> {
+        let capacity = ring.capacity()?;
+        let [written, published, read] = [Position::default(); 3];
+        let mut writer = Self {
+            ring,
+            capacity,
+            written,
+            published,
+            unannounced: None,
+            read,
+            set_aside_taken: 0,
+            is_confirmed: false,
+            bytes: 0,
+            packets: 0,
+            newest_accepted: Time::ZERO,
+            stragglers: None,
+            forgotten: BTreeMap::new(),
+        };
+        writer.take_back();
+        Some(writer)
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        self.capacity as usize * WORD_BYTES
+    }
+
+    pub fn is_confirmed(&mut self) -> bool {
+        self.is_confirmed = self.is_confirmed || position_in(self.ring.receipts.words()) == Ok(self.written);
+        self.is_confirmed
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.read == self.written
+    }
+
+    #[inline]
+    fn runs(&self) -> Runs<'_> {
+        Runs::of(self.ring.packets.words(), self.capacity)
+    }
+
+    /// Brings in what the next [`Self::collect`] and [`Self::push`] will touch first.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_index(self.ring.receipts.words(), POSITION);
+        prefetch_index(self.ring.packets.words(), POSITION);
+    }
+
+    /// Of the unread runs.
+    pub fn oldest_accepted(&self) -> Time {
+        let first = if self.is_empty() { Time::NEVER } else { self.runs().header(self.read).accepted_at };
+        self.stragglers.map_or(first, |(_, oldest)| oldest.min(first))
+    }
+
+    /// False if it has no room. The lap must be confirmed.
+    #[inline]
+    pub fn push(&mut self, accepted_at: Time, count: u8, entries: &[u8]) -> bool {
+        debug_assert!(self.is_confirmed, "the worker may still be reading what this would write over");
+        if self.is_empty() && self.written.words() > 0 {
+            self.begin_lap();
+        }
+        let header = RunHeader { bytes: entries.len() as u32, packets: count.into(), accepted_at };
+        if self.written.words() - self.read.words() + header.words() > self.capacity {
+            return false;
+        }
+        if accepted_at < self.newest_accepted {
+            let oldest = self.stragglers.map_or(accepted_at, |(_, oldest)| oldest.min(accepted_at));
+            self.stragglers = Some((self.written.words(), oldest));
+        }
+        self.newest_accepted = self.newest_accepted.max(accepted_at);
+        self.runs().write(self.written, header, entries);
+        self.written = self.written.after(header.words());
+        (self.bytes, self.packets) = (self.bytes + entries.len(), self.packets + header.packets);
+        true
+    }
+
+    /// Shows the worker what has been pushed.
+    #[inline]
+    pub fn publish(&mut self, demand: Demand) {
+        if self.written != self.published {
+            let words = self.ring.packets.words();
+            words[DEMAND]
+                .store(u64::from(demand.packets_per_s) | u64::from(demand.queued) << 32, Ordering::Relaxed);
+            words[POSITION].store(self.written.0, Ordering::Release);
+            self.unannounced = Some(std::mem::replace(&mut self.published, self.written));
+        }
+    }
+
+    /// Whether the worker may have gone to sleep without seeing what was last published. A sequentially consistent
+    /// fence must come between publishing and asking.
+    #[inline]
+    pub fn needs_waking(&mut self) -> bool {
+        let wake_at = || Position(self.ring.receipts.words()[WAKE_AT].load(Ordering::Relaxed));
+        self.unannounced.take().is_some_and(|before| before == wake_at())
+    }
+
+    /// Takes the worker's receipts. Each run that it set aside is handed back, with whether it is wanted again at once.
+    /// After an error nothing is lost: what was not handed back is still unread.
+    #[inline]
+    pub fn collect(&mut self, mut hand_back: impl FnMut(Run, bool)) -> Result<Progress, Closed> {
+        let receipts = self.ring.receipts.words();
+        let read = position_in(receipts)?;
+        if read.lap() != self.written.lap() || read == self.read {
+            return Ok(Progress::default());
+        }
+        let admit = f32::from_bits(receipts[ADMIT].load(Ordering::Relaxed) as u32);
+        let admit = (admit > 0.0).then(|| admit.min(1.0));
+        let listed = receipts[SET_ASIDE_COUNT].load(Ordering::Relaxed);
+        fence(Ordering::Acquire);
+        // As a rule it has read everything, and set nothing aside.
+        let (mut bytes, mut packets) = (self.bytes, self.packets);
+        if read != self.published || self.published != self.written || listed != self.set_aside_taken {
+            let set_aside;
+            (bytes, packets, set_aside) = self.walk_to(read, listed)?;
+            self.set_aside_taken += set_aside.len() as u64;
+            set_aside.into_iter().for_each(|(run, at_once)| hand_back(run, at_once));
+        }
+        (self.read, self.bytes, self.packets) = (read, self.bytes - bytes, self.packets - packets);
+        while self
+            .forgotten
+            .first_entry()
+            .filter(|run| *run.key() < read.words())
+            .map(|run| run.remove())
+            .is_some()
+        {}
+        self.stragglers.take_if(|&mut (last, _)| last < read.words());
+        Ok(Progress { bytes, packets, admit })
+    }
+
+    /// Goes over the runs up to there, which shows that each position that the worker gives is the start of one.
+    fn walk_to(&self, read: Position, listed: u64) -> Result<(usize, u32, Vec<(Run, bool)>), Closed> {
+        let (mut at, mut bytes, mut packets, mut set_aside) = (self.read, 0, 0, Vec::new());
+        let next_listed = |taken: usize| {
+            let number = self.set_aside_taken + taken as u64;
+            let entry = (number != listed)
+                .then(|| set_aside_entry(self.ring.receipts.words(), self.capacity, number));
+            entry.map(|words| words.map(|word| word.load(Ordering::Relaxed)))
+        };
+        while at != read {
+            if at == self.written {
+                return Err(Closed);
+            }
+            if let Some([position, at_once, low, high]) = next_listed(set_aside.len())
+                && position == at.0
+            {
+                set_aside.push((self.copy(at, u128::from(low) | u128::from(high) << 64), at_once != 0));
+            }
+            let header = self.runs().header(at);
+            (bytes, packets) = (bytes + header.bytes as usize, packets + header.packets);
+            at = at.after(header.words());
+        }
+        // The worker may have listed more since it published its position, but nothing that it had passed by then.
+        let is_ahead = |position| Position(position).lap() == read.lap() && position >= read.0;
+        match next_listed(set_aside.len()) {
+            Some([position, ..]) if !is_ahead(position) => Err(Closed),
+            _ => Ok((bytes, packets, set_aside)),
+        }
+    }
+
+    fn copy(&self, at: Position, which: u128) -> Run {
+        let (header, mut entries) = (self.runs().header(at), Vec::new());
+        self.runs().copy(at, header, &mut entries);
+        let all = u128::MAX.unbounded_shr(u128::BITS.saturating_sub(header.packets));
+        let pending = all & which & !self.forgotten.get(&at.words()).unwrap_or(&0);
+        Run { entries, count: header.packets as u8, pending, accepted_at: header.accepted_at }
+    }
+
+    fn unread(&self) -> impl Iterator<Item = Position> {
+        let next = |at: &Position| Some(at.after(self.runs().header(*at).words()));
+        std::iter::successors(Some(self.read), next).take_while(|at| at.words() < self.written.words())
+    }
+
+    /// Shows each unread run to `take`, which says which of its packets are no longer to be kept here.
+    pub fn forget(&mut self, mut take: impl FnMut(Run) -> u128) {
+        let taken: Vec<_> = self.unread().map(|at| (at, take(self.copy(at, u128::MAX)))).collect();
+        for (at, packets) in taken.into_iter().filter(|&(_, packets)| packets != 0) {
+            *self.forgotten.entry(at.words()).or_default() |= packets;
+        }
+    }
+
+    /// Empties the ring, and has the worker skip the rest. Gives the unread runs, and what they counted for.
+    pub fn take_back(&mut self) -> (Vec<Run>, Progress) {
+        let runs = self.unread().map(|at| self.copy(at, u128::MAX)).collect();
+        let (bytes, packets) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.packets));
+        (self.forgotten, self.stragglers) = Default::default();
+        self.begin_lap();
+        self.is_confirmed = false;
+        self.publish(Demand::default());
+        (runs, Progress { bytes, packets, admit: None })
+    }
+
+    #[inline]
+    fn begin_lap(&mut self) {
+        let start = Position::start_of(self.written.lap().wrapping_add(1));
+        (self.written, self.read, self.set_aside_taken) = (start, start, 0);
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.ring.packets.close();
+    }
+}

@@ -1,0 +1,235 @@
+//! A link whose worker is on the same host sends through a [ring](crate::ring), for as long as the ring keeps up.
+//!
+//! Whatever is unusual goes by datagram, under the rules that every link has:
+//!
+//! - **A link spills** when its ring is full, when the worker has long read nothing, or when it has a long backlog to pace.
+//!   It takes back all that is unread. Once that trouble is over, what it still stores goes into the ring again.
+//! - **Packets that the worker has set aside** are parked here. As a rule they have been forwarded, and the flip soon sends
+//!   them to their new owner, which has had them already. If it does not come, they are sent again by datagram.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ferry_wire::Time;
+use ferry_wire::datagram::Label;
+
+use super::{Bundle, Link, PATIENCE, Turn};
+use crate::pace::LONG_STALL;
+use crate::ring::{Closed, Progress, Ring, Run, Writer};
+
+/// Longer than a hold, a commit and the table's way here take together, as a rule.
+const PARKED_FOR: Duration = Duration::from_millis(50);
+
+pub struct RingLink {
+    writer: Writer,
+    is_spilling: bool,
+    /// When the worker last read something, or was first given something to read or a lap to confirm.
+    progress_at: Time,
+    /// Each with when it is sent again.
+    parked: VecDeque<(Time, Bundle)>,
+}
+
+impl Link {
+    /// Whether it has no ring, or one that the worker has let go of.
+    pub fn lacks_ring(&mut self, now: Time) -> bool {
+        self.ring
+            .as_mut()
+            .is_none_or(|ring| !ring.writer.is_confirmed() && now - ring.progress_at >= LONG_STALL)
+    }
+
+    pub fn has_ring(&self) -> bool {
+        self.ring.as_ref().is_some_and(|ring| !ring.is_spilling)
+    }
+
+    pub fn open_ring(&mut self, now: Time, ring: Ring) {
+        self.close_ring(now);
+        let parked = VecDeque::new();
+        self.ring =
+            Writer::new(ring).map(|writer| RingLink { writer, is_spilling: true, progress_at: now, parked });
+    }
+
+    pub fn close_ring(&mut self, now: Time) {
+        self.spill(now);
+        self.ring = None;
+    }
+
+    #[inline]
+    pub fn prefetch_ring(&self) {
+        self.ring.iter().for_each(|ring| ring.writer.prefetch());
+    }
+
+    /// See [`Writer::needs_waking`].
+    #[inline]
+    pub fn needs_waking(&mut self) -> bool {
+        self.ring.as_mut().is_some_and(|ring| ring.writer.needs_waking())
+    }
+
+    pub(super) fn oldest_in_ring(&self) -> Time {
+        self.ring.as_ref().map_or(Time::NEVER, |ring| {
+            let parked = ring.parked.iter().map(|(_, bundle)| bundle.accepted_at);
+            parked.fold(ring.writer.oldest_accepted(), Time::min)
+        })
+    }
+
+    /// Like [`Self::give_up`], which calls it.
+    pub(super) fn give_up_in_ring(&mut self, mut take: impl FnMut(&Bundle) -> u128) {
+        let Some(ring) = &mut self.ring else { return };
+        ring.parked.retain_mut(|(_, bundle)| {
+            bundle.pending &= !take(bundle);
+            self.stored_bytes -= if bundle.pending == 0 { bundle.entries.len() } else { 0 };
+            bundle.pending != 0
+        });
+        ring.writer.forget(|run| take(&run.into()));
+    }
+
+    /// Returns when to look at the ring again.
+    #[inline]
+    pub(super) fn poll_ring(&mut self, turn: &mut Turn) -> Time {
+        let now = turn.now;
+        if self.collect(turn) == Err(Closed) {
+            turn.counts.closed_rings += 1;
+            self.close_ring(now);
+        }
+        let may_resume = !self.is_behind(now, turn.pace) && !self.catch_up.is_under_way(now);
+        let Some(ring) = &mut self.ring else { return Time::NEVER };
+        let resumes = ring.is_spilling;
+        if resumes
+            && !(may_resume
+                && self.stored_bytes <= ring.writer.capacity_bytes() / 4
+                && ring.writer.is_confirmed())
+        {
+            return Time::NEVER;
+        }
+        ring.is_spilling = false;
+        if ring.writer.is_empty() {
+            ring.progress_at = now;
+        }
+        let (silent_since, is_silent) = (ring.progress_at, now - ring.progress_at >= LONG_STALL);
+        if is_silent
+            || self.catch_up.is_surging(now)
+            || !self.fill_ring(if resumes { 0 } else { self.sent }, turn)
+        {
+            turn.counts.spills += 1;
+            self.spill(now);
+            if is_silent {
+                // The silence goes on, as if a probe had been out all this time.
+                (self.mark, self.quiet_since) = (self.mark + 1, silent_since);
+            }
+            return Time::NEVER;
+        }
+        let demand = self.demand();
+        let Some(ring) = &mut self.ring else { return Time::NEVER };
+        ring.writer.publish(demand);
+        let unpark_at = ring.parked.front().map_or(Time::NEVER, |&(due, _)| due);
+        if ring.writer.is_empty() { unpark_at } else { unpark_at.min(now + PATIENCE) }
+    }
+
+    /// Frees what the worker has processed, parks what it has set aside, and sends on what has been parked for long enough.
+    #[inline]
+    fn collect(&mut self, turn: &Turn) -> Result<(), Closed> {
+        let Some(ring) = &mut self.ring else { return Ok(()) };
+        let (now, mut is_wanted) = (turn.now, false);
+        let Progress { bytes, packets, admit } = ring.writer.collect(|run, wanted_at_once| {
+            if run.pending != 0 {
+                is_wanted |= wanted_at_once;
+                self.stored_bytes += run.entries.len();
+                ring.parked.push_back((now + PARKED_FOR, run.into()));
+            }
+        })?;
+        if bytes > 0 {
+            ring.progress_at = now;
+            (self.stored_bytes, self.queued_packets) =
+                (self.stored_bytes - bytes, self.queued_packets - packets);
+            self.admission.handle_word(admit, now + turn.pace.word_lasts());
+        }
+        if !ring.parked.is_empty() {
+            // Only a datagram can tell the worker that its hold is filling the store.
+            let is_filling = self.stored_bytes > turn.store.limit(self.stored_bytes) / 4;
+            self.unpark(if is_wanted || is_filling { Time::NEVER } else { now });
+        }
+        Ok(())
+    }
+
+    /// Those that are due by then.
+    pub(super) fn unpark(&mut self, by: Time) {
+        let Some(ring) = &mut self.ring else { return };
+        let due = ring.parked.partition_point(|&(due, _)| due <= by);
+        let due: Vec<_> =
+            ring.parked.drain(..due).map(|(_, bundle)| Bundle { by_datagram: true, ..bundle }).collect();
+        self.stored_bytes -= due.iter().map(|bundle| bundle.entries.len()).sum::<usize>();
+        self.put_back(due);
+    }
+
+    /// Moves the stored bundles from this position on into the ring. False if they do not all fit.
+    #[inline]
+    fn fill_ring(&mut self, from: usize, turn: &mut Turn) -> bool {
+        for position in from..self.bundles.len() {
+            let (Some(ring), bundle) = (&mut self.ring, &self.bundles[position]) else { return false };
+            if bundle.pending != 0 && !bundle.by_datagram && !bundle.set_aside {
+                let renumbered = (!bundle.is_whole()).then(|| bundle.renumbered());
+                let (entries, packets) =
+                    (renumbered.as_ref().unwrap_or(&bundle.entries), bundle.pending.count_ones());
+                if !ring.writer.push(bundle.accepted_at, packets as u8, entries) {
+                    return false;
+                }
+                turn.counts.ring_packets += u64::from(packets);
+                (self.stored_bytes, self.queued_packets) =
+                    (self.stored_bytes + entries.len(), self.queued_packets + packets);
+                self.forget(position, u128::MAX);
+            }
+        }
+        if !self.bundles.is_empty() {
+            self.trim();
+        }
+        let (Some(ring), open) = (&mut self.ring, &mut self.open) else { return false };
+        if open.count > 0 {
+            if !ring.writer.push(open.accepted_at, open.count, &open.entries) {
+                return false;
+            }
+            turn.counts.ring_packets += u64::from(open.count);
+            open.entries.clear();
+            (open.count, open.pending) = (0, 0);
+        }
+        true
+    }
+
+    /// Has all that the ring holds go by datagram.
+    #[cold]
+    fn spill(&mut self, now: Time) {
+        let Some(ring) = self.ring.as_mut().filter(|ring| !ring.is_spilling) else { return };
+        (ring.is_spilling, ring.progress_at) = (true, now);
+        let (unread, Progress { bytes, packets, .. }) = ring.writer.take_back();
+        (self.stored_bytes, self.queued_packets) = (self.stored_bytes - bytes, self.queued_packets - packets);
+        self.put_back(unread.into_iter().filter(|run| run.pending != 0).map(Bundle::from).collect());
+        self.unpark(Time::NEVER);
+    }
+
+    /// Stores bundles ahead of those that have never been sent, which are younger.
+    fn put_back(&mut self, bundles: Vec<Bundle>) {
+        let Some(oldest) = bundles.iter().map(|bundle| bundle.accepted_at).min() else { return };
+        for bundle in bundles.into_iter().rev() {
+            self.stored_bytes += bundle.entries.len();
+            self.queued_packets += bundle.pending.count_ones();
+            self.bundles.insert(self.sent, bundle);
+        }
+        let oldest = self.taken_over.map_or(oldest, |(_, other)| other.min(oldest));
+        self.taken_over = Some((self.origin(self.bundles.len() - 1).bundle, oldest));
+    }
+}
+
+impl From<Run> for Bundle {
+    fn from(Run { entries, count, pending, accepted_at }: Run) -> Self {
+        Self { entries, count, pending, accepted_at, ..Self::default() }
+    }
+}
+
+impl Bundle {
+    /// Its unprocessed entries, as a whole bundle of their own.
+    fn renumbered(&self) -> Vec<u8> {
+        let mut entries = Vec::new();
+        for ((label, packet), index) in self.unprocessed().zip(0..) {
+            Label { index, ..label }.write_entry(&mut entries, packet);
+        }
+        entries
+    }
+}

@@ -1,0 +1,187 @@
+//! The [rings](crate::ring) that a worker shares with the switches of its host, and the order in which it reads them.
+//!
+//! It reads in **passes**: it sees how far each switch has written, and then reads that much from each. A worker that is
+//! behind reads only a part of each ring in a pass, so that every switch is served in proportion to its traffic.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{Ordering, fence};
+
+use ferry_wire::SwitchId;
+use ferry_wire::datagram::{Origin, Stamp};
+
+use super::Life;
+use super::batch::Via;
+use super::directory::Directory;
+use crate::Found;
+use crate::ring::{Closed, Offer, Position, Reader, Ring};
+
+/// A worker that is behind takes this many passes over its queue.
+const PASSES_PER_QUEUE: u64 = 16;
+/// How many rings ahead the runs are prefetched.
+const PREFETCHED_RINGS: usize = 6;
+/// A worker that has had nothing to do cannot know how many packets make a turn.
+const LEAST_PACKETS_PER_TURN: u64 = 64;
+
+#[derive(Default)]
+pub struct Rings {
+    /// By the id of the switch, each with the origin of its packets, but for when they arrived.
+    readers: Vec<Option<(Origin, Reader)>>,
+    /// What is left of this pass: each switch, and how many words to leave unread.
+    pass: VecDeque<(SwitchId, u64)>,
+    leaves_some: bool,
+    /// Those that have been read in this turn.
+    unacknowledged: Vec<SwitchId>,
+}
+
+impl Rings {
+    pub fn count(&self) -> usize {
+        self.readers.iter().flatten().count()
+    }
+
+    pub fn open(&mut self, switch: SwitchId, offer: &Offer, ring: Ring) {
+        let (incarnation, link) = (offer.switch.incarnation, offer.link);
+        let origin =
+            Origin { switch, incarnation, link, bundle: 0, by_ring: true, arrived: Stamp::default() };
+        self.readers.resize_with(self.readers.len().max(switch.index() + 1), || None);
+        let known = &mut self.readers[switch.index()];
+        if known.as_ref().is_none_or(|(known, _)| known.incarnation <= incarnation) {
+            *known = Reader::new(ring).map(|reader| (origin, reader));
+        }
+    }
+
+    /// Lets go of the rings of switches that have left.
+    pub fn follow(&mut self, directory: &Directory) {
+        for reader in &mut self.readers {
+            reader.take_if(|&mut (Origin { switch, incarnation, .. }, _)| {
+                directory.path_to(switch, incarnation).is_none_or(|(to, _)| to.incarnation != incarnation)
+            });
+        }
+    }
+
+    pub fn have_news(&self) -> bool {
+        !self.pass.is_empty() || self.readers.iter().flatten().any(|(_, reader)| reader.has_news())
+    }
+
+    /// Has each switch wake this worker with whatever it writes next.
+    pub fn ask_to_be_woken(&mut self) {
+        self.readers.iter_mut().flatten().for_each(|(_, reader)| reader.ask_to_be_woken());
+        fence(Ordering::SeqCst);
+    }
+
+    /// See [`Reader::set_aside`].
+    pub fn set_aside(&mut self, switch: SwitchId, run: Position, packets: u128, wanted_at_once: bool) {
+        if let Some((_, reader)) = &mut self.readers[switch.index()] {
+            reader.set_aside(run, packets, wanted_at_once);
+        }
+    }
+
+    /// The switch sees that, and takes back what has not been acknowledged.
+    fn close(&mut self, switch: SwitchId) {
+        self.readers[switch.index()] = None;
+    }
+
+    fn begin_pass(&mut self, is_behind: bool) {
+        self.leaves_some = false;
+        self.readers.iter().flatten().for_each(|(_, reader)| reader.prefetch_position());
+        for switch in (0..self.readers.len() as u16).map(SwitchId) {
+            match self.readers[switch.index()].as_mut().map(|(_, reader)| reader.look()) {
+                None | Some(Ok(0)) => {}
+                Some(Ok(unread)) => {
+                    let leave = if is_behind { unread - unread.div_ceil(PASSES_PER_QUEUE) } else { 0 };
+                    self.pass.push_back((switch, leave));
+                }
+                Some(Err(Closed)) => self.close(switch),
+            }
+        }
+        (0..PREFETCHED_RINGS).for_each(|ahead| self.prefetch(ahead));
+    }
+
+    #[inline]
+    fn prefetch(&self, ahead: usize) {
+        if let Some((_, reader)) =
+            self.pass.get(ahead).and_then(|(switch, _)| self.readers[switch.index()].as_ref())
+        {
+            reader.prefetch_runs();
+        }
+    }
+
+    /// The ring that has the pass's next run.
+    #[inline]
+    fn next(&mut self) -> Option<&mut (Origin, Reader)> {
+        loop {
+            let &(switch, leave) = self.pass.front()?;
+            let unread = self.readers[switch.index()].as_ref().map_or(0, |(_, reader)| reader.unread());
+            if unread > leave {
+                return self.readers[switch.index()].as_mut();
+            }
+            self.leaves_some |= unread > 0;
+            self.prefetch(PREFETCHED_RINGS);
+            self.pass.pop_front();
+        }
+    }
+}
+
+impl Life<'_> {
+    /// Serves a turn's worth of packets. To the switches, a worker without a lease is one that is not there.
+    pub fn read_rings(&mut self) -> Found {
+        if self.state.rings.readers.is_empty() || !self.state.lease.holds(self.now) {
+            return Found::Nothing;
+        }
+        let is_behind = self.state.overload.is_behind();
+        if self.state.rings.pass.is_empty() {
+            self.state.rings.begin_pass(is_behind);
+        }
+        if self.state.rings.pass.is_empty() {
+            return Found::Nothing;
+        }
+        let least = if is_behind { 1 } else { LEAST_PACKETS_PER_TURN };
+        let mut allowance = self.state.overload.packets_per_turn().max(least);
+        while let Some(packets) = self.read_run(is_behind) {
+            allowance = allowance.saturating_sub(packets);
+            if allowance == 0 {
+                break;
+            }
+        }
+        // Only now is it known which packets are set aside, and the switches may forget the rest.
+        self.dispatch_batch();
+        let (rings, admit) = (&mut self.state.rings, self.state.overload.admit());
+        for switch in rings.unacknowledged.drain(..) {
+            rings.readers[switch.index()].iter().for_each(|(_, reader)| reader.acknowledge(admit));
+        }
+        if rings.next().is_some() || rings.leaves_some { Found::More } else { Found::Emptied }
+    }
+
+    /// Returns how many packets it had, or None if the pass is over.
+    #[inline]
+    fn read_run(&mut self, is_behind: bool) -> Option<u64> {
+        let state = &mut *self.state;
+        let &mut (origin @ Origin { switch, .. }, ref mut reader) = state.rings.next()?;
+        if is_behind {
+            state.overload.handle_demand(self.now, switch, reader.demand(), &state.pace);
+        }
+        let (start, before) = (state.batch.bytes.len(), state.batch.packets.len());
+        let added = reader.next(&mut state.batch.bytes).ok().and_then(|(position, accepted_at)| {
+            let origin = Origin { arrived: Stamp::of(accepted_at), ..origin };
+            state
+                .batch
+                .add_run(
+                    origin,
+                    Via::Ring(position),
+                    start..state.batch.bytes.len(),
+                    &state.slots,
+                    &state.cx.policy,
+                )
+                .ok()
+        });
+        if added.is_none() {
+            state.rings.close(switch);
+        } else if state.rings.unacknowledged.last() != Some(&switch) {
+            state.rings.unacknowledged.push(switch);
+        }
+        let packets = (state.batch.packets.len() - before).max(1) as u64;
+        if state.batch.is_full() {
+            self.dispatch_batch();
+        }
+        Some(packets)
+    }
+}
