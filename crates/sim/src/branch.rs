@@ -51,6 +51,9 @@ pub enum Branch {
     FrozeMidSend,
     PacketForwarded,
     PacketResent,
+    /// A link took back what its ring held, and went on by datagram.
+    RingSpilled,
+    RingClosed,
     DatagramSplit,
     PieceLost,
     NarrowPathFound,
@@ -96,6 +99,8 @@ impl Branch {
     pub const OF_SWITCHES: [Self; 4] =
         [Self::SwitchLeft, Self::SwitchGaveUp, Self::ProposalReplaced, Self::ExpiredAmidChangeOfVoters];
 
+    pub const OF_RINGS: [Self; 2] = [Self::RingSpilled, Self::RingClosed];
+
     /// None for a reason that no fault can cause.
     pub fn of_abort(why: Abort) -> Option<Self> {
         Some(match why {
@@ -114,6 +119,8 @@ impl Branch {
         Some(match name {
             "forwarded_packets_total" => Self::PacketForwarded,
             "resent_packets_total" => Self::PacketResent,
+            "ring_spills_total" => Self::RingSpilled,
+            "rings_closed_total" => Self::RingClosed,
             "split_datagrams_total" => Self::DatagramSplit,
             "reassembly_failures_total" => Self::PieceLost,
             "narrow_paths" => Self::NarrowPathFound,

@@ -23,10 +23,10 @@ pub use branch::{Branch, Branches};
 pub use check::{Promise, Violation};
 pub use dice::Dice;
 pub use run::{
-    AUTOSCALE_FROM, CHORES_FROM, FEW_PORTS_FROM, LOPSIDED_FROM, OVERLOAD_FROM, Run, SWITCHES_FROM, Survey,
-    conclude, run, survey,
+    AUTOSCALE_FROM, CHORES_FROM, FEW_PORTS_FROM, LOPSIDED_FROM, ON_RINGS, OVERLOAD_FROM, Run, SWITCHES_FROM,
+    Survey, conclude, run, survey,
 };
-pub use setup::{Defect, NEXT_HOPS, Setup};
+pub use setup::{Defect, NEXT_HOPS, Rings, Setup};
 pub use traffic::SERVER;
 pub use transcript::{Detail, Transcript};
 pub use world::{Backup, DRAIN, Stop, World};

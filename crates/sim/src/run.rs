@@ -16,7 +16,7 @@ use crate::dice::Dice;
 use crate::disaster::Disasters;
 use crate::nemesis::{Nemesis, Reach};
 use crate::operator::{self, PATIENCE};
-use crate::setup::{Defect, Setup};
+use crate::setup::{Defect, Rings, Setup};
 use crate::transcript::{Detail, Transcript};
 use crate::world::World;
 use crate::{autoscaling, churn, ms, upkeep, us};
@@ -40,6 +40,9 @@ pub const LOPSIDED_FROM: u64 = 500_000_000_000;
 /// In every seed from this one on, slots have so few ports that they run out. Of those below, one in fifty.
 pub const FEW_PORTS_FROM: u64 = 1_000_000_000_000;
 
+/// Added to any seed, this gives the same tier with shared memory between its switches and its workers.
+pub const ON_RINGS: u64 = 1_000_000_000_000_000;
+
 pub struct Run {
     pub verdict: Result<(), Violation>,
     pub transcript: Transcript,
@@ -50,9 +53,14 @@ pub struct Run {
 
 /// The same arguments give the same run.
 pub fn run(seed: u64, defect: Option<Defect>, detail: Detail) -> Run {
+    let (rings, seed) = ((seed >= ON_RINGS).then(|| Rings::draw(&mut Dice::new(seed))), seed % ON_RINGS);
     let mut dice = Dice::new(seed);
-    let mut setup =
-        Setup { defect, chores: seed >= CHORES_FROM, ..Setup::draw(seed >= FEW_PORTS_FROM, &mut dice) };
+    let mut setup = Setup {
+        defect,
+        rings,
+        chores: seed >= CHORES_FROM,
+        ..Setup::draw(seed >= FEW_PORTS_FROM, &mut dice)
+    };
     setup.autoscales = seed >= AUTOSCALE_FROM && seed % 2 == 1;
     if seed >= LOPSIDED_FROM {
         setup.lopsided = true;

@@ -73,6 +73,7 @@ impl World {
     fn trouble_network(&mut self, fault: Fault) {
         let until = self.now + fault.lasts;
         self.faults.push((until, fault));
+        self.close_rings();
         self.schedule(until, Happening::FaultEnds);
     }
 
@@ -95,8 +96,8 @@ impl World {
         node.frozen = !crash;
         if crash {
             self.checker.process_ends(node);
-            node.process = None;
-            match node.id {
+            self.kill(at);
+            match self.nodes[at].id {
                 NodeId::Worker(worker) => self.restart(worker.instance(), until),
                 NodeId::Switch(id) => _ = self.stopping_switches.remove(&id),
                 NodeId::Coordinator(_) => {}

@@ -8,6 +8,7 @@ mod histories;
 mod log;
 mod network;
 pub mod node;
+mod rings;
 mod signals;
 mod switches;
 mod turn;
@@ -15,6 +16,7 @@ mod turn;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ferry_protocol::ring::Ring;
 use ferry_protocol::{Ledger, Outbox};
 use ferry_wire::config::Limits;
 use ferry_wire::event::Moment;
@@ -81,6 +83,8 @@ pub struct World {
     /// When the last message, and the last datagram, on each path arrives, by the positions of its ends.
     paths: Vec<Vec<[Time; 2]>>,
     stalled: Vec<(NodeId, NodeId, Message)>,
+    /// By switch and worker.
+    rings: BTreeMap<(NodeId, NodeId), Ring>,
     flood_until: Time,
     /// While there is a surge: the mean time between its packets, and the switches, each as often as its weight.
     surge: Option<(Duration, Vec<SwitchId>)>,
@@ -160,6 +164,7 @@ impl World {
             last_move: None,
             paths: vec![vec![[Time::ZERO; 2]; nodes.len()]; nodes.len()],
             stalled: Vec::new(),
+            rings: BTreeMap::new(),
             flood_until: Time::ZERO,
             surge: None,
             healed: false,
@@ -184,6 +189,7 @@ impl World {
     }
 
     pub fn run_for(&mut self, span: Duration) -> Result<(), Violation> {
+        self.close_rings();
         let end = self.now + span;
         while self.step(end) {
             self.checker.verdict(self.now)?;

@@ -43,6 +43,7 @@ impl World {
                     self.carry(at, to.node, Medium::Datagrams, input);
                 }
                 (Output::Datagram(..), None) => {}
+                (Output::Ring(offer), _) => self.offer_ring(at, offer),
                 (Output::Log(request), _) => self.send_to_log(at, request),
                 (Output::Response(token, response), _) => {
                     self.checker.answered(&self.nodes[at], token, &response);
@@ -59,11 +60,11 @@ impl World {
         mtu.is_none_or(|mtu| bytes <= mtu.into())
     }
 
-    fn cut(&self, from: Site, to: Site, medium: Medium) -> Option<Connections> {
+    pub(super) fn cut(&self, from: Site, to: Site, medium: Medium) -> Option<Connections> {
         self.faults.iter().find_map(|(_, fault)| fault.cuts(from, to, medium))
     }
 
-    fn storm(&self, from: Site, to: Site, medium: Medium) -> Option<Storm> {
+    pub(super) fn storm(&self, from: Site, to: Site, medium: Medium) -> Option<Storm> {
         self.faults.iter().find_map(|(_, fault)| fault.storm(from, to, medium))
     }
 

@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use ferry_flows::FORMATS;
+use ferry_protocol::ring::{Offer, Ring};
 use ferry_protocol::{Coordinator, Counter, Machine, Outbox, Switch, Worker};
 use ferry_tamper::ForgetState;
 use ferry_wire::message::Message;
@@ -73,6 +74,7 @@ pub enum Input {
     Edge(Box<Sent>, Time, Vec<u8>),
     /// From a next hop itself.
     Answer(Vec<u8>),
+    Ring(Offer, Ring),
     Log(u64, Box<log::Reply>),
     Request(u64, api::Request),
 }
@@ -81,6 +83,7 @@ pub enum Output {
     Egress(SocketAddr, Vec<u8>),
     Message(NodeId, Message),
     Datagram(Peer, Vec<u8>),
+    Ring(Offer),
     Log(Box<log::Request>),
     Response(u64, Box<api::Response>),
 }
@@ -239,6 +242,7 @@ impl Process {
         }
         self.unsent.extend(out.messages.drain(..).map(|(to, _, message)| Output::Message(to, message)));
         self.unsent.extend(out.datagrams.iter().map(|((to, _), bytes)| Output::Datagram(to, bytes.to_vec())));
+        self.unsent.extend(out.rings.drain(..).map(Output::Ring));
         self.unsent.extend(out.log.take().map(|request| Output::Log(request.into())));
         self.unsent
             .extend(out.responses.drain(..).map(|(token, answer)| Output::Response(token, answer.into())));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_protocol::Work;
+use ferry_protocol::{Found, Work};
 use ferry_wire::datagram::Header;
 use ferry_wire::edge::VXLAN_OVERHEAD;
 use ferry_wire::event::Event;
@@ -52,6 +52,13 @@ impl World {
                 if self.time_spent(at, packets_before) > STRIDE {
                     break;
                 }
+            }
+        }
+        if let Some(process) = &mut self.nodes[at].process {
+            let now = process.clock.read(self.now);
+            if process.machine().read_rings(now) != Found::Nothing {
+                inputs += 1;
+                self.checker.look_at(self.now, &self.nodes[at], Some(Branch::ProofByPacket));
             }
         }
         if inputs > 0 && self.nodes[at].owner().is_some() {
@@ -145,6 +152,7 @@ impl World {
                 self.checker.offered(self.now, arrival, &sent, bytes, &self.nodes[at]);
             }
             (Input::Answer(datagram), _) => process.machine().handle_edge(now, now, NEXT_HOPS[0], &datagram),
+            (Input::Ring(offer, ring), _) => process.machine().handle_ring(now, offer, ring),
             (Input::Log(ticket, reply), Role::Coordinator(coordinator)) => {
                 if process.ticket.take_if(|waiting| *waiting == ticket).is_some() {
                     coordinator.handle_log(now, *reply);
@@ -169,7 +177,9 @@ impl World {
         self.checker.note_poll(id, now);
         process.machine().work_off(now);
         let wake = process.machine().poll(now, &mut self.out);
-        let unread = !(process.streams.is_empty() && process.sockets.is_empty());
+        process.machine().ask_to_be_woken();
+        let unread = !(process.streams.is_empty() && process.sockets.is_empty())
+            || process.machine().has_ring_input(now);
         *due = if unread { Time::ZERO } else { process.clock.when(wake) }.max(self.now + TURN);
         if self.setup.defect == Some(Defect::LateTimers) && matches!(id, NodeId::Worker(_)) {
             *due = *due + ms(30);

@@ -15,6 +15,6 @@ mod packets;
 mod paths;
 mod ports;
 mod readiness;
-mod script;
+pub mod script;
 mod switches;
 mod watermark;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferry_sim::fault::{Ambush, Connections, Cue, Fault, Harm, Severs, Site, Target, Way};
-use ferry_sim::{Branch, Detail, Dice, Setup, World, conclude, ms, operator};
+use ferry_sim::{Branch, Detail, Dice, Rings, Setup, World, conclude, ms, operator};
 use ferry_wire::api::{Goal, Request};
 use ferry_wire::{Config, CoordinatorId, InstanceId, NodeId, SlotId, SwitchId, WorkerId};
 
@@ -42,6 +42,11 @@ pub const fn s(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
+/// Every race is built twice: once for each transport.
+pub fn on_rings() -> bool {
+    env!("CARGO_CRATE_NAME") == "races_on_rings"
+}
+
 pub struct Script {
     pub world: World,
     /// A flow that the script keeps busy itself.
@@ -63,6 +68,7 @@ impl Script {
 
     /// A serves every slot, and has no traffic.
     pub fn silent(setup: Setup, seed: u64) -> Self {
+        let setup = Setup { rings: setup.rings.or(on_rings().then_some(Rings::PLAIN)), ..setup };
         let mut world = World::new(setup, Dice::new(seed), Detail::Steps);
         operator::start(&mut world, 1).unwrap();
         Self { world, stream: None }
