@@ -1,8 +1,8 @@
 //! A sample of seeds, and the evidence that passing it means something.
 
 use ferry_sim::{
-    AUTOSCALE_FROM, Branch, CHORES_FROM, Defect, Detail, FEW_PORTS_FROM, LOPSIDED_FROM, OVERLOAD_FROM,
-    Promise, SWITCHES_FROM, run, survey,
+    AUTOSCALE_FROM, Branch, Branches, CHORES_FROM, Defect, Detail, FEW_PORTS_FROM, LOPSIDED_FROM, ON_RINGS,
+    OVERLOAD_FROM, Promise, SWITCHES_FROM, run, survey,
 };
 
 const SAMPLE: u64 = 6000;
@@ -20,8 +20,29 @@ fn a_sample_of_seeds_passes_and_reaches_every_rare_branch() {
     assert!(failures.is_empty(), "{failures:#?}\nreplay one with `cargo run --bin simulate replay SEED`");
     let mut missed = survey.branches.missed();
     missed.retain(|branch| !Branch::OF_SWITCHES.contains(branch) && !OF_LOPSIDED.contains(branch));
-    missed.retain(|branch| !Branch::OF_OVERLOAD.contains(branch));
+    missed.retain(|branch| !Branch::OF_OVERLOAD.contains(branch) && !Branch::OF_RINGS.contains(branch));
     assert_eq!(missed, [], "\n{}", survey.branches);
+}
+
+#[test]
+fn a_sample_of_every_kind_of_seed_passes_on_rings() {
+    let mut branches = Branches::default();
+    for (first, count) in [
+        (0, SAMPLE / 3),
+        (CHORES_FROM, SAMPLE / 12),
+        (OVERLOAD_FROM, SAMPLE / 60),
+        (SWITCHES_FROM, SAMPLE / 12),
+        (AUTOSCALE_FROM, SAMPLE / 12),
+        (LOPSIDED_FROM, SAMPLE / 12),
+        (FEW_PORTS_FROM, SAMPLE / 30),
+    ] {
+        let mut survey = survey(ON_RINGS + first..ON_RINGS + first + count, None, threads());
+        // As on UDP, that promise has a test to itself.
+        survey.failures.retain(|_, violation| violation.promise != Promise::ShortQueue);
+        assert_eq!(survey.failures, [].into());
+        branches.add(&survey.branches);
+    }
+    assert!(Branch::OF_RINGS.iter().all(|&branch| branches.runs(branch) > 0), "{branches}");
 }
 
 #[test]

@@ -1,1 +1,203 @@
+use std::collections::BTreeSet;
+use std::thread;
 
+use ferry_wire::datagram::Demand;
+use proptest::prelude::*;
+
+use super::*;
+
+const BYTES: usize = 1024;
+
+fn ends() -> (Writer, Reader, Ring) {
+    let memory = || Memory::zeroed(Ring::words(BYTES));
+    let ring = Ring { packets: memory(), receipts: memory() };
+    let (mut writer, mut reader) = (Writer::new(ring.clone()).unwrap(), Reader::new(ring.clone()).unwrap());
+    assert!(!writer.is_confirmed());
+    assert_eq!(reader.look(), Ok(0));
+    assert!(writer.is_confirmed());
+    (writer, reader, ring)
+}
+
+/// A run of one packet, of a length that depends on its number.
+fn entries(number: u32) -> Vec<u8> {
+    number.to_le_bytes().into_iter().cycle().take(36 + number as usize % 90).collect()
+}
+
+fn number_of(bytes: &[u8]) -> u32 {
+    let number = u32::from_le_bytes(*bytes.first_chunk().unwrap());
+    assert_eq!(bytes, entries(number));
+    number
+}
+
+fn send(writer: &mut Writer, number: u32) -> bool {
+    let fits = writer.push(Time::from_nanos(number.into()), 1, &entries(number));
+    writer.publish(Demand::default());
+    fits
+}
+
+fn read(reader: &mut Reader) -> (Position, u32) {
+    let mut bytes = Vec::new();
+    let (position, _) = reader.next(&mut bytes).unwrap();
+    (position, number_of(&bytes))
+}
+
+fn collect(writer: &mut Writer) -> Result<Vec<u32>, Closed> {
+    let mut handed_back = Vec::new();
+    writer.collect(|run, _| handed_back.push(number_of(&run.entries)))?;
+    Ok(handed_back)
+}
+
+fn take_back(writer: &mut Writer) -> Vec<u32> {
+    writer.take_back().0.iter().filter(|run| run.pending != 0).map(|run| number_of(&run.entries)).collect()
+}
+
+#[test]
+fn a_ring_that_is_often_empty_keeps_to_its_first_words() {
+    let (mut writer, mut reader, ring) = ends();
+    for number in 0..100_000 {
+        send(&mut writer, number);
+        reader.look().unwrap();
+        assert_eq!(read(&mut reader).1, number);
+        reader.acknowledge(None);
+        assert_eq!(collect(&mut writer), Ok(vec![]));
+    }
+    assert!(ring.packets.words()[32..].iter().all(|word| word.load(Ordering::Relaxed) == 0));
+}
+
+#[test]
+fn what_is_read_is_kept_until_it_is_acknowledged_and_what_is_set_aside_comes_back() {
+    let (mut writer, mut reader, _) = ends();
+    let fitting = (0..).take_while(|&number| send(&mut writer, number)).count() as u32;
+    reader.look().unwrap();
+    let [_, (second, _), _] = [(); 3].map(|()| read(&mut reader));
+    reader.set_aside(second, 1, false);
+    assert_eq!(collect(&mut writer), Ok(vec![]));
+    assert!(!send(&mut writer, fitting));
+    reader.acknowledge(None);
+    assert_eq!(collect(&mut writer), Ok(vec![1]));
+    assert!(send(&mut writer, fitting));
+    assert_eq!(take_back(&mut writer), (3..=fitting).collect::<Vec<_>>());
+}
+
+#[test]
+fn what_has_been_taken_back_is_not_written_over_until_the_worker_has_left_it() {
+    let (mut writer, mut reader, _) = ends();
+    (0..3).for_each(|number| assert!(send(&mut writer, number)));
+    reader.look().unwrap();
+    assert_eq!(take_back(&mut writer), [0, 1, 2]);
+    let (first, _) = read(&mut reader);
+    reader.set_aside(first, 1, true);
+    reader.acknowledge(None);
+    assert_eq!((collect(&mut writer), writer.is_confirmed()), (Ok(vec![]), false));
+    assert_eq!((reader.look(), writer.is_confirmed()), (Ok(0), true));
+}
+
+#[test]
+fn a_run_that_has_gone_to_another_link_does_not_come_back() {
+    let (mut writer, _reader, _) = ends();
+    (0..3).for_each(|number| assert!(send(&mut writer, number)));
+    writer.forget(|run| (number_of(&run.entries) == 1).into());
+    assert_eq!(take_back(&mut writer), [0, 2]);
+}
+
+#[test]
+fn the_oldest_run_counts_even_if_it_is_not_the_first() {
+    let (mut writer, mut reader, _) = ends();
+    [5, 2, 7].into_iter().for_each(|number| assert!(send(&mut writer, number)));
+    reader.look().unwrap();
+    let oldest = [(); 3].map(|()| {
+        let oldest = writer.oldest_accepted().as_nanos();
+        read(&mut reader);
+        reader.acknowledge(None);
+        collect(&mut writer).map(|_| oldest)
+    });
+    assert_eq!(oldest, [Ok(2), Ok(2), Ok(7)]);
+}
+
+#[test]
+fn only_a_worker_that_has_asked_is_woken_and_only_once() {
+    let (mut writer, mut reader, _) = ends();
+    reader.ask_to_be_woken();
+    assert_eq!([0, 1].map(|number| send(&mut writer, number) && writer.needs_waking()), [true, false]);
+}
+
+#[test]
+fn either_end_sees_that_the_other_is_gone() {
+    let ((writer, mut reader, _), (mut other_writer, other_reader, _)) = (ends(), ends());
+    drop((writer, other_reader));
+    assert_eq!((reader.look(), collect(&mut other_writer)), (Err(Closed), Err(Closed)));
+}
+
+/// The switch takes everything back again and again, while the worker reads and sets some runs aside.
+#[test]
+fn two_threads_lose_nothing_and_tear_nothing() {
+    const RUNS: u32 = 200_000;
+    let (mut writer, mut reader, _) = ends();
+    let worker = thread::spawn(move || {
+        let mut processed = BTreeSet::new();
+        while let Ok(unread) = reader.look() {
+            while reader.unread() > 0 {
+                match read(&mut reader) {
+                    (position, number) if number % 7 == 0 => reader.set_aside(position, 1, false),
+                    (_, number) => _ = processed.insert(number),
+                }
+            }
+            if unread > 0 { reader.acknowledge(None) } else { thread::yield_now() }
+        }
+        processed
+    });
+    let (mut kept, mut next) = (BTreeSet::new(), 0);
+    while next < RUNS {
+        kept.extend(collect(&mut writer).unwrap());
+        if !writer.is_confirmed() || !send(&mut writer, next) {
+            thread::yield_now();
+            continue;
+        }
+        next += 1;
+        if next % 1000 == 0 {
+            kept.extend(take_back(&mut writer));
+        }
+    }
+    drop(writer);
+    kept.extend(worker.join().unwrap());
+    assert_eq!(kept.len(), RUNS as usize);
+}
+
+fn garbage() -> impl Strategy<Value = Vec<(usize, u64)>> {
+    // Wild numbers are refused at once, so most are near the positions that are in use.
+    let value = prop_oneof![
+        any::<u64>(),
+        0..200_u64,
+        (0..3_u64, 0..200_u64).prop_map(|(lap, words)| lap << 48 | words)
+    ];
+    prop::collection::vec((prop_oneof![0..16_usize, 0..Ring::words(BYTES)], value), 1..20)
+}
+
+proptest! {
+    #[test]
+    fn whatever_a_worker_writes_the_switch_gets_back_only_runs_that_it_wrote(garbage in garbage()) {
+        let (mut writer, _reader, ring) = ends();
+        for (number, (word, value)) in (0..).zip(garbage) {
+            send(&mut writer, number);
+            ring.receipts.words()[word].store(value, Ordering::Relaxed);
+            collect(&mut writer).ok();
+        }
+        take_back(&mut writer);
+    }
+
+    #[test]
+    fn whatever_a_switch_writes_the_worker_reads_no_more_than_a_ring_of_it(garbage in garbage()) {
+        let (mut writer, mut reader, ring) = ends();
+        for (number, (word, value)) in (0..).zip(garbage) {
+            send(&mut writer, number);
+            ring.packets.words()[word].store(value, Ordering::Relaxed);
+            let mut bytes = Vec::new();
+            if reader.look().is_err() {
+                break;
+            }
+            reader.prefetch_runs();
+            while reader.unread() > 0 && reader.next(&mut bytes).is_ok() {}
+            prop_assert!(bytes.len() <= BYTES);
+        }
+    }
+}

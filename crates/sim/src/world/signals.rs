@@ -21,6 +21,9 @@ impl World {
                 && let Role::Worker(worker) = &mut process.role
             {
                 worker.leave(process.clock.read(self.now));
+                // A driver polls its machine after a signal.
+                node.due =
+                    if node.frozen { node.due } else { node.due.min(process.busy_until.max(self.now)) };
             }
         }
     }

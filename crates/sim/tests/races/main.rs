@@ -15,6 +15,7 @@ mod packets;
 mod paths;
 mod ports;
 mod readiness;
+mod rings;
 pub mod script;
 mod switches;
 mod watermark;

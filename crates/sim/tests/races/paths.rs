@@ -115,6 +115,10 @@ fn bundles_are_filled_to_fit_a_narrow_path_and_need_no_splitting() {
 
 #[test]
 fn a_link_is_shown_as_stalled_for_as_long_as_it_is() {
+    if on_rings() {
+        // A ring has no MTU, so this fault stalls nothing.
+        return;
+    }
     let mut script = Script::new();
     assert_eq!(script.wait(s(3)).status().instances[0].stalled_at, []);
     // No path may be this narrow. Small datagrams pass, so the worker seems well.

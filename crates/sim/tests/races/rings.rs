@@ -1,0 +1,80 @@
+//! What only shared memory can do wrong: a neighbour that writes garbage, a ring that fills, and packets that are set aside.
+
+use std::sync::atomic::Ordering;
+
+use ferry_sim::fault::{Cue, Harm, Site};
+use ferry_sim::{Branch, Rings, Setup, ms};
+use ferry_wire::event::Moment;
+
+use crate::script::*;
+
+fn on(rings: Rings) -> Script {
+    Script::with(Setup { rings: Some(rings), ..Setup::plain(2) })
+}
+
+fn total(script: &Script, sites: &[Site], name: &str) -> u64 {
+    let nodes = script.world.nodes.iter().filter(|node| sites.contains(&node.id.into()));
+    nodes.map(|node| node.counters().get(name)).sum()
+}
+
+#[test]
+fn a_whole_move_sends_no_packet_by_datagram_from_a_switch() {
+    let mut script = on(Rings::PLAIN);
+    let before = total(&script, &SWITCHES, "bundled_packets_total");
+    script.distance(A, ms(5)).grow().flood(500).wait(s(1));
+    assert!(script.reached(Branch::Flipped) && total(&script, &[A], "forwarded_packets_total") > 0);
+    assert_eq!(total(&script, &SWITCHES, "bundled_packets_total"), before);
+    script.end();
+}
+
+#[test]
+fn forwarded_packets_do_not_pile_up_in_a_switch_that_hears_of_no_flip() {
+    let mut script = on(Rings::PLAIN);
+    for coordinator in COORDINATORS {
+        script.at(Cue::Released, coordinator, Harm::Freeze, s(5));
+    }
+    script.grow().wait(s(3)).world.talking = false;
+    assert!(total(&script, &[A], "forwarded_packets_total") > 100);
+    assert_eq!(total(script.wait(ms(200)), &SWITCHES, "stored_bytes"), 0);
+    script.end();
+}
+
+#[test]
+fn a_full_ring_spills_and_is_used_again() {
+    let mut script = on(Rings { bytes: 4 << 10, ..Rings::PLAIN });
+    script.now(&[A], Harm::Freeze, ms(20)).flood(100).wait(ms(500));
+    assert!(total(&script, &SWITCHES, "ring_spills_total") > 0);
+    let before = total(&script, &SWITCHES, "bundled_packets_total");
+    assert_eq!(total(script.wait(s(1)), &SWITCHES, "bundled_packets_total"), before);
+    script.end();
+}
+
+#[test]
+fn a_frozen_workers_backlog_is_taken_out_of_its_rings_and_paced() {
+    let mut script = on(Rings::PLAIN);
+    script.now(&[A], Harm::Freeze, ms(800)).wait(ms(700));
+    assert_eq!(total(&script, &SWITCHES, "ring_spills_total"), 3);
+    script.wait(s(1)).end();
+}
+
+#[test]
+fn garbage_in_any_word_of_a_header_costs_no_packet_and_the_ring_comes_back() {
+    for word in 0..8 {
+        let mut script = on(Rings::PLAIN);
+        script.at(Cue::Reached(Moment::StateInTransit), B, Harm::Freeze, ms(5)).grow();
+        for round in 1..50 {
+            for (_, ring) in script.world.rings() {
+                let header = ring.packets.words()[..3].iter().chain(&ring.receipts.words()[..5]);
+                header
+                    .skip(word)
+                    .take(1)
+                    .for_each(|word| word.store(u64::MAX / 61 * round, Ordering::Relaxed));
+            }
+            script.flood(3).wait(ms(1));
+        }
+        script.wait(s(2));
+        let before = total(&script, &SWITCHES, "bundled_packets_total");
+        assert_eq!(total(script.wait(s(1)), &SWITCHES, "bundled_packets_total"), before, "word {word}");
+        script.end();
+    }
+}
