@@ -28,8 +28,6 @@ pub struct Marker {
     pub sent_at: Time,
     /// Which of the tier's addresses it was sent from.
     pub source: u32,
-    /// The worker is moving slots away, so flows will soon be waiting for another answer by the same way.
-    pub is_moving: bool,
 }
 
 impl Marker {
@@ -77,7 +75,6 @@ mod tests {
             number: 7,
             sent_at: Time::from_nanos(9),
             source: 3,
-            is_moving: false,
         }
     }
 
