@@ -69,13 +69,7 @@ mod tests {
 
     fn marker() -> Marker {
         let via = "192.0.2.11:4789".parse().unwrap();
-        Marker {
-            from: Owner::default(),
-            via,
-            number: 7,
-            sent_at: Time::from_nanos(9),
-            source: 3,
-        }
+        Marker { from: Owner::default(), via, number: 7, sent_at: Time::from_nanos(9), source: 3 }
     }
 
     fn request() -> Vec<u8> {

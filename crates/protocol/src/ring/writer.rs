@@ -164,7 +164,7 @@ impl Writer {
         let (mut bytes, mut packets) = (self.bytes, self.packets);
         if read != self.published || self.published != self.written || listed != self.set_aside_taken {
             let set_aside;
-            (bytes, packets, set_aside) = self.walk_to(read, listed)?;
+            (Progress { bytes, packets, .. }, set_aside) = self.walk_to(read, listed)?;
             self.set_aside_taken += set_aside.len() as u64;
             set_aside.into_iter().for_each(|(run, at_once)| hand_back(run, at_once));
         }
@@ -181,7 +181,7 @@ impl Writer {
     }
 
     /// Goes over the runs up to there, which shows that each position that the worker gives is the start of one.
-    fn walk_to(&self, read: Position, listed: u64) -> Result<(usize, u32, Vec<(Run, bool)>), Closed> {
+    fn walk_to(&self, read: Position, listed: u64) -> Result<(Progress, Vec<(Run, bool)>), Closed> {
         let (mut at, mut bytes, mut packets, mut set_aside) = (self.read, 0, 0, Vec::new());
         let next_listed = |taken: usize| {
             let number = self.set_aside_taken + taken as u64;
@@ -206,7 +206,7 @@ impl Writer {
         let is_ahead = |position| Position(position).lap() == read.lap() && position >= read.0;
         match next_listed(set_aside.len()) {
             Some([position, ..]) if !is_ahead(position) => Err(Closed),
-            _ => Ok((bytes, packets, set_aside)),
+            _ => Ok((Progress { bytes, packets, admit: None }, set_aside)),
         }
     }
 

@@ -16,6 +16,6 @@ mod paths;
 mod ports;
 mod readiness;
 mod rings;
-pub mod script;
+pub(crate) mod script;
 mod switches;
 mod watermark;
