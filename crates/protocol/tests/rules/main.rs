@@ -9,6 +9,7 @@ mod leases;
 mod moves;
 mod packets;
 mod restores;
+mod rings;
 mod store;
 mod tier;
 mod voters;

@@ -1,0 +1,250 @@
+//! A switch and its workers on one host, with a test that may write to their memory or keep either from running.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use ferry_protocol::ring::{Memory, Offer, Ring};
+use ferry_protocol::{Found, Machine, Outbox, Switch};
+use ferry_wire::datagram::{Header, Origin, Renewal, read_value};
+use ferry_wire::log::Record;
+use ferry_wire::{Epoch, Incarnation, NodeId, Peer, Side, WorkerId, edge};
+
+use crate::tier::*;
+use crate::workers::{Workers, label};
+
+const BYTES: usize = 4096;
+
+struct Host {
+    workers: Workers,
+    switch: Switch,
+    /// To A.
+    ring: Ring,
+}
+
+fn ring() -> Ring {
+    let [packets, receipts] = [(); 2].map(|()| Memory::zeroed(Ring::words(BYTES)));
+    Ring { packets, receipts }
+}
+
+impl Host {
+    /// The switch has a ring to A and one to B, and has sent nothing.
+    fn new() -> Self {
+        let (workers, switch) = (Workers::new(""), Switch::new(SWITCHES[0], applicant(0), 1));
+        let mut host = Self { workers, switch, ring: ring() };
+        host.workers.of.slots = SLOTS.into();
+        host.send_table();
+        for (who, ring) in [(A, host.ring.clone()), (B, ring())] {
+            let (now, offer) = (host.workers.tier.now, host.offer(who));
+            host.workers.tell_clock(who, host.workers.origin());
+            host.switch.handle_ring(now, offer, ring.clone());
+            host.workers.machine(who).handle_ring(now, offer, ring);
+            host.read(who);
+        }
+        host
+    }
+
+    fn send_table(&mut self) -> Outbox {
+        self.workers.tier.order(&mut self.switch, self.workers.tier.table())
+    }
+
+    fn offer(&self, who: WorkerId) -> Offer {
+        let tier = &self.workers.tier;
+        Offer {
+            identity: tier.ledger.table.identity,
+            switch: tier.life(NodeId::Switch(SWITCHES[0])),
+            worker: tier.owner(who).into(),
+            address: address(1),
+            link: who.instance().0,
+            bytes: BYTES,
+        }
+    }
+
+    /// Packets of one flow come from the edge in one turn.
+    fn send(&mut self, packets: usize) -> Outbox {
+        let (tier, mut datagram) = (&self.workers.tier, Vec::new());
+        edge::write_vxlan(&mut datagram, tier.ledger.table.config.edge.vni(Side::Tenants), [2; 6], &packet());
+        (0..packets).for_each(|_| self.switch.handle_edge(tier.now, tier.now, address(1), &datagram));
+        tier.poll(&mut self.switch)
+    }
+
+    fn read(&mut self, who: WorkerId) -> Found {
+        let now = self.workers.tier.now;
+        self.workers.machine(who).read_rings(now)
+    }
+
+    /// Only the switch runs. Returns how many packets it sends by datagram.
+    fn wait(&mut self, span: Duration) -> u64 {
+        let before = self.count("bundled_packets_total");
+        for _ in 0..span.as_millis() {
+            self.workers.tier.now = self.workers.tier.now + ms(1);
+            self.send(0);
+        }
+        self.count("bundled_packets_total") - before
+    }
+
+    fn count(&self, name: &str) -> u64 {
+        counter(&self.switch, name)
+    }
+
+    /// How long the switch says that this worker's oldest packet has waited.
+    fn waited(&mut self, who: WorkerId) -> Duration {
+        let (tier, mut datagram) = (&self.workers.tier, Vec::new());
+        Header::Ask { at: tier.now, leased: true }
+            .write_with(&(tier.ledger.table.version, address(1)), &mut datagram);
+        self.switch.handle_datagram(tier.now, tier.owner(who).into(), &datagram);
+        let out = self.send(0);
+        let mut payloads = out.datagrams.iter().map(|(_, payload)| Header::read(payload).unwrap());
+        let (_, body) = payloads.find(|(header, _)| matches!(header, Header::Lease { .. })).unwrap();
+        read_value::<Renewal>(body).unwrap().waited.own
+    }
+
+    /// Only the switch hears that all of A's slots have moved to B.
+    fn flip(&mut self) {
+        let of = self.workers.of.clone();
+        let epoch = of.epoch;
+        let flipped = Record::Flipped { epoch, flows: 0, hold: Default::default() };
+        for record in [Record::Planned(of), Record::Granted { epoch }, flipped] {
+            self.workers.tier.log(record);
+        }
+        self.send_table();
+    }
+}
+
+#[test]
+fn a_packet_in_a_ring_counts_as_waiting_until_it_is_processed() {
+    let mut host = Host::new();
+    host.send(1);
+    assert_eq!((host.wait(ms(20)), host.waited(A)), (0, ms(20)));
+    host.read(A);
+    host.wait(ms(1));
+    assert_eq!((host.workers.count(A, "packets_total"), host.count("stored_bytes")), (1, 0));
+    assert_eq!(host.waited(A), Duration::ZERO);
+}
+
+#[test]
+fn a_packet_that_a_worker_cannot_use_yet_comes_again_at_once_by_datagram() {
+    let mut host = Host::new();
+    host.flip();
+    host.send(1);
+    host.read(B);
+    assert_eq!((host.workers.count(B, "packets_total"), host.wait(ms(5))), (0, 1));
+}
+
+#[test]
+fn a_held_packet_is_kept_and_counts_as_waiting_and_comes_again_if_no_flip_does() {
+    let mut host = Host::new();
+    host.workers.hand_over();
+    // The first has the number of the packet that the move began with.
+    host.send(2);
+    host.read(A);
+    assert_eq!((host.wait(ms(40)), host.waited(A)), (0, ms(40)));
+    assert!(host.wait(ms(20)) > 0);
+}
+
+#[test]
+fn a_flip_takes_the_packets_out_of_the_sources_ring() {
+    let mut host = Host::new();
+    host.send(3);
+    host.flip();
+    assert_eq!(host.count("ring_packets_total"), 6);
+}
+
+#[test]
+fn a_worker_with_no_lease_leaves_its_packets_in_the_ring() {
+    let mut host = Host::new();
+    host.workers.wait(LEASE * 2);
+    host.send(1);
+    host.read(A);
+    host.wait(ms(1));
+    assert!(host.count("stored_bytes") > 0);
+}
+
+#[test]
+fn what_a_closed_ring_held_goes_by_datagram() {
+    let mut host = Host::new();
+    host.send(3);
+    host.ring.receipts.close();
+    assert_eq!((host.wait(ms(5)), host.count("rings")), (3, 0));
+}
+
+#[test]
+fn what_a_worker_has_long_left_unread_is_taken_back() {
+    let mut host = Host::new();
+    host.send(1);
+    host.wait(ms(300));
+    assert_eq!(host.count("ring_spills_total"), 1);
+}
+
+#[test]
+fn a_ring_that_has_spilled_is_not_used_until_the_worker_has_left_its_lap() {
+    let mut host = Host::new();
+    (0..30).for_each(|_| _ = host.send(1));
+    assert_eq!(host.count("ring_spills_total"), 1);
+    // Its link is emptied, so only the lap stands in the way.
+    host.flip();
+    host.workers.tier.log(Record::Fenced { owner: host.workers.tier.owner(B) });
+    host.workers.tier.inherit(A, Epoch(3), &SLOTS);
+    host.send_table();
+    let before = host.count("ring_packets_total");
+    host.send(1);
+    assert_eq!(host.count("ring_packets_total"), before);
+    host.read(A);
+    host.send(0);
+    assert_eq!(host.count("ring_packets_total"), before + 1);
+}
+
+#[test]
+fn a_worker_that_sleeps_is_sent_a_datagram() {
+    let mut host = Host::new();
+    host.workers.machine(A).ask_to_be_woken();
+    let out = host.send(1);
+    assert!(out.datagrams.iter().any(|(_, payload)| Header::read(payload).unwrap().0 == Header::Wake));
+}
+
+/// Its origin has the number of a link's first bundle, which may hold quite other packets.
+#[test]
+fn a_packet_that_came_through_a_ring_draws_no_ack() {
+    let acks = [false, true].map(|by_ring| {
+        let mut workers = Workers::new("");
+        workers.receive(A, Origin { by_ring, ..workers.origin() }, label(SLOT, 0));
+        workers.poll(A);
+        workers.tier.now = workers.tier.now + ms(20);
+        let out = workers.poll(A);
+        out.datagrams.iter().any(|(_, payload)| matches!(Header::read(payload), Ok((Header::Acks { .. }, _))))
+    });
+    assert_eq!(acks, [true, false]);
+}
+
+#[test]
+fn a_worker_takes_no_ring_that_was_meant_for_another_or_comes_from_an_earlier_switch() {
+    let mut host = Host::new();
+    let (now, offer) = (host.workers.tier.now, host.offer(A));
+    let earlier = Peer { incarnation: Incarnation(offer.switch.incarnation.0 - 1), ..offer.switch };
+    for offer in [host.offer(B), Offer { switch: earlier, ..offer }] {
+        host.workers.machine(A).handle_ring(now, offer, ring());
+    }
+    host.send(1);
+    host.read(A);
+    assert_eq!(host.workers.count(A, "packets_total"), 1);
+}
+
+#[test]
+fn a_worker_lets_go_of_the_ring_of_a_switch_that_has_been_replaced() {
+    let mut host = Host::new();
+    host.workers.tier.log(Record::Joined { node: NodeId::Switch(SWITCHES[0]), applicant: applicant(1) });
+    host.workers.send_table(A);
+    assert_eq!(host.workers.count(A, "rings"), 0);
+}
+
+#[test]
+fn garbage_in_any_word_of_a_run_crashes_no_worker_and_has_it_serve_no_packet_twice() {
+    for (word, garbage) in (3..36).flat_map(|word| [0, 1 << 31, u64::MAX / 7, u64::MAX].map(|it| (word, it)))
+    {
+        let mut host = Host::new();
+        host.send(2);
+        host.ring.packets.words()[word].store(garbage, Ordering::Relaxed);
+        host.read(A);
+        host.workers.wait(ms(1));
+        assert!(host.workers.count(A, "packets_total") <= 2);
+    }
+}
