@@ -248,3 +248,16 @@ fn garbage_in_any_word_of_a_run_crashes_no_worker_and_has_it_serve_no_packet_twi
         assert!(host.workers.count(A, "packets_total") <= 2);
     }
 }
+
+#[test]
+fn a_packet_that_a_ring_took_over_from_another_link_counts_as_waiting_no_longer_than_it_does() {
+    let mut host = Host::new();
+    host.workers.release();
+    host.send(1);
+    host.wait(ms(20));
+    host.flip();
+    assert_eq!(host.waited(B), ms(20));
+    host.read(B);
+    host.wait(ms(100));
+    assert_eq!(host.waited(B), Duration::ZERO);
+}

@@ -189,6 +189,11 @@ impl Link {
             turn.counts.ring_packets += u64::from(open.count);
             open.entries.clear();
             (open.count, open.pending) = (0, 0);
+            // The ring now counts what that bundle had taken over, and no acknowledgement will ever name the bundle.
+            let number = self.first.bundle.wrapping_add(self.bundles.len() as u32);
+            if let Some((_, oldest)) = self.taken_over.take_if(|&mut (last, _)| last == number) {
+                self.taken_over = (!self.bundles.is_empty()).then_some((number.wrapping_sub(1), oldest));
+            }
         }
         true
     }
