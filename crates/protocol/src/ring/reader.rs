@@ -88,7 +88,8 @@ impl Reader {
     pub fn next(&mut self, out: &mut Vec<u8>) -> Result<(Position, Time), Closed> {
         let (runs, at) = (Runs::of(self.ring.packets.words(), self.capacity), self.read);
         let header = runs.header(at);
-        if header.bytes > LONGEST_RUN_BYTES || header.words() > self.unread() {
+        // No run is empty. Untouched memory reads as a great many such, and the other rings would wait for them all.
+        if !(1..=LONGEST_RUN_BYTES).contains(&header.bytes) || header.words() > self.unread() {
             return Err(Closed);
         }
         runs.copy(at, header, out);

@@ -261,3 +261,12 @@ fn a_packet_that_a_ring_took_over_from_another_link_counts_as_waiting_no_longer_
     host.wait(ms(100));
     assert_eq!(host.waited(B), Duration::ZERO);
 }
+
+/// Memory that was never written reads as runs with no packets, and a ring has room for very many of those.
+#[test]
+fn a_position_beyond_what_was_written_closes_the_ring_and_takes_no_more_of_the_workers_time() {
+    let mut host = Host::new();
+    // The switch's position is the first word of its memory.
+    host.ring.packets.words()[0].fetch_add(500, Ordering::Relaxed);
+    assert_eq!((host.read(A), host.workers.count(A, "rings")), (Found::Emptied, 0));
+}
