@@ -270,3 +270,14 @@ fn a_position_beyond_what_was_written_closes_the_ring_and_takes_no_more_of_the_w
     host.ring.packets.words()[0].fetch_add(500, Ordering::Relaxed);
     assert_eq!((host.read(A), host.workers.count(A, "rings")), (Found::Emptied, 0));
 }
+
+#[test]
+fn an_offer_in_the_name_of_a_switch_that_cannot_exist_harms_no_other_ring() {
+    let mut host = Host::new();
+    let (now, offer) = (host.workers.tier.now, host.offer(A));
+    let switch = Peer { node: NodeId::Switch(ferry_wire::SwitchId(u16::MAX)), ..offer.switch };
+    host.workers.machine(A).handle_ring(now, Offer { switch, ..offer }, ring());
+    host.send(1);
+    host.read(A);
+    assert_eq!(host.workers.count(A, "packets_total"), 1);
+}
