@@ -130,6 +130,8 @@ two broke `BoundedPause`: 1970000104 with 252 ms, and 1970001680 with 52 ms. She
   left out of `make test`. Most miss by under 20 ms, and one took 447 ms. In those that were read, a destination inherited its source's queue and then had to be busy
   for 100 ms before it could shed, or a fault kept a flip from the switches (below). A few packets pass 50 ms just before their worker counts as overloaded.
   Having hand-overs wait while the queue is over 100 ms took 19 failures in 600 seeds to 14. It was not kept, since it puts off the rescue that matters most.
+- **A flood of connections that servers answer sheds some packets of open ones too.** While a congested worker reset new connections, it shed none.
+  `new_connections_that_are_answered_give_way_before_any_open_one` keeps that older bound, fails, and is left out of `make test`.
 - **A worker that is denied 4% of its core sheds nothing,** however far behind it is. With builds running beside it at ordinary priority, `rescue` queued packets for 13 and 27 s.
 - **A destination that forwarding overloads** is beyond the reach of a switch that has not heard of the flip.
 - A distant worker's round trip counts as queue, so it is shed for sooner. Overload through 200 switches has not been measured.

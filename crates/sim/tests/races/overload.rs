@@ -208,6 +208,21 @@ fn new_connections_give_way_before_open_ones() {
     script.finish();
 }
 
+#[test]
+#[ignore = "it fails: see \"What is left\" in journal/overload.md"]
+fn new_connections_that_are_answered_give_way_before_any_open_one() {
+    let mut script = Script::with(setup());
+    script.offer(0.7, EVEN).wait(ms(500));
+    let [at_first, later] = [(); 2].map(|()| {
+        for _ in 0..4000 {
+            script.world.traffic.knock(SlotId(0), true, true);
+            script.wait(us(250));
+        }
+        SWITCHES.map(|switch| script.count(switch, "shed_total", Some("open")))
+    });
+    assert_eq!(later, at_first);
+}
+
 /// The senders do as TCP does: they speed up until packets are lost, and then slow down a little.
 #[test]
 fn bulk_senders_that_fill_a_worker_neither_reset_nor_shut_out_a_neighbours_connections() {
