@@ -115,6 +115,51 @@ fn the_oldest_run_counts_even_if_it_is_not_the_first() {
 }
 
 #[test]
+fn a_new_lap_begins_a_new_list_of_what_is_set_aside() {
+    let (mut writer, mut reader, _) = ends();
+    for number in 0..3 {
+        send(&mut writer, number);
+        reader.look().unwrap();
+        let (position, _) = read(&mut reader);
+        reader.set_aside(position, 1, false);
+        reader.acknowledge(None);
+        assert_eq!(collect(&mut writer), Ok(vec![number]));
+    }
+}
+
+#[test]
+fn a_receipt_for_no_run_closes_the_ring_and_frees_nothing() {
+    // One position lies inside a run, and one beyond the last.
+    for words in [1, 100] {
+        let (mut writer, _reader, ring) = ends();
+        send(&mut writer, 0);
+        ring.receipts.words()[POSITION].fetch_add(words, Ordering::Relaxed);
+        assert_eq!((collect(&mut writer), take_back(&mut writer)), (Err(Closed), vec![0]));
+    }
+}
+
+#[test]
+fn a_list_that_names_no_run_closes_the_ring_and_frees_nothing() {
+    let (mut writer, mut reader, _) = ends();
+    send(&mut writer, 0);
+    reader.look().unwrap();
+    let (position, _) = read(&mut reader);
+    reader.set_aside(position.after(1), 1, false);
+    reader.acknowledge(None);
+    assert_eq!((collect(&mut writer), take_back(&mut writer)), (Err(Closed), vec![0]));
+}
+
+#[test]
+fn a_worker_believes_neither_in_more_than_a_ring_holds_nor_in_a_run_that_ends_beyond_what_is_written() {
+    for (word, more) in [(POSITION, BYTES), (FIRST_RUN, WORD_BYTES)] {
+        let (mut writer, mut reader, ring) = ends();
+        send(&mut writer, 0);
+        ring.packets.words()[word].fetch_add(more as u64, Ordering::Relaxed);
+        assert_eq!(reader.look().and_then(|_| reader.next(&mut Vec::new())), Err(Closed));
+    }
+}
+
+#[test]
 fn only_a_worker_that_has_asked_is_woken_and_only_once() {
     let (mut writer, mut reader, _) = ends();
     reader.ask_to_be_woken();

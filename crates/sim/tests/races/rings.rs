@@ -2,8 +2,11 @@
 
 use std::sync::atomic::Ordering;
 
+use bytesize::ByteSize;
 use ferry_sim::fault::{Cue, Harm, Site};
 use ferry_sim::{Branch, Rings, Setup, ms};
+use ferry_wire::InstanceId;
+use ferry_wire::api::Goal;
 use ferry_wire::event::Moment;
 
 use crate::script::*;
@@ -37,6 +40,16 @@ fn forwarded_packets_do_not_pile_up_in_a_switch_that_hears_of_no_flip() {
     assert!(total(&script, &[A], "forwarded_packets_total") > 100);
     assert_eq!(total(script.wait(ms(200)), &SWITCHES, "stored_bytes"), 0);
     script.end();
+}
+
+#[test]
+fn a_hold_on_a_ring_ends_before_it_fills_a_switchs_store() {
+    let mut setup = Setup { rings: Some(Rings::PLAIN), ..Setup::plain(2) };
+    setup.config.limits.switch_store = ByteSize::kib(128);
+    let mut script = Script::with(setup);
+    // This makes a hold long with no fault, so that nothing excuses a full store.
+    script.distance(A, ms(10)).begin(Goal::Drain(InstanceId(0))).flood(1500).end();
+    assert!(script.reached(Branch::AbortedForBuffer));
 }
 
 #[test]
