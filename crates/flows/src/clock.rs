@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferry_wire::Time;
 use serde::{Deserialize, Serialize};
-use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 const NANOS_PER_MILLI: u64 = 1_000_000;
 
@@ -40,6 +40,7 @@ impl Clock {
     FromBytes,
     Immutable,
     IntoBytes,
+    KnownLayout,
     Unaligned,
 )]
 #[repr(transparent)]

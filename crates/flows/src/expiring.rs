@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::clock::Deadline;
 use crate::hash::scale;
@@ -35,7 +35,7 @@ struct Unexported<const BYTES: usize> {
     changed: Vec<Entry<BYTES>>,
 }
 
-#[derive(Clone, Copy, Debug, FromBytes, Immutable, IntoBytes)]
+#[derive(Clone, Copy, Debug, FromBytes, Immutable, IntoBytes, KnownLayout)]
 #[repr(C)]
 pub struct Entry<const BYTES: usize> {
     key: [u8; BYTES],

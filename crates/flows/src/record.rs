@@ -6,7 +6,7 @@ use std::time::Duration;
 use ferry_wire::Side;
 use ferry_wire::packet::Protocol;
 use ferry_wire::survey::Ends;
-use zerocopy::{Immutable, IntoBytes, TryFromBytes};
+use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use crate::clock::{Deadline, Timeout};
 use crate::tcp::{Phase, Tracker};
@@ -14,7 +14,7 @@ use crate::timeouts::{Class, Waits};
 
 /// Both directions of a flow. It holds addresses and never positions in the configuration, which may
 /// change under it. It has no padding, so it moves as it lies.
-#[derive(Clone, Copy, Debug, PartialEq, Immutable, IntoBytes, TryFromBytes)]
+#[derive(Clone, Copy, Debug, PartialEq, Immutable, IntoBytes, KnownLayout, TryFromBytes)]
 #[repr(C, packed)] // The first and the last field are where they seem, for prefetching.
 pub struct Record {
     pub flow: Flow,
@@ -89,7 +89,7 @@ impl Record {
 }
 
 /// The part of a record that never changes.
-#[derive(Clone, Copy, Debug, PartialEq, Immutable, IntoBytes, TryFromBytes)]
+#[derive(Clone, Copy, Debug, PartialEq, Immutable, IntoBytes, KnownLayout, TryFromBytes)]
 #[repr(C, packed)]
 pub struct Flow {
     ends: [End; 3],
@@ -137,6 +137,13 @@ impl Flow {
         self.ends[SERVER].get()
     }
 
+    /// Whether the two have a key or a public port in common, so that no slot may have both.
+    pub fn clashes_with(&self, other: &Self) -> bool {
+        let shares = |end: usize| self.ends[end] == other.ends[end];
+        let shares_a_key = self.kind == other.kind && shares(CLIENT) && (shares(SERVER) || shares(MAPPING));
+        shares_a_key || self.kind.is_nat() && other.kind.is_nat() && shares(MAPPING)
+    }
+
     /// The flow as an operator is shown it.
     pub fn ends(&self) -> Ends {
         let protocol = self.kind.protocol();
@@ -169,6 +176,7 @@ impl Flow {
     }
 
     /// The key of the client's packets.
+    #[inline]
     pub fn client_key(&self) -> Key {
         self.key(if self.kind.is_nat() { Way::FromTenant } else { Way::ToVip })
     }
@@ -213,7 +221,7 @@ impl Tuple {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Immutable, IntoBytes, TryFromBytes)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Immutable, IntoBytes, KnownLayout, TryFromBytes)]
 #[repr(u8)]
 pub enum Kind {
     NatTcp,

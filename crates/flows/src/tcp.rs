@@ -7,7 +7,7 @@
 use ferry_wire::packet::Error;
 use ferry_wire::packet::tcp::{self, Flags, MAX_WINDOW_SCALE};
 pub use ferry_wire::survey::Phase;
-use zerocopy::{Immutable, IntoBytes, TryFromBytes};
+use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use crate::Discard;
 
@@ -63,7 +63,7 @@ impl<'a> Segment<'a> {
 }
 
 /// Each pair is the client's value, then the server's.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Immutable, IntoBytes, TryFromBytes)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Immutable, IntoBytes, KnownLayout, TryFromBytes)]
 #[repr(C, packed)]
 pub struct Tracker {
     /// The sequence number after all that this end has sent.

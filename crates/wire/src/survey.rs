@@ -6,7 +6,7 @@ use std::net::SocketAddrV4;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use zerocopy::{Immutable, IntoBytes, TryFromBytes};
+use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use crate::api::ForeignNode;
 use crate::packet::Protocol;
@@ -109,6 +109,7 @@ pub struct FlowState {
     ToSchema,
     Immutable,
     IntoBytes,
+    KnownLayout,
     TryFromBytes,
 )]
 #[serde(rename_all = "snake_case")]

@@ -9,9 +9,9 @@ use ferry_wire::table::Formats;
 use ferry_wire::{SlotId, Time};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
-use zerocopy::{IntoBytes, TryFromBytes};
+use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
-use super::{Quarantine, Slot, free_port};
+use super::{Quarantine, Slot, free_port, take_port};
 use crate::Policy;
 use crate::clock::{Clock, Deadline};
 use crate::expiring::Entry;
@@ -114,26 +114,28 @@ impl Slot {
             }
         }
         read(records).try_for_each(|record| self.import_record(record?, policy))?;
-        read(hold_downs).try_for_each(|entry| entry.map(|entry| self.ports.hold_downs.import(entry)))
+        read(hold_downs).try_for_each(|entry| entry.map(|entry| self.ports.hold_downs.import(*entry)))
     }
 
-    fn import_record(&mut self, record: Record, policy: &Policy) -> Result<(), PatchError> {
-        let flow = record.flow;
-        let client = flow.client_key().tuple.source;
-        if !self.could_have(&record, policy) {
-            return Err(PatchError::BadRecord(client));
+    /// The record is read where it lies in the patch, and copied once.
+    #[inline]
+    fn import_record(&mut self, record: &Record, policy: &Policy) -> Result<(), PatchError> {
+        let flow = &record.flow;
+        if !self.could_have(record, policy) {
+            return Err(PatchError::BadRecord(flow.ends().client));
         }
-        match self.table.find(&flow.client_key()) {
-            Some(place) if self.table.get(place).flow == flow => {
-                self.table.update(place, |old| *old = record)
+        match self.table.try_insert(record) {
+            Ok(_) => take_port(&mut self.ports, flow, &policy.pool),
+            Err(Some(place)) if self.table.get(place).flow == *flow => {
+                self.table.update(place, |old| *old = *record)
             }
-            None if self.table.is_full() => return Err(PatchError::Full),
-            None if !self.has_mapping(&flow) => _ = self.insert(record, &policy.pool),
-            _ => return Err(PatchError::Conflict(client)),
+            Err(Some(_)) => return Err(PatchError::Conflict(flow.ends().client)),
+            Err(None) => return Err(PatchError::Full),
         }
         Ok(())
     }
 
+    #[inline]
     fn could_have(&self, record: &Record, policy: &Policy) -> bool {
         let (kind, mapping) = (record.flow.kind, record.flow.mapping());
         let is_own_port = || mapping.port() >= FIRST_PORT && !policy.pool.is_foreign(self.id, mapping);
@@ -142,14 +144,6 @@ impl Slot {
             Protocol::Udp | Protocol::Icmp => record.tcp == Tracker::connectionless(record.tcp.opened_ns()),
         };
         state_fits && (!kind.is_nat() || is_own_port())
-    }
-
-    fn has_mapping(&self, flow: &Flow) -> bool {
-        if flow.kind.is_nat() {
-            self.table.find_port(flow.mapping()).is_some()
-        } else {
-            self.table.find(&flow.server_key()).is_some()
-        }
     }
 
     /// Sums up the slot's state, whatever its layout and its node's clock, so that tests can compare two.
@@ -181,9 +175,11 @@ fn split(patch: &[u8]) -> Result<(Header, [&[u8]; 3]), PatchError> {
     is_sound.then_some((header, lists)).ok_or(PatchError::Malformed)
 }
 
-fn read<T: TryFromBytes>(list: &[u8]) -> impl Iterator<Item = Result<T, PatchError>> {
+fn read<'a, T: TryFromBytes + KnownLayout + Immutable + 'a>(
+    list: &'a [u8],
+) -> impl Iterator<Item = Result<&'a T, PatchError>> {
     list.chunks_exact(size_of::<T>())
-        .map(|item| T::try_read_from_bytes(item).map_err(|_| PatchError::Malformed))
+        .map(|item| T::try_ref_from_bytes(item).map_err(|_| PatchError::Malformed))
 }
 
 fn append(value: &impl Serialize, out: &mut Vec<u8>) {

@@ -107,11 +107,11 @@ mod tests {
             steps.into_iter().flat_map(|step| step.conflicts).collect::<Vec<_>>()
         };
         for number in 0..900 {
-            slot.table.insert(Record::new(flow(number, number.into()), Default::default()));
+            slot.table.insert(&Record::new(flow(number, number.into()), Default::default()));
         }
         assert_eq!(check(&slot), []);
 
-        slot.table.insert(Record::new(flow(5000, 7), Default::default()));
+        slot.table.insert(&Record::new(flow(5000, 7), Default::default()));
         let [Conflict::SharedPort { flow, other: Some(other), .. }] = check(&slot)[..] else { panic!() };
         assert!(flow.mapping == other.mapping && flow.client.port() + other.client.port() == 5007);
     }

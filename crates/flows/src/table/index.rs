@@ -67,6 +67,7 @@ impl Index {
         Self { buckets, entries: 0 }
     }
 
+    #[inline]
     pub fn is_crowded(&self) -> bool {
         self.entries >= self.buckets.len() * COMFORTABLE_ENTRIES
     }
@@ -116,6 +117,7 @@ impl Index {
     }
 
     /// There must be a vacant entry somewhere.
+    #[inline(always)]
     pub fn insert(&mut self, hash: u64, place: Place) {
         let [bytes @ .., _] = place.0.to_le_bytes();
         let mut at = self.home(hash);

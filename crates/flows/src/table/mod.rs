@@ -57,6 +57,9 @@ impl Place {
     }
 }
 
+/// Where a flow is in the index: under its client's key, and under its public port if it has one.
+type Hashes = (u64, Option<u64>);
+
 /// What is known of 32 records in a row.
 #[derive(Clone, Debug)]
 struct Chunk {
@@ -196,7 +199,6 @@ impl Table {
     /// Changes anything in a record but its flow.
     #[inline(always)]
     pub fn update<T>(&mut self, place: Place, change: impl FnOnce(&mut Record) -> T) -> T {
-        let chunk = &mut self.chunks[place.chunk()];
         let record = &mut self.records[place.index()];
         let was_closed = record.is_closed();
         let result = change(record);
@@ -204,6 +206,14 @@ impl Table {
             self.counts.closed = if was_closed { self.counts.closed - 1 } else { self.counts.closed + 1 };
         }
         let due_ns = record.deadline.as_ns();
+        self.note_change(place, due_ns);
+        result
+    }
+
+    /// For a record that is new or has changed, and is now due at this time.
+    #[inline(always)]
+    fn note_change(&mut self, place: Place, due_ns: u64) {
+        let chunk = &mut self.chunks[place.chunk()];
         if due_ns < chunk.due_ns {
             chunk.due_ns = due_ns;
             self.due_ns = self.due_ns.min(due_ns);
@@ -211,7 +221,6 @@ impl Table {
         if let Some(changes) = &mut self.changes {
             changes.note_change(place);
         }
-        result
     }
 
     /// Like [`Self::update`], for a place that need not be in use. The change must not close the flow or bring
@@ -232,24 +241,45 @@ impl Table {
             let [records, ports] = [records, ports].map(|count| count.min(MAX_RESERVED_RECORDS) as usize);
             self.index = Index::for_entries(records + ports);
             pages::reserve(&mut self.records, records);
+            self.chunks.reserve_exact(records.div_ceil(CHUNK_RECORDS));
         }
     }
 
     /// The table must not be full, nor have either of the record's keys.
-    pub fn insert(&mut self, record: Record) -> Place {
-        self.grow_index();
+    pub fn insert(&mut self, record: &Record) -> Place {
+        self.insert_hashed(record, self.hashes(&record.flow))
+    }
+
+    /// Fails with the place of a record that [clashes](Flow::clashes_with) with this one, or with none if the table is full.
+    #[inline(always)]
+    pub fn try_insert(&mut self, record: &Record) -> Result<Place, Option<Place>> {
+        let hashes @ (of_client, of_port) = self.hashes(&record.flow);
+        let rival = |hash| self.search(hash, |flow| flow.clashes_with(&record.flow));
+        match rival(of_client).or_else(|| rival(of_port?)) {
+            None if !self.is_full() => Ok(self.insert_hashed(record, hashes)),
+            rival => Err(rival),
+        }
+    }
+
+    #[inline(always)]
+    fn insert_hashed(&mut self, record: &Record, hashes: Hashes) -> Place {
+        if self.growth.is_some() || self.index.is_crowded() {
+            self.grow_index();
+        }
         let place = self.occupy();
-        self.records[place.index()] = Record::blank();
-        self.update(place, |stored| *stored = record);
+        self.records[place.index()] = *record;
         self.counts.records += 1;
+        self.counts.closed += u32::from(record.is_closed());
         self.counts.ports += u32::from(record.flow.kind.is_nat());
-        self.enter(place);
+        self.note_change(place, record.deadline.as_ns());
+        self.enter(place, hashes);
         place
     }
 
     pub fn remove(&mut self, place: Place) -> Record {
         let record = *self.get(place);
-        for hash in self.hashes(&record.flow) {
+        let (of_client, of_port) = self.hashes(&record.flow);
+        for hash in iter::once(of_client).chain(of_port) {
             self.index.remove(hash, place);
         }
         let chunk = &mut self.chunks[place.chunk()];
@@ -266,30 +296,38 @@ impl Table {
         record
     }
 
+    #[inline(always)]
     fn occupy(&mut self) -> Place {
-        let number = self.vacancies.pop().map_or(self.chunks.len(), |number| number as usize);
-        if number == self.chunks.len() {
-            pages::reserve(&mut self.records, (number + 1) * CHUNK_RECORDS);
-            self.records.extend([Record::blank(); CHUNK_RECORDS]);
-            self.chunks.push(Chunk { used: 0, due_ns: u64::MAX });
-        }
+        let number = self.vacancies.last().copied().unwrap_or_else(|| self.add_chunk()) as usize;
         let used = &mut self.chunks[number].used;
         let place = Place::new(number, used.trailing_ones() as usize);
         *used |= place.bit();
-        if *used != u32::MAX {
-            self.vacancies.push(number as u32);
+        if *used == u32::MAX {
+            self.vacancies.pop();
         }
         place
     }
 
-    fn hashes(&self, flow: &Flow) -> impl Iterator<Item = u64> + use<> {
+    fn add_chunk(&mut self) -> u32 {
+        let number = self.chunks.len();
+        pages::reserve(&mut self.records, (number + 1) * CHUNK_RECORDS);
+        self.records.resize((number + 1) * CHUNK_RECORDS, Record::blank());
+        self.chunks.push(Chunk { used: 0, due_ns: u64::MAX });
+        self.vacancies.push(number as u32);
+        number as u32
+    }
+
+    #[inline(always)]
+    fn hashes(&self, flow: &Flow) -> Hashes {
         let of_port = flow.kind.is_nat().then(|| self.hasher.public_port(flow.mapping()));
-        iter::once(self.hasher.key(&flow.client_key())).chain(of_port)
+        (self.hasher.key(&flow.client_key()), of_port)
     }
 
     /// Puts a record into the index.
-    fn enter(&mut self, place: Place) {
-        for hash in self.hashes(&self.get(place).flow) {
+    #[inline(always)]
+    fn enter(&mut self, place: Place, (of_client, of_port): Hashes) {
+        self.index.insert(of_client, place);
+        if let Some(hash) = of_port {
             self.index.insert(hash, place);
         }
     }
@@ -312,9 +350,9 @@ impl Table {
 
     /// A record that came after the growth began is in the new index already.
     fn enter_if_missing(&mut self, place: Place) {
-        let hash = self.hasher.key(&self.get(place).flow.client_key());
-        if self.index.find(hash, |entered| entered == place).is_none() {
-            self.enter(place);
+        let hashes @ (of_client, _) = self.hashes(&self.get(place).flow);
+        if self.index.find(of_client, |entered| entered == place).is_none() {
+            self.enter(place, hashes);
         }
     }
 
