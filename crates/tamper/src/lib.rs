@@ -58,7 +58,7 @@ impl Taken {
         if number as usize != self.confirmations.len() + 1 {
             return;
         }
-        for Patch { slot, bytes } in patches {
+        for Patch { slot, bytes, .. } in patches {
             let fresh = || Slot::new(*slot, Start::Fresh, policy, Time::ZERO);
             // A copy that goes wrong is miscounted, and its move aborts.
             self.copies.entry(*slot).or_insert_with(fresh).import(bytes, policy, Time::ZERO).ok();

@@ -33,7 +33,7 @@ pub fn order(epoch: u32) -> Message {
 }
 
 pub fn part(number: u32, bytes: usize) -> Message {
-    let patches = vec![Patch { slot: SlotId(0), bytes: vec![number as u8; bytes] }];
+    let patches = vec![Patch { slot: SlotId(0), bytes: vec![number as u8; bytes], cursors: Vec::new() }];
     Message::Transfer {
         identity: TIER,
         epoch: Epoch(1),

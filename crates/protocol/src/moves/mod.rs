@@ -23,6 +23,7 @@ mod source;
 use ferry_flows::Policy;
 use ferry_wire::message::Patch;
 use ferry_wire::{Owner, Time};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::destination::Destination;
 pub use self::leader::Overseer;
@@ -50,7 +51,11 @@ pub struct Party<'a> {
 /// Continues the digest of all the state that one move has carried.
 pub fn digest(so_far: u64, patches: &[Patch]) -> u64 {
     let add = |digest, patch: &Patch| {
-        xxhash_rust::xxh3::xxh3_64_with_seed(&patch.bytes, digest ^ u64::from(patch.slot.0))
+        let with_flows = xxh3_64_with_seed(&patch.bytes, digest ^ u64::from(patch.slot.0));
+        patch.cursors.iter().fold(with_flows, |digest, (switch, cursor)| {
+            let both = u64::from(cursor.incarnation.0) << 32 | u64::from(cursor.next);
+            xxh3_64_with_seed(&both.to_le_bytes(), digest ^ u64::from(switch.0))
+        })
     };
     patches.iter().fold(so_far, add)
 }

@@ -85,15 +85,6 @@ impl Owned {
         self.cursors.get(origin.switch.index()) == Some(&expected)
     }
 
-    /// None for an id that no switch can have.
-    pub fn cursor(&mut self, switch: SwitchId) -> Option<&mut Cursor> {
-        if switch.index() >= self.cursors.len() && switch.0 < MAX_SWITCHES {
-            self.cursors.reserve_exact(switch.index() + 1 - self.cursors.len());
-            self.cursors.resize(switch.index() + 1, Cursor::default());
-        }
-        self.cursors.get_mut(switch.index())
-    }
-
     /// Moves the cursor past a packet that [is next](Self::is_next), and counts it as load.
     #[inline]
     pub fn advance(&mut self, origin: &Origin, label: &Label) {
@@ -134,6 +125,15 @@ impl Owned {
             }
         });
     }
+}
+
+/// Of a slot's cursors. None for an id that no switch can have.
+pub fn cursor_of(cursors: &mut Vec<Cursor>, switch: SwitchId) -> Option<&mut Cursor> {
+    if switch.index() >= cursors.len() && switch.0 < MAX_SWITCHES {
+        cursors.reserve_exact(switch.index() + 1 - cursors.len());
+        cursors.resize(switch.index() + 1, Cursor::default());
+    }
+    cursors.get_mut(switch.index())
 }
 
 /// A packet that came while its slot was held, or ahead of its turn.

@@ -1,9 +1,9 @@
 //! What the parties to a move refuse.
 
-use ferry_wire::Epoch;
-use ferry_wire::datagram::Label;
+use ferry_wire::datagram::{Label, Origin};
 use ferry_wire::log::{Abort, Move, Record};
 use ferry_wire::message::{Order, Progress, Transfer};
+use ferry_wire::{Epoch, MAX_SWITCHES, NodeId, SwitchId};
 
 use crate::tier::*;
 use crate::workers::*;
@@ -57,6 +57,34 @@ fn a_packet_that_overflows_the_buffer_aborts_only_its_own_move() {
     assert!(!workers.serves(A));
     assert!((0..100).any(|place| workers.processes(A, workers.origin(), label(SLOTS[1], place))));
     assert!(!workers.serves(A));
+}
+
+#[test]
+fn a_hand_over_has_the_cursors_that_changed_since_the_install_and_no_other() {
+    let mut workers = Workers::new("");
+    let early = workers.origin();
+    let incarnation = workers.tier.life(NodeId::Switch(SWITCHES[1])).incarnation;
+    let late = Origin { switch: SWITCHES[1], incarnation, ..early };
+    workers.install();
+    assert!(workers.processes(A, late, label(SLOT, 0)));
+
+    let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch))).transfers;
+    let [Transfer::HandOver { patches, .. }] = &handed[..] else { panic!("{handed:?}") };
+    assert!(matches!(patches[0].cursors[..], [(switch, _)] if switch == late.switch));
+    workers.tell(A, B, &handed);
+    workers.tell(A, B, &[Transfer::Release(Default::default())]);
+    for origin in [early, late] {
+        assert_eq!([0, 1].map(|place| workers.processes(B, origin, label(SLOT, place))), [false, true]);
+    }
+}
+
+#[test]
+fn a_destination_takes_no_cursor_for_a_switch_that_cannot_be() {
+    let mut workers = Workers::new("");
+    let mut offer = workers.offer().transfers;
+    let Some(Transfer::Part { patches, .. }) = offer.last_mut() else { panic!("{offer:?}") };
+    patches[0].cursors.push((SwitchId(MAX_SWITCHES), Default::default()));
+    assert_eq!(workers.tell(A, B, &offer).transfers, [Transfer::Abort(Abort::BadState)]);
 }
 
 #[test]

@@ -112,12 +112,12 @@ impl Checker {
         match *transfer {
             Transfer::Part { .. } if attempt.granted => self.branches.reach(Branch::CaughtUp),
             Transfer::Part { number: 2.., .. } => self.branches.reach(Branch::InstalledInParts),
-            Transfer::HandOver { number, ref numbering, .. } => {
+            Transfer::HandOver { number, ref lineages, .. } => {
                 attempt.hand_over = Some(number);
                 // A wrong lineage does harm only if a very late packet meets it, which is too rare to wait for.
                 let logged =
                     attempt.of.slots.iter().map(|slot| self.ledger.table.slots[slot.index()].lineage);
-                if !logged.eq(numbering.iter().map(|numbering| numbering.lineage)) {
+                if !logged.eq(lineages.iter().copied()) {
                     self.fail(
                         Promise::Steps,
                         format!("e{epoch} hands over another lineage than the log has"),

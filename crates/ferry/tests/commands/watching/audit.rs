@@ -11,7 +11,7 @@ use ferry_protocol::{Machine, Worker};
 use ferry_wire::api::Goal;
 use ferry_wire::config::PublicAddress;
 use ferry_wire::log::Move;
-use ferry_wire::message::{Cursor, Message, Numbering, Patch, Transfer};
+use ferry_wire::message::{Message, Patch, Transfer};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::survey::{Conflict, Survey};
 use ferry_wire::table::{Applicant, Table};
@@ -154,16 +154,12 @@ impl Dupe {
         state.export(Time::ZERO, usize::MAX, &mut bytes);
 
         let (epoch, source) = (Epoch(1_000_000), Owner::default());
-        let numbering = Numbering {
-            lineage: Table::FIRST_EPOCH,
-            cursors: vec![Cursor::default(); config.switches.into()],
-        };
         let transfers = [
             Transfer::Offer { of: Move { epoch, source, destination: self.me, slots: vec![slot] }, flows: 1 },
             Transfer::HandOver {
                 number: 1,
-                patches: vec![Patch { slot, bytes }],
-                numbering: vec![numbering],
+                patches: vec![Patch { slot, bytes, cursors: Vec::new() }],
+                lineages: vec![Table::FIRST_EPOCH],
                 configured: 0,
             },
             Transfer::Release(Default::default()),
