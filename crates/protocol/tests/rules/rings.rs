@@ -7,7 +7,7 @@ use ferry_protocol::ring::{Memory, Offer, Ring};
 use ferry_protocol::{Found, Machine, Outbox, Switch};
 use ferry_wire::datagram::{Header, Origin, Renewal, read_value};
 use ferry_wire::log::Record;
-use ferry_wire::{Epoch, Incarnation, NodeId, Peer, Side, WorkerId, edge};
+use ferry_wire::{Epoch, Incarnation, NodeId, Peer, Side, SwitchId, WorkerId, edge};
 
 use crate::tier::*;
 use crate::workers::{Workers, label};
@@ -152,11 +152,11 @@ fn a_flip_takes_the_packets_out_of_the_sources_ring() {
 #[test]
 fn a_worker_with_no_lease_leaves_its_packets_in_the_ring() {
     let mut host = Host::new();
-    host.workers.wait(LEASE * 2);
+    host.wait(LEASE * 2);
     host.send(1);
     host.read(A);
     host.wait(ms(1));
-    assert!(host.count("stored_bytes") > 0);
+    assert!(host.count("ring_packets_total") == 1 && host.count("stored_bytes") > 0);
 }
 
 #[test]
@@ -275,7 +275,7 @@ fn a_position_beyond_what_was_written_closes_the_ring_and_takes_no_more_of_the_w
 fn an_offer_in_the_name_of_a_switch_that_cannot_exist_harms_no_other_ring() {
     let mut host = Host::new();
     let (now, offer) = (host.workers.tier.now, host.offer(A));
-    let switch = Peer { node: NodeId::Switch(ferry_wire::SwitchId(u16::MAX)), ..offer.switch };
+    let switch = Peer { node: NodeId::Switch(SwitchId(u16::MAX)), ..offer.switch };
     host.workers.machine(A).handle_ring(now, Offer { switch, ..offer }, ring());
     host.send(1);
     host.read(A);
