@@ -24,22 +24,26 @@ test: packages lint audit-test $(ETCD) $(SCHEMATHESIS)
 # A small tier needs about two cores. Four leave room for its bursts.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
+# Runs a suite on each transport between the nodes, and fails if either run does.
+FABRICS ?= rings udp
+suite = status=0; for fabric in $(FABRICS); do target/release/ferry-lab suite --fabric $$fabric $(1) || status=1; done; exit $$status
+
 # `make matrix` is every party under every fault at every moment of a move, and `make corners` is the
 # steps in odd combinations. `make limits` fails: docs/failures.md says why. All use fresh seeds.
 matrix corners limits: build
 	rm -rf target/$@ && tools/scenarios/$@ target/$@
-	target/release/ferry-lab suite --seeds 1 --jobs $(JOBS) target/$@/*.toml
+	$(call suite,--seeds 1 --jobs $(JOBS) target/$@/*.toml)
 
 # The fault scenarios, on five fresh seeds each. Runs have ordinary priority, so
 # leave the machine otherwise idle: see journal/sharing-a-machine.md.
 faults: build
-	target/release/ferry-lab suite --seeds 5 --jobs $(JOBS) scenarios/faults/*.toml
+	$(call suite,--seeds 5 --jobs $(JOBS) scenarios/faults/*.toml)
 
 # Likewise, but these need 32 cores to themselves.
 LARGE_FAULTS = control-faults owner-faults switch-churn buffer-blowup eighth-leader-killed eighth-log-frozen \
 	rescue rescue-leader-killed rescue-destination-killed
 large-faults: build
-	target/release/ferry-lab suite --seeds 5 $(patsubst %,scenarios/%.toml,$(LARGE_FAULTS))
+	$(call suite,--seeds 5 $(patsubst %,scenarios/%.toml,$(LARGE_FAULTS)))
 
 # Takes each safety rule of docs/protocol.md out in turn, and shows that a test then fails.
 mutants: $(ETCD)
