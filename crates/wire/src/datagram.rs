@@ -65,6 +65,8 @@ pub enum Header {
     Acks { mark: u64, admit: Option<f32> },
     /// To a switch: a hold that had no room for some packets of this link is over, so it should send them again now.
     Resend { link: u16 },
+    /// To a switch: this many of the marks that follow `after` have not arrived, though a later one has.
+    Missed { after: u64, marks: u32 },
     /// To a switch: a request for a lease, and whether it has one that is being renewed.
     Ask { at: Time, leased: bool },
     /// From a switch: the lease that was asked for then. A [`Renewal`] follows.
@@ -222,6 +224,7 @@ impl Header {
             Self::Ask { at, leased } => (4, leased.into(), at.as_nanos()),
             Self::Lease { asked_at } => (5, 0, asked_at.as_nanos()),
             Self::Resend { link } => (12, 0, link.into()),
+            Self::Missed { after, .. } => (13, 0, after),
             Self::Greeting => (7, 0, 0),
             Self::Question => (8, 0, 0),
             Self::Word => (9, 0, 0),
@@ -235,6 +238,7 @@ impl Header {
         let load = match self {
             Self::Bundle { demand, .. } => [demand.packets_per_s, demand.queued],
             Self::Acks { admit: Some(share), .. } => [(share * WHOLE_SHARE) as u32, 0],
+            Self::Missed { marks, .. } => [marks, 0],
             _ => [0; 2],
         };
         out.extend_from_slice(
@@ -257,6 +261,7 @@ impl Header {
             4 => Self::Ask { at: Time::from_nanos(value), leased: flag },
             5 => Self::Lease { asked_at: Time::from_nanos(value) },
             12 => Self::Resend { link: value as u16 },
+            13 => Self::Missed { after: value, marks: load[0] },
             7 => Self::Greeting,
             8 => Self::Question,
             9 => Self::Word,

@@ -43,6 +43,13 @@ impl Life<'_> {
         }
         if queue.bytes < MOST_BYTES {
             queue.bytes += size_of::<Receipt>() + body.len();
+            if let Some(((switch, life), marks)) = &receipt.marks
+                && let Some(missed) = self.state.acks.queued(*switch, *life, marks)
+                && let Some(to) =
+                    self.state.directory.path_to(*switch, *life).filter(|(to, _)| to.incarnation == *life)
+            {
+                self.state.words.push(to, |out| missed.write(out));
+            }
             queue.datagrams.push_back((receipt, body.to_vec()));
         }
         Ok(())

@@ -303,6 +303,16 @@ fn a_hold_that_takes_in_an_overloads_queue_is_not_aborted_for_it() {
     }
 }
 
+/// Its socket overflows as the source's queue comes in. If it then stood idle for a round trip, it would not count as
+/// overloaded for another tenth of a second, and nothing could be shed.
+#[test]
+fn a_distant_destination_that_loses_bundles_does_not_stand_idle_while_its_queue_grows() {
+    for latency in [4000, 4250, 4500, 4750].map(us) {
+        let mut script = Script::with(Setup { packet_cost: us(100), latency, ..Setup::plain(1) });
+        script.offer(2.0, EVEN).wait(s(1)).begin(Goal::Drain(InstanceId(0))).wait(ms(300)).finish();
+    }
+}
+
 /// The marker's answer comes to the socket that the packets do.
 #[test]
 fn a_saturated_sources_pause_does_not_wait_behind_its_packets() {
