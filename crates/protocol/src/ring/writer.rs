@@ -96,7 +96,7 @@ impl Writer {
     #[inline]
     pub fn prefetch(&self) {
         prefetch_index(self.ring.receipts.words(), POSITION);
-        prefetch_index(self.ring.packets.words(), POSITION);
+        (0..4).for_each(|line| prefetch_index(self.ring.packets.words(), line * 8));
     }
 
     /// Of the unread runs.

@@ -90,7 +90,7 @@ impl Link {
             turn.counts.closed_rings += 1;
             self.close_ring(now);
         }
-        let may_resume = !self.is_behind(now, turn.pace) && !self.catch_up.is_under_way(now);
+        let may_resume = !self.has_ring() && !self.is_behind(now, turn.pace) && !self.catch_up.is_under_way(now);
         let Some(ring) = &mut self.ring else { return Time::NEVER };
         let resumes = ring.is_spilling;
         if resumes
@@ -104,7 +104,7 @@ impl Link {
         if ring.writer.is_empty() {
             ring.progress_at = now;
         }
-        let (silent_since, is_silent) = (ring.progress_at, now - ring.progress_at >= LONG_STALL);
+        let (silent_since, is_silent) = (ring.progress_at, now >= ring.progress_at + LONG_STALL);
         if is_silent
             || self.catch_up.is_surging(now)
             || !self.fill_ring(if resumes { 0 } else { self.sent }, turn)
