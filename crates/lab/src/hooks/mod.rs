@@ -55,6 +55,7 @@ impl driver::Hooks for Hooks {
             timesheet: Timesheet::default(),
             shed: None,
             load_at: Time::ZERO,
+            on_moves: Duration::ZERO,
         };
         tap.refresh();
         tap.forget_state = tap.faults.forget_state.then(ForgetState::default);
@@ -79,6 +80,8 @@ pub struct Tap {
     shed: Option<Shed>,
     /// When the runner is next told of the thread's load.
     load_at: Time,
+    /// That is left out of it: a move takes the time that its core has to spare.
+    on_moves: Duration,
 }
 
 impl Tap {
@@ -130,6 +133,7 @@ impl driver::Tap for Tap {
     }
 
     fn worked(&mut self, work: Work) {
+        self.on_moves += work.on_moves;
         if let NodeId::Worker(_) = self.node
             && let Some(stretches) = self.timesheet.add(work, busy::thread_cpu())
         {
@@ -141,8 +145,11 @@ impl driver::Tap for Tap {
         if self.faults.is_placed && !matches!(self.node, NodeId::Coordinator(_)) && sys::now() >= self.load_at
         {
             self.load_at = sys::now() + placement::EVERY;
-            let (thread, worked) = (nix::unistd::gettid().as_raw(), sys::cpu_time() - polled);
-            self.runner.send(&ToRunner::Load { thread, worked, polled });
+            let (thread, worked) =
+                (nix::unistd::gettid().as_raw(), sys::cpu_time().saturating_sub(polled + self.on_moves));
+            // Much of a switch's work is for each turn, and shrinks by itself as its core fills and its turns grow longer.
+            let worked = if matches!(self.node, NodeId::Switch(_)) { worked.mul_f64(0.7) } else { worked };
+            self.runner.send(&ToRunner::Load { thread, at: sys::now(), worked, polled });
         }
     }
 

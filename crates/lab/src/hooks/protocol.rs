@@ -27,7 +27,7 @@ pub enum ToRunner {
     /// From a worker, in order.
     Busy(NodeId, Vec<Busy>),
     /// From a thread that has been given a core: its id, and its processor time so far at work and on polling.
-    Load { thread: i32, worked: Duration, polled: Duration },
+    Load { thread: i32, at: Time, worked: Duration, polled: Duration },
     /// An armed moment has come. The node's thread stands still until [`ToProcess::Continue`].
     Trapped(NodeId, Moment, Move),
     /// Answers [`ToProcess::Faults`], once they are in force.

@@ -37,7 +37,7 @@ struct Shared {
     state: Mutex<State>,
     answered: Condvar,
     notify: SyncSender<Notice>,
-    placement: Option<Arc<Placement>>,
+    placement: Option<Placement>,
 }
 
 #[derive(Default)]
@@ -68,7 +68,7 @@ impl Hub {
     pub fn listen(
         address: SocketAddr,
         notify: SyncSender<Notice>,
-        placement: Option<Arc<Placement>>,
+        placement: Option<Placement>,
     ) -> Result<Self> {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         let shared =
@@ -208,10 +208,10 @@ impl Shared {
         let mut threads = BTreeMap::new();
         while let Ok(frame) = read_frame(&mut reader) {
             match (frame, &self.placement) {
-                (ToRunner::Load { thread, worked, polled }, Some(placement)) => {
-                    placement.note(Pid::from_raw(thread), worked);
+                (ToRunner::Load { thread, at, worked, polled }, Some(placement)) => {
+                    placement.note(Pid::from_raw(thread), at, worked);
                     let more = polled - threads.insert(thread, polled).unwrap_or_default();
-                    self.state.lock().trace.polling.push((ferry_node::sys::now(), process, more));
+                    self.state.lock().trace.polling.push((at, process, more));
                 }
                 (frame, _) => self.handle(process, number, frame),
             }
