@@ -11,7 +11,7 @@ use ferry_wire::Time;
 /// The rate is measured over at least this.
 const WINDOW: Duration = Duration::from_millis(10);
 /// The delay grows in proportion to the rate, up to this delay at this rate.
-const LONGEST_DELAY: Duration = Duration::from_micros(500);
+const LONGEST_DELAY: Duration = Duration::from_micros(800);
 const FULL_RATE_PER_S: f64 = 400_000.0;
 /// A node counts as busy for this long after its last packet.
 const BUSY_FOR: Duration = Duration::from_millis(50);
@@ -51,6 +51,6 @@ mod tests {
             moderation.measure(now, packets);
             (moderation.delay.as_micros(), now < moderation.busy_until)
         });
-        assert_eq!(steps, [(0, true), (50, true), (500, true), (0, false)]);
+        assert_eq!(steps, [(0, true), (80, true), (800, true), (0, false)]);
     }
 }

@@ -1,7 +1,7 @@
 //! The [rings](crate::ring) that a worker shares with the switches of its host, and the order in which it reads them.
 //!
 //! It reads in **passes**: it sees how far each switch has written, and then reads that much from each. A worker that is
-//! behind reads only a part of each ring in a pass, so that every switch is served in proportion to its traffic.
+//! saturated reads only a part of each ring in a pass, so that every switch is served in proportion to its traffic.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{Ordering, fence};
@@ -15,10 +15,11 @@ use super::directory::Directory;
 use crate::Found;
 use crate::ring::{Closed, Offer, Position, Reader, Ring};
 
-/// A worker that is behind takes this many passes over its queue.
+/// A saturated worker takes this many passes over its queue.
 const PASSES_PER_QUEUE: u64 = 16;
 /// How many rings ahead the runs are prefetched.
 const PREFETCHED_RINGS: usize = 6;
+const PREFETCHED_POSITIONS: usize = 16;
 /// A worker that has had nothing to do cannot know how many packets make a turn.
 const LEAST_PACKETS_PER_TURN: u64 = 64;
 
@@ -80,14 +81,16 @@ impl Rings {
         self.readers[switch.index()] = None;
     }
 
-    fn begin_pass(&mut self, is_behind: bool) {
+    fn begin_pass(&mut self, is_saturated: bool) {
         self.leaves_some = false;
-        self.readers.iter().flatten().for_each(|(_, reader)| reader.prefetch_position());
         for switch in (0..self.readers.len() as u16).map(SwitchId) {
+            if let Some(Some((_, reader))) = self.readers.get(switch.index() + PREFETCHED_POSITIONS) {
+                reader.prefetch_position();
+            }
             match self.readers[switch.index()].as_mut().map(|(_, reader)| reader.look()) {
                 None | Some(Ok(0)) => {}
                 Some(Ok(unread)) => {
-                    let leave = if is_behind { unread - unread.div_ceil(PASSES_PER_QUEUE) } else { 0 };
+                    let leave = if is_saturated { unread - unread.div_ceil(PASSES_PER_QUEUE) } else { 0 };
                     self.pass.push_back((switch, leave));
                 }
                 Some(Err(Closed)) => self.close(switch),
@@ -129,7 +132,7 @@ impl Life<'_> {
         }
         let is_behind = self.state.overload.is_behind();
         if self.state.rings.pass.is_empty() {
-            self.state.rings.begin_pass(is_behind);
+            self.state.rings.begin_pass(self.state.overload.is_saturated());
         }
         if self.state.rings.pass.is_empty() {
             return Found::Nothing;

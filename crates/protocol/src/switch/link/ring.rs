@@ -8,17 +8,19 @@
 //!   them to their new owner, which has had them already. If it does not come, they are sent again by datagram.
 
 use std::collections::VecDeque;
+use std::slice;
 use std::time::Duration;
 
 use ferry_wire::Time;
 use ferry_wire::datagram::Label;
+use prefetch_index::prefetch_index;
 
 use super::{Bundle, Link, PATIENCE, Turn};
 use crate::pace::LONG_STALL;
 use crate::ring::{Closed, Progress, Ring, Run, Writer};
 
 /// Longer than a hold, a commit and the table's way here take together, as a rule.
-const PARKED_FOR: Duration = Duration::from_millis(50);
+const PARKED_FOR: Duration = Duration::from_millis(200);
 
 pub struct RingLink {
     writer: Writer,
@@ -55,6 +57,11 @@ impl Link {
 
     #[inline]
     pub fn prefetch_ring(&self) {
+        // The link's own fields too.
+        _ = [&self.catch_up.next_at, &self.quiet_since]
+            .map(|field| prefetch_index(slice::from_ref(field), 0));
+        prefetch_index(slice::from_ref(&self.address), 0);
+        prefetch_index(slice::from_ref(&self.bundles), 0);
         self.ring.iter().for_each(|ring| ring.writer.prefetch());
     }
 
@@ -90,7 +97,8 @@ impl Link {
             turn.counts.closed_rings += 1;
             self.close_ring(now);
         }
-        let may_resume = !self.has_ring() && !self.is_behind(now, turn.pace) && !self.catch_up.is_under_way(now);
+        let may_resume =
+            !self.has_ring() && !self.is_behind(now, turn.pace) && !self.catch_up.is_under_way(now);
         let Some(ring) = &mut self.ring else { return Time::NEVER };
         let resumes = ring.is_spilling;
         if resumes
