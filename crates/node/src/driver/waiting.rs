@@ -14,12 +14,23 @@ use ferry_wire::Time;
 use crate::cores::{Cores, THIS_THREAD};
 use crate::sys;
 
+/// A thread that has more to do keeps its core for this long. With a single turn in each round, one that needs most of a
+/// core would get no more than those that need next to none.
+const LONGEST_RUN: Duration = Duration::from_millis(4);
+/// What it may take a crowded core to go round its threads when none has work.
+const LONGEST_IDLE_ROUND: Duration = Duration::from_micros(100);
+
 #[derive(Default)]
 pub struct Waiter {
     has_core: bool,
     /// The thread's time on its core when the present wait began to poll.
     polling_since: Option<Duration>,
     polled: Duration,
+    /// When the thread last got its core back.
+    resumed_at: Time,
+    /// About the shortest that a round has lately taken, and the sum of what rounds have taken beyond that.
+    idle_round: Duration,
+    neighbours: Duration,
 }
 
 impl Waiter {
@@ -35,10 +46,28 @@ impl Waiter {
         self.has_core && now < busy_until
     }
 
+    /// Whether a thread that has more to do may go on without giving way.
+    pub fn may_go_on(&self, now: Time) -> bool {
+        now - self.resumed_at < LONGEST_RUN
+    }
+
+    /// For how long the core's other threads have been at work since the last call, as far as polling shows.
+    pub fn take_neighbours(&mut self) -> Duration {
+        std::mem::take(&mut self.neighbours)
+    }
+
     /// Gives way to the core's other threads, and says which of `sources` can be read.
     pub fn poll<const N: usize>(&mut self, sources: [Option<BorrowedFd<'_>>; N]) -> [bool; N] {
         self.polling_since.get_or_insert_with(sys::cpu_time);
+        let before = sys::now();
         thread::yield_now();
+        self.resumed_at = sys::now();
+        let round = self.resumed_at - before;
+        // It creeps up, since threads come and go.
+        self.idle_round = round
+            .min(self.idle_round + self.idle_round / 8 + Duration::from_nanos(100))
+            .min(LONGEST_IDLE_ROUND);
+        self.neighbours += round - self.idle_round;
         if sources.iter().any(Option::is_some) { sys::wait(sources, Duration::ZERO) } else { [false; N] }
     }
 

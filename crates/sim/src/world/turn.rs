@@ -105,7 +105,13 @@ impl World {
             process.busy_until = self.now + time;
             *due = process.busy_until.max(*due);
             let [began, ended] = [self.now, process.busy_until].map(|at| process.clock.read(at));
-            process.machine().handle_work(Work { began, ended, on_core: ended - began, on_moves });
+            process.machine().handle_work(Work {
+                began,
+                ended,
+                on_core: ended - began,
+                on_moves,
+                neighbours: Duration::ZERO,
+            });
         }
     }
 
