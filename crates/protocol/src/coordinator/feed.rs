@@ -9,10 +9,8 @@ use ferry_wire::{NodeId, Time};
 
 use super::ledger::Ledger;
 use super::watch::Watch;
+use crate::pace::broadcast_gap;
 
-/// The gap between two broadcasts, for each member: many times what one message costs, so that a
-/// large tier gets fewer and larger deltas. A switch that hears late only has its packets forwarded.
-const GAP_PER_MEMBER: Duration = Duration::from_micros(250);
 /// A broadcast goes to this many members a turn. Each gets a copy of the changes, and moves wait meanwhile.
 const MEMBERS_PER_TURN: usize = 64;
 
@@ -97,7 +95,7 @@ impl Feed {
             return self.broadcast_at;
         }
         self.broadcast = ledger.table.version;
-        self.broadcast_at = now + GAP_PER_MEMBER * ledger.table.members.len() as u32;
+        self.broadcast_at = now + broadcast_gap(&ledger.table);
         self.audience.extend(ledger.table.members.keys());
         Time::NEVER
     }

@@ -9,7 +9,6 @@
 
 use std::collections::VecDeque;
 use std::slice;
-use std::time::Duration;
 
 use ferry_wire::Time;
 use ferry_wire::datagram::Label;
@@ -18,9 +17,6 @@ use prefetch_index::prefetch_index;
 use super::{Bundle, Link, PATIENCE, Turn};
 use crate::pace::LONG_STALL;
 use crate::ring::{Closed, Progress, Ring, Run, Writer};
-
-/// Longer than a hold, a commit and the table's way here take together, as a rule.
-const PARKED_FOR: Duration = Duration::from_millis(200);
 
 pub struct RingLink {
     writer: Writer,
@@ -141,7 +137,7 @@ impl Link {
             if run.pending != 0 {
                 is_wanted |= wanted_at_once;
                 self.stored_bytes += run.entries.len();
-                ring.parked.push_back((now + PARKED_FOR, run.into()));
+                ring.parked.push_back((now + turn.pace.flip_takes, run.into()));
             }
         })?;
         if bytes > 0 {
