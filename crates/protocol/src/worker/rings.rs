@@ -1,7 +1,7 @@
 //! The [rings](crate::ring) that a worker shares with the switches of its host, and the order in which it reads them.
 //!
-//! It reads in **passes**: it sees how far each switch has written, and then reads that much from each. A worker that is
-//! saturated reads only a part of each ring in a pass, so that every switch is served in proportion to its traffic.
+//! It reads in **passes**: it sees how far each switch has written, and then reads that much from each. If that would take
+//! long it reads only a part of each ring, so that every switch is served in proportion to its traffic, and none waits long.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{Ordering, fence};
@@ -15,8 +15,8 @@ use super::directory::Directory;
 use crate::Found;
 use crate::ring::{Closed, Offer, Position, Reader, Ring};
 
-/// A saturated worker takes this many passes over its queue.
-const PASSES_PER_QUEUE: u64 = 16;
+/// The most that a pass reads, for each packet that fits a turn. That is four turns of the smallest packets.
+const WORDS_PER_PASS: u64 = 32;
 /// How many rings ahead the runs are prefetched.
 const PREFETCHED_RINGS: usize = 6;
 const PREFETCHED_POSITIONS: usize = 16;
@@ -81,7 +81,7 @@ impl Rings {
         self.readers[switch.index()] = None;
     }
 
-    fn begin_pass(&mut self, is_saturated: bool) {
+    fn begin_pass(&mut self, most_words: u64) {
         self.leaves_some = false;
         for switch in (0..self.readers.len() as u16).map(SwitchId) {
             if let Some(Some((_, reader))) = self.readers.get(switch.index() + PREFETCHED_POSITIONS) {
@@ -89,13 +89,13 @@ impl Rings {
             }
             match self.readers[switch.index()].as_mut().map(|(_, reader)| reader.look()) {
                 None | Some(Ok(0)) => {}
-                Some(Ok(unread)) => {
-                    let leave = if is_saturated { unread - unread.div_ceil(PASSES_PER_QUEUE) } else { 0 };
-                    self.pass.push_back((switch, leave));
-                }
+                Some(Ok(unread)) => self.pass.push_back((switch, unread)),
                 Some(Err(Closed)) => self.close(switch),
             }
         }
+        let total: u64 = self.pass.iter().map(|&(_, unread)| unread).sum();
+        let share_left = 1.0 - (most_words as f64 / total as f64).min(1.0);
+        self.pass.iter_mut().for_each(|(_, words)| *words = (*words as f64 * share_left) as u64);
         (0..PREFETCHED_RINGS).for_each(|ahead| self.prefetch(ahead));
     }
 
@@ -131,14 +131,14 @@ impl Life<'_> {
             return Found::Nothing;
         }
         let is_behind = self.state.overload.is_behind();
+        let least = if is_behind { 1 } else { LEAST_PACKETS_PER_TURN };
+        let mut allowance = self.state.overload.packets_per_turn().max(least);
         if self.state.rings.pass.is_empty() {
-            self.state.rings.begin_pass(self.state.overload.is_saturated());
+            self.state.rings.begin_pass(allowance * WORDS_PER_PASS);
         }
         if self.state.rings.pass.is_empty() {
             return Found::Nothing;
         }
-        let least = if is_behind { 1 } else { LEAST_PACKETS_PER_TURN };
-        let mut allowance = self.state.overload.packets_per_turn().max(least);
         while let Some(packets) = self.read_run(is_behind) {
             allowance = allowance.saturating_sub(packets);
             if allowance == 0 {
