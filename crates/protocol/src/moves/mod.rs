@@ -40,6 +40,8 @@ pub struct Party<'a> {
     pub leased: bool,
     /// Until then it is working off a long backlog, and takes part in no hand-over.
     pub calm_at: Time,
+    /// Until then its queue is too long to hand to a destination.
+    pub drains_until: Time,
     /// Until then it leaves its time to packets. See [`PreCopy`].
     pub copy_at: Time,
     pub slots: &'a mut Slots,

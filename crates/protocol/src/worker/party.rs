@@ -10,7 +10,7 @@ use crate::moves::{Destination, Party, Source};
 
 impl Life<'_> {
     pub fn parties(&mut self) -> (&mut Source, &mut Destination, Party<'_>) {
-        let State { me, pre_copy, lease, slots, cx, source, destination, calm, egress, .. } =
+        let State { me, pre_copy, lease, slots, cx, source, destination, calm, egress, overload, .. } =
             &mut *self.state;
         let (now, leased) = (self.now, lease.holds(self.now));
         let party = Party {
@@ -18,6 +18,7 @@ impl Life<'_> {
             me: *me,
             leased,
             calm_at: calm.at(),
+            drains_until: overload.drains_until(),
             copy_at: pre_copy.resumes_at,
             slots,
             policy: &cx.policy,

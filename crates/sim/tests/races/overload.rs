@@ -313,6 +313,18 @@ fn a_distant_destination_that_loses_bundles_does_not_stand_idle_while_its_queue_
     }
 }
 
+/// Nothing may be shed for a worker in its first tenth of a second, so the queue would grow by that much at each.
+#[test]
+fn a_queue_does_not_add_up_from_one_move_to_the_next() {
+    let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(1) });
+    script.offer(2.0, EVEN).wait(ms(90));
+    for instance in [0, 1].map(InstanceId) {
+        operator::achieve(&mut script.world, &Goal::Drain(instance)).unwrap();
+        script.wait(ms(80));
+    }
+    script.wait(ms(300)).finish();
+}
+
 /// The marker's answer comes to the socket that the packets do.
 #[test]
 fn a_saturated_sources_pause_does_not_wait_behind_its_packets() {
