@@ -26,10 +26,9 @@ pub struct PreCopy {
 }
 
 impl PreCopy {
-    /// A worker that `is_congested` has no time to spare, and moving slots away is the cure. So moves get a fixed share.
-    pub fn handle_work(&mut self, work: Work, spare: f32, is_congested: bool) {
-        let share =
-            if is_congested { MOST_SHARE } else { (spare * OF_SPARE_TIME).clamp(LEAST_SHARE, MOST_SHARE) };
+    /// An overloaded worker has no time to `spare`, and moving slots away is the cure. So moves get a fixed share.
+    pub fn handle_work(&mut self, work: Work, spare: Option<f32>) {
+        let share = spare.map_or(MOST_SHARE, |spare| (spare * OF_SPARE_TIME).clamp(LEAST_SHARE, MOST_SHARE));
         let rested_at = self.resumes_at.max(work.began) + work.on_moves.div_f32(share);
         self.resumes_at = rested_at.min(work.ended + LONGEST_REST);
     }
