@@ -23,8 +23,10 @@ These rules were only reasoned about, but for the last:
   which workers notice up to a second apart. The second is for one that rations its answers, which leaves everybody silent in turn.
 
 A side's only next hop can still keep an instance out of service by ignoring that one alone. Nothing can tell that from a broken path.
-**It can do so by accident, and that is not mended.** With a next hop that answered one echo a second, the one serving worker's probes took every answer, and `ferry scale 2`
-was refused. With five a second it took 80 ms. Probing at irregular times might share the answers out, and was not tried.
+**It once did so by accident.** With a next hop that answered one echo a second, the one serving worker's probes took every answer, and `ferry scale 2`
+was refused. With five a second it took 80 ms. Probing at irregular times would share the answers out only by chance, and was not built. Instead a worker now shows that there are
+answers to spare, by sending two markers at once. Making every probe a pair only moved the trouble to a next hop that answers two a second. So one probe in four is a pair:
+a next hop that answers both then has an answer left over in the other three seconds.
 
 ## Wrong guesses
 

@@ -44,6 +44,8 @@ pub enum Ailment {
     Mute,
     /// It answers half of them.
     Lossy,
+    /// It answers so many echoes in each second of the clock, and no more.
+    Rations(u8),
 }
 
 /// As the victims see it.

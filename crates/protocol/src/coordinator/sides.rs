@@ -1,7 +1,8 @@
 //! Which workers cannot send to one side of the tier, judged from the next hops that they report silent.
 //!
 //! Silence alone shows little: a next hop may be dead, or may answer few pings or none. So a worker is cut off
-//! from a side only if *no* next hop of that side answers it, while that side steadily answers those that serve.
+//! from a side only if *no* next hop of that side answers it, while that side steadily answers those that serve,
+//! and has answers to spare. Otherwise they may simply be taking all that there are.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -23,22 +24,30 @@ pub struct Sides {
     is_answering: [bool; Side::ALL.len()],
 }
 
+/// Each is never, while it is not so.
 #[derive(Clone, Copy)]
 struct Standing {
-    is_silent: bool,
-    since: Time,
+    silent_since: Time,
+    steady_since: Time,
 }
 
 /// A new worker has never been answered.
-const NEW: [Standing; Side::ALL.len()] = [Standing { is_silent: true, since: Time::ZERO }; Side::ALL.len()];
+const NEW: [Standing; Side::ALL.len()] =
+    [Standing { silent_since: Time::ZERO, steady_since: Time::NEVER }; Side::ALL.len()];
 
 impl Sides {
-    pub fn handle_report(&mut self, now: Time, from: Owner, silent: &[SocketAddr], edge: &Edge) {
-        let latest = Side::ALL.map(|side| Standing { is_silent: is_silent(side, silent, edge), since: now });
-        for (known, latest) in self.workers.entry(from).or_insert(NEW).iter_mut().zip(latest) {
-            if known.is_silent != latest.is_silent {
-                *known = latest;
-            }
+    pub fn handle_report(
+        &mut self,
+        now: Time,
+        from: Owner,
+        silent: &[SocketAddr],
+        sparing: &[SocketAddr],
+        edge: &Edge,
+    ) {
+        let since = |known: Time, is_so| if is_so { known.min(now) } else { Time::NEVER };
+        for (known, side) in self.workers.entry(from).or_insert(NEW).iter_mut().zip(Side::ALL) {
+            known.silent_since = since(known.silent_since, names_all(side, silent, edge));
+            known.steady_since = since(known.steady_since, !names_all(side, sparing, edge));
         }
     }
 
@@ -47,7 +56,7 @@ impl Sides {
         self.workers.retain(|&owner, _| is_member(owner));
         self.is_answering = Side::ALL.map(|side| {
             let standings = serving.iter().filter_map(|owner| Some(self.workers.get(owner)?[side as usize]));
-            let steady = standings.filter(|it| !it.is_silent && now - it.since >= STEADY_FOR).count();
+            let steady = standings.filter(|it| now - it.steady_since >= STEADY_FOR).count();
             steady > 0 && 2 * steady >= serving.len()
         });
     }
@@ -55,18 +64,17 @@ impl Sides {
     pub fn lost_by(&self, now: Time, worker: Owner) -> Option<Side> {
         let standings = self.workers.get(&worker).unwrap_or(&NEW);
         Side::ALL.into_iter().find(|&side| {
-            let Standing { is_silent, since } = standings[side as usize];
-            self.is_answering[side as usize] && is_silent && now - since >= SILENT_FOR
+            self.is_answering[side as usize] && now - standings[side as usize].silent_since >= SILENT_FOR
         })
     }
 }
 
 /// A report is in order, and one that is full says nothing of the next hops beyond its last.
-fn is_silent(side: Side, silent: &[SocketAddr], edge: &Edge) -> bool {
-    let is_covered = |via: &&SocketAddr| silent.len() < MAX_SILENT_NEXT_HOPS || Some(*via) <= silent.last();
+fn names_all(side: Side, report: &[SocketAddr], edge: &Edge) -> bool {
+    let is_covered = |via: &&SocketAddr| report.len() < MAX_SILENT_NEXT_HOPS || Some(*via) <= report.last();
     let routes = edge.routes.iter().filter(|route| route.side == side);
     let mut next_hops = routes.flat_map(|route| &route.via).filter(is_covered).peekable();
-    next_hops.peek().is_some() && next_hops.all(|via| silent.contains(via))
+    next_hops.peek().is_some() && next_hops.all(|via| report.contains(via))
 }
 
 #[cfg(test)]
@@ -96,7 +104,7 @@ mod tests {
             now = Time::ZERO + Duration::from_secs(second);
             for id in 0..2 {
                 let report: Vec<_> = silent(id, second).take(MAX_SILENT_NEXT_HOPS).map(via).collect();
-                sides.handle_report(now, worker(id), &report, &edge);
+                sides.handle_report(now, worker(id), &report, &report, &edge);
             }
             sides.look(now, &[worker(0)], |_| true);
         }

@@ -78,10 +78,10 @@ impl Watch {
             News::Paths { ref narrow, ref stalled } => {
                 self.paths.handle_news(now, from.node, narrow, stalled)
             }
-            News::Silent(ref next_hops) => {
-                contact.silent_next_hops.clone_from(next_hops);
+            News::NextHops { ref silent, ref sparing } => {
+                contact.silent_next_hops.clone_from(silent);
                 if let Some(worker) = from.owner() {
-                    self.sides.handle_report(now, worker, next_hops, &ledger.table.config.edge);
+                    self.sides.handle_report(now, worker, silent, sparing, &ledger.table.config.edge);
                 }
             }
             News::Discards(ref rates) => self.discards.handle_news(now, from.node, rates),

@@ -1,6 +1,6 @@
 //! An instance that the leader hears, and that could not carry a flow.
 
-use ferry_sim::fault::Harm;
+use ferry_sim::fault::{Ailment, Harm};
 use ferry_sim::{NEXT_HOPS, Setup, ms};
 use ferry_wire::api::{CutOff, Goal, Outcome, Request, Response};
 use ferry_wire::config::Autoscale;
@@ -38,6 +38,23 @@ fn nor_to_one_that_has_lost_the_next_hops_of_one_side() {
     script.world.nodes.iter_mut().find(|node| B == node.id.into()).unwrap().paths[1].delay = s(3600);
     assert_eq!(script.wait(s(5)).status().instances[1].cut_off, Some(CutOff::NextHops(Side::Outside)));
     assert_eq!(serving(script.grow().wait(s(1))), [0, 2]);
+}
+
+/// The spares start later, when the worker that serves has long been taking every answer.
+#[test]
+fn a_next_hop_that_rations_its_answers_keeps_no_spare_out() {
+    for (each_second, phase) in
+        (1..=5).flat_map(|answers| [0, 250, 500, 750].map(|phase| (answers, ms(phase))))
+    {
+        let mut script = Script::new();
+        script.terminate(1, s(10) + phase).terminate(2, s(60));
+        script.world.afflict(0, Ailment::Rations(each_second), s(60));
+        script.wait(s(11));
+        for _ in 0..10 {
+            assert_eq!(script.wait(ms(500)).status().instances[1].cut_off, None, "{each_second} {phase:?}");
+        }
+        assert_eq!(serving(script.grow().wait(s(1))), [0, 1]);
+    }
 }
 
 /// The autoscaler is waiting for a spare, and would fill it within milliseconds of its joining.
