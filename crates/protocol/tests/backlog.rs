@@ -101,6 +101,21 @@ fn acknowledge(datagram: &[u8]) -> (usize, Vec<u8>) {
 }
 
 #[test]
+fn an_ack_that_has_been_long_on_its_way_sheds_nothing() {
+    let shed = [1, 200].map(|late_ms| {
+        let mut bench = Bench::new();
+        (0..late_ms).for_each(|_| _ = bench.millisecond(1, false));
+        let (worker, _) = bench.ledger.table.workers().next().unwrap();
+        let mut ack = Vec::new();
+        Header::Acks { mark: 1, admit: Some(0.1) }.write(&mut ack);
+        bench.switch.handle_datagram(bench.now, worker.into(), &ack);
+        bench.offer(100);
+        bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
+    });
+    assert_eq!(shed, [true, false]);
+}
+
+#[test]
 fn a_burst_with_no_stall_before_it_is_not_held_back() {
     assert_eq!(Bench::new().millisecond(5000, true), 5000);
 }
