@@ -83,6 +83,17 @@ impl Reader {
         self.written.words() - self.read.words()
     }
 
+    /// How far the switch had written at the last look.
+    pub fn written(&self) -> Position {
+        self.written
+    }
+
+    /// How many of the unread words had been written by an earlier look.
+    pub fn unread_before(&self, written: Position) -> u64 {
+        let words = if written.lap() == self.read.lap() { written.words() } else { 0 };
+        words.saturating_sub(self.read.words()).min(self.unread())
+    }
+
     /// Appends the entries of the next run, of which there must be one. Gives its position, and when it arrived.
     #[inline]
     pub fn next(&mut self, out: &mut Vec<u8>) -> Result<(Position, Time), Closed> {

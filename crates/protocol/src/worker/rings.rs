@@ -1,7 +1,7 @@
 //! The [rings](crate::ring) that a worker shares with the switches of its host, and the order in which it reads them.
 //!
 //! It reads in **passes**: it sees how far each switch has written, and then reads that much from each. If that would take
-//! long it reads only a part of each ring, so that every switch is served in proportion to its traffic, and none waits long.
+//! long it reads only the oldest part of each ring, so that packets are served in the order in which they came, whatever their switch.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{Ordering, fence};
@@ -30,6 +30,8 @@ pub struct Rings {
     /// What is left of this pass: each switch, and how many words to leave unread.
     pass: VecDeque<(SwitchId, u64)>,
     leaves_some: bool,
+    /// While there is a backlog: how far each switch had written as each pass began, oldest first.
+    looks: VecDeque<Vec<(SwitchId, Position)>>,
     /// Those that have been read in this turn.
     unacknowledged: Vec<SwitchId>,
 }
@@ -93,10 +95,29 @@ impl Rings {
                 Some(Err(Closed)) => self.close(switch),
             }
         }
-        let total: u64 = self.pass.iter().map(|&(_, unread)| unread).sum();
-        let share_left = 1.0 - (most_words as f64 / total as f64).min(1.0);
-        self.pass.iter_mut().for_each(|(_, words)| *words = (*words as f64 * share_left) as u64);
+        if self.pass.iter().map(|&(_, unread)| unread).sum::<u64>() > most_words {
+            self.keep_to_oldest(most_words);
+        } else {
+            self.pass.iter_mut().for_each(|(_, leave)| *leave = 0);
+            self.looks.clear();
+        }
         (0..PREFETCHED_RINGS).for_each(|ahead| self.prefetch(ahead));
+    }
+
+    /// Shares the pass out by what was there at the earliest look that still fills one. If it went by all that is
+    /// unread, a switch whose traffic has ended would get ever less, and its last packets would wait several queues' lengths.
+    fn keep_to_oldest(&mut self, most_words: u64) {
+        let reader = |switch: SwitchId| Some(&self.readers[switch.index()].as_ref()?.1);
+        let look = self.pass.drain(..).filter_map(|(switch, _)| Some((switch, reader(switch)?.written())));
+        self.looks.push_back(look.collect());
+        let due = |&(switch, written): &_| reader(switch).map_or(0, |it| it.unread_before(written));
+        while self.looks.pop_front_if(|look| look.iter().map(due).sum::<u64>() <= most_words).is_some() {}
+        let Some(oldest) = self.looks.front() else { return };
+        let total: u64 = oldest.iter().map(due).sum();
+        self.pass.extend(oldest.iter().filter_map(|entry @ &(switch, _)| {
+            Some((switch, reader(switch)?.unread() - (due(entry) * most_words).div_ceil(total)))
+        }));
+        self.leaves_some = true;
     }
 
     #[inline]

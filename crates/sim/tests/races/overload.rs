@@ -118,6 +118,12 @@ fn a_switch_that_comes_late_to_an_overload_gets_its_share() {
 }
 
 #[test]
+fn a_switch_whose_traffic_moves_to_another_does_not_wait_behind_it() {
+    let mut script = Script::with(setup());
+    script.offer(2.0, [1, 0, 0]).wait(ms(110)).offer(2.0, [0, 1, 0]).wait(ms(600)).finish();
+}
+
+#[test]
 fn nothing_is_shed_once_the_tier_has_grown() {
     let mut script = Script::with(setup());
     script.offer(1.5, UNEVEN).wait(s(1));
