@@ -20,6 +20,8 @@ const DATAGRAMS_PER_TURN: usize = 256;
 pub struct Queue {
     datagrams: VecDeque<(Receipt, Vec<u8>)>,
     bytes: usize,
+    /// The packets that its last turn served. A bundle is served whole, so they may be far more than a turn's worth.
+    pub served: u64,
 }
 
 /// What is owed for a datagram of packets. A mark is acknowledged only once its turn has come, or else the
@@ -61,8 +63,9 @@ impl Life<'_> {
         if self.state.queue.is_empty() {
             return;
         }
+        let before = self.counts.packets;
         let (enough, mut datagrams) =
-            (self.counts.packets + self.state.overload.packets_per_turn(), 0..DATAGRAMS_PER_TURN);
+            (before + self.state.overload.packets_per_turn(), 0..DATAGRAMS_PER_TURN);
         while self.counts.packets < enough
             && datagrams.next().is_some()
             && let Some((receipt, body)) = self.state.queue.datagrams.pop_front()
@@ -76,6 +79,7 @@ impl Life<'_> {
             }
         }
         self.dispatch_batch();
+        self.state.queue.served = self.counts.packets - before;
     }
 
     fn serve(&mut self, receipt: Receipt, body: &[u8]) -> Result<(), Malformed> {

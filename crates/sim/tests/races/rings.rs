@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use bytesize::ByteSize;
 use ferry_sim::fault::{Cue, Harm, Site};
-use ferry_sim::{Branch, Rings, Setup, ms};
+use ferry_sim::{Branch, Rings, Setup, ms, us};
 use ferry_wire::InstanceId;
 use ferry_wire::api::Goal;
 use ferry_wire::event::Moment;
@@ -90,4 +90,16 @@ fn garbage_in_any_word_of_a_header_costs_no_packet_and_the_ring_comes_back() {
         assert_eq!(total(script.wait(s(1)), &SWITCHES, "bundled_packets_total"), before, "word {word}");
         script.end();
     }
+}
+
+/// The busiest switch's queue does not fit its ring, and goes in bundles that each take far longer than a turn.
+#[test]
+fn a_link_that_spills_does_not_starve_the_rings_of_an_overloaded_worker() {
+    let rings = Some(Rings { bytes: 16 << 10, ..Rings::PLAIN });
+    let mut setup = Setup { packet_cost: us(150), rings, ..Setup::plain(16) };
+    (setup.config.mtu, setup.config.timing.linger) = (9000, Some(ms(2)));
+    let mut script = Script::with(setup);
+    script.world.surge(Some(us(75)), &[10, 1, 1]);
+    script.wait(s(2)).world.surge(None, &[1, 1, 1]);
+    script.wait(ms(300)).end();
 }
