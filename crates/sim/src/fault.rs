@@ -44,7 +44,7 @@ pub enum Ailment {
     Mute,
     /// It answers half of them.
     Lossy,
-    /// It answers so many echoes in each second of the clock, and no more.
+    /// It answers so many echoes in each second, and no more.
     Rations(u8),
 }
 

@@ -63,6 +63,7 @@ fn an_error_opens_nothing_renews_nothing_and_gets_no_answer() {
     let error = too_big(ROUTER, mapping, &udp(mapping, SERVER));
     tier.wait(Timeouts::default().udp - MILLISECOND);
     tier.forwards(Outside, &error, Tenants);
+    tier.forwards(Tenants, &too_big(ROUTER, SERVER, &udp(SERVER, TENANT)), Outside);
     tier.wait(MILLISECOND);
     tier.discards(Outside, &error, Discard::NoFlow);
 }

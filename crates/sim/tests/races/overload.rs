@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use ferry_sim::fault::{Cue, Harm, Site};
-use ferry_sim::{Branch, SERVER, Setup, ms, operator, us};
+use ferry_sim::{Branch, Rings, SERVER, Setup, ms, operator, us};
 use ferry_wire::api::Goal;
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
@@ -80,16 +80,19 @@ const UNEVEN: [u8; 3] = [16, 3, 1];
 
 #[test]
 fn an_overloaded_worker_is_scaled_out_with_no_abort_though_its_stores_are_full() {
-    let mut setup = setup();
-    setup.config.limits.switch_store = ByteSize::kib(128);
-    let mut script = Script::with(setup);
-    // A cut fills the stores, and the overload keeps them so.
-    script.offer(2.0, [1, 0, 0]).now(&[A], cut(&SWITCHES), ms(150)).wait(ms(300));
-    assert!(script.count(SWITCHES[0], "stored_bytes", None) > 64 << 10);
-    script.begin(Goal::Scale(3)).wait(ms(500));
-    assert!(!script.reached(Branch::AbortedForBuffer));
-    assert_eq!(script.world.ledger().serving(), 3);
-    script.finish();
+    // The faster worker's store stays over half full even once shedding has shortened the queue.
+    for speed in [1, 2] {
+        let mut setup = Setup { packet_cost: us(100) / speed, ..setup() };
+        setup.config.limits.switch_store = ByteSize::kib(128);
+        let mut script = Script::with(setup);
+        // A cut fills the stores, and the overload keeps them so.
+        script.offer(2.0 * f64::from(speed), [1, 0, 0]).now(&[A], cut(&SWITCHES), ms(150)).wait(ms(300));
+        assert!(script.count(SWITCHES[0], "stored_bytes", None) > 64 << 10);
+        script.begin(Goal::Scale(3)).wait(ms(500));
+        assert!(!script.reached(Branch::AbortedForBuffer));
+        assert_eq!(script.world.ledger().serving(), 3);
+        script.finish();
+    }
 }
 
 #[test]
@@ -119,7 +122,7 @@ fn a_switch_that_comes_late_to_an_overload_gets_its_share() {
 
 #[test]
 fn a_switch_whose_traffic_moves_to_another_does_not_wait_behind_it() {
-    let mut script = Script::with(setup());
+    let mut script = Script::with(Setup { rings: Some(Rings::PLAIN), ..setup() });
     script.offer(2.0, [1, 0, 0]).wait(ms(110)).offer(2.0, [0, 1, 0]).wait(ms(600)).finish();
 }
 

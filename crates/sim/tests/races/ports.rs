@@ -53,28 +53,31 @@ fn a_slot_fills_with_no_control_plane() {
 
 #[test]
 fn a_stream_that_goes_on_through_two_deaths_and_a_move_reaches_no_other_tenant() {
-    let mut setup = Setup { busy_slots: vec![SLOT], lopsided: true, ..Setup::plain(2048) };
-    setup.config.timeouts.udp = s(10);
-    let script = &mut Script::silent(setup, 0);
-    let flow = script.world.traffic.open(SLOT, true, false);
-    let stream = |script: &mut Script, seconds| {
-        (0..seconds).for_each(|_| script.wait(s(1)).world.traffic.talk(flow, SERVER));
-    };
-    for owner in [A, B] {
-        stream(script, 1);
-        stream(script.now(&[owner], Harm::Crash, s(20)), 25);
-    }
-    let heir = script.world.ledger().table.slots[SLOT.index()].owner.worker.instance();
-    stream(script.begin(Goal::Drain(heir)), 5);
-    assert_eq!(script.world.ledger().past_moves.back().map(|last| last.aborted), Some(None));
-    // Every third flow has the same server. The others leave one port, and then that is taken too.
-    let opens = |_: &usize| {
+    // Which flow is offered the port is a matter of chance.
+    for seed in 0..8 {
+        let mut setup = Setup { busy_slots: vec![SLOT], lopsided: true, ..Setup::plain(2048) };
+        setup.config.timeouts.udp = s(10);
+        let script = &mut Script::silent(setup, seed);
         let flow = script.world.traffic.open(SLOT, true, false);
-        script.wait(ms(5)).world.traffic.is_answered(flow)
-    };
-    assert_eq!((0..33).filter(opens).count(), 31);
-    stream(script, 2);
-    assert!(script.wait(ms(5)).reached(Branch::StreamOutlivedFlow));
+        let stream = |script: &mut Script, seconds| {
+            (0..seconds).for_each(|_| script.wait(s(1)).world.traffic.talk(flow, SERVER));
+        };
+        for owner in [A, B] {
+            stream(script, 1);
+            stream(script.now(&[owner], Harm::Crash, s(20)), 25);
+        }
+        let heir = script.world.ledger().table.slots[SLOT.index()].owner.worker.instance();
+        stream(script.begin(Goal::Drain(heir)), 5);
+        assert_eq!(script.world.ledger().past_moves.back().map(|last| last.aborted), Some(None));
+        // Every third flow has the same server. The others leave one port, and then that is taken too.
+        let opens = |_: &usize| {
+            let flow = script.world.traffic.open(SLOT, true, false);
+            script.wait(ms(5)).world.traffic.is_answered(flow)
+        };
+        assert_eq!((0..33).filter(opens).count(), 31);
+        stream(script, 2);
+        assert!(script.wait(ms(5)).reached(Branch::StreamOutlivedFlow));
+    }
 }
 
 /// The checker allows one timeout and half a second.

@@ -43,15 +43,20 @@ fn nor_to_one_that_has_lost_the_next_hops_of_one_side() {
 /// The spares start later, when the worker that serves has long been taking every answer.
 #[test]
 fn a_next_hop_that_rations_its_answers_keeps_no_spare_out() {
-    for (each_second, phase) in
-        (1..=5).flat_map(|answers| [0, 250, 500, 750].map(|phase| (answers, ms(phase))))
+    let phases = || (0..16).map(|both| [both / 4, both % 4].map(|quarters| ms(250 * quarters)));
+    for (each_second, [phase, later]) in
+        [1, 2, 5].into_iter().flat_map(|answers| phases().map(move |it| (answers, it)))
     {
         let mut script = Script::new();
-        script.terminate(1, s(10) + phase).terminate(2, s(60));
+        script.terminate(1, s(10) + phase + later).terminate(2, s(60)).wait(phase);
         script.world.afflict(0, Ailment::Rations(each_second), s(60));
-        script.wait(s(11));
+        script.wait(s(11) + later);
         for _ in 0..10 {
-            assert_eq!(script.wait(ms(500)).status().instances[1].cut_off, None, "{each_second} {phase:?}");
+            assert_eq!(
+                script.wait(ms(500)).status().instances[1].cut_off,
+                None,
+                "{each_second} {phase:?} {later:?}"
+            );
         }
         assert_eq!(serving(script.grow().wait(s(1))), [0, 1]);
     }
