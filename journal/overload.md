@@ -119,6 +119,35 @@ These runs shared the machine with builds and sweeps, at ordinary priority, each
 The likely cause is the wait for a core, which stops shedding (below), but that was not shown on an idle machine. Of 4,000 fresh overloaded seeds at `9bea6a1`, 83 broke `ShortQueue`, and
 two broke `BoundedPause`: 1970000104 with 252 ms, and 1970001680 with 52 ms. Shedding 15% more from moving slots fails the new check of fairness.
 
+## A queue that adds up
+
+About one overloaded seed in 50 broke `ShortQueue`, and one race did too. Tracing each worker's queue showed six causes. The first four are mended.
+
+1. **A worker stood idle with a full queue.** A destination's socket overflowed, and the switch heard of the loss only when the worker came to the next bundle. The worker then waited
+   a round trip for the resend. Six idle milliseconds kept it from counting as overloaded for another 100. It now reports a gap as it queues (`bd6d2f5`). Over twelve latencies from 3 to 5 ms
+   the latest packet went from 184–332 ms to 179–211. A wrong guess was the window in time: without it, 12 of 400 seeds failed in place of 9, and one packet took 1.5 s.
+   Shorter turns for packets that have waited, and staying behind for three slices, did not help either.
+2. **A queue grew at the source, and again at the destination.** A move now waits, for 400 ms at most, until its source's queue is under 80 ms, and shedding may go much deeper so that this is soon (`eabff28`).
+   Steering within 100 ms in place of 200 shed more packets of open flows in a flood of SYNs, and was not kept.
+3. **Rings were not served in order.** Each got a share by its length, so one whose traffic had ended drained ever more slowly. They now go by what was there first (`3e1088a`).
+   And a link that had spilled took a whole bundle in each turn, where all the rings got three packets. They now get as much.
+4. **A delayed ack** made a switch shed for a worker that had been dead for 270 ms (`3144346`).
+5. **The flip is late,** as when the log is away, and forwarding overloads the destination. That was 7 of 14 failures that were sorted. The switch could shed for the moved slots alone, but then
+   a slot sheds more because it is moving. Or it could shed for the source's whole link, but then slots shed whose worker is not overloaded. Both are forbidden. Telling the switch
+   of the release would mend it, and changes the protocol of a move. It was not built.
+6. **A shrink into an overload, with a next hop that is mute.** Flows pause for 30 ms, and the destination then has 60 ms of work. Packets take 50 to 62 ms before it has been busy for long enough to excuse that.
+
+The rate hardly fell: 9 of 400 seeds before, and 21 of 1,430 fresh ones after. So the queue is still not bounded by construction.
+
+A worker that waited for a core used to give moves the fixed quarter. It no longer does (`75970a5`). These runs were on otherwise idle cores, with rings, from `3fe4f98` or just after.
+
+| scenario | cores | passed | settled in | notes |
+| --- | --- | --- | --- | --- |
+| `rescue` | 32 | 5 of 5 | 0.24 to 0.44 s | pauses of 1 to 14 ms |
+| `rescue` | 8 | 0 of 1 | 0.92 s | Every missing packet was shed and counted. But after the scale, ten workers waited for cores, shed nothing, and packets took 2.4 s. |
+| `rescale-busy` | 8 | 5 of 5 | 0.11 to 0.15 s | nothing shed |
+| `one-elephant-and-no-buffer` | 8 | 5 of 5 | 0.04 to 0.11 s | up to two aborts |
+
 ## What is left
 
 - **A sudden step.** Nothing may be shed until a worker has been busy for 100 ms, so a step to *n* times capacity delays packets by about (*n* − 1) × 120 ms. In the simulator
@@ -126,12 +155,13 @@ two broke `BoundedPause`: 1970000104 with 252 ms, and 1970001680 with 52 ms. She
 - **The two failures above have no known cause.** Neither came again with its seed on another machine, and their logs were not kept.
   `unattended-steady` once paused for 53 ms too. Pauses that gather at 50 ms suggest the scheduler: Linux takes a core from a real-time thread for just that long
   once it has [starved an ordinary one](sharing-a-machine.md) for 950 ms, and a saturated worker never sleeps. That is a guess, and has not been tested.
-- **About one overloaded seed in 50 of the simulator breaks `ShortQueue`**, which allows a flat 250 ms and no full store. `every_overloads_queue_is_short` shows it, and is
-  left out of `make test`. Most miss by under 20 ms, and one took 447 ms. In those that were read, a destination inherited its source's queue and then had to be busy
-  for 100 ms before it could shed, or a fault kept a flip from the switches (below). A few packets pass 50 ms just before their worker counts as overloaded.
-  Having hand-overs wait while the queue is over 100 ms took 19 failures in 600 seeds to 14. It was not kept, since it puts off the rescue that matters most.
+- **About one overloaded seed in 70 of the simulator breaks `ShortQueue`**, which allows a flat 250 ms and no full store: see causes 5 and 6 above. `every_overloads_queue_is_short`
+  shows it, and is left out of `make test`. Seed 1970001680 is of the sixth kind.
+- **Three of 8,580 fresh seeds on rings fail with no overload,** at `32f2489`, and are not mended. In 1000000072000242 and 1000003072001274 a packet takes 53 and 50.2 ms just after a move.
+  In 1000002072001110 a switch's store is made smaller during a hold, and a packet finds it full.
 - **A flood of connections that servers answer sheds some packets of open ones too.** While a congested worker reset new connections, it shed none.
   `new_connections_that_are_answered_give_way_before_any_open_one` keeps that older bound, fails, and is left out of `make test`.
 - **A worker that is denied 4% of its core sheds nothing,** however far behind it is. With builds running beside it at ordinary priority, `rescue` queued packets for 13 and 27 s.
+  A virtual machine's host can take that much. Only 95% on a core excuses shedding, so a lower threshold could gain one point at most. The cure is to count stolen time as overload.
 - **A destination that forwarding overloads** is beyond the reach of a switch that has not heard of the flip.
 - A distant worker's round trip counts as queue, so it is shed for sooner. Overload through 200 switches has not been measured.
