@@ -55,6 +55,7 @@ impl Connection {
             Err(error) => return Err(error.into()),
         };
         self.bytes_read += length;
+        self.frames.reserve(length);
         let mut rest = &scratch[..length];
         while !rest.is_empty() {
             // It takes nothing more once the peer has said goodbye.

@@ -20,6 +20,13 @@ pub struct Deframer {
 }
 
 impl Deframer {
+    /// Makes room for all of one read. Grown by doubling, the room for a move's parts would be a block that the
+    /// allocator maps afresh, and the kernel faults in, every time.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.bytes.drain(..std::mem::take(&mut self.taken));
+        self.bytes.reserve_exact(bytes);
+    }
+
     pub fn extend(&mut self, bytes: &[u8]) {
         self.bytes.drain(..std::mem::take(&mut self.taken));
         self.bytes.extend_from_slice(bytes);
