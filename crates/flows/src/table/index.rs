@@ -60,7 +60,8 @@ impl Index {
         Self::with_buckets((entries + entries / 8) / COMFORTABLE_ENTRIES + 1)
     }
 
-    fn with_buckets(count: usize) -> Self {
+    fn with_buckets(least: usize) -> Self {
+        let count = pages::round_up::<Bucket>(least);
         let mut buckets = Vec::with_capacity(1);
         pages::reserve(&mut buckets, count);
         buckets.resize(count, Bucket::default());
