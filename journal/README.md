@@ -14,6 +14,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 - [The published move protocols, and why ours differs](published-protocols.md). What the move borrows, from whom, and where it differs.
 - [The baseline: holding through the log](baseline.md). The first working version, against which later ones are measured.
 - [Copy while serving](copy-while-serving.md). Why a move pauses its flows for the hand-over alone.
+- [A cheaper copy](cheap-copy.md). What a rescale costs in CPU and in commits, and where an instance's bytes go.
 - [Number by slot, acknowledge by bundle](acknowledgements.md). How packets stay in order, and are kept until they are processed.
 - [A backlog must not leave in one burst](backlogs.md). What a returning switch did to the queues beyond the tier.
 - [Overload](overload.md). What is shed, who decides, and how moves get through a saturated worker.
