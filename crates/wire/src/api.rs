@@ -373,6 +373,10 @@ pub struct InstanceStatus {
     /// The next hops that answer no marker from one of its workers. Each worker names 64 at most.
     #[schema(value_type = Vec<String>)]
     pub silent_next_hops: Vec<SocketAddr>,
+    /// The next hops for which it has lately dropped packets, because its host's link towards them was full.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub full_links: Vec<SocketAddr>,
 }
 
 /// What an instance cannot reach: the switches, or any next hop of one side.

@@ -23,6 +23,8 @@ const KEY_TWEAK: u64 = u64::from_be_bytes(*b"a marker");
 pub struct Marker {
     pub from: Owner,
     pub via: SocketAddr,
+    /// Which of the worker's source ports it was sent from.
+    pub port: u8,
     /// Rises with each marker that this life of the worker sends.
     pub number: u64,
     pub sent_at: Time,
@@ -69,7 +71,7 @@ mod tests {
 
     fn marker() -> Marker {
         let via = "192.0.2.11:4789".parse().unwrap();
-        Marker { from: Owner::default(), via, number: 7, sent_at: Time::from_nanos(9), source: 3 }
+        Marker { from: Owner::default(), via, port: 1, number: 7, sent_at: Time::from_nanos(9), source: 3 }
     }
 
     fn request() -> Vec<u8> {

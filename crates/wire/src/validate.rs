@@ -196,7 +196,11 @@ impl Timing {
     pub fn validate(&self) -> Checked {
         within("lease", self.lease, Duration::from_millis(500)..=MAX_LEASE)?;
         // With less, an ordinary queue on the way to a next hop would be enough to reorder packets.
-        within("hold_deadline", self.hold_deadline, Duration::from_millis(20)..=Duration::from_millis(250))?;
+        within(
+            "hold_deadline",
+            self.hold_deadline,
+            crate::config::MIN_HOLD_DEADLINE..=Duration::from_millis(250),
+        )?;
         within(
             "health_interval",
             self.health_interval,

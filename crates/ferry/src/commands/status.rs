@@ -49,6 +49,15 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     }
     status.instances.iter().try_for_each(|instance| print_paths(out, instance))?;
     print_silent_next_hops(out, status)?;
+    for InstanceStatus { id, full_links, .. } in
+        status.instances.iter().filter(|it| !it.full_links.is_empty())
+    {
+        let next_hops = print::list(full_links);
+        writeln!(
+            out,
+            "full link\tinstance {id} drops packets for {next_hops}: its host's link is the limit, and not its workers"
+        )?;
+    }
     if let Some(obstacle) = &status.obstacle {
         writeln!(out, "waiting\t{obstacle}")?;
     }

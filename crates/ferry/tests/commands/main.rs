@@ -1,5 +1,6 @@
 //! The operator's commands, against real local tiers.
 
+mod egress;
 mod lifetime;
 mod narrow;
 mod next_hops;

@@ -17,7 +17,7 @@ use crate::rig::{Shell, eventually, take_turn};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const INSIDE: &str = "FERRY_TEST_IS_IN_ITS_NAMESPACE";
-const SETTINGS: &str = r#"
+pub const SETTINGS: &str = r#"
     switches = 1
     slots = 4
     edge.routes = [{ side = "outside", prefix = "0.0.0.0/0", via = ["127.0.0.1:4789"], mac = "02:00:00:00:00:01" }]
@@ -28,7 +28,7 @@ pub struct Scene {
     pub shell: Shell,
     folder: Folder,
     host: UdpSocket,
-    switch: SocketAddr,
+    pub switch: SocketAddr,
 }
 
 impl Scene {
@@ -96,7 +96,7 @@ impl Scene {
     }
 }
 
-fn sh(script: &str) {
+pub fn sh(script: &str) {
     let path = format!("{}:/usr/sbin:/sbin", env::var("PATH").unwrap());
     assert!(
         Command::new("sh").args(["-c", script]).env("PATH", path).status().unwrap().success(),

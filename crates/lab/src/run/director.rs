@@ -305,7 +305,12 @@ impl<'scope, 'a> Director<'scope, 'a> {
                 let listeners = self.rig.tier.layout().listeners().into_iter();
                 let from =
                     listeners.filter(|it| it.transport == Transport::Udp && near.contains(&it.process));
-                let from = from.map(|it| it.address).collect();
+                let hub = &self.rig.hub;
+                let from = from.flat_map(|it| {
+                    hub.source_ports(it.process).into_iter().map(move |port| (it.address.ip(), port).into())
+                });
+                // An instance has a listener for each worker, and a path must be named only once.
+                let from = Vec::from_iter(from.collect::<std::collections::BTreeSet<_>>());
                 let at = self.traffic.command(Command::Lengthen { from, detour, lasts });
                 self.saboteur.note_detour(&near, detour.longest(), Span::between(at, at + lasts));
             }

@@ -126,6 +126,14 @@ impl Hub {
         }
     }
 
+    /// Those from which a process's workers send to the next hops, as of the last count.
+    pub fn source_ports(&self, process: Process) -> Vec<u16> {
+        let state = self.shared.state.lock();
+        let nodes = state.counters.iter().filter(|((_, node), _)| Process::from(*node) == process);
+        let ports = nodes.flat_map(|(_, counters)| counters).filter(|(name, ..)| name == "source_port");
+        ports.map(|&(.., port)| port as u16).collect()
+    }
+
     pub fn leader(&self) -> Option<CoordinatorId> {
         self.shared.state.lock().leader.1
     }

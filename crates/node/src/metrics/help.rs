@@ -65,6 +65,10 @@ pub fn of(name: &str) -> Option<&'static str> {
         "unconfirmed_moves_total" => {
             "Moves that this source released with no answer from a next hop, which its log names."
         }
+        "full_link_drops_total" => {
+            "Datagrams that a worker dropped because the link towards their next hop was full."
+        }
+        "source_port" => "The UDP ports from which a worker sends to its next hops.",
         "silent_next_hops" => "Next hops that answer none of this worker's markers.",
         "held_bytes" => "Packets that wait for a move, or for their turn.",
         "peak_held_bytes" => "The most that has waited during a move.",

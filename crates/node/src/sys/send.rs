@@ -1,4 +1,7 @@
 //! Sending: `sendmmsg`, with runs of equal datagrams left for the kernel to cut up (GSO).
+//!
+//! A run makes one trip through the kernel, and the trip is most of a datagram's cost. Real traffic mixes a few sizes, so
+//! each batch is sorted into runs, as far as that reorders no flow.
 
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -8,25 +11,38 @@ use arrayvec::ArrayVec;
 
 use super::UdpCounts;
 use super::address::RawAddress;
-use super::send_queue::SendQueue;
 
 /// How many datagrams are sorted into runs at a time.
 const BATCH: usize = 256;
-/// How far back a datagram looks for a run to its destination.
+/// How far back a datagram looks for a run to join.
 const LOOK_BACK_RUNS: usize = 16;
 /// The kernel's limits for one run.
 const RUN_DATAGRAMS: usize = 64;
 const RUN_BYTES: usize = 65_000;
-/// A batch waits while the socket has more than this in the device's queue: enough to keep a fast link
-/// busy through one wait, and little enough that several sockets fit the usual 1,000 packets.
-const QUEUED_BYTES: usize = 128 << 10;
+/// Flows whose hashes agree in this many bits count as one, which only makes for more runs.
+const FLOW_BITS: u32 = 10;
 
 type Parts<'a> = [&'a [u8]; 2];
+
+/// A datagram to send.
+#[derive(Clone, Copy)]
+pub struct Outgoing<'a> {
+    pub to: SocketAddr,
+    /// Datagrams of different flows may pass each other. One that has none keeps its place among all to its destination.
+    pub flow: Option<u32>,
+    /// Its header and its payload may lie apart.
+    pub parts: Parts<'a>,
+}
+
+impl<'a> Outgoing<'a> {
+    pub fn of_flow(to: SocketAddr, flow: Option<u32>, bytes: &'a [u8]) -> Self {
+        Self { to, flow, parts: [&[], bytes] }
+    }
+}
 
 pub(super) struct Sender {
     /// Datagrams of this size or more go one by one. It falls when the kernel refuses a run.
     unsegmented_from_bytes: usize,
-    queue: SendQueue,
 }
 
 /// Datagrams to one destination, all of one size except that the last may be shorter.
@@ -39,11 +55,14 @@ struct Run {
     last: usize,
 }
 
-#[derive(Default)]
 struct Batch<'a> {
     /// Each with the position of the next in its run.
     datagrams: ArrayVec<(Parts<'a>, usize), BATCH>,
     runs: ArrayVec<Run, BATCH>,
+    /// For each flow, the run that has its last datagram. Its next may join no earlier one,
+    last_run: [u8; 1 << FLOW_BITS],
+    /// and nor one before this, which has the last datagram of no flow.
+    barrier: usize,
 }
 
 /// What a message's header points at, besides its bytes.
@@ -60,41 +79,52 @@ struct SegmentSize {
 
 impl Sender {
     pub fn new(segments: bool) -> Self {
-        Self { unsegmented_from_bytes: if segments { RUN_BYTES } else { 0 }, queue: SendQueue::default() }
+        Self { unsegmented_from_bytes: if segments { RUN_BYTES } else { 0 } }
     }
 
+    /// Returns the positions of the datagrams that the socket had no room for, in order.
     pub fn send<'a>(
         &mut self,
         socket: BorrowedFd<'_>,
-        datagrams: impl Iterator<Item = (SocketAddr, Parts<'a>)>,
+        datagrams: impl Iterator<Item = Outgoing<'a>>,
         counts: &mut UdpCounts,
-    ) {
-        let mut datagrams = datagrams.peekable();
+    ) -> Vec<usize> {
+        let (mut datagrams, mut first) = (datagrams.peekable(), 0);
         while datagrams.peek().is_some() {
-            let mut batch = Batch::default();
-            for (to, parts) in datagrams.by_ref().take(BATCH) {
-                batch.push(to, parts, self.unsegmented_from_bytes);
+            let mut batch = Batch::new();
+            for datagram in datagrams.by_ref().take(BATCH) {
+                batch.push(datagram, self.unsegmented_from_bytes);
             }
-            self.queue.wait(socket, QUEUED_BYTES);
-            self.send_batch(socket, &batch, counts);
+            batch.join_tails(self.unsegmented_from_bytes);
+            let mut refused = self.send_batch(socket, &batch, counts);
+            if !refused.is_empty() {
+                refused.sort_unstable();
+                refused.extend(datagrams.zip(BATCH..).map(|(_, position)| position));
+                return refused.into_iter().map(|position| first + position).collect();
+            }
+            first += BATCH;
         }
+        Vec::new()
     }
 
-    fn send_batch(&mut self, socket: BorrowedFd<'_>, batch: &Batch<'_>, counts: &mut UdpCounts) {
-        let (mut rest, mut flushed) = (&batch.runs[..], false);
-        while let [run, ..] = rest {
+    /// Once the socket is full nothing more is tried, or a later datagram might find room and pass an earlier.
+    fn send_batch(
+        &mut self,
+        socket: BorrowedFd<'_>,
+        batch: &Batch<'_>,
+        counts: &mut UdpCounts,
+    ) -> Vec<usize> {
+        let (mut rest, mut refused) = (&batch.runs[..], Vec::new());
+        while let ([run, ..], true) = (rest, refused.is_empty()) {
             let done = match batch.transmit(socket, rest) {
                 Ok(sent) => {
                     counts.datagrams_sent += rest[..sent].iter().map(|run| run.datagrams as u64).sum::<u64>();
                     counts.bytes_sent += rest[..sent].iter().map(|run| run.bytes as u64).sum::<u64>();
                     sent
                 }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock && !flushed => {
-                    self.queue.wait(socket, 0);
-                    0
-                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 Err(error) if run.datagrams > 1 && may_be_about_segments(&error) => {
-                    self.send_unsegmented(socket, batch, run, counts);
+                    refused = self.send_unsegmented(socket, batch, run, counts);
                     1
                 }
                 Err(_) => {
@@ -102,20 +132,29 @@ impl Sender {
                     1
                 }
             };
-            (rest, flushed) = (&rest[done..], done == 0);
+            rest = &rest[done..];
         }
+        refused.extend(rest.iter().flat_map(|run| batch.positions_of(run)));
+        refused
     }
 
     /// If the datagrams of a refused run can go singly, their size was at fault, and not their destination.
     #[cold]
-    fn send_unsegmented(&mut self, fd: BorrowedFd<'_>, batch: &Batch<'_>, run: &Run, counts: &mut UdpCounts) {
-        let errors = counts.send_errors;
-        let mut singles = Batch::default();
-        batch.datagrams_of(run).for_each(|parts| singles.push(run.to, parts, 0));
-        self.send_batch(fd, &singles, counts);
-        if counts.send_errors == errors {
+    fn send_unsegmented(
+        &mut self,
+        fd: BorrowedFd<'_>,
+        batch: &Batch<'_>,
+        run: &Run,
+        counts: &mut UdpCounts,
+    ) -> Vec<usize> {
+        let before = *counts;
+        let mut singles = Batch::new();
+        batch.datagrams_of(run).for_each(|parts| singles.push(Outgoing { to: run.to, flow: None, parts }, 0));
+        let refused = self.send_batch(fd, &singles, counts).len();
+        if counts.send_errors == before.send_errors && counts.datagrams_sent > before.datagrams_sent {
             self.unsegmented_from_bytes = self.unsegmented_from_bytes.min(run.segment_bytes);
         }
+        batch.positions_of(run).skip(run.datagrams - refused).collect()
     }
 }
 
@@ -125,10 +164,13 @@ fn may_be_about_segments(error: &io::Error) -> bool {
 }
 
 impl Run {
-    fn takes(&self, bytes: usize) -> bool {
+    fn takes(&self, bytes: usize, unsegmented_from_bytes: usize) -> bool {
         let ended = self.bytes < self.datagrams * self.segment_bytes;
         let full = self.datagrams == RUN_DATAGRAMS || self.bytes + bytes > RUN_BYTES;
-        !ended && !full && (1..=self.segment_bytes).contains(&bytes)
+        !ended
+            && !full
+            && self.segment_bytes < unsegmented_from_bytes
+            && (1..=self.segment_bytes).contains(&bytes)
     }
 
     fn envelope(&self) -> Envelope {
@@ -141,25 +183,69 @@ impl Run {
 }
 
 impl<'a> Batch<'a> {
-    /// A datagram may join only the latest run to its destination, which keeps their order.
-    fn push(&mut self, to: SocketAddr, parts: Parts<'a>, unsegmented_from_bytes: usize) {
+    fn new() -> Self {
+        Self { datagrams: ArrayVec::new(), runs: ArrayVec::new(), last_run: [0; _], barrier: 0 }
+    }
+
+    /// Runs leave in order, so a datagram may join any that is not before one which it must follow.
+    fn push(&mut self, Outgoing { to, flow, parts }: Outgoing<'a>, unsegmented_from_bytes: usize) {
         let (position, bytes) = (self.datagrams.len(), parts[0].len() + parts[1].len());
         self.datagrams.push((parts, position));
-        match self.runs.iter_mut().rev().take(LOOK_BACK_RUNS).find(|run| run.to == to) {
-            Some(run) if run.segment_bytes < unsegmented_from_bytes && run.takes(bytes) => {
-                self.datagrams[run.last].1 = position;
-                (run.last, run.bytes, run.datagrams) = (position, run.bytes + bytes, run.datagrams + 1);
+        let flow = flow.map(|flow| (flow.wrapping_mul(0x9E37_79B1) >> (u32::BITS - FLOW_BITS)) as usize);
+        let recent = self.runs.iter().enumerate().rev().take(LOOK_BACK_RUNS);
+        let found = match flow {
+            None => recent.filter(|(_, run)| run.to == to).map(|(at, _)| at).next(),
+            Some(flow) => {
+                let earliest = self.barrier.max(self.last_run[flow].into());
+                let mut allowed = recent.take_while(|&(at, _)| at >= earliest);
+                allowed.find(|(_, run)| run.segment_bytes == bytes && run.to == to).map(|(at, _)| at)
             }
-            _ => {
+        };
+        let joined = found.filter(|&at| self.runs[at].takes(bytes, unsegmented_from_bytes));
+        match joined {
+            Some(at) => self.extend_run(at, position, bytes),
+            None => {
                 let (first, last) = (position, position);
                 self.runs.push(Run { to, segment_bytes: bytes, bytes, datagrams: 1, first, last });
             }
         }
+        let at = joined.unwrap_or(self.runs.len() - 1);
+        match flow {
+            Some(flow) => self.last_run[flow] = at as u8,
+            None => self.barrier = self.barrier.max(at),
+        }
+    }
+
+    fn extend_run(&mut self, at: usize, position: usize, bytes: usize) {
+        let run = &mut self.runs[at];
+        self.datagrams[run.last].1 = position;
+        (run.last, run.bytes, run.datagrams) = (position, run.bytes + bytes, run.datagrams + 1);
+    }
+
+    /// A datagram of an odd size can end the run just before its own. That is left until last, since it closes the run.
+    fn join_tails(&mut self, unsegmented_from_bytes: usize) {
+        let mut kept: usize = 0;
+        for at in 0..self.runs.len() {
+            let Run { to, bytes, datagrams, first, .. } = self.runs[at];
+            let before = kept.checked_sub(1).map(|before| &self.runs[before]);
+            if datagrams == 1
+                && before.is_some_and(|run| run.to == to && run.takes(bytes, unsegmented_from_bytes))
+            {
+                self.extend_run(kept - 1, first, bytes);
+            } else {
+                self.runs.swap(kept, at);
+                kept += 1;
+            }
+        }
+        self.runs.truncate(kept);
+    }
+
+    fn positions_of(&self, run: &Run) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(run.first), |&at| Some(self.datagrams[at].1)).take(run.datagrams)
     }
 
     fn datagrams_of(&self, run: &Run) -> impl Iterator<Item = Parts<'a>> {
-        let positions = std::iter::successors(Some(run.first), |&at| Some(self.datagrams[at].1));
-        positions.take(run.datagrams).map(|at| self.datagrams[at].0)
+        self.positions_of(run).map(|at| self.datagrams[at].0)
     }
 
     /// Returns how many of `runs` went, or why the first did not.
@@ -192,5 +278,46 @@ impl<'a> Batch<'a> {
         // The kernel writes only to `msg_len`.
         let sent = unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0) };
         usize::try_from(sent).map_err(|_| io::Error::last_os_error())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// The positions in each run, given each datagram's flow and size.
+    fn runs(datagrams: &[(Option<u32>, usize)]) -> Vec<Vec<usize>> {
+        let (mut batch, to) = (Batch::new(), "127.0.0.1:1".parse().unwrap());
+        for &(flow, bytes) in datagrams {
+            batch.push(Outgoing::of_flow(to, flow, &[0; 1400][..bytes]), RUN_BYTES);
+        }
+        batch.join_tails(RUN_BYTES);
+        batch.runs.iter().map(|run| batch.positions_of(run).collect()).collect()
+    }
+
+    #[test]
+    fn mixed_sizes_of_different_flows_make_a_run_of_each_size() {
+        let datagrams: Vec<_> = (0..).map(Some).zip([64, 1400, 64, 1400, 300, 64]).collect();
+        assert_eq!(runs(&datagrams), [[0, 2, 5], [1, 3, 4]]);
+    }
+
+    #[test]
+    fn sorting_into_runs_reorders_no_flow_and_nothing_passes_a_marker() {
+        let random = &mut SmallRng::seed_from_u64(0);
+        for _ in 0..200 {
+            let draw = |_| {
+                (random.random_range(0..20u32).checked_sub(1), [64, 576, 1400][random.random_range(0..3)])
+            };
+            let datagrams: Vec<_> = (0..BATCH).map(draw).collect();
+            let sent = runs(&datagrams).concat();
+            assert_eq!(sent.len(), BATCH);
+            for (at, &late) in sent.iter().enumerate() {
+                for &passer in sent[..at].iter().filter(|&&passer| passer > late) {
+                    assert!(matches!((datagrams[passer].0, datagrams[late].0), (Some(a), Some(b)) if a != b));
+                }
+            }
+        }
     }
 }

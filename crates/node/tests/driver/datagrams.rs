@@ -30,7 +30,8 @@ fn datagrams_of_all_sizes_arrive_in_order_and_egress_leaves_bare() {
     for payload in payloads {
         assert!(worker.hear() == Heard::Datagram(life(SWITCH, 1), payload));
     }
-    worker.output(move |out| out.egress.push(edge, |out| out.extend(b"vxlan")));
+    let exit = ferry_protocol::Exit { path: ferry_protocol::EgressPath { via: edge, port: 0 }, flow: None };
+    worker.output(move |out| out.egress.push(exit, |out| out.extend(b"vxlan")));
     assert_eq!(switch.hear(), Heard::Edge(b"vxlan".to_vec()));
     switch.await_count("datagrams_sent_total", "fabric", 8);
 }

@@ -108,6 +108,7 @@ fn idle_instances(&Office { now, ledger, ref watch, .. }: &Office) -> BTreeMap<I
             packets_per_s: 0,
             busy: 0.0,
             silent_next_hops: watch.silent_next_hops(&instance.workers),
+            full_links: watch.full_links(&instance.workers),
         };
         Some((id, status))
     };

@@ -55,6 +55,7 @@ struct Contact {
     leased: bool,
     deaf_since: Option<Time>,
     silent_next_hops: Vec<SocketAddr>,
+    full_links: Vec<SocketAddr>,
 }
 
 impl Watch {
@@ -78,7 +79,8 @@ impl Watch {
             News::Paths { ref narrow, ref stalled } => {
                 self.paths.handle_news(now, from.node, narrow, stalled)
             }
-            News::NextHops { ref silent, ref sparing } => {
+            News::NextHops { ref silent, ref sparing, ref full } => {
+                contact.full_links.clone_from(full);
                 contact.silent_next_hops.clone_from(silent);
                 if let Some(worker) = from.owner() {
                     self.sides.handle_report(now, worker, silent, sparing, &ledger.table.config.edge);
@@ -110,6 +112,7 @@ impl Watch {
             leased: false,
             deaf_since: None,
             silent_next_hops: Vec::new(),
+            full_links: Vec::new(),
         };
         let contact = self.contacts.entry(of.node).or_insert_with(new);
         if contact.incarnation != of.incarnation {
@@ -138,11 +141,18 @@ impl Watch {
         self.loads.get(slot.index()).copied().flatten().unwrap_or(idle)
     }
 
-    /// Those that any of these workers has reported.
     pub fn silent_next_hops(&self, workers: &[Owner]) -> Vec<SocketAddr> {
+        self.next_hops(workers, |contact| &contact.silent_next_hops)
+    }
+
+    pub fn full_links(&self, workers: &[Owner]) -> Vec<SocketAddr> {
+        self.next_hops(workers, |contact| &contact.full_links)
+    }
+
+    /// Those that any of these workers has reported in this list.
+    fn next_hops(&self, workers: &[Owner], list: fn(&Contact) -> &Vec<SocketAddr>) -> Vec<SocketAddr> {
         let contacts = workers.iter().filter_map(|owner| self.contacts.get(&NodeId::Worker(owner.worker)));
-        let silent: BTreeSet<_> = contacts.flat_map(|contact| &contact.silent_next_hops).collect();
-        silent.into_iter().copied().collect()
+        contacts.flat_map(list).collect::<BTreeSet<_>>().into_iter().copied().collect()
     }
 
     pub fn version(&self, node: NodeId) -> Version {

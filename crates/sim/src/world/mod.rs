@@ -104,6 +104,7 @@ enum Happening {
     },
     /// What the node at this position sent then reaches a next hop.
     Egress {
+        port: usize,
         at: usize,
         hop: usize,
         sent: Time,
@@ -274,7 +275,7 @@ impl World {
         match happening {
             Happening::Arrive(to, input) => self.arrive(to, input),
             Happening::Land { from, ticket, request } => self.land(from, ticket, request),
-            Happening::Egress { at, hop, sent } => self.arrive_at_next_hop(at, hop, sent),
+            Happening::Egress { at, hop, port, sent } => self.arrive_at_next_hop(at, hop, port, sent),
             Happening::FaultEnds => self.end_faults(self.now),
             Happening::RouteAround(id) => self.route_around(id),
             Happening::Chatter => {

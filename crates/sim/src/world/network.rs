@@ -25,7 +25,7 @@ impl World {
             let Some(process) = &mut self.nodes[at].process else { return };
             let Some(output) = process.unsent.pop_front() else { return };
             match (output, process.incarnation) {
-                (Output::Egress(via, datagram), _) => self.send_egress(at, via, datagram),
+                (Output::Egress(path, datagram), _) => self.send_egress(at, path, datagram),
                 (Output::Message(to, message), _) => {
                     self.carry(at, to, Medium::Messages, Input::Message(id, message))
                 }

@@ -80,7 +80,7 @@ pub enum Input {
 }
 
 pub enum Output {
-    Egress(SocketAddr, Vec<u8>),
+    Egress(ferry_protocol::EgressPath, Vec<u8>),
     Message(NodeId, Message),
     Datagram(Peer, Vec<u8>),
     Ring(Offer),
@@ -236,7 +236,7 @@ impl Process {
 
     /// Lines up all but the events, in the order in which a driver must send them.
     pub fn line_up(&mut self, out: &mut Outbox) {
-        self.unsent.extend(out.egress.iter().map(|(via, bytes)| Output::Egress(via, bytes.to_vec())));
+        self.unsent.extend(out.egress.iter().map(|(exit, bytes)| Output::Egress(exit.path, bytes.to_vec())));
         if let Some(defect) = &self.forget_state {
             out.messages.iter_mut().for_each(|(_, _, message)| defect.outgoing(message));
         }

@@ -209,7 +209,7 @@ impl World {
         for (to, _, message) in out.messages.iter().filter(|_| is_ours) {
             cues.extend(self.checker.message(*to, message).and_then(|(epoch, cue)| self.step_of(epoch, cue)));
         }
-        if out.egress.iter().any(|(via, datagram)| !is_marker(via, datagram)) {
+        if out.egress.iter().any(|(exit, datagram)| !is_marker(exit.path.via, datagram)) {
             self.checker.sends(&self.nodes[at]);
             cues.push(Cue::Sending);
         }

@@ -1,0 +1,93 @@
+//! How packets leave a worker: from which ports, and what one slow link costs the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{SocketAddrV4, UdpSocket};
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::Duration;
+
+use etherparse::{SlicedPacket, TransportSlice};
+use ferry_wire::edge::{self, VXLAN_OVERHEAD};
+use ferry_wire::packet::build::{Packet, Transport};
+
+use crate::narrow::{SETTINGS, Scene, sh};
+use crate::rig::eventually;
+
+const SECOND_ROUTE: &str = r#"{ side = "outside", prefix = "198.51.100.0/24", via = ["127.0.0.1:4790"], mac = "02:00:00:00:00:02" }"#;
+
+/// A next hop beside the scene's own.
+struct SecondHop {
+    sender: UdpSocket,
+    /// The outer source port, the flow and the number of each packet.
+    arrivals: Receiver<(u16, u16, u16)>,
+}
+
+impl SecondHop {
+    fn new(scene: &Scene) -> Self {
+        let (socket, (arrive, arrivals)) = (UdpSocket::bind("127.0.0.1:4790").unwrap(), mpsc::channel());
+        let (sender, mut buffer) = (UdpSocket::bind("127.0.0.1:0").unwrap(), [0; 2000]);
+        sender.connect(scene.switch).unwrap();
+        thread::spawn(move || {
+            while let Ok((length, from)) = socket.recv_from(&mut buffer) {
+                let packet = SlicedPacket::from_ip(&buffer[VXLAN_OVERHEAD..length]).unwrap();
+                if let Some(TransportSlice::Udp(udp)) = packet.transport {
+                    let word = |at: usize| u16::from_be_bytes([udp.payload()[at], udp.payload()[at + 1]]);
+                    arrive.send((from.port(), word(0), word(2))).ok();
+                }
+            }
+        });
+        let settings = SETTINGS.replace("edge.routes = [", &format!("edge.routes = [{SECOND_ROUTE}, "));
+        scene.shell.write("ferry.toml", &format!("mtu = 1500\n{settings}"));
+        scene.shell.ok("config --set ferry.toml");
+        eventually("the worker has the route", || scene.shell.ok("status").contains("127.0.0.1:4790"));
+        Self { sender, arrivals }
+    }
+
+    fn send(&self, flow: u16, number: u16, bytes: usize) {
+        let mut payload = [flow.to_be_bytes(), number.to_be_bytes()].concat();
+        payload.resize(bytes, 0);
+        let (source, destination) = (SocketAddrV4::new([10, 0, 0, 2].into(), 2000 + flow), "198.51.100.1:9");
+        let packet = Packet {
+            source,
+            destination: destination.parse().unwrap(),
+            transport: Transport::Udp,
+            payload: &payload,
+        };
+        let mut datagram = Vec::new();
+        edge::write_vxlan(&mut datagram, 1, [2; 6], &packet.to_vec());
+        self.sender.send(&datagram).unwrap();
+    }
+}
+
+#[test]
+fn egress_has_four_source_ports_and_each_flow_keeps_to_one() {
+    let Some(scene) = Scene::new(1500) else { return };
+    let (hop, mut ports) = (SecondHop::new(&scene), BTreeMap::new());
+    for number in 0..400 {
+        hop.send(number % 100, number, 100);
+        let (port, flow, _) = hop.arrivals.recv_timeout(Duration::from_secs(10)).unwrap();
+        assert_eq!(*ports.entry(flow).or_insert(port), port);
+    }
+    assert_eq!(BTreeSet::from_iter(ports.values()).len(), 4);
+}
+
+#[test]
+fn a_slow_link_drops_its_own_packets_and_holds_up_no_others() {
+    let Some(scene) = Scene::new(1500) else { return };
+    let hop = SecondHop::new(&scene);
+    // The shaper's own queue has room for everything, so only the worker can drop.
+    sh("tc qdisc add dev lo root handle 1: htb &&
+        tc class add dev lo parent 1: classid 1:1 htb rate 3mbit &&
+        tc qdisc add dev lo parent 1:1 pfifo limit 10000 &&
+        tc filter add dev lo parent 1: protocol ip u32 match ip dport 4790 0xffff flowid 1:1");
+    // The link needs over ten seconds for these. Each of the neighbour's packets is awaited, and is behind some of them.
+    for round in 0..100 {
+        (0..40).for_each(|at| hop.send(at % 8, round * 40 + at, [1300, 1300, 700][usize::from(at % 3)]));
+        scene.passes(1, 100);
+    }
+    let arrived = hop.arrivals.try_iter().count();
+    assert!((1..2000).contains(&arrived), "the neighbour waited for {arrived} of the slow link's packets");
+    let said = "instance 0 drops packets for 127.0.0.1:4790: its host's link is the limit";
+    eventually("the link is named", || scene.shell.ok("status").contains(said));
+    eventually("it is no longer named", || !scene.shell.ok("status").contains("full link"));
+}
