@@ -126,12 +126,12 @@ impl Path {
     ) {
         self.is_used = true;
         if self.socket.is_none() {
-            self.socket = Udp::for_sending(from, SEND_BUFFER_BYTES).ok();
+            self.socket = Udp::for_sending(from, to, SEND_BUFFER_BYTES).ok();
         }
         let Some(socket) = &mut self.socket else {
             return counts.send_errors += self.fresh.drain(..).len() as u64;
         };
-        let mut refused = Vec::new();
+        let (mut refused, errors) = (Vec::new(), counts.send_errors);
         while !self.queue.is_empty() && now >= self.retry_at {
             let tried: Vec<_> = self.queue.drain(..self.queue.len().min(RETRY_DATAGRAMS)).collect();
             refused = socket.offer(tried.iter().map(|it| Outgoing::of_flow(to, it.flow, &it.bytes)), counts);
@@ -156,5 +156,9 @@ impl Path {
             bytes: bytes.into(),
         }));
         self.fresh.clear();
+        // The socket chose its source address once, and the host may have lost that.
+        if counts.send_errors > errors {
+            self.socket = None;
+        }
     }
 }

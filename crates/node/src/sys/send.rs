@@ -3,6 +3,7 @@
 //! A run makes one trip through the kernel, and the trip is most of a datagram's cost. Real traffic mixes a few sizes, so
 //! each batch is sorted into runs, as far as that reorders no flow.
 
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::{io, mem};
@@ -21,6 +22,11 @@ const RUN_DATAGRAMS: usize = 64;
 const RUN_BYTES: usize = 65_000;
 /// Flows whose hashes agree in this many bits count as one, which only makes for more runs.
 const FLOW_BITS: u32 = 10;
+
+/// The kernel takes longer over each separate piece of a message than it takes to copy a packet of this size. So runs
+/// of such are put end to end first, as far as this much room goes.
+const GATHERED_SEGMENT_BYTES: usize = 1500;
+const GATHERED_BYTES: usize = 64 << 10;
 
 type Parts<'a> = [&'a [u8]; 2];
 
@@ -43,6 +49,8 @@ impl<'a> Outgoing<'a> {
 pub(super) struct Sender {
     /// Datagrams of this size or more go one by one. It falls when the kernel refuses a run.
     unsegmented_from_bytes: usize,
+    /// Then the kernel needs no address, and looks up no route.
+    pub is_connected: bool,
 }
 
 /// Datagrams to one destination, all of one size except that the last may be shorter.
@@ -79,7 +87,7 @@ struct SegmentSize {
 
 impl Sender {
     pub fn new(segments: bool) -> Self {
-        Self { unsegmented_from_bytes: if segments { RUN_BYTES } else { 0 } }
+        Self { unsegmented_from_bytes: if segments { RUN_BYTES } else { 0 }, is_connected: false }
     }
 
     /// Returns the positions of the datagrams that the socket had no room for, in order.
@@ -116,7 +124,12 @@ impl Sender {
     ) -> Vec<usize> {
         let (mut rest, mut refused) = (&batch.runs[..], Vec::new());
         while let ([run, ..], true) = (rest, refused.is_empty()) {
-            let done = match batch.transmit(socket, rest) {
+            let transmit = || batch.transmit(socket, rest, self.is_connected);
+            // A connected socket fails one call, having sent nothing, to tell of an ICMP error about an earlier datagram.
+            let is_stale = |error: &io::Error| self.is_connected && error.kind() != io::ErrorKind::WouldBlock;
+            let done = match transmit()
+                .or_else(|error| if is_stale(&error) { transmit() } else { Err(error) })
+            {
                 Ok(sent) => {
                     counts.datagrams_sent += rest[..sent].iter().map(|run| run.datagrams as u64).sum::<u64>();
                     counts.bytes_sent += rest[..sent].iter().map(|run| run.bytes as u64).sum::<u64>();
@@ -249,27 +262,40 @@ impl<'a> Batch<'a> {
     }
 
     /// Returns how many of `runs` went, or why the first did not.
-    fn transmit(&self, socket: BorrowedFd<'_>, runs: &[Run]) -> io::Result<usize> {
+    fn transmit(&self, socket: BorrowedFd<'_>, runs: &[Run], is_connected: bool) -> io::Result<usize> {
+        let mut room = [const { MaybeUninit::<u8>::uninit() }; GATHERED_BYTES];
+        let mut room = &mut room[..];
         let mut vectors = ArrayVec::<libc::iovec, { 2 * BATCH }>::new();
         let mut envelopes = ArrayVec::<Envelope, BATCH>::new();
         let mut headers = ArrayVec::<libc::mmsghdr, BATCH>::new();
         for run in runs {
             let start = vectors.len();
-            for part in self.datagrams_of(run).flatten().filter(|part| !part.is_empty()) {
-                vectors.push(libc::iovec { iov_base: part.as_ptr().cast_mut().cast(), iov_len: part.len() });
+            let parts = self.datagrams_of(run).flatten().filter(|part| !part.is_empty());
+            if run.datagrams > 1
+                && run.segment_bytes <= GATHERED_SEGMENT_BYTES
+                && let Some(gathered) = room.split_off_mut(..run.bytes)
+            {
+                parts.fold(0, |at, part| at + gathered[at..][..part.len()].write_copy_of_slice(part).len());
+                vectors.push(libc::iovec { iov_base: gathered.as_mut_ptr().cast(), iov_len: run.bytes });
+            } else {
+                vectors.extend(parts.map(|part| libc::iovec {
+                    iov_base: part.as_ptr().cast_mut().cast(),
+                    iov_len: part.len(),
+                }));
             }
             envelopes.push(run.envelope());
             // SAFETY: it is a C structure of integers and pointers, for which zero is valid.
             let mut header: libc::msghdr = unsafe { mem::zeroed() };
             header.msg_iovlen = (vectors.len() - start) as _;
-            header.msg_namelen = RawAddress::BYTES;
             header.msg_controllen = if run.datagrams > 1 { size_of::<SegmentSize>() as _ } else { 0 };
             headers.push(libc::mmsghdr { msg_hdr: header, msg_len: 0 });
         }
         // The pointers are taken last, when what they point at no longer changes.
         let mut next_vector = vectors.as_mut_ptr();
         for (libc::mmsghdr { msg_hdr: header, .. }, envelope) in headers.iter_mut().zip(&mut envelopes) {
-            header.msg_name = (&raw mut envelope.to).cast();
+            if !is_connected {
+                (header.msg_name, header.msg_namelen) = ((&raw mut envelope.to).cast(), RawAddress::BYTES);
+            }
             header.msg_control = (&raw mut envelope.control).cast();
             header.msg_iov = next_vector;
             next_vector = next_vector.wrapping_add(header.msg_iovlen);
