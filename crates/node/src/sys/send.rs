@@ -12,6 +12,7 @@ use arrayvec::ArrayVec;
 
 use super::UdpCounts;
 use super::address::RawAddress;
+use super::send_queue::SendQueue;
 
 /// How many datagrams are sorted into runs at a time.
 const BATCH: usize = 256;
@@ -20,6 +21,9 @@ const LOOK_BACK_RUNS: usize = 16;
 /// The kernel's limits for one run.
 const RUN_DATAGRAMS: usize = 64;
 const RUN_BYTES: usize = 65_000;
+/// A batch waits while the socket has more than this in the device's queue: enough to keep a fast link
+/// busy through one wait, and little enough that several sockets fit the usual 1,000 packets.
+const QUEUED_BYTES: usize = 128 << 10;
 /// Flows whose hashes agree in this many bits count as one, which only makes for more runs.
 const FLOW_BITS: u32 = 10;
 
@@ -49,8 +53,9 @@ impl<'a> Outgoing<'a> {
 pub(super) struct Sender {
     /// Datagrams of this size or more go one by one. It falls when the kernel refuses a run.
     unsegmented_from_bytes: usize,
-    /// Then the kernel needs no address, and looks up no route.
-    pub is_connected: bool,
+    /// Only for a socket with many destinations, which waits for its device. One that is connected never waits: its
+    /// send buffer refuses what its own link cannot take.
+    queue: Option<SendQueue>,
 }
 
 /// Datagrams to one destination, all of one size except that the last may be shorter.
@@ -87,7 +92,19 @@ struct SegmentSize {
 
 impl Sender {
     pub fn new(segments: bool) -> Self {
-        Self { unsegmented_from_bytes: if segments { RUN_BYTES } else { 0 }, is_connected: false }
+        Self {
+            unsegmented_from_bytes: if segments { RUN_BYTES } else { 0 },
+            queue: Some(SendQueue::default()),
+        }
+    }
+
+    /// From now on the kernel needs no address, and looks up no route.
+    pub fn note_connected(&mut self) {
+        self.queue = None;
+    }
+
+    fn is_connected(&self) -> bool {
+        self.queue.is_none()
     }
 
     /// Returns the positions of the datagrams that the socket had no room for, in order.
@@ -104,6 +121,7 @@ impl Sender {
                 batch.push(datagram, self.unsegmented_from_bytes);
             }
             batch.join_tails(self.unsegmented_from_bytes);
+            self.queue.iter_mut().for_each(|queue| queue.wait(socket, QUEUED_BYTES));
             let mut refused = self.send_batch(socket, &batch, counts);
             if !refused.is_empty() {
                 refused.sort_unstable();
@@ -122,11 +140,12 @@ impl Sender {
         batch: &Batch<'_>,
         counts: &mut UdpCounts,
     ) -> Vec<usize> {
-        let (mut rest, mut refused) = (&batch.runs[..], Vec::new());
+        let (mut rest, mut refused, mut flushed) = (&batch.runs[..], Vec::new(), false);
         while let ([run, ..], true) = (rest, refused.is_empty()) {
-            let transmit = || batch.transmit(socket, rest, self.is_connected);
+            let transmit = || batch.transmit(socket, rest, self.is_connected());
             // A connected socket fails one call, having sent nothing, to tell of an ICMP error about an earlier datagram.
-            let is_stale = |error: &io::Error| self.is_connected && error.kind() != io::ErrorKind::WouldBlock;
+            let is_stale =
+                |error: &io::Error| self.is_connected() && error.kind() != io::ErrorKind::WouldBlock;
             let done = match transmit()
                 .or_else(|error| if is_stale(&error) { transmit() } else { Err(error) })
             {
@@ -135,7 +154,11 @@ impl Sender {
                     counts.bytes_sent += rest[..sent].iter().map(|run| run.bytes as u64).sum::<u64>();
                     sent
                 }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    let Some(queue) = self.queue.as_mut().filter(|_| !flushed) else { break };
+                    queue.wait(socket, 0);
+                    0
+                }
                 Err(error) if run.datagrams > 1 && may_be_about_segments(&error) => {
                     refused = self.send_unsegmented(socket, batch, run, counts);
                     1
@@ -145,7 +168,7 @@ impl Sender {
                     1
                 }
             };
-            rest = &rest[done..];
+            (rest, flushed) = (&rest[done..], done == 0);
         }
         refused.extend(rest.iter().flat_map(|run| batch.positions_of(run)));
         refused
