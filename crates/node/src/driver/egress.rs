@@ -11,13 +11,10 @@ use std::time::Duration;
 
 use ferry_protocol::{Counter, Datagrams, EgressPath, Exit, SOURCE_PORTS};
 use ferry_wire::Time;
-use ferry_wire::config::MIN_HOLD_DEADLINE;
 use foldhash::HashMap;
 
 use crate::sys::{self, Outgoing, Udp, UdpCounts};
 
-/// A source may release once its last packets have been gone for the hold's deadline, so none may still be here then.
-const LONGEST_WAIT: Duration = MIN_HOLD_DEADLINE;
 /// How soon a socket that was full is tried again, and with how many datagrams at a time.
 const RETRY_AFTER: Duration = Duration::from_micros(200);
 const RETRY_DATAGRAMS: usize = 64;
@@ -67,7 +64,12 @@ impl Egress {
 
     /// Sends what each path will take, and tells `full` of each next hop whose path has dropped some.
     /// Returns when to call again if there is nothing new.
-    pub fn send(&mut self, datagrams: &Datagrams<Exit>, mut full: impl FnMut(SocketAddr)) -> Time {
+    pub fn send(
+        &mut self,
+        datagrams: &Datagrams<Exit>,
+        timeout: Duration,
+        mut full: impl FnMut(SocketAddr),
+    ) -> Time {
         for (position, (exit, _)) in datagrams.iter().enumerate() {
             let path = self.paths.entry(exit.path).or_default();
             if path.fresh.is_empty() && path.queue.is_empty() {
@@ -78,7 +80,7 @@ impl Egress {
         let mut retry_at = Time::NEVER;
         self.busy.retain(|id| {
             let (Some(path), now) = (self.paths.get_mut(id), sys::now()) else { return false };
-            let expired = path.queue.partition_point(|queued| now - queued.since >= LONGEST_WAIT);
+            let expired = path.queue.partition_point(|queued| now - queued.since >= timeout);
             if expired > 0 {
                 path.queue.drain(..expired);
                 self.dropped += expired as u64;
