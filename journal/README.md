@@ -44,6 +44,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 
 - [The flow table](flow-table.md). What a flow costs, in bytes and in nanoseconds.
 - [A short way for plain packets](shortcut.md). How a packet came to cost little more than half.
+- [Plain VXLAN](plain-vxlan.md). Slow links, source ports, and what a packet of mixed size costs.
 - [Socket I/O](socket-io.md). Four ways to move datagrams, measured.
 - [264 processes on 32 cores](sharing-a-machine.md). Where the delay of a large tier on one machine went.
 - [Ten times the tier](ten-times.md). Why 640 instances were slow to shrink, and it was not the leases.

@@ -13,7 +13,7 @@ All that happens after the worker's socket, where nobody acknowledges anything. 
 
 1. **A sender waits for its own device.** Before each batch it asks the kernel how much of the socket's is still queued
    (`SIOCOUTQ`), and waits while that is over 128 KiB. Before a hand-over it waits for all of it. Until now a 32 MiB send
-   buffer let a socket overflow any queue in silence.
+   buffer let a socket overflow any queue in silence. Egress has [since been given a queue for each path](plain-vxlan.md) instead.
 2. **A switch spreads a backlog out**, at twelve times the speed at which it came, and within 400 ms. It knows of one in
    two ways: it ran 50 ms later than it had asked to, or a worker answers again after a silence. One that has been silent for
    half a second is sent only probes, so that no more collects in its socket. Traffic that follows no stall is never held back.
