@@ -1,4 +1,4 @@
-//! A switch's backlog leaves at a pace that a network can take, and its memory is given back.
+//! When a switch's packets leave: at once, in batches, or as a backlog at a pace that a network can take, whose memory is given back.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -21,21 +21,29 @@ struct Bench {
     address: SocketAddr,
     now: Time,
     out: Outbox,
+    /// What the worker asks for in its acks.
+    gap: Duration,
 }
 
 impl Bench {
     fn new() -> Self {
+        Self::with("")
+    }
+
+    fn with(config: &str) -> Self {
+        let config: ConfigFile = toml::from_str(config).unwrap();
         let address = "127.0.0.1:1".parse().unwrap();
         let applicant =
             Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS };
-        let mut ledger = Ledger::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        let mut ledger = Ledger::new(0, config.resolve([1, 2]).unwrap());
         for node in [NodeId::Switch(SWITCH), NodeId::Worker(WorkerId(0))] {
             ledger.apply(&Record::Joined { node, applicant }, 0);
         }
         ledger.apply(&Record::VotersProposed { switches: [SWITCH].into() }, 0);
         ledger.apply(&Record::VotersAdopted, 0);
         let switch = Switch::new(SWITCH, applicant, 1);
-        let mut bench = Self { ledger, switch, address, now: Time::ZERO, out: Outbox::default() };
+        let mut bench =
+            Self { ledger, switch, address, now: Time::ZERO, out: Outbox::default(), gap: Duration::ZERO };
         bench.inherit(Epoch(1));
         bench.millisecond(0, true);
         bench
@@ -69,7 +77,7 @@ impl Bench {
                 if let Ok((Header::PathProbe { .. }, _)) = Header::read(datagram) {
                     continue;
                 }
-                let (packets, answer) = acknowledge(datagram);
+                let (packets, answer) = acknowledge(datagram, self.gap);
                 sent += packets;
                 if answers {
                     self.switch.handle_datagram(self.now, worker, &answer);
@@ -89,15 +97,45 @@ impl Bench {
     }
 }
 
-fn acknowledge(datagram: &[u8]) -> (usize, Vec<u8>) {
+fn acknowledge(datagram: &[u8], gap: Duration) -> (usize, Vec<u8>) {
     let Ok((Header::Bundle { mark, .. }, mut body)) = Header::read(datagram) else { panic!("not a bundle") };
     let (mut packets, mut answer) = (0, Vec::new());
-    Header::Acks { mark, admit: None }.write(&mut answer);
+    Header::Acks { mark, admit: None, gap }.write(&mut answer);
     while let Ok((Origin { link, bundle, .. }, mut entries)) = Origin::read_run(&mut body) {
         packets += std::iter::from_fn(|| Label::read_entry(&mut entries).ok()).count();
         Ack { link, bundle, processed: u128::MAX }.write(&mut answer);
     }
     (packets, answer)
+}
+
+const LINGER_OF_8_MS: &str = "timing.linger = '8ms'";
+
+/// The packets that leave in each of ten milliseconds, if one comes in each.
+fn trickle(bench: &mut Bench) -> [usize; 10] {
+    [1; 10].map(|offered| bench.millisecond(offered, true))
+}
+
+#[test]
+fn nothing_waits_while_both_ends_have_time() {
+    assert_eq!(trickle(&mut Bench::with(LINGER_OF_8_MS)), [1; 10]);
+}
+
+#[test]
+fn an_idle_link_sends_at_once_and_then_keeps_the_gap_that_the_worker_asks_for() {
+    let mut bench = Bench::with(LINGER_OF_8_MS);
+    bench.gap = 4 * MS;
+    for _ in 0..2 {
+        (0..20).for_each(|_| _ = bench.millisecond(0, true));
+        assert_eq!(trickle(&mut bench), [1, 0, 0, 3, 0, 0, 3, 0, 0, 3]);
+    }
+}
+
+#[test]
+fn a_switch_that_is_short_of_time_batches_for_its_own_sake_but_no_longer_than_linger() {
+    let mut bench = Bench::with(LINGER_OF_8_MS);
+    (0..200).for_each(|_| _ = bench.millisecond(0, true));
+    bench.switch.handle_wait(bench.now, 2 * MS);
+    assert_eq!(trickle(&mut bench), [1, 0, 0, 0, 0, 0, 6, 0, 0, 0]);
 }
 
 #[test]

@@ -61,8 +61,8 @@ pub enum Header {
     /// From a worker that no longer owns the packets' slots. It passes on a switch's strain.
     Forwarded { strain: Strain },
     /// To a switch. `mark` is the highest that has arrived from it. A saturated worker says what share to
-    /// `admit` of the packets for it.
-    Acks { mark: u64, admit: Option<f32> },
+    /// `admit` of the packets for it. `gap` is how far apart it wants part-filled bundles.
+    Acks { mark: u64, admit: Option<f32>, gap: Duration },
     /// To a switch: a hold that had no room for some packets of this link is over, so it should send them again now.
     Resend { link: u16 },
     /// To a switch: this many of the marks that follow `after` have not arrived, though a later one has.
@@ -220,7 +220,7 @@ impl Header {
                 (if unanswered { 11 } else { 1 }, strain as u8, mark)
             }
             Self::Forwarded { strain } => (2, strain as u8, 0),
-            Self::Acks { mark, admit } => (3, admit.is_some().into(), mark),
+            Self::Acks { mark, admit, .. } => (3, admit.is_some().into(), mark),
             Self::Ask { at, leased } => (4, leased.into(), at.as_nanos()),
             Self::Lease { asked_at } => (5, 0, asked_at.as_nanos()),
             Self::Resend { link } => (12, 0, link.into()),
@@ -237,7 +237,9 @@ impl Header {
         };
         let load = match self {
             Self::Bundle { demand, .. } => [demand.packets_per_s, demand.queued],
-            Self::Acks { admit: Some(share), .. } => [(share * WHOLE_SHARE) as u32, 0],
+            Self::Acks { admit, gap, .. } => {
+                [admit.map_or(0, |share| (share * WHOLE_SHARE) as u32), gap.as_micros() as u32]
+            }
             Self::Missed { marks, .. } => [marks, 0],
             _ => [0; 2],
         };
@@ -257,7 +259,11 @@ impl Header {
         let header = match raw.kind {
             1 | 11 => Self::Bundle { mark: value, strain, unanswered: raw.kind == 11, demand },
             2 => Self::Forwarded { strain },
-            3 => Self::Acks { mark: value, admit: flag.then(|| load[0] as f32 / WHOLE_SHARE) },
+            3 => Self::Acks {
+                mark: value,
+                admit: flag.then(|| load[0] as f32 / WHOLE_SHARE),
+                gap: Duration::from_micros(load[1].into()),
+            },
             4 => Self::Ask { at: Time::from_nanos(value), leased: flag },
             5 => Self::Lease { asked_at: Time::from_nanos(value) },
             12 => Self::Resend { link: value as u16 },
