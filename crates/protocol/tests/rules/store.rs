@@ -108,6 +108,24 @@ fn the_part_of_a_bundle_that_was_not_processed_is_sent_again() {
 }
 
 #[test]
+fn bundles_that_are_sent_again_share_a_datagram() {
+    let mut bench = Bench::new("");
+    let sent = [1; 3].map(|packets| bench.offer(packets).remove(0));
+    bench.acknowledge(A, &sent[2], u128::MAX);
+    assert_eq!(bench.offer(0).len(), 1);
+}
+
+#[test]
+fn the_oldest_bundle_is_sent_again_within_20_ms_however_long_it_has_been_held() {
+    let mut bench = Bench::new("");
+    let mut sent = bench.offer(1).remove(0);
+    for _ in 0..10 {
+        bench.acknowledge(A, &sent, Ack::SET_ASIDE);
+        sent = bench.offer(0).pop().expect("a resend");
+    }
+}
+
+#[test]
 fn a_bundle_that_may_still_be_on_its_way_is_not_sent_again() {
     let mut bench = Bench::new("");
     let [first, second] = [(); 2].map(|()| bench.offer(1));
