@@ -1,38 +1,66 @@
 //! How far apart a link's part-filled bundles go.
 //!
-//! A datagram costs each end as much as dozens of packets do, so a node that is short of time needs its packets in fewer
-//! of them. The sign of that is how long its input waits in the socket, whether behind its own work or for a core that
-//! it shares. Each node asks for a *gap* of a fixed multiple of that wait. A longer gap frees time, which shortens the
-//! wait, so the gap settles by itself at what the load and the host require. On a host with time to spare it is tens of
-//! microseconds, and a link that has been idle for the gap sends at once.
+//! A datagram costs each end, and the network between them, as much as dozens of packets do. Whichever is short of time
+//! needs the packets in fewer datagrams, and the sign of it is that datagrams queue: in the network, in a socket, or for a
+//! shared core. So each end of a link wants a *gap* of a fixed multiple of the time that its input has lately queued. A
+//! longer gap frees time, which shortens the queues, so the gap settles by itself at what the load requires. With time to
+//! spare it is a fraction of a millisecond, and a link that has been idle for the gap sends at once.
 
 use std::time::Duration;
 
 use ferry_wire::Time;
 
-/// The gap is this many times the wait.
-const MULTIPLE: u32 = 8;
-/// The wait is averaged over about this long.
+/// The gap is this many times the queueing delay.
+const MULTIPLE: u32 = 16;
+/// That is averaged over about this long.
 const MEMORY: Duration = Duration::from_millis(100);
-/// A longer wait is a stall, which fewer datagrams would not have prevented.
-const LONGEST_WAIT: Duration = Duration::from_millis(2);
+/// A longer delay counts as this. It may be a stall, which fewer datagrams would not have prevented.
+const LONGEST_DELAY: Duration = Duration::from_millis(1);
+/// Two clocks drift apart by less than one part in this many.
+const DRIFT: u32 = 1000;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Batching {
-    wait_s: f32,
+    delay_s: f32,
     measured_at: Time,
 }
 
 impl Batching {
-    /// `waited` is the longest that any input of a turn had waited.
-    pub fn measure(&mut self, now: Time, waited: Duration) {
+    pub fn measure(&mut self, now: Time, queued_for: Duration) {
         let weight = (now - std::mem::replace(&mut self.measured_at, now)).div_duration_f32(MEMORY).min(1.0);
-        self.wait_s += weight * (waited.min(LONGEST_WAIT).as_secs_f32() - self.wait_s);
+        self.delay_s += weight * (queued_for.min(LONGEST_DELAY).as_secs_f32() - self.delay_s);
     }
 
     pub fn gap(&self) -> Duration {
-        Duration::from_micros((self.wait_s * 1e6) as u64) * MULTIPLE
+        Duration::from_micros((self.delay_s * 1e6) as u64) * MULTIPLE
     }
+}
+
+/// Tells how long datagrams from another host have queued, without knowing its clock or its distance: by how much longer
+/// each has taken than the quickest (as in LEDBAT, RFC 6817). The quickest is slowly forgotten, since clocks drift.
+#[derive(Clone, Default)]
+pub struct Transit {
+    /// When the last came, and the difference of the two clocks' readings for it.
+    last: Option<(Time, u32)>,
+    queued_for: Duration,
+}
+
+impl Transit {
+    pub fn queued_for(&mut self, now: Time, sent_us: u32) -> Duration {
+        let transit_us = wrapping_us(now).wrapping_sub(sent_us);
+        if let Some((then, before_us)) = self.last.replace((now, transit_us)) {
+            let longer_us = transit_us.wrapping_sub(before_us).cast_signed();
+            let forgotten_ns = (now - then).as_nanos() as i64 / i64::from(DRIFT);
+            let ns = self.queued_for.as_nanos() as i64 + i64::from(longer_us) * 1000 - forgotten_ns;
+            self.queued_for = Duration::from_nanos(ns.max(0) as u64);
+        }
+        self.queued_for
+    }
+}
+
+/// A clock's reading, as a bundle carries it.
+pub fn wrapping_us(now: Time) -> u32 {
+    (now.as_nanos() / 1000) as u32
 }
 
 #[cfg(test)]
@@ -40,15 +68,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_gap_follows_the_wait_and_one_stall_moves_it_little() {
-        let (mut batching, mut now) = (Batching::default(), Time::ZERO);
-        let mut turns = |count: u32, waited_us: u64| {
-            for _ in 0..count {
-                now = now + Duration::from_millis(1);
-                batching.measure(now, Duration::from_micros(waited_us));
+    fn the_gap_follows_the_queue_and_not_the_distance_the_clocks_or_one_stall() {
+        let (mut batching, mut transit, mut now) = (Batching::default(), Transit::default(), Time::ZERO);
+        // The sender's clock is slow, and wraps.
+        let mut clock_us = u32::MAX - 100_000;
+        let mut gap_ms = |queues_us: &[u32], rounds| {
+            for queue_us in queues_us.repeat(rounds) {
+                (now, clock_us) = (now + Duration::from_millis(2), clock_us.wrapping_add(1999));
+                batching.measure(now, transit.queued_for(now, clock_us.wrapping_sub(queue_us)));
             }
-            (batching.gap().as_micros() + 50) / 100 * 100
+            batching.gap().as_secs_f32().mul_add(1000.0, 0.5) as u32
         };
-        assert_eq!([turns(1000, 500), turns(1000, 0), turns(1, 1_000_000)], [4000, 0, 200]);
+        assert_eq!([gap_ms(&[0], 5000), gap_ms(&[0, 500], 200), gap_ms(&[0], 500)], [0, 4, 0]);
+        assert_eq!(gap_ms(&[1_000_000, 0], 1), 0);
     }
 }

@@ -134,7 +134,7 @@ fn an_idle_link_sends_at_once_and_then_keeps_the_gap_that_the_worker_asks_for() 
 fn a_switch_that_is_short_of_time_batches_for_its_own_sake_but_no_longer_than_linger() {
     let mut bench = Bench::with(LINGER_OF_8_MS);
     (0..200).for_each(|_| _ = bench.millisecond(0, true));
-    bench.switch.handle_wait(bench.now, 2 * MS);
+    bench.switch.handle_edge(bench.now, Time::ZERO + 199 * MS, bench.address, b"late");
     assert_eq!(trickle(&mut bench), [1, 0, 0, 0, 0, 0, 6, 0, 0, 0]);
 }
 

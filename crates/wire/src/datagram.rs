@@ -57,7 +57,8 @@ pub enum Malformed {
 pub enum Header {
     /// From a switch. `mark` counts the bytes that it has sent to this worker. With no runs it is a
     /// probe, which asks for acks at once. `unanswered` says that the worker has long owed the switch one.
-    Bundle { mark: u64, strain: Strain, unanswered: bool, demand: Demand },
+    /// `sent_us` is the switch's clock, wrapping, by which the worker tells how long the datagram has queued.
+    Bundle { mark: u64, strain: Strain, unanswered: bool, demand: Demand, sent_us: u32 },
     /// From a worker that no longer owns the packets' slots. It passes on a switch's strain.
     Forwarded { strain: Strain },
     /// To a switch. `mark` is the highest that has arrived from it. A saturated worker says what share to
@@ -200,7 +201,7 @@ macro_rules! layouts {
 }
 
 layouts! {
-    struct RawHeader { kind: u8, flag: u8, value: U64, load: [U32; 2] }
+    struct RawHeader { kind: u8, flag: u8, value: U64, load: [U32; 2], sent_us: U32 }
     struct RawRun { switch: U16, incarnation: U32, link: U16, bundle: U32, by_ring: u8, arrived: U32, length: U16 }
     struct RawEntry { slot: U32, epoch: U32, number: U32, side: u8, index: u8, length: U16 }
     struct RawAck { link: U16, bundle: U32, processed: U128 }
@@ -243,8 +244,9 @@ impl Header {
             Self::Missed { marks, .. } => [marks, 0],
             _ => [0; 2],
         };
+        let sent_us = if let Self::Bundle { sent_us, .. } = self { sent_us } else { 0 }.into();
         out.extend_from_slice(
-            RawHeader { kind, flag, value: value.into(), load: load.map(U32::new) }.as_bytes(),
+            RawHeader { kind, flag, value: value.into(), load: load.map(U32::new), sent_us }.as_bytes(),
         );
     }
 
@@ -257,7 +259,13 @@ impl Header {
         let load = raw.load.map(|number| number.get());
         let demand = Demand { packets_per_s: load[0], queued: load[1] };
         let header = match raw.kind {
-            1 | 11 => Self::Bundle { mark: value, strain, unanswered: raw.kind == 11, demand },
+            1 | 11 => Self::Bundle {
+                mark: value,
+                strain,
+                unanswered: raw.kind == 11,
+                demand,
+                sent_us: raw.sent_us.get(),
+            },
             2 => Self::Forwarded { strain },
             3 => Self::Acks {
                 mark: value,
@@ -436,8 +444,13 @@ mod tests {
         Label { slot: SlotId(5), epoch: Epoch(4), number: 17, side: Side::Backends, index: 127 };
 
     const DEMAND: Demand = Demand { packets_per_s: 70_000, queued: 900 };
-    const HEADER: Header =
-        Header::Bundle { mark: 1 << 40, strain: Strain::Surging, unanswered: true, demand: DEMAND };
+    const HEADER: Header = Header::Bundle {
+        mark: 1 << 40,
+        strain: Strain::Surging,
+        unanswered: true,
+        demand: DEMAND,
+        sent_us: 77,
+    };
 
     fn bundle() -> Vec<u8> {
         let mut payload = Vec::new();

@@ -55,7 +55,6 @@ pub fn of(name: &str) -> Option<&'static str> {
         "flows" => "Open flows, with those that moves are bringing in.",
         "slots" => "Slots owned.",
         "leased" => "1 while the worker may serve.",
-        "gap_microseconds" => "How far apart the worker asks each switch to send part-filled bundles.",
         "congested" => "1 while the worker has no time to spare, and a queue stands or grows.",
         "busy_seconds_total" => "Time on a core, spent on packets and on moves. No waiting is counted.",
         "open_moves" => "Moves that have begun and not ended.",

@@ -29,6 +29,8 @@ pub struct Queue {
 pub struct Receipt {
     pub marks: Option<((SwitchId, Incarnation), Range<u64>)>,
     pub within: Duration,
+    /// See [`Header::Bundle`](ferry_wire::datagram::Header::Bundle).
+    pub sent_us: u32,
 }
 
 impl Queue {
@@ -84,7 +86,13 @@ impl Life<'_> {
 
     fn serve(&mut self, receipt: Receipt, body: &[u8]) -> Result<(), Malformed> {
         if let Some((switch, marks)) = receipt.marks {
-            self.state.acks.arrived(self.now, switch, marks, receipt.within, &self.state.pace);
+            self.state.acks.arrived(
+                self.now,
+                switch,
+                marks,
+                (receipt.sent_us, receipt.within),
+                &self.state.pace,
+            );
         }
         self.gather(body, self.now + receipt.within)
     }

@@ -55,12 +55,14 @@ fn the_far_end_of_a_backlog_gives_up_its_room_to_a_packet_that_is_nearer_its_tur
 fn a_switch_whose_store_is_filling_is_acknowledged_at_once() {
     let is_acknowledged = |strain| {
         let mut workers = Workers::new("");
-        let header = Header::Bundle { mark: 100, strain, unanswered: false, demand: Default::default() };
+        let header =
+            Header::Bundle { mark: 100, strain, unanswered: false, demand: Default::default(), sent_us: 0 };
         let origin = workers.origin();
         // The first bundle shows a gap in the marks, which is acknowledged at once in any case.
         workers.receive_under(header, A, origin, label(SLOT, 0));
         acknowledged(&mut workers);
-        let header = Header::Bundle { mark: 101, strain, unanswered: false, demand: Default::default() };
+        let header =
+            Header::Bundle { mark: 101, strain, unanswered: false, demand: Default::default(), sent_us: 0 };
         workers.receive_under(header, A, Origin { bundle: 1, ..origin }, label(SLOT, 1));
         let out = workers.poll(A);
         out.datagrams
@@ -68,6 +70,27 @@ fn a_switch_whose_store_is_filling_is_acknowledged_at_once() {
             .any(|(_, datagram)| matches!(Header::read(datagram), Ok((Header::Acks { .. }, _))))
     };
     assert_eq!([Strain::None, Strain::Filling].map(is_acknowledged), [false, true]);
+}
+
+#[test]
+fn a_worker_asks_for_a_gap_only_of_a_link_whose_bundles_queue() {
+    let gap_ms = |queued_us: u32| {
+        let (mut workers, mut asked) = (Workers::new(""), None);
+        for turn in 0..400 {
+            let (sent_us, demand) = (5000 + turn * 1000 - turn % 2 * queued_us, Default::default());
+            let header =
+                Header::Bundle { mark: 100, strain: Strain::Filling, unanswered: false, demand, sent_us };
+            workers.receive_under(header, A, workers.origin(), label(SLOT, turn));
+            for (_, datagram) in workers.poll(A).datagrams.iter() {
+                if let Ok((Header::Acks { gap, .. }, _)) = Header::read(datagram) {
+                    asked = Some(gap.as_millis());
+                }
+            }
+            workers.tier.now = workers.tier.now + ms(1);
+        }
+        asked
+    };
+    assert_eq!([0, 600].map(gap_ms), [Some(0), Some(4)]);
 }
 
 #[test]

@@ -23,9 +23,6 @@ use crate::{Branch, ms, us};
 pub const TURN: Duration = us(5);
 /// How long a turn goes on reading.
 const STRIDE: Duration = us(300);
-/// Simulated hosts waste no time. They claim that their input has waited this long, so that links batch for all of
-/// `linger`, which the seeds vary.
-const SOCKET_WAIT: Duration = ms(2);
 /// What a record takes in a patch.
 const RECORD_BYTES: usize = 52;
 const MOST_SPINS: u32 = 1000;
@@ -59,7 +56,6 @@ impl World {
         }
         if let Some(process) = &mut self.nodes[at].process {
             let now = process.clock.read(self.now);
-            process.machine().handle_wait(now, SOCKET_WAIT);
             if process.machine().read_rings(now) != Found::Nothing {
                 inputs += 1;
                 self.checker.look_at(self.now, &self.nodes[at], Some(Branch::ProofByPacket));
