@@ -49,7 +49,9 @@ struct Clock {
 
 impl Clocks {
     pub fn handle_sample(&mut self, switch: SwitchId, life: Incarnation, last: Sample) {
-        if last.round_trip() > LONGEST_ROUND_TRIP {
+        // A switch that wakes from a stall answers all that it was asked meanwhile, and the latest request says most.
+        let is_overtaken = self.of(switch, life).is_some_and(|clock| clock.last.asked_at > last.asked_at);
+        if last.round_trip() > LONGEST_ROUND_TRIP || is_overtaken {
             return;
         }
         self.0.resize(self.0.len().max(switch.index() + 1), None);
@@ -112,6 +114,15 @@ mod tests {
             by_ring: false,
             arrived: Stamp::of(arrived),
         }
+    }
+
+    #[test]
+    fn the_answer_to_an_earlier_request_does_not_make_packets_seem_older() {
+        let (mut clocks, now) = (Clocks::default(), at(10.0));
+        for asked_at in [at(9.99), at(9.6)] {
+            clocks.handle_sample(SWITCH, LIFE, Sample { asked_at, reading: now, answered_at: now });
+        }
+        assert!(clocks.age(now, &origin(LIFE, now)).is_some_and(|age| age < Duration::from_millis(200)));
     }
 
     /// The switch is cut off from the 10th second to the 610th, and its packet may come before its next answer.
