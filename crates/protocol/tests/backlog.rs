@@ -100,7 +100,7 @@ impl Bench {
 fn acknowledge(datagram: &[u8], gap: Duration) -> (usize, Vec<u8>) {
     let Ok((Header::Bundle { mark, .. }, mut body)) = Header::read(datagram) else { panic!("not a bundle") };
     let (mut packets, mut answer) = (0, Vec::new());
-    Header::Acks { mark, admit: None, gap, credit: 4 << 20 }.write(&mut answer);
+    Header::Acks { mark, admit: None, gap }.write(&mut answer);
     while let Ok((Origin { link, bundle, .. }, mut entries)) = Origin::read_run(&mut body) {
         packets += std::iter::from_fn(|| Label::read_entry(&mut entries).ok()).count();
         Ack { link, bundle, processed: u128::MAX }.write(&mut answer);

@@ -63,8 +63,7 @@ pub enum Header {
     Forwarded { strain: Strain },
     /// To a switch. `mark` is the highest that has arrived from it. A saturated worker says what share to
     /// `admit` of the packets for it. `gap` is how far apart it wants part-filled bundles.
-    /// The switch may send `credit` bytes beyond `mark`.
-    Acks { mark: u64, admit: Option<f32>, gap: Duration, credit: u32 },
+    Acks { mark: u64, admit: Option<f32>, gap: Duration },
     /// To a switch: a hold that had no room for some packets of this link is over, so it should send them again now.
     Resend { link: u16 },
     /// To a switch: this many of the marks that follow `after` have not arrived, though a later one has.
@@ -245,14 +244,7 @@ impl Header {
             Self::Missed { marks, .. } => [marks, 0],
             _ => [0; 2],
         };
-        let sent_us = if let Self::Bundle { sent_us, .. } = self {
-            sent_us
-        } else if let Self::Acks { credit, .. } = self {
-            credit
-        } else {
-            0
-        }
-        .into();
+        let sent_us = if let Self::Bundle { sent_us, .. } = self { sent_us } else { 0 }.into();
         out.extend_from_slice(
             RawHeader { kind, flag, value: value.into(), load: load.map(U32::new), sent_us }.as_bytes(),
         );
@@ -279,7 +271,6 @@ impl Header {
                 mark: value,
                 admit: flag.then(|| load[0] as f32 / WHOLE_SHARE),
                 gap: Duration::from_micros(load[1].into()),
-                credit: raw.sent_us.get(),
             },
             4 => Self::Ask { at: Time::from_nanos(value), leased: flag },
             5 => Self::Lease { asked_at: Time::from_nanos(value) },

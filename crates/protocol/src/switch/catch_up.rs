@@ -15,12 +15,18 @@ const TAKE_OVER_WITHIN: Duration = Duration::from_millis(15);
 const SPEED_UP: u32 = 12;
 /// but within this, since fresh packets wait behind it.
 const LONGEST_SPREAD: Duration = Duration::from_millis(400);
+/// No network needs packets further apart than this.
+const WIDEST_GAP: Duration = Duration::from_micros(200);
+/// A turn that comes this late may still send all that fell due.
+const SLACK: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct CatchUp {
     /// By when the backlog is to have left.
     until: Time,
     surging_until: Time,
+    /// When the next bundle may go.
+    pub next_at: Time,
 }
 
 impl CatchUp {
@@ -45,5 +51,14 @@ impl CatchUp {
 
     pub fn is_surging(&self, now: Time) -> bool {
         now < self.surging_until
+    }
+
+    /// Gives a bundle that holds this share of the link's store the same share of the time that is left.
+    pub fn spend(&mut self, now: Time, packets: u32, share: f64) {
+        if now < self.until {
+            let gap = (self.until - now).mul_f64(share).min(WIDEST_GAP * packets);
+            let due = if now - self.next_at > SLACK { now } else { self.next_at };
+            self.next_at = self.until.min(due + gap);
+        }
     }
 }

@@ -86,7 +86,13 @@ impl Life<'_> {
 
     fn serve(&mut self, receipt: Receipt, body: &[u8]) -> Result<(), Malformed> {
         if let Some((switch, marks)) = receipt.marks {
-            self.state.acks.arrived(self.now, switch, marks, (receipt.sent_us, receipt.within));
+            self.state.acks.arrived(
+                self.now,
+                switch,
+                marks,
+                (receipt.sent_us, receipt.within),
+                &self.state.pace,
+            );
         }
         self.gather(body, self.now + receipt.within)
     }

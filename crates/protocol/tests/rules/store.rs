@@ -82,8 +82,7 @@ impl Bench {
 
     fn acknowledge(&mut self, from: WorkerId, bundle: &Bundle, processed: u128) {
         let mut datagram = Vec::new();
-        Header::Acks { mark: bundle.mark, admit: None, gap: Duration::ZERO, credit: 4 << 20 }
-            .write(&mut datagram);
+        Header::Acks { mark: bundle.mark, admit: None, gap: Duration::ZERO }.write(&mut datagram);
         Ack { link: bundle.origin.link, bundle: bundle.origin.bundle, processed }.write(&mut datagram);
         self.switch.handle_datagram(self.tier.now, self.tier.owner(from).into(), &datagram);
     }

@@ -54,7 +54,7 @@ impl Link {
     #[inline]
     pub fn prefetch_ring(&self) {
         // The link's own fields too.
-        _ = [&self.probed_at, &self.quiet_since]
+        _ = [&self.catch_up.next_at, &self.quiet_since]
             .map(|field| prefetch_index(slice::from_ref(field), 0));
         prefetch_index(slice::from_ref(&self.address), 0);
         prefetch_index(slice::from_ref(&self.bundles), 0);
