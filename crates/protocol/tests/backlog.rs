@@ -145,7 +145,7 @@ fn an_ack_that_has_been_long_on_its_way_sheds_nothing() {
         (0..late_ms).for_each(|_| _ = bench.millisecond(1, false));
         let (worker, _) = bench.ledger.table.workers().next().unwrap();
         let mut ack = Vec::new();
-        Header::Acks { mark: 1, admit: Some(0.1) }.write(&mut ack);
+        Header::Acks { mark: 1, admit: Some(0.1), gap: Duration::ZERO }.write(&mut ack);
         bench.switch.handle_datagram(bench.now, worker.into(), &ack);
         bench.offer(100);
         bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
