@@ -183,7 +183,7 @@ impl Life<'_> {
         let state = &mut *self.state;
         let &mut (origin @ Origin { switch, .. }, ref mut reader) = state.rings.next()?;
         if is_behind {
-            state.overload.handle_demand(self.now, switch, reader.demand(), &state.pace);
+            state.overload.handle_demand(self.now, switch, reader.demand(), true, &state.pace);
         }
         let (start, before) = (state.batch.bytes.len(), state.batch.packets.len());
         let added = reader.next(&mut state.batch.bytes).ok().and_then(|(position, accepted_at)| {
