@@ -43,7 +43,7 @@ A run had to be of consecutive datagrams to its destination, so with mixed sizes
 its flow has a packet in a later one. The profile then showed the route's lookup, the choice of an IP identifier, and a checked copy for each datagram of a run. So the sockets are connected, and a run is put end to end first.
 Those two were not measured apart. Receiving is unchanged.
 
-`eighth-vxlan`, 3.25 Mpps over UDP at ordinary priority, on 32 cores. The middle rows are from a host that others kept busy, and had a newer batching between nodes than the rest.
+`eighth-vxlan`, 3.25 Mpps over UDP at ordinary priority, on 32 cores. The first three rows are from hosts that others kept busy, the third most of all, which also had another batching between nodes.
 
 | | runner's shards | verdicts | quiet p99, ms | ns in switch / instance |
 | --- | --- | --- | --- | --- |
