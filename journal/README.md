@@ -16,6 +16,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 - [Copy while serving](copy-while-serving.md). Why a move pauses its flows for the hand-over alone.
 - [A cheaper copy](cheap-copy.md). What a rescale costs in CPU and in commits, and where an instance's bytes go.
 - [Number by slot, acknowledge by bundle](acknowledgements.md). How packets stay in order, and are kept until they are processed.
+- [When a link sends](batching.md). Why batching follows queueing, why there are no credits, and runs on 149 machines.
 - [A backlog must not leave in one burst](backlogs.md). What a returning switch did to the queues beyond the tier.
 - [Overload](overload.md). What is shed, who decides, and how moves get through a saturated worker.
 - [The age of a packet](ages.md). How a reply that has waited is kept from the next client of its port.
