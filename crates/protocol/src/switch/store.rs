@@ -1,46 +1,43 @@
 //! How much a switch may store for one worker, given what it stores for all.
 
-use ferry_wire::Time;
 use ferry_wire::config::Limits;
-
-use crate::pace::STALL;
 
 pub struct Store {
     /// By all links. It is counted afresh in each turn, and only rises in between.
     pub used_bytes: usize,
+    /// The limits in force, which may still be above those that are configured.
     link_bytes: usize,
     total_bytes: usize,
-    /// The former `link_bytes`, which still admits packets until then. A hold may have stored more than the new one
-    /// allows, and needs the time to abort.
-    former: (usize, Time),
+    configured: [usize; 2],
 }
 
 impl Store {
     pub fn new(limits: &Limits) -> Self {
-        let [link_bytes, total_bytes] =
+        let mut store = Self { used_bytes: 0, link_bytes: 0, total_bytes: 0, configured: [0; 2] };
+        store.configure(limits);
+        store.recount(0, 0);
+        store
+    }
+
+    /// It takes effect from the next count.
+    pub fn configure(&mut self, limits: &Limits) {
+        self.configured =
             [limits.switch_store, limits.switch_store_total].map(|limit| limit.as_u64() as usize);
-        Self { used_bytes: 0, link_bytes, total_bytes, former: (0, Time::ZERO) }
     }
 
-    pub fn configure(&mut self, now: Time, limits: &Limits) {
-        *self = Self { former: (self.link_bytes, now + STALL), ..Self::new(limits) };
-    }
-
-    #[inline]
-    pub fn has_room(&self, now: Time, own_bytes: usize) -> bool {
-        own_bytes < self.limit(own_bytes)
-            || now < self.former.1 && own_bytes < self.share(own_bytes).min(self.former.0)
+    /// A link calls for relief from a quarter of its limit on, and needs the rest while that comes. So a limit that
+    /// has been lowered comes down only as far as leaves every link within that quarter.
+    pub fn recount(&mut self, used_bytes: usize, fullest_link_bytes: usize) {
+        let [link_bytes, total_bytes] = self.configured;
+        self.used_bytes = used_bytes;
+        self.link_bytes = self.link_bytes.min(fullest_link_bytes * 4).max(link_bytes);
+        self.total_bytes = self.total_bytes.min(used_bytes * 8).max(total_bytes);
     }
 
     /// The limit of a link that stores this much. It may take half of what the others leave, so however many
     /// workers are dead, there is room for those that live. Shared-memory switches call this a dynamic threshold.
     #[inline]
     pub fn limit(&self, own_bytes: usize) -> usize {
-        self.link_bytes.min(self.share(own_bytes))
-    }
-
-    #[inline]
-    fn share(&self, own_bytes: usize) -> usize {
-        (self.total_bytes + own_bytes).saturating_sub(self.used_bytes) / 2
+        self.link_bytes.min((self.total_bytes + own_bytes).saturating_sub(self.used_bytes) / 2)
     }
 }

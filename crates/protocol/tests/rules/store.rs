@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ferry_flows::Policy;
 use ferry_protocol::{Machine, Switch};
+use ferry_wire::config::Limits;
 use ferry_wire::datagram::{Ack, Header, Label, Origin, Renewal, read_value};
 use ferry_wire::log::{Move, Record};
 use ferry_wire::packet::build::{Packet, Transport};
@@ -144,6 +145,30 @@ fn a_full_store_leaves_no_gap_in_the_numbers() {
     assert_eq!(next.len(), 1);
     sent.extend(next);
     assert!(numbers(&sent).windows(2).all(|pair| pair[1] == pair[0].wrapping_add(1)));
+}
+
+#[test]
+fn a_limit_that_is_lowered_beneath_what_is_stored_takes_effect_as_the_store_empties() {
+    let changes: [fn(&mut Limits); 2] = [
+        |limits| limits.switch_store = "128KiB".parse().unwrap(),
+        |limits| limits.switch_store_total = "256KiB".parse().unwrap(),
+    ];
+    for change in changes {
+        let mut bench = Bench::new("");
+        let packet = bench.packet_for(SLOT);
+        let mut sent = bench.offer_copies(&packet, 1000);
+        let mut config = bench.tier.ledger.config().clone();
+        change(&mut config.limits);
+        bench.tier.log(Record::Configured { config: config.into() });
+        bench.send_table();
+        sent.extend(bench.offer_copies(&packet, 1000));
+        assert_eq!(counter(&bench.switch, "packets_total"), 2000);
+
+        sent.iter().for_each(|bundle| bench.acknowledge(A, bundle, u128::MAX));
+        bench.offer(0);
+        bench.offer_copies(&packet, 1000);
+        assert_eq!(counter(&bench.switch, "stored_bytes") >> 10, 128);
+    }
 }
 
 /// B may acknowledge what A forwarded, long after A's link has gone to A's next life.

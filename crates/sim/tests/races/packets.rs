@@ -3,9 +3,9 @@
 use bytesize::ByteSize;
 use ferry_sim::fault::Harm;
 use ferry_sim::{Branch, Setup, ms};
-use ferry_wire::InstanceId;
 use ferry_wire::api::Goal;
 use ferry_wire::config::Timeouts;
+use ferry_wire::{Config, InstanceId};
 
 use crate::script::*;
 
@@ -56,6 +56,22 @@ fn a_hold_ends_before_it_fills_a_switchs_store() {
     script.distance(A, ms(10));
     script.begin(Goal::Drain(InstanceId(0))).flood(1500).end();
     assert!(script.reached(Branch::AbortedForBuffer));
+}
+
+#[test]
+fn a_store_that_is_made_smaller_during_a_hold_drops_nothing() {
+    let changes: [fn(&mut Config); 2] = [
+        |config| config.limits.switch_store = ByteSize::kib(128),
+        |config| config.limits.switch_store_total = ByteSize::kib(256),
+    ];
+    for change in changes {
+        let mut script = Script::new();
+        script.distance(A, ms(28)).grow();
+        while script.world.ledger().moves.values().all(|open| !open.granted) {
+            script.flood(1);
+        }
+        script.flood(220).configure(change).flood(100).end();
+    }
 }
 
 #[test]
