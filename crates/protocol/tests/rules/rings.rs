@@ -141,6 +141,29 @@ fn a_held_packet_is_kept_and_counts_as_waiting_and_comes_again_if_no_flip_does()
     assert!(host.wait(ms(20)) > 0);
 }
 
+/// The switch has had no turn since the worker read the packet.
+#[test]
+fn a_request_to_resend_covers_what_was_set_aside_before_it() {
+    let mut host = Host::new();
+    host.workers.hand_over();
+    host.send(2);
+    host.read(A);
+    let (tier, mut datagram) = (&host.workers.tier, Vec::new());
+    Header::Resend { link: host.offer(A).link }.write(&mut datagram);
+    host.switch.handle_datagram(tier.now, tier.owner(B).into(), &datagram);
+    assert!(host.wait(ms(1)) > 0);
+}
+
+#[test]
+fn a_packet_is_parked_no_longer_because_its_switch_was_slow_to_look() {
+    let mut host = Host::new();
+    host.workers.hand_over();
+    host.send(2);
+    host.read(A);
+    host.workers.tier.now = host.workers.tier.now + ms(10);
+    assert!(host.wait(ms(35)) > 0);
+}
+
 #[test]
 fn a_flip_takes_the_packets_out_of_the_sources_ring() {
     let mut host = Host::new();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::{Cue, Harm, Medium, Storm};
+use ferry_sim::fault::{Ailment, Cue, Harm, Medium, Severs, Storm};
 use ferry_sim::{Setup, ms, us};
 use ferry_wire::api::Goal;
 
@@ -48,4 +48,22 @@ fn a_cut_between_the_parties_delays_a_packet_by_little_more_than_the_deadline() 
     });
     assert!((ms(15)..ms(25)).contains(&before_the_release), "{before_the_release:?}");
     assert!(after_the_release < ms(25), "{after_the_release:?}");
+}
+
+/// A release forwards all that was held at once, which may overflow the destination's socket.
+#[test]
+fn a_held_packet_whose_forward_is_lost_comes_again_within_the_bound_though_no_flip_does() {
+    let mut script = Script::new();
+    for coordinator in COORDINATORS {
+        script.at(Cue::Released, coordinator, Harm::Freeze, ms(200));
+    }
+    script.at(Cue::Released, A, mute(&[B], Severs::Datagrams), ms(1));
+    script.world.afflict(0, Ailment::Mute, s(2));
+    script.grow();
+    while script.world.ledger().moves.values().all(|open| !open.granted) {
+        script.wait(us(100));
+    }
+    let delay = script.flood(20).wait(ms(300)).world.checker.longest_delay;
+    assert!((ms(31)..ms(50)).contains(&delay), "{delay:?}");
+    script.end();
 }

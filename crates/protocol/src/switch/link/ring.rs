@@ -25,6 +25,8 @@ pub struct RingLink {
     progress_at: Time,
     /// Each with when it is sent again.
     parked: VecDeque<(Time, Bundle)>,
+    /// Whether a worker has asked for them, and so for those that have yet to be collected too.
+    is_wanted: bool,
 }
 
 impl Link {
@@ -42,8 +44,13 @@ impl Link {
     pub fn open_ring(&mut self, now: Time, ring: Ring) {
         self.close_ring(now);
         let parked = VecDeque::new();
-        self.ring =
-            Writer::new(ring).map(|writer| RingLink { writer, is_spilling: true, progress_at: now, parked });
+        self.ring = Writer::new(ring).map(|writer| RingLink {
+            writer,
+            is_spilling: true,
+            progress_at: now,
+            parked,
+            is_wanted: false,
+        });
     }
 
     pub fn close_ring(&mut self, now: Time) {
@@ -132,12 +139,14 @@ impl Link {
     #[inline]
     fn collect(&mut self, turn: &Turn) -> Result<(), Closed> {
         let Some(ring) = &mut self.ring else { return Ok(()) };
-        let (now, mut is_wanted) = (turn.now, false);
+        let (now, mut is_wanted) = (turn.now, std::mem::take(&mut ring.is_wanted));
+        // It may have been set aside just after the last look.
+        let due = ring.progress_at + turn.pace.flip_takes;
         let Progress { bytes, packets, admit } = ring.writer.collect(|run, wanted_at_once| {
             if run.pending != 0 {
                 is_wanted |= wanted_at_once;
                 self.stored_bytes += run.entries.len();
-                ring.parked.push_back((now + turn.pace.flip_takes, run.into()));
+                ring.parked.push_back((due, run.into()));
             }
         })?;
         if bytes > 0 {
@@ -154,8 +163,13 @@ impl Link {
         Ok(())
     }
 
+    /// Has the next poll send all that the worker has set aside so far.
+    pub(super) fn want_parked(&mut self) {
+        self.ring.iter_mut().for_each(|ring| ring.is_wanted = true);
+    }
+
     /// Those that are due by then.
-    pub(super) fn unpark(&mut self, by: Time) {
+    fn unpark(&mut self, by: Time) {
         let Some(ring) = &mut self.ring else { return };
         let due = ring.parked.partition_point(|&(due, _)| due <= by);
         let due: Vec<_> =
