@@ -271,7 +271,10 @@ impl Slots {
     pub fn evict_later(&mut self, origin: Origin, label: Label) -> bool {
         let key = |number| (origin.switch, origin.incarnation, number);
         let evicted = self.get_mut(label.slot).and_then(|owned| {
-            let (&last, waiting) = owned.waiting.range(key(0)..=key(u32::MAX)).next_back()?;
+            // Numbers wrap, so the highest may be at the line's near end.
+            let up_to = |number| owned.waiting.range(key(0)..=key(number)).next_back();
+            let (&last, waiting) =
+                up_to(label.number.wrapping_add(u32::MAX / 2)).or_else(|| up_to(u32::MAX))?;
             let later = waiting.label.number.wrapping_sub(label.number).cast_signed() > 0;
             later.then(|| owned.waiting.remove(&last))?
         });

@@ -52,6 +52,17 @@ fn the_far_end_of_a_backlog_gives_up_its_room_to_a_packet_that_is_nearer_its_tur
 }
 
 #[test]
+fn it_is_the_far_end_that_gives_up_its_room_though_the_numbers_wrap() {
+    let mut workers = Workers::new("[limits]\nmove_buffer = '1KiB'");
+    let room = (256 << 10) / packet().len() as u32;
+    for place in (2..room + 2).chain([1, 0]) {
+        workers.receive(A, workers.origin(), label(SLOT, place));
+    }
+    (0..room).for_each(|_| _ = workers.poll(A));
+    assert_eq!(workers.count(A, "packets_total"), u64::from(room) + 1);
+}
+
+#[test]
 fn a_switch_whose_store_is_filling_is_acknowledged_at_once() {
     let is_acknowledged = |strain| {
         let mut workers = Workers::new("");
