@@ -11,9 +11,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ferry_node::cores::{Cores, THIS_THREAD};
+use ferry_node::driver::Waiter;
 use ferry_node::sys;
 use ferry_wire::Time;
-use nix::unistd::Pid;
+use nix::unistd::{Pid, gettid};
+use serde::{Deserialize, Serialize};
 
 /// With fewer cores than this, threads are left to the kernel, and sleep.
 const LEAST_CORES: usize = 8;
@@ -24,6 +26,10 @@ pub const EVERY: Duration = Duration::from_millis(30);
 const TRADES_AT_A_TIME: usize = 4;
 /// Loads are shares of a core. This is what a thread costs its neighbours just by being there.
 const LEAST_LOAD: f64 = 0.005;
+/// A thread that gets its turn only this often counts double.
+const OVERRUN_ROUND: Duration = Duration::from_millis(8);
+/// A light thread counts for a little less than its share. Much of its work is for each turn, and shrinks as its core fills.
+const BULK: f64 = 1.1;
 /// Cores that differ by less are even enough.
 const LEAST_GAP: f64 = 0.1;
 /// A move leaves a warm cache behind, so it must take this much off the fuller core.
@@ -35,7 +41,35 @@ const SILENCE: Duration = Duration::from_millis(300);
 pub struct Placement {
     pub cores: Cores,
     /// A packet thread must never wait for one on the other cores, as it might for a lock.
-    reports: Sender<(Pid, Option<(Time, Duration)>)>,
+    reports: Sender<(Pid, Option<Load>)>,
+}
+
+/// What a thread has done so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub thread: i32,
+    pub at: Time,
+    /// Its processor time at work, and on polling.
+    worked: Duration,
+    pub polled: Duration,
+    rounds: u64,
+}
+
+impl Load {
+    pub fn of_this_thread(waiter: &Waiter) -> Self {
+        let (polled, rounds) = (waiter.polled(), waiter.rounds());
+        let worked = sys::cpu_time().saturating_sub(polled);
+        Self { thread: gettid().as_raw(), at: sys::now(), worked, polled, rounds }
+    }
+
+    /// The share of a core that the thread needs. Work alone cannot tell a core that is just full from one that is
+    /// overrun, since neither has any time left. But on the second each thread waits longer for its turn.
+    fn need_since(&self, before: &Self) -> f64 {
+        let span = (self.at - before.at).max(EVERY);
+        let share = self.worked.saturating_sub(before.worked).div_duration_f64(span).min(1.0);
+        let round = span.div_f64(self.rounds.saturating_sub(before.rounds).max(1) as f64);
+        share.powf(BULK) * (1.0 + round.div_duration_f64(OVERRUN_ROUND).min(1.0))
+    }
 }
 
 /// Where each thread is.
@@ -48,8 +82,8 @@ struct Seat {
     /// A position among the cores.
     core: usize,
     load: f64,
-    /// When it last spoke, and its time at work until then.
-    spoke: (Time, Duration),
+    /// What it last said.
+    spoke: Load,
 }
 
 impl Placement {
@@ -68,9 +102,8 @@ impl Placement {
         Ok(Some(Self { cores, reports }))
     }
 
-    /// By then a thread had been at work for this long in all.
-    pub fn note(&self, thread: Pid, at: Time, worked: Duration) {
-        self.reports.send((thread, Some((at, worked)))).ok();
+    pub fn note(&self, load: Load) {
+        self.reports.send((Pid::from_raw(load.thread), Some(load))).ok();
     }
 
     /// It has ended, and its id may be given to a stranger.
@@ -80,7 +113,7 @@ impl Placement {
 }
 
 impl Seats {
-    fn keep_even(mut self, reports: &Receiver<(Pid, Option<(Time, Duration)>)>) {
+    fn keep_even(mut self, reports: &Receiver<(Pid, Option<Load>)>) {
         loop {
             match reports.try_recv() {
                 Ok((thread, Some(spoke))) => self.note(thread, spoke),
@@ -97,11 +130,10 @@ impl Seats {
     }
 
     /// A thread that is new is given the emptiest core.
-    fn note(&mut self, thread: Pid, spoke @ (now, worked): (Time, Duration)) {
+    fn note(&mut self, thread: Pid, spoke: Load) {
         if let Some(seat) = self.threads.get_mut(&thread) {
-            let (then, before) = std::mem::replace(&mut seat.spoke, spoke);
-            let load = worked.saturating_sub(before).div_duration_f64((now - then).max(EVERY));
-            seat.load += (load.min(1.0) + LEAST_LOAD - seat.load) / 4.0;
+            let need = spoke.need_since(&std::mem::replace(&mut seat.spoke, spoke));
+            seat.load += (need + LEAST_LOAD - seat.load) / 4.0;
         } else {
             let core = by_load(&self.loads())[0];
             self.threads.insert(thread, Seat { core, load: LEAST_LOAD, spoke });
@@ -114,7 +146,7 @@ impl Seats {
         let mut moves = BTreeMap::new();
         self.threads
             .values_mut()
-            .filter(|seat| now - seat.spoke.0 > SILENCE)
+            .filter(|seat| now - seat.spoke.at > SILENCE)
             .for_each(|seat| seat.load = LEAST_LOAD);
         for _ in 0..TRADES_AT_A_TIME {
             for (thread, core) in best_trade(&self.threads, &self.loads()) {
@@ -178,5 +210,13 @@ mod tests {
             seats.loads().iter().map(|load| (load * 10.0).round() as u8).collect::<Vec<_>>(),
             [10, 4, 4]
         );
+    }
+
+    #[test]
+    fn a_thread_that_waits_long_for_its_turns_needs_more_than_it_gets() {
+        let at = Time::ZERO + EVERY;
+        let need =
+            |rounds| Load { at, worked: EVERY / 4, rounds, ..Load::default() }.need_since(&Load::default());
+        assert!(need(300) < 0.25 && need(5) > 0.35);
     }
 }

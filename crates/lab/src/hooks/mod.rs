@@ -8,10 +8,9 @@ mod shed;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ferry_node::driver::{self, Snapshot};
+use ferry_node::driver::{self, Snapshot, Waiter};
 use ferry_node::local::Process;
 use ferry_node::sys;
 use ferry_protocol::ring::Memory;
@@ -55,7 +54,6 @@ impl driver::Hooks for Hooks {
             timesheet: Timesheet::default(),
             shed: None,
             load_at: Time::ZERO,
-            on_moves: Duration::ZERO,
         };
         tap.refresh();
         tap.forget_state = tap.faults.forget_state.then(ForgetState::default);
@@ -80,8 +78,6 @@ pub struct Tap {
     shed: Option<Shed>,
     /// When the runner is next told of the thread's load.
     load_at: Time,
-    /// That is left out of it: a move takes the time that its core has to spare.
-    on_moves: Duration,
 }
 
 impl Tap {
@@ -133,7 +129,6 @@ impl driver::Tap for Tap {
     }
 
     fn worked(&mut self, work: Work) {
-        self.on_moves += work.on_moves;
         if let NodeId::Worker(_) = self.node
             && let Some(stretches) = self.timesheet.add(work, busy::thread_cpu())
         {
@@ -141,15 +136,11 @@ impl driver::Tap for Tap {
         }
     }
 
-    fn waited(&mut self, polled: Duration) {
+    fn waited(&mut self, waiter: &Waiter) {
         if self.faults.is_placed && !matches!(self.node, NodeId::Coordinator(_)) && sys::now() >= self.load_at
         {
             self.load_at = sys::now() + placement::EVERY;
-            let (thread, worked) =
-                (nix::unistd::gettid().as_raw(), sys::cpu_time().saturating_sub(polled + self.on_moves));
-            // Much of a switch's work is for each turn, and shrinks by itself as its core fills and its turns grow longer.
-            let worked = if matches!(self.node, NodeId::Switch(_)) { worked.mul_f64(0.7) } else { worked };
-            self.runner.send(&ToRunner::Load { thread, at: sys::now(), worked, polled });
+            self.runner.send(&ToRunner::Load(placement::Load::of_this_thread(waiter)));
         }
     }
 

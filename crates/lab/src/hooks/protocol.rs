@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::check::Span;
+use crate::placement::Load;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToRunner {
@@ -26,8 +27,8 @@ pub enum ToRunner {
     Events(NodeId, Vec<(Time, Event)>),
     /// From a worker, in order.
     Busy(NodeId, Vec<Busy>),
-    /// From a thread that has been given a core: its id, and its processor time so far at work and on polling.
-    Load { thread: i32, at: Time, worked: Duration, polled: Duration },
+    /// From a thread that has been given a core.
+    Load(Load),
     /// An armed moment has come. The node's thread stands still until [`ToProcess::Continue`].
     Trapped(NodeId, Moment, Move),
     /// Answers [`ToProcess::Faults`], once they are in force.

@@ -20,7 +20,7 @@ use super::Notice;
 use crate::check::Span;
 use crate::history::{Commit, History};
 use crate::hooks::protocol::{Busy, Faults, ToProcess, ToRunner, frame, read_frame};
-use crate::placement::Placement;
+use crate::placement::{Load, Placement};
 use crate::recording::{Counters, Trace};
 
 /// How long a node may take to answer. Another may be standing in a trap meanwhile.
@@ -216,8 +216,8 @@ impl Shared {
         let mut threads = BTreeMap::new();
         while let Ok(frame) = read_frame(&mut reader) {
             match (frame, &self.placement) {
-                (ToRunner::Load { thread, at, worked, polled }, Some(placement)) => {
-                    placement.note(Pid::from_raw(thread), at, worked);
+                (ToRunner::Load(load @ Load { thread, at, polled, .. }), Some(placement)) => {
+                    placement.note(load);
                     let more = polled - threads.insert(thread, polled).unwrap_or_default();
                     self.state.lock().trace.polling.push((at, process, more));
                 }

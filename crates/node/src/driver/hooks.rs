@@ -5,13 +5,13 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ferry_protocol::ring::Memory;
 use ferry_protocol::{Outbox, Work};
 use ferry_wire::message::Message;
 use ferry_wire::{NodeId, Time};
 
+use super::Waiter;
 use crate::counters::Snapshot;
 
 /// Gives each node of a process its [`Tap`].
@@ -48,7 +48,7 @@ pub trait Tap: Send + 'static {
     fn worked(&mut self, _work: Work) {}
 
     /// A wait is over. The thread has spent this much processor time on polling, in all.
-    fn waited(&mut self, _polled: Duration) {}
+    fn waited(&mut self, _waiter: &Waiter) {}
 
     /// The machine has been polled, and nothing of its output has left yet.
     fn polled(&mut self, _out: &Outbox) {}

@@ -26,6 +26,7 @@ pub struct Waiter {
     /// The thread's time on its core when the present wait began to poll.
     polling_since: Option<Duration>,
     polled: Duration,
+    rounds: u64,
     /// When the thread last got its core back.
     resumed_at: Time,
     /// About the shortest that a round has lately taken, and the sum of what rounds have taken beyond that.
@@ -62,6 +63,7 @@ impl Waiter {
         let before = sys::now();
         thread::yield_now();
         self.resumed_at = sys::now();
+        self.rounds += 1;
         let round = self.resumed_at - before;
         // It creeps up, since threads come and go.
         self.idle_round = round
@@ -81,5 +83,10 @@ impl Waiter {
     /// All the processor time that has gone on polling.
     pub fn polled(&self) -> Duration {
         self.polled
+    }
+
+    /// How often it has given way to the core's other threads.
+    pub fn rounds(&self) -> u64 {
+        self.rounds
     }
 }
