@@ -1,6 +1,6 @@
 # `make demo` shows Ferry at work, and `make test` checks it. Each builds what it needs.
 
-.PHONY: build bench demo fuzz test matrix corners limits faults large-faults mutants lint packages
+.PHONY: build bench demo evening fuzz test matrix corners limits faults large-faults mutants lint packages
 .DEFAULT_GOAL := build
 
 include tools/etcd/etcd.mk
@@ -14,6 +14,11 @@ build: $(ETCD)
 # Needs no root, and fits two cores.
 demo: build
 	target/release/ferry-lab run scenarios/demo.toml
+
+# Harborline's evening in full: 12 million flows at 25 Mpps, from 40 instances to 64 and back.
+evening: build
+	@tools/large-enough 32 24
+	target/release/ferry-lab run scenarios/harborline.toml --seed $$(date +%s)
 
 # Cargo runs one test binary at a time, and the tests that start real tiers take turns within theirs,
 # so no tier has to share its cores with another test.
@@ -41,7 +46,7 @@ faults: build
 
 # Likewise, but these need 32 cores to themselves.
 LARGE_FAULTS = control-faults owner-faults switch-churn buffer-blowup eighth-leader-killed eighth-log-frozen \
-	rescue rescue-leader-killed rescue-destination-killed
+	rescue rescue-leader-killed rescue-destination-killed harborline-killed
 large-faults: build
 	$(call suite,--seeds 5 $(patsubst %,scenarios/%.toml,$(LARGE_FAULTS)))
 
@@ -59,7 +64,7 @@ BENCH = target/bench
 bench: build
 	rm -rf $(BENCH) && tools/scenarios/growth $(BENCH)/growth
 	cc -O2 -pthread tools/limits.c -o $(BENCH)/limits && $(BENCH)/limits
-	-target/release/ferry-lab suite --seeds 5 --out $(BENCH)/runs $(patsubst %,scenarios/%.toml,eighth harborline-5mpps throughput)
+	-target/release/ferry-lab suite --seeds 5 --out $(BENCH)/runs $(patsubst %,scenarios/%.toml,eighth harborline harborline-half throughput)
 	-target/release/ferry-lab suite --seeds 1 --out $(BENCH)/growth $(BENCH)/growth/*.toml
 	tools/figures table $(BENCH)/runs/*/report.json
 	tools/figures delay $(BENCH)/delay.svg $(BENCH)/runs/[eh]*/report.json
