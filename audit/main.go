@@ -90,12 +90,17 @@ func runLocal() error {
 	atRelease := flag.Bool("at-release", false, "aim every fault at the release of a move")
 	atLeader := flag.Bool("at-leader", false, "aim every fault at the leader, to catch stale answers")
 	narrow := flag.Bool("narrow", false, "let switches and instances take their links of 1,500 bytes for jumbo ones")
+	shared := flag.Uint("shared-hosts", 0, "deal the switches and instances out over this many hosts, within which they use rings")
 	parse()
 	if os.Getpid() != 1 {
 		return isolate()
 	}
 	log.Printf("seed %d, for %s, recording in %s", *seed, *duration, *dir)
 	options := local.Options{Seed: *seed, Duration: *duration, AtRelease: *atRelease, AtLeader: *atLeader, Narrow: *narrow, Sparing: *duration*2/3 > check.JudgedLife}
+	if options.SharedHosts = int(*shared); options.SharedHosts > 0 {
+		// A cut of a host may fence every instance on it, so no life can be spared.
+		options.Sparing = false
+	}
 	err := local.Run(*dir, *ferry, options, []string{"--dir", *dir, "--ferry", *ferry, "--duration", duration.String(),
 		"--flows", fmt.Sprint(load.Flows), "--pps", fmt.Sprint(load.PacketsPerSecond)})
 	if err != nil {

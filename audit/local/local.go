@@ -29,6 +29,7 @@ const (
 type driver struct {
 	host.Host
 	network *network
+	shared  sharedHosts
 	api     *tier.API
 	faults  *os.File
 	// A restart writes through an entry and leaves the map alone, so it needs no lock: blows that overlap never kill,
@@ -45,6 +46,8 @@ type Options struct {
 	Narrow bool
 	// Sparing lets the first node of each kind live through the last two thirds.
 	Sparing bool
+	// SharedHosts is how many hosts the switches and instances are dealt out over. With 0, each has its own.
+	SharedHosts int
 }
 
 // Run makes a record in dir. It must be called in a network namespace of its own.
@@ -54,6 +57,7 @@ func Run(dir, ferry string, options Options, clientArguments []string) (err erro
 		return err
 	}
 	d := &driver{Host: host.Host{Plan: p, Ferry: ferry, Out: dir, Disks: filepath.Join(dir, "disks")}, processes: map[plan.Node]**host.Process{}}
+	d.shared = sharedHosts(options.SharedHosts)
 	defer os.RemoveAll(d.Disks)
 	defer d.stop()
 	if err := d.start(options.Narrow); err != nil {
@@ -70,7 +74,11 @@ func Run(dir, ferry string, options Options, clientArguments []string) (err erro
 		time.Sleep(100 * time.Millisecond)
 	}
 	begin, random, leavers, leavingSwitches := time.Now(), p.Random("faults"), p.Random("leavers"), p.Random("leaving switches")
-	for time.Sleep(5 * time.Second); time.Since(begin) < options.Duration-calmEnding && len(ended) == 0; {
+	time.Sleep(5 * time.Second)
+	if err := d.checkTransport(); err != nil {
+		return err
+	}
+	for time.Since(begin) < options.Duration-calmEnding && len(ended) == 0 {
 		if err := d.keepOldDisks(); err != nil {
 			return err
 		}
@@ -93,12 +101,16 @@ func Run(dir, ferry string, options Options, clientArguments []string) (err erro
 		if sparing {
 			blows = scene.spare(blows)
 		}
-		if err := d.deal(blows); err != nil {
+		if err := d.deal(d.shared.cutWhole(p, blows)); err != nil {
 			return err
 		}
 		time.Sleep(between(random, 500, 4000))
 	}
-	return <-ended
+	if err := <-ended; err != nil {
+		return err
+	}
+	d.logTransport()
+	return nil
 }
 
 func exists(path string) bool {
@@ -116,7 +128,7 @@ func (d *driver) start(narrow bool) (err error) {
 	if d.api, err = tier.Connect(d.Plan, tier.Viewer, time.Second); err != nil {
 		return err
 	}
-	if d.network, err = newNetwork(d.Plan); err != nil {
+	if d.network, err = newNetwork(d.Plan, d.shared); err != nil {
 		return err
 	}
 	for _, node := range d.Plan.Nodes {

@@ -16,6 +16,8 @@ import (
 type network struct {
 	hosts map[netip.Addr]host.Namespace
 	named map[string]netip.Addr
+	// cables is the bridge's end of each node's link.
+	cables map[string]string
 
 	sync.Mutex
 	rules map[*record.Fault]string
@@ -32,19 +34,28 @@ func newPlan(seed uint64) *plan.Plan {
 	return plan.New(seed, address(2), hosts)
 }
 
-func newNetwork(p *plan.Plan) (*network, error) {
+func newNetwork(p *plan.Plan, shared sharedHosts) (*network, error) {
 	n := &network{hosts: map[netip.Addr]host.Namespace{}, rules: map[*record.Fault]string{},
-		named: map[string]netip.Addr{plan.ClientName: p.Client.Addr()}}
-	for _, node := range p.Nodes {
-		n.named[node.Name()] = node.Host
-	}
+		named: map[string]netip.Addr{plan.ClientName: p.Client.Addr()}, cables: map[string]string{}}
 	err := host.Namespace{}.Run(`
 		ip link add name hub mtu 9000 type bridge
 		ip address add %s/24 dev hub
 		ip link set hub up`, address(1))
-	for name, address := range n.named {
-		if err == nil {
-			n.hosts[address], err = plugIn(name, address)
+	if err == nil {
+		n.hosts[p.Client.Addr()], err = plugIn(plan.ClientName, p.Client.Addr())
+	}
+	for _, node := range p.Nodes {
+		if err != nil {
+			break
+		}
+		// A node that shares a host keeps its own address, so that the client can lose its route to one switch alone.
+		first := shared.widen(p, []plan.Node{node})[0]
+		n.named[node.Name()], n.cables[node.Name()] = node.Host, first.Name()
+		if node == first {
+			n.hosts[node.Host], err = plugIn(node.Name(), node.Host)
+		} else {
+			n.hosts[node.Host] = n.hosts[first.Host]
+			err = n.hosts[node.Host].Run("ip address add %s/24 dev wire", node.Host)
 		}
 	}
 	return n, err
@@ -69,7 +80,7 @@ func plugIn(name string, address netip.Addr) (host.Namespace, error) {
 
 // narrow takes jumbo frames from the bridge's end of a host's link. The host is not told, and gets no ICMP.
 func (n *network) narrow(node plan.Node) error {
-	return host.Namespace{}.Run("ip link set dev %s mtu 1500", node.Name())
+	return host.Namespace{}.Run("ip link set dev %s mtu 1500", n.cables[node.Name()])
 }
 
 // harm drops packets in the bridge, so that a sender gets no error, as on a real network.
