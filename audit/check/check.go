@@ -25,7 +25,7 @@ type checker struct {
 	options Options
 	faults  []record.Fault
 	report  *Report
-	workers map[netip.AddrPort]int
+	senders senders
 
 	flows   []flow
 	packets []packet
@@ -50,6 +50,7 @@ func Check(p *plan.Plan, dir string, faults []record.Fault, options Options) (*R
 	if err != nil {
 		return nil, err
 	}
+	c.senders.learn(notes)
 	paths, err := record.Find(dir, record.PacketsFile)
 	if err != nil || len(paths) != 1 {
 		return nil, fmt.Errorf("%s must hold one %s, and holds %d (%v)", dir, record.PacketsFile, len(paths), err)
@@ -98,7 +99,7 @@ func (c *checker) checkPackets(notes []record.Note) {
 
 func newChecker(p *plan.Plan, faults []record.Fault, options Options) *checker {
 	c := &checker{plan: p, options: options, faults: slices.Clone(faults), report: newReport(p.Seed),
-		workers: map[netip.AddrPort]int{}, holdings: map[netip.AddrPort][]holding{}}
+		senders: senders{}, holdings: map[netip.AddrPort][]holding{}}
 	// Each fault is widened both ways, so it truly began, or ended, within twice the slack of the time that it now has.
 	for i := range c.faults {
 		c.faults[i].Begin -= options.Slack
@@ -106,7 +107,7 @@ func newChecker(p *plan.Plan, faults []record.Fault, options Options) *checker {
 	}
 	for _, node := range p.All(plan.Instance) {
 		for worker := range plan.Workers {
-			c.workers[netip.AddrPortFrom(node.Host, node.Listen().Port()+uint16(worker))] = node.ID*plan.WorkerStride + worker
+			c.senders.add(netip.AddrPortFrom(node.Host, node.Listen().Port()+uint16(worker)), 0, node.ID*plan.WorkerStride+worker)
 		}
 	}
 	return c

@@ -95,7 +95,7 @@ func (c *checker) take(e record.Event) {
 		c.report.sent++
 		return
 	}
-	worker, known := c.workers[e.From]
+	worker, known := c.senders.of(e)
 	if e.What == record.Damaged || !known {
 		c.report.add(Corrupted, e.At, "not a packet that went in, nor a refusal of one, from a worker: %s", e)
 	} else if e.What == record.Refused {
@@ -257,14 +257,14 @@ func (c *checker) checkRefusals() {
 		case f.first == 0 && s.mayRefuseNew(f.protocol, span{r.At - c.time.lag(r.At), r.At}):
 			c.report.refusedNew++
 		case f.first == 0:
-			c.report.add(WronglyRefused, r.At, "new flow %d %s was refused by %s", r.Flow, f, workerName(c.workers[r.From]))
+			c.report.add(WronglyRefused, r.At, "new flow %d %s was refused by %s", r.Flow, f, c.senders.name(r.Event))
 		case s.diedDuring(span{f.last, r.At}):
 			c.report.diedWithOwner++
 		case f.mayHaveExpired(r.At):
 			c.report.expired++
 		default:
 			c.report.add(WronglyReset, r.At, "flow %d %s, last seen %s before, was reset or refused by %s, and its owner had not died",
-				r.Flow, f, r.At-f.last, workerName(c.workers[r.From]))
+				r.Flow, f, r.At-f.last, c.senders.name(r.Event))
 		}
 	}
 }

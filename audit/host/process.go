@@ -42,7 +42,7 @@ func (h Host) arguments(node plan.Node) []string {
 		plan.Switch: {"switch", "--coordinators", coordinators, "--listen", node.Listen().String(), "--edge", node.Public().String(),
 			"--metrics", node.Health().String()},
 		plan.Instance: {"instance", "--coordinators", coordinators, "--listen", node.Listen().String(), "--workers", strconv.Itoa(plan.Workers),
-			"--nat-log", filepath.Join(h.Out, record.NATLogDir)},
+			"--nat-log", filepath.Join(h.Out, record.NATLogDir), "--metrics", node.Health().String()},
 	}[node.Kind], "--id", strconv.Itoa(node.ID), "--keys", h.Plan.Keys())
 }
 
@@ -54,6 +54,7 @@ func (h Host) Start(node plan.Node, in Namespace) (*Process, error) {
 	defer output.Close()
 	command := exec.Command(h.Ferry, h.arguments(node)...)
 	command.Stdout, command.Stderr, command.SysProcAttr = output, output, &syscall.SysProcAttr{Setpgid: true}
+	born := record.Now()
 	if err := in.Do(command.Start); err != nil {
 		return nil, err
 	}
@@ -65,6 +66,9 @@ func (h Host) Start(node plan.Node, in Namespace) (*Process, error) {
 		close(p.ended)
 	}()
 	go h.watch(node, p)
+	if node.Kind == plan.Instance {
+		go h.noteSourcePorts(node, p, born)
+	}
 	if node.Kind == plan.Switch || node.Kind == plan.Instance {
 		go watchWaits(p, node.Name(), h.Notes)
 	}

@@ -2,16 +2,13 @@ package local
 
 import (
 	"fmt"
-	"io"
 	"log"
-	"net/http"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"ferry/audit/plan"
+	"ferry/audit/tier"
 )
 
 // sharedHosts is how many hosts the switches and instances are dealt out over, or 0 if each has its own. Ferry takes a
@@ -63,21 +60,13 @@ func (d *driver) checkTransport() error {
 // logTransport returns the number of rings, as the switches count them.
 func (d *driver) logTransport() int {
 	sums := map[string]int{}
-	client := http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 	for _, node := range d.Plan.All(plan.Switch) {
-		answer, err := client.Get(fmt.Sprintf("http://%s/metrics", node.Health()))
+		samples, err := tier.Metrics(node)
 		if err != nil {
 			log.Printf("%s gives no metrics: %v", node.Name(), err)
-			continue
 		}
-		text, _ := io.ReadAll(answer.Body)
-		answer.Body.Close()
-		for line := range strings.Lines(string(text)) {
-			if words := strings.Fields(line); len(words) == 2 {
-				name, _, _ := strings.Cut(words[0], "{")
-				value, _ := strconv.ParseFloat(words[1], 64)
-				sums[strings.TrimPrefix(name, "ferry_switch_")] += int(value)
-			}
+		for _, sample := range samples {
+			sums[strings.TrimPrefix(sample.Name, "ferry_switch_")] += int(sample.Value)
 		}
 	}
 	log.Printf("the switches have %d rings, and have put %d of %d packets in one since each last started",

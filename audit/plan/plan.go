@@ -75,7 +75,7 @@ func (n Node) Listen() netip.AddrPort {
 // Public is a switch's edge, or a coordinator's API.
 func (n Node) Public() netip.AddrPort { return netip.AddrPortFrom(n.Host, n.Listen().Port()+1) }
 
-// Health is where a switch says whether it is ready.
+// Health is where a switch says whether it is ready, and where it or an instance has its metrics.
 func (n Node) Health() netip.AddrPort { return netip.AddrPortFrom(n.Host, n.Listen().Port()+2) }
 
 type Plan struct {

@@ -32,6 +32,8 @@ type Note struct {
 	Operation *tier.Operation `json:",omitempty"`
 	Move      *tier.PastMove  `json:",omitempty"`
 	Reading   *tier.Reading   `json:",omitempty"`
+	// SourcePorts are those of the instance's process that was started at Begin, each with its worker's number.
+	SourcePorts map[netip.AddrPort]int `json:",omitempty"`
 	// Outage is a backend that refused its health checks.
 	Outage netip.AddrPort `json:",omitzero"`
 	// Final is the status after the last command.
