@@ -89,6 +89,7 @@ func runLocal() error {
 	duration, load := loadFlags()
 	atRelease := flag.Bool("at-release", false, "aim every fault at the release of a move")
 	atLeader := flag.Bool("at-leader", false, "aim every fault at the leader, to catch stale answers")
+	atRings := flag.Bool("at-rings", false, "let every fault kill or freeze a switch, a party of a move, or both; meant for --shared-hosts")
 	narrow := flag.Bool("narrow", false, "let switches and instances take their links of 1,500 bytes for jumbo ones")
 	shared := flag.Uint("shared-hosts", 0, "deal the switches and instances out over this many hosts, within which they use rings")
 	parse()
@@ -96,7 +97,7 @@ func runLocal() error {
 		return isolate()
 	}
 	log.Printf("seed %d, for %s, recording in %s", *seed, *duration, *dir)
-	options := local.Options{Seed: *seed, Duration: *duration, AtRelease: *atRelease, AtLeader: *atLeader, Narrow: *narrow, Sparing: *duration*2/3 > check.JudgedLife}
+	options := local.Options{Seed: *seed, Duration: *duration, AtRelease: *atRelease, AtLeader: *atLeader, AtRings: *atRings, Narrow: *narrow, Sparing: *duration*2/3 > check.JudgedLife}
 	if options.SharedHosts = int(*shared); options.SharedHosts > 0 {
 		// A cut of a host may fence every instance on it, so no life can be spared.
 		options.Sparing = false

@@ -43,3 +43,15 @@ func drawAtLeader(random *rand.Rand, s scene) []blow {
 	}
 	return []blow{b}
 }
+
+// drawAtRings kills or freezes one end of a ring or both, while their neighbours carry on. A ring spills once its worker
+// has read nothing for 250 ms, so many blows last for about that long.
+func drawAtRings(random *rand.Rand, s scene) (blows []blow) {
+	instance, aSwitch := pick(random, s.source(), s.destination()), s.one(plan.Switch, random.IntN(plan.Switches))
+	for _, end := range pick(random, [][]plan.Node{instance}, [][]plan.Node{aSwitch}, [][]plan.Node{instance, aSwitch}) {
+		blows = append(blows, blow{kind: pick(random, record.Kill, record.Freeze, record.Freeze), nodes: end, disk: kept,
+			after: pick(random, between(random, 0, 10), between(random, 0, 400)),
+			lasts: pick(random, between(random, 200, 300), between(random, 30, 1200), between(random, 1500, 4000))})
+	}
+	return blows
+}

@@ -40,8 +40,8 @@ type driver struct {
 type Options struct {
 	Seed     uint64
 	Duration time.Duration
-	// AtRelease aims every fault at the release of a move, and AtLeader at the leader.
-	AtRelease, AtLeader bool
+	// AtRelease aims every fault at the release of a move, AtLeader at the leader, and AtRings at the ends of rings.
+	AtRelease, AtLeader, AtRings bool
 	// Narrow makes black holes of the links of switches and instances, for the whole run. That excuses nothing.
 	Narrow bool
 	// Sparing lets the first node of each kind live through the last two thirds.
@@ -93,6 +93,8 @@ func Run(dir, ferry string, options Options, clientArguments []string) (err erro
 			}
 		} else if options.AtLeader {
 			draw = drawAtLeader
+		} else if options.AtRings {
+			draw = drawAtRings
 		}
 		scene := d.awaitMove(wanted)
 		blows := draw(random, scene)
