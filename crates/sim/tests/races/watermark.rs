@@ -68,3 +68,16 @@ fn a_flow_that_has_moved_is_kept_for_a_packet_that_still_waits_for_its_old_owner
         script.end();
     }
 }
+
+/// The client renews the flow at the last moment each time, so only the checker has to see that it cannot have ended.
+#[test]
+fn a_reply_that_waits_for_over_four_leases_passes_if_its_flow_has_lived_on() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(11));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    for _ in 0..5 {
+        script.wait(ms(1950)).world.traffic.talk_through(flow, CLIENT, SwitchId(1));
+    }
+    script.wait(s(2)).end();
+}
