@@ -129,7 +129,7 @@ enum Happening {
 impl World {
     pub fn new(setup: Setup, mut dice: Dice, detail: Detail) -> Self {
         let node = |id| {
-            let paths = NEXT_HOPS.map(|_| Path::new(dice.up_to(setup.edge_delay)));
+            let paths = NEXT_HOPS.map(|_| Path::new(dice.up_to(setup.edge_delay), setup.edge_delay));
             Node {
                 id,
                 due: Time::ZERO + dice.up_to(ms(5)),
