@@ -5,7 +5,7 @@ use std::sync::mpsc::Receiver;
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use ferry_node::local::{Process, Transport};
 use ferry_node::sys::now;
 use ferry_wire::api::{Goal, OperationId};
@@ -310,7 +310,8 @@ impl<'scope, 'a> Director<'scope, 'a> {
                     hub.source_ports(it.process).into_iter().map(move |port| (it.address.ip(), port).into())
                 });
                 // An instance has a listener for each worker, and a path must be named only once.
-                let from = Vec::from_iter(from.collect::<std::collections::BTreeSet<_>>());
+                let from = Vec::from_iter(from.collect::<BTreeSet<_>>());
+                ensure!(!from.is_empty(), "no path can be lengthened: the target has named no source port");
                 let at = self.traffic.command(Command::Lengthen { from, detour, lasts });
                 self.saboteur.note_detour(&near, detour.longest(), Span::between(at, at + lasts));
             }
