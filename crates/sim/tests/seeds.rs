@@ -139,5 +139,7 @@ fn a_sample_of_seeds_that_overload_workers_passes() {
 #[test]
 #[ignore = "it fails: see \"What is left\" in journal/overload.md"]
 fn every_overloads_queue_is_short() {
-    assert_eq!(survey(OVERLOAD_FROM..OVERLOAD_FROM + SAMPLE / 6, None, threads()).failures, [].into());
+    let failures = [OVERLOAD_FROM, ON_RINGS + OVERLOAD_FROM]
+        .map(|first| survey(first..first + SAMPLE / 6, None, threads()).failures);
+    assert_eq!(failures, [[].into(), [].into()]);
 }
