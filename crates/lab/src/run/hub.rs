@@ -126,6 +126,19 @@ impl Hub {
         }
     }
 
+    /// Counts, and waits for every worker's answer, so that a step at the very start finds their source ports.
+    pub fn learn_source_ports(&self, workers_each: usize) {
+        self.count();
+        let is_owed = |state: &mut State| {
+            let answers =
+                |line: &Line| state.counters.keys().filter(|(number, _)| *number == line.number).count();
+            let mut instances =
+                state.lines.iter().filter(|(process, _)| matches!(process, Process::Instance(_)));
+            instances.any(|(_, line)| answers(line) < workers_each)
+        };
+        self.shared.answered.wait_while_for(&mut self.shared.state.lock(), is_owed, LAST_COUNT_PATIENCE);
+    }
+
     /// Those from which a process's workers send to the next hops, as of the last count.
     pub fn source_ports(&self, process: Process) -> Vec<u16> {
         let state = self.shared.state.lock();
