@@ -74,6 +74,14 @@ are safe: believing a destination that was never asked, and a leader that takes 
 The last is a real gap: no seed has a late acknowledgement meet a link that was reused with its numbers reset.
 Three were caught by only one or two seeds in 6,000, so run many more than the sample after changing leases.
 
+Two later changes blunted it, and planted defects showed by how much:
+
+- Seed 918000154 had a UDP flow end and open again with the same port, unseen, and a reply from before was rightly refused. The first excuse for that took any renewal near
+  the timeout for such a reopening. It passed a worker that refuses every old reply, in `a_reply_that_waits_for_over_four_leases_passes_if_its_flow_has_lived_on`.
+  The excuse now needs the flow to have been idle for four leases beyond its timeout.
+- When each source port got a way of its own, these were a quarter to all of the drawn length, so long paths grew rarer. With a source that waits only 8 ms for its markers,
+  67 of 3,000 seeds reordered with one length for all ports, and 44 with those. Each way is now spread over the whole range, and 93 do.
+
 ## What it does not cover
 
 ICMP flows, resets from the hosts, two live processes with one name, and a log that loses writes. A worker that
