@@ -40,7 +40,7 @@ The change of timing made the simulator find four older defects.
 - A packet that was lost just as a hold ended waited out a back-off that had doubled all through the hold: 64 ms. A link's oldest bundle now backs off only twice (28bd01b).
 - Hundreds of bundles of one packet, sent again at once, overflowed the worker's socket. Resends now share datagrams (28bd01b).
 - A switch that woke from a stall answered old requests for leases after new ones, which made its packets seem older, and an heir refused one after its quarantine (fd6aa7c).
-- A store's limit was lowered below what a hold had put in it, and the next packet was dropped. The former limit now lasts 50 ms more (59c203f).
+- A store's limit was lowered below what a hold had put in it, and the next packet was dropped. The former limit was made to last 50 ms more (59c203f), and now [comes down as the store empties](simulator.md#with-rings-and-small-bundles).
 
 A worker took half the ack delay off its queue even for rings, which have no acks. Counting the unacknowledged packets exactly (af6a657) failed
 `a_worker_that_was_overloaded_before_gives_a_move_a_fixed_share`: its last move got only the least share, probably because the source is by then just about full. So the

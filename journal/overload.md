@@ -157,8 +157,7 @@ A worker that waited for a core used to give moves the fixed quarter. It no long
   once it has [starved an ordinary one](sharing-a-machine.md) for 950 ms, and a saturated worker never sleeps. That is a guess, and has not been tested.
 - **About one overloaded seed in 70 of the simulator breaks `ShortQueue`**, which allows a flat 250 ms and no full store: see causes 5 and 6 above. `every_overloads_queue_is_short`
   shows it, and is left out of `make test`: 13 of its 1,000 seeds failed on UDP, and 16 of 1,000 on rings. Seed 1970001680 is of the sixth kind.
-- **Three of 8,580 fresh seeds on rings fail with no overload,** at `32f2489`, and are not mended. In 1000000072000242 and 1000003072001274 a packet takes 53 and 50.2 ms just after a move.
-  In 1000002072001110 a switch's store is made smaller during a hold, and a packet finds it full.
+- **Three of 8,580 fresh seeds on rings failed with no overload,** at `32f2489`. They [are mended](simulator.md#with-rings-and-small-bundles), and the same section lists three others that are not.
 - **A flood of connections that servers answer sheds some packets of open ones too.** While a congested worker reset new connections, it shed none.
   `new_connections_that_are_answered_give_way_before_any_open_one` keeps that older bound, fails, and is left out of `make test`.
 - **A worker that is denied 4% of its core sheds nothing,** however far behind it is. With builds running beside it at ordinary priority, `rescue` queued packets for 13 and 27 s.

@@ -181,3 +181,36 @@ The last defects came in one seed of 50,000 or so, so a clean 167,000 does not s
 **A seed is a poor regression test.** Any new datagram or draw makes it another run, so most of `failed-seeds.txt` no longer replays what it once found. Each defect
 therefore has a race as well. A few races lean on their seed in the same way, and fail if start-up shifts by a little. One of those,
 `what_piled_up_in_a_frozen_workers_socket`, then saw 52 packets in a millisecond against its limit of 40, which may be a real burst.
+
+## With rings and small bundles
+
+Five seeds showed four defects. Each has a rule test that fails without its fix, and the first and third have a race too.
+
+| seed | what happened | cause | fix |
+| --- | --- | --- | --- |
+| 1000002072001110 | a switch dropped a packet, and counted it | The store's limit was lowered during a hold, and the rest of it filled before the hold could end. | A lowered limit comes down only as far as leaves each link a quarter full (`1a096a5`). That replaces a grace of 50 ms (`59c203f`), which left out the limit for all links. |
+| 1000000072000242 | 53 ms | A request to resend reached the switch before it had looked in the ring, and so missed a packet that was then parked. | The request takes effect after the next look (`6612e7d`). |
+| 1000003072001274 | 50.2 ms | A release's forwards overflowed the destination's socket, and the flip was late. Parking alone lasted as long as the bound. | It lasts 40 ms and a broadcast's gap, counted from the look before (`6612e7d`). |
+| 3082002990, 500082005993 | 62 and 54 ms | A worker with no room evicted the highest number. Where numbers wrap, as they do after a slot's first 32 packets, that is the near end of the backlog. | It evicts the last in the line (`ceb6141`). |
+
+A wrong guess at the last was that each resend overflowed the socket again. Resending in bursts made both seeds pass, but a race that was written for that cause passed without it too, so it was not kept.
+
+The gap between broadcasts grows with the tier. From about 40 members on, a packet whose forward is lost, and whose flip is late too, is still parked for over 50 ms.
+
+| commit | seeds, half of them on rings | failed |
+| --- | --- | --- |
+| `6612e7d` | 96,000 | 3: the two above that wrap, and 1000082005986 |
+| `6612e7d` | 2,000 that overload | 19, all `ShortQueue` |
+| `ceb6141` | 96,000 | 2: 1000002083002910 and 1000083000494 |
+| `ceb6141` | 2,000 that overload | 41, all `ShortQueue`: 22 on UDP and 19 on rings. In two, a store filled. |
+| `759227e` | 24,000 | 0 |
+
+None doubled, reordered or misdelivered a packet, or lost one that had been accepted. Three break `NotRefused` after long faults, and **are not mended**. The checker was left as it is.
+
+- **1000083000494.** A request for a lease took 0.49 s, and its reading of the switch's clock replaced a better one. So a packet seemed over half a second older, and an heir
+  refused it as if in quarantine. An age may be a second too great, but the checker allows half of that. A slow reading could be narrowed by the one before it.
+- **1000002083002910 and 1000082005986.** A switch was frozen for over four leases. A UDP flow ended, and a late packet opened it again with the same port. A reply from before that was refused,
+  as it must be, though it had itself waited for under four leases. In the first, the flow's end may have come too soon: a worker stops waiting for a switch that has been silent for four leases, where it could stay that far behind.
+  The second no longer replays from `759227e` on.
+
+1000001971000221 once took 53 ms under overload, in a tree that was never committed. It passes at all ten commits that were tried from around that time, and its cause is not known.
