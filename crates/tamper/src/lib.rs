@@ -34,7 +34,12 @@ impl ForgetState {
                 ..
             } => {
                 if let Some(policy) = &self.policy {
-                    self.moves.entry(*epoch).or_default().add(*number, &std::mem::take(patches), policy);
+                    self.moves.entry(*epoch).or_default().add(*number, patches, policy);
+                    // The cursors stay, or the slot would wait for ever for packets that have been processed.
+                    for Patch { slot, bytes, .. } in patches {
+                        bytes.clear();
+                        Slot::new(*slot, Start::Fresh, policy, Time::ZERO).export(Time::ZERO, 0, bytes);
+                    }
                 }
             }
             _ => {}
