@@ -33,7 +33,7 @@ threads have pushed out of its cache and its TLB.
 | --- | --- | --- |
 | workers' whole heap on huge pages | 12% of a worker | not adopted: a slot maps far more than it touches, and all of it would be resident |
 | only their small blocks; or the switches' heap | 6%; 2 to 5% | likewise |
-| a copy that takes less of a full core | p99 in a scale from about 50 ms to 10–45 | adopted in part. It makes a crowded rescale slower, and the pause comes first |
+| a copy that takes 0.5% of a full core, not 2% (`d4c5449`) | p99 in a scale from about 50 ms to 10–45, if it also took less of what is spare; alone, none that showed | undone. On a host that stole time, `unattended` took 2.7 s to grow, and shed meanwhile |
 | edge bundles half as often | none that showed | |
 | moves of 24,000 flows | none that showed, and longer pauses | |
 

@@ -15,10 +15,10 @@ pub const PART_RECORDS: usize = 512;
 /// Of the time that packets leave. The rest is for their bursts.
 const OF_SPARE_TIME: f32 = 0.5;
 /// Of all the time. Moves end even on a worker that is just full, and do not crowd out others on a shared core.
-const LEAST_SHARE: f32 = 0.005;
+const LEAST_SHARE: f32 = 0.02;
 const MOST_SHARE: f32 = 0.25;
-/// Neither the source nor the leader must take a destination that rests for one that has stalled.
-const LONGEST_REST: Duration = Duration::from_millis(100);
+/// A source must not take a destination that rests for one that has stalled.
+const LONGEST_REST: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct PreCopy {
