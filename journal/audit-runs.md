@@ -1,7 +1,17 @@
 # The audit's ledger
 
-The runs of [the audit](../docs/audit.md) up to d8808e3, and what they found. [Judging from outside](audit.md) has the reasons for its rules,
+The runs of [the audit](../docs/audit.md) up to 41e1af9, and what they found. [Judging from outside](audit.md) has the reasons for its rules,
 and [the runs since](audit.md#after-histories-voters-markers-and-shedding).
+
+## The result at 41e1af9
+
+Three runs on UDP, side by side on four cores each. Of the seven before them, two failed on [a check that was then replaced](audit.md#a-quarantine-that-ends-by-the-watermark).
+
+| faults | seed | minutes | operations | faults dealt | switches terminated | packets | longest delay | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| at random | 861112 | 8 | 417 | 156 | 20 | 4.9 M | 23 ms | pass |
+| at random, on narrow links | 833169 | 7 | 338 | 138 | 18 | 4.3 M | 22 ms | pass |
+| at the release | 176276 | 7 | 250 | 141 | 14 | 4.3 M | 20 ms | pass |
 
 ## The result at d8808e3
 

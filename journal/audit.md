@@ -319,7 +319,7 @@ The runs that tried the fix of defect 11 are in [its journal](backlogs.md).
 ## After histories, voters, markers and shedding
 
 Much of the protocol changed at once after d8808e3. Someone who wrote none of it ran the audit as the code moved, and attacked the new parts.
-The machine was busy with other work, and each run had four cores. [The audit](../docs/audit.md#the-result) has the runs of the last commit. These came before:
+The machine was busy with other work, and each run had four cores. [The ledger](audit-runs.md#the-result-at-41e1af9) has the runs of the last commit. These came before:
 
 | commit | seed | minutes | faults | switches terminated | packets | longest delay | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |
