@@ -5,7 +5,7 @@
 
 ## The machine is full
 
-The runner has 30 cores for packets. These are in use during a scale, with polling included. The second column is the same build an hour later, on the same virtual machine.
+The runner has 30 cores for packets. These are in use during a scale, with polling included. The second column is much the same build, an hour later, on the same virtual machine.
 
 | cores | a 9 s run | a whole run, when the host was slower |
 | --- | --- | --- |

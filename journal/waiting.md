@@ -22,8 +22,8 @@ cut to 9 s, on rings and at ordinary priority. The machine's speed drifted by a 
 | what counts as a thread's load | runs | latest packet in a scale, ms |
 | --- | --- | --- |
 | its time at work; a switch's times 0.7; moves left out (`2c779b4`) | 8 | 128 to 1,980 |
-| **its time at work, and more the longer it waits for its turn** | 12 | 71 to 268 |
-| … and a copy takes less of a full core (0.5%, and a quarter of what is spare) | 6 | 48 to 134 |
+| **its time at work, and more the longer it waits for its turn** | 13 | 73 to 268 |
+| … and a copy takes less of a full core ([since undone](twenty-five.md#what-was-tried-and-what-was-not)) | 8 | 48 to 433 |
 | … but threads move only one at a time, with no trades | 3 | 570 to 2,400 |
 | … with 9 shards, or 20, in place of 12, and 31 cores | 1 each | 408 and 706 |
 
