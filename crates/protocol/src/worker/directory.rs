@@ -24,6 +24,11 @@ impl Directory {
         }
     }
 
+    /// Like [`Self::path_to`], for what only this very life of the switch would understand.
+    pub fn path_to_life(&self, id: SwitchId, life: Incarnation) -> Option<(Peer, SocketAddr)> {
+        self.path_to(id, life).filter(|(to, _)| to.incarnation == life)
+    }
+
     pub fn has(&self, id: SwitchId) -> bool {
         self.0.contains_key(&id)
     }

@@ -49,8 +49,7 @@ impl Life<'_> {
             queue.bytes += size_of::<Receipt>() + body.len();
             if let Some(((switch, life), marks)) = &receipt.marks
                 && let Some(missed) = self.state.acks.queued(*switch, *life, marks)
-                && let Some(to) =
-                    self.state.directory.path_to(*switch, *life).filter(|(to, _)| to.incarnation == *life)
+                && let Some(to) = self.state.directory.path_to_life(*switch, *life)
             {
                 self.state.words.push(to, |out| missed.write(out));
             }

@@ -56,7 +56,7 @@ impl Rings {
     pub fn follow(&mut self, directory: &Directory) {
         for reader in &mut self.readers {
             reader.take_if(|&mut (Origin { switch, incarnation, .. }, _)| {
-                directory.path_to(switch, incarnation).is_none_or(|(to, _)| to.incarnation != incarnation)
+                directory.path_to_life(switch, incarnation).is_none()
             });
         }
     }
