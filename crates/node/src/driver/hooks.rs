@@ -47,7 +47,7 @@ pub trait Tap: Send + 'static {
     /// A turn that had something to do is over.
     fn worked(&mut self, _work: Work) {}
 
-    /// A wait is over. The thread has spent this much processor time on polling, in all.
+    /// A wait is over, and a turn begins.
     fn waited(&mut self, _waiter: &Waiter) {}
 
     /// The machine has been polled, and nothing of its output has left yet.
