@@ -48,10 +48,8 @@ struct Clock {
 }
 
 impl Clocks {
-    pub fn handle_sample(&mut self, switch: SwitchId, life: Incarnation, last: Sample) {
-        // A switch that wakes from a stall answers all that it was asked meanwhile, and the latest request says most.
-        let is_overtaken = self.of(switch, life).is_some_and(|clock| clock.last.asked_at > last.asked_at);
-        if last.round_trip() > LONGEST_ROUND_TRIP || is_overtaken {
+    pub fn handle_sample(&mut self, switch: SwitchId, life: Incarnation, mut last: Sample) {
+        if last.round_trip() > LONGEST_ROUND_TRIP {
             return;
         }
         self.0.resize(self.0.len().max(switch.index() + 1), None);
@@ -59,6 +57,15 @@ impl Clocks {
         // A first sample that was slow would blur the rates for a long time.
         let first =
             known.map(|clock| clock.first).filter(|first| first.round_trip() <= last.round_trip() * 4);
+        if let Some(Clock { last: before, rates: [least, _], .. }) = known {
+            if last.reading < before.reading {
+                return;
+            }
+            // A request that was slow to arrive would make every packet seem that much older. But the clock cannot
+            // have been read sooner than it takes to get there from the reading before.
+            let soonest = before.asked_at + (last.reading - before.reading).mul_f64(*least);
+            last.asked_at = last.asked_at.max(soonest.min(last.answered_at));
+        }
         let first = first.unwrap_or(last);
         let rate = |span: Duration| span.div_duration_f64(last.reading - first.reading);
         let rates = match last.reading > first.reading {
@@ -123,6 +130,22 @@ mod tests {
             clocks.handle_sample(SWITCH, LIFE, Sample { asked_at, reading: now, answered_at: now });
         }
         assert!(clocks.age(now, &origin(LIFE, now)).is_some_and(|age| age < Duration::from_millis(200)));
+    }
+
+    #[test]
+    fn a_slow_request_makes_a_packet_seem_neither_older_nor_younger() {
+        for rate in [0.91, 1.0, 1.09] {
+            // A stamp's tick begins at the last reading.
+            let theirs = |second: f64| at(4096.0 * 1.073_741_824 + 1e-6 + (second - 13.0) * rate);
+            let mut clocks = Clocks::default();
+            for [asked, read, answered] in [[0.0, 0.001, 0.002], [10.0, 10.001, 10.002], [12.55, 13.0, 13.04]]
+            {
+                let sample = Sample { asked_at: at(asked), reading: theirs(read), answered_at: at(answered) };
+                clocks.handle_sample(SWITCH, LIFE, sample);
+            }
+            let age = clocks.age(at(14.0), &origin(LIFE, theirs(13.0))).unwrap();
+            assert!((1.0..1.01).contains(&age.as_secs_f64()), "{age:?} at a rate of {rate}");
+        }
     }
 
     /// The switch is cut off from the 10th second to the 610th, and its packet may come before its next answer.

@@ -92,6 +92,25 @@ fn an_heir_takes_udp_again_after_one_timeout() {
     assert!((30..50).contains(&(0..100).filter(opens).count()));
 }
 
+/// A switch is frozen until just after the quarantine, so its next answer to the heir is up to 480 ms late. The
+/// timeouts span a round of requests, so that one of them has nearly all of that.
+#[test]
+fn a_slow_answer_to_a_request_for_a_lease_does_not_lengthen_a_quarantine() {
+    for timeout in (2000..2500).step_by(100).map(ms) {
+        let mut setup = Setup { busy_slots: vec![SLOT], ..Setup::plain(2048) };
+        setup.config.timeouts.udp = timeout;
+        let script = &mut Script::silent(setup, 0);
+        let owner = |script: &Script| script.world.ledger().table.slots[SLOT.index()].owner;
+        let dead = owner(script.wait(s(1)));
+        script.now(&[A], Harm::Crash, s(600));
+        while owner(script.wait(ms(1))) == dead {}
+        script.wait(timeout - ms(300)).now(&SWITCHES[..1], Harm::Freeze, ms(480)).wait(ms(485));
+        script.world.traffic.switches = vec![SwitchId(0)];
+        let flow = script.world.traffic.open(SLOT, false, false);
+        assert!(script.wait(ms(100)).world.traffic.is_answered(flow), "after a quarantine of {timeout:?}");
+    }
+}
+
 #[test]
 fn udp_keeps_a_timeout_that_is_lowered_and_an_heir_waits_that_out() {
     let script = &mut quiet();
