@@ -182,11 +182,18 @@ impl Traffic {
             // A client keeps within its window, and needs an acknowledgement to go on.
             let Connection { flow: Flow { tcp, .. }, sequence, acknowledged, .. } = self.connections[flow];
             let is_full = tcp && sequence[CLIENT].wrapping_sub(acknowledged) > u32::from(u16::MAX / 2);
-            self.talk_through(flow, if is_full { SERVER } else { CLIENT }, switch);
+            self.talk_by_preference(flow, if is_full { SERVER } else { CLIENT }, switch);
         }
     }
 
+    /// The packet enters at this switch, even if the hosts are routed around it.
     pub fn talk_through(&mut self, flow: usize, from: usize, switch: SwitchId) {
+        let routed_to = std::mem::replace(&mut self.switches, vec![switch]);
+        self.talk_by_preference(flow, from, switch);
+        self.switches = routed_to;
+    }
+
+    fn talk_by_preference(&mut self, flow: usize, from: usize, switch: SwitchId) {
         let usual = self.connections[flow].switches[from].replace(switch);
         self.talk(flow, from);
         self.connections[flow].switches[from] = usual;
