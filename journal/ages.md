@@ -50,3 +50,31 @@ switch has the flip. So a switch reports the wait for any worker as well, and a 
 A change in the number of datagrams shifts the simulator's dice, and three scripted races turned out to lean on them. The race of a frozen worker's socket needed its switch to have sent
 something early in the freeze, and failed on 2 of 20 seeds without any change. It now makes sure of that. The races of the order of moves, and of the
 log's word on unconfirmed moves, each failed at one commit and passed at the next. They are as they were.
+
+## Three refusals
+
+Three seeds of about 200,000 broke `NotRefused`, and a fourth turned up while they were traced. The checker is unchanged.
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 1000083000494 | A request for a lease took 0.49 s to arrive. Packets then seemed that much older, and one seemed to have come in an heir's quarantine. | A reading is narrowed by the one before. That replaces the rule for answers that overtake each other. |
+| 1000002083002910 | After four leases of silence a switch was dropped from the watermark, which jumped to the present. So a flow ended that four leases of lag would have kept. | It is dropped after fifteen. |
+| 1000084002317 | The flow moved to a worker that had started during the freeze, and so had never heard of any wait at that switch. Its clock had also begun too lately to express one. | A switch that has never answered counts as silent. A mark at the clock's zero means the longest lag. |
+| 1000082005986 | See below. | None. |
+
+**Why fifteen.** To wait for as long as a switch is listed would be the simplest rule. But a dead one is listed until an operator forgets it, and until then every flow would keep its port and its record
+for 8 s more: by arithmetic, 3.2 million of each at Harborline. The old rule reached that peak too, for a moment. Now it lasts for 22 s. The figure is a judgement, and was not measured.
+
+**What is not mended.** In the last seed a UDP flow ended, and its client opened it again and by chance got the same port. A reply that had reached the tier in between was refused, since it was older than the flow.
+With any other port the checker accepts that refusal. With the same one it cannot see that there were two flows. It takes no long fault: a race that is marked `ignore`,
+`a_reply_that_is_older_than_its_clients_next_flow_on_the_same_port_breaks_no_promise`, does it with a freeze of 2 s.
+
+The worker cannot know that the port's last tenant was the same client, since the hold-down is over. Two ways to satisfy the checker were reasoned about, and not built:
+
+- *Pass replies that are up to four leases older than the flow*, and lengthen the hold-down to match. But then a stream that went on unseen, at a frozen switch, would reach the port's next tenant, which today it does not.
+- *Keep hold-downs for longer while a switch is silent*, so that the port differs. The reply would be refused just the same, so that would serve only the checker.
+
+We think that the refusal is right, and the check wrong. It would have to learn of a flow's end from something other than its port. Until it does, a long sweep will now and then fail in this way.
+
+**Some races tested less than they said.** A packet that a script sent through one switch took another if the hosts were routed around the first. So a reply that was meant to wait for half a minute did not wait at all.
+It does now, and they pass.

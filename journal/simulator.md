@@ -205,7 +205,7 @@ The gap between broadcasts grows with the tier. From about 40 members on, a pack
 | `ceb6141` | 2,000 that overload | 41, all `ShortQueue`: 22 on UDP and 19 on rings. In two, a store filled. |
 | `759227e` | 24,000 | 0 |
 
-None doubled, reordered or misdelivered a packet, or lost one that had been accepted. Three break `NotRefused` after long faults, and **are not mended**. The checker was left as it is.
+None doubled, reordered or misdelivered a packet, or lost one that had been accepted. Three broke `NotRefused` after long faults. The checker was left as it is. Two were [mended later, and the third was not](ages.md#three-refusals).
 
 - **1000083000494.** A request for a lease took 0.49 s, and its reading of the switch's clock replaced a better one. So a packet seemed over half a second older, and an heir
   refused it as if in quarantine. An age may be a second too great, but the checker allows half of that. A slow reading could be narrowed by the one before it.

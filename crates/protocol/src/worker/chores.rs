@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use ferry_wire::Time;
 use ferry_wire::api::Fate;
 use ferry_wire::message::News;
+use ferry_wire::{SwitchId, Time};
 
 use super::{Counts, Life, State};
 use crate::{Outbox, SHRINK_EVERY};
@@ -65,7 +65,7 @@ impl Life<'_> {
             {
                 watermark.settled_at = now;
             }
-            watermark.raise(now, pace, |switch| directory.has(switch));
+            watermark.raise(now, pace, directory.round_from(SwitchId(0)));
             slots.retired.clear();
             slots.expire(self.membership.table(), cx, slots.count().div_ceil(TICKS_PER_LAP));
         }

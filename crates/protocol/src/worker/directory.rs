@@ -29,10 +29,6 @@ impl Directory {
         self.path_to(id, life).filter(|(to, _)| to.incarnation == life)
     }
 
-    pub fn has(&self, id: SwitchId) -> bool {
-        self.0.contains_key(&id)
-    }
-
     pub fn len(&self) -> usize {
         self.0.len()
     }

@@ -14,8 +14,11 @@ use ferry_wire::{SwitchId, Time};
 
 use crate::pace::Pace;
 
-/// A switch that is silent for this many leases may be dead, and flows must end all the same.
+/// A switch that is silent may be dead, and flows must end all the same. So they end this many leases late at most.
 const LONGEST_LAG_LEASES: u32 = 4;
+/// A switch that has stalled goes on being sent packets, so it keeps flows that late for as long as it is likely to
+/// wake. A dead one stays listed until an operator forgets it, and must not cost ports and memory for all that time.
+const LONGEST_SILENCE_LEASES: u32 = 15;
 
 #[derive(Default)]
 pub struct Watermark {
@@ -54,18 +57,19 @@ impl Watermark {
     }
 
     /// Only this raises it, since that takes a pass over the switches. One that is no longer listed has stopped.
-    pub fn raise(&mut self, now: Time, pace: &Pace, is_listed: impl Fn(SwitchId) -> bool) {
-        self.switches.retain(|&id, marks| is_listed(id) && now - marks.asked_at < Self::longest_lag(pace));
-        self.lowest = self.switches.values().copied().reduce(Marks::lower);
+    /// One that has never answered may have stalled before this worker started, with packets of any age.
+    pub fn raise(&mut self, now: Time, pace: &Pace, listed: impl Iterator<Item = SwitchId>) {
+        let unheard = Marks { asked_at: now, own: Time::ZERO, any: Time::ZERO };
+        self.switches = listed.map(|id| (id, self.switches.get(&id).copied().unwrap_or(unheard))).collect();
+        let may_wake = |marks: &Marks| now - marks.asked_at < pace.lease * LONGEST_SILENCE_LEASES;
+        self.lowest = self.switches.values().copied().filter(may_wake).reduce(Marks::lower);
     }
 
     pub fn lag(&self, now: Time, pace: &Pace) -> Duration {
         let mark = |marks: Marks| if marks.asked_at > self.settled_at { marks.own } else { marks.any };
-        (now - self.lowest.map_or(now, mark)).min(Self::longest_lag(pace))
-    }
-
-    fn longest_lag(pace: &Pace) -> Duration {
-        pace.lease * LONGEST_LAG_LEASES
+        // A packet may have waited for longer than this host has been up.
+        let lag = |mark: Time| if mark == Time::ZERO { Duration::MAX } else { now - mark };
+        self.lowest.map(mark).map_or(Duration::ZERO, lag).min(pace.lease * LONGEST_LAG_LEASES)
     }
 }
 
@@ -81,12 +85,20 @@ mod tests {
         let pace = Pace::new(&Table::new(0, ConfigFile::default().resolve([1, 2]).unwrap()));
         let (mut watermark, start) = (Watermark::default(), Time::ZERO + pace.lease * 10);
         watermark.handle_word(SwitchId(0), start, Waited { own: pace.lease, any: pace.lease });
-        let lags = [0, 1, 4].map(|leases| {
+        let lags = [0, 1, 4, 14, 15].map(|leases| {
             let now = start + pace.lease * leases;
             watermark.handle_word(SwitchId(1), now, Waited::default());
-            watermark.raise(now, &pace, |_| true);
+            watermark.raise(now, &pace, (0..2).map(SwitchId));
             watermark.lag(now, &pace)
         });
-        assert_eq!(lags, [pace.lease, pace.lease * 2, Duration::ZERO]);
+        assert_eq!(lags, [1, 2, 4, 4, 0].map(|leases| pace.lease * leases));
+    }
+
+    #[test]
+    fn it_can_be_further_behind_than_the_host_has_been_up() {
+        let pace = Pace::new(&Table::new(0, ConfigFile::default().resolve([1, 2]).unwrap()));
+        let (mut watermark, now, waited) = (Watermark::default(), Time::ZERO + pace.lease, pace.lease * 3);
+        watermark.handle_word(SwitchId(0), now, Waited { own: waited, any: waited });
+        assert!(watermark.lag(now, &pace) >= waited);
     }
 }

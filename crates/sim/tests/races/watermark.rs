@@ -28,6 +28,13 @@ fn owner(script: &Script, slot: SlotId) -> InstanceId {
     script.world.ledger().table.slots[slot.index()].owner.worker.instance()
 }
 
+#[track_caller]
+fn end_with_no_refusal(script: &mut Script) {
+    let counters: Vec<_> = script.world.nodes.iter().flat_map(|node| node.counters().0).collect();
+    assert_eq!(counters.iter().find(|it| it.name == "refused_total" && it.value > 0), None);
+    script.end();
+}
+
 #[test]
 fn flows_go_on_ending_after_a_switch_has_left() {
     let script = &mut quiet();
@@ -62,10 +69,7 @@ fn a_flow_that_has_moved_is_kept_for_a_packet_that_still_waits_for_its_old_owner
         deaf.into_iter().for_each(|site| _ = script.at(Cue::Held, site, unheard.clone(), s(3)));
         script.begin(Goal::Drain(InstanceId(0))).wait(ms(500));
         assert_eq!(owner(&script, SlotId(0)), InstanceId(1));
-        script.wait(s(5));
-        let counters: Vec<_> = script.world.nodes.iter().flat_map(|node| node.counters().0).collect();
-        assert_eq!(counters.iter().find(|it| it.name == "refused_total" && it.value > 0), None);
-        script.end();
+        end_with_no_refusal(script.wait(s(5)));
     }
 }
 
@@ -80,4 +84,51 @@ fn a_reply_that_waits_for_over_four_leases_passes_if_its_flow_has_lived_on() {
         script.wait(ms(1950)).world.traffic.talk_through(flow, CLIENT, SwitchId(1));
     }
     script.wait(s(2)).end();
+}
+
+/// The flow opens through another switch, three leases into the freeze, and its reply waits for three more.
+#[test]
+fn a_reply_that_waits_for_under_four_leases_finds_its_flow_though_its_switch_was_silent_for_longer() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).now(&SWITCHES[..1], Harm::Freeze, s(12)).wait(s(6));
+    script.world.traffic.switches = vec![SwitchId(1)];
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(10)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    end_with_no_refusal(script.wait(s(7)));
+}
+
+/// B starts during the freeze, and takes the flow before that times out. The reply waits for two and a half leases.
+#[test]
+fn a_flow_is_kept_for_a_reply_that_waits_at_a_switch_which_its_new_owner_has_never_heard() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(5)).now(&[B], Harm::Crash, ms(10)).wait(ms(10));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(s(1)).begin(Goal::Drain(InstanceId(0))).wait(ms(500));
+    assert_eq!(owner(&script, SlotId(0)), InstanceId(1));
+    end_with_no_refusal(script.wait(s(5)));
+}
+
+#[test]
+fn flows_end_on_time_again_half_a_minute_after_a_switch_has_died() {
+    let script = &mut quiet();
+    script.wait(s(1)).now(&SWITCHES[..1], Harm::Crash, s(600)).wait(s(31));
+    script.world.traffic.switches = vec![SwitchId(1)];
+    assert_eq!(refused(script), 0, "of 60 new flows");
+}
+
+/// The flow has long ended when its server writes again. That waits at a frozen switch for 2 s, while the client opens
+/// the flow anew, with the only port that is free. Nothing tells the worker that the port's last tenant was the same.
+#[test]
+#[ignore = "it fails: see \"Three refusals\" in journal/ages.md"]
+fn a_reply_that_is_older_than_its_clients_next_flow_on_the_same_port_breaks_no_promise() {
+    let mut setup = Setup { busy_slots: vec![SLOT], ..Setup::plain(2048) };
+    setup.config.timeouts.tcp_transitory = s(60);
+    let script = &mut Script::silent(setup, 0);
+    let flow = script.wait(s(1)).world.traffic.open(SLOT, true, false);
+    (0..30).for_each(|_| _ = script.wait(ms(5)).world.traffic.open(SLOT, true, true));
+    script.wait(s(15)).now(&SWITCHES[..1], Harm::Freeze, ms(2100)).wait(ms(5));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(s(2)).world.traffic.talk_through(flow, CLIENT, SwitchId(1));
+    script.wait(s(1)).end();
 }
