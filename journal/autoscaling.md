@@ -97,3 +97,12 @@ while the others stay within their limit, or no fuller than it is, and 1,147 are
 
 The page said "Wants 4: workers are 77% busy" above four idle instances, because the reason is that of the last change. It now comes with its age, which the log keeps. A growth for
 one download used to be explained by "workers are 0% busy, besides those that hot slots fill", and now names the slot (5b6bd97).
+
+## A dead owner's last report
+
+`autoscaler` failed once, on seed 4050472306, when the instance that was killed had only the hot slot. We guessed that batching had flattened the busy share, and it had not. The leader still had the dead
+owner's last report of that slot, and planned the replacement before the heir's first. So the replacement got one empty slot to itself. The hot flow came back in another slot, and was
+then counted twice, so the tier also grew by an instance that it did not need.
+
+The leader now forgets a slot's load when it names the heir. A race shows the defect without that. On real processes, with the kill aimed at the hot slot's instance, the run passed and the tier stayed at four.
+That was one run. The packets that were 157 ms late in the failed run are not explained by this.

@@ -199,7 +199,7 @@ impl Leader {
         records
     }
 
-    fn find_heirs(&self, office: &Office, records: &mut Vec<Record>) {
+    fn find_heirs(&self, office: &mut Office, records: &mut Vec<Record>) {
         let ledger = office.ledger;
         let dead =
             ledger.holdings.keys().filter(|&&owner| owner != Owner::NOBODY && ledger.is_expired(owner));
@@ -207,6 +207,11 @@ impl Leader {
         if !dead.is_empty() && office.watch.obstacle(office.now, ledger).is_none() {
             let fleet = Fleet::new(office.now, ledger, office.watch);
             fleet.bequeath(&dead, &fleet.heirs(), ledger.next_epoch, records);
+            for record in records {
+                if let Record::Inherited { slots, .. } = record {
+                    office.watch.forget_loads(slots);
+                }
+            }
         }
     }
 

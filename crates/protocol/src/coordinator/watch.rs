@@ -129,6 +129,12 @@ impl Watch {
         }
     }
 
+    /// For slots that start empty. Their clients come back in any slot, so the dead owner's last report would
+    /// mislead a plan that is made before the heir's first.
+    pub fn forget_loads(&mut self, slots: &[SlotId]) {
+        slots.iter().for_each(|slot| _ = self.loads.get_mut(slot.index()).map(Option::take));
+    }
+
     pub fn load(&self, slot: SlotId) -> SlotLoad {
         let idle = SlotLoad {
             slot,

@@ -200,6 +200,20 @@ fn a_slot_that_alone_fills_a_worker_gets_one_to_itself_until_it_cools() {
     tier.script.end();
 }
 
+#[test]
+fn a_hot_slot_whose_flows_have_died_with_its_owner_is_not_given_a_worker_to_itself() {
+    let mut tier = Tier::of_three();
+    tier.offer(0.78).loads[7].0 = 0.755;
+    tier.run(s(3)).expect(&["Autoscale(3): slot 7 alone takes 7"]);
+    let hot = tier.script.world.ledger().table.slots[7].owner;
+    tier.script.now(&[worker(hot.worker.instance().0)], Harm::Crash, s(60));
+    tier.loads[7].0 = 0.0;
+    tier.run(s(3)).expect(&["Autoscale(3): instance"]);
+    let holdings = &tier.script.world.ledger().holdings;
+    assert!(holdings.len() == 3 && holdings.values().all(|&slots| slots >= 7), "{holdings:?}");
+    tier.script.end();
+}
+
 /// Four workers have 3.5 workers' load, of which three slots take 0.72 each. Returns the packets shed in 3 s, once settled.
 fn shed_beside_three_hot_slots(autoscales: bool) -> u64 {
     let mut tier = Tier::new();
