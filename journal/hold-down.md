@@ -75,6 +75,25 @@ The first we looked into: it was a survivor's, for want of a port.
 In a model of one slot of 1,000 ports, with this traffic, the first refusal comes at 987 ports in use, and an exhaustive search does no better. Giving the latest freed ports to other remote ends first would make it 999.
 That is half a standard deviation of a slot's load, so it would make failures rarer and not end them, and it would undo the order above. It was not built. The cure is for a slot to borrow ports.
 
+### Larger slots
+
+No port was being wasted: the refusals were chance. A slot with a mean of 900 flows has a standard deviation of 30, and the fullest of 85 is some 2.5 of those above the mean. That spread shrinks
+with the square root of a slot's size. A model of the scenario's arrivals and departures, with no packets, counted
+the runs of 4,000 in which some slot passed a limit:
+
+| ports in a slot | over 98.7%, where refusals begin | over 99.9%, with the best choice of ports | over 100.9%, if closed flows also gave up theirs at once |
+| --- | --- | --- | --- |
+| 1,000 | 1,752 | 621 | 238 |
+| 1,506 | 352 | 78 | 17 |
+| 2,000 | 63 | 9 | 1 |
+
+The model is too gloomy, since 2 real runs of 16 failed and not 7. But size does more than both of the other changes, and needs no code. So the default now leaves each slot 1,500 ports. That is the most that
+still gives Harborline's 384 addresses 16,384 slots. The number of slots is a power of two, so this scenario's get 2,000, and it passed on five fresh seeds of five. Five runs prove little, since the old
+default would have passed them half of the time: the evidence is the model, and a test of real slots that fails with 1,000 ports each.
+
+It makes refusals some 30 times rarer here, and does not end them. A pool of 3, 6 or 12 addresses had 1,500 ports in a slot already, and gains nothing. A pool of 2, 4, 8 and so on has half as many slots
+to balance with, and so has its scenario, unless that leaves a worker under 16. Figures from before this change were taken with the old numbers.
+
 ## Where the bytes go
 
 A record grew from 48 bytes to 52: two for [its timeout](orphans.md#timeouts-that-change) and three left for a VNI, less one saved on window scales. It has a fixed

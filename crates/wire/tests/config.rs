@@ -42,7 +42,7 @@ fn a_key_that_no_longer_does_anything_is_still_read() {
 fn the_pool_keeps_the_order_in_which_it_is_written() {
     let config = read(r#"public = ["192.0.2.9", "192.0.2.0/31", "192.0.2.4 - 192.0.2.5"]"#).unwrap();
     let last_bytes: Vec<_> = config.public.iter().map(|public| public.address.octets()[3]).collect();
-    assert_eq!((last_bytes, config.slots), (vec![9, 0, 1, 4, 5], 256));
+    assert_eq!((last_bytes, config.slots), (vec![9, 0, 1, 4, 5], 128));
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn a_live_tier_takes_only_changes_that_leave_its_flows_where_they_are() {
     assert_eq!(change(r#"public = ["192.0.2.1", "192.0.2.0"]"#).unwrap_err().field, "public[0]");
     assert_eq!(change("public = [\"192.0.2.0/31\"]\nswitches = 5").unwrap().switches, 5);
     let hash_key = format!("hash_key = \"{:032}\"", 0);
-    for fixed in ["slots = 64", "timing.lease = \"3s\"", &hash_key] {
+    for fixed in ["slots = 128", "timing.lease = \"3s\"", &hash_key] {
         let error = change(&format!("public = [\"192.0.2.0/31\"]\n{fixed}")).unwrap_err();
         assert!(fixed.starts_with(&error.field), "{error}");
     }

@@ -5,9 +5,9 @@ use std::hash::Hasher;
 
 use ferry_flows::{Context, Discard, Policy, Verdict};
 use ferry_wire::Side::{Backends, Outside, Tenants};
-use ferry_wire::SlotId;
 use ferry_wire::config::Timeouts;
 use ferry_wire::packet::build::Transport;
+use ferry_wire::{Config, SlotId};
 
 use crate::tier::*;
 
@@ -174,4 +174,15 @@ fn a_connection_that_closed_on_a_retired_address_reopens_on_another() {
     config.public.push(public(200));
     tier.configure(&config);
     assert_eq!(*tier.maps(&tcp(TENANT, SERVER, SYN, 9, 0)).ip(), public(200).address);
+}
+
+/// The survivors of three instances are about that full after a death, if the pool was 70% full before it.
+#[test]
+fn with_the_default_number_of_slots_no_slot_runs_out_of_ports_before_the_pool_is_92_percent_full() {
+    for key in 0..10 {
+        let public = vec![public(1), public(2)];
+        let config = Config { hash_key: [key, 2], public, ..config(Config::default_slots(2)) };
+        let mut tier = Tier::new(&config);
+        (0..117_760).for_each(|n| _ = tier.maps(&tcp(nth(TENANT, n), SERVER, SYN, 0, 0)));
+    }
 }
