@@ -24,7 +24,7 @@ use crate::rig::eventually;
 
 #[test]
 fn rescales_raise_no_false_alarm() {
-    let scene = Scene::new("local.workers = 2");
+    let scene = Scene::new("slots = 1024\nlocal.workers = 2");
     let client = scene.folder.client().unwrap();
     let mut overlaps = 0;
     scene.hosts.under_load(|| {
@@ -58,7 +58,8 @@ fn an_audit_that_cannot_ask_every_worker_is_no_pass() {
 
 #[test]
 fn planted_conflicts_are_found() {
-    let scene = Scene::new("");
+    // With 512 slots or fewer, a port number is the same slot's on every address.
+    let scene = Scene::new("slots = 1024");
     let (client, dupe) = (scene.folder.client().unwrap(), Dupe::join(&scene));
     scene.shell.ok(&format!("fill {}", dupe.me.worker.instance()));
     scene.shell.ok("audit");
