@@ -30,10 +30,12 @@ fn add_up_counters(recording: &Recording, report: &mut Report) {
         *report.counters.entry(kind).or_default().entry(key).or_default() += value;
     }
     let totals = recording.traffic.totals;
-    let endpoints = [("sent", totals.datagrams_sent), ("received", totals.datagrams_received)];
-    report
-        .counters
-        .insert("endpoints", endpoints.map(|(way, n)| (format!("datagrams_{way}_total"), n)).into());
+    let endpoints = [
+        ("datagrams_sent_total", totals.datagrams_sent),
+        ("datagrams_received_total", totals.datagrams_received),
+        ("markers_received_total", totals.markers_received),
+    ];
+    report.counters.insert("endpoints", endpoints.map(|(name, count)| (name.into(), count)).into());
 }
 
 fn cost(recording: &Recording) -> Cost {

@@ -6,6 +6,7 @@ mod deaths;
 mod excuses;
 mod fairness;
 mod hosts;
+mod network;
 mod operations;
 mod outages;
 mod overload;
@@ -81,7 +82,8 @@ pub fn judge(recording: &Recording) -> Report {
     waits::judge(&case, &mut report);
     cost::judge(recording, &mut report);
 
-    let invalid = reasons_to_doubt(recording);
+    let mut invalid = reasons_to_doubt(recording);
+    invalid.extend(network::reason_to_doubt(recording, &report.violations));
     report.verdict = match (invalid.is_empty(), report.reasons.is_empty()) {
         (false, _) => Verdict::Invalid,
         (true, false) => Verdict::Fail,

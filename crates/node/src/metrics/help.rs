@@ -75,6 +75,9 @@ pub fn of(name: &str) -> Option<&'static str> {
         "bundles_received_total" => "Bundles from switches.",
         "duplicate_packets_total" => "Packets that came again, and were not processed again.",
         "forwarded_packets_total" => "Packets passed on to a slot's new owner.",
+        "markers_sent_total" => {
+            "Echo requests sent to next hops, to learn that they are alive or that a move's packets have arrived."
+        }
         "refused_total" => "Packets answered with a reset or an ICMP error.",
         "left_to_switch_total" => "Packets left for their switch to send again.",
         "nat_log_lost_total" => "Entries that the NAT log had no room for.",

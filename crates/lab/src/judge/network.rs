@@ -1,0 +1,86 @@
+//! What the network between the traffic and the tier did to a run on many hosts. Nothing resends a packet there, and
+//! nothing but a marker orders it. None of this excuses a packet: it says where to look.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ferry_wire::event::Event;
+use ferry_wire::{NodeId, SlotId, Time};
+
+use super::Case;
+use super::cost::counters;
+use crate::check::{Finding, Kind};
+use crate::recording::Recording;
+use crate::report::Violations;
+
+/// A packet that a release let another overtake had gone in no longer than this before it.
+const LONGEST_STAY: Duration = Duration::from_secs(1);
+
+/// Why the run proves nothing, if loss is its only violation, the tier passed on every packet that it was given, and
+/// the counts of datagrams at the two ends show that the network dropped some.
+pub(super) fn reason_to_doubt(recording: &Recording, violations: &Violations) -> Option<String> {
+    let is_only_loss = violations.lost > 0 && Violations { lost: 0, ..*violations } == Violations::default();
+    // A host that dies takes its counts with it.
+    if !is_only_loss || recording.hosts.is_empty() || !recording.faults.is_empty() {
+        return None;
+    }
+    let total = |of_switches: bool, wanted: &str, only: Option<&str>| -> u64 {
+        let named = counters(recording).filter(|&(node, name, reason, _)| {
+            matches!(node, NodeId::Switch(_)) == of_switches
+                && name == wanted
+                && (only.is_none() || reason == only)
+        });
+        named.map(|(.., value)| value).sum()
+    };
+    let (switches, workers) = (|name, only| total(true, name, only), |name, only| total(false, name, only));
+    let (edge, accepted) = (Some("edge"), switches("packets_total", None));
+    let dropped_by_tier = switches("socket_drops_total", edge)
+        + switches("shed_total", None)
+        + switches("dropped_total", None)
+        + workers("dropped_total", None)
+        + workers("full_link_drops_total", None)
+        + workers("send_errors_total", edge);
+    if dropped_by_tier > 0 || workers("packets_total", None) != accepted {
+        return None;
+    }
+    let totals = recording.traffic.totals;
+    let inward = totals.datagrams_sent.saturating_sub(switches("datagrams_received_total", edge));
+    // Markers are left out, since workers go on sending them after the traffic has ended.
+    let outward = (workers("datagrams_sent_total", edge) + totals.markers_received)
+        .saturating_sub(workers("markers_sent_total", None) + totals.datagrams_received);
+    (inward + outward > 0).then(|| {
+        format!(
+            "the network dropped {inward} datagrams on their way to the switches and {outward} on their way from the \
+             instances, which processed all the {accepted} packets that the switches received"
+        )
+    })
+}
+
+/// How many of the reordered packets were of a slot that was then released with no answer from their own next hop.
+/// The source had sent them `hold_deadline` before, so their path was longer than the destination's by more than that.
+pub(super) fn explain_reordering(case: &Case) -> Option<String> {
+    let mut releases = BTreeMap::<SlotId, Vec<(Time, &[SocketAddr])>>::new();
+    for (at, _, event) in &case.recording.trace.events {
+        if let Event::Unconfirmed { epoch, next_hops } = event
+            && let Some(logged) = case.timeline.history.moves.get(epoch)
+        {
+            logged.of.slots.iter().for_each(|&slot| releases.entry(slot).or_default().push((*at, next_hops)));
+        }
+    }
+    let shards = &case.recording.config.edge.routes.first()?.via;
+    let is_explained = |&&Finding { kind, slot, sent, .. }: &&Finding| {
+        let is_its_release = |&(at, next_hops): &(Time, &[SocketAddr])| {
+            (sent.first..sent.first + LONGEST_STAY).contains(&at)
+                && next_hops.contains(&shards[slot.index() % shards.len()])
+        };
+        kind == Kind::Reordered && releases.get(&slot).is_some_and(|all| all.iter().any(is_its_release))
+    };
+    let count: u64 =
+        case.recording.traffic.findings.listed.iter().filter(is_explained).map(|finding| finding.count).sum();
+    (count > 0).then(|| {
+        format!(
+            "{count} of the reordered packets were of slots whose next hop had answered no marker within `hold_deadline`"
+        )
+    })
+}
