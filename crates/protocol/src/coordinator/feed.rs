@@ -20,6 +20,8 @@ pub struct Feed {
     sent: BTreeMap<NodeId, (Version, Time)>,
     /// The version that each was last brought up to because it was behind.
     caught_up: BTreeMap<NodeId, Version>,
+    /// The nonce of each node's last request to join that was answered, and when that was.
+    answered_joins: BTreeMap<NodeId, (u64, Time)>,
     /// The version of the latest broadcast.
     broadcast: Version,
     /// When the next may begin.
@@ -33,6 +35,17 @@ impl Feed {
     pub fn send_table(&mut self, now: Time, to: NodeId, ledger: &Ledger) {
         self.orders.push((to, Order::Table(Box::new(ledger.table.clone()))));
         self.sent.insert(to, (ledger.table.version, now));
+    }
+
+    /// A node repeats its request until it has the table, and one answer does for all that are on their way. If each
+    /// drew a copy, a leader that fell behind as a large tier starts would make itself ever more work, and renew no lease.
+    pub fn answer_join(&mut self, now: Time, to: NodeId, nonce: u64, ledger: &Ledger) {
+        let is_recent =
+            |&(answered, at): &(u64, Time)| answered == nonce && now - at < ledger.pace().silence();
+        if !self.answered_joins.get(&to).is_some_and(is_recent) {
+            self.answered_joins.insert(to, (nonce, now));
+            self.send_table(now, to, ledger);
+        }
     }
 
     fn send_changes(&mut self, now: Time, to: NodeId, after: Version, ledger: &Ledger) {

@@ -91,7 +91,7 @@ impl Leader {
                 refuse(format!("a switch's --id must be below {MAX_SWITCHES}"));
             }
             (_, Some(old)) if old.applicant == applicant || version < old.incarnation.listed_in() => {
-                self.feed.send_table(office.now, node, office.ledger);
+                self.feed.answer_join(office.now, node, applicant.nonce, office.ledger);
             }
             // The address is what shows that the old life is over, and can renew no more leases.
             (NodeId::Switch(_), Some(old)) if old.applicant.address != applicant.address => {
@@ -244,8 +244,8 @@ impl Leader {
         self.feed.orders.extend(outlasted.into_iter().map(|(node, of)| (node, Order::Outlasted(of))));
         for record in records {
             self.overseer.handle_commit(now, record, ledger, office.events);
-            if let Record::Joined { node, .. } = *record {
-                self.feed.send_table(now, node, ledger);
+            if let Record::Joined { node, applicant } = *record {
+                self.feed.answer_join(now, node, applicant.nonce, ledger);
             }
             // No broadcast reaches it now, and it waits for this in order to exit.
             let left = match *record {

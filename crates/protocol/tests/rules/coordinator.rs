@@ -180,6 +180,20 @@ fn a_request_to_join_does_not_fence_a_life_that_was_being_logged_as_it_came() {
 }
 
 #[test]
+fn one_table_answers_all_the_requests_to_join_that_were_on_their_way_and_a_lost_one_is_sent_again() {
+    let mut bench = Bench::leading(Tier::new(""));
+    assert!(bench.admits(NodeId::Worker(A), applicant(1), bench.version()));
+    let tables = [ms(1), ms(1000)].map(|wait| {
+        bench.logs(wait, |_| false);
+        bench.orders.clear();
+        (0..30).for_each(|_| bench.report(NodeId::Worker(A), Report::Join(applicant(1), 0)));
+        bench.commit();
+        bench.orders.iter().filter(|order| matches!(order, Order::Table(_))).count()
+    });
+    assert_eq!(tables, [0, 1]);
+}
+
+#[test]
 fn a_node_at_another_address_does_not_replace_a_life_that_may_be_running() {
     for node in [NodeId::Switch(SWITCHES[0]), NodeId::Worker(A)] {
         let mut bench = Bench::leading(Tier::new(""));
