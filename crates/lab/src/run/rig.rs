@@ -98,7 +98,9 @@ impl<'a> Rig<'a> {
         if self.scenario.steps.iter().any(|step| rewinds(&step.action)) {
             (0..LOG_MEMBERS).try_for_each(|member| self.tier.save_disk(Process::Log(member)))?;
         }
-        let first = self.client.begin(Goal::Scale(self.scenario.tier.instances))?;
+        // That is refused until the instances have their tables and their leases, which come some time after their joining.
+        let first =
+            self.keep_trying(|| Ok(self.client.begin(Goal::Scale(self.scenario.tier.instances))?))?;
         let (outcome, reason) = self.keep_trying(|| {
             let operation = self.client.operation(first.id)?;
             Ok((operation.outcome.context("the slots are not getting their first owners")?, operation.reason))
