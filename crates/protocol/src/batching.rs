@@ -31,6 +31,10 @@ impl Batching {
         self.delay_s += weight * (queued_for.min(LONGEST_DELAY).as_secs_f32() - self.delay_s);
     }
 
+    pub fn is_fresh(&self, now: Time) -> bool {
+        now - self.measured_at < MEMORY
+    }
+
     pub fn gap(&self) -> Duration {
         Duration::from_micros((self.delay_s * 1e6) as u64) * MULTIPLE
     }

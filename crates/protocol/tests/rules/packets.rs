@@ -83,6 +83,36 @@ fn a_switch_whose_store_is_filling_is_acknowledged_at_once() {
     assert_eq!([Strain::None, Strain::Filling].map(is_acknowledged), [false, true]);
 }
 
+/// A packet comes every 50 µs, and every third has queued. Returns how many datagrams each of the last six turns sent on.
+fn stream_to_a_next_hop_that_takes_bundles(queued_us: u32) -> (Workers, Vec<usize>) {
+    let (mut workers, mut sent) = (Workers::new(&format!("{ROUTE}\nbundled = true")), Vec::new());
+    workers.tell_clock(A, workers.origin());
+    for turn in 0..2000 {
+        let (sent_us, demand) = (5000 + turn * 50 - u32::from(turn % 3 == 1) * queued_us, Default::default());
+        let header = Header::Bundle { mark: 100, strain: Strain::None, unanswered: false, demand, sent_us };
+        workers.tier.now = workers.tier.now + ms(1) / 20;
+        workers.receive_under(header, A, workers.origin(), label(SLOT, turn));
+        sent.push(workers.poll(A).egress.iter().count());
+    }
+    (workers, sent.split_off(sent.len() - 6))
+}
+
+#[test]
+fn a_worker_keeps_its_edge_bundles_apart_only_while_its_input_queues() {
+    let datagrams = |queued_us| stream_to_a_next_hop_that_takes_bundles(queued_us).1.iter().sum::<usize>();
+    assert_eq!([0, 800].map(datagrams), [6, 2]);
+}
+
+#[test]
+fn a_bundle_that_waits_for_its_gap_goes_ahead_of_a_marker() {
+    let (mut workers, sent) = stream_to_a_next_hop_that_takes_bundles(800);
+    assert_eq!(sent.last(), Some(&0));
+    let out = workers.order(A, Order::Install(workers.of.clone()));
+    let first_bytes = |(_, datagram)| edge::packets(datagram).next().unwrap().unwrap().1.len();
+    let is_marker: Vec<_> = out.egress.iter().map(|it| first_bytes(it) != packet().len()).collect();
+    assert_eq!(is_marker, [false, true]);
+}
+
 #[test]
 fn a_worker_asks_for_a_gap_only_of_a_link_whose_bundles_queue() {
     let gap_ms = |queued_us: u32| {
