@@ -6,7 +6,7 @@
 use std::mem::discriminant;
 
 use ferry_wire::api::{Goal, Request};
-use ferry_wire::datagram::{BASE_MTU, HEADER_BYTES, Header, Piece, Strain, payload_bytes};
+use ferry_wire::datagram::{BASE_MTU, HEADER_BYTES, Header, Piece, Redirect, Strain, payload_bytes};
 use ferry_wire::edge::{self, VXLAN_OVERHEAD};
 use ferry_wire::log::{Abort, Move};
 use ferry_wire::message::{Message, News, Order, Progress, Report};
@@ -136,18 +136,22 @@ fn narrowing() -> Vec<u8> {
 }
 
 /// What passes between a switch and a worker that the leader cannot reach, which a recording lacks.
-fn stranded(worker: usize) -> [Sent<Vec<u8>>; 4] {
+fn stranded(worker: usize) -> [Sent<Vec<u8>>; 5] {
     let legacy = |slot| Legacy { slot, epoch: Epoch(3), deaths: 1 };
     let legacies: Vec<_> = a_move().slots.into_iter().map(legacy).collect();
-    let [mut greeting, mut question, mut word, mut inherit] = Default::default();
+    let [mut greeting, mut question, mut word, mut inherit, mut redirect] = Default::default();
     Header::Greeting
         .write_with(&ledger().table.members[&PEERS[SWITCH].node].applicant.address, &mut greeting);
     Header::Question.write_with(&a_move(), &mut question);
     Header::Word
         .write_with(&(a_move().epoch, Progress::Aborted { why: Abort::Asked, held_us: 0 }), &mut word);
     Header::Inherit.write_with(&legacies, &mut inherit);
+    let address = ledger().table.members[&PEERS[worker].node].applicant.address;
+    let slots = a_move().slots.into_iter().map(|slot| (slot, Epoch(1))).collect();
+    Header::Redirect.write_with(&Redirect { address, epoch: a_move().epoch, slots }, &mut redirect);
     let told = |what| Sent { from: SWITCH, to: worker, what };
-    [told(greeting), told(question), Sent { from: worker, to: SWITCH, what: word }, told(inherit)]
+    let said = |what| Sent { from: worker, to: SWITCH, what };
+    [told(greeting), told(question), said(word), told(inherit), said(redirect)]
 }
 
 fn messages(input: &[u8]) {

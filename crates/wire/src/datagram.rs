@@ -68,6 +68,8 @@ pub enum Header {
     Resend { link: u16 },
     /// To a switch: this many of the marks that follow `after` have not arrived, though a later one has.
     Missed { after: u64, marks: u32 },
+    /// To a switch whose packets are still being forwarded to this worker. A [`Redirect`] follows.
+    Redirect,
     /// To a switch: a request for a lease, and whether it has one that is being renewed.
     Ask { at: Time, leased: bool },
     /// From a switch: the lease that was asked for then. A [`Renewal`] follows.
@@ -100,6 +102,15 @@ pub struct Renewal {
     /// A reading of its clock, by which the worker tells a packet's age from its [`Stamp`].
     pub clock: Time,
     pub waited: Waited,
+}
+
+/// A worker serves these slots, each of this lineage, since the move of this epoch. The log may not say so yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Redirect {
+    /// The worker's own, since the switch's table may be too old to list it.
+    pub address: SocketAddr,
+    pub epoch: Epoch,
+    pub slots: Vec<(SlotId, Epoch)>,
 }
 
 /// The longest that a packet which has reached a switch, and is not yet processed, has waited.
@@ -226,6 +237,7 @@ impl Header {
             Self::Lease { asked_at } => (5, 0, asked_at.as_nanos()),
             Self::Resend { link } => (12, 0, link.into()),
             Self::Missed { after, .. } => (13, 0, after),
+            Self::Redirect => (14, 0, 0),
             Self::Greeting => (7, 0, 0),
             Self::Question => (8, 0, 0),
             Self::Word => (9, 0, 0),
@@ -276,6 +288,7 @@ impl Header {
             5 => Self::Lease { asked_at: Time::from_nanos(value) },
             12 => Self::Resend { link: value as u16 },
             13 => Self::Missed { after: value, marks: load[0] },
+            14 => Self::Redirect,
             7 => Self::Greeting,
             8 => Self::Question,
             9 => Self::Word,

@@ -63,6 +63,7 @@ pub struct Owned {
     /// Whether one of its packets has aborted a move from here, for want of room.
     pub has_overflowed: bool,
     pub flows: Slot,
+    pub taken_at: Time,
     counted_since: Time,
     /// None until it has been here long enough to tell.
     packets_per_s: Option<u32>,
@@ -230,6 +231,7 @@ impl Slots {
             has_overflowed: false,
             waiting: BTreeMap::new(),
             packets: 0,
+            taken_at: now,
             counted_since: now,
             packets_per_s: None,
             search: None,
