@@ -6,10 +6,11 @@ use std::time::Duration;
 use ferry_flows::Policy;
 use ferry_protocol::{Machine, Switch};
 use ferry_wire::config::Limits;
-use ferry_wire::datagram::{Ack, Header, Label, Origin, Renewal, read_value};
+use ferry_wire::datagram::{Ack, Header, Label, Origin, Redirect, Renewal, read_value};
 use ferry_wire::log::{Move, Record};
 use ferry_wire::packet::build::{Packet, Transport};
-use ferry_wire::{Epoch, NodeId, Side, SlotId, Time, WorkerId, edge};
+use ferry_wire::table::Table;
+use ferry_wire::{Epoch, NodeId, Owner, Side, SlotId, Time, WorkerId, edge};
 
 use crate::tier::*;
 
@@ -51,7 +52,7 @@ impl Bench {
         self.offer_copies(&packet(), packets)
     }
 
-    fn offer_copies(&mut self, packet: &[u8], packets: usize) -> Vec<Bundle> {
+    fn read_copies(&mut self, packet: &[u8], packets: usize) {
         let mut datagram = Vec::new();
         edge::write_vxlan(
             &mut datagram,
@@ -61,6 +62,10 @@ impl Bench {
         );
         (0..packets)
             .for_each(|_| self.switch.handle_edge(self.tier.now, self.tier.now, address(1), &datagram));
+    }
+
+    fn offer_copies(&mut self, packet: &[u8], packets: usize) -> Vec<Bundle> {
+        self.read_copies(packet, packets);
         let mut bundles = Vec::new();
         for _ in 0..20 {
             self.tier.now = self.tier.now + ms(1);
@@ -79,6 +84,23 @@ impl Bench {
         let out = self.tier.poll(&mut self.switch);
         let mut payloads = out.datagrams.iter().map(|(_, payload)| Header::read(payload).unwrap());
         read_value(payloads.find(|(header, _)| matches!(header, Header::Lease { .. })).unwrap().1).unwrap()
+    }
+
+    /// The worker says that it has every slot. Returns to whom a packet goes after that.
+    fn redirect(&mut self, by: Owner, lineage: Epoch) -> Vec<NodeId> {
+        let redirect =
+            Redirect { address: address(1), epoch: Epoch(9), slots: SLOTS.map(|it| (it, lineage)).into() };
+        let mut datagram = Vec::new();
+        Header::Redirect.write_with(&redirect, &mut datagram);
+        self.switch.handle_datagram(self.tier.now, by.into(), &datagram);
+        self.send_one()
+    }
+
+    fn send_one(&mut self) -> Vec<NodeId> {
+        self.tier.now = self.tier.now + ms(5);
+        self.read_copies(&packet(), 1);
+        let out = self.tier.poll(&mut self.switch);
+        out.datagrams.iter().filter(|(_, it)| read(it).is_some()).map(|((to, _), _)| to.node).collect()
     }
 
     fn acknowledge(&mut self, from: WorkerId, bundle: &Bundle, processed: u128) {
@@ -114,6 +136,21 @@ fn bundles_that_are_sent_again_share_a_datagram() {
     let sent = [1; 3].map(|packets| bench.offer(packets).remove(0));
     bench.acknowledge(A, &sent[2], u128::MAX);
     assert_eq!(bench.offer(0).len(), 1);
+}
+
+#[test]
+fn small_bundles_share_a_datagram_to_a_saturated_worker() {
+    let mut bench = Bench::new("");
+    let (source, destination) = ("10.0.0.1:1000".parse().unwrap(), "192.0.2.1:443".parse().unwrap());
+    let small = Packet { source, destination, transport: Transport::Udp, payload: &[] }.to_vec();
+    let mut datagram = Vec::new();
+    Header::Acks { mark: 0, admit: Some(1.0), gap: Duration::ZERO }.write(&mut datagram);
+    bench.switch.handle_datagram(bench.tier.now, bench.tier.owner(A).into(), &datagram);
+    for _ in 0..3 {
+        bench.tier.now = bench.tier.now + ms(4);
+        bench.read_copies(&small, 1);
+    }
+    assert_eq!((bench.offer(0).len(), counter(&bench.switch, "bundled_packets_total")), (1, 3));
 }
 
 #[test]
@@ -255,4 +292,27 @@ fn packets_that_are_read_together_each_keep_the_stamp_of_their_arrival() {
     arrivals.iter().for_each(|&at| bench.switch.handle_edge(arrivals[1], at, address(1), &datagram));
     let stamps = Vec::from_iter(bench.offer(0).iter().map(|bundle| bundle.origin.arrived));
     assert_eq!(stamps, arrivals.map(ferry_wire::datagram::Stamp::of));
+}
+
+#[test]
+fn a_redirect_is_followed_unless_its_sender_is_fenced_or_knows_of_a_death() {
+    let mut bench = Bench::new("");
+    let [b, c] = [B, C].map(|worker| bench.tier.owner(worker));
+    bench.tier.log(Record::Fenced { owner: c });
+    bench.send_table();
+    let sent = [(c, Table::FIRST_EPOCH), (b, Epoch(5)), (b, Table::FIRST_EPOCH)]
+        .map(|(by, lineage)| bench.redirect(by, lineage));
+    assert_eq!(sent, [[A], [A], [B]].map(|to| to.map(NodeId::Worker)));
+}
+
+#[test]
+fn a_worker_that_is_too_new_for_the_table_is_sent_what_it_has_redirected() {
+    let mut bench = Bench::new("");
+    let b = bench.tier.owner(B);
+    bench.tier.log(Record::Fenced { owner: b });
+    let without_b = bench.tier.table();
+    bench.tier.log(Record::Joined { node: NodeId::Worker(B), applicant: applicant(1) });
+    assert_eq!(bench.redirect(bench.tier.owner(B), Table::FIRST_EPOCH), [NodeId::Worker(B)]);
+    bench.tier.order(&mut bench.switch, without_b);
+    assert_eq!(bench.send_one(), [NodeId::Worker(B)]);
 }
