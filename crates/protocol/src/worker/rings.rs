@@ -153,8 +153,9 @@ impl Life<'_> {
         }
         let is_behind = self.state.overload.is_behind();
         let least = if is_behind { 1 } else { LEAST_PACKETS_PER_TURN };
-        // The rings get as much of its time as the links that send datagrams have just had.
-        let by_datagram = std::mem::take(&mut self.state.queue.served);
+        // The rings get their share of its time, for what the links that send datagrams have just had.
+        let (for_datagrams, for_rings) = self.state.overload.weights();
+        let by_datagram = std::mem::take(&mut self.state.queue.served) * for_rings / for_datagrams;
         let mut allowance = self.state.overload.packets_per_turn().max(least).max(by_datagram);
         if self.state.rings.pass.is_empty() {
             self.state.rings.begin_pass(allowance * WORDS_PER_PASS);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use ferry_protocol::{Machine, Work};
 use ferry_wire::config::PublicAddress;
 use ferry_wire::datagram::{Ack, Header, Label, Origin, Strain};
 use ferry_wire::log::Record;
@@ -246,4 +247,30 @@ fn a_packet_waits_until_its_age_can_be_told_and_no_longer() {
     workers.tell_clock(A, origin);
     workers.poll(A);
     assert_eq!(workers.count(A, "packets_total"), 1);
+}
+
+#[test]
+fn a_worker_that_is_behind_queues_bundles_and_at_once_reports_one_that_is_missing() {
+    let mut workers = Workers::new("");
+    let (origin, began) = (workers.origin(), workers.tier.now);
+    let bundle = |mark| Header::Bundle {
+        mark,
+        strain: Strain::None,
+        unanswered: false,
+        demand: Default::default(),
+        sent_us: 0,
+    };
+    workers.tell_clock(A, origin);
+    workers.receive_under(bundle(1000), A, origin, label(SLOT, 0));
+    workers.poll(A);
+    for (began, ended) in [(began, began), (began, began + ms(10))] {
+        let work = Work { began, ended, on_core: ended - began, on_moves: ms(0), neighbours: ms(0) };
+        workers.machine(A).handle_work(work);
+    }
+    workers.receive_under(bundle(2000), A, Origin { bundle: 2, ..origin }, label(SLOT, 1));
+    let is_missed = |datagram| matches!(Header::read(datagram), Ok((Header::Missed { after: 1000, .. }, _)));
+    assert!(workers.poll(A).datagrams.iter().any(|(_, datagram)| is_missed(datagram)));
+    assert_eq!(workers.count(A, "packets_total"), 1);
+    workers.machine(A).work_off(began);
+    assert_eq!(workers.count(A, "packets_total"), 2);
 }
