@@ -14,6 +14,9 @@ use crate::coordinator::watch::Watch;
 
 /// How long an order may go unanswered before it is repeated or, if it was the grant, the source is asked.
 const PATIENCE: Duration = Duration::from_millis(200);
+/// What is held for one destination reaches it all at once, and the last of it waits for the rest. So slots that take
+/// more of a worker's time than this are not held together, unless they are in one move.
+const MOST_HELD_PPM: u32 = 400_000;
 
 #[derive(Default)]
 pub struct Overseer {
@@ -23,13 +26,29 @@ pub struct Overseer {
 /// What this leader has heard of one open move.
 #[derive(Default)]
 struct Heard {
-    installed: bool,
+    /// The share of a worker's time that its slots take, once it is installed.
+    installed: Option<u32>,
     /// Each party's final word.
     source: Option<Progress>,
     destination: Option<Progress>,
     /// Whether the leader has stopped driving the move, and only wants to know how it ended.
     asking: bool,
     order_at: Time,
+}
+
+/// For each destination, the share of a worker's time that the slots of its granted moves take.
+#[derive(Default)]
+struct Granted(BTreeMap<Owner, u32>);
+
+impl Granted {
+    fn has_room(&self, of: &Move, busy_ppm: u32) -> bool {
+        self.0.get(&of.destination).is_none_or(|sum| sum.saturating_add(busy_ppm) <= MOST_HELD_PPM)
+    }
+
+    fn add(&mut self, of: &Move, busy_ppm: u32) {
+        let sum = self.0.entry(of.destination).or_default();
+        *sum = sum.saturating_add(busy_ppm);
+    }
 }
 
 impl Overseer {
@@ -46,12 +65,13 @@ impl Overseer {
         };
         let is_first_word = heard.source.is_none() && heard.destination.is_none();
         let reached = match progress {
-            Progress::Installed => (!heard.installed).then_some(Moment::InstalledNotLogged),
+            Progress::Installed { .. } => heard.installed.is_none().then_some(Moment::InstalledNotLogged),
             Progress::Released { .. } => is_first_word.then_some(Moment::Released),
             Progress::Aborted { .. } => None,
         };
         match progress {
-            Progress::Installed => heard.installed |= from == of.source,
+            Progress::Installed { busy_ppm } if from == of.source => heard.installed = Some(busy_ppm),
+            Progress::Installed { .. } => {}
             word if from == of.source => _ = heard.source.get_or_insert(word),
             word if from == of.destination => _ = heard.destination.get_or_insert(word),
             _ => return,
@@ -88,6 +108,10 @@ impl Overseer {
 
     /// The next record of each move that has one.
     pub fn decide(&self, ledger: &Ledger, records: &mut Vec<Record>) {
+        let mut granted = Granted::default();
+        for (epoch, open) in ledger.moves.iter().filter(|(_, open)| open.granted) {
+            granted.add(&open.of, self.moves.get(epoch).and_then(|heard| heard.installed).unwrap_or(0));
+        }
         for (&epoch, heard) in &self.moves {
             let Some(open) = ledger.moves.get(&epoch) else { continue };
             // Once the source is fenced the destination may be asked, and may throw its copy away. So from
@@ -100,8 +124,13 @@ impl Overseer {
                 (_, word) if fenced && (word.is_some() || ledger.is_expired(open.of.destination)) => {
                     Record::RolledBack { epoch, why: Abort::Fenced, held_us: 0 }
                 }
-                _ if heard.installed && !open.granted && !heard.asking => Record::Granted { epoch },
-                _ => continue,
+                _ => match heard.installed.filter(|_| !open.granted && !heard.asking) {
+                    Some(busy_ppm) if granted.has_room(&open.of, busy_ppm) => {
+                        granted.add(&open.of, busy_ppm);
+                        Record::Granted { epoch }
+                    }
+                    _ => continue,
+                },
             };
             records.push(record);
         }

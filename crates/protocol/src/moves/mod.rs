@@ -42,6 +42,8 @@ pub struct Party<'a> {
     pub calm_at: Time,
     /// Until then its queue is too long to hand to a destination.
     pub drains_until: Time,
+    /// What a packet has lately cost it, in seconds.
+    pub packet_cost_s: f32,
     /// Until then it leaves its time to packets. See [`PreCopy`].
     pub copy_at: Time,
     pub slots: &'a mut Slots,

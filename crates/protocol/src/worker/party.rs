@@ -19,6 +19,7 @@ impl Life<'_> {
             leased,
             calm_at: calm.at(),
             drains_until: overload.drains_until(),
+            packet_cost_s: overload.packet_cost_s(),
             copy_at: pre_copy.resumes_at,
             slots,
             policy: &cx.policy,

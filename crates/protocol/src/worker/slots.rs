@@ -56,15 +56,16 @@ pub struct Owned {
     /// By the id of the switch. Those beyond the end have sent nothing.
     pub cursors: Vec<Cursor>,
     pub waiting: BTreeMap<(SwitchId, Incarnation, u32), Waiting>,
-    /// Since `counted_since`.
-    packets: u64,
+    /// Since it was taken.
+    pub packets: u64,
     /// Whether a move has stopped it.
     pub held: bool,
     /// Whether one of its packets has aborted a move from here, for want of room.
     pub has_overflowed: bool,
     pub flows: Slot,
     pub taken_at: Time,
-    counted_since: Time,
+    /// When its load was last measured, and `packets` then.
+    counted: (Time, u64),
     /// None until it has been here long enough to tell.
     packets_per_s: Option<u32>,
     search: Option<TimeoutSearch>,
@@ -232,7 +233,7 @@ impl Slots {
             waiting: BTreeMap::new(),
             packets: 0,
             taken_at: now,
-            counted_since: now,
+            counted: (now, 0),
             packets_per_s: None,
             search: None,
         };
@@ -335,11 +336,10 @@ impl Slots {
         self.measured_flows = self.flows;
         let measure = |&slot: &SlotId| {
             let owned = self.known[slot.index()].owned.as_mut()?;
-            let window = now - owned.counted_since;
+            let (window, packets) = (now - owned.counted.0, owned.packets - owned.counted.1);
             if window >= MIN_LOAD_WINDOW {
-                owned.counted_since = now;
-                owned.packets_per_s =
-                    Some((std::mem::take(&mut owned.packets) as f64 * demand / window.as_secs_f64()) as u32);
+                owned.counted = (now, owned.packets);
+                owned.packets_per_s = Some((packets as f64 * demand / window.as_secs_f64()) as u32);
             }
             owned.packets_per_s.map(|_| owned.load(slot, packet_cost_s))
         };

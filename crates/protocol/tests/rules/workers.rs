@@ -186,7 +186,7 @@ impl Workers {
         self.processes(A, self.origin(), Label { epoch, ..label(SLOT, 0) });
         let offer = self.offer();
         let confirmed = self.tell(A, B, &offer.transfers);
-        assert_eq!(self.tell(B, A, &confirmed.transfers).progress, [Progress::Installed]);
+        assert_eq!(self.tell(B, A, &confirmed.transfers).progress, [Progress::Installed { busy_ppm: 0 }]);
     }
 
     /// Takes it further, and returns B's confirmation of the hand-over, which A has yet to hear.
