@@ -36,9 +36,7 @@ fn a_sample_of_every_kind_of_seed_passes_on_rings() {
         (LOPSIDED_FROM, SAMPLE / 12),
         (FEW_PORTS_FROM, SAMPLE / 30),
     ] {
-        let mut survey = survey(ON_RINGS + first..ON_RINGS + first + count, None, threads());
-        // As on UDP, that promise has a test to itself.
-        survey.failures.retain(|_, violation| violation.promise != Promise::ShortQueue);
+        let survey = survey(ON_RINGS + first..ON_RINGS + first + count, None, threads());
         assert_eq!(survey.failures, [].into());
         branches.add(&survey.branches);
     }
@@ -125,9 +123,7 @@ fn a_sample_of_seeds_with_lopsided_traffic_passes_and_has_streams() {
 
 #[test]
 fn a_sample_of_seeds_that_overload_workers_passes() {
-    let mut survey = survey(OVERLOAD_FROM..OVERLOAD_FROM + SAMPLE / 60, None, threads());
-    // That promise has the next test to itself.
-    survey.failures.retain(|_, violation| violation.promise != Promise::ShortQueue);
+    let survey = survey(OVERLOAD_FROM..OVERLOAD_FROM + SAMPLE / 60, None, threads());
     assert_eq!(survey.failures, [].into());
     assert!(
         Branch::OF_OVERLOAD.iter().all(|&branch| survey.branches.runs(branch) > 0),
@@ -137,7 +133,6 @@ fn a_sample_of_seeds_that_overload_workers_passes() {
 }
 
 #[test]
-#[ignore = "it fails: see \"What is left\" in journal/overload.md"]
 fn every_overloads_queue_is_short() {
     let failures = [OVERLOAD_FROM, ON_RINGS + OVERLOAD_FROM]
         .map(|first| survey(first..first + SAMPLE / 6, None, threads()).failures);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferry_protocol::{Found, Work};
-use ferry_wire::datagram::Header;
+use ferry_wire::datagram::{Header, read_value};
 use ferry_wire::edge::VXLAN_OVERHEAD;
 use ferry_wire::event::Event;
 use ferry_wire::log::Record;
@@ -142,10 +142,10 @@ impl World {
                 if process.unseals(identity, from, to) {
                     self.transcript.datagram(self.now, from.node, id, &payload);
                     proof = Some(Branch::ProofByPacket);
-                    if let (NodeId::Worker(to), Ok((Header::Forwarded { .. }, _))) =
-                        (id, Header::read(&payload))
+                    if let (NodeId::Worker(by), NodeId::Switch(switch), Ok((Header::Redirect, body))) =
+                        (from.node, id, Header::read(&payload))
                     {
-                        self.checker.forwarded(self.now, to);
+                        self.checker.redirected(switch, by, read_value(body).expect("a worker wrote it"));
                     }
                     process.machine().handle_datagram(now, from, &payload);
                 }

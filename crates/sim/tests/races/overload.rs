@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use ferry_sim::fault::{Cue, Harm, Site};
+use ferry_sim::fault::{Ailment, Cue, Harm, Site};
 use ferry_sim::{Branch, Rings, SERVER, Setup, ms, operator, us};
 use ferry_wire::api::Goal;
+use ferry_wire::event::Moment;
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
@@ -68,6 +69,12 @@ impl Script {
         assert_eq!((self.shed(), refused - strays), (0, 0));
         assert!(self.world.checker.longest_delay < ms(50), "{:?}", self.world.checker.longest_delay);
         self.finish();
+    }
+
+    /// Every hold then lasts for its whole deadline.
+    fn mute_the_next_hop(&mut self) -> &mut Self {
+        self.world.afflict(0, Ailment::Mute, Duration::MAX);
+        self
     }
 
     fn finish(&mut self) {
@@ -218,7 +225,6 @@ fn new_connections_give_way_before_open_ones() {
 }
 
 #[test]
-#[ignore = "it fails: see \"What is left\" in journal/overload.md"]
 fn new_connections_that_are_answered_give_way_before_any_open_one() {
     let mut script = Script::with(setup());
     script.offer(0.7, EVEN).wait(ms(500));
@@ -332,6 +338,67 @@ fn a_queue_does_not_add_up_from_one_move_to_the_next() {
         script.wait(ms(80));
     }
     script.wait(ms(300)).finish();
+}
+
+/// The store has room for 215 ms of work. The hold and the destination's first tenth of a second take 160 of those.
+#[test]
+fn a_source_sheds_most_of_its_queue_before_it_hands_the_rest_on() {
+    let mut setup = Setup { packet_cost: us(100), ..Setup::plain(1) };
+    setup.config.limits.switch_store = ByteSize::kib(128);
+    let mut script = Script::with(setup);
+    script.mute_the_next_hop().offer(2.0, [1, 0, 0]).wait(s(1)).begin(Goal::Drain(InstanceId(0)));
+    assert!(script.wait(ms(300)).reached(Branch::Flipped));
+    script.wait(ms(300)).finish();
+}
+
+/// Nothing may be shed yet, and the destination would have no overload to show for the delay.
+#[test]
+fn a_source_whose_overload_has_just_begun_does_not_add_a_hold_to_its_queue() {
+    let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(1) });
+    script.mute_the_next_hop().at(Cue::Reached(Moment::InstalledNotLogged), LEADER, Harm::Freeze, ms(100));
+    // The install takes 30 ms, so the grant comes some 20 ms into the overload.
+    script.begin(Goal::Drain(InstanceId(0))).wait(ms(113)).offer(2.0, EVEN).wait(s(1)).finish();
+}
+
+/// Once it has granted a move, the leader would not wait for so long.
+#[test]
+fn a_move_that_waits_for_a_long_queue_is_not_rolled_back_for_it() {
+    let mut script = Script::with(setup());
+    script.offer(2.5, EVEN).wait(ms(30)).grow().expect_of(&["rolled back"], s(1), &[]).finish();
+}
+
+/// With only half of the worker's time, what has queued would take 200 ms.
+#[test]
+fn datagrams_that_have_waited_go_before_what_comes_later_by_ring() {
+    let mut script = Script::with(Setup { rings: Some(Rings { is_mixed: true, ..Rings::PLAIN }), ..setup() });
+    script.offer(2.0, [0, 1, 0]).wait(ms(95)).offer(0.6, [1, 0, 0]).wait(ms(600)).finish();
+    assert!(script.world.checker.longest_delay < ms(175), "{:?}", script.world.checker.longest_delay);
+}
+
+#[test]
+fn a_destination_that_forwarding_overloads_is_shed_for_though_the_log_is_away() {
+    let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(1) });
+    script.at(Cue::Held, Site::Log, Harm::Freeze, s(3)).begin(Goal::Drain(InstanceId(0))).wait(ms(100));
+    assert!(script.offer(2.0, EVEN).wait(s(2)).shed() > 15_000 && !script.reached(Branch::Flipped));
+    script.finish();
+}
+
+/// The load comes too late for the leader's plan. Held together, the slots would bring 45 ms of work.
+#[test]
+fn holds_whose_packets_would_swamp_their_destination_take_turns() {
+    let mut script = Script::with(Setup { threads: vec![1; 5], ..setup() });
+    operator::achieve(&mut script.world, &Goal::Scale(5)).unwrap();
+    script.wait(s(1)).mute_the_next_hop().offer(1.9, EVEN).begin(Goal::Scale(1)).wait(s(1));
+    assert_eq!(script.world.ledger().serving(), 1);
+    script.finish();
+}
+
+/// A hold of 30 ms gathers 24 ms of work here, so no slot can wait for all the others.
+#[test]
+fn what_many_slots_have_held_is_forwarded_in_the_order_that_it_came() {
+    let mut script = Script::with(Setup { commit: ms(20), ..setup() });
+    script.mute_the_next_hop().offer(0.8, EVEN).begin(Goal::Drain(InstanceId(0))).wait(ms(500)).finish();
+    assert!(script.world.checker.longest_delay < ms(45), "{:?}", script.world.checker.longest_delay);
 }
 
 /// The marker's answer comes to the socket that the packets do.
