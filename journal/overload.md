@@ -121,7 +121,7 @@ two broke `BoundedPause`: 1970000104 with 252 ms, and 1970001680 with 52 ms. She
 
 ## A queue that adds up
 
-About one overloaded seed in 50 broke `ShortQueue`, and one race did too. Tracing each worker's queue showed six causes. The first four are mended.
+About one overloaded seed in 50 broke `ShortQueue`, and one race did too. Tracing each worker's queue showed six causes. The first four were mended at once, and the others [later](#handing-on-less).
 
 1. **A worker stood idle with a full queue.** A destination's socket overflowed, and the switch heard of the loss only when the worker came to the next bundle. The worker then waited
    a round trip for the resend. Six idle milliseconds kept it from counting as overloaded for another 100. It now reports a gap as it queues (`bd6d2f5`). Over twelve latencies from 3 to 5 ms
@@ -148,6 +148,51 @@ A worker that waited for a core used to give moves the fixed quarter. It no long
 | `rescale-busy` | 8 | 5 of 5 | 0.11 to 0.15 s | nothing shed |
 | `one-elephant-and-no-buffer` | 8 | 5 of 5 | 0.04 to 0.11 s | up to two aborts |
 
+## Handing on less
+
+At `e4ff95c`, 56 of 4,000 overloaded seeds failed, half of them on rings, and the latest packet took 1.7 s. A trace of each worker's load, queue and latest packet, every 10 ms, sorted them.
+
+**A late flip was about two thirds.** Three designs were considered, and only the last was built.
+
+- *Shed by the age of the oldest packet, at the switch,* as CoDel does. A switch cannot tell an overload from a stall or a wait for a core, which is why design A lost above.
+- *Shed for the moved slots by the word in the destination's acks.* That needs a second admission for each slot, and the destination still would not know what is offered. The queue would stand in its socket, where each
+  forwarded packet came several times over.
+- *Have the switch send to the destination.* Then nothing about overload needs to know of forwarding. A redirect costs a pass over the switch's store, so it is sent only if the flip is late and the destination behind.
+
+That showed a fault in the check of fairness. It compared a released slot with its *source's* other slots until the flip was logged. With the log away, a source at ease and a destination overloaded, no tier
+could pass: shedding the moved slots was unfair, shedding the others had no excuse, and shedding none took over 250 ms. It now compares a redirected slot with its destination's others.
+
+**A queue of 80 ms was too much to hand on.** At twice capacity a hold of 30 ms adds 60, and the destination's first tenth of a second adds 110. Two designs were tried.
+
+| | bulk senders: packets shed, and connections answered of 400 |
+| --- | --- |
+| every overload steers for 20 ms | 8,528 and 348, where the race asks for over 360 |
+| only a source does, and only if it is shedding anyway | passes |
+
+Holding back the *destination's* confirmations while its queue was long was tried too. The race of the fixed share then failed on both transports, and it was dropped.
+With shorter queues, a destination that was just full no longer counted as congested, and rested 200 ms between parts: that race's scale took up to 1,220 ms in 20 runs. It now stays congested while it stays saturated, and took up to 780.
+
+**Holds that ended together** broke the bound on a pause with no overload at all: 60 ms in seed 1900002356. The leader's loads were too old to show it, so the source now measures the load during the install.
+
+**The tail had three more causes.** Ten slices of long turns were 156 ms, and put off the shedding by the difference. A ring that spilled sent hundreds of one-packet datagrams, which overflowed the socket. And rings and datagrams
+shared a worker equally, however long either had waited. A wrong guess was to serve fewer out-of-turn packets in a turn. That starved them, and giving them priority then made a worker without a lease spin. With both taken
+out again the tail was the same.
+
+| | 99% of seeds had no packet later than | latest packet |
+| --- | --- | --- |
+| before, 2,000 seeds on each transport | 298 ms on UDP, 280 on rings | 1,665 ms |
+| after, 2,000 others | 147 and 155 | 217 ms |
+
+**A flood that servers answer** swung because shedding stopped dead at a queue of 50 ms, and a switch spared open flows a debt of only 16 packets. These are open packets shed in the flood's second second, in four runs on each transport.
+
+| | shed | latest packet in a flood of 10,000 SYNs a second |
+| --- | --- | --- |
+| shedding goes on under 50 ms | 333 to 468 | 151 ms |
+| and the switch follows the word over 150 ms | 0 to 42 | 151 ms |
+| and over 600 ms | 41 to 244 | 166 ms |
+| or spares a debt of 20 ms of traffic | 0 to 243 | 172 ms |
+| **or of 50 ms** | 0 | 200 ms |
+
 ## What is left
 
 - **A sudden step.** Nothing may be shed until a worker has been busy for 100 ms, so a step to *n* times capacity delays packets by about (*n* − 1) × 120 ms. In the simulator
@@ -155,12 +200,9 @@ A worker that waited for a core used to give moves the fixed quarter. It no long
 - **The two failures above have no known cause.** Neither came again with its seed on another machine, and their logs were not kept.
   `unattended-steady` once paused for 53 ms too. Pauses that gather at 50 ms suggest the scheduler: Linux takes a core from a real-time thread for just that long
   once it has [starved an ordinary one](sharing-a-machine.md) for 950 ms, and a saturated worker never sleeps. That is a guess, and has not been tested.
-- **About one overloaded seed in 70 of the simulator breaks `ShortQueue`**, which allows a flat 250 ms and no full store: see causes 5 and 6 above. `every_overloads_queue_is_short`
-  shows it, and is left out of `make test`: 13 of its 1,000 seeds failed on UDP, and 16 of 1,000 on rings. Seed 1970001680 is of the sixth kind.
+- **Two rare failures of the simulator.** In seed 1900009102, on a tree that was never committed, a storm delayed two acks of a dead worker by over a second, and a switch shed by the second. And if traffic steps to twice capacity
+  just as a hold of 30 ms begins, packets take 52 ms before the destination has been busy for long enough to excuse that. That follows from the numbers, and has not been seen since.
 - **Three of 8,580 fresh seeds on rings failed with no overload,** at `32f2489`. They [are mended](simulator.md#with-rings-and-small-bundles), and the same section lists three others that are not.
-- **A flood of connections that servers answer sheds some packets of open ones too.** While a congested worker reset new connections, it shed none.
-  `new_connections_that_are_answered_give_way_before_any_open_one` keeps that older bound, fails, and is left out of `make test`.
 - **A worker that is denied 4% of its core sheds nothing,** however far behind it is. With builds running beside it at ordinary priority, `rescue` queued packets for 13 and 27 s.
   A virtual machine's host can take that much. Only 95% on a core excuses shedding, so a lower threshold could gain one point at most. The cure is to count stolen time as overload.
-- **A destination that forwarding overloads** is beyond the reach of a switch that has not heard of the flip.
 - A distant worker's round trip counts as queue, so it is shed for sooner. Overload through 200 switches has not been measured.
