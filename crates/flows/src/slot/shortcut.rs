@@ -4,9 +4,9 @@
 //! It does to a packet and its flow exactly what the long way would. It is short because it rules the rest
 //! out early, and because it takes the switch's word that the packet is sound.
 
+use crate::prefetch;
 use ferry_wire::Side;
 use ferry_wire::packet::{Protocol, ipv4};
-use prefetch_index::prefetch_index;
 use zerocopy::FromBytes;
 
 use super::Slot;
@@ -41,7 +41,7 @@ impl Slot {
     /// This one is for the slot's own fields.
     #[inline]
     pub fn prefetch(&self) {
-        prefetch_index(std::slice::from_ref(self), 0);
+        prefetch::lines(self, 1);
         self.table.prefetch();
     }
 

@@ -1,6 +1,6 @@
 //! From a hash to the places of the records that may have it, mostly in one cache line.
 
-use prefetch_index::prefetch_index;
+use crate::prefetch;
 use wide::u8x16;
 
 use super::{Place, set_bits};
@@ -90,7 +90,7 @@ impl Index {
 
     #[inline]
     pub fn prefetch(&self, hash: u64) {
-        prefetch_index(&self.buckets, self.home(hash));
+        prefetch::item(&self.buckets, self.home(hash));
     }
 
     /// The bucket, the entry and the place of the first candidate that is `wanted`.

@@ -4,9 +4,9 @@ mod changes;
 mod index;
 
 use std::net::SocketAddrV4;
-use std::{iter, mem, slice};
+use std::{iter, mem};
 
-use prefetch_index::prefetch_index;
+use crate::prefetch;
 
 use self::changes::Changes;
 use self::index::Index;
@@ -147,7 +147,7 @@ impl Table {
     /// Fetches the last of the fields that every packet needs, which may lie a cache line after the first.
     #[inline]
     pub fn prefetch(&self) {
-        prefetch_index(slice::from_ref(&self.changes), 0);
+        prefetch::lines(&self.changes, 1);
     }
 
     #[inline]
@@ -159,7 +159,7 @@ impl Table {
     #[inline]
     pub fn prefetch_chunk(&self, hash: u64) -> Place {
         let place = self.index.find(hash, |_| true).unwrap_or(Place::NOWHERE);
-        prefetch_index(&self.chunks, place.chunk());
+        prefetch::item(&self.chunks, place.chunk());
         place
     }
 
@@ -167,8 +167,8 @@ impl Table {
     pub fn prefetch_record(&self, place: Place) {
         if let Some(record) = self.records.get(place.index()) {
             // Most records straddle two cache lines.
-            prefetch_index(slice::from_ref(record), 0);
-            prefetch_index(slice::from_ref(record.tcp.tail()), 0);
+            prefetch::lines(record, 1);
+            prefetch::lines(record.tcp.tail(), 1);
         }
     }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+use ferry_flows::prefetch;
 use ferry_wire::{SlotId, SwitchId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -202,6 +203,7 @@ impl Phase {
     }
 
     fn count_pending(&mut self) {
+        self.pending.iter().for_each(|&position| prefetch::item(&self.counts, position as usize));
         self.pending.drain(..).for_each(|position| self.counts[position as usize] += 1);
     }
 

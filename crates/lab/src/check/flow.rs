@@ -164,7 +164,7 @@ impl<E> Flows<E> {
 
     #[inline]
     pub fn prefetch(&self, id: FlowId) {
-        prefetch_index::prefetch_index(&self.records, id.0 as usize);
+        ferry_flows::prefetch::item(&self.records, id.0 as usize);
     }
 
     /// Starts to fetch the record of who holds this address and port.

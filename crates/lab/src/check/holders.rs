@@ -48,7 +48,7 @@ impl Holders {
 
     #[inline]
     pub fn prefetch(&self, end: SocketAddrV4) {
-        prefetch_index::prefetch_index(&self.buckets, self.position(end));
+        ferry_flows::prefetch::item(&self.buckets, self.position(end));
     }
 
     #[inline]

@@ -122,7 +122,7 @@ impl Ledger {
             self.grow();
         }
         let position = self.position(self.next_serial as u32);
-        prefetch_index::prefetch_index(&self.recent, position + WRITE_LEAD);
+        ferry_flows::prefetch::item(&self.recent, position + WRITE_LEAD);
         self.recent[position] = entry;
         self.next_serial += 1;
         self.awaited_recent += 1;
@@ -151,7 +151,7 @@ impl Ledger {
 
     #[inline]
     pub fn prefetch(&self, serial: u32) {
-        prefetch_index::prefetch_index(std::slice::from_ref(self.guess(serial)), 0);
+        ferry_flows::prefetch::item(std::slice::from_ref(self.guess(serial)), 0);
     }
 
     /// The entry of this serial if there is one, and otherwise any. Good only for deciding what to fetch.

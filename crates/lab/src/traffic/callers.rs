@@ -88,7 +88,7 @@ impl Callers {
         let (service, remote) = self.remote(rng.random_bool(self.nat_share), rng);
         let Clients { busy, last_port } = &self.clients[service as usize];
         let client = if evenly { rng.random_range(..last_port.len() as u32) } else { busy.draw(rng) };
-        prefetch_index::prefetch_index(last_port, client as usize);
+        ferry_flows::prefetch::item(last_port, client as usize);
         Call { service, protocol, client, remote }
     }
 

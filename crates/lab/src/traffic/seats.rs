@@ -84,12 +84,12 @@ impl Seats {
 
     #[inline]
     pub fn prefetch(&self, seat: u32) {
-        prefetch_index::prefetch_index(&self.flows, seat as usize);
+        ferry_flows::prefetch::item(&self.flows, seat as usize);
     }
 
     #[inline]
     pub fn prefetch_seat_of(&self, flow: FlowId) {
-        prefetch_index::prefetch_index(&self.seats, flow.0 as usize);
+        ferry_flows::prefetch::item(&self.seats, flow.0 as usize);
     }
 
     #[inline]

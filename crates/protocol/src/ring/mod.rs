@@ -28,6 +28,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
+use ferry_flows::prefetch::LINE_BYTES;
 use ferry_wire::{Identity, Peer, Time};
 use serde::{Deserialize, Serialize};
 use yoke::Yoke;
@@ -155,6 +156,17 @@ fn position_in(theirs: &[AtomicU64]) -> Result<Position, Closed> {
     let position = Position(theirs[POSITION].load(Ordering::Relaxed));
     fence(Ordering::Acquire);
     if theirs[CLOSED].load(Ordering::Relaxed) == 0 { Ok(position) } else { Err(Closed) }
+}
+
+/// A word in each of the first few cache lines that so many words of runs lie in.
+#[inline]
+fn lines(from: Position, words: u64, capacity: u64) -> impl Iterator<Item = usize> {
+    const LINE_WORDS: usize = LINE_BYTES / WORD_BYTES;
+    // The processor finds the rest of a longer stretch by itself.
+    const MOST_LINES: usize = 32;
+    let first = FIRST_RUN + (from.0 & (capacity - 1)) as usize;
+    let end = (first + words as usize).div_ceil(LINE_WORDS).min(first / LINE_WORDS + MOST_LINES);
+    (first / LINE_WORDS..end).map(|line| line * LINE_WORDS)
 }
 
 /// The runs of a ring, which wrap around its end.

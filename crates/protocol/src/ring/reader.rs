@@ -2,16 +2,14 @@
 
 use std::sync::atomic::Ordering;
 
+use ferry_flows::prefetch;
 use ferry_wire::Time;
 use ferry_wire::datagram::{Demand, ENTRY_BYTES, MAX_PACKET_BYTES};
-use prefetch_index::prefetch_index;
 
 use super::*;
 
 /// No bundle is longer than a datagram.
 const LONGEST_RUN_BYTES: u32 = (ENTRY_BYTES + MAX_PACKET_BYTES).next_power_of_two() as u32;
-const LINE_WORDS: usize = 8;
-const PREFETCHED_LINES: usize = 12;
 
 pub struct Reader {
     ring: Ring,
@@ -59,17 +57,18 @@ impl Reader {
 
     #[inline]
     pub fn prefetch_position(&self) {
-        prefetch_index(self.ring.packets.words(), POSITION);
+        prefetch::item(self.ring.packets.words(), POSITION);
     }
 
     #[inline]
-    pub fn prefetch_runs(&self) {
-        let first = FIRST_RUN + (self.read.0 & (self.capacity - 1)) as usize;
-        let (words, end) =
-            (self.ring.packets.words(), first + self.written.0.wrapping_sub(self.read.0) as usize);
-        let lines = (first - first % LINE_WORDS..end).step_by(LINE_WORDS);
-        lines.take(PREFETCHED_LINES).for_each(|word| prefetch_index(words, word));
-        prefetch_index(self.ring.receipts.words(), POSITION);
+    pub fn prefetch_runs(&self, words: u64) {
+        lines(self.read, words, self.capacity)
+            .for_each(|word| prefetch::item(self.ring.packets.words(), word));
+    }
+
+    #[inline]
+    pub fn prefetch_receipts(&self) {
+        prefetch::item_to_write(self.ring.receipts.words(), POSITION);
     }
 
     pub fn demand(&self) -> Demand {

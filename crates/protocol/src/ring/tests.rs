@@ -240,7 +240,7 @@ proptest! {
             if reader.look().is_err() {
                 break;
             }
-            reader.prefetch_runs();
+            reader.prefetch_runs(reader.unread());
             while reader.unread() > 0 && reader.next(&mut bytes).is_ok() {}
             prop_assert!(bytes.len() <= BYTES);
         }

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
+use ferry_flows::prefetch;
 use ferry_wire::Time;
 use ferry_wire::datagram::Demand;
-use prefetch_index::prefetch_index;
 
 use super::*;
 
@@ -26,6 +26,7 @@ pub struct Writer {
     /// Of all the unread runs.
     bytes: usize,
     packets: u32,
+    first_accepted: Time,
     newest_accepted: Time,
     /// Runs from another link may be older than those before them: how far into the lap the last such is, and the oldest.
     stragglers: Option<(u64, Time)>,
@@ -66,6 +67,7 @@ impl Writer {
             is_confirmed: false,
             bytes: 0,
             packets: 0,
+            first_accepted: Time::ZERO,
             newest_accepted: Time::ZERO,
             stragglers: None,
             forgotten: BTreeMap::new(),
@@ -92,16 +94,27 @@ impl Writer {
         Runs::of(self.ring.packets.words(), self.capacity)
     }
 
-    /// Brings in what the next [`Self::collect`] and [`Self::push`] will touch first.
     #[inline]
-    pub fn prefetch(&self) {
-        prefetch_index(self.ring.receipts.words(), POSITION);
-        (0..4).for_each(|line| prefetch_index(self.ring.packets.words(), line * 8));
+    pub fn prefetch_receipts(&self) {
+        prefetch::item(self.ring.receipts.words(), POSITION);
+    }
+
+    /// Where a run of so many bytes will go, if the receipts are collected first.
+    #[inline]
+    pub fn prefetch_room(&self, bytes: usize) {
+        if bytes > 0 {
+            let is_read = self.ring.receipts.words()[POSITION].load(Ordering::Relaxed) == self.written.0;
+            let (words, from) =
+                (self.ring.packets.words(), if is_read { Position::default() } else { self.written });
+            prefetch::item_to_write(words, POSITION);
+            let length = RUN_WORDS + bytes.div_ceil(WORD_BYTES) as u64;
+            lines(from, length, self.capacity).for_each(|word| prefetch::item_to_write(words, word));
+        }
     }
 
     /// Of the unread runs.
     pub fn oldest_accepted(&self) -> Time {
-        let first = if self.is_empty() { Time::NEVER } else { self.runs().header(self.read).accepted_at };
+        let first = if self.is_empty() { Time::NEVER } else { self.first_accepted };
         self.stragglers.map_or(first, |(_, oldest)| oldest.min(first))
     }
 
@@ -115,6 +128,9 @@ impl Writer {
         let header = RunHeader { bytes: entries.len() as u32, packets: count.into(), accepted_at };
         if self.written.words() - self.read.words() + header.words() > self.capacity {
             return false;
+        }
+        if self.is_empty() {
+            self.first_accepted = accepted_at;
         }
         if accepted_at < self.newest_accepted {
             let oldest = self.stragglers.map_or(accepted_at, |(_, oldest)| oldest.min(accepted_at));
@@ -169,6 +185,9 @@ impl Writer {
             set_aside.into_iter().for_each(|(run, at_once)| hand_back(run, at_once));
         }
         (self.read, self.bytes, self.packets) = (read, self.bytes - bytes, self.packets - packets);
+        if !self.is_empty() {
+            self.first_accepted = self.runs().header(read).accepted_at;
+        }
         while self
             .forgotten
             .first_entry()

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use ferry_flows::prefetch;
 use ferry_wire::datagram::Origin;
 use ferry_wire::{Incarnation, SwitchId, Time};
 
@@ -78,6 +79,11 @@ impl Clocks {
 
     pub fn knows(&self, switch: SwitchId, life: Incarnation) -> bool {
         self.of(switch, life).is_some()
+    }
+
+    #[inline]
+    pub fn prefetch(&self, switch: SwitchId) {
+        self.0.get(switch.index()).inspect(|&clock| prefetch::lines(clock, 2));
     }
 
     #[inline]

@@ -4,6 +4,7 @@
 //! long it reads only the oldest part of each ring, so that packets are served in the order in which they came, whatever their switch.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::{Ordering, fence};
 
 use ferry_wire::SwitchId;
@@ -17,9 +18,8 @@ use crate::ring::{Closed, Offer, Position, Reader, Ring};
 
 /// The most that a pass reads, for each packet that fits a turn. That is four turns of the smallest packets.
 const WORDS_PER_PASS: u64 = 32;
-/// How many rings ahead the runs are prefetched.
-const PREFETCHED_RINGS: usize = 6;
-const PREFETCHED_POSITIONS: usize = 16;
+/// The runs of this many rings are prefetched together, and as many rings before they are read.
+const PREFETCHED_RINGS: usize = 16;
 /// A worker that has had nothing to do cannot know how many packets make a turn.
 const LEAST_PACKETS_PER_TURN: u64 = 64;
 
@@ -85,10 +85,8 @@ impl Rings {
 
     fn begin_pass(&mut self, most_words: u64) {
         self.leaves_some = false;
+        self.readers.iter().flatten().for_each(|(_, reader)| reader.prefetch_position());
         for switch in (0..self.readers.len() as u16).map(SwitchId) {
-            if let Some(Some((_, reader))) = self.readers.get(switch.index() + PREFETCHED_POSITIONS) {
-                reader.prefetch_position();
-            }
             match self.readers[switch.index()].as_mut().map(|(_, reader)| reader.look()) {
                 None | Some(Ok(0)) => {}
                 Some(Ok(unread)) => self.pass.push_back((switch, unread)),
@@ -101,7 +99,7 @@ impl Rings {
             self.pass.iter_mut().for_each(|(_, leave)| *leave = 0);
             self.looks.clear();
         }
-        (0..PREFETCHED_RINGS).for_each(|ahead| self.prefetch(ahead));
+        self.prefetch(0..PREFETCHED_RINGS + self.pass.len() % PREFETCHED_RINGS);
     }
 
     /// Shares the pass out by what was there at the earliest look that still fills one. If it went by all that is
@@ -120,13 +118,23 @@ impl Rings {
         self.leaves_some = true;
     }
 
-    #[inline]
-    fn prefetch(&self, ahead: usize) {
-        if let Some((_, reader)) =
-            self.pass.get(ahead).and_then(|(switch, _)| self.readers[switch.index()].as_ref())
-        {
-            reader.prefetch_runs();
+    /// For the rings at these positions in the pass.
+    #[inline(never)]
+    fn prefetch(&self, ahead: Range<usize>) {
+        for &(switch, leave) in ahead.map_while(|position| self.pass.get(position)) {
+            if let Some((_, reader)) = &self.readers[switch.index()] {
+                reader.prefetch_runs(reader.unread().saturating_sub(leave));
+            }
         }
+    }
+
+    /// Lets the switches forget what has been read in this turn, and not set aside.
+    #[inline(never)]
+    fn acknowledge(&mut self, admit: Option<f32>) {
+        let read = || self.unacknowledged.iter().filter_map(|switch| self.readers[switch.index()].as_ref());
+        read().for_each(|(_, reader)| reader.prefetch_receipts());
+        read().for_each(|(_, reader)| reader.acknowledge(admit));
+        self.unacknowledged.clear();
     }
 
     /// The ring that has the pass's next run.
@@ -139,8 +147,10 @@ impl Rings {
                 return self.readers[switch.index()].as_mut();
             }
             self.leaves_some |= unread > 0;
-            self.prefetch(PREFETCHED_RINGS);
             self.pass.pop_front();
+            if self.pass.len().is_multiple_of(PREFETCHED_RINGS) {
+                self.prefetch(PREFETCHED_RINGS..2 * PREFETCHED_RINGS);
+            }
         }
     }
 }
@@ -171,10 +181,8 @@ impl Life<'_> {
         }
         // Only now is it known which packets are set aside, and the switches may forget the rest.
         self.dispatch_batch();
-        let (rings, admit) = (&mut self.state.rings, self.state.overload.admit());
-        for switch in rings.unacknowledged.drain(..) {
-            rings.readers[switch.index()].iter().for_each(|(_, reader)| reader.acknowledge(admit));
-        }
+        let rings = &mut self.state.rings;
+        rings.acknowledge(self.state.overload.admit());
         if rings.next().is_some() || rings.leaves_some { Found::More } else { Found::Emptied }
     }
 
@@ -191,13 +199,7 @@ impl Life<'_> {
             let origin = Origin { arrived: Stamp::of(accepted_at), ..origin };
             state
                 .batch
-                .add_run(
-                    origin,
-                    Via::Ring(position),
-                    start..state.batch.bytes.len(),
-                    &state.slots,
-                    &state.cx.policy,
-                )
+                .add_run(origin, Via::Ring(position), start..state.batch.bytes.len(), &state.cx.policy)
                 .ok()
         });
         if added.is_none() {

@@ -1,16 +1,15 @@
 //! What a worker knows of every slot, and all that it has of its own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::slice;
 use std::time::Duration;
 
+use ferry_flows::prefetch;
 use ferry_flows::{Context, Slot};
 use ferry_wire::datagram::{Label, Origin};
 use ferry_wire::log::Move;
 use ferry_wire::message::{Cursor, SlotLoad};
 use ferry_wire::table::{Placement, Table, Version};
 use ferry_wire::{Config, Epoch, Incarnation, MAX_SWITCHES, SlotId, SwitchId, Time};
-use prefetch_index::prefetch_index;
 
 /// How many of a slot's records one visit may look at for expiry.
 const EXPIRY_BUDGET: usize = 2048;
@@ -96,7 +95,7 @@ impl Owned {
 
     #[inline]
     pub fn prefetch(&self) {
-        prefetch_index(slice::from_ref(self), 0);
+        prefetch::lines(self, 1);
         self.flows.prefetch();
     }
 
@@ -197,7 +196,7 @@ impl Slots {
 
     #[inline]
     pub fn prefetch_known(&self, slot: SlotId) {
-        prefetch_index(&self.known, slot.index());
+        prefetch::item(&self.known, slot.index());
     }
 
     #[inline]

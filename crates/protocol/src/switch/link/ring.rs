@@ -8,11 +8,9 @@
 //!   them to their new owner, which has had them already. If it does not come, they are sent again by datagram.
 
 use std::collections::VecDeque;
-use std::slice;
 
 use ferry_wire::Time;
 use ferry_wire::datagram::Label;
-use prefetch_index::prefetch_index;
 
 use super::{Bundle, Link, PATIENCE, Turn};
 use crate::pace::LONG_STALL;
@@ -59,13 +57,13 @@ impl Link {
     }
 
     #[inline]
-    pub fn prefetch_ring(&self) {
-        // The link's own fields too.
-        _ = [&self.catch_up.next_at, &self.quiet_since]
-            .map(|field| prefetch_index(slice::from_ref(field), 0));
-        prefetch_index(slice::from_ref(&self.address), 0);
-        prefetch_index(slice::from_ref(&self.bundles), 0);
-        self.ring.iter().for_each(|ring| ring.writer.prefetch());
+    pub fn prefetch_receipts(&self) {
+        self.ring.iter().for_each(|ring| ring.writer.prefetch_receipts());
+    }
+
+    #[inline]
+    pub fn prefetch_room_in_ring(&self) {
+        self.ring.iter().for_each(|ring| ring.writer.prefetch_room(self.open.entries.len()));
     }
 
     /// See [`Writer::needs_waking`].

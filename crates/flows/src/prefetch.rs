@@ -1,0 +1,45 @@
+//! Asking for memory before it is needed.
+//!
+//! A packet touches a dozen cache lines that nothing has touched for a while, and each takes ten times as long to come
+//! alone as in company. So callers ask for the lines of many packets, and only then work on the first.
+//!
+//! **Ask in a loop that does nothing else.** A request holds up the instructions after it until its page has been looked
+//! up, which in a virtual machine takes as long as the fetch. Only requests that are close together overlap in that.
+//!
+//! These are only hints. Any address will do, so an index need not be in bounds.
+
+use branches::{prefetch_read_data, prefetch_write_data};
+
+pub const LINE_BYTES: usize = 64;
+/// The library's number for the cache that is nearest to the core.
+const NEAREST: i32 = 0;
+
+/// The line in which an item begins.
+#[inline(always)]
+pub fn item<T>(items: &[T], index: usize) {
+    prefetch_read_data::<_, NEAREST>(items.as_ptr().wrapping_add(index));
+}
+
+/// The same, and takes the line from any other core that has it, which a write would otherwise wait for.
+#[inline(always)]
+pub fn item_to_write<T>(items: &[T], index: usize) {
+    prefetch_write_data::<_, NEAREST>(items.as_ptr().wrapping_add(index));
+}
+
+/// All the lines of so many bytes, from this one on.
+#[inline(always)]
+pub fn stretch(bytes: &[u8], from: usize, length: usize) {
+    (from..from + length).step_by(LINE_BYTES).for_each(|byte| item(bytes, byte));
+}
+
+#[inline(always)]
+pub fn stretch_to_write(bytes: &[u8], from: usize, length: usize) {
+    (from..from + length).step_by(LINE_BYTES).for_each(|byte| item_to_write(bytes, byte));
+}
+
+/// The line in which a value begins, and those after it, up to this many in all.
+#[inline(always)]
+pub fn lines<T>(value: &T, count: usize) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    (0..count).for_each(|line| prefetch_read_data::<_, NEAREST>(start.wrapping_add(line * LINE_BYTES)));
+}
