@@ -6,7 +6,7 @@ mod index;
 use std::net::SocketAddrV4;
 use std::{iter, mem};
 
-use crate::prefetch;
+use crate::prefetch::{self, LINE_BYTES};
 
 use self::changes::Changes;
 use self::index::Index;
@@ -388,6 +388,7 @@ impl Table {
 
     fn expire_chunk(&mut self, chunk: usize, now_ns: u64, removed: &mut impl FnMut(Record)) {
         let mut due_ns = u64::MAX;
+        prefetch::lines(self.get(Place::new(chunk, 0)), CHUNK_RECORDS * size_of::<Record>() / LINE_BYTES + 1);
         for offset in set_bits(self.chunks[chunk].used) {
             let place = Place::new(chunk, offset);
             let deadline = self.get(place).deadline;

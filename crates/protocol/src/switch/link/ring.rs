@@ -21,10 +21,38 @@ pub struct RingLink {
     is_spilling: bool,
     /// When the worker last read something, or was first given something to read or a lap to confirm.
     progress_at: Time,
-    /// Each with when it is sent again.
-    parked: VecDeque<(Time, Bundle)>,
+    parked: Parked,
     /// Whether a worker has asked for them, and so for those that have yet to be collected too.
     is_wanted: bool,
+}
+
+/// Bundles that the worker has set aside. Every turn asks for the two times, and the bundles are seldom in the cache.
+struct Parked {
+    /// Each with when it is sent again.
+    bundles: VecDeque<(Time, Bundle)>,
+    first_due: Time,
+    oldest_accepted: Time,
+}
+
+impl Parked {
+    fn of(bundles: VecDeque<(Time, Bundle)>) -> Self {
+        let first_due = bundles.front().map_or(Time::NEVER, |&(due, _)| due);
+        let oldest_accepted =
+            bundles.iter().map(|(_, bundle)| bundle.accepted_at).fold(Time::NEVER, Time::min);
+        Self { bundles, first_due, oldest_accepted }
+    }
+
+    fn push(&mut self, due: Time, bundle: Bundle) {
+        self.first_due = self.first_due.min(due);
+        self.oldest_accepted = self.oldest_accepted.min(bundle.accepted_at);
+        self.bundles.push_back((due, bundle));
+    }
+
+    fn change<T>(&mut self, change: impl FnOnce(&mut VecDeque<(Time, Bundle)>) -> T) -> T {
+        let result = change(&mut self.bundles);
+        *self = Self::of(std::mem::take(&mut self.bundles));
+        result
+    }
 }
 
 impl Link {
@@ -41,7 +69,7 @@ impl Link {
 
     pub fn open_ring(&mut self, now: Time, ring: Ring) {
         self.close_ring(now);
-        let parked = VecDeque::new();
+        let parked = Parked::of(VecDeque::new());
         self.ring = Writer::new(ring).map(|writer| RingLink {
             writer,
             is_spilling: true,
@@ -73,20 +101,20 @@ impl Link {
     }
 
     pub(super) fn oldest_in_ring(&self) -> Time {
-        self.ring.as_ref().map_or(Time::NEVER, |ring| {
-            let parked = ring.parked.iter().map(|(_, bundle)| bundle.accepted_at);
-            parked.fold(ring.writer.oldest_accepted(), Time::min)
-        })
+        self.ring
+            .as_ref()
+            .map_or(Time::NEVER, |ring| ring.parked.oldest_accepted.min(ring.writer.oldest_accepted()))
     }
 
     /// Like [`Self::give_up`], which calls it.
     pub(super) fn give_up_in_ring(&mut self, mut take: impl FnMut(&Bundle) -> u128) {
         let Some(ring) = &mut self.ring else { return };
-        ring.parked.retain_mut(|(_, bundle)| {
+        let keep = |(_, bundle): &mut (_, Bundle)| {
             bundle.pending &= !take(bundle);
             self.stored_bytes -= if bundle.pending == 0 { bundle.entries.len() } else { 0 };
             bundle.pending != 0
-        });
+        };
+        ring.parked.change(|bundles| bundles.retain_mut(keep));
         ring.writer.forget(|run| take(&run.into()));
     }
 
@@ -129,7 +157,7 @@ impl Link {
         let demand = self.demand();
         let Some(ring) = &mut self.ring else { return Time::NEVER };
         ring.writer.publish(demand);
-        let unpark_at = ring.parked.front().map_or(Time::NEVER, |&(due, _)| due);
+        let unpark_at = ring.parked.first_due;
         if ring.writer.is_empty() { unpark_at } else { unpark_at.min(now + PATIENCE) }
     }
 
@@ -144,7 +172,7 @@ impl Link {
             if run.pending != 0 {
                 is_wanted |= wanted_at_once;
                 self.stored_bytes += run.entries.len();
-                ring.parked.push_back((due, run.into()));
+                ring.parked.push(due, run.into());
             }
         })?;
         if bytes > 0 {
@@ -153,7 +181,7 @@ impl Link {
                 (self.stored_bytes - bytes, self.queued_packets - packets);
             self.admission.handle_word(admit, now + turn.pace.word_lasts());
         }
-        if !ring.parked.is_empty() {
+        if !ring.parked.bundles.is_empty() {
             // Only a datagram can tell the worker that its hold is filling the store.
             let is_filling = self.stored_bytes > turn.store.limit(self.stored_bytes) / 4;
             self.unpark(if is_wanted || is_filling { Time::NEVER } else { now });
@@ -168,10 +196,11 @@ impl Link {
 
     /// Those that are due by then.
     fn unpark(&mut self, by: Time) {
-        let Some(ring) = &mut self.ring else { return };
-        let due = ring.parked.partition_point(|&(due, _)| due <= by);
-        let due: Vec<_> =
-            ring.parked.drain(..due).map(|(_, bundle)| Bundle { by_datagram: true, ..bundle }).collect();
+        let Some(ring) = self.ring.as_mut().filter(|ring| ring.parked.first_due <= by) else { return };
+        let due: Vec<_> = ring.parked.change(|bundles| {
+            let due = bundles.partition_point(|&(due, _)| due <= by);
+            bundles.drain(..due).map(|(_, bundle)| Bundle { by_datagram: true, ..bundle }).collect()
+        });
         self.stored_bytes -= due.iter().map(|bundle| bundle.entries.len()).sum::<usize>();
         self.put_back(due);
     }
