@@ -65,7 +65,7 @@ impl Crowd {
             open_by_slot: vec![0; checker.layout.local_slots()],
             checker,
             seats: Seats::new(elephants, idle, &expected, shard),
-            ingress: Ingress::new(traffic, config),
+            ingress: Ingress::new(traffic, config, shard.count),
             callers: Callers::new(traffic, config, &mut rng),
             rng,
             totals: Totals::default(),

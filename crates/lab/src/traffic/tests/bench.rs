@@ -8,8 +8,9 @@ use ferry_wire::{SlotId, SwitchId, Time, edge};
 
 use super::fake_tier::{FakeTier, Parts};
 use crate::check::{ShardId, ShedNotice, Stamp};
-use crate::scenario::Scenario;
 use crate::scenario::tests::plain_with;
+use crate::scenario::{Edge, Scenario};
+use crate::traffic::ingress::Lane;
 use crate::traffic::plan::Plan;
 use crate::traffic::shard::{Phase, Shard};
 use crate::traffic::{Command, Outcome, addresses, ingress};
@@ -39,6 +40,7 @@ pub struct Bench {
     pub frozen: Vec<SwitchId>,
     pub sheds: Sheds,
     pub shards: Vec<Shard>,
+    edge: Edge,
     /// What each switch has yet to pass on.
     queues: Vec<VecDeque<Parts>>,
 }
@@ -70,6 +72,7 @@ impl Bench {
             frozen: Vec::new(),
             sheds: Box::new(|_| (false, false)),
             shards,
+            edge: scenario.traffic.edge,
             queues,
         }
     }
@@ -137,13 +140,14 @@ impl Bench {
         }
         for shard in &mut self.shards {
             while shard.advance(now) {}
-            shard.flush(|datagrams| {
-                for (switch, datagram) in datagrams {
-                    let packets = edge::packets(datagram).map(Result::unwrap);
-                    let packets = packets.map(|(vni, bytes)| Parts::parse(sides.side(vni).unwrap(), bytes));
-                    self.queues[switch.index()].extend(packets);
-                }
-            });
+            for (switch, tag, bytes) in shard.lanes().iter().flat_map(Lane::packets) {
+                let (vni, packet) = match self.edge {
+                    Edge::Bundled => (tag, bytes),
+                    Edge::Vxlan => edge::packets(bytes).next().unwrap().unwrap(),
+                };
+                self.queues[switch.index()].push_back(Parts::parse(sides.side(vni).unwrap(), packet));
+            }
+            shard.lanes().iter_mut().for_each(Lane::clear);
         }
     }
 }

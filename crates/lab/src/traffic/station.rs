@@ -1,21 +1,19 @@
-//! Runs one shard on a thread and a socket of its own.
+//! One shard with its socket, a turn at a time.
 
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 use std::time::Duration;
 
-use anyhow::Result;
-use ferry_node::driver::Waiter;
 use ferry_node::sys::{self, Inbox, Outgoing, Udp};
 use ferry_wire::{SwitchId, Time};
-use nix::unistd::gettid;
 
 use super::gather::Speaker;
+use super::ingress::Lane;
 use super::next_hop::{Paths, echo_reply};
 use super::shard::{Phase, Shard};
 use super::{Command, Cue, Outcome};
 use crate::check::ShardId;
-use crate::placement::{self, Load, Placement};
 
 /// How long a shard sleeps when it has nothing to do. It is not woken by what arrives, which would
 /// cost the tier's workers a wake-up for each datagram.
@@ -29,7 +27,7 @@ const LONGEST_READ: Duration = Duration::from_millis(20);
 
 pub enum Order {
     Cue(Cue),
-    Sweep,
+    Sweep(Sender<Outcome>),
     Report(Sender<Progress>),
 }
 
@@ -41,103 +39,105 @@ pub struct Progress {
     pub open_by_slot: Vec<u64>,
 }
 
-pub struct ShardThread {
+pub struct Station {
     pub shard: Shard,
-    pub host: IpAddr,
-    pub paths: Paths,
-    pub socket: Udp,
-    pub inbox: Inbox,
-    pub switches: Vec<SocketAddr>,
+    host: IpAddr,
+    paths: Paths,
+    socket: Udp,
+    inbox: Inbox,
+    switches: Vec<SocketAddr>,
     /// None if the edge is plain VXLAN, which each shard sends for itself.
-    pub speaker: Option<Speaker>,
-    pub orders: Receiver<(Time, Order)>,
-    pub markers: u64,
+    speaker: Option<Speaker>,
+    orders: Receiver<(Time, Order)>,
+    /// Who has ordered the sweep. It gets nothing if the orders end before the sweep does.
+    outcome: Option<Sender<Outcome>>,
+    began_at: Time,
+    advanced_at: Time,
+    markers: u64,
 }
 
-/// Waits between a shard's turns as the tier's own threads do.
-pub struct Pacer {
-    waiter: Waiter,
-    placement: Option<Placement>,
-    load_at: Time,
-}
-
-impl Pacer {
-    pub fn new(placement: Option<Placement>) -> Result<Self> {
-        let waiter = Waiter::new(placement.as_ref().map(|placement| &placement.cores))?;
-        let mut pacer = Self { waiter, placement, load_at: Time::ZERO };
-        pacer.wait(Time::ZERO);
-        Ok(pacer)
+impl Station {
+    pub fn new(
+        shard: Shard,
+        socket: Udp,
+        paths: Paths,
+        switches: &[SocketAddr],
+        speaker: Option<Speaker>,
+        orders: Receiver<(Time, Order)>,
+    ) -> io::Result<Self> {
+        let now = sys::now();
+        Ok(Self {
+            shard,
+            host: socket.local_addr()?.ip(),
+            paths,
+            socket,
+            inbox: Inbox::new()?,
+            switches: switches.to_vec(),
+            speaker,
+            orders,
+            outcome: None,
+            began_at: now,
+            advanced_at: now,
+            markers: 0,
+        })
     }
 
-    fn wait(&mut self, until: Time) {
-        let Some(placement) = &self.placement else { return std::thread::sleep(until - sys::now()) };
-        if sys::now() >= self.load_at {
-            self.load_at = sys::now() + placement::EVERY;
-            placement.note(Load::of_this_thread(&self.waiter));
+    /// On a thread of its own, which sleeps between turns.
+    pub fn run(mut self) {
+        while let Some(due) = self.take_turn() {
+            std::thread::sleep(due - sys::now());
         }
-        if until <= sys::now() && self.waiter.may_go_on(sys::now()) {
-            return;
-        }
-        self.waiter.poll([]);
-        while sys::now() < until {
-            self.waiter.poll([]);
-        }
-        self.waiter.stop();
+        self.finish();
     }
-}
 
-impl Drop for Pacer {
-    fn drop(&mut self) {
-        self.placement.iter().for_each(|placement| placement.forget(gettid()));
-    }
-}
-
-impl ShardThread {
-    /// None if the orders ended before the sweep did.
-    pub fn run(mut self, mut pacer: Pacer) -> Option<Outcome> {
+    /// Returns when the next is due, if there is to be one.
+    pub fn take_turn(&mut self) -> Option<Time> {
         let period = self.speaker.as_ref().map_or(Duration::ZERO, Speaker::period);
-        let nap = (period / 2).clamp(SHORTEST_NAP, LONGEST_NAP);
-        let began = sys::now();
-        let mut advanced = began;
-        while self.shard.phase() != Phase::Done {
-            let started = sys::now();
-            self.follow_orders(began)?;
-            let more_to_read = self.receive();
-            let now = sys::now();
-            let mut busy = more_to_read;
-            if !more_to_read || now - advanced >= LONGEST_READ {
-                busy |= self.shard.advance(now);
-                advanced = now;
-            }
-            self.send();
-            pacer.wait(if busy { now } else { started + nap });
+        let next_at = sys::now() + (period / 2).clamp(SHORTEST_NAP, LONGEST_NAP);
+        if self.shard.phase() == Phase::Done {
+            let is_needed = self.speaker.as_mut().is_some_and(Speaker::retire);
+            return is_needed.then(|| self.send()).map(|()| next_at);
         }
-        while self.speaker.as_mut().is_some_and(Speaker::retire) {
-            self.send();
-            pacer.wait(sys::now() + nap);
+        self.follow_orders()?;
+        let mut is_behind = self.receive();
+        let now = sys::now();
+        if !is_behind || now - self.advanced_at >= LONGEST_READ {
+            is_behind |= self.shard.advance(now);
+            self.advanced_at = now;
         }
-        let (mut outcome, counts) = (self.shard.finish(), self.socket.counts());
-        outcome.totals.socket_drops = counts.drops + counts.send_errors;
-        outcome.totals.datagrams_sent = counts.datagrams_sent;
-        outcome.totals.datagrams_received = counts.datagrams_received;
-        outcome.totals.markers_received = self.markers;
-        Some(outcome)
+        self.send();
+        Some(if is_behind { now } else { next_at })
+    }
+
+    pub fn finish(self) {
+        if let (Phase::Done, Some(to)) = (self.shard.phase(), self.outcome) {
+            let (mut outcome, counts) = (self.shard.finish(), self.socket.counts());
+            outcome.totals.socket_drops = counts.drops + counts.send_errors;
+            outcome.totals.datagrams_sent = counts.datagrams_sent;
+            outcome.totals.datagrams_received = counts.datagrams_received;
+            outcome.totals.markers_received = self.markers;
+            to.send(outcome).ok();
+        }
     }
 
     fn send(&mut self) {
         let to = |switch: SwitchId| self.switches[switch.index()];
-        self.shard.flush(|datagrams| match &mut self.speaker {
-            Some(speaker) => {
-                speaker.add(datagrams);
-                self.socket.send(speaker.take(sys::now()).map(|(switch, bytes)| (to(switch), bytes)));
-            }
-            None => self.socket.send_all(
-                datagrams.iter().map(|(switch, it)| Outgoing::of_flow(to(*switch), Some(it.flow), it)),
-            ),
-        });
+        let lanes = self.shard.lanes();
+        if let Some(speaker) = &mut self.speaker {
+            speaker.add(lanes);
+            speaker
+                .flush(sys::now(), |bundles| self.socket.send(bundles.map(|(switch, it)| (to(switch), it))));
+        } else {
+            let mut datagrams: Vec<_> = lanes.iter().flat_map(Lane::packets).collect();
+            // Neighbours to one destination can share a trip through the kernel.
+            datagrams.sort_by_key(|&(switch, ..)| switch);
+            let outgoing = |(switch, flow, bytes)| Outgoing::of_flow(to(switch), Some(flow), bytes);
+            self.socket.send_all(datagrams.into_iter().map(outgoing));
+            lanes.iter_mut().for_each(Lane::clear);
+        }
     }
 
-    fn follow_orders(&mut self, began: Time) -> Option<()> {
+    fn follow_orders(&mut self) -> Option<()> {
         loop {
             match self.orders.try_recv() {
                 Ok((at, Order::Cue(Cue::Command(Command::Lengthen { from, detour, lasts })))) => {
@@ -146,12 +146,15 @@ impl ShardThread {
                 Ok((at, Order::Cue(Cue::Command(command)))) => self.shard.handle_command(&command, at),
                 Ok((at, Order::Cue(Cue::Measure))) => self.shard.measure(at),
                 Ok((at, Order::Cue(Cue::StopMeasuring))) => self.shard.stop_measuring(at),
-                Ok((at, Order::Sweep)) => self.shard.sweep(at),
+                Ok((at, Order::Sweep(to))) => {
+                    self.shard.sweep(at);
+                    self.outcome = Some(to);
+                }
                 Ok((_, Order::Report(to))) => {
                     to.send(Progress {
                         id: self.shard.id,
                         phase: self.shard.phase(),
-                        silent_for: sys::now() - self.shard.last_arrival().max(began),
+                        silent_for: sys::now() - self.shard.last_arrival().max(self.began_at),
                         open_by_slot: self.shard.open_by_slot().to_vec(),
                     })
                     .ok();
@@ -201,13 +204,11 @@ mod tests {
         (config.public, config.vips) = (vec![addresses::public(0)], vec![addresses::vip(0, 3)]);
         let id = ShardId { index: 0, count: 1 };
         let shard = Shard::new(&Plan::new(&plain_with("")), &config, id, Time::ZERO);
-        let ((order, orders), (report, progress), host) = (channel(), channel(), [127, 0, 0, 1].into());
+        let ((order, orders), (report, progress)) = (channel(), channel());
         order.send((Time::ZERO, Order::Report(report))).unwrap();
         drop(order);
-        let (socket, inbox) = (Udp::bind(SocketAddr::new(host, 0)).unwrap(), Inbox::new().unwrap());
-        let (paths, switches, made_at) = (Paths::new(0), Vec::new(), sys::now());
-        ShardThread { shard, host, paths, socket, inbox, switches, speaker: None, orders, markers: 0 }
-            .run(Pacer::new(None).unwrap());
+        let (socket, made_at) = (Udp::bind(([127, 0, 0, 1], 0).into()).unwrap(), sys::now());
+        Station::new(shard, socket, Paths::new(0), &[], None, orders).unwrap().run();
         assert!(progress.recv().unwrap().silent_for <= sys::now() - made_at);
     }
 }
