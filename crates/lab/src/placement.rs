@@ -15,14 +15,17 @@ use ferry_node::driver::Waiter;
 use ferry_node::sys;
 use ferry_wire::Time;
 use nix::unistd::{Pid, gettid};
+use procfs::{CpuTime, CurrentSI, KernelStats};
 use serde::{Deserialize, Serialize};
 
 /// With fewer cores than this, threads are left to the kernel, and sleep.
 const LEAST_CORES: usize = 8;
 /// These are left to the log, the coordinators and the runner's own bookkeeping.
 const OTHER_CORES: usize = 2;
-/// How often a thread says what it has done, and how often the threads are evened out.
-pub const EVERY: Duration = Duration::from_millis(30);
+/// How often a thread says what it has done. Hundreds do, and the runner hears them on the cores of the log.
+pub const REPORT_EVERY: Duration = Duration::from_millis(90);
+/// How often the threads are evened out.
+const EVERY: Duration = Duration::from_millis(30);
 const TRADES_AT_A_TIME: usize = 4;
 /// Loads are shares of a core. This is what a thread costs its neighbours just by being there.
 const LEAST_LOAD: f64 = 0.005;
@@ -34,8 +37,11 @@ const BULK: f64 = 1.1;
 const LEAST_GAP: f64 = 0.1;
 /// A move leaves a warm cache behind, so it must take this much off the fuller core.
 const MOVE_COSTS: f64 = 0.005;
-/// A thread that has not spoken for this long is asleep, or gone.
-const SILENCE: Duration = Duration::from_millis(300);
+/// Time that the hypervisor takes from a core counts for this much more than work, since it comes in long stalls.
+const STOLEN_COUNTS: f64 = 2.0;
+const MOST_STOLEN: f64 = 0.9;
+/// Loads and thefts are averaged over about this long.
+const MEMORY: Duration = Duration::from_millis(150);
 
 #[derive(Clone)]
 pub struct Placement {
@@ -76,6 +82,8 @@ impl Load {
 struct Seats {
     cores: Cores,
     threads: BTreeMap<Pid, Seat>,
+    /// For each core: the share of its time that has lately been stolen, and all that has been.
+    stolen: Vec<(f64, Option<Duration>)>,
 }
 
 struct Seat {
@@ -96,8 +104,7 @@ impl Placement {
             return Ok(None);
         };
         others.confine(THIS_THREAD)?;
-        let ((reports, heard), seats) =
-            (mpsc::channel(), Seats { cores: cores.clone(), threads: BTreeMap::new() });
+        let ((reports, heard), seats) = (mpsc::channel(), Seats::new(cores.clone()));
         thread::Builder::new().name("placement".into()).spawn(move || seats.keep_even(&heard))?;
         Ok(Some(Self { cores, reports }))
     }
@@ -113,13 +120,18 @@ impl Placement {
 }
 
 impl Seats {
+    fn new(cores: Cores) -> Self {
+        Self { stolen: vec![(0.0, None); cores.list().len()], cores, threads: BTreeMap::new() }
+    }
+
     fn keep_even(mut self, reports: &Receiver<(Pid, Option<Load>)>) {
         loop {
             match reports.try_recv() {
                 Ok((thread, Some(spoke))) => self.note(thread, spoke),
                 Ok((thread, None)) => _ = self.threads.remove(&thread),
                 Err(TryRecvError::Empty) => {
-                    for (thread, core) in self.even_out(sys::now()) {
+                    KernelStats::current().iter().for_each(|stats| self.note_theft(stats));
+                    for (thread, core) in self.even_out() {
                         self.cores.deal(core).confine(thread).ok();
                     }
                     thread::sleep(EVERY);
@@ -129,11 +141,22 @@ impl Seats {
         }
     }
 
+    fn note_theft(&mut self, stats: &KernelStats) {
+        for (&core, (share, total)) in self.cores.list().iter().zip(&mut self.stolen) {
+            let before = std::mem::replace(total, stats.cpu_time.get(core).and_then(CpuTime::steal_duration));
+            let more =
+                total.zip(before).map_or(Duration::ZERO, |(total, before)| total.saturating_sub(before));
+            *share += EVERY.div_duration_f64(MEMORY) * (more.div_duration_f64(EVERY) - *share);
+        }
+    }
+
     /// A thread that is new is given the emptiest core.
     fn note(&mut self, thread: Pid, spoke: Load) {
         if let Some(seat) = self.threads.get_mut(&thread) {
-            let need = spoke.need_since(&std::mem::replace(&mut seat.spoke, spoke));
-            seat.load += (need + LEAST_LOAD - seat.load) / 4.0;
+            // Or the threads on a core that is being stolen would seem too light to be worth moving.
+            let left = 1.0 - self.stolen[seat.core].0.min(MOST_STOLEN);
+            let need = spoke.need_since(&std::mem::replace(&mut seat.spoke, spoke)) / left;
+            seat.load += REPORT_EVERY.div_duration_f64(MEMORY) * (need + LEAST_LOAD - seat.load);
         } else {
             let core = by_load(&self.loads())[0];
             self.threads.insert(thread, Seat { core, load: LEAST_LOAD, spoke });
@@ -142,12 +165,8 @@ impl Seats {
     }
 
     /// Returns the threads that are to move, and where.
-    fn even_out(&mut self, now: Time) -> BTreeMap<Pid, usize> {
+    fn even_out(&mut self) -> BTreeMap<Pid, usize> {
         let mut moves = BTreeMap::new();
-        self.threads
-            .values_mut()
-            .filter(|seat| now - seat.spoke.at > SILENCE)
-            .for_each(|seat| seat.load = LEAST_LOAD);
         for _ in 0..TRADES_AT_A_TIME {
             for (thread, core) in best_trade(&self.threads, &self.loads()) {
                 self.threads.entry(thread).and_modify(|seat| seat.core = core);
@@ -158,7 +177,7 @@ impl Seats {
     }
 
     fn loads(&self) -> Vec<f64> {
-        let mut loads = vec![0.0; self.cores.list().len()];
+        let mut loads: Vec<_> = self.stolen.iter().map(|(share, _)| STOLEN_COUNTS * share).collect();
         self.threads.values().for_each(|seat| loads[seat.core] += seat.load);
         loads
     }
@@ -201,15 +220,26 @@ mod tests {
 
     #[test]
     fn threads_are_evened_out_around_one_that_fills_its_core_and_then_stay() {
-        let mut seats = Seats { cores: "0-2".parse().unwrap(), threads: BTreeMap::new() };
+        let mut seats = Seats::new("0-2".parse().unwrap());
         for (thread, (core, load)) in (1..).zip([(0, 1.0), (1, 0.3), (1, 0.3), (1, 0.1), (2, 0.1)]) {
             seats.threads.insert(Pid::from_raw(thread), Seat { core, load, spoke: Default::default() });
         }
-        assert!(!seats.even_out(Time::ZERO).is_empty() && seats.even_out(Time::ZERO).is_empty());
+        assert!(!seats.even_out().is_empty() && seats.even_out().is_empty());
         assert_eq!(
             seats.loads().iter().map(|load| (load * 10.0).round() as u8).collect::<Vec<_>>(),
             [10, 4, 4]
         );
+    }
+
+    #[test]
+    fn threads_leave_a_core_that_is_being_stolen_though_they_get_little_done_there() {
+        let mut seats = Seats::new("0-1".parse().unwrap());
+        seats.stolen[0].0 = 0.9;
+        for (thread, core, load) in [(1, 0, 0.03), (2, 0, 0.03), (3, 1, 0.4), (4, 1, 0.4)] {
+            seats.threads.insert(Pid::from_raw(thread), Seat { core, load, spoke: Default::default() });
+        }
+        seats.even_out();
+        assert!(seats.threads.values().all(|seat| seat.core == 1));
     }
 
     #[test]
