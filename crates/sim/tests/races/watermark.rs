@@ -120,7 +120,6 @@ fn flows_end_on_time_again_half_a_minute_after_a_switch_has_died() {
 /// The flow has long ended when its server writes again. That waits at a frozen switch for 2 s, while the client opens
 /// the flow anew, with the only port that is free. Nothing tells the worker that the port's last tenant was the same.
 #[test]
-#[ignore = "it fails: see \"Three refusals\" in journal/ages.md"]
 fn a_reply_that_is_older_than_its_clients_next_flow_on_the_same_port_breaks_no_promise() {
     let mut setup = Setup { busy_slots: vec![SLOT], ..Setup::plain(2048) };
     setup.config.timeouts.tcp_transitory = s(60);
