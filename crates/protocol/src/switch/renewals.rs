@@ -38,12 +38,8 @@ impl Life {
     pub(super) fn send_renewals(&mut self, now: Time, out: &mut Datagrams<(Peer, SocketAddr)>) {
         let unread_since = self.renewals.unread_since.take().unwrap_or(now);
         for Grant { to: (owner, address), asked_at, votes, is_ahead } in self.renewals.granted.drain(..) {
-            // What waits for a fenced worker will be discarded.
-            let links = self
-                .busy
-                .iter()
-                .map(|&link| &self.links[usize::from(link)])
-                .filter(|link| link.address.is_some());
+            // A fenced worker's link counts too. It may have released a slot, whose packets then go to the destination.
+            let links = self.busy.iter().map(|&link| &self.links[usize::from(link)]);
             let wait = |oldest: Option<Time>| now - oldest.unwrap_or(now).min(unread_since);
             let any = wait(links.map(Link::oldest_accepted).min());
             let own =

@@ -1,8 +1,8 @@
 //! Which waiting packets keep a worker's flows from ending, and which do not.
 
-use ferry_sim::fault::{Cue, Harm, Way};
+use ferry_sim::fault::{Cue, Harm, Site, Way};
 use ferry_sim::traffic::{CLIENT, SERVER};
-use ferry_sim::{Setup, Stop, ms};
+use ferry_sim::{Branch, Setup, Stop, ms};
 use ferry_wire::api::Goal;
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
@@ -130,4 +130,19 @@ fn a_reply_that_is_older_than_its_clients_next_flow_on_the_same_port_breaks_no_p
     script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
     script.wait(s(2)).world.traffic.talk_through(flow, CLIENT, SwitchId(1));
     script.wait(s(1)).end();
+}
+
+/// A releases the flow, and is cut off. B hears of that only once A has been fenced, and then the log is slow to take
+/// the flip. The reply arrived in time, and has been on A's link all along.
+#[test]
+fn a_flow_is_kept_for_a_reply_that_waits_for_a_source_which_was_fenced_after_its_release() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, false);
+    let stalled = mute(&[B], STALLS);
+    script.wait(ms(1500)).at(Cue::Released, A, cut(&[COORDINATORS, SWITCHES].concat()), s(10));
+    script.at(Cue::Released, A, stalled, ms(2050)).at(Cue::TakenOver, Site::Log, Harm::Freeze, s(1));
+    script.begin(Goal::Drain(InstanceId(0))).wait(ms(100));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    assert!(script.wait(s(6)).reached(Branch::FlippedFromFenced));
+    end_with_no_refusal(&mut script);
 }
