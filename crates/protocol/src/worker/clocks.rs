@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use ferry_flows::prefetch;
-use ferry_wire::datagram::Origin;
+use ferry_wire::datagram::{Origin, Waited};
 use ferry_wire::{Incarnation, SwitchId, Time};
 
 /// How wrong an age may be. A stamp's tick, a sample's round trip and the doubt about drift add up to less. The rest
@@ -19,6 +19,12 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
 const MOST_DRIFT_NS: f64 = 250e6;
 /// No clock runs faster than another by more than this.
 const FASTEST: f64 = 1.1;
+
+/// The longest that these waits, which a switch has timed, can have lasted by this worker's clock.
+pub fn at_most(Waited { own, any }: Waited) -> Waited {
+    let [own, any] = [own, any].map(|wait| wait.saturating_add(wait.mul_f64(FASTEST - 1.0)));
+    Waited { own, any }
+}
 
 /// By the id of the switch.
 #[derive(Default)]

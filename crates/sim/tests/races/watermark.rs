@@ -146,3 +146,18 @@ fn a_flow_is_kept_for_a_reply_that_waits_for_a_source_which_was_fenced_after_its
     assert!(script.wait(s(6)).reached(Branch::FlippedFromFenced));
     end_with_no_refusal(&mut script);
 }
+
+/// The reply arrives 150 ms before the timeout, and waits for 6 s. On some seeds its switch's clock loses more than
+/// that against B's.
+#[test]
+fn a_flow_is_kept_for_a_reply_whose_wait_is_timed_by_a_slower_clock() {
+    for seed in 0..20 {
+        let mut script = Script::silent(Setup { drift_percent: 4, ..Setup::plain(1) }, seed);
+        let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, false);
+        script.wait(ms(1840)).now(&[A], cut(&SWITCHES[..1]), s(7)).wait(ms(10));
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
+        script.wait(s(3)).at(Cue::Held, SWITCHES[0], unheard, s(3)).begin(Goal::Drain(InstanceId(0)));
+        end_with_no_refusal(script.wait(s(5)));
+    }
+}
