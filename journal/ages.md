@@ -53,28 +53,61 @@ log's word on unconfirmed moves, each failed at one commit and passed at the nex
 
 ## Three refusals
 
-Three seeds of about 200,000 broke `NotRefused`, and a fourth turned up while they were traced. The checker is unchanged.
+Three seeds of about 200,000 broke `NotRefused`, and a fourth turned up while they were traced.
 
 | seed | cause | fix |
 | --- | --- | --- |
 | 1000083000494 | A request for a lease took 0.49 s to arrive. Packets then seemed that much older, and one seemed to have come in an heir's quarantine. | A reading is narrowed by the one before. That replaces the rule for answers that overtake each other. |
 | 1000002083002910 | After four leases of silence a switch was dropped from the watermark, which jumped to the present. So a flow ended that four leases of lag would have kept. | It is dropped after fifteen. |
 | 1000084002317 | The flow moved to a worker that had started during the freeze, and so had never heard of any wait at that switch. Its clock had also begun too lately to express one. | A switch that has never answered counts as silent. A mark at the clock's zero means the longest lag. |
-| 1000082005986 | See below. | None. |
+| 1000082005986 | The check was wrong: see [below](#a-flow-that-comes-back-on-its-port). | In the checker. |
 
 **Why fifteen.** To wait for as long as a switch is listed would be the simplest rule. But a dead one is listed until an operator forgets it, and until then every flow would keep its port and its record
 for 8 s more: by arithmetic, 3.2 million of each at Harborline. The old rule reached that peak too, for a moment. Now it lasts for 22 s. The figure is a judgement, and was not measured.
 
-**What is not mended.** In the last seed a UDP flow ended, and its client opened it again and by chance got the same port. A reply that had reached the tier in between was refused, since it was older than the flow.
-With any other port the checker accepts that refusal. With the same one it cannot see that there were two flows. It takes no long fault: a race that is marked `ignore`,
-`a_reply_that_is_older_than_its_clients_next_flow_on_the_same_port_breaks_no_promise`, does it with a freeze of 2 s.
+**Some races tested less than they said.** A packet that a script sent through one switch took another if the hosts were routed around the first. So a reply that was meant to wait for half a minute did not wait at all.
+It does now, and they pass.
 
-The worker cannot know that the port's last tenant was the same client, since the hold-down is over. Two ways to satisfy the checker were reasoned about, and not built:
+## A flow that comes back on its port
+
+In seed 1000082005986, at 6612e7d, a UDP flow ended, and its client opened it again and by chance got the same port. A reply that had reached the tier in between was refused, since it was older than the flow.
+With any other port the checker accepted that refusal. With the same one it could not see that there were two flows.
+
+The refusal is right. No flow was live when that reply arrived, so it would have been refused had it not waited at all. And the worker cannot know that the port's last tenant was the same client, since the
+hold-down is over. Two ways to change the product instead were reasoned about, and not built:
 
 - *Pass replies that are up to four leases older than the flow*, and lengthen the hold-down to match. But then a stream that went on unseen, at a frozen switch, would reach the port's next tenant, which today it does not.
 - *Keep hold-downs for longer while a switch is silent*, so that the port differs. The reply would be refused just the same, so that would serve only the checker.
 
-We think that the refusal is right, and the check wrong. It would have to learn of a flow's end from something other than its port. Until it does, a long sweep will now and then fail in this way.
+So the checker now learns of a flow's end from the client's packets (`check/lapses.rs`). It accepts such a refusal only if all of these hold:
 
-**Some races tested less than they said.** A packet that a script sent through one switch took another if the hosts were routed around the first. So a reply that was meant to wait for half a minute did not wait at all.
-It does now, and they pass.
+- No packet of the client's had renewed the flow for a whole timeout when the reply arrived, and the next one had not yet come out.
+- None that arrived in time was still waiting, unless the flow was four leases overdue. If one turns up later, the excuse is taken back and the run fails.
+- The port came back at least 2 s after the timeout. The hold-down allows no less.
+
+**Is it as strict?** We planted five defects in `Slot::translate`, one at a time, and counted the seeds that failed, of 2,000 from 500000300000 and 200 from 1000000300000. Without a defect none does.
+
+| defect | old check | new check | caught only by the old |
+| --- | --- | --- | --- |
+| One client's packet in 16 ends its flow, and opens it again on the same port | 14 | 23 | 0 |
+| So does any that comes in the last quarter of the timeout, or later | 51 | 75 | 0 |
+| So does any that is processed after the timeout, whatever the watermark | 47 | 71 | 0 |
+| A reply is refused if it is over 1 s old | 93 | 142 | 0 |
+| or over 2.5 s | 11 | 28 | 0 |
+
+The first version lacked the third condition, and was looser: on a slightly larger sample it lost 0, 4, 4, 4 and 1 of the seeds that the old check caught.
+
+The gain is from a second change. The old check judged a refusal by whether the flow was live when it *came out*, so a flow that ended under a waiting reply went unseen, unless its client wrote again.
+The new one also asks whether the flow was live when the reply *arrived*, if it waited for under four leases. That failed 6 of 9,000 seeds with no defect planted:
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 500000200138, 500000205284 | A switch left a fenced worker's link out of the wait for any worker, as if all on it would be discarded. But a source may be fenced after its release. | It counts. |
+| 500000206376 | A wait of 2.5 s was timed by a slow switch and taken off a fast worker's clock, which lost 0.2 s of it. | The worker adds a tenth. |
+| 500000100264, 500000200203, 500000202801 | See below. Only the first was traced in full. | None. |
+
+**What is not mended.** A worker that is cut off from the coordinators, and from a switch that joins meanwhile, does not know of that switch. So it ends flows on time, though packets for them wait there.
+The race `a_flow_is_kept_for_a_reply_that_waits_at_a_switch_which_its_owners_table_does_not_list` shows it. It fails, and is marked `ignore`. Until it is mended, the second change leaves out
+the packets of switches that were added or restarted in a tier whose switches come and go. They are judged as before.
+
+The worker could treat silent coordinators as it does a silent switch. But then every outage of the coordinators would keep all flows and their ports for 8 s longer, and traffic is meant not to depend on them. That was not built.
