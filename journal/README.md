@@ -74,6 +74,7 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 - [Judging a run](judging-a-run.md). Which losses a fault or an overload excuses.
 - [What the matrix found, and what it did not](fault-matrix.md). Faults in every role at every moment, on real processes.
 - [One scenario on many hosts](many-hosts.md). Running a scenario without one clock or one parent.
+- [The large tier on a real network](real-network.md). Where lost packets went, why some were reordered, what a hold waits for, and why a start could fail.
 - [Judging real clients by a capture](real-clients.md). The kernel's own TCP through the tier.
 - [Fuzzing](fuzzing.md). No input may panic a node.
 - [Judging from outside](audit.md). A second judge, which takes nothing on trust from the tier.

@@ -82,4 +82,4 @@ the hosts' own cores, which were 66 to 76% busy at the median in the two runs wh
 
 **Why a pause is several round trips.** This is inferred from these figures and the code; no hold was traced. A marker makes three hops: to the next hop, to a switch, and back to the source. The source waits for the slowest
 of all its next hops, here 32, and the release is a fourth hop. A packet makes three hops too, and under load those took 25 ms at the median and over 70 at p99. So the slowest marker nearly always runs into `hold_deadline`, and
-the median pause is those 30 ms and one hop. At 0.2 Mpps it is 7 ms. The longest pauses fit the deadline plus a slow release, which no deadline can bound. The reorderings fit paths that differed by more than the deadline. The losses were not traced.
+the median pause is those 30 ms and one hop. At 0.2 Mpps it is 7 ms. The longest pauses fit the deadline plus a slow release, which no deadline can bound. The reorderings fit paths that differed by more than the deadline. The losses were not traced then. [A later entry](real-network.md) traces all of these.
