@@ -195,6 +195,15 @@ fn a_stall_of_a_second_sheds_and_refuses_nothing_at_forty_percent() {
 }
 
 #[test]
+fn a_switch_that_wakes_sheds_nothing_for_an_overload_that_ended_while_it_stood_still() {
+    let mut script = Script::with(setup());
+    script.offer(2.0, [1, 0, 0]).wait(s(1)).now(&[SWITCHES[0]], Harm::Freeze, ms(200)).offer(0.0, EVEN);
+    let shed = script.wait(ms(199)).shed();
+    assert_eq!(script.offer(0.5, [1, 0, 0]).wait(ms(100)).shed(), shed);
+    script.finish();
+}
+
+#[test]
 fn new_connections_give_way_before_open_ones() {
     let mut script = Script::with(setup());
     script.offer(0.7, EVEN).wait(ms(500));

@@ -164,6 +164,7 @@ impl Link {
     /// Frees what the worker has processed, parks what it has set aside, and sends on what has been parked for long enough.
     #[inline]
     fn collect(&mut self, turn: &Turn) -> Result<(), Closed> {
+        let word_until = self.word_until(turn.now, turn.pace);
         let Some(ring) = &mut self.ring else { return Ok(()) };
         let (now, mut is_wanted) = (turn.now, std::mem::take(&mut ring.is_wanted));
         // It may have been set aside just after the last look.
@@ -179,7 +180,7 @@ impl Link {
             ring.progress_at = now;
             (self.stored_bytes, self.queued_packets) =
                 (self.stored_bytes - bytes, self.queued_packets - packets);
-            self.admission.handle_word(admit, now + turn.pace.word_lasts());
+            self.admission.handle_word(admit, word_until);
         }
         if !ring.parked.bundles.is_empty() {
             // Only a datagram can tell the worker that its hold is filling the store.
