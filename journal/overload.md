@@ -150,9 +150,9 @@ A worker that waited for a core used to give moves the fixed quarter. It no long
 
 ## Handing on less
 
-At `e4ff95c`, 56 of 4,000 overloaded seeds failed, half of them on rings, and the latest packet took 1.7 s. A trace of each worker's load, queue and latest packet, every 10 ms, sorted them.
+At `e4ff95c`, 56 of 4,000 overloaded seeds failed, 30 of them on rings, and the latest packet took 1.7 s. A trace of each worker's load, queue and latest packet, every 10 ms, sorted them.
 
-**A late flip was about two thirds.** Three designs were considered, and only the last was built.
+**A late flip was the commonest cause.** Three designs were considered, and only the last was built.
 
 - *Shed by the age of the oldest packet, at the switch,* as CoDel does. A switch cannot tell an overload from a stall or a wait for a core, which is why design A lost above.
 - *Shed for the moved slots by the word in the destination's acks.* That needs a second admission for each slot, and the destination still would not know what is offered. The queue would stand in its socket, where each
@@ -183,6 +183,12 @@ out again the tail was the same.
 | before, 2,000 seeds on each transport | 298 ms on UDP, 280 on rings | 1,665 ms |
 | after, 2,000 others | 147 and 155 | 217 ms |
 
+Fresh seeds then found two mistakes in this work. A move's own time made its source seem to have some to spare, and a queue of 110 ms was handed on. And once shedding went on under a short queue, the last word that a stalled switch found on waking
+was more often one to shed by. Both are mended.
+
+`rescue-small` ran on UDP five times each before and after, in turn, on eight cores of a busy machine. Four of each passed, and settled in 0.15 to 0.55 s before and 0.21 to 0.31 s after. The last pair both failed, with packets of 319 and 756 ms
+and one or two shed with no overload. An earlier run of the new build failed too, with 314 ms before the scale. A wait for cores is the likely cause, and was not shown.
+
 **A flood that servers answer** swung because shedding stopped dead at a queue of 50 ms, and a switch spared open flows a debt of only 16 packets. These are open packets shed in the flood's second second, in four runs on each transport.
 
 | | shed | latest packet in a flood of 10,000 SYNs a second |
@@ -201,7 +207,7 @@ out again the tail was the same.
   `unattended-steady` once paused for 53 ms too. Pauses that gather at 50 ms suggest the scheduler: Linux takes a core from a real-time thread for just that long
   once it has [starved an ordinary one](sharing-a-machine.md) for 950 ms, and a saturated worker never sleeps. That is a guess, and has not been tested.
 - **Two rare failures of the simulator.** In seed 1900009102, on a tree that was never committed, a storm delayed two acks of a dead worker by over a second, and a switch shed by the second. And if traffic steps to twice capacity
-  just as a hold of 30 ms begins, packets take 52 ms before the destination has been busy for long enough to excuse that. That follows from the numbers, and has not been seen since.
+  just as a hold of 30 ms begins, packets take 52 ms before the destination has been busy for long enough to excuse that. Two holds for one destination do the same if the step comes too late for their installs to measure it: 61 ms in seed 1000001900022721 at `c199e06`.
 - **Three of 8,580 fresh seeds on rings failed with no overload,** at `32f2489`. They [are mended](simulator.md#with-rings-and-small-bundles), and the same section lists three others that are not.
 - **A worker that is denied 4% of its core sheds nothing,** however far behind it is. With builds running beside it at ordinary priority, `rescue` queued packets for 13 and 27 s.
   A virtual machine's host can take that much. Only 95% on a core excuses shedding, so a lower threshold could gain one point at most. The cure is to count stolen time as overload.
