@@ -2,7 +2,7 @@
 //!
 //! A rescale must not overload the tier that it is meant to relieve. So a move takes only from the time that packets
 //! leave: after each piece of work, the worker rests from copying for long enough to keep to its share. A source then
-//! sends no part, and a destination confirms none.
+//! sends no part, and a destination installs none.
 
 use std::time::Duration;
 
@@ -12,24 +12,69 @@ use crate::Work;
 
 /// The records in one part: few enough that it keeps no packet waiting for long.
 pub const PART_RECORDS: usize = 512;
+/// How many parts of one move may be unconfirmed.
+pub const WINDOW_PARTS: u32 = 3;
 /// Of the time that packets leave. The rest is for their bursts.
 const OF_SPARE_TIME: f32 = 0.5;
-/// Of all the time. Moves end even on a worker that is just full, and do not crowd out others on a shared core.
+/// Of all the time, so that moves end even on a worker that is just full.
 const LEAST_SHARE: f32 = 0.02;
-const MOST_SHARE: f32 = 0.25;
+const OVERLOADED_SHARE: f32 = 0.25;
+/// Threads that share a core fill it at almost any load, since they take smaller batches when they can. What shows that
+/// it is short of time is how long each waits for its turn. A copy takes less as that grows, and the least from this on.
+const FULL_CORE_QUEUE: Duration = Duration::from_millis(4);
+/// That wait is averaged over about this long.
+const MEMORY: Duration = Duration::from_millis(20);
 /// A source must not take a destination that rests for one that has stalled.
 const LONGEST_REST: Duration = Duration::from_millis(200);
+/// Between two workers, as it usually is.
+const ROUND_TRIP: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub struct PreCopy {
     pub resumes_at: Time,
+    /// How long the core's other threads have lately worked between two of this one's turns.
+    queued_s: f32,
 }
 
 impl PreCopy {
+    /// No part is to delay the confirmation of a hand-over, nor as a rule the release that answers it.
+    pub fn make_way_for_hand_over(&mut self, now: Time) {
+        self.resumes_at = self.resumes_at.max(now + ROUND_TRIP);
+    }
+
     /// An overloaded worker has no time to `spare`, and moving slots away is the cure. So moves get a fixed share.
-    pub fn handle_work(&mut self, work: Work, spare: Option<f32>) {
-        let share = spare.map_or(MOST_SHARE, |spare| (spare * OF_SPARE_TIME).clamp(LEAST_SHARE, MOST_SHARE));
+    pub fn handle_work(&mut self, work: Work, spare: impl FnOnce() -> Option<f32>) {
+        let weight = (work.neighbours + (work.ended - work.began)).div_duration_f32(MEMORY).min(1.0);
+        self.queued_s += weight * (work.neighbours.as_secs_f32() - self.queued_s);
+        if work.on_moves.is_zero() {
+            return;
+        }
+        let of_core = (1.0 - self.queued_s / FULL_CORE_QUEUE.as_secs_f32()).max(0.0);
+        let share =
+            spare().map_or(OVERLOADED_SHARE, |spare| (OF_SPARE_TIME * spare * of_core).max(LEAST_SHARE));
         let rested_at = self.resumes_at.max(work.began) + work.on_moves.div_f32(share);
         self.resumes_at = rested_at.min(work.ended + LONGEST_REST);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long a worker that has half its time to spare rests after 1 ms of copying, if it waits so long for each turn.
+    fn rest_ms(queued_ms: u64) -> u128 {
+        let (mut pre_copy, mut now, ms) = (PreCopy::default(), Time::ZERO, Duration::from_millis);
+        for turn in 1..=200 {
+            let (began, on_moves) = (now + ms(queued_ms), ms((turn == 200).into()));
+            now = began + ms(1);
+            let work = Work { began, ended: now, on_core: ms(1), on_moves, neighbours: ms(queued_ms) };
+            pre_copy.handle_work(work, || Some(0.5));
+        }
+        (pre_copy.resumes_at - now + Duration::from_micros(500)).as_millis()
+    }
+
+    #[test]
+    fn a_copy_takes_less_the_longer_its_thread_waits_for_a_shared_core() {
+        assert_eq!([0, 2, 4, 9].map(rest_ms), [3, 7, 49, 49]);
     }
 }

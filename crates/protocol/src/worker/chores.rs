@@ -16,6 +16,7 @@ const LOAD_WINDOW: Duration = Duration::from_millis(500);
 /// What a hand-over usually takes at most.
 const HAND_OVER: Duration = Duration::from_millis(1);
 const LONGEST_PUT_OFF: Duration = Duration::from_millis(100);
+const FREE_AGAIN: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Chores {
@@ -66,7 +67,6 @@ impl Life<'_> {
                 watermark.settled_at = now;
             }
             watermark.raise(now, pace, directory.round_from(SwitchId(0)));
-            slots.retired.clear();
             slots.expire(self.membership.table(), cx, slots.count().div_ceil(TICKS_PER_LAP));
         }
         if (now >= chores.measure_at || slots.has_outgrown_measure()) && slots.count() > 0 {
@@ -91,6 +91,8 @@ impl Life<'_> {
             out.egress.shrink();
             out.datagrams.shrink();
         }
-        chores.tick_at
+        // Giving one slot's pages back takes tens of microseconds, and a move frees dozens. So a turn frees only one.
+        slots.retired.pop();
+        if slots.retired.is_empty() { chores.tick_at } else { chores.tick_at.min(now + FREE_AGAIN) }
     }
 }

@@ -87,6 +87,7 @@ impl Life<'_> {
     pub fn handle_transfer(&mut self, from: Owner, epoch: Epoch, transfer: Transfer) {
         if matches!(transfer, Transfer::HandOver { .. }) {
             self.state.chores.put_off(self.now);
+            self.state.pre_copy.make_way_for_hand_over(self.now);
         }
         let (source, destination, mut party) = self.parties();
         if source.sends_to(epoch, from) {

@@ -189,6 +189,52 @@ fn a_destination_ignores_a_second_copy_of_a_part() {
     assert_eq!(workers.tell(A, B, &offer), Said::default());
 }
 
+/// An offer of the other slot in a later move, and so many empty parts.
+fn another_move(workers: &mut Workers, parts: u32) -> Vec<Transfer> {
+    workers.of = Move { slots: vec![SLOTS[1]], ..workers.tier.a_move(3) };
+    let parts = (1..=parts).map(|number| Transfer::Part { number, patches: Vec::new() });
+    [Transfer::Offer { of: workers.of.clone(), flows: 0 }].into_iter().chain(parts).collect()
+}
+
+#[test]
+fn a_destination_installs_one_part_in_a_turn_and_keeps_few_waiting() {
+    let mut workers = Workers::new("");
+    let two = another_move(&mut workers, 2);
+    assert!(matches!(workers.tell(A, B, &two).transfers[..], [Transfer::Confirm { number: 1, .. }]));
+    assert!(matches!(workers.tell(A, B, &[]).transfers[..], [Transfer::Confirm { number: 2, .. }]));
+
+    let mut workers = Workers::new("");
+    let four = another_move(&mut workers, 4);
+    assert_eq!(workers.tell(A, B, &four).transfers, [Transfer::Abort(Abort::BadState)]);
+}
+
+#[test]
+fn the_oldest_move_is_installed_first_unless_another_has_waited_long() {
+    for (waited, number_confirmed) in [(ms(10), 1), (ms(200), 2)] {
+        let mut workers = Workers::new("");
+        let (oldest, offer) = (workers.of.clone(), workers.offer().transfers);
+        let later = another_move(&mut workers, 2);
+        workers.tell(A, B, &later);
+        (workers.of, workers.tier.now) = (oldest, workers.tier.now + waited);
+        let said = workers.tell(A, B, &offer).transfers;
+        assert!(matches!(said[..], [Transfer::Confirm { number, .. }] if number == number_confirmed));
+    }
+}
+
+#[test]
+fn a_hand_over_is_confirmed_ahead_of_another_moves_parts() {
+    let mut workers = Workers::new("");
+    workers.install();
+    let first = workers.of.clone();
+    let handed = Said::from(workers.order(A, Order::Grant(first.epoch))).transfers;
+    let other = another_move(&mut workers, 2);
+    workers.tell(A, B, &other);
+    workers.of = first;
+    assert!(matches!(workers.tell(A, B, &handed).transfers[..], [Transfer::Confirm { flows: 1, .. }]));
+    workers.tier.now = workers.tier.now + ms(1);
+    assert!(matches!(workers.tell(A, B, &[]).transfers[..], [Transfer::Confirm { flows: 0, .. }]));
+}
+
 #[test]
 fn a_destination_does_not_begin_a_move_again_once_it_is_aborted() {
     let mut workers = Workers::new("");
