@@ -79,6 +79,22 @@ fn a_hand_over_has_the_cursors_that_changed_since_the_install_and_no_other() {
 }
 
 #[test]
+fn a_catch_up_that_is_out_of_time_is_handed_over_behind_its_unconfirmed_parts() {
+    let mut workers = Workers::new("");
+    workers.install();
+    workers.open_flows(1..2000);
+    let mut sent = Said::from(workers.order(A, Order::Grant(workers.of.epoch))).transfers;
+    for _ in 0..110 {
+        workers.tier.now = workers.tier.now + ms(1);
+        sent.extend(Said::from(workers.poll(A)).transfers);
+    }
+    use Transfer::{HandOver, Part};
+    assert!(matches!(sent[..], [Part { .. }, Part { .. }, Part { .. }, HandOver { .. }]), "{}", sent.len());
+    let confirmed = workers.tell(A, B, &sent).transfers;
+    assert!(matches!(workers.tell(B, A, &confirmed).progress[..], [Progress::Released { flows: 2000, .. }]));
+}
+
+#[test]
 fn a_destination_takes_no_cursor_for_a_switch_that_cannot_be() {
     let mut workers = Workers::new("");
     let mut offer = workers.offer().transfers;

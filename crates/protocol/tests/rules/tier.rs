@@ -1,6 +1,6 @@
 //! The tier that the machines under test believe themselves to be in.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use ferry_protocol::{Ledger, Machine, Outbox};
@@ -45,7 +45,12 @@ pub fn applicant(nonce: u64) -> Applicant {
 
 /// A tenant's packet, which opens a flow or belongs to it.
 pub fn packet() -> Vec<u8> {
-    let (source, destination) = ("10.0.0.1:1000".parse().unwrap(), "192.0.2.1:443".parse().unwrap());
+    packet_from(1000)
+}
+
+pub fn packet_from(port: u16) -> Vec<u8> {
+    let (source, destination) =
+        (SocketAddrV4::new([10, 0, 0, 1].into(), port), "192.0.2.1:443".parse().unwrap());
     Packet { source, destination, transport: Transport::Udp, payload: &[0; 200] }.to_vec()
 }
 

@@ -1,5 +1,6 @@
 //! Workers A and B, with the test in the place of everything between and around them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ferry_protocol::{Machine, Outbox, Worker};
@@ -145,6 +146,19 @@ impl Workers {
         header.write(&mut datagram);
         origin.write_run(&mut datagram, |out| label.write_entry(out, &packet()));
         self.machine(who).handle_datagram(now, from, &datagram);
+    }
+
+    /// Opens a flow at A with the packet at each of these places.
+    pub fn open_flows(&mut self, places: Range<u32>) {
+        let (origin, now, from) = (self.origin(), self.tier.now, self.tier.owner(C).into());
+        for place in places {
+            let mut datagram = Vec::new();
+            Header::Forwarded { strain: Strain::None }.write(&mut datagram);
+            let packet = packet_from(2000 + place as u16);
+            origin.write_run(&mut datagram, |out| label(SLOT, place).write_entry(out, &packet));
+            self.machine(A).handle_datagram(now, from, &datagram);
+            self.poll(A);
+        }
     }
 
     /// Whether the worker processes this packet.
