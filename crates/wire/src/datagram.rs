@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use crate::table::Version;
 use crate::voters::Vote;
 use crate::{Epoch, Incarnation, Side, SlotId, SwitchId, Time};
 
@@ -102,6 +103,8 @@ pub struct Renewal {
     /// A reading of its clock, by which the worker tells a packet's age from its [`Stamp`].
     pub clock: Time,
     pub waited: Waited,
+    /// The version in which a switch last joined, if the asker's table is older. Packets may be waiting there too.
+    pub missed_join: Option<Version>,
 }
 
 /// A worker serves these slots, each of this lineage, since the move of this epoch. The log may not say so yet.

@@ -164,7 +164,6 @@ fn a_flow_is_kept_for_a_reply_whose_wait_is_timed_by_a_slower_clock() {
 
 /// A is cut off from the coordinators, and from a switch that joins meanwhile. The reply waits for two leases.
 #[test]
-#[ignore = "it fails: see \"What is not mended\" in journal/ages.md"]
 fn a_flow_is_kept_for_a_reply_that_waits_at_a_switch_which_its_owners_table_does_not_list() {
     let mut script = Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
     script.wait(s(1)).now(&[A], cut(&[&COORDINATORS[..], &[switch(3)]].concat()), s(5));
