@@ -104,10 +104,24 @@ The new one also asks whether the flow was live when the reply *arrived*, if it 
 | --- | --- | --- |
 | 500000200138, 500000205284 | A switch left a fenced worker's link out of the wait for any worker, as if all on it would be discarded. But a source may be fenced after its release. | It counts. |
 | 500000206376 | A wait of 2.5 s was timed by a slow switch and taken off a fast worker's clock, which lost 0.2 s of it. | The worker adds a tenth. |
-| 500000100264, 500000200203, 500000202801 | See below. Only the first was traced in full. | None. |
+| 500000100264, 500000200203, 500000202801 | See below. Only the first was traced in full. | In part. |
 
-**What is not mended.** A worker that is cut off from the coordinators, and from a switch that joins meanwhile, does not know of that switch. So it ends flows on time, though packets for them wait there.
-The race `a_flow_is_kept_for_a_reply_that_waits_at_a_switch_which_its_owners_table_does_not_list` shows it. It fails, and is marked `ignore`. Until it is mended, the second change leaves out
-the packets of switches that were added or restarted in a tier whose switches come and go. They are judged as before.
+## A switch that the worker does not know of
 
-The worker could treat silent coordinators as it does a silent switch. But then every outage of the coordinators would keep all flows and their ports for 8 s longer, and traffic is meant not to depend on them. That was not built.
+A worker that was cut off from the coordinators, and from a switch that joined meanwhile, did not know of that switch. So it ended flows on time, though packets for them waited there.
+The race `a_flow_is_kept_for_a_reply_that_waits_at_a_switch_which_its_owners_table_does_not_list` showed it.
+
+| way | what came of it |
+| --- | --- |
+| Treat silent coordinators as a silent switch | Not built. Every outage of theirs would keep all flows and their ports for 8 s longer, and traffic is meant not to depend on them. |
+| Each renewal names the latest join of a switch that the asker's table lacks, which then counts as a switch that has never answered | Chosen. It adds a byte to a renewal as a rule, and nothing to a packet. The race passes. |
+
+The worker does not ask whether that switch has greeted it, since an earlier one may not have. So a worker that is cut off from the coordinators alone keeps its flows late for up to fifteen leases after a join, though it need not.
+
+**What is not mended.** If every switch that the worker hears is cut off with it, none can tell it. To the worker that is an outage of the coordinators, so only the first way would mend it.
+With the fix, and no excuse in the checker, 2 of 3,000 seeds failed (1,500 each from 500000100000 and 500000200000): 500000100700 and 500000100936. So did 500000202801, and two of `make test`'s,
+500000001609 and 1000500000000157. All five have that partition.
+
+The checker used to leave out, from the second change above, all the packets of a switch that was added or restarted. Now it leaves out only those that arrived while some other switch lacked the join (`check/joins.rs`),
+and those seeds pass. The 3,000 also pass with the fix taken out, so only the race shows the fix at work. Seeds 500000100264 and 500000200203 pass with the fix and no excuse, but we did not
+find out whether that is the fix's doing.
