@@ -21,7 +21,7 @@ const LEAST_SHARE: f32 = 0.02;
 const OVERLOADED_SHARE: f32 = 0.25;
 /// Threads that share a core fill it at almost any load, since they take smaller batches when they can. What shows that
 /// it is short of time is how long each waits for its turn. A copy takes less as that grows, and the least from this on.
-const FULL_CORE_QUEUE: Duration = Duration::from_millis(4);
+const FULL_CORE_QUEUE: Duration = Duration::from_millis(2);
 /// That wait is averaged over about this long.
 const MEMORY: Duration = Duration::from_millis(20);
 /// A source must not take a destination that rests for one that has stalled.
@@ -75,6 +75,6 @@ mod tests {
 
     #[test]
     fn a_copy_takes_less_the_longer_its_thread_waits_for_a_shared_core() {
-        assert_eq!([0, 2, 4, 9].map(rest_ms), [3, 7, 49, 49]);
+        assert_eq!([0, 1, 2, 9].map(rest_ms), [3, 7, 49, 49]);
     }
 }
