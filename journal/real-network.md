@@ -24,6 +24,9 @@ Of the 36 runs below that got under way, six lost packets. **In each of the six,
 In all 36 the instances processed exactly as many packets as the switches accepted, no socket overflowed, and no instance died. In each of the six some packet also took 0.4 to 1.1 s, so the tunnel probably drops when it has stalled.
 Nothing resends there, so such a run says nothing of promise 3, and [is now invalid](../docs/scenarios.md#on-many-hosts). One that also has another violation still fails.
 
+That rule was too loose at first, and the runs below were judged by it. One missing datagram covered any loss, and a pause that was too long did not count as a violation, so seed 66 was invalid with one of 65 ms.
+Now the missing datagrams must be enough to hold what was lost, and any other reason to fail a run fails it.
+
 ## Why packets were reordered
 
 Seven runs reordered 7,944 packets. **Every one was of a slot that had just been released with no answer from that packet's own next hop**, which the report now says. No worker dropped a packet for a full link, so each had left its source

@@ -10,7 +10,9 @@ use crate::recording::{Harm, Recording};
 use crate::report::Report;
 use crate::scenario::Action;
 
-pub(super) fn judge(recording: &Recording, report: &mut Report) {
+/// Returns how many of the reasons that it gives are of a switch that counts fewer packets than it was sent.
+pub(super) fn judge(recording: &Recording, report: &mut Report) -> usize {
+    let mut shortfalls = 0;
     let has_garbage =
         recording.scenario.steps.iter().any(|step| matches!(step.action, Action::Garbage { .. }));
     for (&SwitchCounts { sent, named }, switch) in recording.traffic.switches.iter().zip((0..).map(SwitchId))
@@ -32,7 +34,9 @@ pub(super) fn judge(recording: &Recording, report: &mut Report) {
         // `dropped` also has garbage, and after a fault it has packets that were accepted for an owner that died.
         let drops_only_ours = !has_garbage && recording.faults.is_empty();
         let least = accepted + shed + if drops_only_ours { dropped } else { store_full };
-        if least > sent || has_read_all && accepted + shed + dropped < sent {
+        let is_short = has_read_all && accepted + shed + dropped < sent;
+        shortfalls += usize::from(is_short);
+        if least > sent || is_short {
             report.reasons.push(format!(
                 "switch {switch} was sent {sent} packets, and counts {accepted} accepted, {shed} shed and {dropped} dropped"
             ));
@@ -44,6 +48,7 @@ pub(super) fn judge(recording: &Recording, report: &mut Report) {
                 .push(format!("switch {switch} named {named} packets as shed, and counts {counted}"));
         }
     }
+    shortfalls
 }
 
 fn has_ended(recording: &Recording, switch: SwitchId) -> bool {

@@ -77,13 +77,13 @@ pub fn judge(recording: &Recording) -> Report {
     judge_steps(&case, &mut report);
     hosts::judge(&case, &mut report);
     promises::judge(&case, &mut report);
-    accounts::judge(recording, &mut report);
+    let shortfalls = accounts::judge(recording, &mut report);
     operations::judge(&case, &mut report);
     waits::judge(&case, &mut report);
     cost::judge(recording, &mut report);
 
     let mut invalid = reasons_to_doubt(recording);
-    invalid.extend(network::reason_to_doubt(recording, &report.violations));
+    invalid.extend(network::reason_to_doubt(recording, &report, shortfalls));
     report.verdict = match (invalid.is_empty(), report.reasons.is_empty()) {
         (false, _) => Verdict::Invalid,
         (true, false) => Verdict::Fail,

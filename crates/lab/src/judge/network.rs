@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferry_wire::edge::BUNDLED_OVERHEAD;
 use ferry_wire::event::Event;
 use ferry_wire::{NodeId, SlotId, Time};
 
@@ -12,15 +13,21 @@ use super::Case;
 use super::cost::counters;
 use crate::check::{Finding, Kind};
 use crate::recording::Recording;
-use crate::report::Violations;
+use crate::report::Report;
+use crate::scenario::Edge;
 
 /// A packet that a release let another overtake had gone in no longer than this before it.
 const LONGEST_STAY: Duration = Duration::from_secs(1);
+/// The least that a scenario's packet can be.
+const SMALLEST_PACKET_BYTES: usize = 40;
 
-/// Why the run proves nothing, if loss is its only violation, the tier passed on every packet that it was given, and
-/// the counts of datagrams at the two ends show that the network dropped some.
-pub(super) fn reason_to_doubt(recording: &Recording, violations: &Violations) -> Option<String> {
-    let is_only_loss = violations.lost > 0 && Violations { lost: 0, ..*violations } == Violations::default();
+/// Why the run proves nothing, if loss is its only fault, the tier passed on every packet that it was given, and the
+/// counts of datagrams at the two ends show that the network dropped enough of them to hold what was lost.
+///
+/// `shortfalls` of the report's reasons are of switches that got fewer packets than they were sent, which is that loss again.
+pub(super) fn reason_to_doubt(recording: &Recording, report: &Report, shortfalls: usize) -> Option<String> {
+    let lost = report.violations.lost;
+    let is_only_loss = lost > 0 && report.reasons.len() == 1 + shortfalls;
     // A host that dies takes its counts with it.
     if !is_only_loss || recording.hosts.is_empty() || !recording.faults.is_empty() {
         return None;
@@ -49,7 +56,11 @@ pub(super) fn reason_to_doubt(recording: &Recording, violations: &Violations) ->
     // Markers are left out, since workers go on sending them after the traffic has ended.
     let outward = (workers("datagrams_sent_total", edge) + totals.markers_received)
         .saturating_sub(workers("markers_sent_total", None) + totals.datagrams_received);
-    (inward + outward > 0).then(|| {
+    let packets_each = match recording.scenario.traffic.edge {
+        Edge::Bundled => usize::from(recording.config.mtu) / (BUNDLED_OVERHEAD + SMALLEST_PACKET_BYTES),
+        Edge::Vxlan => 1,
+    };
+    (lost <= (inward + outward) * packets_each as u64 && (inward > 0 || shortfalls == 0)).then(|| {
         format!(
             "the network dropped {inward} datagrams on their way to the switches and {outward} on their way from the \
              instances, which processed all the {accepted} packets that the switches received"

@@ -5,12 +5,14 @@ use ferry_wire::event::Event;
 use ferry_wire::{Epoch, NodeId, Side, SwitchId};
 
 use super::stage::{A, Stage};
-use crate::check::Kind;
+use crate::check::{Kind, SwitchCounts};
 use crate::report::Verdict;
+use crate::scenario::Edge;
 
 /// Ten packets are lost. A thousand datagrams went each way, besides 30 markers of which 20 came before the end.
 fn lossy(reached_switch: u64, reached_traffic: u64, processed: u64) -> Stage {
     let mut stage = Stage::new("");
+    stage.recording.scenario.traffic.edge = Edge::Bundled;
     stage.host(A, 0);
     stage.finds(Kind::Lost, 0, 500..=500, 10);
     let totals = &mut stage.recording.traffic.totals;
@@ -43,6 +45,23 @@ fn a_loss_makes_a_run_invalid_only_if_the_counts_show_that_the_network_dropped_a
     for stage in [lossy(1000, 1000, 5000), lossy(998, 1000, 4999), full_link, doubled, one_machine] {
         assert_eq!(stage.judge().verdict, Verdict::Fail);
     }
+}
+
+#[test]
+fn dropped_datagrams_excuse_no_more_loss_than_they_could_hold_and_no_other_fault() {
+    let [mut heavy, mut troubled] = [(); 2].map(|()| lossy(998, 1000, 5000));
+    heavy.finds(Kind::Lost, 0, 500..=500, 4000);
+    troubled.recording.steps.troubles.push("an operation never ended".into());
+    assert_eq!([heavy, troubled].map(|stage| stage.judge().verdict), [Verdict::Fail; 2]);
+}
+
+#[test]
+fn a_switch_may_count_fewer_packets_than_it_was_sent_only_if_datagrams_were_dropped_on_their_way_to_it() {
+    let verdicts = [lossy(998, 1000, 5000), lossy(1000, 998, 5000)].map(|mut stage| {
+        stage.recording.traffic.switches = vec![SwitchCounts { sent: 5010, named: 0 }];
+        stage.judge().verdict
+    });
+    assert_eq!(verdicts, [Verdict::Invalid, Verdict::Fail]);
 }
 
 #[test]
