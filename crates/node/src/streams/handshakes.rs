@@ -157,7 +157,11 @@ impl Doorman {
             {
                 return error!(%error, "cannot wait for connections");
             }
-            events.iter().for_each(|event| self.advance(event.token()));
+            for event in &events {
+                self.advance(event.token());
+                // A rescale begins with many handshakes. A thread that polls on this core gets no time until this gives way.
+                thread::yield_now();
+            }
             if self.start_dials() == TryRecvError::Disconnected {
                 return;
             }
