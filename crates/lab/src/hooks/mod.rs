@@ -10,7 +10,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use ferry_node::cores::{Cores, THIS_THREAD};
 use ferry_node::driver::{self, Snapshot, Waiter};
 use ferry_node::local::Process;
 use ferry_node::sys;
@@ -34,13 +33,7 @@ pub struct Hooks(Arc<Runner>);
 impl Hooks {
     /// Dials the runner at `lab`, and waits for the first faults. The process ends when the runner hangs up.
     pub fn connect(lab: &str, process: Process) -> Result<Self> {
-        let runner = Runner::connect(lab, process).with_context(|| format!("--lab: no runner at {lab}"))?;
-        // As on a host of its own, a node's handshakes take time from its packets, and not from the log.
-        let cores = runner.faults_after(&mut 0).and_then(|faults| Cores::new(&faults.packet_cores));
-        if let Some(cores) = cores.filter(|_| !matches!(process, Process::Coordinator(_))) {
-            cores.confine(THIS_THREAD)?;
-        }
-        Ok(Self(runner))
+        Runner::connect(lab, process).map(Self).with_context(|| format!("--lab: no runner at {lab}"))
     }
 }
 
@@ -144,7 +137,7 @@ impl driver::Tap for Tap {
     }
 
     fn waited(&mut self, waiter: &Waiter) {
-        let is_placed = !self.faults.packet_cores.is_empty() && !matches!(self.node, NodeId::Coordinator(_));
+        let is_placed = self.faults.is_placed && !matches!(self.node, NodeId::Coordinator(_));
         if is_placed && sys::now() >= self.load_at {
             self.load_at = sys::now() + placement::REPORT_EVERY;
             self.runner.send(&ToRunner::Load(placement::Load::of_this_thread(waiter)));

@@ -67,8 +67,8 @@ pub struct Faults {
     pub extra_work: Duration,
     /// Where a switch tells each shard of the packets that it sheds.
     pub shards: Vec<SocketAddr>,
-    /// If there are any, the runner deals them out to packet threads, and so wants to hear their load.
-    pub packet_cores: Vec<usize>,
+    /// Whether the runner chooses the cores of packet threads, and so wants to hear their load.
+    pub is_placed: bool,
     pub armed: Vec<Moment>,
     /// A destination loses the flows that it is sent: the defect that proves the checker sees one. It is read
     /// only when a node starts.

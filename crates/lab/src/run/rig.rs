@@ -179,8 +179,8 @@ impl<'a> Rig<'a> {
         let seed = self.scenario.seed ^ (kind << 62) ^ (u64::from(number) << 46);
         let (extra_work, forget_state) = (self.scenario.tier.extra_work, self.options.forget_state);
         let shards = self.config.edge.routes[0].via.clone();
-        let packet_cores = self.options.placement.iter().flat_map(|it| it.cores.list()).copied().collect();
-        Faults { seed, update_lag, shards, extra_work, forget_state, packet_cores, ..Faults::default() }
+        let is_placed = self.options.placement.is_some();
+        Faults { seed, update_lag, shards, extra_work, forget_state, is_placed, ..Faults::default() }
     }
 }
 
