@@ -1,44 +1,44 @@
 //! How long a node lets packets gather before it takes its next turn.
 //!
-//! Every turn costs a wake-up, some system calls and a look at each link, however few packets it has. So a node waits a
-//! little, as a network card does before it interrupts. Nothing needs tuning: the wait is a multiple of what its turns
-//! have lately cost. That is next to nothing on a quiet node, and more on one with many links or a slow host.
+//! Every turn costs a wake-up and some system calls, however few packets it has. So a busy node waits a little, as a
+//! network card does before it interrupts, and a quiet one does not wait at all. Nothing needs tuning: the delay
+//! follows the node's own packet rate, and how many rings it must look at in each turn.
 
 use std::time::Duration;
 
 use ferry_wire::Time;
 
-use crate::Work;
-
-const MULTIPLE: u32 = 8;
+/// The rate is measured over at least this.
+const WINDOW: Duration = Duration::from_millis(10);
+/// The delay grows in proportion to the rate, up to this delay at this rate.
 const LONGEST_DELAY: Duration = Duration::from_millis(1);
-/// The cost is an average over about this many turns.
-const TURNS: u32 = 32;
+const FULL_RATE_PER_S: f64 = 500_000.0;
+/// A look at this many rings costs as much as all the rest of a turn.
+const RINGS_PER_TURN: f64 = 40.0;
 /// A node counts as busy for this long after its last packet.
 const BUSY_FOR: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Moderation {
-    packets: u64,
-    turn_costs: Duration,
+    /// When the window began, and the count of packets then.
+    window: (Time, u64),
+    pub delay: Duration,
     pub busy_until: Time,
 }
 
 impl Moderation {
-    /// `packets` counts all that the node has ever had.
-    pub fn note_packets(&mut self, now: Time, packets: u64) {
-        if packets > std::mem::replace(&mut self.packets, packets) {
+    /// `packets` counts all that the node has ever had, and `rings` those that it reads.
+    pub fn measure(&mut self, now: Time, packets: u64, rings: impl FnOnce() -> usize) {
+        let (since, before) = self.window;
+        if packets > before {
             self.busy_until = now + BUSY_FOR;
         }
-    }
-
-    pub fn note_turn(&mut self, work: Work) {
-        let cost = work.on_core.saturating_sub(work.on_moves).min(LONGEST_DELAY);
-        self.turn_costs = (self.turn_costs * (TURNS - 1) + cost) / TURNS;
-    }
-
-    pub fn delay(&self) -> Duration {
-        (self.turn_costs * MULTIPLE).min(LONGEST_DELAY)
+        if now - since >= WINDOW {
+            let per_s = (packets - before) as f64 / (now - since).as_secs_f64();
+            let turn_costs = 1.0 + rings() as f64 / RINGS_PER_TURN;
+            self.delay = LONGEST_DELAY.mul_f64((turn_costs * per_s / FULL_RATE_PER_S).min(1.0));
+            self.window = (now, packets);
+        }
     }
 }
 
@@ -47,25 +47,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_delay_follows_what_a_turn_costs() {
-        let mut moderation = Moderation::default();
-        let delays = [5, 50, 500, 5].map(Duration::from_micros).map(|on_core| {
-            let (began, none) = (Time::ZERO, Duration::ZERO);
-            let work = Work { began, ended: began + on_core, on_core, on_moves: none, neighbours: none };
-            (0..1000).for_each(|_| moderation.note_turn(work));
-            (moderation.delay().as_secs_f64() * 1e6).round() as u32
+    fn the_delay_follows_the_rate_and_an_idle_node_is_not_busy() {
+        let (mut moderation, mut now, mut packets) = (Moderation::default(), Time::ZERO, 0);
+        let steps = [(100, 0), (40_000, 0), (40_000, 200), (4_000_000, 0), (0, 200)].map(|(more, rings)| {
+            (now, packets) = (now + Duration::from_millis(100), packets + more / 10);
+            moderation.measure(now, packets, || rings);
+            (moderation.delay.as_micros(), now < moderation.busy_until)
         });
-        assert_eq!(delays, [40, 400, 1000, 40]);
-    }
-
-    #[test]
-    fn a_node_is_busy_for_a_while_after_its_last_packet() {
-        let mut moderation = Moderation::default();
-        let is_busy = [(0, 1), (40, 1), (60, 1), (100, 2)].map(|(ms, packets)| {
-            let now = Time::ZERO + Duration::from_millis(ms);
-            moderation.note_packets(now, packets);
-            now < moderation.busy_until
-        });
-        assert_eq!(is_busy, [true, true, false, true]);
+        assert_eq!(steps, [(0, true), (80, true), (480, true), (1000, true), (0, false)]);
     }
 }
