@@ -153,6 +153,24 @@ fn an_ack_that_has_been_long_on_its_way_sheds_nothing() {
     assert_eq!(shed, [true, false]);
 }
 
+/// An ack of forwarded packets brings no new mark, so no catch-up begins with it.
+#[test]
+fn a_late_ack_with_no_new_mark_sheds_nothing_either() {
+    let shed = [1, 200].map(|late_ms| {
+        let mut bench = Bench::new();
+        let (worker, _) = bench.ledger.table.workers().next().unwrap();
+        for (after_ms, admit) in [(1, None), (late_ms, Some(0.1))] {
+            (0..after_ms).for_each(|_| _ = bench.millisecond(1, false));
+            let mut ack = Vec::new();
+            Header::Acks { mark: 1, admit, gap: Duration::ZERO }.write(&mut ack);
+            bench.switch.handle_datagram(bench.now, worker.into(), &ack);
+        }
+        bench.offer(100);
+        bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
+    });
+    assert_eq!(shed, [true, false]);
+}
+
 #[test]
 fn a_burst_with_no_stall_before_it_is_not_held_back() {
     assert_eq!(Bench::new().millisecond(5000, true), 5000);
