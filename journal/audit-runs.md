@@ -1,7 +1,108 @@
 # The audit's ledger
 
-The runs of [the audit](../docs/audit.md) up to 41e1af9, and what they found. [Judging from outside](audit.md) has the reasons for its rules,
-and [the runs since](audit.md#after-histories-voters-markers-and-shedding).
+The earlier runs of [the audit](../docs/audit.md), and what they found. [Judging from outside](audit.md) has the reasons for its rules,
+and [some more runs](audit.md#after-histories-voters-markers-and-shedding).
+
+## Beside the audit, at efad086
+
+[docs/audit.md](../docs/audit.md#the-result) has the totals. The median scenario had under 2% of its time stolen, and the worst 16%. No failure below is explained by that alone.
+
+**`rescue` on eight cores is far worse than it was.** After its scale ten workers and eight switches want more than the machine has. These are all the runs but one rehearsal. Those with no pinning at other commits are on UDP, two on each of two machines.
+
+| commit | pinned | runs | settled in, s | latest packet, s |
+| --- | --- | --- | --- | --- |
+| efad086 | yes, on six cores | 10 | 2.5 to 8.1 | 6.4 to 13 |
+| efad086 | no | 14 | 2.9 to 30 | 0.9 to 28 |
+| efad086, in turn with the next row on one machine and the same seeds | no | 6 | 20 to 28 | 17 to 26 |
+| ea7ab77 | no | 3 | 1.1 to 1.3 | 0.31 to 0.46 |
+| 2ccfed3 | no | 4 | 1.2 to 1.5 | 0.34 to 0.46 |
+| 3e2c36a, the next commit | no | 4 | 1.2 to 19 | 1.9 to 18 |
+| 75970a5, 094fbe4, e4ff95c, e5a660c, d58f299 | no | 20 | 2.0 to 34 | 0.8 to 29 |
+
+None passed, since a packet may take only 250 ms. Besides, 30 of the 51 unpinned runs were invalid, since the runner fell behind too. The change is 3e2c36a, which counts only time on a core as busy. A worker that
+shares its core is then never saturated, so nothing is shed and the stores fill for seconds. It is not the host: a pinned run with 0.05% stolen took 7.3 s. It is not mended.
+
+In every one of these runs the workers processed exactly as many packets as the switches accepted. Seven of the ten pinned runs count packets as lost. In six, 69 to 2,378 were shed when the judge saw no overloaded worker.
+In seed 3247339739, 94,875 never came out, and the switches' edge sockets had dropped 2,026 bundles. Each unpinned run with a loss also had such shedding or a socket that overflowed. Losses were not matched to those drops one by one.
+
+**The other failures**, none of which is mended:
+
+| run | seed | what happened |
+| --- | --- | --- |
+| simulator | 1998004969 | 55.7 ms. A hold lasted 32 ms for a mute next hop, while a tier was being drained onto one worker. |
+| simulator | 1998006266 | 50.6 ms. Two such holds for one destination ended 2 ms apart, and it took up the second 16 ms later. |
+| simulator | 1000001998000874 | 255 ms. Two instances left, and all their slots came to one worker within 60 ms. Its own moves then aborted. |
+| `all-at-one-instant`, UDP | 3427596592 | A scale at the instant that traffic began was complete with 1.34 times the mean of flows. The drain before it was as uneven, so the plans probably went by reports from during the fill. That was not shown. |
+| late switches, source killed at the release | 325967096, 3115796345, 2375864470 | 78 to 174 packets of released slots were shed, and counted. In the run that we traced that was 20 to 40 ms after the death, while the dead source's last word still held. The judge saw no overloaded worker then. |
+
+The last is one of six variants of `rescue-small` that were written to provoke redirects: 140,000 packets a second, two of three switches 500 ms late, and at the release or the flip a killed source, a frozen log, a destination that is killed, frozen or cut off,
+or no fault. Each ran four times. Nothing counts redirects, so the runs do not show that any was sent.
+
+**`make mutants` did not build**, since two rules put an expression of the wrong type, and `--check` compiles nothing. With those mended (e8620fb), seven of 454 survived.
+Two now have new tests, and two name other tests that do fail. These three have none among the quick tests, so `make mutants` fails:
+
+- What a hold had no room for is asked for as soon as it ends.
+- A store that was full before a hold does not abort it.
+- Of rings and datagrams, the older get more of a worker.
+
+**Rehearsals**, at 3e443fc. An audit of 70 s passed, as did one run of the matrix, and `rescue` was invalid. Of the six variants three passed, one failed as above, and two set their fault too late for it to come. An audit with 40,000 packets a second and 30,000 flows failed (274937):
+the audit's own socket overflowed for 56% of it, and it reported five packets lost and 2,612 flows not expired. The flow that we traced had been renewed while the audit was blind. At d58f299, 30,800 seeds passed.
+
+## The runs from 6612e7d to 5c7bc84
+
+There were 24 runs of 80 s, with fresh seeds. The first twenty ran five at a time on three or four cores each, and the last four two at a time on eight. None was repeated. **Fifteen passed, and nine failed**: five because the audit was out of date,
+and four on refusals that came late. The last commit tested was **5c7bc84**, and **its four runs passed**. Three of the five before them failed, and nothing was mended for that in between.
+The nineteen runs that could be judged had some 15 million packets, 1,162 operations and 362 faults. No packet was doubled, reordered or changed, no flow was remapped, and no port or slot had two owners.
+
+| commit | transport | options | rings | seed | operations | faults | stalled | longest delay | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6612e7d | rings | `--shared-hosts 1` | 30 | 964465 | 65 | 20 | 8.2% |  | **fail** |
+| 6612e7d | mixed | `--shared-hosts 2 --at-release` | 16 | 25469 | 49 | 18 | 6.1% |  | **fail** |
+| 6612e7d | UDP |  | 0 | 785849 | 79 | 19 | 7.4% |  | **fail** |
+| 6612e7d | UDP | `FERRY_FABRIC=udp` `--shared-hosts 2 --narrow` | 0 | 956447 | 58 | 19 | 6.5% |  | **fail** |
+| 6612e7d | rings, pinned | `--shared-hosts 1` | 30 | 400891 | 48 | 21 | 4.3% |  | **fail** |
+| 6612e7d | rings | `--shared-hosts 1` | 30 | 692928 | 56 | 20 | 17.6% | 11 ms | pass |
+| 6612e7d | mixed | `--shared-hosts 2 --at-release` | 16 | 549991 | 39 | 20 | 15.4% | 11 ms | pass |
+| 6612e7d | UDP |  | 0 | 912700 | 58 | 18 | 16.8% | 9 ms | pass |
+| 6612e7d | UDP | `FERRY_FABRIC=udp` `--shared-hosts 2 --narrow` | 0 | 663914 | 62 | 18 | 17.8% | 12 ms | pass |
+| 6612e7d | rings, pinned | `--shared-hosts 1` | 30 | 69718 | 74 | 19 | 8.0% | 9 ms | **fail** |
+| 0a26dfa | rings | `--shared-hosts 1 --at-rings` | 30 | 276592 | 67 | 16 | 9.8% | 13 ms | pass |
+| 0a26dfa | mixed | `--shared-hosts 2 --at-rings` | 16 | 66519 | 76 | 20 | 8.7% | 13 ms | pass |
+| 0a26dfa | UDP | `FERRY_FABRIC=udp` `--shared-hosts 1 --at-rings` | 0 | 201332 | 78 | 24 | 8.0% | 22 ms | pass |
+| 0a26dfa | UDP | `--at-release` | 0 | 699077 | 57 | 16 | 6.5% | 10 ms | pass |
+| 0a26dfa | rings, pinned | `--shared-hosts 1 --at-rings` | 30 | 708243 | 80 | 20 | 2.5% | 6 ms | pass |
+| e580197 | rings | `--shared-hosts 1 --at-rings` | 30 | 222713 | 55 | 23 | 36.2% | 17 ms | pass |
+| e580197 | mixed | `--shared-hosts 2` | 16 | 782438 | 55 | 17 | 37.8% | 15 ms | pass |
+| e580197 | UDP | `FERRY_FABRIC=udp` `--shared-hosts 1 --at-release` | 0 | 116606 | 41 | 14 | 35.0% | 16 ms | **fail** |
+| e580197 | UDP | `--narrow` | 0 | 89731 | 51 | 21 | 38.7% | 19 ms | **fail** |
+| e580197 | rings, pinned | `--shared-hosts 1` | 30 | 965839 | 60 | 20 | 16.9% | 9 ms | **fail** |
+| 5c7bc84 | rings | `--shared-hosts 1 --at-rings` | 30 | 560386 | 80 | 19 | 18.1% | 26 ms | pass |
+| 5c7bc84 | UDP |  | 0 | 986771 | 61 | 18 | 17.9% | 12 ms | pass |
+| 5c7bc84 | UDP | `--at-release` | 0 | 97329 | 51 | 22 | 12.3% | 12 ms | pass |
+| 5c7bc84 | rings | `--shared-hosts 1` | 30 | 619436 | 61 | 17 | 13.8% | 23 ms | pass |
+
+*Rings* is the switches' own count as the run ended: 30 is every link. *Pinned* is `FERRY_CORES`, with the 13 packet threads on two of the run's four cores, and nothing kept off them.
+*Stalled* is the share of the run in which some core was. The longest delay leaves out packets with a fault on their path, stalls, and waits for a core.
+
+- **The first five failed because the audit was out of date.** It knew a worker by the port that it listens on, and workers had begun to send from
+  [four others](../docs/protocol.md#leaving-the-tier). So it took every packet for damaged and lost. It now learns those ports from each process's `ferry_worker_source_port`, and any other
+  sender still fails the run. The five records lack the ports, and cannot be judged again. The audit had also never met a ring, since each node had a network namespace of its own.
+- **Four failed on twelve packets in all, and that is not mended.** Ten count as lost, and two as a late heir. The reports show seven of them, and each of those was in fact refused, but after 63 to 105 ms,
+  where 50 are allowed. The other five came within 2 s of those, as did more late refusals, and were not traced one by one. In the two cases that we looked into, the nodes were waiting for a core for most of the time.
+  The audit takes such waits off the delay of a packet that passes, and not off that of a refusal. So the likely cause is the busy machine, but no run on a quiet one has shown that.
+  The four runs on eight cores had no such failure, which fits that cause. They are too few to prove it, and none was pinned or narrow.
+- **These runs say little of promise 5.** The machine was busy with other work, and in all but one of the first fifteen that were judged some packets took over 50 ms with only a stall to excuse them: up to 6,662 of 743,000.
+  In the last four, in the table's order, 0, 22, 20 and 0 did, of over 800,000 each. Those were not quiet either: the kernel counted 37%, 36%, 36% and 36% of their cores' time as stolen by the host.
+  Threads that poll on a shared core are nearly always waiting for it, so in a pinned run that excuse covers almost any delay.
+- **They are short, light, and on one machine.** Growth is judged only in a life of ten minutes, so it was not judged at all. At 10,000 packets a second no egress queue is meant to fill, and little is batched.
+  The last runs of 30 minutes, and the last across machines, were [of d8808e3](#the-result-at-d8808e3), and much has changed since.
+
+At 0a26dfa the ten scenarios of `make faults`, and six of `make matrix` drawn at random, also ran once on each transport, with fresh seeds. **31 passed, and one failed**:
+`autoscaler` on UDP, with seed 4050472306. It lost, doubled and reordered nothing, and failed in two ways.
+
+- Packets were up to 157 ms late around one rescale. Those at rest were up to 97 ms late just before it, which points to the busy machine.
+- The operation after a death left the busiest instance with 1.32 times the mean. The dead instance had only the hot slot, and its replacement got only that. The hot flow had died with its owner,
+  and came back in another slot, so three instances of four carried everything. That was a defect, and [is mended](autoscaling.md#a-dead-owners-last-report).
 
 ## The result at 41e1af9
 

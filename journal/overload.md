@@ -210,6 +210,8 @@ and one or two shed with no overload. An earlier run of the new build failed too
   just as a hold of 30 ms begins, packets take 52 ms before the destination has been busy for long enough to excuse that. Two holds for one destination do the same if the step comes too late for their installs to measure it: 61 ms in seed 1000001900022721 at `c199e06`.
   Seed 1900060939 takes 55 ms in the first way, on both transports. Nothing may be shed so soon, and the hold may not be shorter, so no mend is known.
 - **A source that is also a destination** may release late, behind one long turn of what was held for it: a packet took 50.3 ms in seed 1900111854 at `5b4f41e`, where 64 packets cost 10 ms.
+- **Three of 20,000 fresh seeds that overload fail at `efad086`:** 1998004969, 1998006266 and 1000001998000874. Each has a packet that is [a little too late](audit-runs.md#beside-the-audit-at-efad086).
+- **`rescue` on eight cores takes 2.5 to 30 s to settle,** where it took 1.1 to 1.5 s [before only time on a core counted](audit-runs.md#beside-the-audit-at-efad086).
 - **Three of 8,580 fresh seeds on rings failed with no overload,** at `32f2489`. They [are mended](simulator.md#with-rings-and-small-bundles), and the same section lists three others that are not.
 - **A worker that is denied 4% of its core sheds nothing,** however far behind it is. With builds running beside it at ordinary priority, `rescue` queued packets for 13 and 27 s.
   A virtual machine's host can take that much. Only 95% on a core excuses shedding, so a lower threshold could gain one point at most. The cure is to count stolen time as overload.
