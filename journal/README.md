@@ -44,8 +44,8 @@ If you read only three, read [Copy while serving](copy-while-serving.md),
 ## Speed and memory
 
 - [A ring that is the store](rings.md). How neighbours pass packets, and the three designs that lost.
-- [How threads wait, and who evens them out](waiting.md). Naps, polling, and why a core's load hides an overrun.
-- [Why 25 Mpps does not pass yet](twenty-five.md). The profile of a full machine.
+- [How threads wait, and who evens them out](waiting.md). Naps, polling, why a core's load hides an overrun, and shards that any core can run.
+- [Why 25 Mpps does not pass](twenty-five.md). The profile of a full machine, and two attempts.
 - [The flow table](flow-table.md). What a flow costs, in bytes and in nanoseconds.
 - [A short way for plain packets](shortcut.md). How a packet came to cost little more than half.
 - [Plain VXLAN](plain-vxlan.md). Slow links, source ports, and what a packet of mixed size costs.

@@ -22,7 +22,7 @@ A connection also makes room for a whole read at once, so that doubling never ta
 
 Cursors of fixed width were only reasoned about. They save the encoding, but make the hand-over larger, and on a real network that costs round trips.
 
-## What was tried, and is not in the code
+## What was tried, and at first left out
 
 With the cheaper import, `harborline-5mpps` settled in 0.65 s while 17 cores had nothing to do. We take the limit to be commits: one pair of workers makes up to seven
 moves in a row. Larger moves help with that, but at a small share of a core they are copied more slowly than they change, unless the destination installs its oldest move first.
@@ -43,3 +43,22 @@ be relieved in 800 ms, and one seed, with a packet held up for 62 ms, failed wit
 
 In `harborline-5mpps`, nine seconds old, a full instance had 22 to 24 MB in mapped blocks, nearly all records and indexes, 4 to 6 in the heap, and 1.7 to 3.3 in rings. An empty one had 7 to 9 in all.
 That came to 131 bytes a flow. A ring keeps every page that a backlog has touched: in a tier that was far behind, one instance had 23 MB of them. `harborline-aged` was not run.
+
+## Paced by the wait for a core
+
+The change that was left out above is now in (`c98808d`). The race and the seeds pass with it, since [overload was reworked](overload.md).
+
+A copy used to take half of the time that its *core* had left. But threads that share a core fill it at almost any load, so in a large tier it always got its floor. What tells a core that is short of time is how long a thread waits for its turn.
+So the share is now half of the worker's own spare time, and falls to the floor as that wait grows. These are 9 s runs of `harborline-half` on one machine, in turn, four each, with the host stealing a little:
+
+| the floor is reached at a wait of | p99 of moved flows, ms | pause p99, ms | settled, s |
+| --- | --- | --- | --- |
+| 4 ms (`c98808d`) | 21 to 32 | 18 to 22 | 1.3 to 2.3 |
+| 4 ms, with a slow start | 16 to 26 | 14 to 21 | 1.2 to 2.3 |
+| **2 ms** (`04d2d65`) | 13 to 19 | 12 to 25 | 2.5 to 5.5 |
+
+The delay and the pause count for more than the time to settle, so 2 ms ships. It is a close call, and it makes `harborline-udp`, whose waits are always long, take 7 s.
+
+Moves of 24,000 flows against 8,000, one run each: `harborline-half` settled in 1.3 s against 1.8, and `eighth` in 0.27 against 0.32. Lifting the cap of a quarter then brought `eighth` to 0.17.
+
+At the floor, large moves were aborted by the dozen. The destination rested with parts unconfirmed, and the leader lost patience. A catch-up that is out of time now hands over behind them (`e182096`).

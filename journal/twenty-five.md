@@ -1,7 +1,7 @@
-# Why 25 Mpps does not pass yet
+# Why 25 Mpps does not pass
 
-`harborline` carries its 25 Mpps at rest, and through its rescale it loses, doubles and reorders nothing. But it holds packets up for more than 50 ms, and so fails.
-[Performance](../docs/performance.md) has the runs. This is the profile.
+At `e580197`, on a host that was quiet, `harborline` carried its 25 Mpps at rest, and through its rescale it lost, doubled and reordered nothing. But it held packets up for more than 50 ms, and so failed.
+This is the profile, and then [a second attempt](#a-second-attempt). [Performance](../docs/performance.md) has the latest runs.
 
 ## The machine is full
 
@@ -37,9 +37,39 @@ threads have pushed out of its cache and its TLB.
 | edge bundles half as often | none that showed | |
 | moves of 24,000 flows | none that showed, and longer pauses | |
 
-Not tried, and the likeliest to matter:
+Not tried at that time, and thought the likeliest to matter:
 
 1. **Slots in an arena of huge pages** that is compacted as they leave. That would have the 12% without the memory.
 2. **One mapping for all of a node's rings,** so that a turn does not miss the TLB twice for every link.
 3. **A word for each worker in which switches mark their rings,** so that it need not look at 200.
 4. **A leader that begins fewer moves** while the hosts are full. Each worker now paces only itself.
+
+## A second attempt
+
+The hosts were slower still, and their speed changed from minute to minute. So small changes were measured *within* one run: nodes with odd ids ran one build and the rest another, under one profile, at up to 20 Mpps.
+
+**The cost is latency, not bandwidth.** With 30 cores at it, a cache line of a burst took 15 to 19 ns, and one that was waited for alone 220 to 360. A prefetch also holds up what follows it until its page has been looked
+up, and with nine processes on a core every turn begins with an empty TLB. In the switch one prefetch, in the middle of the parser, was a fifth of the whole function.
+
+| change | a switch's time in user code | a worker's | |
+| --- | --- | --- | --- |
+| prefetches in tight bursts, and for writing where another core has the line (`7739efa`) | −24% | −9% | adopted |
+| the whole heap on huge pages, on top of that | −3% | −12% | not adopted. A huge page that the host had taken back cost 4.5 ms to touch, which would be a destination's pause. It needs a thread that touches them ahead, besides the compaction |
+| rings that begin at different places in their pages, against cache conflicts | none | none | a wrong guess, and never committed |
+
+Denser rings and a word that marks them were reckoned at 2% of the machine each, and not built. More came from [the runner and the naps](waiting.md#shards-that-are-tied-to-no-core), and from [the copy's pace](cheap-copy.md#paced-by-the-wait-for-a-core).
+With those, `harborline-half` passes on a host that steals little, with a latest packet of 30 to 50 ms.
+
+**Where that leaves the full rate.** In cores, at about 24.5 Mpps with 64 instances at rest, after the bursts and before the runner's changes:
+
+| | user | kernel | the largest parts |
+| --- | --- | --- | --- |
+| switches | 6.8 | 3.4 | parsing and numbering 2.0, waiting for routes, links and rings 1.5 |
+| workers | 8.5 | 2.8 | waiting for a flow's record 2.0, the packet itself 1.6, reading rings 1.8 |
+| the runner | 6.5 | 2.6 | checking 2.4, drawing and writing 1.7 |
+
+That is all 30, with nothing for a scale, and it was one of that host's better minutes. Other hosts carried 16 to 20 Mpps with next to nothing stolen. No function is a tenth of the machine, and each packet is copied about a dozen times on its way round. The prototype, with no
+safety, needs 25 to 28 cores here against 13 to 16 on the machine where it passed. We expect that machine to pass, but have not had one like it.
+
+A scale also costs about as much in forwarding as in copying. A switch hears of a flip some 70 ms after the release, so at half the rate about half a million packets are set aside, forwarded and then sent again.
+Broadcasting more often would cost what it saved, by arithmetic.

@@ -38,3 +38,26 @@ Moving single threads is simpler than trading, but two shards that met on a core
 - Each scale began with a stall of 100 ms everywhere. It was the runner's own lock around the placement, which shards took while a thread was being moved.
 - Giving shards, switches and workers separate cores did worse than mixing them. A switch's work shrinks as its turns grow longer, so a few on each core act as a cushion.
 - Trading faster or slower, or smoothing the loads more or less, made no difference that the drift did not hide.
+
+## Shards that are tied to no core
+
+At 12 Mpps the machine looked as full as at 25, and shards were a second late with 55% of a core each. Switches and workers take whatever time there is, in smaller batches. A shard cannot take less.
+
+- **Any core with time takes over a shard that has waited** (`ec3f846`). Each core has a thread for that. One whose core goes round slowly waits longer before it does, so the shards flow to where the time is.
+- **That alone did not help.** All shards still stood still together, for 28 to 220 ms: one had lost its core while it copied under a mailbox's lock. Now only buffers change hands there. At 20 Mpps the runner's worst
+  lateness went from 182 ms to 27, and p99 from 140 ms to 42, in one run each with 2 to 3 cores stolen.
+- **A stolen core attracted threads.** They got little done there, so it looked empty, and they looked too light to be worth moving. One had fourteen, each waiting up to 270 ms. Theft now counts as load (`9d1027d`).
+- **Each switch is spoken to every 1.4 ms** if there are 200. With more shards it had become 0.7, and each datagram costs a switch a turn.
+
+**Naps by cost lost.** A worker with 200 rings and 80,000 packets a second napped for 0.16 ms between turns that cost about 0.1. Napping for eight times the cost of a turn (`3e443fc`), together with the longer period, took
+`harborline-5mpps` from a latest packet of 128 ms to 35, in one run each. But on UDP a nap looks like queueing, so quiet links began to batch: `idle-links` went from a p50 of 0.22 ms to 1.06, twice in turn. The nap follows the rate again, and
+grows with the number of rings (`883e1e7`).
+
+**A thread that does not yield has the core to itself** among threads that do. A rescale begins with some 170 ms of TLS handshakes. We let those run on the packets' cores, to spare the log, and every operation then began with a spike. We blamed the
+copy first, and a slow start for it changed nothing. This is the latest packet in an operation's first 160 ms, in eight operations each:
+
+| handshakes | ms |
+| --- | --- |
+| on the packets' cores (`9d1027d`) | 25 to 53 |
+| … yielding after each step (`46365e9`) | 15 to 38 |
+| **yielding, and on the log's cores** (`6ac20cd`) | 7 to 22 |
