@@ -51,9 +51,8 @@ pub fn start(stations: Vec<Station>, cores: &Cores) -> Result<()> {
     };
     let jobs: Arc<[Job]> = stations.into_iter().enumerate().map(job).collect();
     for number in 0..threads {
-        // The tier's threads are seated from the first core on, so the two meet only if there are too few.
-        let core = cores.deal(cores.list().len() - 1 - number);
-        let member = Member { number, jobs: jobs.clone(), unfinished: unfinished.clone(), core };
+        let member =
+            Member { number, jobs: jobs.clone(), unfinished: unfinished.clone(), core: cores.deal(number) };
         thread::Builder::new().name(format!("traffic-{number}")).spawn(move || member.run())?;
     }
     Ok(())
