@@ -47,6 +47,7 @@ At 12 Mpps the machine looked as full as at 25, and shards were a second late wi
 - **That alone did not help.** All shards still stood still together, for 28 to 220 ms: one had lost its core while it copied under a mailbox's lock. Now only buffers change hands there. At 20 Mpps the runner's worst
   lateness went from 182 ms to 27, and p99 from 140 ms to 42, in one run each with 2 to 3 cores stolen.
 - **A stolen core attracted threads.** They got little done there, so it looked empty, and they looked too light to be worth moving. One had fourteen, each waiting up to 270 ms. Theft now counts as load (`9d1027d`).
+- **Keeping those threads off a small tier's cores gained nothing** (`e398746`), in three runs each of `rescue` and `eighth-vxlan`.
 - **Each switch is spoken to every 1.4 ms** if there are 200. With more shards it had become 0.7, and each datagram costs a switch a turn.
 
 **Naps by cost lost.** A worker with 200 rings and 80,000 packets a second napped for 0.16 ms between turns that cost about 0.1. Napping for eight times the cost of a turn (`3e443fc`), together with the longer period, took
