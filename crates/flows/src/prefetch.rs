@@ -32,11 +32,6 @@ pub fn stretch(bytes: &[u8], from: usize, length: usize) {
     (from..from + length).step_by(LINE_BYTES).for_each(|byte| item(bytes, byte));
 }
 
-#[inline(always)]
-pub fn stretch_to_write(bytes: &[u8], from: usize, length: usize) {
-    (from..from + length).step_by(LINE_BYTES).for_each(|byte| item_to_write(bytes, byte));
-}
-
 /// The line in which a value begins, and those after it, up to this many in all.
 #[inline(always)]
 pub fn lines<T>(value: &T, count: usize) {
