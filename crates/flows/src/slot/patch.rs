@@ -19,7 +19,7 @@ use crate::record::{Flow, Record};
 use crate::tcp::Tracker;
 
 /// The first byte of a patch.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// A build that brings a new format must keep the one before, or no live tier can be upgraded to it.
 pub const FORMATS: Formats = Formats { oldest: VERSION, newest: VERSION };
 
