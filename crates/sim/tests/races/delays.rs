@@ -5,6 +5,7 @@ use std::time::Duration;
 use ferry_sim::fault::{Ailment, Cue, Harm, Medium, Severs, Storm};
 use ferry_sim::{Setup, ms, us};
 use ferry_wire::api::Goal;
+use ferry_wire::{InstanceId, SlotId};
 
 use crate::script::*;
 
@@ -65,5 +66,28 @@ fn a_held_packet_whose_forward_is_lost_comes_again_within_the_bound_though_no_fl
     }
     let delay = script.flood(20).wait(ms(300)).world.checker.longest_delay;
     assert!((ms(31)..ms(50)).contains(&delay), "{delay:?}");
+    script.end();
+}
+
+/// There is no fault. The worker is 91% busy, so its pre-copy is slow, and the flows change faster than they are copied.
+// Known issue: journal/bug-large-hand-over.md
+#[test]
+#[should_panic(expected = "worker 0.0 held for")]
+fn a_hand_over_is_not_begun_with_more_changes_than_a_pause_has_time_for() {
+    const FLOWS: usize = 12_000;
+    let mut script = Script::silent(Setup { packet_cost: us(100), ..Setup::plain(1) }, 0);
+    script.wait(s(1));
+    for _ in 0..FLOWS {
+        script.world.traffic.knock(SlotId(0), true, true);
+        script.wait(us(500));
+    }
+    for turn in 0..90_000 {
+        if turn == 5000 {
+            script.begin(Goal::Drain(InstanceId(0)));
+        }
+        script.world.traffic.talk(turn % FLOWS, turn / FLOWS % 2);
+        script.wait(us(110));
+    }
+    assert_eq!(script.serving(), [1]);
     script.end();
 }

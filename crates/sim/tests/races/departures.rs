@@ -4,6 +4,7 @@ use ferry_sim::fault::Harm;
 use ferry_sim::{Setup, ms};
 use ferry_wire::InstanceId;
 use ferry_wire::api::{Goal, Request, Response};
+use ferry_wire::config::Autoscale;
 
 use crate::script::*;
 
@@ -108,5 +109,17 @@ fn a_build_that_cannot_read_the_state_is_given_none_and_the_operator_is_told_why
         why.starts_with("instance 1 reads state in formats 3 to 4, and instance 0 writes format 2"),
         "{why}"
     );
+    script.end();
+}
+
+/// B has room for all, so A could leave without it.
+#[test]
+fn a_cordoned_instance_stays_empty_when_another_has_sigterm() {
+    let mut script = Script::with(Setup::plain(6));
+    script.begin(Goal::Scale(3)).wait(s(1));
+    script.configure(|config| config.autoscale = Some(Autoscale::between(2, 3))).wait(s(1));
+    script.begin(Goal::Drain(InstanceId(2))).wait(s(1)).terminate(0, s(5)).wait(s(3));
+    assert_eq!(script.serving(), [1]);
+    assert_eq!(script.wait(s(5)).serving(), [0, 1]);
     script.end();
 }

@@ -8,10 +8,6 @@ use ferry_wire::{InstanceId, Side};
 
 use crate::script::*;
 
-fn serving(script: &Script) -> Vec<u16> {
-    script.world.ledger().holdings.keys().map(|owner| owner.worker.instance().0).collect()
-}
-
 fn refusal(script: &mut Script, goal: Goal) -> String {
     let token = script.world.request(script.world.leader(), Request::DryRun(goal));
     match &script.wait(ms(50)).world.responses[&token] {
@@ -26,7 +22,7 @@ fn no_slot_is_moved_to_an_instance_that_reaches_no_next_hop() {
     let mut script = Script::new();
     script.distance(B, s(3600)).wait(s(5));
     script.configure(|config| config.autoscale = Some(Autoscale::between(2, 3))).wait(s(3));
-    assert_eq!(serving(&script), [0, 2]);
+    assert_eq!(script.serving(), [0, 2]);
 }
 
 #[test]
@@ -37,7 +33,7 @@ fn nor_to_one_that_has_lost_the_next_hops_of_one_side() {
     let mut script = Script::with(setup);
     script.world.nodes.iter_mut().find(|node| B == node.id.into()).unwrap().paths[1].delay = s(3600);
     assert_eq!(script.wait(s(5)).status().instances[1].cut_off, Some(CutOff::NextHops(Side::Outside)));
-    assert_eq!(serving(script.grow().wait(s(1))), [0, 2]);
+    assert_eq!(script.grow().wait(s(1)).serving(), [0, 2]);
 }
 
 /// The spares start later, when the worker that serves has long been taking every answer.
@@ -58,7 +54,7 @@ fn a_next_hop_that_rations_its_answers_keeps_no_spare_out() {
                 "{each_second} {phase:?} {later:?}"
             );
         }
-        assert_eq!(serving(script.grow().wait(s(1))), [0, 1]);
+        assert_eq!(script.grow().wait(s(1)).serving(), [0, 1]);
     }
 }
 
@@ -79,7 +75,7 @@ fn a_spare_that_no_switch_reaches_is_passed_over_and_the_operator_is_told_why() 
     let why = "instance 1 is cut off from the switches";
     assert_eq!(refusal(&mut script, Goal::Fill(InstanceId(1))), why);
     assert!(refusal(&mut script, Goal::Scale(3)).contains(why));
-    assert_eq!(serving(script.grow().wait(s(1))), [0, 2]);
+    assert_eq!(script.grow().wait(s(1)).serving(), [0, 2]);
     script.end();
 }
 
@@ -88,7 +84,7 @@ fn a_spare_that_no_switch_reaches_is_passed_over_and_the_operator_is_told_why() 
 fn an_operation_turns_to_another_spare_when_its_destination_is_found_to_be_cut_off() {
     let mut script = Script::new();
     script.now(&[B], cut(&SWITCHES), s(60)).now(&[B], cut(&[A]), s(3)).grow().wait(s(5));
-    assert_eq!(serving(&script), [0, 2]);
+    assert_eq!(script.serving(), [0, 2]);
     assert_eq!(script.world.ledger().operations.back().unwrap().outcome, Some(Outcome::Complete));
     script.end();
 }
@@ -99,4 +95,18 @@ fn an_instance_that_no_switch_reaches_is_no_heir() {
     script.begin(Goal::Scale(3)).wait(s(1)).now(&[B], cut(&SWITCHES), s(60)).now(&[A], Harm::Crash, s(60));
     assert_eq!(Vec::from_iter(script.wait(s(4)).world.ledger().holdings.values().copied()), [2, 4]);
     script.end();
+}
+
+#[test]
+fn a_fill_is_not_complete_if_another_spare_was_filled() {
+    let mut script = Script::with(Setup::plain(4));
+    script.now(&[B], cut(&COORDINATORS), FOR_GOOD).skip(s(2)).begin(Goal::Fill(InstanceId(1)));
+    script.expect_of(&["flipped", "Complete"], s(10), &[]);
+}
+
+#[test]
+fn a_fill_is_not_complete_if_its_instance_has_died() {
+    let mut script = Script::with(Setup { threads: vec![1; 2], ..Setup::plain(4) });
+    script.now(&[B], Harm::Crash, FOR_GOOD).begin(Goal::Fill(InstanceId(1))).wait(s(10));
+    assert_eq!((script.serving(), script.outcome()), (vec![0], Some(Outcome::RolledBack)));
 }

@@ -3,16 +3,21 @@
 use std::time::Duration;
 
 use ferry_sim::fault::{Ambush, Connections, Cue, Fault, Harm, Severs, Site, Target, Way};
-use ferry_sim::{Branch, Detail, Dice, Rings, Setup, World, conclude, ms, operator};
-use ferry_wire::api::{Goal, Request};
+use ferry_sim::{Branch, Detail, Dice, Rings, Setup, Violation, World, conclude, ms, operator};
+use ferry_wire::api::{Goal, Outcome, Request};
 use ferry_wire::{Config, CoordinatorId, InstanceId, NodeId, SlotId, SwitchId, WorkerId};
 
 pub const A: Site = worker(0);
 pub const B: Site = worker(1);
+pub const C: Site = worker(2);
+pub const D: Site = worker(3);
 pub const COORDINATORS: [Site; 3] = [coordinator(0), coordinator(1), coordinator(2)];
 pub const SWITCHES: [Site; 3] = [switch(0), switch(1), switch(2)];
 pub const LEADER: Site = COORDINATORS[0];
 pub const CONTROL_PLANE: [Site; 4] = [coordinator(0), coordinator(1), coordinator(2), Site::Log];
+
+/// Longer than any race.
+pub const FOR_GOOD: Duration = s(600);
 
 pub const STALLS: Severs = Severs::Everything(Connections::Stall);
 pub const BREAKS: Severs = Severs::Everything(Connections::Break);
@@ -122,6 +127,35 @@ impl Script {
             panic!("{}{violation}", self.world.transcript);
         }
         self
+    }
+
+    /// Runs on whatever the checker objects to, and returns its objections.
+    pub fn run_on(&mut self, span: Duration) -> Vec<Violation> {
+        let end = self.world.now + span;
+        std::iter::from_fn(|| self.world.run_for(end - self.world.now).err()).collect()
+    }
+
+    /// One of a node's counters, for all reasons together.
+    pub fn counter(&self, site: Site, name: &str) -> u64 {
+        let counters = self.world.nodes.iter().find(|node| site == node.id.into()).unwrap().counters().0;
+        counters.iter().filter(|it| it.name == name).map(|it| it.value).sum()
+    }
+
+    /// The workers that would process a packet of this slot now.
+    pub fn servers(&self, slot: u32) -> Vec<Site> {
+        let serving =
+            self.world.nodes.iter().filter(|node| node.serving(self.world.now)(SlotId(slot)).is_some());
+        serving.map(|node| node.id.into()).collect()
+    }
+
+    /// The instances that have slots, by the log.
+    pub fn serving(&self) -> Vec<u16> {
+        self.world.ledger().holdings.keys().map(|owner| owner.worker.instance().0).collect()
+    }
+
+    /// Of the last operation.
+    pub fn outcome(&self) -> Option<Outcome> {
+        self.world.ledger().operations.back().unwrap().outcome
     }
 
     /// Sends large packets, in quick succession, in the slot that [`Self::grow`] moves.

@@ -172,3 +172,23 @@ fn a_flow_is_kept_for_a_reply_that_waits_at_a_switch_which_its_owners_table_does
     script.wait(s(1)).world.traffic.talk_through(flow, SERVER, SwitchId(3));
     end_with_no_refusal(script.wait(s(6)));
 }
+
+/// A and switches 0 to 2 are on one side. The coordinators and switch 3, which joins meanwhile, are on the other.
+/// The flow times out after 2 s, and its reply arrives after 1 s.
+#[test]
+fn a_flow_is_kept_for_a_reply_that_waits_at_a_switch_which_nobody_on_its_owners_side_knows_of() {
+    for cut_for in [s(0), s(40)] {
+        let mut script = Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+        let (side, others) =
+            ([&SWITCHES[..], &[A, B, C]].concat(), [&COORDINATORS[..], &[switch(3)]].concat());
+        script.wait(s(1)).now(&side, cut(&others), cut_for + s(5)).wait(cut_for);
+        let flow = script.world.traffic.open(SlotId(0), true, false);
+        script.wait(ms(10)).world.add_switch(SwitchId(3));
+        script.wait(s(1)).world.traffic.talk_through(flow, SERVER, SwitchId(3));
+        script.wait(s(6));
+        let accepted_and_refused =
+            (script.counter(switch(3), "packets_total"), script.counter(A, "refused_total"));
+        assert_eq!(accepted_and_refused, (1, 0));
+        script.end();
+    }
+}

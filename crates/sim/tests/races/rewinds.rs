@@ -1,0 +1,62 @@
+//! The log's disks are all put back to an earlier copy, while the nodes remember what came after.
+
+use ferry_sim::fault::{Cue, Harm, Site};
+use ferry_sim::{Setup, ms};
+use ferry_wire::api::Goal;
+use ferry_wire::{InstanceId, SlotId, SwitchId};
+
+use crate::script::*;
+
+/// The disks are from before the drain. The nodes are out of reach for a second as the coordinators start, and are all
+/// heard from then on. Later an instance and a switch are restarted. The slot has 31 ports.
+#[test]
+fn a_rewound_log_gives_no_second_owner_and_no_port_twice() {
+    const SLOT: SlotId = SlotId(2047);
+    let mut script = Script::silent(Setup { busy_slots: vec![SLOT], ..Setup::plain(2048) }, 0);
+    let disks = script.wait(s(1)).world.copy_the_disks();
+    script.begin(Goal::Drain(InstanceId(0))).wait(s(1));
+    script.world.traffic.switches = vec![SwitchId(1)];
+    let open = |script: &mut Script| {
+        let flows = [(); 20].map(|()| script.world.traffic.open(SLOT, true, true));
+        script.run_on(ms(100));
+        flows.into_iter().filter(|&flow| script.world.traffic.is_answered(flow)).count()
+    };
+    assert_eq!((open(&mut script), script.servers(SLOT.0)), (20, vec![B]));
+
+    let nodes = [&SWITCHES[..], &[A, B, C]].concat();
+    script.now(&COORDINATORS, Harm::Crash, ms(100)).now(&nodes, cut(&COORDINATORS), s(1));
+    script.world.rewind_the_disks(disks);
+    script.run_on(s(5));
+    script.now(&[A, SWITCHES[0]], Harm::Crash, ms(100));
+    script.run_on(s(5));
+    script.world.traffic.switches = vec![SwitchId(0)];
+    let (opened, owners) = (20 + open(&mut script), script.servers(SLOT.0));
+    assert!(
+        owners == [B] && opened <= 31,
+        "{owners:?} serve the slot, with {opened} connections on 31 ports"
+    );
+}
+
+/// Every node is heard throughout. The disks lose only the plan and the grant of a move that was released, and those
+/// change no table.
+#[test]
+fn a_log_that_was_rewound_to_before_a_released_move_reports_no_drain_complete() {
+    let mut script = Script::new();
+    let disks = script.world.copy_the_disks();
+    script.at(Cue::Held, Site::Log, Harm::Crash, s(1));
+    COORDINATORS.into_iter().for_each(|site| _ = script.at(Cue::Held, site, Harm::Crash, s(1)));
+    script.grow().wait(ms(500)).world.rewind_the_disks(disks);
+    script.run_on(s(4));
+    script.begin(Goal::Drain(InstanceId(1)));
+    script.run_on(s(2));
+    let is_complete = script.world.transcript.lines.iter().any(|(_, line)| line == "log: ended Complete");
+    let served_by = script.servers(1);
+    // The operator takes the drained instance away.
+    script.now(&[B], Harm::Crash, FOR_GOOD);
+    script.run_on(s(60));
+    assert!(
+        !is_complete,
+        "the drain of 1 was complete while {served_by:?} served slot 1, and a minute after its death {:?} do",
+        script.servers(1)
+    );
+}
