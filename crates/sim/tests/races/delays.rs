@@ -91,3 +91,27 @@ fn a_hand_over_is_not_begun_with_more_changes_than_a_pause_has_time_for() {
     assert_eq!(script.serving(), [1]);
     script.end();
 }
+
+// Known issue: journal/bug-lost-forward.md
+#[test]
+#[should_panic(expected = "a lost forward came again after")]
+fn a_lost_forward_is_made_good_within_the_bound_in_a_large_tier() {
+    let delays = [50, 200].map(|switches| {
+        let mut setup = Setup::plain(2);
+        setup.config.switches = switches;
+        let mut script = Script::with(setup);
+        // From here on the checker leaves delays to this test.
+        script.now(&[worker(2)], Harm::Freeze, us(1));
+        for coordinator in COORDINATORS {
+            script.at(Cue::Released, coordinator, Harm::Freeze, ms(200));
+        }
+        script.at(Cue::Released, A, mute(&[B], Severs::Datagrams), ms(1));
+        script.world.afflict(0, Ailment::Mute, s(2));
+        script.grow();
+        while script.world.ledger().moves.values().all(|open| !open.granted) {
+            script.wait(us(100));
+        }
+        script.flood(20).wait(ms(300)).world.checker.longest_delay
+    });
+    assert!(delays.iter().all(|&it| it < ms(50)), "a lost forward came again after {delays:?}");
+}
