@@ -1,0 +1,30 @@
+//! What a stall leaves behind is no overload, and must not become one.
+
+use super::*;
+
+/// The autoscaler keeps workers at 70 to 77%, by a measure that leaves out what turns cost.
+// Known issue: journal/bug-stall-sheds.md
+#[test]
+#[should_panic(expected = "shed after a stall")]
+fn a_stall_sheds_nothing_for_a_worker_that_can_carry_what_it_is_offered() {
+    for (load, stall) in [(0.75, ms(300)), (0.85, s(1))] {
+        let mut script = Script::with(setup());
+        script.offer(load, EVEN).wait(ms(300)).now(&[A], Harm::Freeze, stall).wait(s(10));
+        assert_eq!(script.shed(), 0, "shed after a stall of {stall:?}, at {load}");
+        script.finish();
+    }
+}
+
+/// Datagrams cost a real worker far more than a ring. One that they overload keeps a queue of 60 ms, and its links
+/// never get back to their rings, on which it would have time to spare.
+// Known issue: journal/bug-ring-spill.md
+#[test]
+#[should_panic(expected = "still off its ring")]
+fn a_link_keeps_to_its_ring_though_its_queue_does_not_fit() {
+    let mut script =
+        Script::with(Setup { rings: Some(Rings { bytes: 16 << 10, ..Rings::PLAIN }), ..setup() });
+    let by_datagram = |script: &Script| SWITCHES.map(|it| script.count(it, "bundled_packets_total", None));
+    let before = by_datagram(script.offer(1.2, EVEN).wait(s(2)));
+    assert_eq!(by_datagram(script.wait(s(1))), before, "a link is still off its ring");
+    script.finish();
+}

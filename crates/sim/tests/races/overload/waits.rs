@@ -1,0 +1,34 @@
+//! An accepted packet waits 250 ms at most, whatever takes its worker's time.
+
+use super::*;
+
+impl Script {
+    fn share_core(&mut self, worker: Site, percent: u32) -> &mut Self {
+        self.world.nodes.iter_mut().find(|node| worker == node.id.into()).unwrap().core_percent = percent;
+        self
+    }
+}
+
+// Known issue: journal/bug-shared-core.md
+#[test]
+#[should_panic(expected = "BoundedPause")]
+fn the_queue_of_a_worker_that_shares_its_core_stays_short() {
+    // The checker fails any packet that takes over 250 ms.
+    Script::with(setup()).share_core(A, 50).offer(0.65, EVEN).wait(s(3)).finish();
+}
+
+/// Flows end four leases late at most. So once the queue is 13 s long, no DNS answer finds its flow.
+// Known issue: journal/bug-shared-core.md
+#[test]
+#[should_panic(expected = "prompt answers were refused")]
+fn an_answer_that_came_at_once_is_not_refused_for_the_tiers_own_queue() {
+    let mut setup = setup();
+    setup.config.timeouts.udp = setup.config.timeouts.dns_ntp;
+    let mut script = Script::silent(setup, 0);
+    (0..16).for_each(|slot| _ = script.world.traffic.open(SlotId(slot), true, true));
+    // After any fault the checker lets delays pass.
+    script.wait(s(1)).now(&[SWITCHES[0]], Harm::Freeze, ms(1)).share_core(A, 25).offer(1.0, EVEN).wait(s(5));
+    (0..16).for_each(|slot| script.world.traffic.knock(SlotId(slot), false, true));
+    script.offer(0.25, EVEN).wait(s(32));
+    assert_eq!(script.count(A, "refused_total", None), 0, "prompt answers were refused");
+}
