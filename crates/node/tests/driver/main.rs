@@ -3,4 +3,5 @@
 mod datagrams;
 mod intruders;
 mod messages;
+mod neighbours;
 mod probe;

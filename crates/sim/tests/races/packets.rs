@@ -1,7 +1,7 @@
 //! Packets that are late, or too many.
 
 use bytesize::ByteSize;
-use ferry_sim::fault::Harm;
+use ferry_sim::fault::{Harm, Medium, Storm};
 use ferry_sim::{Branch, Setup, ms};
 use ferry_wire::api::Goal;
 use ferry_wire::config::Timeouts;
@@ -126,4 +126,18 @@ fn a_dead_owners_packets_are_all_answered_though_no_stray_is() {
     script.world.talking = false;
     script.now(&[A], Harm::Crash, s(60)).wait(s(5)).end();
     assert!(script.reached(Branch::DeadFlowReset));
+}
+
+/// A round trip between the switches and A takes 140 ms. A switch restarts, and is cut off from A for 20 s.
+#[test]
+fn a_packet_that_has_waited_for_a_far_worker_does_not_wait_for_ever() {
+    let mut script = Script::new();
+    // A storm that does nothing tells the checker that packets may be late.
+    script.now(&[A], Harm::Storm(Medium::Datagrams, Storm::default()), s(600));
+    script.world.nodes.iter_mut().filter(|node| A == node.id.into()).for_each(|a| a.fabric_delay = ms(70));
+    script.now(&[switch(0)], Harm::Crash, ms(100)).wait(s(1));
+    script.now(&[switch(0)], cut(&[A]), s(20)).wait(s(25)).world.talking = false;
+    let switches = script.wait(s(300)).world.nodes.iter().filter(|node| SWITCHES.contains(&node.id.into()));
+    let stored_bytes: u64 = switches.map(|node| node.counters().get("stored_bytes")).sum();
+    assert_eq!(stored_bytes, 0, "five minutes after the cut has healed");
 }

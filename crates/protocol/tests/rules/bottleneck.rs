@@ -1,9 +1,5 @@
 //! Switches and one worker, with a link between them that has a rate and a queue, as every real one has.
 
-#[allow(dead_code)]
-#[path = "rules/tier.rs"]
-mod tier;
-
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -12,7 +8,7 @@ use ferry_wire::message::{Message, Order};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::{CoordinatorId, NodeId, Peer, Side, Time, edge};
 
-use self::tier::*;
+use crate::tier::*;
 
 const TURN: Duration = Duration::from_micros(100);
 /// Ethernet, IP, UDP and the seal.
