@@ -85,6 +85,7 @@ pub fn judge(recording: &Recording) -> Report {
     let mut invalid = reasons_to_doubt(recording);
     invalid.extend(network::reason_to_doubt(recording, &report, shortfalls));
     report.verdict = match (invalid.is_empty(), report.reasons.is_empty()) {
+        _ if is_beyond_doubt(&case, &report) => Verdict::Fail,
         (false, _) => Verdict::Invalid,
         (true, false) => Verdict::Fail,
         (true, true) => Verdict::Pass,
@@ -127,6 +128,13 @@ fn judge_steps(case: &Case, report: &mut Report) {
             report.reasons.push(format!("step {index} ({}) did not happen: {why}", step.action.verb()));
         }
     }
+}
+
+/// Whether the tier did something that no failing of the runner could feign. A runner that is late, or drops datagrams,
+/// makes packets seem lost or slow, and lets flows time out that it takes for live.
+fn is_beyond_doubt(case: &Case, report: &Report) -> bool {
+    let report::Violations { two_owners, duplicated, reordered, .. } = report.violations;
+    two_owners + duplicated + reordered > 0 || !case.timeline.forks.is_empty()
 }
 
 /// What was wrong with the runner, and not with the tier.

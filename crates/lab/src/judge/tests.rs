@@ -213,6 +213,7 @@ fn only_a_cut_between_a_switch_and_the_owner_excuses_a_loss() {
         (Process::from(B), owner, CUT, 1),
     ] {
         let mut stage = Stage::new("");
+        stage.overflows(SwitchId(0));
         stage.impair(one, other, how, 3000, 4000);
         stage.finds(Kind::Lost, 0, 3500..=3500, 1);
         assert_eq!(stage.judge().violations.lost, lost, "{one:?} to {other:?}");
@@ -220,8 +221,25 @@ fn only_a_cut_between_a_switch_and_the_owner_excuses_a_loss() {
 }
 
 #[test]
+fn a_freeze_or_a_cut_that_all_survive_excuses_no_loss_while_the_switch_has_room() {
+    let ingress = Process::Switch(SwitchId(0));
+    for frozen in [Some(FREEZE_A), Some(Harm::Frozen(ingress)), None] {
+        let mut stage = Stage::new("");
+        match frozen {
+            Some(harm) => stage.harm(harm, 3000, Some(4000)),
+            None => stage.impair(ingress, Process::from(A), CUT, 3000, 4000),
+        }
+        stage.finds(Kind::Lost, 0, 3500..=3500, 1);
+        assert_fails(&stage, "1 packets were lost");
+        stage.overflows(SwitchId(0));
+        assert_passes(&stage);
+    }
+}
+
+#[test]
 fn a_cut_from_a_former_owner_excuses_no_loss() {
     let mut stage = Stage::rescale();
+    stage.overflows(SwitchId(0));
     stage.impair(Process::Switch(SwitchId(0)), Process::from(A), CUT, 1000, 2000);
     stage.finds(Kind::Lost, 0, 1020..=1020, 1);
     assert_passes(&stage);
@@ -236,8 +254,7 @@ fn a_mended_switch_is_excused_only_while_it_may_still_be_full() {
     stage.harm(Harm::Frozen(Process::Switch(switch)), 3000, Some(4000));
     stage.finds(Kind::Lost, 0, 3000..=4100, 9);
     assert_fails(&stage, "9 packets were lost");
-    let drops = ("socket_drops_total".into(), Some("edge".into()), 9);
-    stage.recording.trace.counters.push((NodeId::Switch(switch), vec![drops]));
+    stage.overflows(switch);
     assert_passes(&stage);
 
     stage.harm(Harm::Killed(Process::Switch(switch)), 6000, Some(7000));
@@ -435,6 +452,25 @@ fn memory_is_taken_at_its_peak_over_the_flows_that_were_live_then() {
     stage.recording.memory.add(&Series(vec![100_000, 150_000, 100_000]));
     stage.recording.traffic.live_flows = Series(vec![1000, 2000, 5000]);
     assert_eq!(stage.judge().cost.instance_bytes_per_flow, 150.0);
+}
+
+#[test]
+fn what_no_runner_could_feign_fails_a_run_that_the_runner_spoiled() {
+    let spoiled = || {
+        let mut stage = Stage::rescale();
+        stage.recording.traffic.totals.socket_drops = 1;
+        stage
+    };
+    let verdicts = [Kind::Lost, Kind::Duplicated, Kind::Reordered].map(|kind| {
+        let mut stage = spoiled();
+        stage.finds(kind, 0, 3000..=3000, 1);
+        stage.judge().verdict
+    });
+    assert_eq!(verdicts, [Verdict::Invalid, Verdict::Fail, Verdict::Fail]);
+
+    let mut stage = spoiled();
+    stage.says(A, 1025, Event::Resumed { epoch: Epoch(2), why: Abort::Deadline });
+    assert_eq!(stage.judge().verdict, Verdict::Fail);
 }
 
 #[test]

@@ -212,6 +212,11 @@ impl Stage {
         });
     }
 
+    pub fn overflows(&mut self, switch: SwitchId) {
+        let drops = ("socket_drops_total".into(), Some("edge".into()), 9);
+        self.recording.trace.counters.push((NodeId::Switch(switch), vec![drops]));
+    }
+
     pub fn counts(&mut self, owner: Owner, name: &str, value: u64) {
         self.recording.trace.counters.push((NodeId::Worker(owner.worker), vec![(name.into(), None, value)]));
     }
