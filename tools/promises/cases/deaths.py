@@ -1,0 +1,215 @@
+"""An instance dies, and heirs take its slots."""
+
+from rig import *
+
+
+def slots_of(t, instance):
+    return sum(it["slots"] for it in t.json("status")["instances"] if it["id"] == instance)
+
+
+def dns_after_a_death(t):
+    """Kills an instance, and tries a new query every 5 ms. Returns when refusals came, in seconds since."""
+    t.signal("KILL", "instance-0")
+    began = now()
+    for n in range(1, 2000):
+        t.send(TENANTS, udp(tenant(n), DNS, n))
+        sleep(0.005)
+    return [s.at - began for s in t.seen if s.proto == ICMP]
+
+
+@case("quarantine", "D43 D49", 15, load=SLEEPS)
+def quarantine():
+    """Heirs come within 5 s, and refuse DNS for 5 s and a little."""
+    with Tier() as t:
+        first, *_, last = dns_after_a_death(t)
+        expect(first < 5, f"heirs came after {first:.2f} s", "D43")
+        expect(4.9 < last - first < 5.2, f"they refused DNS for {last - first:.2f} s", "D49")
+
+
+@case("empty-tier-refuses", "B16", 15, load=SLEEPS)
+def empty_tier_refuses():
+    """New connections are refused only while capacity is short. An heir's quarantine breaks this."""
+    with Tier() as t:
+        refusals = dns_after_a_death(t)
+        expect(not refusals, f"after a death, a tier with no flows refused {len(refusals)} of 2,000 new ones")
+
+
+@case("heir-classes", "B13 D49", 18)
+def heir_classes():
+    """An heir refuses each kind of flow for as long as that kind lives."""
+
+    def outsider(lot, n):
+        return f"11.{lot}.{n >> 8}.{n & 255}", 9
+
+    kinds = {  # the first flow's client, where its packets go, and the nth flow's packet
+        "udp": ("10.0.0.1:5000 198.18.0.1:443", SERVER[0], lambda n: (TENANTS, udp(tenant(n), SERVER))),
+        "dns": ("10.0.0.1:5000 198.18.0.2:53", DNS[0], lambda n: (TENANTS, udp(tenant(n), DNS))),
+        "from port 53": ("10.0.0.1:53", "198.18.0.3", lambda n: (TENANTS, udp((tenant(n)[0], 53), ("198.18.0.3", 99)))),
+        "echo": ("10.0.0.1:7", "198.18.0.4", lambda n: (TENANTS, echo(tenant(n)[0], "198.18.0.4", 7, n))),
+        "VIP at 53": ("11.0.0.1:9", "172.16.0.1", lambda n: (OUTSIDE, udp(outsider(0, n), ("198.51.100.2", 53)))),
+        "backend at 53": ("11.1.0.1:9", "172.16.0.2", lambda n: (OUTSIDE, udp(outsider(1, n), ("198.51.100.3", 5353)))),
+    }
+    with Tier('timeouts = { udp = "3s", dns_ntp = "7s", icmp = "5s" }', instances=1) as t:
+        t.must("config add-vip 198.51.100.2:53 172.16.0.1:5353")
+        t.must("config add-vip 198.51.100.3:5353 172.16.0.2:53")
+        lives = {}
+        for kind, (client, _, packet) in kinds.items():
+            t.send(*packet(1))
+            lives[kind] = t.json("flow " + client)["flows"][0]["flow"]["expires_in_ms"] / 1e3
+        t.signal("KILL", "instance-0")
+        first = len(t.seen)
+        for n in range(2, 600):
+            for _, _, packet in kinds.values():
+                t.send(*packet(n))
+            sleep(0.02)
+        for kind, (_, end, _) in kinds.items():
+            refused = next(s.at for s in t.seen[first:] if s.dst[0] == end) - t.seen[first].at
+            text = f"{kind} lives for {lives[kind]:.1f} s, and is refused for {refused:.2f}"
+            expect(lives[kind] - 0.1 < refused, text, "B13")
+            expect(refused < lives[kind] + 0.4, text, "D49")
+
+
+@case("late-dns", "B7 D51", 18, before=24000, after=24000)
+@case("late-dns:full", "B7", 20, "late-dns", before=50000, after=50000)
+@case("late-dns:fuller", "B7", 20, "late-dns", before=56000, after=16000, wait=10.5)
+@case("late-dns:two-deaths", "B7", 20, "late-dns", before=16000, after=16000, wait=10.5, deaths=2)
+def late_dns(before, after, wait=8.5, deaths=1):
+    """Slow answers to a dead owner's queries reach no other client."""
+    with Tier(instances=1 + deaths) as t:
+        old = t.ask(range(1, 1 + before), DNS)
+        for n in range(deaths):
+            sleep(1.5 * n)
+            t.signal("KILL", f"instance-{n}")
+        sleep(wait)
+        new = t.ask(range(100000, 100000 + after), DNS)
+        require(len(old) > before / 2 and new, f"only {len(old)} and {len(new)} queries passed")
+        wrong = t.answer(old, DNS)[1]
+        expect(
+            wrong == 0, f"{len(old)} queries, then {len(new)} more: {wrong} answers to the first reach another client"
+        )
+
+
+@case("heir-streams", "B7 D50", 20, forged=0)
+@case("heir-streams:forged", "B7 D50", 20, "crowded-stream", forged=11000)
+def heir_streams(forged):
+    """A server streams to dead flows of one slot, to which others forge datagrams. None of it reaches a new client."""
+    with Tier('timeouts = { udp = "6s" }', instances=1) as t:
+        streams = {n: public for n, public in t.ask(range(1, 20001)).items() if public[1] % 64 == 0}
+        t.signal("KILL", "instance-0")
+        sleep(2.6)
+        t.burst(OUTSIDE, (udp((f"198.19.{n >> 8}.{n & 255}", 9), (PUBLIC, 1536), n) for n in range(forged)))
+        wrong = opened = 0
+        for turn in range(14):
+            wrong += t.answer(streams)[1]
+            if turn < 8:
+                sleep(0.7)
+            else:
+                opened += len(t.ask(range(100000 + 10000 * turn, 110000 + 10000 * turn)))
+        require(streams and opened, f"{len(streams)} streams, and {opened} new flows")
+        expect(wrong == 0, f"{len(streams)} streams, {opened} new flows: {wrong} packets reach another client")
+
+
+@case("heir-streams:crowded", "B7 D50", 190, "crowded-stream", SLEEPS)
+def crowded_streams():
+    """The same with the default timeouts, in every slot, and by one outside host that forges nothing."""
+    with Tier() as t:
+        streams = t.ask(range(1, 2001))
+        t.signal("KILL", "instance-0")
+        sleep(3.5)
+        for slot in range(64):
+            t.burst(OUTSIDE, (udp(("198.18.7.7", 2000 + n), (PUBLIC, 1536 + slot), n) for n in range(11000)), wait=0)
+        for _ in range(13):
+            t.answer(streams)
+            sleep(9)
+        opened = len(t.ask(range(10000, 80000)))
+        require(len(streams) == 2000 and opened, f"{len(streams)} streams, and {opened} new flows")
+        wrong = t.answer(streams, wait=1)[1]
+        expect(wrong == 0, f"2,000 streams, {opened} new flows: {wrong} packets reach another client")
+
+
+@case("late-switch", "B8 B12 D43 D44 D52", 25, "late-switch-loss", SLEEPS, death=True)
+@case("late-switch:drain", "B10 D52", 25, load=SLEEPS, death=False)
+def late_switch(death):
+    """A switch that is cut off from the coordinators loses no packet of a live flow."""
+    with Tier() as t:
+        old = t.connect(range(1, 201))
+        with cut_from_coordinators(t, "switch-2"):
+            t.signal("KILL", "instance-0") if death else t.ferry("drain 0")
+            sleep(5)
+            new, first = t.connect(range(1001, 1201)), len(t.seen)
+            t.alive(new, data=b"x", switch=2)
+            t.burst(TENANTS, (tcp(tenant(n), SERVER, ACK, 1000, 5000, b"x") for n in old), switch=2, wait=8)
+        sleep(6)
+        clients = set(map(tenant, new))
+        live = sum(s.dst in clients for s in t.seen[first:])
+        told = sum(s.vni == OUTSIDE or s.flags & RST > 0 for s in t.seen[first:])
+        expect(live == len(new) == 200, f"{live} of {len(new)} packets of flows that were opened meanwhile arrive")
+        expect(told == 200, f"{told} of 200 packets of older flows pass or are reset")
+        expect(t.alive(new, data=b"x", switch=2) == 200, "the new flows were alive all along")
+
+
+@case("late-switch-remap", "B13", 25, "late-switch-remap", SLEEPS, remote=(DNS[0], 123), cut=9)
+@case("late-switch-remap:minutes", "B13", 145, "late-switch-remap", SLEEPS, remote=SERVER, cut=129)
+def late_switch_remap(remote, cut):
+    """Behind a switch that is late to hear of a death, no client gets another port without a refusal first."""
+
+    def talk(seconds):
+        for _ in range(seconds):
+            t.ask(range(1, 101), remote, wait=1)
+
+    with Tier() as t:
+        t.hop.markers_by = 2
+        talk(2)
+        with cut_from_coordinators(t, "switch-0"):
+            t.signal("KILL", "instance-0")
+            talk(cut)
+        talk(8)
+        mappings, told, remapped = {}, set(), set()
+        for s in t.seen:
+            if s.proto == ICMP:
+                told.add(s.dst[0])
+            elif mappings.setdefault(s.number, s.src) != s.src and tenant(s.number)[0] not in told:
+                remapped.add(s.number)
+        require(len(mappings) == 100, f"{len(mappings)} flows opened")
+        expect(
+            not remapped, f"of 100 flows, {len(remapped)} got another port with no word, and {len(told)} were refused"
+        )
+
+
+@case("woken-owner", "B4 D47", 35, "woken-owner")
+def woken_owner():
+    """An instance that was frozen until heirs had its slots sends nothing when it wakes."""
+    load, late = bundle(TENANTS, [udp(tenant(n), SERVER, bytes(4 + n)) for n in range(1, 61)]), []
+    with Tier('timeouts = { udp = "1s", dns_ntp = "1s" }', instances=1) as t:
+        for _ in range(6):
+            owner = t.serving()[0]
+            for _ in range(100):
+                t.hop.socket.sendto(load, t.edge())
+            sleep(0.004)
+            with frozen(t, f"instance-{owner}"):
+                sleep(4)
+                require(not slots_of(t, owner), "no heir yet")
+                first = len(t.seen)
+            sleep(1)
+            late.append(sum(s.proto == UDP for s in t.seen[first:]))
+        expect(not any(late), f"packets that it sent under its old mappings, 1.8 s after its heir began: {late}", "B4")
+        expect(len(t.json("status")["instances"]) == 2, "it has joined again", "D47")
+
+
+@case("woken-owner:in-a-call", "B4", 18, "woken-owner")
+def woken_in_a_call():
+    """The same, if the freeze falls between its last look at its lease and the call that sends. strace aims it."""
+    with Tier(instances=1) as t:
+        with t.meanwhile(lambda _: t.ask(range(1, 201), DNS, wait=0), 0):
+            sleep(1)
+            paths = [f"-Psocket:[{inode}]" for _, far, inode in t.sockets("instance-0", "udp") if far == HOP_PORT]
+            require(paths, "the worker has no socket that is connected to the next hop")
+            delay = "inject=sendmmsg,sendmsg,sendto:delay_enter=10s:when=1"
+            t.spawn(["strace", "-qq", "-f", "-o", "/dev/null", "-e", delay, *paths, "-p", t.pids["instance-0"]])
+            sleep(1)
+        sleep(7)
+        require(not slots_of(t, 0), "no heir yet")
+        first = len(t.seen)
+        sleep(4)
+        late = len(passed(t.seen[first:], OUTSIDE, UDP))
+        expect(late == 0, f"{late} packets left the fenced worker after its heir had begun")

@@ -1,0 +1,154 @@
+"""Links that have a rate and a queue, and workers that have too much to do."""
+
+import os
+import random
+import re
+import struct
+import threading
+
+from rig import *
+
+
+class BusyLink(Tier):
+    """One flow fills some of the link to its next hop, at an even pace."""
+
+    def __init__(self, percent, mbit, echo_delay):
+        narrow(mbit, "dport 4790", burst="15k")
+        super().__init__(instances=1, routes=TO_TENANTS + route("outside", "0.0.0.0/0", 4790))
+        Hop(self, 4790, delay=lambda via: echo_delay)
+        self.rate = percent * mbit * 1e4 / 8 / 1464
+
+    def stream(self, seconds):
+        """Returns how many were lost, and those that arrived."""
+        first, count = len(self.seen), int(self.rate * seconds)
+        head = vxlan(TENANTS, udp(tenant(1), SERVER, bytes(1372))[:28])
+
+        def send(edge):
+            due = now()
+            for n in range(count):
+                due = max(due + 1 / self.rate, now() - 0.001)
+                while now() < due:
+                    pass
+                edge.sendto(head + struct.pack("!I1368x", n), self.edge())
+
+        with own_process(send):
+            pass
+        sleep(2)
+        return count - len(self.seen) + first, self.seen[first:]
+
+    def __enter__(self):
+        super().__enter__()
+        sleep(2)
+        note(f"at rest, {self.stream(8)[0]} of {self.rate * 8:.0f} packets are lost")
+        return self
+
+    def full_link_drops(self):
+        return f"the tier counts {self.metric('instance', 'ferry_worker_full_link_drops_total')} as full_link"
+
+
+@case("busy-link", "B8 B15", 30, "egress-drops", ALONE, 4, echo_delay=None)
+@case("busy-link:late-hop", "B8 B15", 30, "egress-drops", ALONE, 4, echo_delay=0.027)
+def busy_link(echo_delay):
+    """A move drops nothing on a link of 400 Mbit/s that is 85% full."""
+
+    def swap(n):
+        t.ferry("scale 2 --force")
+        return t.ferry(f"drain {n % 2} --force")
+
+    with BusyLink(85, 400, echo_delay) as t:
+        with t.meanwhile(swap, 1):
+            lost, out = t.stream(8)
+        moves = [b.at for a, b in zip(out, out[1:]) if a.via != b.via]
+        gaps = [(b.at, b.number - a.number - 1) for a, b in zip(out, out[1:])]
+        by_move = [sum(gap for at, gap in gaps if move <= at < move + 0.15) for move in moves]
+        require(moves, "the flow never moved")
+        expect(not any(by_move), f"{lost} are lost, and just after each move {by_move}; {t.full_link_drops()}")
+
+
+@case("busy-link:short-stall", "B8 D45", 30, "egress-drops", ALONE, 3, stall=0.3)
+@case("busy-link:stall", "B8 D45", 30, "egress-drops", ALONE, 3, stall=1)
+def stall_on_a_busy_link(stall):
+    """A frozen instance drops nothing on a link of 100 Mbit/s that is half full."""
+    with BusyLink(50, 100, 0) as t:
+        threading.Timer(1, t.signal, ("STOP", "instance-0")).start()
+        threading.Timer(1 + stall, t.signal, ("CONT", "instance-0")).start()
+        lost, _ = t.stream(8)
+        expect(lost == 0, f"with its instance frozen for {stall} s, {lost} are lost; {t.full_link_drops()}")
+
+
+@case("full-link", "D36 D38 D53 D90", 25, load=ALONE)
+def full_link():
+    """A full link delays no other, a backlog leaves within 400 ms, and a lowered store drops nothing."""
+    narrow(2, "dport 4790")
+    with Tier(env=BY_UDP, routes=route("tenants", "10.0.0.0/8", 4790) + TO_OUTSIDE) as t:
+        Hop(t, 4790)
+        publics, first = list(t.ask(range(1, 101)).values()), len(t.seen)
+        for _ in range(2000):
+            for public in random.sample(publics, 5):
+                t.send(OUTSIDE, udp(SERVER, public, bytes(1000)))
+            t.send(TENANTS, udp(tenant(1), SERVER, stamp(now())))
+            sleep(0.001)
+        expect("full link" in t.must("status"), "the status tells of the full link", "D90")
+        sleep(4)
+        delays = [s.delay for s in passed(t.seen[first:], OUTSIDE)]
+        expect(
+            len(delays) == 2000 and max(delays) < 0.02,
+            f"beside it, the longest delay is {max(delays) * 1e3:.1f} ms",
+            "D36",
+        )
+        dropped = 10000 - len(passed(t.seen[first:], TENANTS))
+        counted = t.metric("instance", "ferry_worker_full_link_drops_total")
+        expect(0 <= counted - dropped < 20, f"{dropped} are dropped, and {counted} counted, with markers", "D36")
+
+        first = len(t.seen)
+        with cut_from_switches(t, "instance-0"):
+            for _ in range(60):
+                t.burst(TENANTS, (udp(tenant(n % 100 + 1), SERVER, bytes(500)) for n in range(500)), wait=0.07)
+            code, said = t.configure(re.sub(r"(switch_store\w*) = .*", r'\1 = "4MiB"', t.must("config")))
+            backlog = len(t.seen)
+        sleep(4)
+        got, took = len(t.seen) - first, t.seen[-1].at - t.seen[backlog].at
+        expect(code == 0 and got == 30000, f"{got} of 30,000 pass after the store is lowered: {said}", "D38")
+        expect(took < 0.45, f"the backlog of {len(t.seen) - backlog} left in {took * 1e3:.0f} ms", "D53")
+
+
+def offer(t, edge, bundles, rate, seconds, each_millisecond=lambda: None):
+    """Sends these bundles of 60 packets in turn, to the switches in turn."""
+    began, sent = now(), 0
+    while now() < began + seconds:
+        while sent * 60 < (now() - began) * rate:
+            edge.sendto(bundles[sent % len(bundles)], t.edge(sent % 3))
+            sent += 1
+        each_millisecond()
+        sleep(0.001)
+
+
+@case("shared-core", "D41", 18, "shared-core", ALONE, 4)
+def shared_core():
+    """An overloaded worker's packets wait 250 ms at most, also if another process uses its core."""
+    core, *others = sorted(os.sched_getaffinity(0))
+    load = bundle(TENANTS, [udp(tenant(1000 + n), ("198.19.0.1", 9), bytes(n)) for n in range(60)])
+    with Tier(instances=1, routes=ROUTES + route("outside", "198.19.0.0/16", 4790)) as t, udp_socket((t.host, 4790)):
+        t.pin(lambda name: [core] if name == "instance-0" else others)
+        hog = t.spawn(["taskset", "-c", core, "sh", "-c", "while :; do :; done"])
+        offer(t, t.hop.socket, [load], 400000, 6, lambda: t.send(TENANTS, udp(tenant(1), SERVER, stamp(now()))))
+        hog.kill()
+        sleep(6)
+        longest, shed = max(s.delay for s in t.seen), t.metric("switch", "ferry_switch_shed_total")
+        expect(longest < 0.25, f"the longest wait was {longest * 1e3:.0f} ms, and {shed} packets were shed")
+
+
+@case("unforced", "D61", 10, load=ALONE, cores=4)
+def unforced():
+    """A shrink that would overload a worker is refused."""
+    packets = [udp(tenant(1 + n), SERVER, bytes(n % 60)) for n in range(600)]
+    bundles = [bundle(TENANTS, packets[n : n + 60]) for n in range(0, 600, 60)]
+    with Tier(routes=route("outside", "0.0.0.0/0", 4790)) as t, udp_socket((t.host, 4790)):
+        for rate in 750000, 1100000, 1600000:  # a faster machine needs more
+            with own_process(lambda edge: offer(t, edge, bundles, rate, 4.5)):
+                sleep(3)
+                busy = [round(instance["busy"], 2) for instance in t.json("status")["instances"]]
+                if sum(busy) > 1.1:
+                    (scaled, said), (drained, _) = t.ferry("scale 1"), t.ferry("drain 0")
+                    return expect(scaled == drained == 2, f"busy {busy}: {said}")
+        require(False, f"the workers are only this busy: {busy}")

@@ -1,0 +1,213 @@
+"""Stock Linux hosts at both ends, on the network of docs/real-clients.md, with the timeouts that ship."""
+
+import collections
+import concurrent.futures
+import contextlib
+import ctypes
+import socket
+import struct
+
+from rig import *
+
+FAR, BACKEND, RETIRED = "198.18.0.2", "172.16.0.2", "172.16.0.3"
+HOSTS = {"tenant": (TENANTS, "10.0.0"), "router": (OUTSIDE, "100.64.0"), "backend": (BACKENDS, "172.16.0")}
+
+
+def attach(host, vni, network):
+    on = f"ip netns exec {host}"
+    shell(f"""
+        ip netns add {host}
+        ip link add {host} type veth peer name underlay netns {host}
+        ip address add 192.0.2.1 peer 192.0.2.1{vni} dev {host}
+        ip link set {host} up
+        {on} ip link set lo up
+        {on} ip address add 192.0.2.1{vni} peer 192.0.2.1 dev underlay
+        {on} ip link set underlay up
+        {on} ip link add vxlan address 02:00:00:00:00:01 mtu 1450 type vxlan id {vni} remote 192.0.2.1 dstport {EDGE_PORT + vni - 1} nolearning
+        {on} ip address add {network}.2/24 dev vxlan
+        {on} ip link set vxlan up
+        {on} ip neighbour add {network}.1 lladdr 02:fe:00:00:00:01 dev vxlan
+        {on} ip route add default via {network}.1
+        {{ ethtool -K {host} gro on; {on} ethtool -K underlay tx off; {on} ethtool -K vxlan tx off; }} > /dev/null
+    """)
+
+
+def network():
+    """Builds it, and returns the tier that is to stand in its middle."""
+    shell("mount -t tmpfs none /run")
+    for host, (vni, addresses) in HOSTS.items():
+        attach(host, vni, addresses)
+    shell(f"""
+        ip -n backend address add {RETIRED}/24 dev vxlan
+        ip netns add internet
+        ip -n router link add wan type veth peer name wan netns internet
+        ip netns exec router sh -ec 'ip address add 198.18.0.1/24 dev wan; ip link set wan up; echo 1 > /proc/sys/net/ipv4/ip_forward'
+        ip netns exec internet sh -ec 'ip address add {FAR}/24 dev wan; ip link set wan up; ip route add default via 198.18.0.1'
+        ip netns exec internet ethtool -K wan tx off > /dev/null
+    """)
+    sides = (
+        ("tenants", "10.0.0.0/24", TENANTS),
+        ("outside", "0.0.0.0/0", OUTSIDE),
+        ("backends", "172.16.0.0/24", BACKENDS),
+    )
+    routes = "".join(route(side, prefix, EDGE_PORT + vni - 1, host=f"192.0.2.1{vni}") for side, prefix, vni in sides)
+    vips = vip("198.51.100.1:80", f"{BACKEND}:80", f"{RETIRED}:80")
+    return Nodes('edge.peers = ["192.0.2.0/24"]', ["203.0.113.0/30"], routes, vips, host="192.0.2.1")
+
+
+def socket_on(host, *kind):
+    def make():  # in a thread of its own, which alone enters the host's namespace
+        with open(f"/run/netns/{host}") as namespace:
+            require(ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0, f"cannot enter {host}")
+        return socket.socket(*kind)
+
+    return each(lambda _: make(), [0])[0]
+
+
+def each(function, items):
+    with concurrent.futures.ThreadPoolExecutor(len(items)) as threads:
+        return list(threads.map(function, items))
+
+
+def serve(host):
+    """It answers each `?` with its own address, and likewise a FIN after a `w`, 250 s later. Returns its callers."""
+
+    def talk(connection):
+        with connection, contextlib.suppress(OSError):
+            while got := connection.recv(1):
+                if got == b"w":
+                    connection.recv(1)
+                    sleep(250)
+                if got != b"!":
+                    connection.send(connection.getsockname()[0].encode())
+
+    def accept():
+        while True:
+            connection, caller = listener.accept()
+            callers.append(caller)
+            background(talk, connection)
+
+    listener, callers = socket_on(host), []
+    listener.bind(("", 80))
+    listener.listen(1000)
+    background(accept)
+    return callers
+
+
+def dial(host, to, port=0, patience=5):
+    connection = socket_on(host)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    connection.settimeout(patience)
+    connection.bind(("", port))
+    connection.connect((to, 80))
+    return connection
+
+
+def ask(connection, times=1):
+    for _ in range(times):
+        connection.send(b"?")
+        if not (name := connection.recv(99)):
+            raise ConnectionError
+    return name.decode()
+
+
+def reset(connection, last_words=b""):
+    """With last words, it is what close() does if something is unread."""
+    if last_words:
+        connection.send(last_words)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    connection.close()
+
+
+@case("linux:retired-backend", "D70", 15, "retired-backend", SLEEPS, is_dead=False)
+@case("linux:dead-backend", "D70", 20, "retired-backend", SLEEPS, is_dead=True)
+def retired_backend(is_dead):
+    """A busy proxy uses the same 100 ports again. None of its new connections gets a backend that is retired."""
+
+    def backend_of(port):
+        try:
+            connection = dial("internet", VIP[0], port, 1.5)
+            name = ask(connection, 1 if is_dead else 4)
+            reset(connection, b"" if is_dead else b"!")
+            return name
+        except OSError:
+            return "none"
+
+    def backends():
+        return dict(collections.Counter(each(backend_of, range(20000, 20100))))
+
+    with network() as t:
+        serve("backend")
+        if is_dead:
+            rule = f"type filter hook input priority 0; ip daddr {RETIRED} drop;"
+            shell(f"ip netns exec backend nft 'table ip dead {{ chain in {{ {rule} }}; }}'")
+        before = backends()
+        require(set(before) == {BACKEND, "none" if is_dead else RETIRED}, f"before, they got {before}")
+        t.must(f"config retire-backend 198.51.100.1:80 {RETIRED}:80")
+        for _ in range(3):
+            sleep(3 if is_dead else 2)
+            expect((after := backends()) == {BACKEND: 100}, f"they get {after}")
+
+
+@case("linux:reused-port", "B1 D1", 310, "reused-port", SLEEPS)
+def reused_port():
+    """Ports are used again 273 to 276 s later, when Linux's first numbers have just gone round."""
+
+    def breaks(n):
+        sleep(n * 0.01)
+        connection, began = dial("tenant", FAR, 20000 + n), now()
+        sleep(45)
+        ask(connection, 3)
+        reset(connection, b"!")
+        until(began + 273 + n * 0.02)
+        try:
+            connection = dial("tenant", FAR, 20000 + n)
+            for _ in range(40):
+                ask(connection)
+                sleep(0.5)
+            return False
+        except OSError:
+            return True
+
+    with network():
+        serve("internet")
+        broken = sum(each(breaks, range(150)))
+        expect(broken == 0, f"{broken} of 150 busy connections broke")
+
+
+@case("linux:half-close", "B1", 260, "half-close", SLEEPS)
+def half_close():
+    """A client sends its request and a FIN, and the answer takes 250 s."""
+    with network():
+        serve("internet")
+        connection, answer = dial("tenant", FAR, patience=270), None
+        connection.send(b"w")
+        connection.shutdown(socket.SHUT_WR)
+        with contextlib.suppress(OSError):
+            answer = connection.recv(99)
+        expect(answer == FAR.encode(), f"the answer is {answer}")
+
+
+@case("linux:blind-reset", "D9", 290, "blind-reset", SLEEPS)
+def blind_reset():
+    """Someone sends each of eight idle connections 32,768 resets, evenly spread. They are used again after 280 s."""
+
+    def is_reset(connection):
+        try:
+            return not ask(connection)
+        except OSError:
+            return True
+
+    with network():
+        callers, began = serve("internet"), now()
+        idle, raw = [dial("tenant", FAR) for _ in range(8)], socket_on("internet", socket.AF_INET, socket.SOCK_RAW, TCP)
+        sleep(2)
+        require(len(callers) == 8, "the connections did not open")
+        for n in reversed(range(1 << 15)):
+            for public in callers:
+                raw.sendto(tcp((FAR, 80), public, RST, n << 17, window=0)[20:], (public[0], 0))
+            if n % 10 == 0:
+                sleep(0.002)
+        until(began + 280)
+        ended = sum(each(is_reset, idle))
+        expect(ended == 0, f"{ended} of 8 idle connections were reset")

@@ -1,0 +1,167 @@
+"""Packets pass once, in order and in time while their slots move."""
+
+import collections
+import os
+import random
+import re
+import struct
+from pathlib import Path
+
+from rig import *
+
+
+def expect_once_and_in_order(t, count, flows):
+    """Packet `n` was of flow `n % flows`."""
+    numbers = [s.number for s in t.seen]
+    expect(sorted(numbers) == list(range(count)), f"{len(numbers)} of {count} pass, {len(set(numbers))} different ones")
+    by_flow = [[n for n in numbers if n % flows == flow] for flow in range(flows)]
+    expect(all(own == sorted(own) for own in by_flow), "each flow's are in order")
+
+
+@case("sizes", "B8 B9 D1 D34", 15)
+def sizes():
+    """Packets of any size, and with IP options, pass whole and in order at the least `mtu`."""
+
+    def packet(n):
+        length = random.choice(
+            [4, 5, random.randrange(4, 1500), random.randrange(1100, 1300), random.randrange(4, 9000)]
+        )
+        data = struct.pack("!I", n) + random.randbytes(length - 4)
+        return udp(tenant(1 + n % 20), SERVER, data, options=b"\1" * 4 if n % 50 == 0 else b"")
+
+    packets = [packet(n) for n in range(30000)]
+    with Tier("mtu = 1280") as t, t.rescaling():
+        for n in range(0, 30000, 100):
+            t.burst(TENANTS, packets[n : n + 100], wait=0.02)
+        sleep(1)
+        expect_once_and_in_order(t, 30000, 20)
+        expect(all(packets[s.number].endswith(s.data) for s in t.seen), "all are whole")
+
+
+@case("live-changes", "B8 B9 B15", 20)
+def live_changes():
+    """Changing `mtu`, `hold_deadline`, `linger`, `move_buffer` and the routes in mid-move loses nothing."""
+
+    def change(_):
+        changed = text.replace("mtu = 8900", f"mtu = {random.choice([1280, 1500, 8900, 65535])}")
+        timing = f'hold_deadline = "{random.choice([20, 30, 40])}ms"\nlinger = "{random.choice([1, 120, 4000])}us"'
+        changed = re.sub(r"hold_deadline = .*", timing, changed)
+        changed = changed.replace('"64MiB"', random.choice(['"64MiB"', '"64KiB"']))
+        changed = changed.replace("[[vips]]", random.choice(["", route("outside", "192.0.2.0/24", 9)]) + "[[vips]]")
+        return t.configure(changed)
+
+    def packet(n):
+        return udp(
+            tenant(1 + n % 20), SERVER, struct.pack("!I", n) + bytes(random.choice([0, 1400, random.randrange(8000)]))
+        )
+
+    with Tier() as t, t.rescaling():
+        text = t.must("config")
+        with t.meanwhile(change, 0.1) as changes:
+            for n in range(0, 30000, 30):
+                t.burst(TENANTS, map(packet, range(n, n + 30)), wait=0.01)
+        sleep(1)
+        require({code for code, _ in changes} == {0}, [said for code, said in changes if code != 0][:1])
+        expect_once_and_in_order(t, 30000, 20)
+
+
+@case("switches", "B9", 17, load=ALONE, delay=0, settings="")
+@case("switches:late-hop", "B9", 17, load=ALONE, delay=0.025, settings="")
+@case("switches:small-buffer", "B9", 17, load=ALONE, delay=0.025, settings='limits = { move_buffer = "64KiB" }')
+def order_across_switches(delay, settings):
+    """A flow whose packets enter by different switches, 2 ms apart, leaves in that order."""
+
+    def overtaken(seconds):
+        first, began, n = len(t.seen), now(), 0
+        while now() < began + seconds:
+            n += 1
+            for flow in range(1, 9):
+                t.send(TENANTS, udp(tenant(flow), SERVER, struct.pack("!II1300x", n, flow)), n % 3)
+            sleep(0.002)
+        sleep(0.5)
+        newest, late = collections.Counter(), 0
+        for s in t.seen[first:]:
+            late += s.number < newest[s.src]
+            newest[s.src] = max(newest[s.src], s.number)
+        return late, len(t.seen) - first, 8 * n
+
+    with Tier(settings) as t:
+        t.hop.delay = lambda via: delay
+        note("at rest, %d of %d packets are overtaken" % overtaken(6)[:2])
+        with t.rescaling() as scales:
+            late, got, sent = overtaken(6)
+        expect(late == 0 and got == sent, f"in {len(scales)} rescales {got} of {sent} pass, and {late} are overtaken")
+
+
+@case("slow-hop:mute", "D30 D31", 10, load=ALONE, delay=lambda via: None)
+@case("slow-hop:late", "D30 D31", 10, load=ALONE, delay=lambda via: 0.1)
+@case("slow-hop:uneven", "D30 D31", 10, load=ALONE, delay=lambda via: 0.1 * random.random())
+def slow_hop(delay):
+    """A next hop that answers markers late or never aborts no move, and is reported."""
+    with Tier() as t:
+        t.hop.delay = delay
+        with t.rescaling() as scales:
+            began = now()
+            while now() < began + 5:
+                t.ask(range(1, 201), wait=0.002)
+        said = "\n".join(said for _, said in scales)
+        longest = max(map(float, re.findall(r"longest hold ([\d.]+) ?ms", said)))
+        clean = sum(code == 0 and "; 0 moves aborted" in said for code, said in scales)
+        expect(
+            longest < 40 and clean == len(scales),
+            f"{clean} of {len(scales)} rescales abort nothing; longest hold {longest} ms",
+            "D30",
+        )
+        counts = [
+            sum(map(int, re.findall(r"(\d+) moves? went unconfirmed", said))),
+            sum(operation["unconfirmed_moves"] for operation in t.json("history")["operations"]),
+            t.metric("instance", "ferry_worker_unconfirmed_moves_total"),
+        ]
+        expect(
+            0 < counts[0] == counts[1] <= counts[2],
+            f"commands, history and metric count {counts} unconfirmed moves",
+            "D31",
+        )
+
+
+@case("many-hops", "B14 D30 D39 D42", 35, "many-hops", ALONE, 6, hosts=1000)
+def many_hops(hosts):
+    """A tier with a route for each tenant's host moves its flows in time, and loses nothing."""
+
+    def cores_of(name):
+        kind, _, n = name.partition("-")
+        return [cores[int(n)]] if kind == "instance" else [cores[3]] if kind == "switch" else cores[4:]
+
+    def replies(seconds):
+        def send(edge):
+            for _ in range(1000 * seconds):
+                for public in random.choices(flows, k=10):
+                    t.send(OUTSIDE, udp(SERVER, public, stamp(now())), 1, edge)
+                sleep(0.0007)
+
+        first = len(t.seen)
+        with own_process(send):
+            pass
+        sleep(2)
+        delays = [s.delay for s in t.seen[first:]]
+        return 10000 * seconds - len(delays), sum(delay > 0.05 for delay in delays), max(delays) * 1e3
+
+    cores, text = sorted(os.sched_getaffinity(0)), "%d packets are lost, %d take over 50 ms, and the slowest %d ms"
+    require(len(cores) >= 6, "it needs six cores")
+    routes = [
+        route("tenants", f"{tenant(n)[0]}/32", 4790, host=f"127.252.{n >> 8}.{n & 255}") for n in range(1, hosts + 1)
+    ]
+    t = Tier("slots = 64", public=["203.0.113.0/28"], routes=TO_OUTSIDE + "".join(routes), vips="")
+    Hop(t, 4790, "0.0.0.0")
+    with t:
+        t.pin(cores_of)
+        opening = (udp((tenant(n)[0], port), SERVER, n) for port in range(5000, 5008) for n in range(1, hosts + 1))
+        flows = [s.src for s in t.burst(TENANTS, opening, wait=0.5)]
+        note("at first " + text % replies(3))
+        note("at rest " + text % replies(6))
+        with t.rescaling(pause=1) as scales:
+            result = replies(6)
+        overflows = sum(int(line.split()[-1]) for line in Path("/proc/net/udp").read_text().splitlines()[1:])
+        shed = t.metric("switch", "ferry_switch_shed_total")
+        expect(result[1] == 0, f"in {len(scales)} rescales " + text % result, "B14 D30")
+        expect(result[0] == 0, f"{result[0]} are lost: {shed} were shed, and {overflows} met a full socket", "D39 D42")

@@ -1,0 +1,86 @@
+"""`ferry who` is right, or says that it is not sure."""
+
+import shutil
+import time
+
+from rig import *
+
+NAT_LOG = {"FERRY_NAT_LOG": "nat"}
+
+
+def who(t, public, at, folder="nat"):
+    utc = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(at)) + f".{int(at % 1 * 1000):03}Z"
+    return t.ferry(f"who {public[0]}:{public[1]} --at {utc} --nat-log {folder}")
+
+
+def examine(t, questions, folder="nat"):
+    """A question is a public address, a time, and the tenant that had it or None. Counts wrong and unsure answers."""
+    wrong = unsure = 0
+    for public, at, n in questions:
+        code, said = who(t, public, at, folder)
+        is_right = code == 0 and f"from {tenant(n)[0]}:" in said if n else code == 1
+        wrong, unsure = wrong + (code != 3 and not is_right), unsure + (code == 3)
+    return wrong, unsure
+
+
+def harms(whole):
+    lines = whole.splitlines(True)
+    flow = next((n for n, line in enumerate(lines) if "10.0." in line), 0)
+    return {
+        "missing": None,
+        "empty": "",
+        "half copied": whole[: len(whole) // 2],
+        "without its first half": "".join(lines[len(lines) // 2 :]),
+        "with a flow's line garbled": "".join([*lines[:flow], "\0" * 50 + "\n", *lines[flow + 1 :]]),
+        "without a flow's line": "".join(lines[:flow] + lines[flow + 1 :]),
+        "with a digit changed": whole.replace("10.0.0.1:", "10.0.0.9:"),
+    }
+
+
+@case("nat-log", "D86 D87", 35, "who-damaged")
+def nat_log():
+    """Flows open on one instance and end on the next. Then files go missing, or are cut short or damaged."""
+    settings = 'timeouts = { udp = "2s", dns_ntp = "2s", port_hold_down = "2s" }'
+    with Tier(settings, instances=1, spares=2, env=NAT_LOG) as t:
+        questions = []
+        for turn in range(4):
+            flows = t.ask(range(1 + 100 * turn, 5 + 100 * turn))
+            questions += [(public, now(), n) for n, public in flows.items()]
+            owner = t.serving()[0]
+            t.must("scale 2")
+            t.must(f"drain {owner}")
+            questions += [(public, now(), n) for n, public in flows.items()]
+            sleep(3.2)
+            questions += [(public, now(), None) for public in flows.values()]
+        sleep(2)
+        files = sorted(path.relative_to(t.dir / "nat") for path in (t.dir / "nat").rglob("*") if path.is_file())
+        require(len(questions) == 48 and files, "flows did not open")
+        wrong, unsure = examine(t, questions)
+        expect(wrong == unsure == 0, f"48 questions to {len(files)} whole files: {wrong} wrong, {unsure} unsure")
+        for n, file in enumerate(files):
+            for what, text in harms((t.dir / "nat" / file).read_text()).items():
+                copy = shutil.copytree(t.dir / "nat", t.dir / "copy", dirs_exist_ok=True) / file
+                copy.unlink() if text is None else copy.write_text(text)
+                wrong, unsure = examine(t, questions, "copy")
+                expect(wrong == 0, f"file {n} {what}: {wrong} wrong, {unsure} unsure", "D86")
+
+
+@case("clock", "D86", 22, "who-clock", SLEEPS)
+def clock():
+    """An instance's clock is an hour ahead for half a second, and is right ever after."""
+    settings = 'slots = 1\ntimeouts = { udp = "1s", dns_ntp = "1s", port_hold_down = "0s" }'
+    with Tier(settings, instances=1, spares=0, env=NAT_LOG) as t:
+        shift = t.dir / "shift"
+        shift.write_text("0")
+        t.kill("instance-0")
+        t.start("instance-0", env={"LD_PRELOAD": compiled("clock", "-shared", "-fPIC"), "CLOCK_SHIFT": str(shift)})
+        sleep(6)
+        ended = t.ask([1], wait=0.1)[1]
+        shift.write_text("3600")
+        sleep(0.5)
+        shift.write_text("0")
+        sleep(4)
+        live, at = t.ask([2], wait=0.1)[2], now()
+        sleep(4)
+        expect(examine(t, [(live, at, 2)])[0] == 0, f"of a flow that lived: {who(t, live, at)}")
+        expect(examine(t, [(ended, at, None)])[0] == 0, f"of one that had ended over 3 s before: {who(t, ended, at)}")

@@ -1,0 +1,179 @@
+"""Scales, drains, restarts and upgrades."""
+
+import os
+import shutil
+import subprocess
+
+from rig import *
+
+
+@case("unready", "D46 D62 D90", 30, load=SLEEPS)
+def unready():
+    """An instance that is cut off is given no slots, and can be drained with no loss."""
+    with Tier(env=BY_UDP) as t:
+        flows = t.connect(range(1, 1001))
+        with cut_from_switches(t, "instance-2"):
+            sleep(2.5)
+            code, said = t.ferry("scale 3")
+            expect(code == 2, f"a spare that is cut off: {said}", "D62")
+            expect("cut off" in t.must("status"), "the status says so", "D90")
+        sleep(2)
+        with cut_from_switches(t, "instance-0"):
+            first = len(t.seen)
+            t.alive(flows, wait=3)
+            code, said = t.ferry("drain 0")
+            sleep(2)
+            got = len(passed(t.seen[first:], TENANTS))
+            expect(code == 0 and got == 1000, f"{got} of 1,000 packets arrive after {said}", "D46")
+    with Tier() as t:
+        sleep(6)
+        t.hop.delay = lambda via: None if via[1] in {own for own, _, _ in t.sockets("instance-2", "udp")} else 0
+        sleep(4)
+        code, said = t.ferry("scale 3")
+        expect(code == 2, f"a spare that no next hop answers: {said}", "D62")
+
+
+@case("cancel", "B11 D59", 15, "open-move", SLEEPS)
+def cancel():
+    """The drain of an instance that cannot hear the coordinators can be cancelled."""
+    with Tier(spares=0) as t:
+        cut = behind_relays(t, "instance-1")
+        require(eventually(lambda: t.ferry("scale 2")[0] == 0), "it does not serve")
+        cut()
+        sleep(2)
+        t.must("drain 1 --no-wait")
+        began = now()
+        code, said = t.ferry("cancel", limit=100)
+        expect(code is not None, f"after {now() - began:.0f} s, cancel has exit code {code}: {said}")
+
+
+@case("open-move", "B11 D58 D65", 50, "open-move", SLEEPS)
+def open_move():
+    """After a drain of an instance that cannot hear the coordinators, another can still leave on SIGTERM."""
+    with Tier("slots = 48", instances=3, spares=2) as t:
+        cut = behind_relays(t, "instance-1")
+        t.ferry("fill 1")
+        t.ferry("scale 3")
+        require({0, 1} <= set(t.serving()), "instances 0 and 1 do not both serve")
+        cut()
+        sleep(2)
+        code, said = t.ferry("drain 1", limit=60)
+        expect(code is not None, f"the drain ends: {said}", "D58")
+        began = now()
+        t.signal("TERM", "instance-0")
+        left = eventually(lambda: not t.is_alive("instance-0"), 100)
+        expect(left, f"instance 0 has {'left' if left else 'not left'} after {now() - began:.1f} s", "B11 D65")
+
+
+@case("autoscaler", "D63 D64", 85, load=SLEEPS)
+def autoscaler():
+    """An operator's scale above `--max` stands for a minute, through a change of leader, and no longer."""
+    with Tier() as t:
+        t.must("autoscale --min 2 --max 2")
+        sleep(1)
+        t.must("scale 3")
+        began = now()
+        t.signal("KILL", f"coordinator-{t.json('status')['leader']}")
+        shrank = eventually(lambda: sleep(0.4) or len(t.serving()) < 3, 80)
+        expect(now() - began > 59, f"it stood for {now() - began:.0f} s", "D64")
+        expect(shrank, f"after {now() - began:.0f} s, {len(t.serving())} serve, where `--max` is 2", "D63")
+
+
+@case("leaving", "D66 D68 D88", 12)
+def leaving():
+    """A switch that still gets packets exits in time, and `down` leaves nothing."""
+    with Tier(env={"FERRY_DRAIN_TIMEOUT": "3s"}) as t:
+        t.signal("TERM", "switch-0")
+        sleep(0.1)
+        began = now()
+        expect(not t.is_ready("switch-0"), "a switch that is leaving is not ready", "D66 D88")
+        while t.is_alive("switch-0") and now() < began + 20:
+            t.ask([1])
+        expect(2.5 < now() - began < 13, f"it keeps getting packets, and exits after {now() - began:.1f} s", "D66")
+        t.signal("STOP", "instance-0", "log-1", "switch-1")
+        code, said = t.ferry("down")
+        left = len(t.dead()) < len(t.pids) or str(t.dir) in subprocess.getoutput("ps -eo args | grep etcd")
+        expect(
+            code == 0 and not left and not (t.dir / ".ferry").exists(), f"with frozen nodes, down says: {said}", "D68"
+        )
+
+
+@case("down-elsewhere", "D68", 1, "down-deletes-keys", SLEEPS, 1)
+def down_elsewhere():
+    """`ferry down` spares a folder that has a real tier's keys, and some other program's layout.json."""
+    t = Nodes()
+    t.must("keys site/keys --hosts 10.0.0.1")
+    (t.dir / "site/layout.json").write_text("{}")
+    said = t.ferry("down --dir site")[1]
+    expect((t.dir / "site/keys").exists() and (t.dir / "site/layout.json").exists(), said)
+
+
+@case("restarts", "B4 D47", 50)
+def restarts():
+    """An instance may return with other workers or another address. A second process with a live id harms nothing."""
+    lives = (
+        ("TERM", 1, 15000),
+        ("TERM", 3, 15010),
+        ("KILL", 1, 15010),
+        ("KILL", 4, 15020),
+        ("KILL", 2, 15030),
+        ("KILL", 3, 15030),
+    )
+    with Tier(workers=2) as t:
+        for life, (how, workers, port) in enumerate(lives, 1):
+            t.signal(how, "instance-0")
+            sleep(0.5)
+            t.set_flag("instance-0", "--workers", workers)
+            t.set_flag("instance-0", "--listen", f"{t.host}:{port}")
+            t.start("instance-0")
+            sleep(4)
+            flows = t.connect(range(1000 * life, 1000 * life + 300))
+            code, said = t.ferry("scale 3")
+            is_back = code == 0 and t.json("status")["instances"][0]["workers"] == workers
+            expect(
+                is_back and t.alive(flows) == 300,
+                f"after SIG{how}, {workers} workers at {port}: {said.splitlines()[0]}",
+                "D47",
+            )
+        for name, flags in ("instance-1", ["--listen", "--metrics"]), ("switch-0", ["--listen", "--edge", "--metrics"]):
+            for n, flag in enumerate(flags):
+                t.set_flag(name, flag, f"{t.host}:{15100 + 10 * n + 50 * len(flags)}")
+            t.start(name)
+            sleep(5)
+            before, codes = t.alive(flows), [t.ferry(line)[0] for line in ("scale 2", "scale 3", "audit")]
+            expect(
+                before == t.alive(flows) == 300 and codes == [0, 0, 0], f"a second {name} harms no flow: {codes}", "B4"
+            )
+
+
+@case("upgrade", "D69 D74 D78", 50, load=SLEEPS, needs_old=True)
+def upgrade():
+    """An upgrade from a program of older formats is refused before it harms a flow. Its backup can be restored."""
+    new, etcd = os.environ["FERRY"], {"FERRY_ETCD": os.environ["FERRY_ETCD"]}
+    with Tier(spares=0, program=os.environ["OLD_FERRY"], env={"FERRY_ETCD": os.environ["OLD_FERRY_ETCD"]}) as t:
+        flows = t.ask(range(1, 201))
+        require(len(flows) == 200 and t.on_log("backup old")[0] == 0, "the old tier does not work")
+
+        code, said = t.ferry("roll --join-within 5s --restart", "touch restarted", program=new)
+        expect(
+            code != 0 and not (t.dir / "restarted").exists() and "format" in said,
+            f"the new `roll`: {code} {said}",
+            "D69",
+        )
+
+        t.signal("TERM", "instance-0")
+        require(eventually(lambda: not t.is_alive("instance-0"), 20), "the old instance does not leave")
+        t.output("instance-0").write_text("")
+        t.start("instance-0", program=new)
+        expect(not eventually(lambda: t.is_ready("instance-0"), 10), "a new instance does not join", "D74")
+        expect("format" in t.output("instance-0").read_text(), "and its log speaks of formats", "D69")
+        t.signal("TERM", "instance-1")
+        sleep(10)
+        expect(t.ask(flows) == flows, "the last old instance keeps serving after SIGTERM", "D69")
+
+        t.kill(*LOGS, *COORDINATORS)
+        for name in LOGS:
+            shutil.rmtree(t.disk(name))
+        t.start(*LOGS, env=etcd, program=new)
+        code, said = t.on_log("restore old", program=new)
+        expect(code == 0, f"the new `restore` of the old backup: {said}", "D78")

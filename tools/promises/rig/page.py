@@ -1,0 +1,97 @@
+"""The rows of docs/promises.md: what the cases' results mean for each, and writing that down."""
+
+import re
+
+from .runner import BROKEN, HELD
+from .tier import ROOT
+from .verdicts import ALONE, CASES
+
+PAGE, AUDITS = ROOT / "docs/promises.md", ROOT / "docs/audit.md"
+ROW = re.compile(r"(?m)^(\| ([BD]\d+) \|.*\| )[^|]* \|$")
+NOT_CHECKED = "not checked"
+
+
+def rows():
+    return [row for _, row in ROW.findall(PAGE.read_text())]
+
+
+def standing(row, results):
+    """Broken by any verdict. Held only if every case that names it came to its end, and gave a verdict on it."""
+
+    def is_about(verdict):
+        return row in verdict["rows"] or not verdict["rows"]
+
+    def names(some):
+        return ", ".join(f"`{name}`" for name in some)
+
+    cases = sorted(name for name, case in CASES.items() if row in case.rows)
+    ran = {name: results[name] for name in cases if name in results}
+    if broken := [name for name, result in ran.items() if any(map(is_about, result.failures))]:
+        return BROKEN, names(broken)
+    held = [name for name, result in ran.items() if not result.error and any(map(is_about, result.verdicts))]
+    if held and held == cases:
+        return HELD, names(dict.fromkeys(name.split(":")[0] for name in held))
+    lacking = f"no result of {names(name for name in cases if name not in held)}"
+    return NOT_CHECKED, "no case" if not cases else f"{len(held)} held, {lacking}" if held else lacking
+
+
+def summary(results):
+    standings = [standing(row, results)[0] for row in rows()]
+    return "{} held, {} broken, {} not checked".format(*map(standings.count, (HELD, BROKEN, NOT_CHECKED)))
+
+
+def between(text, mark, lines, keep=False):
+    """Replaces what is between two marks, or adds the lines that are not there yet."""
+    before, old, after = re.split(rf"<!-- (?:end of )?{mark} -->\n", text)
+    old = old.strip().splitlines() if keep else []
+    body = "\n".join(old + [line for line in lines if line not in old])
+    return f"{before}<!-- {mark} -->\n\n{body}\n\n<!-- end of {mark} -->\n{after}"
+
+
+def line(*cells):
+    return "| " + " | ".join(str(cell).replace("|", "/") for cell in cells) + " |"
+
+
+def links(bugs):
+    return ", ".join(f"[{bug}](../journal/bug-{bug}.md)" for bug in bugs)
+
+
+def record(results, commit):
+    """Fills the last column and the list of failures, and adds the audit's runs to its page."""
+
+    def last_cell(found):
+        verdict, why = standing(found[2], results)
+        return f"{found[1]}{'**BROKEN**' if verdict == BROKEN else verdict} ({why}) |"
+
+    def stolen(result):
+        return f"{result.stolen:.1%}" if CASES[result.name].load == ALONE else ""
+
+    failed = [result for result in results.values() if result.outcome != HELD]
+    lines = [
+        f"At **{commit}**, {len(results)} of {len(CASES)} cases ran, and {len(failed)} did not hold. Of the rows, {summary(results)}."
+    ]
+    lines += ["", line("case", "outcome", "what it saw first", "stolen"), line(*["---"] * 4)]
+    lines += [line(f"`{result.name}`", result.outcome.lower(), result.reason, stolen(result)) for result in failed]
+    PAGE.write_text(between(ROW.sub(last_cell, PAGE.read_text()), "results", lines))
+    record_audits(results, commit)
+
+
+def record_audits(results, commit):
+    def verdict(result):
+        found = "; ".join(failure["what"] for failure in result.failures)
+        return f"**fail**: {found}" if found else f"**no verdict**: {result.reason}" if result.error else "pass"
+
+    audits = [result for name, result in results.items() if name.startswith("audit:")]
+    lines = [line(commit, result.first_line, f"{result.stolen:.1%}", verdict(result)) for result in audits]
+    AUDITS.write_text(between(AUDITS.read_text(), "runs", lines, keep=True))
+
+
+def record_catches(results, commit):
+    """For a run on a program that has the bugs: which cases showed them."""
+    lines = [line("case", "stands for", f"at {commit}", "what it saw first"), line(*["---"] * 4)]
+    for name, case in CASES.items():
+        if case.bugs:
+            result = results.get(name)
+            outcome = {BROKEN: "fails", HELD: "**passes**"}.get(result.outcome, "**error**") if result else "not run"
+            lines.append(line(f"`{name}`", links(case.bugs), outcome, result.reason if result else ""))
+    PAGE.write_text(between(PAGE.read_text(), "catches", lines))
