@@ -7,7 +7,7 @@ use ferry_wire::event::Event;
 use ferry_wire::log::Predecessor;
 use ferry_wire::message::{Introduction, Message, News, Order, Report, Transfer};
 use ferry_wire::survey::Answer;
-use ferry_wire::table::{Applicant, Change, Table, Version};
+use ferry_wire::table::{Applicant, Change, Digest, Table, Version};
 use ferry_wire::{CoordinatorId, Epoch, Identity, Incarnation, NodeId, Owner, SlotId, SwitchId, Time};
 
 use crate::{Outbox, soundness};
@@ -95,6 +95,10 @@ impl Membership {
 
     pub fn version(&self) -> Version {
         self.table.as_ref().map_or(0, |table| table.version)
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.table.as_ref().map_or(0, |table| table.digest)
     }
 
     /// Orders need no check of the leader's term: each states something that the log has committed.

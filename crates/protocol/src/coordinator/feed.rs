@@ -71,18 +71,23 @@ impl Feed {
     }
 
     /// Handles a member that says it has `version`. If that is old, changes were lost or are only late;
-    /// an empty delta makes it say which.
+    /// an empty delta makes it say which. One that is heard for the first time gets the broadcasts that passed it by.
     pub fn check(&mut self, now: Time, node: NodeId, version: Version, patience: Duration, ledger: &Ledger) {
-        if let Some(&(sent, at)) = self.sent.get(&node)
-            && version < sent
-            && now - at >= patience
-        {
-            self.send_changes(now, node, sent, ledger);
+        match self.sent.get(&node) {
+            Some(&(sent, at)) if version < sent && now - at >= patience => {
+                self.send_changes(now, node, sent, ledger)
+            }
+            None if version < self.broadcast => self.send_changes(now, node, version, ledger),
+            _ => {}
         }
     }
 
-    /// Sends a member the changes that it has not been sent.
+    /// Sends a member the changes that it has not been sent. One that has never been heard gets none: it may be ahead
+    /// of a [rewound](super::rewind) log, and a new table would take the proof from it.
     pub fn update(&mut self, now: Time, node: NodeId, ledger: &Ledger, watch: &Watch) {
+        if watch.version(node) == 0 && !self.sent.contains_key(&node) {
+            return;
+        }
         let (sent, _) = *self.sent.entry(node).or_insert_with(|| (watch.version(node), now));
         if sent < ledger.table.version {
             self.send_changes(now, node, sent, ledger);

@@ -219,6 +219,7 @@ mod tests {
             let from = Peer { node, incarnation: ledger.table.members[&node].incarnation };
             let news = News::Switch {
                 version: ledger.table.version,
+                digest: ledger.table.digest,
                 silent: vec![],
                 fences: vec![],
                 departure: None,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferry_protocol::{Ledger, Machine, Outbox};
 use ferry_wire::log::{Move, Record};
-use ferry_wire::message::{Message, Order};
+use ferry_wire::message::{Message, News, Order};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::table::{Applicant, Table};
 use ferry_wire::{
@@ -99,6 +99,18 @@ impl Tier {
 
     pub fn table(&self) -> Order {
         Order::Table(Box::new(self.ledger.table.clone()))
+    }
+
+    /// The report of a worker that has this table and a lease.
+    pub fn worker_news(&self) -> News {
+        let Table { version, digest, .. } = self.ledger.table;
+        News::Worker { version, digest, epoch: Epoch(0), asked_at: self.now, leased: true }
+    }
+
+    /// The report of a switch that has this table, gives no age for any fence, and has lost these workers.
+    pub fn switch_news(&self, silent: &[Owner]) -> News {
+        let Table { version, digest, .. } = self.ledger.table;
+        News::Switch { version, digest, silent: silent.into(), fences: Vec::new(), departure: None }
     }
 
     pub fn order(&self, machine: &mut impl Machine, order: Order) -> Outbox {

@@ -1,5 +1,7 @@
 //! The log's disks are all put back to an earlier copy, while the nodes remember what came after.
 
+use std::time::Duration;
+
 use ferry_sim::fault::{Cue, Harm, Site};
 use ferry_sim::{Setup, ms};
 use ferry_wire::api::Goal;
@@ -59,4 +61,33 @@ fn a_log_that_was_rewound_to_before_a_released_move_reports_no_drain_complete() 
         "the drain of 1 was complete while {served_by:?} served slot 1, and a minute after its death {:?} do",
         script.servers(1)
     );
+}
+
+/// A is drained, the disks are put back to before that, and B and switch 2 are cut off for this long. All the others
+/// start again meanwhile, and their joins carry the log past the version that those two have.
+fn rewound_and_outrun(cut_for: Duration) -> Script {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let disks = script.wait(s(1)).world.copy_the_disks();
+    script.begin(Goal::Drain(InstanceId(0))).wait(s(1));
+    script.now(&[B, SWITCHES[2]], cut(&COORDINATORS), cut_for).now(&COORDINATORS, Harm::Crash, ms(100));
+    script.now(&[C, SWITCHES[0], SWITCHES[1]], Harm::Crash, ms(100)).now(&[A], Harm::Crash, FOR_GOOD);
+    script.world.rewind_the_disks(disks);
+    script
+}
+
+#[test]
+fn a_rewound_log_is_noticed_though_joins_have_carried_it_past_the_survivors_version() {
+    let mut script = rewound_and_outrun(ms(1500));
+    script.run_on(s(10));
+    assert_eq!(script.servers(0), [B]);
+    assert_eq!(COORDINATORS.map(|it| script.counter(it, "leading")), [0; 3]);
+}
+
+// Known issue: journal/bug-rewound-log.md
+#[test]
+#[should_panic(expected = "serve one slot of a rewound log")]
+fn a_rewound_log_gives_no_second_owner_while_all_that_know_better_are_cut_off() {
+    let mut script = rewound_and_outrun(FOR_GOOD);
+    script.run_on(s(10));
+    assert!(script.servers(0).len() < 2, "{:?} serve one slot of a rewound log", script.servers(0));
 }
