@@ -91,8 +91,8 @@ def statuses():
         t.kill(*LOGS)
         sleep(4)
         expect(t.ferry("scale 2 --patience 2s")[0] == 3, "with no log, a command exits with 3", "D83")
-        leads = any(map(t.is_ready, COORDINATORS)) or t.metric("coordinator", "ferry_tier_ports")
-        expect(not leads, "and no coordinator is ready, or has the leader's metrics", "D88")
+        ready, ports = list(filter(t.is_ready, COORDINATORS)), t.metric("coordinator", "ferry_tier_ports")
+        expect(not ready and not ports, f"and these coordinators are ready: {ready}; they tell of {ports} ports", "D88")
 
 
 @case("tells", "D27 D84 D85 D89", 12)
@@ -128,3 +128,32 @@ def tells():
         expect(t.ferry("audit")[0] == 0, "the audit finds nothing", "D85")
         with frozen(t, "instance-0"):
             expect(t.ferry("flow 10.9.9.9:1 --patience 1s")[0] == 3, "with a frozen owner, flow exits with 3", "D84")
+
+
+@case("alerts", "D91", 150, load=SLEEPS)
+def alerts():
+    """Under a real Prometheus no alert fires on a healthy tier, and some do in the states that they describe."""
+
+    def raised(*states):
+        link = http.client.HTTPConnection(t.host, 9090, timeout=5)
+        link.request("GET", "/api/v1/alerts")
+        alerts = json.load(link.getresponse())["data"]["alerts"]
+        return {alert["labels"]["alertname"] for alert in alerts if alert["state"] in states}
+
+    def expect_to_fire(names, limit):
+        eventually(lambda: sleep(1) or names <= raised("firing"), limit)
+        expect(names <= raised("firing"), f"of {sorted(names)}, these do not fire: {sorted(names - raised('firing'))}")
+
+    with Tier("limits = { max_flows_per_instance = 1000 }") as t:
+        [config] = (path for path in (t.dir / ".ferry/prometheus").iterdir() if "scrape_configs" in path.read_text())
+        t.spawn(["prometheus", f"--config.file={config}", f"--web.listen-address={t.host}:9090", "--log.level=error"])
+        sleep(15)
+        expect(not (early := raised("pending", "firing")), f"on a healthy tier, these are raised: {sorted(early)}")
+        t.kill("switch-2")
+        t.hop.delay = lambda via: None
+        with t.meanwhile(lambda _: t.ask(range(1, 3001)), 1):
+            expect_to_fire(
+                {"FerryNodeDown", "FerrySwitchUnreachable", "FerryNextHopSilent", "FerryRefusingConnections"}, 90
+            )
+        t.kill(*LOGS)
+        expect_to_fire({"FerryNoLeader"}, 60)

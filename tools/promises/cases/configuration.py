@@ -67,7 +67,7 @@ def in_force():
         require(len(t.ask(range(1000, 1100), switch=2, through=peer)) == 100, "the peer was never let in")
         cut()
         sleep(2)
-        code, said = t.configure(f"edge.peers = [{sides}]\n{ROUTES}", "--wait 5s")
+        code, said = t.configure(f"public = ['{PUBLIC}']\nedge.peers = [{sides}]\n{ROUTES}", "--wait 5s")
         require(code != 2, said)
         sleep(5)
         got = [len(t.ask(range(100 * n + 1, 100 * n + 101), switch=n, through=peer, wait=0.6)) for n in range(3)]

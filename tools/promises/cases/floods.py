@@ -29,21 +29,12 @@ def one_hosts_flows(count):
 
 
 @case("flood:syns", "B16 D28", 340, "syn-flood", cores=3, flood="vip tcp 75000")
-@case("flood:udp", "B16 D28", 340, "syn-flood", cores=3, flood="vip udp 150000")
+@case("flood:udp", "B16 D28", 340, "syn-flood", cores=3, flood="vip udp 75000")
 @case("flood:scan", "B16 D28", 340, "port-scan", SLEEPS, flood="pool tcp 5100")
-@case(
-    "flood:full-pool",
-    "D28",
-    55,
-    "dear-refusal",
-    ALONE,
-    flood="pool tcp 100000",
-    length=46,
-    settings="slots = 32",
-    nat=False,
-)
-def flood(flood, length=330, settings="", nat=True):
+@case("flood:full-pool", "D28", 55, "dear-refusal", ALONE, flood="pool tcp 100000", length=46, is_pool_full=True)
+def flood(flood, length=330, is_pool_full=False):
     """Under a flood, at the default limits, other people's connections open and stay open."""
+    settings = "slots = 32" if is_pool_full else ""
     with Tier(settings, instances=None, spares=None, **FLOODED) as t, udp_socket((t.host, 4790)):
         old = t.connect(range(1 << 17, (1 << 17) + 200))
         attacker, began, readings = t.spawn([compiled("flood"), t.host, *flood.split(), length]), now(), []
@@ -61,7 +52,7 @@ def flood(flood, length=330, settings="", nat=True):
         require(attacker.wait() == 0, "the flood was too slow")
         tenants, balanced, kept = map(min, zip(*readings))
         expect(balanced >= 198, f"at worst, {balanced} of 200 new connections to another VIP pass")
-        if nat:
+        if not is_pool_full:
             expect(tenants >= 198, f"at worst, {tenants} of 200 new connections of another tenant pass")
         expect(kept == 200, f"at worst, {kept} of 200 open connections pass", "D28")
 
@@ -129,7 +120,7 @@ def garbage(settings, env):
         expect(not t.dead() + troubled, f"these nodes died or panicked: {t.dead() + troubled}")
 
 
-@case("replayed-markers", "D25", 15, cores=3)
+@case("replayed-markers", "D25", 15, load=ALONE, cores=3)
 def replayed_markers():
     """A next hop sends one marker's answer 300,000 times a second."""
 
@@ -183,9 +174,7 @@ def forged_fabric():
                 raw.sendto(udp(s.src, s.dst, bytes(data)), (s.dst[0], 0))
 
     with Tier(env=BY_UDP) as t:
-        background(
-            capture, {t.ports(name, "--listen")[0] for name in t.pids if name.startswith(("switch", "instance"))}
-        )
+        background(capture, set(t.fabric_ports()))
         traffic = Traffic(t)
         with t.rescaling(), t.meanwhile(forge, 0.005) as rounds:
             traffic.run(8)

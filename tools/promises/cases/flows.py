@@ -183,16 +183,17 @@ def hold_down():
 def streams(silence):
     """A server streams to flows whose clients are silent, while new ones use up the pool. None of it goes astray."""
     with Tier('timeouts = { udp = "4s", dns_ntp = "4s", port_hold_down = "4s" }') as t, t.rescaling(pause=0.5):
-        old, wrong, opened = t.ask(range(1, 1001)), 0, 0
+        old = t.ask(range(1, 1001))
+        beats = [now() + 4]  # the flows' end
         sleep(silence)
-        for turn in range(24):
-            opened += len(t.ask(range(10000 + 8000 * turn, 18000 + 8000 * turn)))
-            wrong += t.answer(old)[1]
-        require(len(old) == 1000 and opened > 60000, f"{len(old)} streams, and {opened} more flows")
-        expect(
-            wrong == 0,
-            f"{opened} flows to a server that streams to 1,000 old ones: {wrong} packets reach another client",
-        )
+        with t.meanwhile(lambda _: t.answer(old) and beats.append(now()), 0.4):
+            for turn in range(24):
+                t.ask(range(10000 + 8000 * turn, 18000 + 8000 * turn), wait=0.35)
+        opened = len({s.number for s in passed(t.seen, OUTSIDE, UDP)})
+        require(len(old) == 1000 and opened > 60000, f"{len(old)} streams, and {opened} flows")
+        require(max(b - a for a, b in zip(beats, beats[1:])) < 3.5, "the streams paused for nearly a timeout")
+        wrong = sum(s.dst != tenant(s.number) for s in passed(t.seen, TENANTS, UDP))
+        expect(wrong == 0, f"{opened} flows beside 1,000 streams: {wrong} packets reach another client")
 
 
 @case("full-table", "B16 D15 D61 D65 D88", 45)

@@ -3,6 +3,7 @@
 import os
 import random
 import re
+import socket
 import struct
 import threading
 
@@ -121,6 +122,7 @@ def offer(t, edge, bundles, rate, seconds, each_millisecond=lambda: None):
             sent += 1
         each_millisecond()
         sleep(0.001)
+    return sent * 60
 
 
 @case("shared-core", "D41", 18, "shared-core", ALONE, 4)
@@ -136,6 +138,32 @@ def shared_core():
         sleep(6)
         longest, shed = max(s.delay for s in t.seen), t.metric("switch", "ferry_switch_shed_total")
         expect(longest < 0.25, f"the longest wait was {longest * 1e3:.0f} ms, and {shed} packets were shed")
+
+
+@case("overload", "D40 D41", 15, load=ALONE, cores=4)
+def overload():
+    """A worker is offered more than it can carry. What is not counted as shed comes out, soon, and nothing is reset."""
+    core, *others = sorted(os.sched_getaffinity(0))
+    load = bundle(TENANTS, [udp(tenant(1000 + n), ("198.19.0.1", 9), bytes(n)) for n in range(60)])
+    routes, probes = ROUTES + route("outside", "198.19.0.0/16", 4790), []
+
+    def probe():
+        probes.append(t.send(TENANTS, udp(tenant(1), SERVER, stamp(now())), through=prober))
+
+    with Tier(instances=1, routes=routes) as t, udp_socket((t.host, 4790)) as sink, udp_socket() as prober:
+        t.pin(lambda name: [core] if name == "instance-0" else others)
+        sink.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)  # so that the kernel counts what comes, as dropped
+        connections = t.connect(range(101, 301))
+        t.seen.clear()
+        sent = offer(t, t.hop.socket, [load], 1500000, 5, probe) + len(probes)
+        sleep(3)
+        shed, out = t.metric("switch", "ferry_switch_shed_total"), socket_drops(4790) + len(t.seen)
+        require(shed and not socket_drops(EDGE_PORT, EDGE_PORT + 1, EDGE_PORT + 2), "the worker was not the bottleneck")
+        expect(-2 <= out + shed - sent < 50, f"of {sent}, {shed} are shed, and {out} come out, with markers", "D40")
+        expect(passed(t.seen, OUTSIDE, UDP) == t.seen, "nothing is refused", "D40")
+        longest = max(s.delay for s in passed(t.seen, OUTSIDE, UDP))
+        expect(longest < 0.25, f"the longest wait was {longest * 1e3:.0f} ms", "D41")
+        expect(t.alive(connections) == 200, "no connection has ended", "D40")
 
 
 @case("unforced", "D61", 10, load=ALONE, cores=4)

@@ -5,7 +5,6 @@ import os
 import random
 import re
 import struct
-from pathlib import Path
 
 from rig import *
 
@@ -124,6 +123,40 @@ def slow_hop(delay):
         )
 
 
+@case("far-path", "B9 D29", 12, extra=0.015)
+@case("far-path:past-the-deadline", "B9", 12, "unanswered-release", extra=0.08)
+def far_path(extra):
+    """One instance is further from the next hop than the others. Packets still arrive there in order."""
+
+    def delay(via):
+        return extra if via[1] in far else 0
+
+    with Tier() as t:
+        far = {int(port) for port in t.readings("instance-0", r"ferry_\w*source_port")}
+        t.hop.delay = delay
+        with t.rescaling(sizes=(3, 2, 3, 1), pause=0.3):
+            for turn in range(1500):
+                t.burst(TENANTS, (udp(tenant(n), SERVER, turn) for n in range(1, 21)), wait=0.004)
+        sleep(1)
+        arrivals = collections.defaultdict(list)
+        for s in sorted(t.seen, key=lambda s: s.at + delay(s.via)):
+            arrivals[s.src].append(s)
+        came_nearer = sum(delay(a.via) > delay(b.via) for own in arrivals.values() for a, b in zip(own, own[1:]))
+        require(came_nearer, "no flow left the far instance")
+        late = sum(a.number > b.number for own in arrivals.values() for a, b in zip(own, own[1:]))
+        expect(len(t.seen) == 30000 and not late, f"{len(t.seen)} of 30,000 arrive, and {late} just after a later one")
+
+
+@case("lossy-fabric", "B8 D33", 20)
+def lossy():
+    """A tenth of the datagrams between switches and workers is lost, which costs only delay."""
+    with Tier(env=BY_UDP) as t:
+        traffic = Traffic(t)
+        with lossy_fabric(t, 10), t.rescaling():
+            traffic.run(12, gap=0.02)
+        traffic.judge()
+
+
 @case("many-hops", "B14 D30 D39 D42", 35, "many-hops", ALONE, 6, hosts=1000)
 def many_hops(hosts):
     """A tier with a route for each tenant's host moves its flows in time, and loses nothing."""
@@ -161,7 +194,8 @@ def many_hops(hosts):
         note("at rest " + text % replies(6))
         with t.rescaling(pause=1) as scales:
             result = replies(6)
-        overflows = sum(int(line.split()[-1]) for line in Path("/proc/net/udp").read_text().splitlines()[1:])
         shed = t.metric("switch", "ferry_switch_shed_total")
         expect(result[1] == 0, f"in {len(scales)} rescales " + text % result, "B14 D30")
-        expect(result[0] == 0, f"{result[0]} are lost: {shed} were shed, and {overflows} met a full socket", "D39 D42")
+        expect(
+            result[0] == 0, f"{result[0]} are lost: {shed} were shed, and {socket_drops()} met a full socket", "D39 D42"
+        )

@@ -44,12 +44,13 @@ def nat_log():
     with Tier(settings, instances=1, spares=2, env=NAT_LOG) as t:
         questions = []
         for turn in range(4):
-            flows = t.ask(range(1 + 100 * turn, 5 + 100 * turn))
+            began, flows = now(), t.ask(range(1 + 100 * turn, 5 + 100 * turn))
             questions += [(public, now(), n) for n, public in flows.items()]
             owner = t.serving()[0]
             t.must("scale 2")
             t.must(f"drain {owner}")
             questions += [(public, now(), n) for n, public in flows.items()]
+            require(now() < began + 1.9, "the flows may have ended before they had moved")
             sleep(3.2)
             questions += [(public, now(), None) for public in flows.values()]
         sleep(2)

@@ -121,8 +121,12 @@ def doors():
     """Who gets into the log and the API, and where secrets show."""
     paths = "init operations operations/1 plans cancel status history config config/ %63onfig ../v1/config"
     paths += " status/../config /config switches/0/forget slots overview flows audit"
-    may_look = "operations operations/1 status history slots overview flows audit".split()
-    viewers = {f"{method} {path}" for method in ("GET", "HEAD") for path in may_look} | {"POST plans"}
+    may_look = "operations operations/1 status history slots overview".split()
+    viewers = {f"{method} {path}" for method in ("GET", "HEAD") for path in may_look} | {
+        "POST plans",
+        "POST flows",
+        "POST audit",
+    }
     shown = []
 
     def call(port, method, path, plain=False, role=None, token=None, body=None):
@@ -217,9 +221,10 @@ def ring_nonsense(liar):
     """One node's halves of its rings are filled with nonsense, again and again. The other ends carry on."""
 
     def scribble(_):
-        maps = [line.split() for line in Path(f"/proc/{t.pids[liar]}/maps").read_text().splitlines()]
-        halves = [int(words[0].split("-")[0], 16) for words in maps if words[1] == "rw-s" and "memfd" in words[5]]
+        halves = []
         with contextlib.suppress(OSError), open(f"/proc/{t.pids[liar]}/mem", "r+b", buffering=0) as memory:
+            maps = [line.split() for line in Path(f"/proc/{t.pids[liar]}/maps").read_text().splitlines()]
+            halves = [int(words[0].split("-")[0], 16) for words in maps if words[1] == "rw-s" and "memfd" in words[5]]
             for start in halves:
                 memory.seek(start)
                 memory.write(random.randbytes(4096))
@@ -230,9 +235,12 @@ def ring_nonsense(liar):
         with t.meanwhile(scribble, 0.5) as halves:
             traffic.run(5)
         require(any(halves), "it has no ring")
-        traffic.run(3)
-        traffic.judge()
-        expect(not t.dead(), f"these nodes died: {t.dead()}")
+        if has_died := not t.is_alive(liar):  # a node may trust its own half
+            note(f"{liar} has died of it, and is started again")
+            t.start(liar)
+        traffic.run(5)
+        expect(not t.dead(), f"these other nodes died: {t.dead()}")
+        traffic.judge(deaths=has_died and liar == "instance-0", lossy=liar == "switch-0")
 
 
 @case("growth", "D92", 310)

@@ -146,6 +146,53 @@ def restarts():
             )
 
 
+@case("roll", "D65 D67", 25)
+def roll():
+    """`ferry roll` stops at a failure, carries on, and replaces every instance with no packet lost."""
+    restart = "test -e mended -o $FERRY_INSTANCE != 1 && touch restart-$FERRY_INSTANCE"
+
+    def supervise(_):
+        for asked in t.dir.glob("restart-*"):
+            asked.unlink()
+            name = asked.name.replace("restart", "instance")
+            t.signal("TERM", name)
+            require(eventually(lambda: not t.is_alive(name)), f"{name} does not exit")
+            t.start(name)
+            replaced.append(name)
+
+    with Tier() as t:
+        traffic, replaced = Traffic(t), []
+        with t.meanwhile(supervise, 0.1), t.meanwhile(lambda _: traffic.run(0.2), 0):
+            code, said = t.ferry("roll --restart", restart)
+            expect(code == 1 and "instance-1" not in replaced, f"with a restart that fails: {said[-150:]}", "D67")
+            (t.dir / "mended").touch()
+            code, said = t.ferry("roll --resume --restart", restart)
+            expect(code == 0, f"resumed: {said[-150:]}", "D67")
+        expect(len(set(replaced)) == len(replaced) == 3 and len(t.serving()) == 2, f"it replaced {replaced}", "D67")
+        traffic.judge()
+
+
+@case("forget", "D32 D54 D55", 40, load=SLEEPS)
+def forget():
+    """A dead switch is forgotten, and returns at another address. Workers keep their leases throughout."""
+    with Tier() as t:
+        traffic = Traffic(t, switches=2)
+        with t.meanwhile(lambda _: traffic.run(0.2, gap=0.1), 0):
+            t.kill("switch-2")
+            with frozen(t, *COORDINATORS):
+                sleep(10)
+            expect(eventually(lambda: t.ferry("forget 2")[0] == 0), "it can be forgotten", "D55")
+            code, said = t.ferry("config add-public 203.0.113.2 --wait 5s")
+            expect(code == 0, f"nothing waits for it: {said}", "D55")
+            t.set_flag("switch-2", "--listen", f"{t.host}:15000")
+            t.start("switch-2")
+            expect(eventually(lambda: t.is_ready("switch-2")), "it joins from another address", "D54 D55")
+            with frozen(t, *COORDINATORS):
+                sleep(10)
+        traffic.judge()
+        expect(len(t.ask(range(1001, 1101), switch=2)) == 100, "and carries new flows", "D54 D55")
+
+
 @case("upgrade", "D69 D74 D78", 50, load=SLEEPS, needs_old=True)
 def upgrade():
     """An upgrade from a program of older formats is refused before it harms a flow. Its backup can be restored."""

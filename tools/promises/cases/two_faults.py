@@ -6,6 +6,7 @@ FAULTS = {
     "frozen-switch": lambda t: frozen(t, "switch-1"),
     "late-switch": lambda t: cut_from_coordinators(t, "switch-1"),
     "frozen-log": lambda t: frozen(t, *LOGS, *COORDINATORS),
+    "slow-log": lambda t: stuttering(t, *LOGS),
     "cut-heir": lambda t: cut_from_switches(t, "instance-1"),
 }
 

@@ -4,6 +4,8 @@ import collections
 
 from rig import *
 
+MINUTES = {"port": 443, "wait": 135}  # past the default timeout of UDP that is not DNS
+
 
 def frozen_switch(t, _):
     t.hop.markers_by = 2
@@ -13,18 +15,8 @@ def frozen_switch(t, _):
 @case("long-wait", "B6 D46", 28, "long-wait-remap", SLEEPS, fault=cut_from_switches)
 @case("long-wait:deaf", "B6 D46", 28, "long-wait-remap", SLEEPS, fault=deaf, port=123)
 @case("long-wait:frozen", "B6 D52", 28, "long-wait-remap", SLEEPS, fault=frozen_switch)
-@case("long-wait:minutes", "B6 D46", 148, "long-wait-remap", SLEEPS, fault=cut_from_switches, port=443, wait=135)
-@case(
-    "long-wait:frozen-minutes",
-    "B6 D52",
-    148,
-    "long-wait-remap",
-    SLEEPS,
-    fault=frozen_switch,
-    port=443,
-    wait=135,
-    gap=15,
-)
+@case("long-wait:minutes", "B6 D46", 148, "long-wait-remap", SLEEPS, fault=cut_from_switches, **MINUTES)
+@case("long-wait:frozen-minutes", "B6 D52", 148, "long-wait-remap", SLEEPS, fault=frozen_switch, gap=15, **MINUTES)
 def long_wait(fault, port=53, wait=16, gap=0.5):
     """Clients that never stop sending keep their mappings and backends while their packets wait."""
     remote, balanced = (DNS[0], port), ("198.51.100.2", port)

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import queue
+import signal
 import socket
 import subprocess
 import time
@@ -50,9 +51,28 @@ def cut_from_coordinators(t, name):
 
 @contextlib.contextmanager
 def frozen(t, *names):
-    t.signal("STOP", *names)
+    """With their children, such as a member's etcd."""
+    for name in names:
+        os.killpg(t.pids[name], signal.SIGSTOP)
     yield
-    t.signal("CONT", *names)
+    for name in names:
+        os.killpg(t.pids[name], signal.SIGCONT)
+
+
+def stuttering(t, *names):
+    """They run for a tenth of a second in every second, as on a disk that is very slow."""
+
+    def stand_still(_):
+        with frozen(t, *names):
+            time.sleep(0.9)
+
+    return t.meanwhile(stand_still, 0.1)
+
+
+def lossy_fabric(t, percent):
+    """Datagrams between switches and workers are lost at random. The tier must be `BY_UDP`."""
+    ports = _set(t.fabric_ports())
+    return dropping(f"udp sport {ports} udp dport {ports} numgen random mod 100 < {percent}")
 
 
 def narrow(mbit, *matches, burst=None):

@@ -56,6 +56,13 @@ def udp_socket(address=None):
     return made
 
 
+def socket_drops(*ports):
+    """How many datagrams have met a full socket, at these ports or at any."""
+    with open("/proc/net/udp") as table:
+        rows = [line.split() for line in table][1:]
+    return sum(int(row[-1]) for row in rows if not ports or int(row[1][-4:], 16) in ports)
+
+
 def background(function, *arguments):
     thread = threading.Thread(target=function, args=arguments, daemon=True)
     thread.start()

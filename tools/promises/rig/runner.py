@@ -81,7 +81,10 @@ class Run:
         ]
         env = env | {"TMPDIR": str(self.scratch), "VERDICTS": str(self.verdicts)}
         with open(self.log, "w") as log:
-            self.process = subprocess.Popen(words, env=env, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            # In a session of its own it gets as large a share of a core as each of its nodes does.
+            self.process = subprocess.Popen(
+                words, env=env, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
 
     def has_ended(self):
         return self.process.poll() is not None or time.time() > self.began + self.limit

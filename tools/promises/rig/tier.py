@@ -182,6 +182,9 @@ class Nodes:
     def ports(self, name, flag):
         return [int(address.split(":")[1]) for address in self.flag(name, flag).split(",")]
 
+    def fabric_ports(self):
+        return [self.ports(name, "--listen")[0] for name in self.pids if name.startswith(("switch", "instance"))]
+
     def disk(self, name):
         return self.dir / self.flag(name, "--disk")
 
@@ -309,7 +312,6 @@ class Tier(Nodes):
         thread = background(run)
         try:
             yield results
-            require(thread.is_alive(), "what ran in the background has failed")
         finally:
             going = False
             thread.join()

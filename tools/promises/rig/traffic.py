@@ -13,8 +13,8 @@ class Traffic:
 
     A tenant's packets and its server's always enter by the same switch."""
 
-    def __init__(self, tier, tenants=60):
-        self.tier, self.rounds = tier, 0
+    def __init__(self, tier, tenants=60, switches=3):
+        self.tier, self.switches, self.rounds = tier, switches, 0
         self.publics = {TCP: tier.connect(range(1, tenants + 1)), UDP: tier.ask(range(1, tenants + 1))}
         require(all(len(flows) == tenants for flows in self.publics.values()), "flows did not open")
         self.first = len(tier.seen)
@@ -23,11 +23,11 @@ class Traffic:
         end = time.time() + seconds
         while time.time() < end:
             for n in self.publics[TCP]:
-                data = struct.pack("!II", n, self.rounds)
-                self.tier.send(TENANTS, tcp(tenant(n), SERVER, ACK, 1000, 5000, data), n % 3)
-                self.tier.send(OUTSIDE, tcp(SERVER, self.publics[TCP][n], ACK, 5000, 1000, data), n % 3)
-                self.tier.send(TENANTS, udp(tenant(n), SERVER, data), n % 3)
-                self.tier.send(OUTSIDE, udp(SERVER, self.publics[UDP][n], data), n % 3)
+                data, switch = struct.pack("!II", n, self.rounds), n % self.switches
+                self.tier.send(TENANTS, tcp(tenant(n), SERVER, ACK, 1000, 5000, data), switch)
+                self.tier.send(OUTSIDE, tcp(SERVER, self.publics[TCP][n], ACK, 5000, 1000, data), switch)
+                self.tier.send(TENANTS, udp(tenant(n), SERVER, data), switch)
+                self.tier.send(OUTSIDE, udp(SERVER, self.publics[UDP][n], data), switch)
             self.rounds += 1
             time.sleep(gap)
 
