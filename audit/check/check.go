@@ -33,6 +33,7 @@ type checker struct {
 	refusals, reopenings []ending
 	holdings             map[netip.AddrPort][]holding
 	slots                [plan.Slots]slot
+	lastCalls            map[waking]call
 	// passed is when the packets that came out by way of each switch were sent.
 	passed [plan.Switches]spans
 	links  lateLinks
@@ -99,7 +100,7 @@ func (c *checker) checkPackets(notes []record.Note) {
 
 func newChecker(p *plan.Plan, faults []record.Fault, options Options) *checker {
 	c := &checker{plan: p, options: options, faults: slices.Clone(faults), report: newReport(p.Seed),
-		senders: senders{}, holdings: map[netip.AddrPort][]holding{}}
+		senders: senders{}, holdings: map[netip.AddrPort][]holding{}, lastCalls: map[waking]call{}}
 	// Each fault is widened both ways, so it truly began, or ended, within twice the slack of the time that it now has.
 	for i := range c.faults {
 		c.faults[i].Begin -= options.Slack

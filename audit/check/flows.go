@@ -123,11 +123,37 @@ func (c *checker) takeRefusal(e record.Event, worker int) {
 
 // wakes says that a worker has just thawed, and that it may have had the packet before it froze.
 func (c *checker) wakes(worker int, sent, arrived instant) bool {
-	return arrived-sent > maxPause && slices.ContainsFunc(c.faults, func(f record.Fault) bool {
-		return f.Kind == record.Freeze && sent <= f.Begin+2*c.options.Slack+time.Millisecond &&
+	return c.freezeBefore(worker, sent, arrived) >= 0
+}
+
+// freezeBefore is the position among the faults of the freeze from which it wakes, or -1.
+func (c *checker) freezeBefore(worker int, sent, arrived instant) int {
+	return slices.IndexFunc(c.faults, func(f record.Fault) bool {
+		return arrived-sent > maxPause && f.Kind == record.Freeze && sent <= f.Begin+2*c.options.Slack+time.Millisecond &&
 			span{f.End - 2*c.options.Slack - maxPause, f.End + mendsWithin}.meets(at(arrived)) &&
 			slices.Contains(f.Nodes, plan.Name(plan.Instance, instanceOf(worker)))
 	})
+}
+
+// callDatagrams is the most that a worker gives to one system call. All are from one source port.
+const callDatagrams = 256
+
+type waking struct{ worker, fault int }
+
+type call struct {
+	from      netip.AddrPort
+	datagrams int
+}
+
+// inLastCall says that a packet may be of the one call that a worker was about to make as it froze, and counts it in.
+func (c *checker) inLastCall(e record.Event, worker int, sent instant) bool {
+	key := waking{worker, c.freezeBefore(worker, sent, e.At)}
+	last, begun := c.lastCalls[key]
+	if key.fault < 0 || begun && (last.from != e.From || last.datagrams == callDatagrams) {
+		return false
+	}
+	c.lastCalls[key] = call{e.From, last.datagrams + 1}
+	return true
 }
 
 // superseded says that another worker has served the slot since the packet was sent.
@@ -139,8 +165,8 @@ func (s *slot) superseded(worker int, sent instant) bool {
 func (c *checker) takeArrival(e record.Event, worker int) {
 	p := &c.packets[e.Packet]
 	f := &c.flows[p.flow]
-	if c.slots[f.slot].superseded(worker, p.sent) && c.wakes(worker, p.sent, e.At) {
-		// The documents excuse one thing: the last batch of a fenced worker, which it may send as it wakes.
+	if c.slots[f.slot].superseded(worker, p.sent) && c.inLastCall(e, worker, p.sent) {
+		// The documents excuse one thing: the last system call of a fenced worker, which it may make as it wakes.
 		c.report.sentOnWaking++
 		p.arrived = max(p.arrived, e.At)
 		return

@@ -39,3 +39,16 @@ func TestOrderIsThatInWhichPacketsReachTheHost(t *testing.T) {
 		}
 	}
 }
+
+func TestAWokenWorkerIsExcusedOneCallFromOnePort(t *testing.T) {
+	c := newChecker(tested, []record.Fault{fault(record.Freeze, 3*second, "instance-0")}, Options{})
+	sent := start + 10*second
+	e := outcome(0, 10*second, fate{record.Arrived, 0, 3 * second})
+	otherPort := e
+	otherPort.From = netip.AddrPortFrom(e.From.Addr(), e.From.Port()+100)
+	for count := range 300 {
+		if c.inLastCall(e, 0, sent) != (count < 256) || c.inLastCall(otherPort, 0, sent) {
+			t.Fatalf("wrong verdict after %d packets", count)
+		}
+	}
+}

@@ -339,6 +339,9 @@ fn only_what_a_frozen_owner_had_processed_is_set_apart() {
     stage.inherit(A, B, 5000, 7000);
     stage.finds(Kind::Reordered, 0, 2999..=2999, 1);
     assert_eq!(assert_passes(&stage).excused.sent_on_waking, 1);
+    let mut by_two_paths = stage.clone();
+    by_two_paths.finds(Kind::Reordered, 1, 2999..=2999, 1);
+    assert_fails(&by_two_paths, "1 packets were reordered");
     stage.finds(Kind::Reordered, 0, 3001..=3001, 1);
     assert_fails(&stage, "1 packets were reordered");
 }
