@@ -28,6 +28,7 @@ tests:
       - {series: 'ferry_worker_narrow_paths{worker="1.0"}', values: 0 0 1 0 0 0 2x9}
       - {series: 'ferry_worker_leased{worker="1.0"}', values: 1x5 0x9}
       - {series: 'ferry_worker_silent_next_hops{worker="1.0"}', values: 0 0 0 0 1 0 1x9}
+      - {series: 'ferry_worker_full_link_drops_total{worker="1.0"}', values: 0x5 9+9x9}
       - {series: 'ferry_worker_slots{worker="1.0"}', values: 9x15}
       - {series: 'ferry_worker_pause_seconds_count{worker="1.0"}', values: 0+1x15}
       - {series: 'ferry_worker_pause_seconds_bucket{worker="1.0", le="0.05"}', values: 0+1x5 5x9}
@@ -45,4 +46,4 @@ tests:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 5m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 14m
-        exp_samples: [{labels: "{}", value: 21}]
+        exp_samples: [{labels: "{}", value: 22}]

@@ -88,6 +88,13 @@ groups:
         annotations:
           summary: "Switch {{ $labels.switch }} drops packets, because a worker does not keep up."
 
+      - alert: FerryWorkerDropping
+        expr: rate(ferry_worker_full_link_drops_total[2m]) > 0 or rate(ferry_worker_send_errors_total{reason="edge"}[2m]) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Worker {{ $labels.worker }} drops packets on their way out: its link is full, or its host will not send them."
+
       - alert: FerryLinkStalled
         expr: ferry_switch_stalled_links > 0
         for: 15s

@@ -1,12 +1,15 @@
 //! How packets leave a worker: from which ports, and what one slow link costs the others.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{SocketAddrV4, UdpSocket};
+use std::net::{SocketAddrV4, TcpStream, UdpSocket};
 use std::sync::mpsc::{self, Receiver};
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use etherparse::{SlicedPacket, TransportSlice};
+use ferry_node::local::Process;
+use ferry_wire::InstanceId;
+use ferry_wire::api::Status;
 use ferry_wire::edge::{self, VXLAN_OVERHEAD};
 use ferry_wire::packet::build::{Packet, Transport};
 
@@ -24,7 +27,7 @@ struct SecondHop {
 
 impl SecondHop {
     fn new(scene: &Scene) -> Self {
-        let (socket, (arrive, arrivals)) = (UdpSocket::bind("127.0.0.1:4790").unwrap(), mpsc::channel());
+        let (socket, (arrive, arrivals)) = (UdpSocket::bind("0.0.0.0:4790").unwrap(), mpsc::channel());
         let (sender, mut buffer) = (UdpSocket::bind("127.0.0.1:0").unwrap(), [0; 2000]);
         sender.connect(scene.switch).unwrap();
         thread::spawn(move || {
@@ -44,15 +47,15 @@ impl SecondHop {
     }
 
     fn send(&self, flow: u16, number: u16, bytes: usize) {
+        self.send_to(1, flow, number, bytes);
+    }
+
+    fn send_to(&self, host: u8, flow: u16, number: u16, bytes: usize) {
         let mut payload = [flow.to_be_bytes(), number.to_be_bytes()].concat();
         payload.resize(bytes, 0);
-        let (source, destination) = (SocketAddrV4::new([10, 0, 0, 2].into(), 2000 + flow), "198.51.100.1:9");
-        let packet = Packet {
-            source,
-            destination: destination.parse().unwrap(),
-            transport: Transport::Udp,
-            payload: &payload,
-        };
+        let source = SocketAddrV4::new([10, 0, 0, 2].into(), 2000 + flow);
+        let destination = SocketAddrV4::new([198, 51, 100, host].into(), 9);
+        let packet = Packet { source, destination, transport: Transport::Udp, payload: &payload };
         let mut datagram = Vec::new();
         edge::write_vxlan(&mut datagram, 1, [2; 6], &packet.to_vec());
         self.sender.send(&datagram).unwrap();
@@ -90,4 +93,34 @@ fn a_slow_link_drops_its_own_packets_and_holds_up_no_others() {
     let said = "instance 0 drops packets for 127.0.0.1:4790: its host's link is the limit";
     eventually("the link is named", || scene.shell.ok("status").contains(said));
     eventually("it is no longer named", || !scene.shell.ok("status").contains("full link"));
+}
+
+/// Each of the routes has four paths, and the callers never say a word.
+#[test]
+fn neither_paths_nor_strangers_take_all_of_an_instances_descriptors() {
+    const LIMIT: usize = 256;
+    let Some(scene) = Scene::new(1500) else { return };
+    let route = |host: u8| {
+        SECOND_ROUTE.replace(".0/24", &format!(".{host}/32")).replace("127.0.0.1", &format!("127.0.1.{host}"))
+    };
+    let (hop, routes) = (SecondHop::new(&scene), Vec::from_iter((1..=100).map(route)).join(", "));
+    let processes = fs::read_to_string(scene.shell.dir().join(".ferry/processes")).unwrap();
+    let line = processes
+        .lines()
+        .find_map(|line| line.strip_prefix(&format!("{} ", Process::Instance(InstanceId(0)))));
+    let pid = line.unwrap().split(' ').next().unwrap();
+    sh(&format!("prlimit --pid {pid} --nofile={LIMIT}:{LIMIT}"));
+    let settings = SETTINGS.replace("edge.routes = [", &format!("edge.routes = [{routes}, "));
+    scene.shell.write("ferry.toml", &format!("mtu = 1500\n{settings}"));
+    scene.shell.ok("config --set ferry.toml");
+    eventually("the worker has the routes", || scene.shell.ok("status").contains("127.0.1."));
+
+    let worker = scene.shell.json::<Status>("status").instances[0].address;
+    let _strangers = Vec::from_iter((0..LIMIT).map(|_| TcpStream::connect(worker).unwrap()));
+    for flow in 0..1000 {
+        hop.send_to(1 + (flow % 100) as u8, flow, 0, 100);
+        assert_eq!(hop.arrivals.recv_timeout(Duration::from_secs(10)).unwrap().1, flow);
+        let open = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count();
+        assert!(open < LIMIT - 16, "{open} descriptors are open");
+    }
 }

@@ -22,6 +22,7 @@ use super::connection::{Connection, max_segment_bytes};
 use super::frame::Hello;
 use crate::counters::Tally;
 use crate::keys::{Keys, Role};
+use crate::sys::descriptors::{self, Ticket};
 
 const TIME_LIMIT: Duration = Duration::from_secs(3);
 /// A dial that has no answer by then is made afresh, since TCP would wait a second to try again.
@@ -146,6 +147,7 @@ struct Handshake {
     deadline: Instant,
     /// For a dial, until it is seen to have been answered.
     answer_by: Option<Instant>,
+    _ticket: Option<Ticket>,
 }
 
 impl Doorman {
@@ -205,7 +207,7 @@ impl Doorman {
             _ => {}
         }
         let tls = ClientConnection::new(self.keys.client.clone(), Role::from(dial.to).server_name())?;
-        self.begin(TcpStream::from_std(socket.into()), tls.into(), address, Some(dial))
+        self.begin(TcpStream::from_std(socket.into()), tls.into(), address, Some(dial), None)
     }
 
     /// Returns when to try again, unless the listener is empty and will say so itself.
@@ -226,10 +228,14 @@ impl Doorman {
     }
 
     fn admit(&mut self, socket: TcpStream, address: SocketAddr) -> Result<(), Failure> {
-        if self.pending.len() >= STRANGERS {
-            self.evict();
+        // A flood at another listener may have all the tickets, so a few callers need none.
+        let mut ticket = descriptors::STRANGERS.take();
+        let most = if ticket.is_some() { STRANGERS } else { ACCEPTS_A_TURN };
+        let strangers = self.pending.values().filter(|handshake| handshake.dialed.is_none());
+        if strangers.count() >= most && self.evict() {
+            ticket = ticket.or_else(|| descriptors::STRANGERS.take());
         }
-        self.begin(socket, ServerConnection::new(self.keys.server.clone())?.into(), address, None)
+        self.begin(socket, ServerConnection::new(self.keys.server.clone())?.into(), address, None, ticket)
     }
 
     /// Drops the oldest stranger, preferring one that has not even begun TLS. A real peer is done
@@ -250,6 +256,7 @@ impl Doorman {
         tls: rustls::Connection,
         address: SocketAddr,
         dialed: Option<Dial>,
+        ticket: Option<Ticket>,
     ) -> Result<(), Failure> {
         let mut connection = Box::new(Connection::new(socket, tls)?);
         if let Some(Dial { to: NodeId::Coordinator(_), .. }) = dialed {
@@ -261,7 +268,10 @@ impl Doorman {
         connection.register(self.poll.registry(), self.last_token)?;
         let now = Instant::now();
         let (deadline, answer_by) = (now + TIME_LIMIT, dialed.map(|_| now + ANSWER_LIMIT));
-        self.pending.insert(self.last_token, Handshake { connection, address, dialed, deadline, answer_by });
+        self.pending.insert(
+            self.last_token,
+            Handshake { connection, address, dialed, deadline, answer_by, _ticket: ticket },
+        );
         Ok(())
     }
 

@@ -31,7 +31,10 @@ fn datagrams_of_all_sizes_arrive_in_order_and_egress_leaves_bare() {
         assert!(worker.hear() == Heard::Datagram(life(SWITCH, 1), payload));
     }
     let exit = ferry_protocol::Exit { path: ferry_protocol::EgressPath { via: edge, port: 0 }, flow: None };
-    worker.output(move |out| out.egress.push(exit, |out| out.extend(b"vxlan")));
+    worker.output(move |out| {
+        out.leased_until = ferry_wire::Time::NEVER;
+        out.egress.push(exit, |out| out.extend(b"vxlan"))
+    });
     assert_eq!(switch.hear(), Heard::Edge(b"vxlan".to_vec()));
     switch.await_count("datagrams_sent_total", "fabric", 8);
 }

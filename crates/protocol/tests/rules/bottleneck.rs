@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferry_protocol::{Machine, Outbox, Switch, Worker};
+use ferry_wire::log::Record;
 use ferry_wire::message::{Message, Order};
 use ferry_wire::packet::build::{Packet, Transport};
-use ferry_wire::{CoordinatorId, NodeId, Peer, Side, Time, edge};
+use ferry_wire::{CoordinatorId, NodeId, Peer, Side, SwitchId, Time, edge};
 
 use crate::tier::*;
 
@@ -15,10 +16,13 @@ const TURN: Duration = Duration::from_micros(100);
 const OVERHEAD_BYTES: usize = 14 + 20 + 8 + 32;
 const PACKET_BYTES: usize = 1328;
 
-struct Bench {
-    tier: Tier,
-    switches: [Switch; 3],
-    worker: Worker,
+pub struct Bench {
+    pub tier: Tier,
+    /// Each with when it next wants a turn.
+    pub switches: Vec<(Switch, Time)>,
+    pub worker: Worker,
+    /// The size of each packet that has left the tier.
+    pub left: Vec<usize>,
     /// The link to the worker drops what its queue has no room for. The way back is perfect.
     bytes_per_turn: usize,
     queue_bytes: usize,
@@ -30,11 +34,19 @@ struct Bench {
 }
 
 impl Bench {
-    fn new(mtu: u16, megabits: usize, queue_bytes: usize) -> Self {
-        let tier = Tier::new(&format!("mtu = {mtu}\n{ROUTE}"));
-        let mut switches = SWITCHES.map(|id| Switch::new(id, applicant(0), 1));
+    pub fn new(switches: u16, mtu: u16, megabits: usize, queue_bytes: usize) -> Self {
+        let mut tier = Tier::new(&format!("mtu = {mtu}\n{ROUTE}"));
+        let ids = Vec::from_iter((0..switches).map(SwitchId));
+        for &id in &ids[SWITCHES.len()..] {
+            tier.log(Record::Joined { node: NodeId::Switch(id), applicant: applicant(0) });
+        }
+        tier.log(Record::VotersProposed { switches: ids.iter().copied().collect() });
+        tier.log(Record::VotersAdopted);
+        assert_eq!(tier.ledger.table.fan_in(), switches);
+        let mut switches =
+            Vec::from_iter(ids.iter().map(|&id| (Switch::new(id, applicant(0), 1), Time::ZERO)));
         let mut worker = Worker::new(A, applicant(0), 1, [0; 32]);
-        switches.iter_mut().for_each(|switch| _ = tier.order(switch, tier.table()));
+        switches.iter_mut().for_each(|(switch, _)| _ = tier.order(switch, tier.table()));
         tier.order(&mut worker, tier.table());
         let (bytes_per_turn, queue) = (megabits * 100 / 8, VecDeque::new());
         let [queued_bytes, credit, offered, owed_bytes] = [0; 4];
@@ -42,6 +54,7 @@ impl Bench {
             tier,
             switches,
             worker,
+            left: Vec::new(),
             bytes_per_turn,
             queue_bytes,
             queue,
@@ -57,17 +70,28 @@ impl Bench {
     /// The switches take turns, and there are 60 flows.
     fn offer(&mut self, bytes: usize) {
         self.offered += 1;
-        let source = std::net::SocketAddrV4::new([10, 0, 0, 1].into(), 1000 + (self.offered % 60) as u16);
+        self.offer_at(self.offered % self.switches.len(), (self.offered % 60) as u16, bytes);
+    }
+
+    pub fn offer_at(&mut self, switch: usize, flow: u16, bytes: usize) {
+        let source = std::net::SocketAddrV4::new([10, 0, 0, 1].into(), 1000 + flow);
         let (destination, payload) = ("192.0.2.1:443".parse().unwrap(), &vec![0; bytes - 28]);
         let (packet, mut datagram) =
             (Packet { source, destination, transport: Transport::Udp, payload }, Vec::new());
         let vni = self.tier.ledger.table.config.edge.vni(Side::Tenants);
         edge::write_vxlan(&mut datagram, vni, [2; 6], &packet.to_vec());
-        self.switches[self.offered % 3].handle_edge(self.tier.now, self.tier.now, address(1), &datagram);
+        let now = self.tier.now;
+        self.switch(switch).handle_edge(now, now, address(1), &datagram);
+    }
+
+    /// One that is about to be given some input.
+    fn switch(&mut self, at: usize) -> &mut Switch {
+        self.switches[at].1 = Time::ZERO;
+        &mut self.switches[at].0
     }
 
     /// With traffic of so many percent of the link's rate.
-    fn run(&mut self, span: Duration, percent: usize, is_up: bool) {
+    pub fn run(&mut self, span: Duration, percent: usize, is_up: bool) {
         let (until, mut out): (Time, _) = (self.tier.now + span, Outbox::default());
         while self.tier.now < until {
             self.tier.now = self.tier.now + TURN;
@@ -77,8 +101,11 @@ impl Bench {
                 self.owed_bytes -= PACKET_BYTES;
                 self.offer(PACKET_BYTES);
             }
-            for (id, switch) in SWITCHES.into_iter().zip(&mut self.switches) {
-                switch.poll(now, &mut out);
+            for (id, (switch, due)) in (0..).map(SwitchId).zip(&mut self.switches) {
+                if now < *due {
+                    continue;
+                }
+                *due = switch.poll(now, &mut out);
                 for ((to, _), payload) in out.datagrams.iter() {
                     let bytes = OVERHEAD_BYTES + payload.len();
                     if is_up && to.node == NodeId::Worker(A) && self.queued_bytes + bytes <= self.queue_bytes
@@ -106,9 +133,12 @@ impl Bench {
             }
             self.worker.work_off(now);
             self.worker.poll(now, &mut out);
+            let packets = out.egress.iter().filter(|(exit, _)| exit.flow.is_some());
+            self.left.extend(packets.map(|(_, datagram)| datagram.len() - edge::VXLAN_OVERHEAD));
             for ((to, _), payload) in out.datagrams.iter() {
                 if let NodeId::Switch(id) = to.node {
-                    self.switches[id.index()].handle_datagram(now, self.tier.owner(A).into(), payload);
+                    let from = self.tier.owner(A).into();
+                    self.switch(id.index()).handle_datagram(now, from, payload);
                 }
             }
             out = Outbox::default();
@@ -116,7 +146,7 @@ impl Bench {
     }
 
     fn sum(&self, name: &str) -> u64 {
-        self.switches.iter().map(|switch| counter(switch, name)).sum()
+        self.switches.iter().map(|(switch, _)| counter(switch, name)).sum()
     }
 
     /// The packets that have been accepted, and not processed.
@@ -126,10 +156,13 @@ impl Bench {
 }
 
 /// The link is half idle, so it could make up for a cut in as long again.
-fn recovers(mtu: u16, megabits: usize, queue_bytes: usize, cut: Duration) {
-    let mut bench = Bench::new(mtu, megabits, queue_bytes);
+fn recovers(mut bench: Bench, cut: Duration) {
     bench.run(ms(100), 50, true);
-    assert!(bench.waiting() < 10 && bench.sum("resent_packets_total") == 0, "the link carries this traffic");
+    let at_rest = bench.waiting();
+    assert!(
+        at_rest < 10.max(bench.switches.len() as u64) && bench.sum("resent_packets_total") == 0,
+        "the link carries this traffic"
+    );
     bench.run(cut, 50, false);
     let mut waiting = vec![bench.waiting()];
     for _ in 0..4 {
@@ -138,17 +171,34 @@ fn recovers(mtu: u16, megabits: usize, queue_bytes: usize, cut: Duration) {
     }
     let (resent, accepted) = (bench.sum("resent_packets_total"), bench.sum("packets_total"));
     assert!(
-        waiting[4] < 100,
+        waiting[4] < at_rest + 90,
         "waiting, every half second: {waiting:?}; {resent} resent of {accepted} accepted"
     );
 }
 
 #[test]
 fn a_gigabit_link_with_a_queue_of_a_thousand_packets_recovers_from_a_short_cut() {
-    recovers(1500, 1000, 1500 << 10, ms(100));
+    recovers(Bench::new(3, 1500, 1000, 1500 << 10), ms(100));
 }
 
 #[test]
 fn so_does_one_with_jumbo_frames() {
-    recovers(8900, 1000, 1500 << 10, ms(100));
+    recovers(Bench::new(3, 8900, 1000, 1500 << 10), ms(100));
+}
+
+#[test]
+fn so_does_one_that_two_hundred_switches_share() {
+    for (queue_bytes, cut) in [(1500 << 10, 100), (1500 << 10, 500), (150 << 10, 100), (150 << 10, 500)] {
+        recovers(Bench::new(200, 1500, 1000, queue_bytes), ms(cut));
+    }
+}
+
+/// The pieces of a packet leave in one burst, of which this link takes 32 KiB.
+#[test]
+fn no_packet_is_accepted_that_a_shallow_queue_would_always_cut_short() {
+    let mut bench = Bench::new(3, 1500, 100, 32 << 10);
+    [9000, 64_000].into_iter().for_each(|bytes| bench.offer(bytes));
+    bench.run(ms(500), 5, true);
+    bench.run(ms(500), 0, true);
+    assert_eq!(bench.waiting(), 0);
 }

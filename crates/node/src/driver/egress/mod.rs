@@ -1,0 +1,193 @@
+//! The way out of a worker: a socket and a queue for each path, so that a slow link delays only its own packets.
+//!
+//! The kernel takes datagrams as fast as they come, and tells nobody when a device's queue overflows. So each path's
+//! socket has a small send buffer, and what that refuses waits here. So does all that a lapsed lease keeps from leaving.
+
+mod queue;
+mod socket;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use ferry_protocol::{Counter, EgressPath, Machine, Outbox, SOURCE_PORTS};
+use ferry_wire::Time;
+use foldhash::HashMap;
+
+use self::queue::{Datagram, Queue};
+use self::socket::{PathSocket, Socket};
+use crate::sys::{Outgoing, UdpCounts};
+
+/// How often the queues are [judged](Queue::judge).
+const JUDGE_EVERY: Duration = Duration::from_millis(250);
+/// A gap this long between two tries was the worker's own stall, and says nothing of any link.
+const OWN_STALL: Duration = Duration::from_millis(50);
+/// With more than this in all queues together, the longest one's link counts as full.
+const MOST_BYTES: usize = 256 << 20;
+const PORT_NAMES: [&str; SOURCE_PORTS] = ["0", "1", "2", "3"];
+
+pub struct Egress<S = PathSocket> {
+    /// Each holds a source port, and sends for the paths that could not have a socket of their own.
+    ports: Vec<S>,
+    paths: HashMap<EgressPath, Path<S>>,
+    /// The paths that have something to send, or a marker that may still be on this host.
+    busy: Vec<EgressPath>,
+    tried_at: Time,
+    /// The clock of the queues. It stands still while the worker is stalled or has no lease.
+    link_time: Time,
+    /// By that clock.
+    judge_at: Time,
+    counts: UdpCounts,
+    dropped: u64,
+}
+
+struct Path<S> {
+    /// It keeps to this, or to its port's, until it is closed: the kernel may not keep two sockets' datagrams in order.
+    socket: Option<S>,
+    /// The positions of its datagrams in this turn's output.
+    fresh: Vec<usize>,
+    is_marked: bool,
+    queue: Queue,
+    is_used: bool,
+    is_busy: bool,
+}
+
+impl Egress {
+    pub fn bind(host: IpAddr) -> io::Result<Self> {
+        Ok(Self::new((0..SOURCE_PORTS).map(|_| PathSocket::reserve(host)).collect::<Result<_, _>>()?))
+    }
+
+    pub fn counters(&self, counters: &mut Vec<Counter>) {
+        counters.push(Counter::new("full_link_drops_total", self.dropped));
+        counters.extend(self.ports.iter().zip(PORT_NAMES).map(|(socket, name)| Counter {
+            name: "source_port",
+            reason: Some(name),
+            value: socket.from.port().into(),
+        }));
+    }
+}
+
+impl<S: Socket> Egress<S> {
+    fn new(ports: Vec<S>) -> Self {
+        Self {
+            ports,
+            paths: HashMap::default(),
+            busy: Vec::new(),
+            tried_at: Time::ZERO,
+            link_time: Time::ZERO,
+            judge_at: Time::ZERO,
+            counts: UdpCounts::default(),
+            dropped: 0,
+        }
+    }
+
+    /// Sends what each path will take. Returns when to call again if there is nothing new.
+    pub fn send(&mut self, out: &Outbox, machine: &mut impl Machine, clock: impl Fn() -> Time) -> Time {
+        // The thread may stop anywhere, for so long that its slots have heirs. So this is asked before each system call.
+        let is_leased = || clock() < out.leased_until;
+        self.sort(out);
+        self.advance_link_time(clock(), is_leased());
+        self.judge();
+        let (mut wake, mut queued_bytes) = (Time::NEVER, 0);
+        self.busy.retain(|&id| {
+            let (Some(path), now) = (self.paths.get_mut(&id), clock()) else { return false };
+            let dropped = path.queue.drop_if_full(self.link_time);
+            if dropped > 0 {
+                self.dropped += dropped as u64;
+                machine.handle_full_link(now, id.via);
+            }
+            let socket = path.socket.as_mut().unwrap_or(&mut self.ports[usize::from(id.port)]);
+            let fresh = path.fresh.iter().map(|&at| out.egress.get(at));
+            path.queue.send(now, self.link_time, fresh, |datagrams: &mut dyn Iterator<Item = Datagram>| {
+                let outgoing = datagrams.map(|(flow, bytes)| Outgoing::of_flow(id.via, flow, bytes));
+                socket.offer(outgoing, &is_leased, &mut self.counts)
+            });
+            path.fresh.clear();
+            if std::mem::take(&mut path.is_marked) {
+                path.queue.mark(now);
+            }
+            // A worker with no lease is called again when it has one.
+            if now < out.leased_until {
+                wake = wake.min(path.queue.wake_at(now));
+            }
+            if let Some([queued, on_host]) = path.queue.find_markers(now, || socket.queued_bytes()) {
+                machine.handle_unsent_markers(id, queued, on_host);
+            }
+            queued_bytes += path.queue.bytes();
+            path.is_busy = path.queue.is_busy();
+            path.is_busy
+        });
+        if queued_bytes > MOST_BYTES
+            && let Some(longest) = self.paths.values_mut().max_by_key(|path| path.queue.bytes())
+        {
+            longest.queue.take_for_full(self.link_time);
+        }
+        wake
+    }
+
+    /// Gives each path its part of a turn's output.
+    fn sort(&mut self, out: &Outbox) {
+        for (position, (exit, _)) in out.egress.iter().enumerate() {
+            self.path(exit.path).fresh.push(position);
+        }
+        for &id in &out.marked {
+            self.path(id).is_marked = true;
+        }
+    }
+
+    /// A path that is about to be used.
+    fn path(&mut self, id: EgressPath) -> &mut Path<S> {
+        let path = self.paths.entry(id).or_insert_with(|| Path {
+            socket: self.ports[usize::from(id.port)].open_another(),
+            fresh: Vec::new(),
+            is_marked: false,
+            queue: Queue::default(),
+            is_used: false,
+            is_busy: false,
+        });
+        path.is_used = true;
+        if !std::mem::replace(&mut path.is_busy, true) {
+            self.busy.push(id);
+        }
+        path
+    }
+
+    fn advance_link_time(&mut self, now: Time, is_leased: bool) {
+        let gap = now - std::mem::replace(&mut self.tried_at, now);
+        if is_leased && gap < OWN_STALL {
+            self.link_time = self.link_time + gap;
+            return;
+        }
+        for id in &self.busy {
+            self.paths.get_mut(id).into_iter().for_each(|path| path.queue.acquit());
+        }
+    }
+
+    /// Paths that share a link get equal parts of it, so a heavy one's queue may grow while the link catches up.
+    fn judge(&mut self) {
+        if self.link_time >= self.judge_at {
+            self.judge_at = self.link_time + JUDGE_EVERY;
+            let growth: isize = self.paths.values().map(|path| path.queue.growth(self.link_time)).sum();
+            self.paths.values_mut().for_each(|path| path.queue.judge(self.link_time, growth < 0));
+        }
+    }
+
+    /// Drops all that waits. It is of flows that have ended with the worker's life.
+    pub fn end_life(&mut self) {
+        self.paths.values_mut().for_each(|path| path.queue = Queue::default());
+    }
+
+    /// Closes the paths that have not been used since the last call.
+    pub fn shrink(&mut self) {
+        self.paths.retain(|_, path| {
+            path.queue.shrink();
+            std::mem::take(&mut path.is_used) || path.is_busy
+        });
+    }
+
+    pub fn counts(&self) -> UdpCounts {
+        self.counts
+    }
+}

@@ -1,0 +1,284 @@
+//! The egress on a link that has a rate, with a clock that the test moves.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use ferry_protocol::Exit;
+use ferry_wire::NodeId;
+use ferry_wire::message::Message;
+
+use super::*;
+
+const TURN: Duration = Duration::from_millis(1);
+const PACKET_BYTES: usize = 1000;
+/// How many packets the link carries in a turn, and so one percent of its rate is one of them.
+const LINK_PACKETS: usize = 100;
+const SOCKET_PACKETS: usize = 128;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+#[derive(Default)]
+struct Host {
+    now: Cell<Time>,
+    /// How long the thread stops after its next call.
+    freeze: Cell<Duration>,
+    descriptors: Cell<usize>,
+    /// The device's queue: each packet's socket and number.
+    device: RefCell<VecDeque<(usize, u32)>>,
+    /// How many of those each socket has.
+    queued: RefCell<Vec<usize>>,
+}
+
+struct Fake(Rc<Host>, usize);
+
+impl Fake {
+    fn new(host: &Rc<Host>) -> Self {
+        host.queued.borrow_mut().push(0);
+        Self(host.clone(), host.queued.borrow().len() - 1)
+    }
+}
+
+impl Socket for Fake {
+    fn open_another(&self) -> Option<Self> {
+        self.0.descriptors.set(self.0.descriptors.get().checked_sub(1)?);
+        Some(Self::new(&self.0))
+    }
+
+    fn offer<'a>(
+        &mut self,
+        datagrams: impl Iterator<Item = Outgoing<'a>>,
+        may_send: &dyn Fn() -> bool,
+        _: &mut UdpCounts,
+    ) -> Vec<usize> {
+        let (Self(host, socket), datagrams) = (&*self, Vec::from_iter(datagrams));
+        let queued = &mut host.queued.borrow_mut()[*socket];
+        let taken = if may_send() { datagrams.len().min(SOCKET_PACKETS - *queued) } else { 0 };
+        let number = |it: &Outgoing| u32::from_be_bytes(*it.parts[1].first_chunk().unwrap());
+        host.device.borrow_mut().extend(datagrams[..taken].iter().map(|it| (*socket, number(it))));
+        *queued += taken;
+        host.now.set(host.now.get() + host.freeze.take());
+        (taken..datagrams.len()).collect()
+    }
+
+    fn queued_bytes(&self) -> usize {
+        self.0.queued.borrow()[self.1] * PACKET_BYTES
+    }
+}
+
+/// What the egress last said of its markers.
+#[derive(Default)]
+struct Told(Option<[bool; 2]>);
+
+impl Machine for Told {
+    fn handle_message(&mut self, _: Time, _: NodeId, _: Message) {}
+
+    fn handle_unsent_markers(&mut self, _: EgressPath, queued_since: Time, on_host_since: Time) {
+        self.0 = Some([queued_since, on_host_since].map(|since| since < Time::NEVER));
+    }
+
+    fn poll(&mut self, _: Time, _: &mut Outbox) -> Time {
+        Time::NEVER
+    }
+
+    fn counters(&self) -> Vec<Counter> {
+        Vec::new()
+    }
+}
+
+struct Bench {
+    host: Rc<Host>,
+    egress: Egress<Fake>,
+    out: Outbox,
+    told: Told,
+    link_packets: usize,
+    /// Packets take these source ports in turn.
+    ports: &'static [u8],
+    /// Each packet's port and time.
+    given: Vec<(u8, Time)>,
+    arrived: usize,
+    /// The last packet to arrive from each port.
+    last: BTreeMap<u8, u32>,
+    last_delay: Duration,
+}
+
+fn path(port: u8) -> EgressPath {
+    EgressPath { via: SocketAddr::from(([192, 0, 2, 1], 4789)), port }
+}
+
+impl Bench {
+    fn new(ports: &'static [u8]) -> Self {
+        let host = Rc::new(Host { descriptors: Cell::new(usize::MAX), ..Host::default() });
+        let egress = Egress::new((0..SOURCE_PORTS).map(|_| Fake::new(&host)).collect());
+        let out = Outbox { leased_until: Time::NEVER, ..Outbox::default() };
+        let (told, given, arrived, last, last_delay) = Default::default();
+        Self { host, egress, out, told, link_packets: LINK_PACKETS, ports, given, arrived, last, last_delay }
+    }
+
+    fn give(&mut self, packets: usize) -> &mut Self {
+        for number in self.given.len()..self.given.len() + packets {
+            let port = self.ports[number % self.ports.len()];
+            self.given.push((port, self.host.now.get()));
+            self.out.egress.push(Exit { path: path(port), flow: None }, |bytes| {
+                bytes.extend((number as u32).to_be_bytes());
+                bytes.extend([0; PACKET_BYTES - 4]);
+            });
+        }
+        self
+    }
+
+    fn mark(&mut self) -> &mut Self {
+        self.out.marked.push(path(0));
+        self
+    }
+
+    /// The link goes on, and the worker does not.
+    fn stall(&mut self, span: Duration) -> &mut Self {
+        for _ in 0..span.as_millis() as usize * self.link_packets {
+            let Some((socket, number)) = self.host.device.borrow_mut().pop_front() else { break };
+            self.host.queued.borrow_mut()[socket] -= 1;
+            let (port, given_at) = self.given[number as usize];
+            assert!(self.last.insert(port, number) < Some(number), "out of order");
+            (self.arrived, self.last_delay) = (self.arrived + 1, self.host.now.get() - given_at);
+        }
+        self.host.now.set(self.host.now.get() + span);
+        self
+    }
+
+    /// With traffic of so many percent of the link's rate.
+    fn run(&mut self, span: Duration, percent: usize) -> &mut Self {
+        for _ in 0..span.as_millis() {
+            self.give(percent);
+            self.egress.send(&self.out, &mut self.told, || self.host.now.get());
+            self.out.egress.clear();
+            self.out.marked.clear();
+            self.stall(TURN);
+        }
+        self
+    }
+
+    /// What a switch has kept for so long comes in a twelfth of that, beside the traffic.
+    fn backlog(&mut self, span: Duration, percent: usize) -> &mut Self {
+        self.run(span / 12, percent * 13)
+    }
+
+    #[track_caller]
+    fn loses_nothing(&mut self) {
+        self.run(ms(5000), 0);
+        assert_eq!((self.egress.dropped, self.arrived), (0, self.given.len()));
+    }
+}
+
+#[test]
+fn what_holds_have_gathered_is_not_dropped_by_a_link_with_room() {
+    let mut bench = Bench::new(&[0]);
+    for _ in 0..30 {
+        bench.run(ms(40), 0).give(40 * 85).run(ms(100), 85);
+    }
+    bench.loses_nothing();
+}
+
+#[test]
+fn nor_is_the_backlog_of_a_stall_whenever_it_comes() {
+    for (stall, percent) in [(100, 50), (1000, 30), (1000, 85), (4800, 30)] {
+        for phase in [0, 100, 200, 240].map(ms) {
+            let mut bench = Bench::new(&[0, 1, 2, 3]);
+            bench.run(phase, percent).stall(ms(stall)).backlog(ms(stall), percent).run(ms(2000), percent);
+            bench.loses_nothing();
+        }
+    }
+}
+
+#[test]
+fn nor_is_a_switchs_backlog_that_comes_while_another_is_worked_off() {
+    let mut bench = Bench::new(&[0]);
+    bench.stall(ms(2000)).backlog(ms(2000), 60).run(ms(400), 60);
+    bench.run(ms(600), 0).backlog(ms(600), 60).run(ms(2000), 60).loses_nothing();
+}
+
+#[test]
+fn nor_is_a_heavy_paths_while_lighter_ones_take_their_part_of_the_link() {
+    let mut bench = Bench::new(&[0, 1, 0, 2, 3]);
+    bench.stall(ms(1500)).backlog(ms(1500), 80).run(ms(4000), 80).loses_nothing();
+}
+
+#[test]
+fn nor_is_what_piles_up_behind_a_worker_that_stalls_again_and_again() {
+    let mut bench = Bench::new(&[0]);
+    for _ in 0..12 {
+        bench.stall(ms(200)).give(200 * 60).run(ms(200), 60);
+    }
+    bench.loses_nothing();
+}
+
+#[test]
+fn a_link_that_is_full_soon_keeps_a_short_queue_and_later_takes_bursts_again() {
+    for percent in [100, 105, 300] {
+        let mut bench = Bench::new(&[0]);
+        bench.give(10_000).run(ms(1300), percent);
+        assert!(bench.egress.dropped > 0 && bench.last_delay < ms(25), "{percent}: {:?}", bench.last_delay);
+        let dropped = bench.run(ms(1500), 50).egress.dropped;
+        assert_eq!(bench.give(10_000).run(ms(500), 50).egress.dropped, dropped);
+    }
+}
+
+#[test]
+fn a_queue_is_bounded_in_time_and_in_size() {
+    let mut bench = Bench::new(&[0]);
+    bench.link_packets = 1;
+    assert_eq!(bench.give(10_000).run(ms(4900), 0).egress.dropped, 0);
+    assert!(bench.run(ms(400), 0).egress.dropped > 0);
+    assert!(Bench::new(&[0]).give(MOST_BYTES / PACKET_BYTES + 1000).run(ms(30), 0).egress.dropped > 0);
+}
+
+#[test]
+fn paths_that_get_no_socket_of_their_own_lose_nothing() {
+    let mut bench = Bench::new(&[0, 1, 2, 3]);
+    bench.host.descriptors.set(1);
+    bench.give(10_000).run(ms(10), 50).host.descriptors.set(100);
+    bench.run(ms(100), 50).loses_nothing();
+}
+
+/// A has a packet for each of four paths. It freezes after the first call, for longer than its lease.
+fn woken() -> Bench {
+    let mut bench = Bench::new(&[0, 1, 2, 3]);
+    bench.out.leased_until = Time::ZERO + ms(2000);
+    bench.host.freeze.set(ms(4000));
+    assert_eq!(bench.give(4).run(ms(10), 0).arrived, 1);
+    bench
+}
+
+#[test]
+fn a_worker_that_wakes_with_no_lease_sends_nothing_more_of_that_life() {
+    let mut bench = woken();
+    bench.egress.end_life();
+    bench.out.leased_until = Time::NEVER;
+    assert_eq!(bench.run(ms(10), 0).arrived, 1);
+}
+
+#[test]
+fn a_lease_that_lapses_and_returns_loses_no_packet() {
+    let mut bench = woken();
+    bench.give(60_000).run(ms(10_000), 0).out.leased_until = Time::NEVER;
+    bench.loses_nothing();
+}
+
+#[test]
+fn a_marker_is_reported_until_it_has_left_the_queue_and_the_kernel() {
+    let mut bench = Bench::new(&[0]);
+    assert_eq!(bench.give(1000).mark().run(ms(5), 50).told.0, Some([true, true]));
+    while bench.run(TURN, 50).told.0 == Some([true, true]) {}
+    assert_eq!(bench.told.0, Some([false, true]));
+    assert_eq!(bench.run(ms(3), 50).told.0, Some([false, false]));
+}
+
+#[test]
+fn what_a_full_link_drops_does_not_count_as_having_left_the_kernel() {
+    let mut bench = Bench::new(&[0]);
+    bench.run(ms(1300), 200).link_packets = 1;
+    assert_eq!(bench.run(ms(30), 200).mark().run(ms(100), 200).told.0, Some([false, true]));
+    assert_eq!(bench.run(ms(100), 200).told.0, Some([false, false]));
+}

@@ -1,0 +1,46 @@
+//! What follows from a packet's being known to one switch alone, until a worker has it.
+
+use ferry_protocol::Switch;
+use ferry_wire::NodeId;
+use ferry_wire::log::Record;
+
+use crate::bottleneck::Bench;
+use crate::tier::*;
+
+fn idle_tier() -> Bench {
+    Bench::new(3, 1500, 1000, 1500 << 10)
+}
+
+// Known issue: journal/bug-order-across-switches.md
+#[test]
+#[should_panic(expected = "overtaken by way of another switch")]
+fn a_flow_that_changes_switches_keeps_its_order() {
+    let mut bench = idle_tier();
+    bench.run(ms(7), 0, true);
+    bench.offer_at(0, 0, 100);
+    // The first switch waits for a core.
+    bench.switches[0].1 = bench.tier.now + ms(5);
+    bench.run(ms(2), 0, true);
+    bench.offer_at(1, 0, 200);
+    bench.run(ms(100), 0, true);
+    assert_eq!(bench.left.len(), 2);
+    assert_eq!(bench.left, [100, 200], "overtaken by way of another switch");
+}
+
+// Known issue: journal/bug-dead-switch.md
+#[test]
+#[should_panic(expected = "died with its switch")]
+fn a_packet_outlives_the_switch_that_accepted_it() {
+    let mut bench = idle_tier();
+    bench.offer_at(0, 0, 100);
+    assert_eq!(counter(&bench.switches[0].0, "packets_total"), 1);
+    bench.switches[0].0 = Switch::new(SWITCHES[0], applicant(1), 1);
+    bench.tier.log(Record::Joined { node: NodeId::Switch(SWITCHES[0]), applicant: applicant(1) });
+    bench.tier.order(&mut bench.switches[0].0, bench.tier.table());
+    bench.tier.order(&mut bench.worker, bench.tier.table());
+    bench.run(ms(1000), 0, true);
+    bench.offer_at(0, 0, 200);
+    bench.run(ms(1000), 0, true);
+    assert_eq!(bench.left.last(), Some(&200));
+    assert_eq!(bench.left, [100, 200], "died with its switch");
+}
