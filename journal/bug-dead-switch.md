@@ -1,0 +1,23 @@
+# dead-switch: the packets that a switch has accepted die with it
+
+**Open.**
+
+## How it showed
+Whenever a switch is killed under traffic. What was in its socket is lost, and so is what it stored that no worker has. Both checkers excuse that.
+
+## Cause
+A switch's memory has the only copy of a packet until a worker has received it.
+
+## Fix
+None was tried, since none can be whole. A packet first reaches one host, and nothing at the edge acknowledges it or sends it again. If that host dies before it has passed on a copy, no node knows that the packet ever was.
+To call a packet accepted only once a second host has it would lose the same packets under another name, and the quickest way to a second host is the one that it already takes, to its worker.
+A copy at a second switch would save only what waits for a worker that is cut off, frozen or overloaded. That is a second fault, and the copy would double the traffic between nodes.
+
+## Cost
+None, as nothing has changed.
+
+## Tests
+Expected to fail: `a_packet_outlives_the_switch_that_accepted_it` in `crates/protocol/tests/rules/ingress.rs`.
+
+## Known issue
+A switch that crashes loses the packets that it had not yet got to a worker, as a router would: the last few milliseconds' as a rule, and more if a worker was behind or out of reach. No flow ends. Stop a switch with SIGTERM, which loses none.

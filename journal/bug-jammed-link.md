@@ -1,0 +1,25 @@
+# jammed-link: one overflow of a queue between a switch and a worker jams that link for as long as traffic lasts
+
+**Mended.**
+
+## How it showed
+On UDP, with 100 Mbit/s and a queue of 150 KB on the way to an instance, 60% used. After a plain drain, 23,929 of 30,073 accepted packets were stuck, and the switch resent 200,000 a second.
+
+## Cause
+There was no congestion control. The window was a fixed 1 to 4 MB, and a whole one was resent at once. The queue dropped most of it, and the rest came out of turn and was sent again.
+
+## Fix
+The worker tells of every gap in the marks. The switch halves its window on that, once a round trip, and grows it by a sixteenth of what arrives.
+
+At first no window fell below 16 KiB. With 200 switches that is 3.2 MB, and a gigabit link that was half used stayed jammed after a cut of 500 ms: some 33,000 packets still waited 2 s later.
+So the least windows of all switches now add up to 48 KiB, and that link is clear after 1.5 s, with a queue of 1.5 MB or of 150 KB.
+
+## Cost
+A link that loses packets for another reason than congestion now carries less, down to 16 KiB a round trip, or one datagram with 200 switches (reasoned). A burst into a shallow queue is still late:
+the drain above delayed packets by up to 98 ms in one run, and 154 in another.
+
+## Tests
+- `a_gigabit_link_with_a_queue_of_a_thousand_packets_recovers_from_a_short_cut`, `so_does_one_with_jumbo_frames` and `so_does_one_that_two_hundred_switches_share` in `crates/protocol/tests/rules/bottleneck.rs`. The 200 switches were tried only in this model.
+- In `make links`: `a_move_does_not_jam_the_link_to_its_destination_for_good` and `nor_does_a_switch_that_stalls_for_a_moment` in `crates/ferry/tests/links.rs`.
+
+Those two are the first reproductions. Run again, they lost none of 26,061 and 22,235 packets.

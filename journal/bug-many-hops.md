@@ -1,0 +1,26 @@
+# many-hops: with 1,000 next hops, a move delays packets by 70 to 211 ms, and sheds on an idle tier
+
+**Mended.**
+
+## How it showed
+Each of 1,000 tenant hosts had its route, and the tier carried 10,000 packets a second. In each of eight runs of rescales the slowest packet took 70 to 102 ms, and three runs shed packets.
+
+## Cause
+- The offer marked all 4,000 paths in one turn, and their timeouts were over before an answer was read: 30,468 markers for one move.
+- The destination opened 3,000 sockets on its packet thread, and each doubling of the kernel's table of descriptors put it to sleep for 18 to 39 ms.
+- Every turn of a move looked up each of its markers, those that had been answered too.
+
+## Fix
+A turn sends 32 new markers and repeats 8. The table is grown as the process starts. A move forgets its markers as they are answered, and asks whether any is still on the host only when its wait is over.
+With the first two alone, five runs gave 77, 17, 25, 12 and 76 ms.
+
+## Cost
+The table takes 512 KB of the kernel's memory for each process. A turn that has markers due still looks at every path. Nothing was measured beyond 1,000 next hops, though 16,384 are allowed.
+
+## Tests
+- `the_markers_of_many_paths_go_a_few_in_each_turn` in `crates/protocol/tests/rules/next_hops.rs`.
+- `the_table_of_descriptors_is_grown_before_any_packet_could_wait_for_that` in `crates/node/src/sys/descriptors.rs`.
+- In `make links`: `a_move_with_many_next_hops_keeps_its_bound` in `crates/ferry/tests/links.rs`. Only this shows the third cause, which is one of time alone.
+
+Run again five times, that one gave 22, 11, 11, 8 and 13 ms, with about 5,500 markers. The rescales of the shipped program, checked from outside, lost nothing, and their slowest packets took 34, 33 and 37 ms,
+and 46 with next hops that answer no echo. That was on four cores and unpinned, beside builds. The old program there took 106 ms and shed 36 packets.
