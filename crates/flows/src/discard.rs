@@ -63,6 +63,8 @@ reasons! {
     TcpFlags = "tcp_flags",
     /// A TCP sequence or acknowledgement number that the other end would not accept.
     TcpWindow = "tcp_window",
+    /// It is a SYN from the port of a connection whose backend takes no new ones. Its client is asked to reset that first.
+    OldConnection = "old_connection",
 }
 
 impl From<packet::Error> for Discard {

@@ -12,7 +12,7 @@ use ferry_wire::packet::tcp::Flags;
 use ferry_wire::packet::{Error, Protocol, icmp, ipv4, tcp};
 use ferry_wire::{Side, Time};
 
-use crate::record::{Key, Way};
+use crate::record::{Key, Tuple, Way};
 use crate::{Context, Discard, Lookup, Policy, Verdict};
 
 /// It holds a second's worth of tokens.
@@ -64,6 +64,13 @@ impl Context {
         self.reply.clear();
         answer.write(&mut self.reply);
         Verdict::Reply(key.way.entry(), reason)
+    }
+
+    /// The reply that goes with [`Discard::OldConnection`].
+    pub(crate) fn write_challenge(&mut self, key: &Key, transport: Transport) {
+        let Tuple { source, destination } = key.tuple.reversed();
+        self.reply.clear();
+        Packet { source, destination, transport, payload: &[] }.write(&mut self.reply);
     }
 }
 

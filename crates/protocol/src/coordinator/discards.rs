@@ -10,7 +10,7 @@ use ferry_wire::{NodeId, Time};
 
 /// The reasons that lie in the packet and not in the tier. A tier on the internet meets these all day.
 /// Any reason that is not listed counts as harm, so a new one cannot go unseen.
-const STRAYS: [&str; 18] = [
+const STRAYS: [&str; 19] = [
     "bad_address",
     "bad_checksum",
     "foreign_address",
@@ -20,6 +20,7 @@ const STRAYS: [&str; 18] = [
     "no_vip",
     "not_ipv4",
     "not_vxlan",
+    "old_connection",
     "rate_limited",
     "tcp_flags",
     "tcp_window",

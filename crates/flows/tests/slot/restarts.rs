@@ -1,0 +1,181 @@
+//! A new TCP connection from a port whose last one still has a record.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use ferry_flows::{Discard, Verdict};
+use ferry_wire::Config;
+use ferry_wire::Side::{Backends, Outside, Tenants};
+
+use crate::tier::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+/// The first number of a client's new connection.
+const NEW: u32 = 1 << 30;
+
+/// A handshake from these first numbers.
+fn connect(tier: &mut Tier, client: u32, server: u32) -> SocketAddrV4 {
+    let port = tier.maps(&tcp(TENANT, SERVER, SYN, client, 0));
+    tier.forwards(Outside, &tcp(SERVER, port, SYN_ACK, server, client + 1), Tenants);
+    assert_eq!(tier.maps(&tcp(TENANT, SERVER, ACK, client + 1, server + 1)), port);
+    port
+}
+
+/// Linux takes both first numbers from a clock that wraps in 275 s, so they fall behind the old ones together.
+#[test]
+fn a_connection_whose_numbers_are_a_little_behind_the_last_one_on_its_port_is_followed() {
+    let (mut tier, old, new) = (Tier::new(&config(1)), 20_000_000, 12_000_000);
+    connect(&mut tier, old, old);
+    tier.maps(&packet(TENANT, SERVER, segment(ACK, old + 1, old + 1), b"bye"));
+    tier.maps(&tcp(TENANT, SERVER, RST_ACK, old + 4, old + 1));
+    tier.wait(SECOND * 200);
+
+    let port = connect(&mut tier, new, new);
+    for sent in 1..=600 {
+        tier.wait(SECOND);
+        let data = packet(TENANT, SERVER, segment(ACK, new + sent, new + 1), b"x");
+        assert_eq!(tier.maps(&data), port);
+        tier.forwards(Outside, &tcp(SERVER, port, ACK, new + 1, new + sent + 1), Tenants);
+    }
+}
+
+/// The same beginning, and then an upload that runs past the old numbers.
+#[test]
+fn nor_is_such_a_connection_stalled() {
+    let (mut tier, old, new) = (Tier::new(&config(1)), 20_000_000, 19_000_000);
+    connect(&mut tier, old, old);
+    tier.maps(&packet(TENANT, SERVER, segment(ACK, old + 1, old + 1), b"bye"));
+    tier.maps(&tcp(TENANT, SERVER, RST_ACK, old + 4, old + 1));
+
+    let port = connect(&mut tier, new, new);
+    for sent in (new + 1..new + 2_000_000).step_by(1000) {
+        let data = packet(TENANT, SERVER, segment(ACK, sent, new + 1), &[0; 1000]);
+        assert_eq!(tier.maps(&data), port);
+        tier.forwards(Outside, &tcp(SERVER, port, ACK, new + 1, sent + 1000), Tenants);
+    }
+}
+
+/// The stray is a late answer to another client, which had this public port under a dead owner.
+#[test]
+fn no_stray_answer_passes_for_that_to_a_new_syn() {
+    for mut tier in [Tier::new(&config(1)), Tier::heir(&config(1))] {
+        let port = connect(&mut tier, 1000, 5000);
+        tier.maps(&tcp(TENANT, SERVER, SYN, NEW, 0));
+        for wrong in (0..32).map(|bit| (NEW + 1) ^ 1 << bit) {
+            for flags in [SYN_ACK, RST_ACK] {
+                tier.discards(Outside, &tcp(SERVER, port, flags, 1 << 29, wrong), Discard::TcpWindow);
+            }
+        }
+        tier.forwards(Outside, &tcp(SERVER, port, SYN_ACK, 1 << 29, NEW + 1), Tenants);
+    }
+}
+
+/// With TCP Fast Open the SYN has data, its copy has none, and the server may have taken either.
+#[test]
+fn the_answer_to_a_new_syn_may_acknowledge_its_data_or_not() {
+    for taken in [0, 100] {
+        let mut tier = Tier::new(&config(1));
+        let port = connect(&mut tier, 1000, 5000);
+        tier.maps(&packet(TENANT, SERVER, segment(SYN, NEW, 0), &[0; 100]));
+        tier.maps(&tcp(TENANT, SERVER, SYN, NEW, 0));
+        tier.forwards(Outside, &tcp(SERVER, port, SYN_ACK, 1 << 29, NEW + 1 + taken), Tenants);
+        tier.maps(&tcp(TENANT, SERVER, ACK, NEW + 1 + taken, (1 << 29) + 1));
+    }
+}
+
+fn two_backends() -> Config {
+    let mut config = config(1);
+    config.vips[0].backends = vec![backend(1, 1), backend(2, 1)];
+    config
+}
+
+fn without(gone: SocketAddrV4) -> Config {
+    let mut config = two_backends();
+    config.vips[0].backends.retain(|backend| backend.address != gone);
+    config
+}
+
+/// The backend has died, so nothing answers. Each attempt renews the record that leads the next one astray.
+#[test]
+fn a_new_connection_from_the_port_of_an_unanswered_one_avoids_a_retired_backend() {
+    let mut tier = Tier::new(&two_backends());
+    let dead = tier.balances(&tcp(CLIENT, VIP, SYN, 1000, 0));
+    tier.configure(&without(dead));
+    for attempt in 1..=60 {
+        tier.wait(SECOND * 60);
+        tier.expire();
+        assert_ne!(tier.balances(&tcp(CLIENT, VIP, SYN, attempt << 26, 0)), dead, "minute {attempt}");
+    }
+}
+
+/// The client wrote its last bytes and reset the connection, so the record stays for `tcp_transitory`.
+#[test]
+fn a_new_connection_from_the_port_of_one_that_was_reset_avoids_a_retired_backend() {
+    let mut tier = Tier::new(&two_backends());
+    let retired = tier.balances(&tcp(CLIENT, VIP, SYN, 1000, 0));
+    tier.forwards(Backends, &tcp(retired, CLIENT, SYN_ACK, 5000, 1001), Outside);
+    tier.balances(&packet(CLIENT, VIP, segment(ACK, 1001, 5001), b"bye"));
+    tier.balances(&tcp(CLIENT, VIP, RST_ACK, 1004, 5001));
+    tier.configure(&without(retired));
+    tier.wait(SECOND * 60);
+    // Anyone can forge a SYN, so the first may have to go to the old backend. The client then sends it again.
+    let shakes_hands = |_| {
+        let backend = tier.balances(&tcp(CLIENT, VIP, SYN, 1 << 30, 0));
+        let (verdict, _) = tier.send(Backends, &tcp(backend, CLIENT, SYN_ACK, 1 << 29, (1 << 30) + 1));
+        (verdict == Verdict::Forward(Outside)).then_some(backend)
+    };
+    assert_ne!((0..2).find_map(shakes_hands).unwrap(), retired);
+}
+
+/// An established connection, and its backend, which the health checks have since found to be down.
+fn established_and_down() -> (Tier, SocketAddrV4) {
+    let mut config = two_backends();
+    config.vips[0].health_check = true;
+    let mut tier = Tier::new(&config);
+    let down = tier.balances(&tcp(CLIENT, VIP, SYN, 1000, 0));
+    tier.forwards(Backends, &tcp(down, CLIENT, SYN_ACK, 5000, 1001), Outside);
+    tier.balances(&tcp(CLIENT, VIP, ACK, 1001, 5001));
+    tier.cx.policy.avoid(&[down].into(), &config);
+    (tier, down)
+}
+
+/// The backend's host is silent, or else resets every SYN.
+#[test]
+fn a_new_connection_from_the_port_of_an_established_one_avoids_a_backend_that_is_down() {
+    for resets in [false, true] {
+        let ((mut tier, down), syn) = (established_and_down(), tcp(CLIENT, VIP, SYN, NEW, 0));
+        assert_eq!(tier.balances(&syn), down);
+        if resets {
+            tier.discards(Backends, &tcp(down, CLIENT, RST_ACK, 0, NEW + 1), Discard::TcpWindow);
+        }
+        // A client that is opening a connection resets an ACK of anything else (RFC 9293, section 3.10.7.3).
+        let challenge = tier.answers(Outside, &syn, Discard::OldConnection).transport.tcp().unwrap();
+        assert!(challenge.ack && !challenge.rst && !challenge.syn);
+        tier.balances(&tcp(CLIENT, VIP, RST, challenge.acknowledgment_number, 0));
+        assert_ne!(tier.balances(&syn), down);
+    }
+}
+
+/// The backend is only draining, and its firewall resets new connections.
+#[test]
+fn forged_syns_do_not_end_a_connection_to_such_a_backend() {
+    let (mut tier, down) = established_and_down();
+    for _ in 0..600 {
+        if tier.send(Outside, &tcp(CLIENT, VIP, SYN, NEW, 0)).0 == Verdict::Forward(Backends) {
+            tier.send(Backends, &tcp(down, CLIENT, RST_ACK, 0, NEW + 1));
+        }
+        tier.wait(SECOND);
+    }
+    assert_eq!(tier.balances(&tcp(CLIENT, VIP, ACK, 1001, 5001)), down);
+}
+
+/// Its firewall drops the challenge, and its first SYN is lost on the way to the backend.
+#[test]
+fn a_client_that_hears_no_challenge_is_still_freed_by_its_backend() {
+    let ((mut tier, down), syn) = (established_and_down(), tcp(CLIENT, VIP, SYN, NEW, 0));
+    tier.balances(&syn);
+    tier.answers(Outside, &syn, Discard::OldConnection);
+    assert_eq!(tier.balances(&syn), down);
+    tier.answers(Backends, &tcp(down, CLIENT, SYN_ACK, 0, NEW + 1), Discard::NoFlow).reset();
+    assert_ne!(tier.balances(&syn), down);
+}
