@@ -16,7 +16,6 @@ use crate::Policy;
 use crate::clock::{Clock, Deadline};
 use crate::expiring::Entry;
 use crate::record::{Flow, Record};
-use crate::tcp::Tracker;
 
 /// The first byte of a patch.
 const VERSION: u8 = 3;
@@ -141,7 +140,7 @@ impl Slot {
         let is_own_port = || mapping.port() >= FIRST_PORT && !policy.pool.is_foreign(self.id, mapping);
         let state_fits = match kind.protocol() {
             Protocol::Tcp => record.tcp.is_valid(),
-            Protocol::Udp | Protocol::Icmp => record.tcp == Tracker::connectionless(record.tcp.opened_ns()),
+            Protocol::Udp | Protocol::Icmp => record.tcp.is_connectionless(),
         };
         state_fits && (!kind.is_nat() || is_own_port())
     }

@@ -17,7 +17,7 @@ const CLOSED_FLOW_LASTS: Duration = Duration::from_secs(2);
 fn with_one_port_left() -> (Tier, Config) {
     let config = Config { timeouts: Timeouts::default(), ..config(1) };
     let mut tier = Tier::new(&config);
-    (1..64_000).for_each(|n| _ = tier.maps(&tcp(nth(CLIENT, n), VIP, SYN, 0, 0)));
+    (1..64_000).for_each(|n| _ = tier.maps(&tcp(nth_of_many(CLIENT, n), VIP, SYN, 0, 0)));
     (tier, config)
 }
 

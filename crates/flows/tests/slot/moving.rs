@@ -58,11 +58,14 @@ fn flows_on_an_address_that_the_destination_has_not_heard_of_keep_their_ports() 
     old.public[0].retired = true;
     new.public = vec![old.public[0], public(2)];
     let mut tier = Tier::new(&new);
-    let mappings: Vec<_> = (0..63_999).map(|n| tier.maps(&udp(nth(TENANT, n), SERVER))).collect();
+    let mappings: Vec<_> = (0..63_999).map(|n| tier.maps(&udp(nth_of_many(TENANT, n), SERVER))).collect();
     let mut tier = moved(tier, &old, Duration::ZERO);
     // It takes no hand-over until it has heard, but the install may come first.
     tier.configure(&new);
-    assert_eq!(tier.forwards(Outside, &udp(SERVER, mappings[5]), Tenants).destination, nth(TENANT, 5));
+    assert_eq!(
+        tier.forwards(Outside, &udp(SERVER, mappings[5]), Tenants).destination,
+        nth_of_many(TENANT, 5)
+    );
     assert!(!mappings.contains(&tier.maps(&udp(TENANT, CLIENT))));
     tier.answers(Tenants, &udp(TENANT, VIP), Discard::PortsFull);
 }

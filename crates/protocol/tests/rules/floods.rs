@@ -1,9 +1,5 @@
 //! One party's trickle of packets must not keep everybody else's new connections out.
 
-#[allow(dead_code)]
-#[path = "rules/tier.rs"]
-mod tier;
-
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use ferry_protocol::{Machine, Switch, Worker};
@@ -12,10 +8,13 @@ use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::tcp::Flags;
 use ferry_wire::{NodeId, Side, edge};
 
-use self::tier::*;
+use crate::tier::*;
 
 const STEPS_PER_S: u32 = 20;
+const MAX_FLOWS: u32 = 20_000;
 const VIP: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 51, 100, 1), 80);
+const OTHER_VIP: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 51, 100, 2), 80);
+const BACKEND: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(172, 16, 0, 2), 80);
 const SERVER: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 443);
 const SYN: Transport =
     Transport::Tcp { flags: Flags::SYN, sequence: 1, acknowledgement: 0, window: 1000, window_scale: None };
@@ -32,7 +31,8 @@ impl Bench {
         let routes = ["tenants", "outside", "backends"].map(|side| ROUTE.replace("outside", side)).join("\n");
         let tier = Tier::new(&format!(
             "public = ['203.0.113.1']\n{routes}\n[limits]\nmax_flows_per_instance = {max_flows}
-            [[vips]]\naddress = '{VIP}'\nbackends = [{{ address = '172.16.0.2:80' }}]"
+            [[vips]]\naddress = '{VIP}'\nbackends = [{{ address = '{BACKEND}' }}]
+            [[vips]]\naddress = '{OTHER_VIP}'\nbackends = [{{ address = '172.16.0.3:80' }}]"
         ));
         let (mut switch, mut worker) =
             (Switch::new(SWITCHES[0], applicant(0), 1), Worker::new(A, applicant(0), 1, [0; 32]));
@@ -80,18 +80,23 @@ impl Bench {
         }
     }
 
-    /// Of 100 new TCP connections of an honest host, how many the tier passes on.
-    fn opens(&mut self, from: Side, host: [u8; 4], to: SocketAddrV4, exit: Side) -> usize {
-        let syns = (0..100).map(|n| build(SocketAddrV4::new(host.into(), 2000 + n), to, SYN));
-        self.step(from, syns).into_iter().filter(|&side| side == exit).count()
+    /// Of 100 new connections of an honest host, how many the tier passes on.
+    fn opens(&mut self, from: Side, host: [u8; 4], to: SocketAddrV4, transport: Transport) -> usize {
+        let packets = (0..100).map(|n| build(SocketAddrV4::new(host.into(), 2000 + n), to, transport));
+        self.step(from, packets).into_iter().filter(|&side| side != from).count()
     }
 
-    /// By NAT, and to the VIP.
-    fn honest(&mut self) -> [usize; 2] {
+    /// TCP by NAT, TCP to the VIP, and UDP to the other.
+    fn honest(&mut self) -> [usize; 3] {
         [
-            self.opens(Side::Tenants, [10, 1, 0, 1], SERVER, Side::Outside),
-            self.opens(Side::Outside, [192, 0, 2, 9], VIP, Side::Backends),
+            self.opens(Side::Tenants, [10, 1, 0, 1], SERVER, SYN),
+            self.opens(Side::Outside, [192, 0, 2, 9], VIP, SYN),
+            self.opens(Side::Outside, [192, 0, 2, 9], OTHER_VIP, Transport::Udp),
         ]
+    }
+
+    fn flows(&self) -> u64 {
+        counter(&self.worker, "flows")
     }
 }
 
@@ -104,37 +109,61 @@ fn far(n: u32) -> SocketAddrV4 {
 }
 
 /// The table and the rate are both a 400th of an instance's 8 million flows and 80,000 packets a second.
-fn flood_at_a_vip(transport: Transport, seconds: u32) -> [usize; 2] {
-    let mut bench = Bench::new(20_000);
-    bench.flood(Side::Outside, 200, seconds, |n| build(far(n), VIP, transport));
-    bench.honest()
+fn flooded(vips: &[SocketAddrV4], transport: Transport) -> Bench {
+    let mut bench = Bench::new(MAX_FLOWS);
+    bench.flood(Side::Outside, 200, 110, |n| build(far(n), vips[n as usize % vips.len()], transport));
+    bench
 }
 
 #[test]
 fn with_no_flood_all_connect() {
-    assert_eq!(flood_at_a_vip(SYN, 0), [100, 100]);
+    assert_eq!(Bench::new(MAX_FLOWS).honest(), [100; 3]);
 }
 
 #[test]
 fn a_slow_flood_of_forged_syns_at_a_vip_keeps_no_connection_out() {
-    assert_eq!(flood_at_a_vip(SYN, 110), [100, 100]);
+    assert_eq!(flooded(&[VIP], SYN).honest(), [100; 3]);
 }
 
 /// Every VIP takes UDP too, whatever its backends listen for.
+#[test]
+fn nor_does_one_of_udp_keep_out_any_but_that_vips_udp() {
+    assert_eq!(flooded(&[VIP], Transport::Udp).honest(), [100; 3]);
+    assert_eq!(flooded(&[VIP, OTHER_VIP], Transport::Udp).honest()[..2], [100; 2]);
+}
+
+/// A drain must find room for all that its instance holds.
+#[test]
+fn a_flood_of_syns_holds_little_room() {
+    assert!(flooded(&[VIP], SYN).flows() < u64::from(MAX_FLOWS) / 8);
+}
+
 // Known issue: journal/bug-syn-flood.md
 #[test]
-#[should_panic(expected = "left: [0, 0]")]
-fn a_slow_flood_of_forged_udp_at_a_vip_keeps_no_tcp_connection_out() {
-    assert_eq!(flood_at_a_vip(Transport::Udp, 110), [100, 100]);
+#[should_panic(expected = "the flood holds")]
+fn a_flood_of_udp_leaves_room_to_drain_one_instance_of_two() {
+    let flows = flooded(&[VIP], Transport::Udp).flows();
+    assert!(flows <= u64::from(MAX_FLOWS) / 2, "the flood holds {flows} flows");
+}
+
+// Known issue: journal/bug-syn-flood.md
+#[test]
+#[should_panic(expected = "the answered flood keeps others out")]
+fn a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out() {
+    let mut bench = Bench::new(MAX_FLOWS);
+    for clients in (0..MAX_FLOWS).step_by(20).map(|first| (first..first + 20).map(far)) {
+        bench.step(Side::Outside, clients.clone().map(|client| build(client, VIP, Transport::Udp)));
+        bench.step(Side::Backends, clients.map(|client| build(BACKEND, client, Transport::Udp)));
+    }
+    assert_eq!(bench.honest(), [100; 3], "the answered flood keeps others out");
 }
 
 #[test]
 fn one_tenant_that_scans_leaves_ports_for_the_others() {
     let scanner = SocketAddrV4::new([10, 0, 0, 66].into(), 2000);
-    let honest = [SYN, Transport::Udp].map(|transport| {
+    for transport in [SYN, Transport::Udp] {
         let mut bench = Bench::new(8_000_000);
         bench.flood(Side::Tenants, 640, 110, |n| build(scanner, far(n), transport));
-        bench.honest()
-    });
-    assert_eq!(honest, [[100, 100]; 2]);
+        assert_eq!(bench.honest(), [100; 3]);
+    }
 }

@@ -1,0 +1,96 @@
+//! What one party may take of the room and the ports that all share.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use ferry_flows::{Discard, Verdict};
+use ferry_wire::Config;
+use ferry_wire::Side::{Backends, Outside, Tenants};
+use ferry_wire::config::{PublicAddress, Timeouts};
+
+use crate::moving::moved;
+use crate::tier::*;
+
+const SCANNER: SocketAddrV4 = end([10, 9, 0, 66], 2000);
+
+/// How many of 70,000 connections open, each to another server.
+fn scan(tier: &mut Tier, client: impl Fn(u32) -> SocketAddrV4) -> usize {
+    let syns = (0..70_000).map(|n| tcp(client(n), nth(SERVER, n), SYN, 0, 0));
+    syns.filter(|syn| tier.send(Tenants, syn).0 == Verdict::Forward(Outside)).count()
+}
+
+#[test]
+fn the_last_quarter_of_the_ports_is_kept_from_a_scanner_and_from_no_other_host() {
+    let mut config = config(1);
+    config.public.push(PublicAddress { retired: true, ..public(2) });
+    let mut tier = Tier::new(&config);
+    assert_eq!(scan(&mut tier, |_| SCANNER), 48_001);
+    let mut tier = moved(tier, &config, Duration::ZERO);
+    tier.answers(Tenants, &udp(SCANNER, CLIENT), Discard::PortsFull);
+    (0..15_999).for_each(|n| _ = tier.maps(&tcp(nth_of_many(TENANT, n), CLIENT, SYN, 0, 0)));
+}
+
+#[test]
+fn a_host_that_has_given_its_ports_back_may_have_the_last_ones() {
+    let mut tier = Tier::new(&config(1));
+    scan(&mut tier, |_| SCANNER);
+    tier.wait(Timeouts::default().tcp_transitory);
+    tier.expire();
+    (0..60_000).for_each(|n| _ = tier.maps(&tcp(nth_of_many(TENANT, n), CLIENT, SYN, 0, 0)));
+    tier.maps(&tcp(SCANNER, CLIENT, SYN, 0, 0));
+}
+
+// Known issue: journal/bug-port-scan.md
+#[test]
+#[should_panic(expected = "one tenant has every port")]
+fn a_tenant_that_scans_from_sixteen_addresses_leaves_ports_for_the_others() {
+    let mut tier = Tier::new(&config(1));
+    assert!(scan(&mut tier, |n| end([10, 9, 0, n as u8 % 16], 2000)) < 64_000, "one tenant has every port");
+}
+
+// Known issue: journal/bug-worn-out-server.md
+#[test]
+#[should_panic(expected = "one host has worn out the resolver")]
+fn one_host_that_asks_a_resolver_without_pause_does_not_keep_the_others_from_it() {
+    let (mut tier, resolver) =
+        (Tier::new(&Config { timeouts: Timeouts::default(), ..config(1) }), end([198, 51, 100, 53], 53));
+    for n in 0..60_000 {
+        tier.wait(MILLISECOND);
+        tier.send(Tenants, &udp(SocketAddrV4::new(*SCANNER.ip(), 1024 + n), resolver));
+    }
+    let (verdict, _) = tier.send(Tenants, &udp(TENANT, resolver));
+    assert_eq!(verdict, Verdict::Forward(Outside), "one host has worn out the resolver");
+}
+
+#[test]
+fn a_crowded_worker_takes_udp_at_a_vip_for_as_long_as_its_backends_answer() {
+    let config = config(1);
+    let mut tier = Tier::new(&config);
+    (0..1000).for_each(|n| _ = tier.balances(&udp(nth(SERVER, n), OTHER_VIP)));
+    for n in 0..1000 {
+        tier.balances(&udp(nth(CLIENT, n), VIP));
+        tier.forwards(Backends, &udp(BACKEND, nth(CLIENT, n)), Outside);
+    }
+    let mut tier = moved(tier, &config, Duration::ZERO);
+    (tier.cx.is_crowded, tier.cx.flows_per_slot) = (true, 2500);
+    tier.balances(&udp(CLIENT, VIP));
+    tier.answers(Outside, &udp(SERVER, OTHER_VIP), Discard::TableFull);
+    tier.balances(&udp(nth(SERVER, 0), OTHER_VIP));
+}
+
+#[test]
+fn in_a_flood_a_handshake_lasts_four_seconds_from_its_last_step_and_a_connection_as_long_as_ever() {
+    let mut tier = Tier::new(&config(1));
+    tier.cx.is_crowded = true;
+    tier.balances(&tcp(SERVER, VIP, SYN, 0, 0));
+    tier.balances(&tcp(CLIENT, VIP, SYN, 0, 0));
+    for _ in 0..3 {
+        tier.wait(Duration::from_secs(4) - MILLISECOND);
+        tier.forwards(Backends, &tcp(BACKEND, CLIENT, SYN_ACK, 0, 1), Outside);
+    }
+    tier.answers(Backends, &tcp(BACKEND, SERVER, SYN_ACK, 0, 1), Discard::NoFlow);
+    for _ in 0..2 {
+        tier.balances(&tcp(CLIENT, VIP, ACK, 1, 1));
+        tier.wait(Timeouts::default().tcp_established - MILLISECOND);
+    }
+}
