@@ -4,6 +4,7 @@ use ipnet::IpNet;
 
 use crate::config::{Edge, LONGEST_HOLD};
 use crate::edge_peer::EdgePeer;
+use crate::sources::Sources;
 use crate::{Config, Side};
 
 impl Config {
@@ -29,11 +30,17 @@ impl Config {
         let (new, old) = (&self.edge, &old.edge);
         let vnis = Side::ALL.into_iter().filter(|&side| new.vni(side) != old.vni(side));
         let vnis = vnis.map(|side| format!("edge.{side}_vni: VNI {} is no longer taken", old.vni(side)));
-        let routes = old.routes.iter().filter(|was| {
-            !new.routes.iter().any(|route| route.side == was.side && route.prefix.contains(&was.prefix))
+        let (kept, lost): (Vec<_>, Vec<_>) = old.routes.iter().partition(|was| {
+            new.routes.iter().any(|route| route.side == was.side && route.prefix.contains(&was.prefix))
         });
-        let routes =
-            routes.map(|was| format!("edge.routes: {} loses its route on the side {}", was.prefix, was.side));
+        let routes = lost
+            .iter()
+            .map(|was| format!("edge.routes: {} loses its route on the side {}", was.prefix, was.side));
+        let sources = Sources::new(&new.routes);
+        let hops = kept.into_iter().flat_map(|was| was.via.iter().map(move |hop| (hop.ip(), was)));
+        let hops = hops
+            .filter(|&(hop, was)| !sources.behind(hop).admits(was.side, was.prefix))
+            .map(|(hop, was)| format!("edge.routes: {hop} may no longer send for all of {}", was.prefix));
         let peers = old.peers.iter().filter_map(|was| {
             let sides = Side::ALL.into_iter().filter(|&side| {
                 let bound = EdgePeer { side: Some(side), ..*was };
@@ -44,6 +51,7 @@ impl Config {
                 .then(|| format!("edge.peers: not all of {} may still send as {sides}", was.prefix))
         });
         vnis.chain(routes)
+            .chain(hops)
             .chain(peers)
             .map(|what| what + ", which harms any connection that depends on it")
             .collect()

@@ -151,6 +151,24 @@ fn a_vni_cannot_pass_straight_from_one_side_to_another() {
 }
 
 #[test]
+fn a_change_that_takes_hosts_from_a_next_hop_that_keeps_others_says_so() {
+    let with_second_via = |via: &str| {
+        let route = |prefix, via| {
+            format!("{{ side = 'tenants', prefix = '{prefix}', via = [{via}], mac = '02:00:00:00:00:01' }}")
+        };
+        let routes = [route("10.1.0.0/16", "'192.0.2.1:4789'"), route("10.2.0.0/16", via)];
+        read(&format!("edge.routes = [{}]", routes.join(", "))).unwrap()
+    };
+    let [old, both, new] =
+        ["'192.0.2.1:4789'", "'192.0.2.1:4789', '192.0.2.2:4789'", "'192.0.2.2:4789'"].map(with_second_via);
+    assert!(both.withdrawals(&old).is_empty());
+    let said = new.withdrawals(&old);
+    assert!(
+        matches!(&said[..], [one] if one.contains("192.0.2.1 may no longer send for all of 10.2.0.0/16"))
+    );
+}
+
+#[test]
 fn a_change_that_can_harm_open_connections_says_what_it_takes_away() {
     for (was, is, taken) in [
         ("10.0.0.0/8", "10.0.0.0/7", None),

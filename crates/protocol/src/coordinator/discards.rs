@@ -10,7 +10,7 @@ use ferry_wire::{NodeId, Time};
 
 /// The reasons that lie in the packet and not in the tier. A tier on the internet meets these all day.
 /// Any reason that is not listed counts as harm, so a new one cannot go unseen.
-const STRAYS: [&str; 19] = [
+const STRAYS: [&str; 20] = [
     "bad_address",
     "bad_checksum",
     "foreign_address",
@@ -30,6 +30,7 @@ const STRAYS: [&str; 19] = [
     "unsupported_protocol",
     "wrong_remote",
     "wrong_side",
+    "wrong_source",
 ];
 
 type Rates = Vec<(Fate, String, u32)>;
