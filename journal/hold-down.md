@@ -135,7 +135,7 @@ from a list of preferences and a test of each candidate, so "this host's address
 
 **The simulator found one defect**, in one seed of 48,000. After a late copy of the client's SYN, any SYN-ACK passed, on the theory that the client had begun again.
 One that was nine seconds late, and another client's, did. A copy is now told from a new SYN, and the answer to a new one must match a byte of its number.
-There is no room for more, so one stray SYN-ACK in 255 would still pass during a true restart.
+There is no room for more, so one stray SYN-ACK in 255 would still pass during a true restart. ([It has the whole number now.](bug-stray-syn-ack.md))
 
 **The audit found another.** Before the server's SYN we dropped, in silence, any segment that acknowledged the client's SYN and was no SYN itself. After a late
 copy of a SYN, that is just what the backend of an idle connection sends, and it got no answer. Such a segment is that client's own, and now passes.

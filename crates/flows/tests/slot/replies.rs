@@ -91,6 +91,16 @@ fn an_heir_answers_everything_for_as_long_as_a_dead_owners_flow_could_have_lived
     assert_eq!(floods(tier), [0, 0]);
 }
 
+/// The dead owner had no more flows than its slot has ports.
+// Known issue: journal/bug-heir-reflects.md
+#[test]
+#[should_panic(expected = "forged segments were answered")]
+fn an_heir_sends_no_more_resets_at_once_than_a_dead_owner_could_be_owed() {
+    let (tier, port) = (&mut Tier::heir(&config(64)), end(public(1).address.octets(), 2000));
+    let resets = answered(tier, Outside, |n| tcp(nth(SERVER, n), port, ACK, 0, 0));
+    assert!(resets <= 1000 + 200, "{resets} forged segments were answered");
+}
+
 #[test]
 fn a_retired_vip_refuses_every_new_connection() {
     let old = config(4);

@@ -1,0 +1,30 @@
+# heir-reflects: an heir answers forged TCP segments with no limit
+
+**Open.**
+
+## How it showed
+
+20,000 forged ACKs at a VIP of two instances drew 904 resets. After one instance had died they drew 10,575: one for each that fell in the heir's new slots. Each had 40 bytes, as the ACKs had.
+
+## Cause
+
+Each of a dead owner's connections is owed its reset, and may be silent for two hours. An heir cannot tell those from forged ones.
+
+## Fix
+
+None was made, since the harm is small: nothing is amplified, and a forger gets as much from any host with a closed port. A budget as large as the dead owner's table would bound it, but a forger could spend that first,
+and true connections would then wait for their resets.
+
+## Cost
+
+Nothing.
+
+## Tests
+
+- `an_heir_sends_no_more_resets_at_once_than_a_dead_owner_could_be_owed` in `crates/flows/tests/slot/replies.rs`, expected to fail
+
+The run above is of the shipped program as it is now.
+
+## Known issue
+
+For `timeouts.tcp_established` after an instance dies, its slots answer every stray TCP segment with a reset of no greater size, whatever `limits.stray_replies_per_s` says. A forger can aim those at a third party. Limit resets at the outside router if that matters.

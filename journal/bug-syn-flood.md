@@ -1,0 +1,43 @@
+# syn-flood: 75,000 forged packets a second at one VIP stopped every new connection of the tier
+
+**Partly mended.**
+
+## How it showed
+
+At 24 Mbit/s of forged SYNs, two instances were full after 229 s. From then on 0 to 10 of 200 new connections passed, by NAT or to another VIP, and a drain was refused. UDP did the same.
+
+## Cause
+
+A forged SYN was kept for four minutes, and forged UDP for two, against the one limit that all flows share.
+
+## Fix
+
+Each slot counts the flows of each VIP that are [unproven](../docs/protocol.md#shares): in their handshake, or UDP that no backend has answered. Over a share of the room, a handshake lasts 4 s. UDP cannot be cut
+short, since it could then change its backend. So the last quarter of a worker's room is kept from a VIP's UDP while it is over its share.
+
+To refuse *all* UDP at VIPs from three quarters full was tried first. It refused honest clients, and failed six of `make corners`.
+
+What is left has no fix that was found. UDP that a backend answers looks just like honest UDP, whose second packet can be forged too. And to hold unanswered UDP to less than half of a table would
+take that room from honest one-way services as well. Both need a limit that the operator sets for each VIP.
+
+## Cost
+
+The price of filling an instance with SYNs was 33,000 packets a second. By arithmetic it is now about 1.9 million. No rate of unanswered UDP fills one.
+In a flood, or a worker that is three quarters full, an honest handshake at a VIP is reset if both its ends are silent for 4 s. A one-way UDP service can fill only three quarters of a worker.
+Each new flow at a VIP costs two steps in a small map, which was not timed.
+
+## Tests
+
+- `a_slow_flood_of_forged_syns_at_a_vip_keeps_no_connection_out` in `crates/protocol/tests/rules/floods.rs`
+- `nor_does_one_of_udp_keep_out_any_but_that_vips_udp` in `crates/protocol/tests/rules/floods.rs`
+- `a_flood_of_syns_holds_little_room` in `crates/protocol/tests/rules/floods.rs`
+- `a_crowded_worker_takes_udp_at_a_vip_for_as_long_as_its_backends_answer` in `crates/flows/tests/slot/shares.rs`
+- `in_a_flood_a_handshake_lasts_four_seconds_from_its_last_step_and_a_connection_as_long_as_ever` in `crates/flows/tests/slot/shares.rs`
+- `a_flood_of_udp_leaves_room_to_drain_one_instance_of_two` in `crates/protocol/tests/rules/floods.rs`, expected to fail
+- `a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out` in `crates/protocol/tests/rules/floods.rs`, expected to fail
+
+The same floods again, for 330 s at the defaults. @FLOOD@
+
+## Known issue
+
+A flood of forged UDP at a VIP can hold three quarters of every table, so that a drain is refused. If the VIP's backends answer it, or a flood of TCP finishes its handshakes from real addresses, it fills the tables and all new connections are refused. Open flows notice nothing: filter the flood upstream, or scale up.
