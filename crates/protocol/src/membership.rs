@@ -178,9 +178,10 @@ impl Membership {
                 Change::Flipped { slots, .. } | Change::Inherited { slots, .. } => {
                     changed.slots.extend(slots)
                 }
-                Change::Configured { .. } | Change::Prolonged { .. } | Change::Health { .. } => {
-                    changed.config = true
-                }
+                Change::Configured { .. }
+                | Change::Announced { .. }
+                | Change::Prolonged { .. }
+                | Change::Health { .. } => changed.config = true,
                 Change::TimeoutsFell | Change::VotersProposed { .. } => {}
             }
         }

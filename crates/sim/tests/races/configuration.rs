@@ -69,6 +69,19 @@ fn backends_that_come_with_a_new_peer_wait_for_every_switch() {
 }
 
 #[test]
+fn so_do_those_that_come_with_a_new_route_through_an_old_next_hop() {
+    let mut setup = Setup::plain(2);
+    upkeep::narrow_routes(&mut setup.config);
+    let mut script = Script::with(setup);
+    let vips = |script: &Script| script.world.ledger().table.config.vips.clone();
+    let before = vips(&script);
+    script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(3)).configure(upkeep::move_backends);
+    assert_eq!(vips(script.wait(s(2))), before);
+    assert_ne!(vips(script.wait(s(2))), before);
+    script.end();
+}
+
+#[test]
 fn flows_do_not_move_to_a_worker_that_lacks_their_route() {
     let mut setup = Setup::plain(2);
     upkeep::narrow_routes(&mut setup.config);
