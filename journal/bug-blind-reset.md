@@ -24,4 +24,4 @@ If the data before a true reset was lost on the way to the tier, and the receive
 
 - `a_guessed_reset_does_not_end_an_idle_connection` in `crates/flows/tests/slot/tcp.rs`
 
-`a_guessed_reset_ends_nothing` held the old rule in one line, and now expects the longer time. The same sweep again: @BLIND@
+`a_guessed_reset_ends_nothing` held the old rule in one line, and now expects the longer time. The same sweep again: 0 of 8 were reset.

@@ -24,4 +24,4 @@ About 250 bytes more for each slot.
 - `a_refusal_costs_a_slot_of_32000_ports_little_more_than_one_of_2000` in `crates/flows/src/ports.rs`, which counts the words that are read
 - `it_finds_what_a_plain_set_would` in `crates/flows/src/bitmap.rs`
 
-The same flood again: @DEAR@
+The same flood again: 200 of 200 passed at each reading, and the workers were 8% busy. That shows the share of a host more than the search, which only the test measures.

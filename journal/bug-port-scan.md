@@ -20,7 +20,7 @@ The tier knows hosts and not tenants, so a tenant with many addresses of its own
 ## Cost
 
 One host alone can have three quarters of the pool, and so can a gateway that hides many behind one address. The price of taking every port was 267 SYNs a second for each public address, from one host. It is now the same rate from
-three hosts that take turns, or eight that do not.
+three hosts, by arithmetic.
 
 ## Tests
 
@@ -29,7 +29,7 @@ three hosts that take turns, or eight that do not.
 - `a_host_that_has_given_its_ports_back_may_have_the_last_ones` in `crates/flows/tests/slot/shares.rs`
 - `a_tenant_that_scans_from_sixteen_addresses_leaves_ports_for_the_others` in `crates/flows/tests/slot/shares.rs`, expected to fail
 
-Eight old tests filled a slot from a few hosts, which is just what the rule forbids. They now fill it from a thousand, and assert what they did. The same scan again, for 330 s at the defaults: @POOL@
+Eight old tests filled a slot from a few hosts, which is just what the rule forbids. They now fill it from a thousand, and assert what they did. The same scan again, for 330 s at the defaults: it stopped at 75% of the pool, and 200 of 200 passed at all 28 readings.
 
 ## Known issue
 

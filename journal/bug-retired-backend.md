@@ -24,7 +24,7 @@ time, two could, because Linux rations its answers to them.
 
 ## Cost
 
-Such a connection waits for one resend, which is a second in Linux. A client whose firewall drops the ACK, and whose old backend is dead, still fails from that one port until the record times out. That is a refusal, and was only reasoned about.
+Such a connection waits for one resend, which is a second in Linux, or for two if the old backend is dead. A client whose firewall drops the ACK, and whose old backend is dead, still fails from that one port until the record times out. That is a refusal, and was only reasoned about.
 
 ## Tests
 
@@ -34,4 +34,4 @@ Such a connection waits for one resend, which is a second in Linux. A client who
 - `forged_syns_do_not_end_a_connection_to_such_a_backend` in `crates/flows/tests/slot/restarts.rs`
 - `a_client_that_hears_no_challenge_is_still_freed_by_its_backend` in `crates/flows/tests/slot/restarts.rs`
 
-Both runs again, with stock Linux: 100 of 100 reached the right backend in each of three rounds. @EST@
+Both runs again, with stock Linux: 100 of 100 reached the right backend in each of three rounds. Under 100 established flows, 48 failed in every round before. Now none does, if it waits 5 s; with 1.5 s the first attempt still fails, and the next passes.

@@ -24,4 +24,4 @@ Four bytes of each record, three of which were spare.
 - `a_connection_whose_numbers_are_a_little_behind_the_last_one_on_its_port_is_followed` in `crates/flows/tests/slot/restarts.rs`
 - `nor_is_such_a_connection_stalled` in `crates/flows/tests/slot/restarts.rs`
 
-The same run again: @REUSE@
+The same run again: 0 of 150 broke.

@@ -36,7 +36,8 @@ Each new flow at a VIP costs two steps in a small map, which was not timed.
 - `a_flood_of_udp_leaves_room_to_drain_one_instance_of_two` in `crates/protocol/tests/rules/floods.rs`, expected to fail
 - `a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out` in `crates/protocol/tests/rules/floods.rs`, expected to fail
 
-The same floods again, for 330 s at the defaults. @FLOOD@
+The same floods again, for 330 s at the defaults. By SYN and by UDP, 200 of 200 passed at all 28 readings, both by NAT and to another VIP.
+The SYNs held 0.93 million flows at most, and a drain could be planned. The UDP held 8.1 million, and a drain was refused.
 
 ## Known issue
 

@@ -4,7 +4,8 @@
 
 ## How it showed
 
-One host sent 150,000 DNS queries a second to one resolver, through one instance with one public address. @DNS@
+One host sent 150,000 DNS queries a second to one resolver, through one instance with one public address. A third of them were refused, and the worker used 0.37 of a core, which is no danger.
+But 200 of 200 queries of another tenant to that resolver were refused, and 8 of 200 to another. All 200 connections to a VIP passed.
 
 ## Cause
 
@@ -26,4 +27,4 @@ The run above is of the shipped program as it is now.
 
 ## Known issue
 
-A tenant that opens several hundred flows a second for each public address to one server, such as a resolver, gets every tenant's new flows to that server refused. Other servers and open flows are not affected. Limit that tenant upstream, or add public addresses.
+A tenant that opens several hundred flows a second for each public address to one server, such as a resolver, gets every tenant's new flows to that server refused. Other servers are hardly affected, and open flows not at all. Limit that tenant upstream, or add public addresses.
