@@ -21,6 +21,7 @@ pub struct Expiry {
     /// When this coordinator last renewed each lease.
     renewed_at: BTreeMap<Owner, Time>,
     waits: BTreeMap<Owner, Wait>,
+    stuck_until: Time,
 }
 
 /// By when the renewals of one fenced worker are over.
@@ -76,11 +77,17 @@ impl Expiry {
         }
     }
 
-    /// Whether this leader has tried for a whole lease, in vain, to get a fence to enough switches.
-    pub fn is_stuck(&self, now: Time, ledger: &Ledger) -> bool {
-        let mut short =
-            self.waits.iter().filter(|&(&owner, wait)| !wait.is_blocked(Time::NEVER, owner, ledger));
-        short.any(|(_, wait)| now - wait.since.max(self.elected_at) >= ledger.table.config.timing.lease)
+    /// Whether a fence has been short of switches for a whole lease, and this coordinator has tried too, as the leader.
+    /// That holds for a while after it has given way, so that every other has its turn before this one has another.
+    pub fn is_stuck(&mut self, now: Time, leads: bool, ledger: &Ledger) -> bool {
+        let short = self.waits.iter().filter(|&(&owner, wait)| !wait.is_blocked(Time::NEVER, owner, ledger));
+        let Some(since) = short.map(|(_, wait)| wait.since).min() else { return false };
+        let pace = ledger.pace();
+        if leads {
+            let has_failed = now - since >= pace.lease && now - self.elected_at >= pace.report();
+            self.stuck_until = if has_failed { now + pace.lease } else { now };
+        }
+        now < self.stuck_until
     }
 
     /// Only for the leader to ask: to a follower, the last election and renewal are not the last that there were.

@@ -83,7 +83,8 @@ impl Ledger {
     }
 }
 
-/// Why no slot may be dealt out just now, to a first owner or to an heir.
+/// Why the slots may not be dealt out to their first owners just now. Nothing keeps heirs back: by then this history
+/// serves, beside whatever else does.
 pub enum Obstacle {
     Foreign(String),
     Switches(BTreeSet<SwitchId>),

@@ -74,6 +74,9 @@ impl Life<'_> {
             let slots = heritage.iter().map(|legacy| legacy.slot).collect();
             self.membership
                 .note(self.now, Event::Serving { epoch: heritage[0].epoch, slots, inherited: true });
+            if heritage[0].epoch != Table::FIRST_EPOCH {
+                self.announce(heritage[0].epoch);
+            }
         }
     }
 }

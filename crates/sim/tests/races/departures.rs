@@ -123,3 +123,12 @@ fn a_cordoned_instance_stays_empty_when_another_has_sigterm() {
     assert_eq!(script.wait(s(5)).serving(), [0, 1]);
     script.end();
 }
+
+#[test]
+fn a_cordoned_instance_inherits_nothing_while_there_is_another_spare() {
+    let mut script = Script::with(Setup::plain(6));
+    script.configure(|config| config.autoscale = Some(Autoscale::between(1, 1))).wait(s(1));
+    script.begin(Goal::Drain(InstanceId(0))).wait(s(1)).now(&[B], Harm::Crash, FOR_GOOD);
+    assert_eq!(script.wait(s(3)).serving(), [2]);
+    script.end();
+}

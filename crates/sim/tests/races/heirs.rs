@@ -1,5 +1,7 @@
 //! Heirs within five seconds of a death, whatever else is cut off.
 
+use std::time::Duration;
+
 use ferry_sim::fault::{Cue, Harm};
 use ferry_sim::traffic::SERVER;
 use ferry_sim::{Setup, ms};
@@ -28,7 +30,7 @@ fn expect_reset(script: &mut Script, flow: usize, switch: u16) {
     assert!(refused(script.wait(ms(50))) > before, "there is no reset\n{}", script.world.transcript);
 }
 
-/// As in the audit's seeds 553212 and 22261. The second time the other coordinators hear every instance.
+/// The second time the other coordinators hear every instance.
 #[test]
 fn heirs_serve_within_five_seconds_though_the_leader_hears_no_instance() {
     for deaf in [&COORDINATORS[..], &[LEADER]] {
@@ -106,4 +108,148 @@ fn a_dead_owner_has_an_heir_within_five_seconds_though_the_leader_hears_no_insta
     script.now(&[worker(dead.worker.instance().0)], Harm::Crash, s(60)).wait(ms(900));
     script.now(&[A, B, C], cut(&COORDINATORS), s(7)).wait(ms(4100));
     assert_ne!(script.world.ledger().table.slots[0].owner, dead);
+}
+
+/// Whichever of them leads first, the third has its turn.
+#[test]
+fn heirs_serve_within_five_seconds_though_the_switches_hear_only_one_coordinator() {
+    for (other, phase) in [1, 2].into_iter().flat_map(|other| [0, 30, 60, 130, 410].map(|it| (other, ms(it))))
+    {
+        let (mut script, _, flow) = two_serving();
+        script.wait(phase).now(&[LEADER, COORDINATORS[other]], mute(&SWITCHES, BREAKS), FOR_GOOD);
+        expect_reset(script.now(&[A], Harm::Crash, FOR_GOOD).wait(ms(4950)), flow, 0);
+        script.end();
+    }
+}
+
+/// The heir has its slots from the other switches, so its table is no newer than this one's.
+#[test]
+fn heirs_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators_with_them() {
+    let (mut script, _, flow) = two_serving();
+    script.now(&[SWITCHES[0], B, C], cut(&COORDINATORS), FOR_GOOD).now(&[A], Harm::Crash, FOR_GOOD);
+    expect_reset(script.wait(ms(4950)), flow, 0);
+    script.end();
+}
+
+/// A dies while switch 0 suffers this, and B has a new connection by way of switch 1. Its server writes by way of
+/// switch 0 so long after B began to serve.
+fn expect_a_live_flows_packet_to_pass(harm: Harm, after: Duration) {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    script.now(&[SWITCHES[0]], harm, s(4)).now(&[A], Harm::Crash, FOR_GOOD);
+    while script.servers(0) != [B] {
+        script.wait(ms(1));
+    }
+    let flow = script.wait(ms(5)).world.traffic.open(SlotId(0), true, true);
+    let before = script.wait(after).counter(B, "packets_total");
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    let dropped = script.wait(s(5)).counter(SWITCHES[0], "dropped_total");
+    assert!(dropped == 0, "a late switch dropped a packet of the heir's live flow");
+    assert_eq!(script.counter(B, "packets_total"), before + 1);
+    script.end();
+}
+
+#[test]
+fn a_switch_that_is_cut_off_from_the_coordinators_passes_the_packets_of_the_heirs_flows() {
+    [ms(10), ms(600)]
+        .into_iter()
+        .for_each(|after| expect_a_live_flows_packet_to_pass(cut(&COORDINATORS), after));
+}
+
+#[test]
+fn a_switch_that_was_frozen_passes_the_packets_of_the_heirs_flows_afterwards() {
+    expect_a_live_flows_packet_to_pass(Harm::Freeze, ms(600));
+}
+
+// Known issue: journal/bug-late-switch-loss.md
+#[test]
+#[should_panic(expected = "dropped a packet of the heir's live flow")]
+fn a_switch_that_was_cut_off_from_everyone_passes_the_packets_of_the_heirs_flows_afterwards() {
+    expect_a_live_flows_packet_to_pass(cut(&[&COORDINATORS[..], &[B, C]].concat()), ms(600));
+}
+
+/// A dies as this strikes. Switch 0 is spared, and must reset its connection within five seconds.
+#[track_caller]
+fn expect_an_heir_despite(strike: impl FnOnce(&mut Script) -> &mut Script) {
+    let (mut script, _, flow) = two_serving();
+    strike(&mut script).now(&[A], Harm::Crash, FOR_GOOD);
+    expect_reset(script.wait(ms(4950)), flow, 0);
+}
+
+// Known issue: journal/bug-late-heirs.md
+#[test]
+#[should_panic(expected = "there is no reset")]
+fn heirs_serve_within_five_seconds_though_all_are_cut_off_and_have_missed_a_configuration() {
+    expect_an_heir_despite(|script| {
+        script
+            .now(&[B, C], cut(&COORDINATORS), FOR_GOOD)
+            .configure(|config| config.timeouts.udp *= 2)
+            .wait(s(1))
+    });
+}
+
+// Known issue: journal/bug-late-heirs.md
+#[test]
+#[should_panic(expected = "there is no reset")]
+fn heirs_serve_within_five_seconds_though_most_switches_are_dead() {
+    expect_an_heir_despite(|script| script.now(&SWITCHES[1..], Harm::Crash, FOR_GOOD));
+}
+
+// Known issue: journal/bug-late-heirs.md
+#[test]
+#[should_panic(expected = "there is no reset")]
+fn heirs_serve_within_five_seconds_though_most_switches_have_the_fence_four_seconds_late() {
+    expect_an_heir_despite(|script| script.now(&COORDINATORS, mute(&SWITCHES[1..], STALLS), s(6)));
+}
+
+// Known issue: journal/bug-late-heirs.md
+#[test]
+#[should_panic(expected = "there is no reset")]
+fn heirs_serve_within_five_seconds_though_the_log_is_very_slow() {
+    expect_an_heir_despite(|script| {
+        script.world.setup.commit = s(2);
+        script
+    });
+}
+
+// Known issue: journal/bug-late-heirs.md
+#[test]
+#[should_panic(expected = "there is no reset")]
+fn heirs_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down() {
+    expect_an_heir_despite(|script| script.now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD));
+}
+
+#[test]
+fn heirs_serve_within_five_seconds_though_one_switch_of_three_is_dead() {
+    expect_an_heir_despite(|script| script.now(&SWITCHES[2..], Harm::Crash, FOR_GOOD));
+}
+
+/// The heir's first word to the switch is lost.
+#[test]
+fn a_switch_that_is_cut_off_from_the_coordinators_asks_the_heirs_for_their_slots() {
+    let (mut script, _, flow) = two_serving();
+    script.now(&[SWITCHES[0], B, C], cut(&COORDINATORS), FOR_GOOD).now(
+        &[SWITCHES[0]],
+        cut(&[B, C]),
+        ms(3500),
+    );
+    expect_reset(script.now(&[A], Harm::Crash, FOR_GOOD).wait(ms(4950)), flow, 0);
+    script.end();
+}
+
+/// Switch 0 goes on sending to A, which lives, and knows that the slot's flows have died with B.
+#[test]
+fn a_switch_that_has_missed_a_flip_and_a_death_and_the_heirs_word_asks_too() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
+    script.now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD).begin(Goal::Drain(InstanceId(0))).wait(s(2));
+    script.now(&[B], Harm::Crash, FOR_GOOD).wait(ms(1800)).now(
+        &[A, C],
+        mute(&SWITCHES[..1], BREAKS),
+        ms(700),
+    );
+    script.wait(ms(100)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(ms(3050)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    assert_eq!(script.wait(ms(50)).counter(A, "refused_total"), 1);
+    script.end();
 }

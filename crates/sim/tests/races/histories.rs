@@ -126,13 +126,18 @@ fn an_old_switch_that_cannot_hear_is_waited_for_all_the_same() {
 }
 
 #[test]
-fn a_dead_owners_slots_get_no_heir_while_a_node_of_another_tier_is_heard() {
+fn a_dead_owners_slots_get_an_heir_though_a_node_of_another_tier_is_heard() {
     let mut script = Script::new();
     let others = all_but(&script, &[B]);
     script.now(&[B], Harm::Freeze, s(6)).lose_the_log().restart(&others).skip(s(1)).init(OldTier::Stopped);
     script.wait(s(3)).begin(Goal::Scale(1)).skip(s(3));
-    script.now(&[A], Harm::Crash, s(60)).deals_nothing(s(6), "stop or restart worker 1.0");
-    script.restart(&[B]).takes_over(s(4)).end();
+    script.now(&[A], Harm::Crash, s(60)).expect_of(
+        &["log: inherited"],
+        s(3),
+        &["log: inherited e3: [0, 1] by 2.0"],
+    );
+    assert_eq!(Vec::from_iter(script.leaders_view().foreign.iter().map(|it| &it.node)), ["worker 1.0"]);
+    script.restart(&[B]).wait(s(4)).end();
 }
 
 #[test]

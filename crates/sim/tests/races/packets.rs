@@ -23,11 +23,13 @@ fn a_switch_may_miss_a_slot_going_there_and_back() {
     assert!(script.reached(Branch::ThereAndBack));
 }
 
+/// It misses the heir's word as well.
 #[test]
 fn a_switch_may_miss_a_flip_and_the_new_owners_death() {
     let mut script = Script::new();
     script.now(&[SWITCHES[0]], cut(&COORDINATORS), s(60)).grow().wait(s(2));
-    script.now(&[B], Harm::Crash, s(60)).wait(s(6)).end();
+    script.now(&[B], Harm::Crash, s(60)).wait(ms(1800)).now(&[A], mute(&SWITCHES[..1], BREAKS), ms(700));
+    script.wait(ms(4200)).end();
     assert!(script.reached(Branch::OldLineagePacket));
 }
 
