@@ -86,7 +86,7 @@ impl Autoscaler {
             self.sizing.put_off_shrinking();
         }
         if wanted.by_operator {
-            return (calm_for >= YIELD_FOR.min(config.shrink_after)).then(|| wanted.clone().record());
+            return (calm_for >= YIELD_FOR.min(config.shrink_after)).then(|| wanted.capped(config).record());
         }
         let (instances, cause) = self.sizing.decide(wanted.instances, config)?;
         let why = cause.in_words(&reading.demand, &reading.hot, ledger.serving(), config);

@@ -31,6 +31,14 @@ impl Wanted {
         Self { instances: size.max(min).min(max), why, why_unix_us: 0, by_operator: false }
     }
 
+    /// What is left of an operator's size once the autoscaler has yielded for long enough.
+    pub fn capped(&self, &Autoscale { max, .. }: &Autoscale) -> Self {
+        match self.instances > max {
+            true => Self { instances: max, why: format!("the maximum is {max}"), ..*self },
+            false => self.clone(),
+        }
+    }
+
     /// Makes it the autoscaler's own.
     pub fn record(self) -> Record {
         Record::Wanted { instances: self.instances, why: self.why }
