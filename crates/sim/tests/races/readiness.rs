@@ -110,3 +110,15 @@ fn a_fill_is_not_complete_if_its_instance_has_died() {
     script.now(&[B], Harm::Crash, FOR_GOOD).begin(Goal::Fill(InstanceId(1))).wait(s(10));
     assert_eq!((script.serving(), script.outcome()), (vec![0], Some(Outcome::RolledBack)));
 }
+
+/// Only next hops could show at once that something is wrong with it, and these answer no echo.
+// Known issue: journal/bug-blind-fill.md
+#[test]
+#[should_panic(expected = "was given slots, and reaches no switch")]
+fn a_new_instance_that_reaches_no_switch_is_not_filled_in_its_first_second() {
+    let mut script = Script::silent(Setup::plain(4), 0);
+    script.world.afflict(0, Ailment::Mute, FOR_GOOD);
+    script.wait(s(5)).now(&[B], cut(&SWITCHES), FOR_GOOD).now(&[B], Harm::Crash, ms(10)).wait(ms(400));
+    script.begin(Goal::Fill(InstanceId(1))).wait(ms(500));
+    assert!(script.serving() == [0], "instance 1 was given slots, and reaches no switch");
+}

@@ -1,0 +1,57 @@
+# late-heirs: a dead instance's flows are not reset within five seconds
+
+**Partly mended.**
+
+## How it showed
+
+The audit twice saw heirs after 5.2 and 8.1 s, while the leader heard no instance. Sweeps of deaths beside a lasting cut found more cases, some with no heir at all until it healed.
+
+## Cause
+
+Each case had its own:
+
+| case | cause | now |
+| --- | --- | --- |
+| The leader hears no instance | It named only those that it heard | It falls back on those that the switches hear, which tell them |
+| An heir has missed a configuration | It was named all the same | Those that have it come first |
+| A switch is cut off from the coordinators, or stops hearing the leader after the fence | Only the table told it | [The heir tells it](bug-late-switch-loss.md) |
+| The switches hear one coordinator of three: 6.3 s | Each of the others led for a lease | The second gives way after 250 ms, and the first does not come back meanwhile |
+| A foreign node is heard | It kept heirs back as it does first owners | Heirs do not wait. The living owners serve beside it already |
+
+## Fix
+
+The table has what was mended. Giving way after half a lease was tried, and changed leaders whenever switches were a second late. These cases are left:
+
+- **Every possible heir is cut off from the coordinators, and has missed a configuration.** It could lack an address or a longer timeout that the dead flows had, and would then let one go on
+  or reach another client. A fix exists and was not tried: the switches would carry the configuration, signed by the leader.
+- **Most switches are dead, out of reach or very late. No fix can exist** while traffic needs no coordinator. The rest of the tier sees just what it would if the owner and those switches were alive behind a
+  partition. There an heir is a second owner, and even a reset ends a live flow. If every switch had to renew a lease, one dead switch and an outage of the log would stop all traffic.
+- **Most of a recent set of voters are dead. None can exist,** by the same argument: switches that never heard of the change may still be renewing in the old set.
+- **The log is very slow, or it or every coordinator is down. None can exist,** since an owner changes only by the log. Logging the expiry and the heirs together would save one commit.
+
+## Cost
+
+An heir may be one that the leader cannot reach, which cannot be emptied until the cut heals. While no coordinator can get a fence to the switches, they change leaders a few times a lease (reasoned).
+
+## Tests
+
+- `heirs_serve_within_five_seconds_though_the_leader_hears_no_instance` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_one_has_missed_a_configuration` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_the_switches_stop_hearing_the_leader_after_the_fence` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_the_switches_hear_only_one_coordinator` in `crates/sim/tests/races/heirs.rs`
+- `a_dead_owners_slots_get_an_heir_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
+
+RERUN5 Expected to fail:
+
+- `heirs_serve_within_five_seconds_though_all_are_cut_off_and_have_missed_a_configuration` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_most_switches_are_dead` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_most_switches_have_the_fence_four_seconds_late` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_the_log_is_very_slow` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_the_only_former_voter_dies_with_the_owner` in `crates/sim/tests/races/switches.rs`
+
+## Known issue
+
+A dead instance's connections stay silent for over five seconds, and its slots take no new ones, while most switches are dead or late, the log is slow or down, or every other instance is cut off
+from the coordinators and lacks the latest configuration. Heirs follow when that ends. `ferry forget` the switches that you know to be dead.

@@ -1,0 +1,29 @@
+# viewer-stalls-leader: a viewer's token keeps a dead instance from ever getting heirs
+
+**Mended.**
+
+## How it showed
+
+With 16,384 slots and 64 instances, 250 connections asked for plans in a loop. A killed instance had no heir after 40 s, against 2.0 s.
+
+## Cause
+
+The leader answered all waiting requests in one turn, at 2 ms a plan. A coordinator that stood still for 250 ms forgot whom it suspected, a fence needs 750 ms of suspicion,
+and a follower takes over only after 700 ms. So any stall between those, if it recurred, stopped all fences.
+
+## Fix
+
+A write takes eight requests at most. And a stall of up to 1.2 s no longer makes a coordinator forget: it only counts against a worker from the next look, once
+what came meanwhile has been read.
+
+## Cost
+
+Stalls that recur put a fence off by a few of their lengths. Viewers can still fill the leader's queue of 256 requests, and so slow an operator's commands. Before, 250 connections stopped every fence; now they stop none.
+
+## Tests
+
+- `viewers_who_ask_in_a_loop_do_not_keep_a_dead_worker_from_its_fence` in `crates/protocol/tests/rules/stalls.rs`
+- `a_leader_that_stalls_again_and_again_still_fences_a_dead_worker` in `crates/protocol/tests/rules/stalls.rs`
+- `a_workers_silence_does_not_count_the_stall_that_the_leader_has_just_woken_from` in `crates/protocol/tests/rules/stalls.rs`
+
+RERUN4
