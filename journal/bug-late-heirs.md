@@ -42,7 +42,7 @@ An heir may be one that the leader cannot reach, which cannot be emptied until t
 - `heirs_serve_within_five_seconds_though_the_switches_hear_only_one_coordinator` in `crates/sim/tests/races/heirs.rs`
 - `a_dead_owners_slots_get_an_heir_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
 
-RERUN5 Expected to fail:
+On the shipped program, a death while the leader hears no instance lost 31,964 packets, and now passes in 2 runs of 2. The audit was not run again. Expected to fail:
 
 - `heirs_serve_within_five_seconds_though_all_are_cut_off_and_have_missed_a_configuration` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_most_switches_are_dead` in `crates/sim/tests/races/heirs.rs`

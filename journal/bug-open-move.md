@@ -24,4 +24,4 @@ One message to each switch every 200 ms, for each such move until it is answered
 - `an_instance_can_leave_while_the_source_of_another_move_is_cut_off_from_the_coordinators` in `crates/sim/tests/races/moves.rs`
 - `a_move_whose_source_is_heard_and_hears_no_coordinator_is_closed` in `crates/sim/tests/races/moves.rs`
 
-RERUN3
+On the shipped program, `tools/promises/run cancel open-move` holds.

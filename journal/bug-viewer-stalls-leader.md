@@ -26,4 +26,4 @@ Stalls that recur put a fence off by a few of their lengths. Viewers can still f
 - `a_leader_that_stalls_again_and_again_still_fences_a_dead_worker` in `crates/protocol/tests/rules/stalls.rs`
 - `a_workers_silence_does_not_count_the_stall_that_the_leader_has_just_woken_from` in `crates/protocol/tests/rules/stalls.rs`
 
-RERUN4
+On the shipped program, `tools/promises/run viewer` holds.
