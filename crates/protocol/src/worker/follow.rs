@@ -39,6 +39,7 @@ impl Life<'_> {
             if self.state.slots.placement(slot).is_none_or(|known| known.epoch >= placement.epoch) {
                 continue;
             }
+            self.state.deaths.note(self.now, slot, self.membership.table().deaths[slot.index()]);
             if placement.owner != self.state.me {
                 self.state.slots.place(slot, placement);
             } else if let Some(legacy) = self.membership.table().legacy(slot, self.state.me) {
@@ -53,16 +54,21 @@ impl Life<'_> {
 
     /// Starts these slots empty. The table and any switch may each tell of one, so only the first counts.
     pub fn inherit(&mut self, mut legacies: Vec<Legacy>) {
-        let State { me, slots, cx, .. } = &mut *self.state;
+        let State { me, slots, cx, deaths, .. } = &mut *self.state;
         let switches = self.membership.table().fan_in().into();
         let longest = self.membership.table().longest;
-        legacies.retain(|&Legacy { slot, epoch, deaths }| {
+        legacies.retain(|&Legacy { slot, epoch, deaths: count }| {
             let is_news = slots.placement(slot).is_some_and(|known| known.epoch < epoch);
             if is_news {
                 let start = if epoch == Table::FIRST_EPOCH {
                     Start::Fresh
                 } else {
-                    Start::Inherited { deaths, longest }
+                    deaths.note(self.now, slot, count);
+                    Start::Inherited {
+                        deaths: count,
+                        longest,
+                        order_unused_for: deaths.order_unused_for(self.now, slot),
+                    }
                 };
                 let placement = Placement { owner: *me, epoch, lineage: epoch };
                 let flows = Slot::new(slot, start, &cx.policy, self.now);

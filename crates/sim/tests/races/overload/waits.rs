@@ -17,10 +17,7 @@ fn the_queue_of_a_worker_that_shares_its_core_stays_short() {
     Script::with(setup()).share_core(A, 50).offer(0.65, EVEN).wait(s(3)).finish();
 }
 
-/// Flows end four leases late at most. So once the queue is 13 s long, no DNS answer finds its flow.
-// Known issue: journal/bug-shared-core.md
 #[test]
-#[should_panic(expected = "prompt answers were refused")]
 fn an_answer_that_came_at_once_is_not_refused_for_the_tiers_own_queue() {
     let mut setup = setup();
     setup.config.timeouts.udp = setup.config.timeouts.dns_ntp;

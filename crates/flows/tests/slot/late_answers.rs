@@ -1,0 +1,108 @@
+//! An answer that comes within its port's hold-down reaches no other tenant, whoever has died.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use ferry_flows::{Context, Discard, Policy, Start, Verdict};
+use ferry_wire::Config;
+use ferry_wire::Side::{Outside, Tenants};
+use ferry_wire::config::Timeouts;
+use ferry_wire::packet::build::Transport;
+
+use crate::tier::*;
+
+const RESOLVER: SocketAddrV4 = end([198, 51, 100, 53], 53);
+
+fn shipped() -> Config {
+    Config { timeouts: Timeouts::default(), ..config(64) }
+}
+
+/// Asks 400 queries a second, from tenants numbered from `first`. Returns their ports.
+fn ask(tier: &mut Tier, first: u32, seconds: u32) -> Vec<SocketAddrV4> {
+    let query = |n| {
+        tier.wait(Duration::from_micros(2500));
+        let (verdict, out) = tier.send(Tenants, &udp(nth_of_many(TENANT, n), RESOLVER));
+        (verdict == Verdict::Forward(Outside)).then(|| Seen::read(&out).source)
+    };
+    (first..first + 400 * seconds).filter_map(query).collect()
+}
+
+/// An owner holds a port down towards its resolver for two minutes. An heir waits only for `dns_ntp`, which is 5 s.
+#[test]
+fn a_slow_answer_to_a_dead_owners_query_reaches_no_other_tenant() {
+    let config = shipped();
+    for deaths in 0..4 {
+        let mut owner = Tier::starting(after_deaths(deaths, &config), &config);
+        owner.wait(config.timeouts.port_hold_down);
+        let old = ask(&mut owner, 0, 105);
+        let mut heir = Tier::starting(after_deaths(deaths + 1, &config), &config);
+        heir.cx = Context::new(Policy::new(&config), [8; 32]);
+        assert!(old.len() >= 39_000 && ask(&mut heir, 200_000, 8).len() >= 1200);
+        for port in old {
+            assert_ne!(heir.send(Outside, &udp(RESOLVER, port)).0, Verdict::Forward(Tenants));
+        }
+    }
+}
+
+/// The answers are to the dead owner's last ten seconds of queries, and are 10 to 40 s late. It would have held their
+/// ports down for two minutes.
+#[test]
+fn a_late_answer_reaches_no_other_tenant_however_many_ports_the_dead_owner_had_used() {
+    let config = shipped();
+    let old = ask(&mut Tier::new(&config), 0, 118);
+    let (old, mut heir) = (&old[old.len() - 4000..], Tier::nth_heir(1, &config));
+    let wrong: usize = (0..12)
+        .map(|turn| {
+            ask(&mut heir, 200_000 + turn * 2000, 5);
+            heir.delivers(RESOLVER, old)
+        })
+        .sum();
+    assert_eq!(wrong, 0);
+}
+
+/// The first heir dies before it has served, as when two instances are lost together.
+#[test]
+fn nor_after_two_deaths() {
+    let config = shipped();
+    let old = ask(&mut Tier::new(&config), 0, 30);
+    let mut heir = Tier::nth_heir(2, &config);
+    ask(&mut heir, 200_000, 10);
+    assert_eq!(heir.delivers(RESOLVER, &old[old.len() - 400..]), 0);
+}
+
+/// Each asks until it is refused.
+#[test]
+fn four_owners_in_a_row_share_no_port_towards_a_resolver_though_their_slots_are_full() {
+    let (config, mut used) = (shipped(), std::collections::HashSet::new());
+    let mut tiers =
+        [Tier::new(&config)].into_iter().chain((1..4).map(|deaths| Tier::nth_heir(deaths, &config)));
+    assert!(tiers.all(|mut tier| ask(&mut tier, 0, 115).into_iter().all(|port| used.insert(port))));
+    assert!(used.len() > 63_000, "{}", used.len());
+}
+
+/// The owner that had its order of ports died 20 s ago.
+#[test]
+fn a_fourth_heir_translates_no_query_and_no_echo_until_the_first_owners_hold_downs_are_over() {
+    let (config, order_unused_for) = (shipped(), Duration::from_secs(20));
+    let start = Start::Inherited { deaths: 4, longest: config.timeouts.connectionless(), order_unused_for };
+    let mut heir = Tier::starting(start, &config);
+    let packets = [udp(TENANT, RESOLVER), packet(TENANT, SERVER, Transport::EchoRequest, &[])];
+    heir.wait(config.timeouts.port_hold_down - order_unused_for - MILLISECOND);
+    packets.iter().for_each(|packet| _ = heir.answers(Tenants, packet, Discard::Quarantine));
+    heir.wait(MILLISECOND);
+    packets.iter().for_each(|packet| _ = heir.maps(packet));
+}
+
+// Known issue: journal/bug-late-dns.md
+#[test]
+#[should_panic(expected = "late answers reached other tenants")]
+fn nor_does_a_late_answer_to_other_udp_whose_timeout_is_set_below_the_hold_down() {
+    let mut config = shipped();
+    config.timeouts.udp = Duration::from_secs(30);
+    let mut owner = Tier::new(&config);
+    let old: Vec<_> = (0..40_000).map(|n| owner.maps(&udp(nth_of_many(TENANT, n), SERVER))).collect();
+    let mut heir = Tier::nth_heir(1, &config);
+    heir.wait(config.timeouts.udp);
+    (0..40_000).for_each(|n| _ = heir.send(Tenants, &udp(nth_of_many(TENANT, 100_000 + n), SERVER)));
+    assert_eq!(heir.delivers(SERVER, &old), 0, "late answers reached other tenants");
+}

@@ -1,0 +1,107 @@
+//! UDP flows that only their servers keep busy, and what becomes of them when their owner dies.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use ferry_flows::{Discard, Verdict};
+use ferry_wire::Side::{Backends, Outside, Tenants};
+use ferry_wire::{Config, Side};
+
+use crate::moving::moved;
+use crate::tier::*;
+
+/// A packet a second, for longer than two timeouts.
+fn stream(tier: &mut Tier, side: Side, packet: &[u8]) {
+    for _ in 0..300 {
+        tier.wait(Duration::from_secs(1));
+        tier.send(side, packet);
+    }
+}
+
+fn with_another_backend() -> Config {
+    let mut config = config(1);
+    config.vips[0].backends = vec![backend(2, 1)];
+    config
+}
+
+fn host(n: u32) -> SocketAddrV4 {
+    SocketAddrV4::new((CLIENT.ip().to_bits() + n).into(), 443)
+}
+
+#[test]
+fn a_flow_that_only_its_server_keeps_busy_keeps_its_port() {
+    let mut tier = Tier::new(&config(1));
+    let port = tier.maps(&udp(TENANT, SERVER));
+    stream(&mut tier, Outside, &udp(SERVER, port));
+    assert_eq!(tier.maps(&udp(TENANT, SERVER)), port);
+}
+
+#[test]
+fn one_that_only_its_backend_keeps_busy_keeps_its_backend() {
+    let mut tier = Tier::new(&config(1));
+    tier.balances(&udp(CLIENT, VIP));
+    tier.configure(&with_another_backend());
+    stream(&mut tier, Backends, &udp(BACKEND, CLIENT));
+    assert_eq!(tier.balances(&udp(CLIENT, VIP)), BACKEND);
+}
+
+/// The stream goes on all through the quarantine, and after it. Its client has had no word of the death.
+#[test]
+fn after_a_death_the_client_of_such_a_flow_is_refused_until_its_server_has_been_silent_for_a_timeout() {
+    let config = config(1);
+    let port = Tier::new(&config).maps(&udp(TENANT, SERVER));
+    let mut heir = Tier::nth_heir(1, &config);
+    stream(&mut heir, Outside, &udp(SERVER, port));
+    let mut heir = moved(heir, &config, Duration::ZERO);
+    heir.wait(config.timeouts.udp - MILLISECOND);
+    heir.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
+    heir.wait(MILLISECOND);
+    heir.maps(&udp(TENANT, SERVER));
+}
+
+#[test]
+fn and_so_is_the_client_of_a_balanced_one() {
+    let mut heir = Tier::heir(&with_another_backend());
+    stream(&mut heir, Backends, &udp(BACKEND, CLIENT));
+    heir.answers(Outside, &udp(CLIENT, VIP), Discard::Quarantine);
+}
+
+#[test]
+fn thousands_of_orphans_bar_no_flow_to_another_host() {
+    let config = config(1);
+    let mut heir = Tier::heir(&config);
+    heir.wait(config.timeouts.udp / 2);
+    (0..8000).for_each(|n| _ = heir.send(Outside, &udp(host(n), end([203, 0, 113, 1], 1536))));
+    heir.wait(config.timeouts.udp / 2);
+    (8000..9000).for_each(|n| _ = heir.maps(&udp(nth_of_many(TENANT, n), host(n))));
+}
+
+/// The flood is over before the stream's next packet. Then the stream's server gets as many new clients as there are ports.
+#[test]
+fn a_flood_during_the_quarantine_does_not_let_an_old_stream_reach_a_new_client() {
+    let config = config(64);
+    let old = Tier::new(&config).maps(&udp(TENANT, SERVER));
+    let mut heir = Tier::nth_heir(1, &config);
+    (0..11_000).for_each(|n| _ = heir.send(Outside, &udp(host(n), old)));
+    stream(&mut heir, Outside, &udp(SERVER, old));
+    (0..80_000).for_each(|n| _ = heir.send(Tenants, &udp(nth_of_many(TENANT, 100_000 + n), SERVER)));
+    assert_ne!(heir.send(Outside, &udp(SERVER, old)).0, Verdict::Forward(Tenants));
+}
+
+#[test]
+fn forged_orphans_do_not_fill_an_heirs_memory() {
+    let mut heir = Tier::heir(&config(1));
+    (0..100_000).for_each(|n| _ = heir.send(Outside, &udp(host(n), end([203, 0, 113, 1], 1536))));
+    heir.slots[0].begin_export();
+    assert!(heir.slots[0].unexported() < 2100);
+}
+
+// Known issue: journal/bug-listener-remap.md
+#[test]
+#[should_panic(expected = "a busy flow was remapped")]
+fn a_flow_that_only_its_server_keeps_busy_keeps_its_port_though_that_server_is_on_port_53() {
+    let (mut tier, server) = (Tier::new(&config(1)), end([198, 51, 100, 1], 53));
+    let port = tier.maps(&udp(TENANT, server));
+    stream(&mut tier, Outside, &udp(server, port));
+    assert_eq!(tier.maps(&udp(TENANT, server)), port, "a busy flow was remapped");
+}
