@@ -1,6 +1,7 @@
 //! When a UDP flow may have ended, though it came back on the same port and so looks as if it had lived on.
 //!
-//! The tier's word is not taken for that. It follows from when the client's packets arrived, and when they came out.
+//! The tier's word is not taken for that. It follows from when the flow's packets arrived, and when they came out.
+//! A flow is kept past its timeout for a packet that arrived in time: for ever, or for the `patience` that is given.
 
 use std::time::Duration;
 
@@ -12,16 +13,15 @@ use super::by_any_clock;
 const SHORTEST_HOLD_DOWN: Duration = Duration::from_secs(2);
 
 /// Those of one flow.
+#[derive(Default)]
 pub struct Lapses {
-    /// How long past its timeout a flow is kept for a packet that arrived in time, and still waits.
-    longest_lag: Duration,
     lapses: Vec<Lapse>,
 }
 
 /// A time in which nothing had renewed the flow for a whole timeout.
 struct Lapse {
     timed_out_at: Time,
-    /// When its client's next packet came out.
+    /// When its next packet came out.
     reopened_at: Time,
     has_excused_a_refusal: bool,
 }
@@ -33,15 +33,17 @@ impl Lapse {
 }
 
 impl Lapses {
-    pub fn new(longest_lag: Duration) -> Self {
-        Self { longest_lag, lapses: Vec::new() }
-    }
-
-    /// A packet from the client comes out. The flow's timeout, by the packets before it, ends at `times_out_at`.
+    /// A packet comes out. The flow's timeout, by the packets before it, ends at `times_out_at`.
     ///
-    /// If it arrived in time for some lapse, then the client was not idle, and the flow had to be kept. That may come
+    /// If it arrived in time for some lapse, then the flow was not idle, and had to be kept. That may come
     /// to light only after the lapse has excused a refusal, which is then an error.
-    pub fn client_passed(&mut self, now: Time, arrived_at: Time, times_out_at: Time) -> Result<(), ()> {
+    pub fn passed(
+        &mut self,
+        now: Time,
+        arrived_at: Time,
+        times_out_at: Time,
+        patience: Option<Duration>,
+    ) -> Result<(), ()> {
         if times_out_at <= now {
             self.lapses.push(Lapse {
                 timed_out_at: times_out_at,
@@ -49,16 +51,19 @@ impl Lapses {
                 has_excused_a_refusal: false,
             });
         }
-        let is_void =
-            |lapse: &mut Lapse| arrived_at < lapse.timed_out_at && !lapse.outlasts(self.longest_lag);
+        let is_void = |lapse: &mut Lapse| {
+            arrived_at < lapse.timed_out_at && !patience.is_some_and(|it| lapse.outlasts(it))
+        };
         let mut void = self.lapses.extract_if(.., is_void);
         if void.any(|lapse| lapse.has_excused_a_refusal) { Err(()) } else { Ok(()) }
     }
 
     /// Whether a reply that arrived then was for no live flow, or has waited for so long that its own may have gone.
-    pub fn excuse_refusal(&mut self, arrived_at: Time) -> bool {
-        let lag = self.longest_lag;
-        if self.lapses.iter().any(|lapse| lapse.outlasts(lag) && arrived_at + lag < lapse.reopened_at) {
+    pub fn excuse_refusal(&mut self, arrived_at: Time, patience: Option<Duration>) -> bool {
+        let gave_way = |lapse: &Lapse| {
+            patience.is_some_and(|it| lapse.outlasts(it) && arrived_at + it < lapse.reopened_at)
+        };
+        if self.lapses.iter().any(gave_way) {
             return true;
         }
         let covers = |lapse: &&mut Lapse| {
@@ -74,31 +79,34 @@ mod tests {
     use super::*;
     use crate::ms;
 
+    const PATIENCE: Option<Duration> = Some(ms(8000));
+
     fn at(millis: u64) -> Time {
         Time::ZERO + ms(millis)
     }
 
     /// The flow times out at 2 s, and may be kept for 8 s more. Its client's next packet arrives and comes out then.
     fn reopened(arrived_ms: u64, passed_ms: u64) -> Lapses {
-        let mut lapses = Lapses::new(ms(8000));
-        assert_eq!(lapses.client_passed(at(passed_ms), at(arrived_ms), at(2000)), Ok(()));
+        let mut lapses = Lapses::default();
+        assert_eq!(lapses.passed(at(passed_ms), at(arrived_ms), at(2000), PATIENCE), Ok(()));
         lapses
     }
 
     #[test]
     fn only_a_reply_that_arrived_between_the_timeout_and_the_reopening_may_be_refused() {
-        let excused = [1999, 2000, 4999, 5000].map(|ms| reopened(4000, 5000).excuse_refusal(at(ms)));
+        let excused =
+            [1999, 2000, 4999, 5000].map(|ms| reopened(4000, 5000).excuse_refusal(at(ms), PATIENCE));
         assert_eq!(excused, [false, true, true, false]);
     }
 
     #[test]
     fn a_flow_that_has_its_port_within_the_hold_down_has_lived_on() {
-        assert!(!reopened(3800, 3800).excuse_refusal(at(2500)));
+        assert!(!reopened(3800, 3800).excuse_refusal(at(2500), PATIENCE));
     }
 
     #[test]
     fn a_flow_whose_client_wrote_in_time_has_not_ended_unless_that_waited_for_too_long() {
-        let excused = [9999, 10_000].map(|ms| reopened(1999, ms).excuse_refusal(at(3000)));
+        let excused = [9999, 10_000].map(|ms| reopened(1999, ms).excuse_refusal(at(3000), PATIENCE));
         assert_eq!(excused, [false, true]);
     }
 
@@ -106,8 +114,8 @@ mod tests {
     fn an_excuse_is_taken_back_if_a_packet_that_arrived_in_time_was_still_waiting() {
         for (arrived_ms, verdict) in [(1999, Err(())), (2000, Ok(()))] {
             let mut lapses = reopened(5000, 5000);
-            assert!(lapses.excuse_refusal(at(3000)));
-            assert_eq!(lapses.client_passed(at(6000), at(arrived_ms), at(7000)), verdict);
+            assert!(lapses.excuse_refusal(at(3000), PATIENCE));
+            assert_eq!(lapses.passed(at(6000), at(arrived_ms), at(7000), PATIENCE), verdict);
         }
     }
 }
