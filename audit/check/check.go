@@ -31,9 +31,11 @@ type checker struct {
 	packets []packet
 	// refusals and reopenings are judged once the deaths are known.
 	refusals, reopenings []ending
-	holdings             map[netip.AddrPort][]holding
-	slots                [plan.Slots]slot
-	lastCalls            map[waking]call
+	// lateReplies passed after their flows should have expired.
+	lateReplies []ending
+	holdings    map[netip.AddrPort][]holding
+	slots       [plan.Slots]slot
+	lastCalls   map[waking]call
 	// passed is when the packets that came out by way of each switch were sent.
 	passed [plan.Switches]spans
 	links  lateLinks
@@ -93,6 +95,7 @@ func (c *checker) checkPackets(notes []record.Note) {
 	c.checkGoals(notes)
 	c.checkOrigins(notes)
 	c.checkRefusals()
+	c.checkLateReplies()
 	c.checkReopenings()
 	c.checkLosses()
 	c.checkDelays()

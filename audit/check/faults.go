@@ -326,6 +326,23 @@ func (t *timeline) lag(now instant) time.Duration {
 	return min(lag, longestLag)
 }
 
+// arrival is when a packet that was answered now may have reached the tier.
+func (t *timeline) arrival(now instant) span {
+	return span{now - t.lag(now), now}
+}
+
+// mayKeepFlows says that the watermark may have stood still for the whole span. It does so too for want of a leader.
+func (t *timeline) mayKeepFlows(during span) bool {
+	lists := append([]spans{t.stalls}, t.silent[:]...)
+	for instance := range t.unheard {
+		lists = append(append(lists, t.unheard[instance]), t.apart[instance][:]...)
+	}
+	for id := range t.slow {
+		lists = append(lists, t.slow[id][:]...)
+	}
+	return union(lists...).within(during) >= during.length()
+}
+
 // passedOver is when a switch may be sending to an instance that has left: "A switch is passed over only if neither the
 // leader nor the worker hears it." Its packets then wait until it has a new table.
 func (t *timeline) passedOver(instance string, switchID int) (list spans) {

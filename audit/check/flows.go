@@ -190,7 +190,8 @@ func (c *checker) takeArrival(e record.Event, worker int) {
 	}
 	f.newest[p.direction] = max(f.newest[p.direction], e.Packet+1)
 	if p.direction == record.Back && f.mustHaveExpired(p.sent) {
-		c.report.add(Unexpired, e.At, "flow %d %s still passed a reply after %s of silence", p.flow, f, p.sent-f.seen)
+		e.Flow = p.flow
+		c.lateReplies = append(c.lateReplies, ending{e, *f})
 	}
 	f.seen = e.At
 	f.over = f.over || f.mayHaveExpired(e.At)
@@ -225,8 +226,8 @@ func (f *flow) refresh(p *packet) {
 	if f.first == 0 {
 		f.first = p.arrived
 	}
-	// RFC 4787 REQ-6 requires only outbound packets to keep a mapping alive. An ICMP error keeps none.
-	if p.flags&record.TooBig == 0 && (p.direction == record.Forth || f.protocol == plan.TCP) {
+	// Only its client keeps an echo alive, and an ICMP error keeps no flow.
+	if p.flags&record.TooBig == 0 && (p.direction == record.Forth || f.protocol != plan.ICMP) {
 		f.refreshed = max(f.refreshed, p.sent)
 	}
 	if p.flags&record.FIN != 0 || p.flags&record.RST != 0 && f.closed == 0 {
@@ -269,18 +270,22 @@ func (c *checker) checkReopenings() {
 	}
 }
 
-// mayRefuseNew says whether an heir may still be refusing a connection that was first tried in the span.
-// It takes TCP at once, and the rest after one timeout.
-func (s *slot) mayRefuseNew(protocol uint8, tried span) bool {
-	return protocol != plan.TCP && s.diedDuring(span{tried.begin - plan.UDPTimeout, tried.end})
+// checkLateReplies lets a flow outlive its timeout only while the watermark may have stood still.
+func (c *checker) checkLateReplies() {
+	for _, r := range c.lateReplies {
+		if !c.time.mayKeepFlows(span{r.before.seen + plan.UDPTimeout + time.Second, r.At - time.Second}) {
+			c.report.add(Unexpired, r.At, "flow %d %s still passed a reply after %s of silence", r.Flow, &r.before, r.At-r.before.seen)
+		}
+	}
 }
 
 func (c *checker) checkRefusals() {
+	quarantines := c.findQuarantines()
 	for _, r := range c.refusals {
 		f, s := &r.before, &c.slots[r.before.slot]
 		switch {
 		case f.over:
-		case f.first == 0 && s.mayRefuseNew(f.protocol, span{r.At - c.time.lag(r.At), r.At}):
+		case f.first == 0 && quarantines.mayRefuse(f, c.time.arrival(r.At)):
 			c.report.refusedNew++
 		case f.first == 0:
 			c.report.add(WronglyRefused, r.At, "new flow %d %s was refused by %s", r.Flow, f, c.senders.name(r.Event))

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -42,5 +43,59 @@ func TestAQuarantineOutlastsItsTimeoutOnlyWhileAPacketMayBeWaiting(t *testing.T)
 		if found := c.report.Broken; test.wrong != (found[WronglyRefused] > 0) {
 			t.Errorf("%s: found %v", test.name, found)
 		}
+	}
+}
+
+func TestAStreamToALostFlowProlongsTheQuarantineOnlyForFlowsThatCouldBeIt(t *testing.T) {
+	for _, test := range []struct {
+		name      string
+		stream    []time.Duration
+		port      uint16
+		refusedAt time.Duration
+		wrong     bool
+	}{
+		{"for a timeout after its last packet", []time.Duration{20 * second, 27 * second}, 1, 35400 * ms, false},
+		{"and no longer", []time.Duration{20 * second, 27 * second}, 1, 35600 * ms, true},
+		{"not for another client", []time.Duration{20 * second, 27 * second}, 2, 30 * second, true},
+		{"nor if it began after the quarantine", []time.Duration{23 * second}, 1, 30 * second, true},
+		{"nor once it has paused for a timeout", []time.Duration{20 * second, 29 * second}, 1, 30 * second, true},
+	} {
+		c := follow(dies(14*second), []record.Fault{fault(record.Kill, 9*second, "instance-0")})
+		c.checkPackets(nil)
+		udp := func(port uint16) flow {
+			return flow{protocol: plan.UDP, balanced: true, client: netip.AddrPortFrom(testedFlow.Addr(), port), slot: c.flows[0].slot}
+		}
+		lost := udp(1)
+		lost.over = true
+		c.flows, c.refusals = append(c.flows, lost), nil
+		for _, at := range test.stream {
+			c.refusals = append(c.refusals, ending{record.Event{At: start + at, Flow: 1, Direction: record.Back}, lost})
+		}
+		c.refusals = append(c.refusals, ending{record.Event{At: start + test.refusedAt}, udp(test.port)})
+		c.checkRefusals()
+		if found := c.report.Broken; test.wrong != (found[WronglyRefused] > 0) {
+			t.Errorf("%s: found %v", test.name, found)
+		}
+	}
+}
+
+func TestAFlowOutlivesItsTimeoutOnlyWhileASwitchMayHavePacketsForIt(t *testing.T) {
+	for lasts, wrong := range map[time.Duration]bool{20 * second: false, 10 * second: true} {
+		s := newScript(plan.UDP, record.Fault{Begin: start + 5*second, End: start + 5*second + lasts, Kind: record.Freeze, Nodes: []string{"switch-1"}})
+		s.send(0, record.Forth, 0, passes(0), 0)
+		s.send(3*plan.UDPTimeout, record.Back, 0, passes(0), 0)
+		if s.checkPackets(nil); wrong != (s.report.Broken[Unexpired] > 0) {
+			t.Errorf("after a freeze of %s: found %v", lasts, s.found())
+		}
+	}
+}
+
+func TestAServerKeepsItsFlowAlive(t *testing.T) {
+	s := newScript(plan.UDP)
+	s.send(0, record.Forth, 0, passes(0), 0)
+	s.send(plan.UDPTimeout-second, record.Back, 0, passes(0), 0)
+	s.send(plan.UDPTimeout+second, record.Back, 0, refuses(0), 0)
+	if s.checkPackets(nil); s.report.Broken[WronglyReset] == 0 {
+		t.Errorf("found %v", s.found())
 	}
 }

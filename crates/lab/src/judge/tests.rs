@@ -300,6 +300,19 @@ fn a_death_excuses_refusals_of_udp_for_one_timeout_and_half_a_second() {
 }
 
 #[test]
+fn a_quarantine_runs_from_the_last_refusal_of_a_dead_owners_udp_within_it() {
+    let mut stage = Stage::new("refusals = true");
+    stage.recording.config.timeouts.udp = std::time::Duration::from_secs(2);
+    stage.harm(KILL_A, 3000, None);
+    stage.inherit(A, B, 5000, 7000);
+    stage.finds(Kind::Reset, 0, 8000..=8000, 1);
+    stage.finds(Kind::Refused, 0, 7100..=10_500, 8);
+    assert_passes(&stage);
+    stage.finds(Kind::Refused, 0, 10_501..=10_501, 1);
+    assert_fails(&stage, "no full table or pool");
+}
+
+#[test]
 fn a_death_excuses_the_resets_of_its_flows_and_nothing_that_is_wrong() {
     let mut stage = Stage::new("refusals = true");
     stage.harm(KILL_A, 3000, None);

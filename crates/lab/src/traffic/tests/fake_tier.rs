@@ -161,7 +161,7 @@ impl FakeTier {
             Some(tcp) if flow.track(tcp, packet.payload.len() as u32, is_reply) => {
                 flow.expires = flow.expires.min(now + self.config.timeouts.port_hold_down);
             }
-            None if !is_reply => flow.expires = now + self.config.timeouts.udp,
+            None => flow.expires = now + self.config.timeouts.udp,
             _ => {}
         }
         let Tuple { service, client, remote, .. } = flow.tuple;
