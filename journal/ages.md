@@ -125,3 +125,5 @@ With the fix, and no excuse in the checker, 2 of 3,000 seeds failed (1,500 each 
 The checker used to leave out, from the second change above, all the packets of a switch that was added or restarted. Now it leaves out only those that arrived while some other switch lacked the join (`check/joins.rs`),
 and those seeds pass. The 3,000 also pass with the fix taken out, so only the race shows the fix at work. Seeds 500000100264 and 500000200203 pass with the fix and no excuse, but we did not
 find out whether that is the fix's doing.
+
+**Since then** the watermark no longer stops at four leases: see [long-wait-remap](bug-long-wait-remap.md).

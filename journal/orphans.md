@@ -70,3 +70,5 @@ In seeds from 5 × 10¹¹ the simulator's UDP flows have a quiet end, a third of
 configuration halves `timeouts.udp`. Its checker renews a dead flow for each packet that would have kept it alive. An orphan is refused in only about
 three seeds in a thousand, so three scripts in `races/ports.rs` aim at it, one through two deaths and a move. We first gave every run this traffic,
 which changed what the existing scripts did, and took that back.
+
+**Since then** either end keeps a UDP flow alive again: see [listener-remap](bug-listener-remap.md) and [crowded-stream](bug-crowded-stream.md).
