@@ -1,0 +1,20 @@
+# late-reply: a reply that came in time is refused after waiting four leases
+
+**Mended.** What is left when ports or room run short is [silent-switch](bug-silent-switch.md).
+
+## How it showed
+1,000 DNS answers waited 16 s in a frozen switch. None arrived.
+
+## Cause
+That of [long-wait-remap](bug-long-wait-remap.md): their flows had been ended.
+
+## Fix
+The same. The simulator's checker excuses such a refusal only in a run whose ports or room are short.
+
+## Cost
+The same.
+
+## Tests
+`a_reply_that_came_in_time_passes_after_a_minute_in_a_frozen_switch` in `crates/sim/tests/races/remaps.rs`.
+
+On the shipped program all 1,000 answers now arrive after 16 s.
