@@ -21,3 +21,4 @@ that he names barred there: see [forged-strays](bug-forged-strays.md). The slot'
 `a_flood_during_the_quarantine_does_not_let_an_old_stream_reach_a_new_client`, `thousands_of_orphans_bar_no_flow_to_another_host` and `forged_orphans_do_not_fill_an_heirs_memory` in `crates/flows/tests/slot/orphans.rs`.
 
 On the shipped program, with 312 streams in one slot, 11,000 forged datagrams and 59,091 new flows, no packet reached another client.
+In the first reproduction, too, none reached another tenant.

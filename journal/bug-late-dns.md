@@ -24,7 +24,7 @@ fourth death in that time, or if a slot that has ever had four goes to a worker 
 - `the_fourth_heir_within_a_hold_down_refuses_queries` and `the_first_owner_after_a_restore_takes_every_order_of_ports_to_be_in_use` in `crates/protocol/tests/rules/heirs.rs`.
 - Expected to fail: `nor_does_a_late_answer_to_other_udp_whose_timeout_is_set_below_the_hold_down` in `crates/flows/tests/slot/late_answers.rs`.
 
-On the shipped program, of 50,000 queries before a kill and 50,000 after it, 40,000 and 4,000 were taken, and no late answer reached another client.
+On the shipped program, of 50,000 queries before a kill and 50,000 after it, 40,000 and 4,000 were taken, and no late answer reached another client. Nor did any in the first two reproductions.
 
 ## Known issue
 If `timeouts.udp` is set below `timeouts.port_hold_down`, then after a death in a nearly full pool, a UDP answer that is later than the one and sooner than the other may reach another tenant. DNS, NTP and pings are not affected.

@@ -22,7 +22,7 @@ A server can keep its flow's port for ever, as a client can, and so can [a forge
   `after_a_death_the_client_of_such_a_flow_is_refused_until_its_server_has_been_silent_for_a_timeout` in `crates/flows/tests/slot/orphans.rs`.
 - Expected to fail: `a_flow_that_only_its_server_keeps_busy_keeps_its_port_though_that_server_is_on_port_53` in `crates/flows/tests/slot/orphans.rs`.
 
-On the shipped program, with a timeout of 4 s, 200 flows got every packet of their servers for 7 s, and no mapping changed.
+On the shipped program, with a timeout of 4 s, 200 flows got every packet of their servers for 7 s, and no mapping changed. At the default timeout all 12,500 packets arrived, and none of 100 flows changed.
 
 ## Known issue
 UDP to port 53 or 123, and a ping, end `timeouts.dns_ntp` or `timeouts.icmp` after the client's last packet, even if the server is still sending. The client's next packet then has a new port. Run streams on other ports, or have the client send a keep-alive.

@@ -10,7 +10,7 @@ or backend, and no client was told. On ports 53 and 123, 15 s was enough.
 The watermark was never more than four leases behind, since a switch may be dead. So the flow ended, and its own waiting packet opened a new one.
 
 ## Fix
-The watermark has no bound now. The old bound is only the worker's *patience*: an overdue flow gives way after it if its slot has no port for a new flow, or its worker has over a quarter of
+The watermark has no bound now. The old bound is only the worker's *patience*: an overdue flow gives way after it if its slot has no port for a new flow or is flooded with SYNs, or its worker has over a quarter of
 its `max_flows`. It is a quarter because overdue flows count against a drain too. A UDP packet that reached the tier before the timeout of a flow that gave way opens no flow in that slot, and is refused.
 
 To refuse such packets and keep the bound was tried first. The clients were told, but their flows still ended though nobody had died. It also kept every port a second longer.
@@ -26,3 +26,4 @@ port keeps its old backend, even a retired one, and the NAT log shows ports as h
 - The simulator's checker now counts a UDP flow as alive from what its ends sent, unless ports or room are short.
 
 On the shipped program, after a cut of 16 s and after a freeze of 16 s, none of 200 flows changed, none was refused, and all 8,400 packets passed.
+Nor did any of 100 change after a cut of 135 s, at the default timeout.

@@ -24,5 +24,5 @@ None.
 - `a_stream_that_only_a_silent_switch_has_seen_reaches_no_other_tenant_though_ports_are_short` in `crates/flows/tests/slot/overdue.rs`.
 
 ## Known issue
-If a switch is frozen or cut off for longer than a flow's timeout, and meanwhile a slot runs out of ports, or an instance has over a quarter of its `max_flows` or dies, a flow whose packets all go to that switch may end.
+If a switch is frozen or cut off for longer than a flow's timeout, and meanwhile a slot runs out of ports or is flooded with SYNs, or an instance has over a quarter of its `max_flows` or dies, a flow whose packets all go to that switch may end.
 A UDP flow that then turns to another switch may get a new port without being told, and its server's packets may reach the port's next client. Have the router leave a silent switch within seconds, and keep ports and room to spare.
