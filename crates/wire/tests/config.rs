@@ -135,10 +135,10 @@ fn a_peer_with_no_side_is_taken_and_called_out() {
 
 #[test]
 fn a_hold_deadline_that_gives_up_the_bound_on_a_pause_is_taken_and_called_out() {
-    assert_eq!(read(r#"timing.hold_deadline = "40ms""#).unwrap().warnings(), [""; 0]);
-    let warnings = read(r#"timing.hold_deadline = "41ms""#).unwrap().warnings();
+    assert_eq!(read(r#"timing.hold_deadline = "30ms""#).unwrap().warnings(), [""; 0]);
+    let warnings = read(r#"timing.hold_deadline = "31ms""#).unwrap().warnings();
     assert!(
-        matches!(&warnings[..], [one] if one.starts_with("timing.hold_deadline: 41ms gives up the promise"))
+        matches!(&warnings[..], [one] if one.starts_with("timing.hold_deadline: 31ms gives up the promise"))
     );
 }
 
