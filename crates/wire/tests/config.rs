@@ -127,6 +127,12 @@ fn a_table_remembers_a_bounded_number_of_retired_vips_and_all_that_are_in_the_po
 }
 
 #[test]
+fn the_default_number_of_slots_leaves_each_1500_ports() {
+    let ports = |addresses: u32| addresses * 64_000 / ferry_wire::Config::default_slots(addresses as usize);
+    assert_eq!((1..400).find(|&addresses| ports(addresses) < 1500), None);
+}
+
+#[test]
 fn a_peer_with_no_side_is_taken_and_called_out() {
     assert_eq!(read(EXAMPLE).unwrap().warnings(), [""; 0]);
     let warnings = read(r#"edge.peers = ["192.0.2.0/24"]"#).unwrap().warnings();
