@@ -67,14 +67,12 @@ fn it_is_the_far_end_that_gives_up_its_room_though_the_numbers_wrap() {
 fn a_switch_whose_store_is_filling_is_acknowledged_at_once() {
     let is_acknowledged = |strain| {
         let mut workers = Workers::new("");
-        let header =
-            Header::Bundle { mark: 100, strain, unanswered: false, demand: Default::default(), sent_us: 0 };
+        let header = Header::Bundle { mark: 100, strain, demand: Default::default(), sent_us: 0 };
         let origin = workers.origin();
         // The first bundle shows a gap in the marks, which is acknowledged at once in any case.
         workers.receive_under(header, A, origin, label(SLOT, 0));
         acknowledged(&mut workers);
-        let header =
-            Header::Bundle { mark: 101, strain, unanswered: false, demand: Default::default(), sent_us: 0 };
+        let header = Header::Bundle { mark: 101, strain, demand: Default::default(), sent_us: 0 };
         workers.receive_under(header, A, Origin { bundle: 1, ..origin }, label(SLOT, 1));
         let out = workers.poll(A);
         out.datagrams
@@ -90,7 +88,7 @@ fn stream_to_a_next_hop_that_takes_bundles(queued_us: u32) -> (Workers, Vec<usiz
     workers.tell_clock(A, workers.origin());
     for turn in 0..2000 {
         let (sent_us, demand) = (5000 + turn * 50 - u32::from(turn % 3 == 1) * queued_us, Default::default());
-        let header = Header::Bundle { mark: 100, strain: Strain::None, unanswered: false, demand, sent_us };
+        let header = Header::Bundle { mark: 100, strain: Strain::None, demand, sent_us };
         workers.tier.now = workers.tier.now + ms(1) / 20;
         workers.receive_under(header, A, workers.origin(), label(SLOT, turn));
         sent.push(workers.poll(A).egress.iter().count());
@@ -120,8 +118,7 @@ fn a_worker_asks_for_a_gap_only_of_a_link_whose_bundles_queue() {
         let (mut workers, mut asked) = (Workers::new(""), None);
         for turn in 0..400 {
             let (sent_us, demand) = (5000 + turn * 1000 - turn % 2 * queued_us, Default::default());
-            let header =
-                Header::Bundle { mark: 100, strain: Strain::Filling, unanswered: false, demand, sent_us };
+            let header = Header::Bundle { mark: 100, strain: Strain::Filling, demand, sent_us };
             workers.receive_under(header, A, workers.origin(), label(SLOT, turn));
             for (_, datagram) in workers.poll(A).datagrams.iter() {
                 if let Ok((Header::Acks { gap, .. }, _)) = Header::read(datagram) {
@@ -253,13 +250,7 @@ fn a_packet_waits_until_its_age_can_be_told_and_no_longer() {
 fn a_worker_that_is_behind_queues_bundles_and_at_once_reports_one_that_is_missing() {
     let mut workers = Workers::new("");
     let (origin, began) = (workers.origin(), workers.tier.now);
-    let bundle = |mark| Header::Bundle {
-        mark,
-        strain: Strain::None,
-        unanswered: false,
-        demand: Default::default(),
-        sent_us: 0,
-    };
+    let bundle = |mark| Header::Bundle { mark, strain: Strain::None, demand: Default::default(), sent_us: 0 };
     workers.tell_clock(A, origin);
     workers.receive_under(bundle(1000), A, origin, label(SLOT, 0));
     workers.poll(A);

@@ -3,9 +3,24 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ferry_sim::fault::Harm;
 use ferry_sim::{Detail, Setup, Transcript, ms, us};
+use ferry_wire::SlotId;
 
 use crate::script::*;
+
+#[test]
+fn what_piled_up_in_a_frozen_workers_socket_is_spread_out_though_its_switch_had_been_idle() {
+    let mut script = Script::silent(Setup::plain(2), 0);
+    let flow = script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
+    script.wait(ms(100)).now(&[A], Harm::Freeze, ms(400)).wait(ms(100));
+    assert_eq!(script.world.pace(100, |traffic, _| traffic.talk(flow, 0)), Ok(()));
+    script.wait(ms(290));
+    let totals: Vec<_> = (0..60).map(|_| script.wait(ms(1)).counter(A, "packets_total")).collect();
+    assert!(totals.windows(2).all(|pair| pair[1] - pair[0] < 40), "{totals:?}");
+    assert_eq!(totals[59] - totals[0], 100);
+    script.end();
+}
 
 /// One switch of three is cut off from a worker that is 60% busy.
 // Known issue: journal/bug-backlog-delays-others.md

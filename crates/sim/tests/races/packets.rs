@@ -94,10 +94,7 @@ fn no_slot_is_handed_over_while_a_long_backlog_may_still_be_queued_beyond_its_ow
 #[test]
 fn what_piled_up_in_a_frozen_workers_socket_is_spread_out_too() {
     let mut script = Script::new();
-    script.now(&[A], Harm::Freeze, ms(400));
-    // Only what is sent well into a silence is spread out, and a switch hears no silence until it has sent something.
-    (0..3).for_each(|switch| script.world.traffic.hum(ferry_wire::SwitchId(switch)));
-    script.wait(ms(100)).flood(100).wait(ms(290));
+    script.now(&[A], Harm::Freeze, ms(400)).wait(ms(100)).flood(100).wait(ms(290));
     let mut processed_after = |span| {
         let mut nodes = script.wait(span).world.nodes.iter();
         nodes.find(|node| A == node.id.into()).unwrap().counters().get("packets_total")
