@@ -92,11 +92,9 @@ fn a_hand_over_is_not_begun_with_more_changes_than_a_pause_has_time_for() {
     script.end();
 }
 
-// Known issue: journal/bug-lost-forward.md
 #[test]
-#[should_panic(expected = "a lost forward came again after")]
 fn a_lost_forward_is_made_good_within_the_bound_in_a_large_tier() {
-    let delays = [50, 200].map(|switches| {
+    let delays = [50, 100, 200].map(|switches| {
         let mut setup = Setup::plain(2);
         setup.config.switches = switches;
         let mut script = Script::with(setup);
