@@ -42,6 +42,11 @@ impl PacketCost {
         self.sums = Sums { turns: turns + 1.0, x: sx + x, y: sy + y, xx: xx + x * x, xy: xy + x * y };
     }
 
+    /// How many take this long, by the last measure.
+    pub fn packets_in(&self, span: Duration) -> u64 {
+        (span.as_secs_f64() / self.seconds) as u64
+    }
+
     /// In seconds, over the turns since the last measure.
     pub fn measure(&mut self, now: Time) -> f64 {
         if now - self.since >= MIN_LOAD_WINDOW {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ferry_sim::fault::{Ailment, Cue, Harm, Medium, Severs, Storm};
+use ferry_sim::traffic::CLIENT;
 use ferry_sim::{Setup, ms, us};
 use ferry_wire::api::Goal;
 use ferry_wire::{InstanceId, SlotId};
@@ -112,4 +113,57 @@ fn a_lost_forward_is_made_good_within_the_bound_in_a_large_tier() {
         script.flood(20).wait(ms(300)).world.checker.longest_delay
     });
     assert!(delays.iter().all(|&it| it < ms(50)), "a lost forward came again after {delays:?}");
+}
+
+/// Begins to move slot 1 to B, and runs until A holds it. The next hop is mute, so the hold lasts for its whole deadline.
+fn begin_a_long_hold(script: &mut Script) {
+    script.world.afflict(0, Ailment::Mute, s(5));
+    script.skip(ms(1)).grow();
+    while !script.world.transcript.to_string().contains(" holds ") {
+        script.wait(us(100));
+    }
+}
+
+/// The slot that stays gets 30 ms of work in one datagram, just before the deadline.
+#[test]
+fn a_burst_for_another_slot_does_not_prolong_a_hold() {
+    let mut setup = Setup { packet_cost: us(100), ..Setup::plain(2) };
+    setup.config.mtu = 65_000;
+    let mut script = Script::with(setup);
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    begin_a_long_hold(script.wait(s(1)));
+    script.wait(ms(28));
+    (0..300).for_each(|_| script.world.traffic.talk(flow, CLIENT));
+    let held_us = script.wait(ms(500)).world.ledger().past_moves[0].held_us;
+    assert!((30_000..40_000).contains(&held_us), "{held_us}");
+    script.end();
+}
+
+/// All that the hold gathers reaches the destination at once, and is more than it can work off in the rest of the pause.
+// Known issue: journal/bug-long-turn.md
+#[test]
+#[should_panic(expected = "a step in a hold: BoundedPause")]
+fn a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms() {
+    let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(2) });
+    let flow = script.world.traffic.open(SlotId(1), true, false);
+    begin_a_long_hold(script.wait(s(1)));
+    for _ in 0..300 {
+        script.world.traffic.talk(flow, CLIENT);
+        script.wait(us(20));
+    }
+    script.world.run_for(ms(500)).unwrap_or_else(|violation| panic!("a step in a hold: {violation}"));
+}
+
+/// A machine that is full makes each of them wait for 12 ms, which is a few time slices. To the tier that is a freeze.
+// Known issue: journal/bug-core-wait.md
+#[test]
+#[should_panic(expected = "waits for a core delayed a packet")]
+fn a_pause_is_within_the_bound_though_both_parties_wait_for_a_core_at_its_end() {
+    let mut script = Script::new();
+    let flow = script.world.traffic.open(SlotId(1), true, false);
+    begin_a_long_hold(script.wait(s(1)));
+    script.world.traffic.talk(flow, CLIENT);
+    script.at(Cue::Released, B, Harm::Freeze, ms(12)).wait(ms(29)).now(&[A], Harm::Freeze, ms(12));
+    let delay = script.wait(ms(500)).world.checker.longest_delay;
+    assert!(delay < ms(50), "waits for a core delayed a packet by {delay:?}");
 }
