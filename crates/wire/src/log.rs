@@ -25,7 +25,7 @@ pub struct Move {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Abort {
-    /// The hold reached its deadline.
+    /// The hold reached its deadline, or was sure to.
     Deadline,
     /// The source's buffer, or a switch's store, was nearly full.
     Buffer,

@@ -71,10 +71,7 @@ fn a_held_packet_whose_forward_is_lost_comes_again_within_the_bound_though_no_fl
 }
 
 /// There is no fault. The worker is 91% busy, so its pre-copy is slow, and the flows change faster than they are copied.
-// Known issue: journal/bug-large-hand-over.md
-#[test]
-#[should_panic(expected = "worker 0.0 held for")]
-fn a_hand_over_is_not_begun_with_more_changes_than_a_pause_has_time_for() {
+fn drain_a_slot_that_changes_faster_than_it_is_copied() -> Script {
     const FLOWS: usize = 12_000;
     let mut script = Script::silent(Setup { packet_cost: us(100), ..Setup::plain(1) }, 0);
     script.wait(s(1));
@@ -89,8 +86,23 @@ fn a_hand_over_is_not_begun_with_more_changes_than_a_pause_has_time_for() {
         script.world.traffic.talk(turn % FLOWS, turn / FLOWS % 2);
         script.wait(us(110));
     }
-    assert_eq!(script.serving(), [1]);
+    script
+}
+
+#[test]
+fn a_hand_over_is_not_begun_with_more_changes_than_a_pause_has_time_for() {
+    let mut script = drain_a_slot_that_changes_faster_than_it_is_copied();
+    assert!(script.world.checker.longest_delay < ms(50));
+    assert_eq!(script.wait(s(10)).serving(), [1]);
     script.end();
+}
+
+// Known issue: journal/bug-large-hand-over.md
+#[test]
+#[should_panic(expected = "the slot moves only once it is quieter")]
+fn a_slot_moves_though_it_changes_faster_than_it_is_copied() {
+    let serving = drain_a_slot_that_changes_faster_than_it_is_copied().serving();
+    assert_eq!(serving, [1], "the slot moves only once it is quieter");
 }
 
 #[test]
@@ -115,13 +127,17 @@ fn a_lost_forward_is_made_good_within_the_bound_in_a_large_tier() {
     assert!(delays.iter().all(|&it| it < ms(50)), "a lost forward came again after {delays:?}");
 }
 
-/// Begins to move slot 1 to B, and runs until A holds it. The next hop is mute, so the hold lasts for its whole deadline.
-fn begin_a_long_hold(script: &mut Script) {
-    script.world.afflict(0, Ailment::Mute, s(5));
+/// Runs until A holds one of its two slots for B. The next hop is mute, so the hold lasts for its whole deadline.
+/// Returns a flow of the slot that moves, and one of the slot that stays.
+fn begin_a_long_hold(script: &mut Script) -> [usize; 2] {
+    let flows = [0, 1].map(|slot| script.world.traffic.open(SlotId(slot), true, false));
+    script.wait(s(1)).world.afflict(0, Ailment::Mute, s(5));
     script.skip(ms(1)).grow();
     while !script.world.transcript.to_string().contains(" holds ") {
         script.wait(us(100));
     }
+    let moving = script.world.ledger().moves.values().next().unwrap().of.slots[0].index();
+    [flows[moving], flows[1 - moving]]
 }
 
 /// The slot that stays gets 30 ms of work in one datagram, just before the deadline.
@@ -130,8 +146,7 @@ fn a_burst_for_another_slot_does_not_prolong_a_hold() {
     let mut setup = Setup { packet_cost: us(100), ..Setup::plain(2) };
     setup.config.mtu = 65_000;
     let mut script = Script::with(setup);
-    let flow = script.world.traffic.open(SlotId(0), true, false);
-    begin_a_long_hold(script.wait(s(1)));
+    let [_, flow] = begin_a_long_hold(&mut script);
     script.wait(ms(28));
     (0..300).for_each(|_| script.world.traffic.talk(flow, CLIENT));
     let held_us = script.wait(ms(500)).world.ledger().past_moves[0].held_us;
@@ -145,8 +160,7 @@ fn a_burst_for_another_slot_does_not_prolong_a_hold() {
 #[should_panic(expected = "a step in a hold: BoundedPause")]
 fn a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms() {
     let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(2) });
-    let flow = script.world.traffic.open(SlotId(1), true, false);
-    begin_a_long_hold(script.wait(s(1)));
+    let [flow, _] = begin_a_long_hold(&mut script);
     for _ in 0..300 {
         script.world.traffic.talk(flow, CLIENT);
         script.wait(us(20));
@@ -160,8 +174,7 @@ fn a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms() {
 #[should_panic(expected = "waits for a core delayed a packet")]
 fn a_pause_is_within_the_bound_though_both_parties_wait_for_a_core_at_its_end() {
     let mut script = Script::new();
-    let flow = script.world.traffic.open(SlotId(1), true, false);
-    begin_a_long_hold(script.wait(s(1)));
+    let [flow, _] = begin_a_long_hold(&mut script);
     script.world.traffic.talk(flow, CLIENT);
     script.at(Cue::Released, B, Harm::Freeze, ms(12)).wait(ms(29)).now(&[A], Harm::Freeze, ms(12));
     let delay = script.wait(ms(500)).world.checker.longest_delay;
