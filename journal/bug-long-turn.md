@@ -1,0 +1,30 @@
+# long-turn: a worker with dear packets paused a flow for over 50 ms
+
+**Partly mended.**
+
+## How it showed
+In the simulator, where a packet may cost 100 µs. Seed 1999003503 held a slot for 54.9 ms. Seeds 1900060939, 1000001900060939 and 1900111854 delayed a packet by 50.3 to 56.9 ms.
+Any change sends a seed elsewhere, so these now pass or fail by chance, and races stand for them.
+
+## Cause
+There are two.
+
+1. A hold's deadline is looked at only between turns, and a turn took a whole datagram or more. One that began 28 ms into a hold took 27 ms.
+2. All that a hold has gathered reaches the destination at once. If traffic steps up during the hold, or the destination has other work of the kind, that is more than it can do in the
+   20 ms that are left. The leader's limit on what it grants together goes by the load before the hold.
+
+## Fix
+The first is mended. During a hold, a turn takes 5 ms of packets, or 64 if that is more, and the rest wait for the next.
+
+Nothing was tried for the second. To abort would not help, since the source would have the same queue. A source could end a hold as soon as its age and the work that it has gathered add up
+to the bound, but that aborts a move just when the load calls for it.
+
+## Cost
+One comparison for each packet, not measured. At the shipped program's cost of a packet, 5 ms is over 10,000 of them, so the limit is not reached.
+
+## Tests
+In `crates/sim/tests/races/delays.rs`: `a_burst_for_another_slot_does_not_prolong_a_hold` for the first cause, and `a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms`, which is expected to fail, for the second.
+
+## Known issue
+If traffic for the moving slots surges to more than a worker can carry while a move waits out its whole `hold_deadline`, packets can be delayed by a little over 50 ms. None is lost.
+Next hops that answer the tier's echo requests keep holds far too short for that.
