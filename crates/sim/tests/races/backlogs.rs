@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferry_sim::fault::Harm;
-use ferry_sim::{Detail, Setup, Transcript, ms, us};
+use ferry_sim::{Detail, Rings, Setup, Transcript, ms, us};
 use ferry_wire::SlotId;
 
 use crate::script::*;
@@ -22,12 +22,9 @@ fn what_piled_up_in_a_frozen_workers_socket_is_spread_out_though_its_switch_had_
     script.end();
 }
 
-/// One switch of three is cut off from a worker that is 60% busy.
-// Known issue: journal/bug-backlog-delays-others.md
-#[test]
-#[should_panic(expected = "a healthy switch's packet waited")]
-fn one_switchs_backlog_delays_no_packet_of_another_by_over_250_ms() {
-    let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(16) });
+/// One switch of three is cut off for 3 s from a worker that is 60% busy. Returns the longest delay at another, afterwards.
+fn delay_beside_a_backlog(rings: Option<Rings>) -> Duration {
+    let mut script = Script::with(Setup { packet_cost: us(100), rings, ..Setup::plain(16) });
     script.world.surge(Some(us(167)), &[1, 1, 1]);
     script.wait(s(1)).now(&[switch(1)], cut(&[A]), s(3)).wait(ms(2900));
     script.world.transcript = Transcript::new(Detail::Packets);
@@ -43,5 +40,21 @@ fn one_switchs_backlog_delays_no_packet_of_another_by_over_250_ms() {
         }
     }
     assert!(!read_at.is_empty());
-    assert!(longest < ms(250), "a healthy switch's packet waited for {longest:?}");
+    longest
+}
+
+#[test]
+fn one_switchs_backlog_delays_no_packet_of_another_by_over_50_ms_on_udp() {
+    if !on_rings() {
+        let delay = delay_beside_a_backlog(None);
+        assert!(delay < ms(50), "{delay:?}");
+    }
+}
+
+// Known issue: journal/bug-backlog-delays-others.md
+#[test]
+#[should_panic(expected = "a healthy switch's packet waited")]
+fn one_switchs_backlog_delays_no_packet_of_another_by_over_250_ms_on_rings() {
+    let delay = delay_beside_a_backlog(Some(Rings::PLAIN));
+    assert!(delay < ms(250), "a healthy switch's packet waited for {delay:?}");
 }

@@ -1,0 +1,32 @@
+# backlog-delays-others: one switch's backlog delays the packets of switches that had no fault
+
+**Partly mended.**
+
+## How it showed
+A worker is 60% busy, and one switch of three is cut off from it for 3 s. Afterwards another switch's packets waited 302 ms on UDP, and 429 ms on rings. Seed 1973001372 had 893 ms, and passed,
+because one fault on any path turned off every bound on delay for the rest of a run.
+
+## Cause
+A worker with no time to spare serves the oldest first, in three ways. That is fair in an overload, but after a fault it makes everybody wait until they are as late as the backlog.
+
+1. On UDP, a switch kept more on its way the older its packets were, without limit.
+2. Of rings and datagrams, those that have waited longer get three quarters of the worker, and a backlog goes by datagram.
+3. Rings are read in the order in which they were written, and a link that returns to its ring writes the rest of its backlog there at once.
+
+## Fix
+The first is mended: age counts only up to 250 ms. The race's delay on UDP is now 42 ms. Nothing was tried for the other two. A ring would need the same limit on what is on its way as a link on UDP has.
+
+In the simulator a fault now excuses delays and full stores only until three leases and half a second after it, and after any fault that comes in that time. A bad start or a lost log still excuses them for the rest of a run.
+So does any switch's fault, for that time, excuse every other switch's packets. That can be narrowed only once rings are mended.
+
+## Cost
+None in speed. A backlog gets only the time that other traffic leaves, so by reasoning its own packets come later on a busy worker.
+
+## Tests
+In `crates/sim/tests/races/backlogs.rs`, both with the first reproduction's workload: `one_switchs_backlog_delays_no_packet_of_another_by_over_50_ms_on_udp`, which passes, and
+`one_switchs_backlog_delays_no_packet_of_another_by_over_250_ms_on_rings`, which is expected to fail.
+`a_fault_excuses_no_delay_once_the_tier_has_got_over_it` in `crates/sim/tests/races/delays.rs` tests the checker.
+
+## Known issue
+When a switch comes back from a freeze or a cut, its backlog can delay other switches' packets to a busy worker on the same host by some hundreds of milliseconds. Nothing is lost.
+Between hosts, where packets go by UDP, the delay is far smaller.
