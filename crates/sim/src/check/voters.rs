@@ -42,7 +42,11 @@ impl Checker {
             if !self.troubles.on_data_path {
                 self.packets.owe_all(id);
             }
-            self.fault(&Fault { victims: vec![node.id.into()], harm: Harm::Crash, lasts: patience }, nodes);
+            self.fault(
+                now,
+                &Fault { victims: vec![node.id.into()], harm: Harm::Crash, lasts: patience },
+                nodes,
+            );
         } else {
             self.packets.owe_all(id);
         }

@@ -4,20 +4,22 @@ use std::time::Duration;
 
 use ferry_sim::fault::{Ailment, Cue, Harm, Medium, Severs, Storm};
 use ferry_sim::traffic::CLIENT;
-use ferry_sim::{Setup, ms, us};
+use ferry_sim::{Promise, Setup, ms, us};
 use ferry_wire::api::Goal;
 use ferry_wire::{InstanceId, SlotId};
 
 use crate::script::*;
 
 const SEEDS: u64 = 4;
+/// The least, and the default.
+const DEADLINES: [Duration; 2] = [ms(20), ms(30)];
 
 /// Grows a busy tier and shrinks it again, each time after `strike`. The time that packets take is that of
 /// the protocol alone, since no simulated thread waits for a core.
-fn longest_delay(strike: fn(&mut Script)) -> Duration {
+fn longest_delay(hold_deadline: Duration, strike: fn(&mut Script)) -> Duration {
     let run = |seed| {
         let mut setup = Setup { packet_gap: us(200), ..Setup::plain(16) };
-        setup.config.timing.hold_deadline = ms(20);
+        setup.config.timing.hold_deadline = hold_deadline;
         let mut script = Script::silent(setup, seed);
         script.world.talking = true;
         for instances in [3, 1] {
@@ -32,24 +34,28 @@ fn longest_delay(strike: fn(&mut Script)) -> Duration {
 
 #[test]
 fn datagrams_that_are_doubled_and_shuffled_delay_a_packet_by_little_more_than_their_lateness() {
-    let delay = longest_delay(|script| {
-        let storm = Storm { lost_percent: 0, doubled_percent: 50, late_percent: 50, lateness: ms(10) };
-        let victims = [&SWITCHES[..], &[B]].concat();
-        script.now(&victims, Harm::Storm(Medium::Datagrams, storm), ms(600));
-    });
-    assert!((ms(10)..ms(25)).contains(&delay), "{delay:?}");
+    for deadline in DEADLINES {
+        let delay = longest_delay(deadline, |script| {
+            let storm = Storm { lost_percent: 0, doubled_percent: 50, late_percent: 50, lateness: ms(10) };
+            let victims = [&SWITCHES[..], &[B]].concat();
+            script.now(&victims, Harm::Storm(Medium::Datagrams, storm), ms(600));
+        });
+        assert!((ms(10)..deadline + ms(5)).contains(&delay), "{delay:?}");
+    }
 }
 
 #[test]
 fn a_cut_between_the_parties_delays_a_packet_by_little_more_than_the_deadline() {
-    let before_the_release = longest_delay(|script| {
-        script.at(Cue::Confirming, B, mute(&[A], BREAKS), ms(200));
-    });
-    let after_the_release = longest_delay(|script| {
-        script.at(Cue::Released, A, cut(&[B]), ms(200));
-    });
-    assert!((ms(15)..ms(25)).contains(&before_the_release), "{before_the_release:?}");
-    assert!(after_the_release < ms(25), "{after_the_release:?}");
+    for deadline in DEADLINES {
+        let before_the_release = longest_delay(deadline, |script| {
+            script.at(Cue::Confirming, B, mute(&[A], BREAKS), ms(200));
+        });
+        let after_the_release = longest_delay(deadline, |script| {
+            script.at(Cue::Released, A, cut(&[B]), ms(200));
+        });
+        assert!((deadline - ms(5)..deadline + ms(5)).contains(&before_the_release), "{before_the_release:?}");
+        assert!(after_the_release < deadline + ms(5), "{after_the_release:?}");
+    }
 }
 
 /// A release forwards all that was held at once, which may overflow the destination's socket.
@@ -179,4 +185,18 @@ fn a_pause_is_within_the_bound_though_both_parties_wait_for_a_core_at_its_end() 
     script.at(Cue::Released, B, Harm::Freeze, ms(12)).wait(ms(29)).now(&[A], Harm::Freeze, ms(12));
     let delay = script.wait(ms(500)).world.checker.longest_delay;
     assert!(delay < ms(50), "waits for a core delayed a packet by {delay:?}");
+}
+
+/// A test of the checker. The burst is 300 ms of work.
+#[test]
+fn a_fault_excuses_no_delay_once_the_tier_has_got_over_it() {
+    let is_excused = |after| {
+        let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(1) });
+        script.now(&[A], Harm::Freeze, ms(1)).wait(after);
+        let flow = script.world.traffic.open(SlotId(0), true, false);
+        script.wait(ms(100));
+        (0..3000).for_each(|_| script.world.traffic.talk(flow, CLIENT));
+        script.run_on(s(1)).iter().all(|broken| broken.promise != Promise::BoundedPause)
+    };
+    assert_eq!([s(1), s(7)].map(is_excused), [true, false]);
 }
