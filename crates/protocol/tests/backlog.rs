@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_protocol::{Ledger, Machine, Outbox, Switch};
-use ferry_wire::datagram::{Ack, Header, Label, Origin};
+use ferry_wire::datagram::{Ack, Header, Label, Origin, Strain};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Message, Order};
 use ferry_wire::packet::build::{Packet, Transport};
@@ -77,7 +77,7 @@ impl Bench {
                 if let Ok((Header::PathProbe { .. }, _)) = Header::read(datagram) {
                     continue;
                 }
-                let (packets, answer) = acknowledge(datagram, self.gap);
+                let (packets, answer) = acknowledge(datagram, self.gap, u128::MAX);
                 sent += packets;
                 if answers {
                     self.switch.handle_datagram(self.now, worker, &answer);
@@ -97,13 +97,13 @@ impl Bench {
     }
 }
 
-fn acknowledge(datagram: &[u8], gap: Duration) -> (usize, Vec<u8>) {
+fn acknowledge(datagram: &[u8], gap: Duration, processed: u128) -> (usize, Vec<u8>) {
     let Ok((Header::Bundle { mark, .. }, mut body)) = Header::read(datagram) else { panic!("not a bundle") };
     let (mut packets, mut answer) = (0, Vec::new());
     Header::Acks { mark, admit: None, gap }.write(&mut answer);
     while let Ok((Origin { link, bundle, .. }, mut entries)) = Origin::read_run(&mut body) {
         packets += std::iter::from_fn(|| Label::read_entry(&mut entries).ok()).count();
-        Ack { link, bundle, processed: u128::MAX }.write(&mut answer);
+        Ack { link, bundle, processed }.write(&mut answer);
     }
     (packets, answer)
 }
@@ -169,6 +169,31 @@ fn a_late_ack_with_no_new_mark_sheds_nothing_either() {
         bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
     });
     assert_eq!(shed, [true, false]);
+}
+
+/// The store has room for some 540 packets. The worker holds the first that it is sent, and then all the rest.
+#[test]
+fn a_store_presses_for_an_abort_only_if_the_hold_has_filled_it() {
+    let strain = |before_the_hold: usize| {
+        let mut bench = Bench::with("limits.switch_store = '128KiB'");
+        for packets in [before_the_hold, 400 - before_the_hold, 1] {
+            bench.out.datagrams.clear();
+            bench.offer(packets);
+            bench.now = bench.now + MS;
+            bench.switch.poll(bench.now, &mut bench.out);
+            for ((worker, _), datagram) in bench.out.datagrams.iter() {
+                if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
+                    let (_, answer) = acknowledge(datagram, Duration::ZERO, Ack::SET_ASIDE);
+                    bench.switch.handle_datagram(bench.now, worker, &answer);
+                }
+            }
+        }
+        bench.out.datagrams.iter().find_map(|(_, datagram)| match Header::read(datagram) {
+            Ok((Header::Bundle { strain, .. }, _)) => Some(strain),
+            _ => None,
+        })
+    };
+    assert_eq!([1, 399].map(strain), [Some(Strain::Pressed), Some(Strain::Filling)]);
 }
 
 #[test]
