@@ -24,7 +24,7 @@ fn longest_delay(hold_deadline: Duration, strike: fn(&mut Script)) -> Duration {
         script.world.talking = true;
         for instances in [3, 1] {
             strike(script.wait(ms(100)));
-            script.begin(Goal::Scale(instances)).wait(ms(600));
+            script.begin(Goal::Scale(instances)).wait(hold_deadline * 30);
             assert_eq!(script.world.ledger().serving(), instances);
         }
         script.world.checker.longest_delay
@@ -117,8 +117,7 @@ fn a_lost_forward_is_made_good_within_the_bound_in_a_large_tier() {
         let mut setup = Setup::plain(2);
         setup.config.switches = switches;
         let mut script = Script::with(setup);
-        // From here on the checker leaves delays to this test.
-        script.now(&[worker(2)], Harm::Freeze, us(1));
+        script.world.checker.allow_any_delay();
         for coordinator in COORDINATORS {
             script.at(Cue::Released, coordinator, Harm::Freeze, ms(200));
         }
@@ -195,7 +194,10 @@ fn a_fault_excuses_no_delay_once_the_tier_has_got_over_it() {
         script.now(&[A], Harm::Freeze, ms(1)).wait(after);
         let flow = script.world.traffic.open(SlotId(0), true, false);
         script.wait(ms(100));
-        (0..3000).for_each(|_| script.world.traffic.talk(flow, CLIENT));
+        for _ in 0..30 {
+            (0..100).for_each(|_| script.world.traffic.talk(flow, CLIENT));
+            script.wait(us(100));
+        }
         script.run_on(s(1)).iter().all(|broken| broken.promise != Promise::BoundedPause)
     };
     assert_eq!([s(1), s(7)].map(is_excused), [true, false]);

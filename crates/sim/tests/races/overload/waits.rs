@@ -23,8 +23,8 @@ fn an_answer_that_came_at_once_is_not_refused_for_the_tiers_own_queue() {
     setup.config.timeouts.udp = setup.config.timeouts.dns_ntp;
     let mut script = Script::silent(setup, 0);
     (0..16).for_each(|slot| _ = script.world.traffic.open(SlotId(slot), true, true));
-    // After any fault the checker lets delays pass.
-    script.wait(s(1)).now(&[SWITCHES[0]], Harm::Freeze, ms(1)).share_core(A, 25).offer(1.0, EVEN).wait(s(5));
+    script.world.checker.allow_any_delay();
+    script.wait(s(1)).share_core(A, 25).offer(1.0, EVEN).wait(s(5));
     (0..16).for_each(|slot| script.world.traffic.knock(SlotId(slot), false, true));
     script.offer(0.25, EVEN).wait(s(32));
     assert_eq!(script.count(A, "refused_total", None), 0, "prompt answers were refused");
