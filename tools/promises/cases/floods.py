@@ -29,7 +29,8 @@ def one_hosts_flows(count):
 
 
 @case("flood:syns", "B16 D28", 340, "syn-flood", cores=3, flood="vip tcp 75000")
-@case("flood:udp", "B16 D28", 340, "syn-flood", cores=3, flood="vip udp 75000")
+# UDP is kept half as long as a SYN, so it takes twice as much to fill the tables.
+@case("flood:udp", "B16 D28", 340, "syn-flood", cores=3, flood="vip udp 150000")
 @case("flood:scan", "B16 D28", 340, "port-scan", SLEEPS, flood="pool tcp 5100")
 @case("flood:full-pool", "D28", 55, "dear-refusal", ALONE, flood="pool tcp 100000", length=46, is_pool_full=True)
 def flood(flood, length=330, is_pool_full=False):

@@ -157,13 +157,14 @@ def lossy():
         traffic.judge()
 
 
-@case("many-hops", "B14 D30 D39 D42", 35, "many-hops", ALONE, 6, hosts=1000)
-def many_hops(hosts):
+@case("many-hops", "B14 D30 D39 D42", 35, "many-hops", ALONE, 6, sizes=(3, 1, 2))
+@case("many-hops:two", "B14 D30 D39 D42", 35, "many-hops", ALONE, 4, sizes=(1, 2))
+def many_hops(sizes, hosts=1000):
     """A tier with a route for each tenant's host moves its flows in time, and loses nothing."""
 
     def cores_of(name):
         kind, _, n = name.partition("-")
-        return [cores[int(n)]] if kind == "instance" else [cores[3]] if kind == "switch" else cores[4:]
+        return [cores[int(n)]] if kind == "instance" else [cores[most]] if kind == "switch" else cores[most + 1 :]
 
     def replies(seconds):
         def send(edge):
@@ -180,11 +181,11 @@ def many_hops(hosts):
         return 10000 * seconds - len(delays), sum(delay > 0.05 for delay in delays), max(delays) * 1e3
 
     cores, text = sorted(os.sched_getaffinity(0)), "%d packets are lost, %d take over 50 ms, and the slowest %d ms"
-    require(len(cores) >= 6, "it needs six cores")
+    require(len(cores) >= 2 * (most := max(sizes)), f"it needs {2 * most} cores")
     routes = [
         route("tenants", f"{tenant(n)[0]}/32", 4790, host=f"127.252.{n >> 8}.{n & 255}") for n in range(1, hosts + 1)
     ]
-    t = Tier("slots = 64", public=["203.0.113.0/28"], routes=TO_OUTSIDE + "".join(routes), vips="")
+    t = Tier("slots = 64", public=["203.0.113.0/28"], routes=TO_OUTSIDE + "".join(routes), vips="", spares=most - 2)
     Hop(t, 4790, "0.0.0.0")
     with t:
         t.pin(cores_of)
@@ -192,7 +193,7 @@ def many_hops(hosts):
         flows = [s.src for s in t.burst(TENANTS, opening, wait=0.5)]
         note("at first " + text % replies(3))
         note("at rest " + text % replies(6))
-        with t.rescaling(pause=1) as scales:
+        with t.rescaling(sizes, pause=1) as scales:
             result = replies(6)
         shed = t.metric("switch", "ferry_switch_shed_total")
         expect(result[1] == 0, f"in {len(scales)} rescales " + text % result, "B14 D30")
