@@ -75,6 +75,8 @@ class Nodes:
         self.pids, self.lines, self.children = {}, {}, []
         local = {"instances": 2, "spares": 1} | local
         text = f"public = {json.dumps(public)}\n" if public else ""
+        if len(public or ()) == 1 and "slots" not in settings:
+            text += "slots = 64\n"  # the cases count on that many, of 1,000 ports each
         text += "".join(f"local.{key} = {value}\n" for key, value in local.items() if value is not None)
         (self.dir / "ferry.toml").write_text(f"{text}{settings}\n{routes}{vips}".replace("HOST", self.host))
 
