@@ -10,6 +10,7 @@ use ferry_wire::Time;
 use ferry_wire::event::Event;
 use ferry_wire::packet::Protocol;
 
+use super::chain::Chain;
 use super::scribe::Scribe;
 use super::*;
 
@@ -46,10 +47,15 @@ fn second(seconds: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
 }
 
+fn lines(entries: &[(u64, Entry)]) -> Vec<Line> {
+    let line = |(at, entry): &(u64, Entry)| Line { time: second(*at), entry: entry.clone() };
+    [(0, has(&[], 0))].iter().chain(entries).map(line).collect()
+}
+
 fn file(entries: &[(u64, Entry)]) -> String {
-    let line =
-        |(at, entry): &(u64, Entry)| serde_json::to_string(&Line { time: second(*at), entry: entry.clone() });
-    [(0, has(&[], 0))].iter().chain(entries).map(|entry| line(entry).unwrap() + "\n").collect()
+    let (mut chain, mut text) = (Chain::default(), Vec::new());
+    lines(entries).iter().for_each(|line| chain.write(line, &mut text));
+    String::from_utf8(text).unwrap()
 }
 
 /// The verdict at a time, as "client from..until ending, gaps".
@@ -135,6 +141,105 @@ fn lost_entries_and_damage_are_gaps() {
     assert_eq!(ask(&[&entries(0)], 40), "1 10.. Unknown");
     assert_eq!(ask(&[&entries(3)], 40), "1 10.. Unknown, gap 20..30");
     assert_eq!(ask(&[&entries(0).replacen("alive\"}", "\0\0\0}}", 1)], 40), "1 10.. Unknown, gap 10..30");
+}
+
+fn two_holders() -> Vec<(u64, Entry)> {
+    let alive = (99, Entry::Alive);
+    vec![(1, took(1, true)), (10, opened(1)), (30, freed(1)), (40, opened(2)), (60, has(&[SLOT], 0)), alive]
+}
+
+#[test]
+fn no_wrong_bit_and_no_missing_line_makes_an_answer_certain_and_wrong() {
+    let whole = file(&two_holders());
+    let without = |gone: usize| {
+        let kept = whole.split_inclusive('\n').enumerate().filter(|&(number, _)| number != gone);
+        kept.map(|(_, line)| line).collect()
+    };
+    let flipped = |at: usize| {
+        let mut bytes = whole.clone().into_bytes();
+        bytes[at] ^= 1;
+        String::from_utf8(bytes).unwrap()
+    };
+    let other = file(&[]);
+    for damaged in (0..whole.lines().count()).map(without).chain((0..whole.len()).map(flipped)) {
+        for (at, holder) in [(5, "nobody"), (20, "1 10.."), (35, "nobody"), (70, "2 40..")] {
+            let said = ask(&[&damaged, &other], at);
+            assert!(said.starts_with(holder) || said.contains("gap"), "at {at}, {said}, from\n{damaged}");
+        }
+    }
+}
+
+#[test]
+fn a_file_from_before_there_were_sums_is_read() {
+    let old: String =
+        lines(&two_holders()).iter().map(|line| serde_json::to_string(line).unwrap() + "\n").collect();
+    assert_eq!([20, 35, 70].map(|at| ask(&[&old], at)), ["1 10..30 Freed", "nobody", "2 40.. Unknown"]);
+    assert_eq!(ask(&[&old.replacen("freed", "\0\0\0", 1)], 35), "1 10.. Unknown, gap 10..35");
+}
+
+/// What a scribe writes of each entry, at a true time at which its wall clock is so many seconds ahead.
+fn scribed(entries: &[(u64, i64, Entry)]) -> String {
+    let dir = tempfile::tempdir().unwrap();
+    let mut scribe = Scribe::new(dir.path(), Arc::default()).unwrap();
+    scribe.clocks = (second(0), at(0));
+    for (now, ahead, entry) in entries {
+        scribe.write((second(now.strict_add_signed(*ahead)), at(*now)), at(*now), entry.clone());
+    }
+    scribe.flush(false);
+    fs::read_to_string(fs::read_dir(dir.path()).unwrap().next().unwrap().unwrap().path()).unwrap()
+}
+
+#[test]
+fn a_step_of_the_clock_is_a_gap_and_the_times_after_it_are_kept() {
+    let log = scribed(&[
+        (1, 0, has(&[SLOT], 0)),
+        (10, 0, opened(1)),
+        (19, 0, Entry::Alive),
+        (20, 100, Entry::Alive),
+        (21, 0, Entry::Alive),
+        (30, 0, freed(1)),
+        (40, 0, opened(2)),
+        (200, 0, freed(2)),
+        (300, 0, Entry::Alive),
+    ]);
+    assert_eq!(ask(&[&log], 35), "nobody, gap 20..35");
+    assert_eq!(ask(&[&log], 45), "2 40..200 Freed, gap 20..45");
+    assert_eq!([15, 250].map(|at| ask(&[&log], at)), ["1 10..30 Freed", "nobody"]);
+}
+
+#[test]
+fn nothing_is_certain_between_a_step_and_the_one_that_undoes_it() {
+    let log = scribed(&[
+        (1, 0, has(&[], 0)),
+        (20, 10, took(1, true)),
+        (50, 10, opened(1)),
+        (60, 10, freed(1)),
+        (100, 0, Entry::Alive),
+    ]);
+    assert_eq!(ask(&[&log], 55), "nobody, gap 20..55");
+    assert_eq!(ask(&[&log], 65), "1 60..70 Freed, gap 20..65");
+}
+
+/// A worker of a tier that was founded over a lost one. It has eight slots where that had one.
+fn of_second_tier(at: u64, epoch: u32, slots: &[u32]) -> [(u64, Entry); 2] {
+    let (identity, slots) = (Identity::at_founding(7), Vec::from_iter(slots.iter().copied().map(SlotId)));
+    let took = Entry::Took { identity, epoch: Epoch(epoch), slots: slots.clone(), inherited: true };
+    [(at, Entry::Has { slots: Vec::new(), of: 8, lost: 0 }), (at, took)]
+}
+
+/// The port is now in slot 5, and its flow dies with its owner.
+#[test]
+fn a_port_that_has_changed_its_slot_is_not_vouched_for_by_the_old_one() {
+    let old_tier = file(&[(1, took(1, true)), (10, opened(1)), (50, Entry::Alive)]);
+    let opened = (110, Entry::Opened { slot: SlotId(5), flow: flow(2) });
+    let killed = file(&[&of_second_tier(100, 2, &[4, 5, 6, 7])[..], &[opened, (120, Entry::Alive)]].concat());
+    let [_, inherits] = of_second_tier(123, 3, &[4, 5, 6, 7]);
+    let heir = file(&[&of_second_tier(100, 2, &[0, 1, 2, 3])[..], &[inherits, (900, Entry::Alive)]].concat());
+    // The order in which a folder lists its files is not ours to choose.
+    assert_eq!(ask(&[&old_tier, &killed, &heir], 500), "nobody");
+    assert_eq!(ask(&[&killed, &old_tier, &heir], 500), "nobody");
+    // Nor does the old slot speak for the new one if no line names that.
+    assert_eq!(ask(&[&old_tier, &heir], 115), "nobody or 1, gap 10..115");
 }
 
 #[test]

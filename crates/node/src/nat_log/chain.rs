@@ -1,0 +1,53 @@
+//! A running checksum in each line of a file, by which a reader notices one that was changed or is missing.
+//!
+//! A line begins `{"sum":"1a2b3c4d",`. That is a hash of the rest of it and of the sum in the line before.
+
+use std::io::Write;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Line;
+
+const BEFORE_SUM: &[u8] = br#"{"sum":""#;
+const SUM_DIGITS: usize = 8;
+const AFTER_SUM: &[u8] = br#"""#;
+/// How a line began before there were sums.
+const WITHOUT_SUM: &[u8] = br#"{"time":"#;
+
+/// The last sum of one file, if it has had any.
+#[derive(Default)]
+pub struct Chain(Option<u32>);
+
+impl Chain {
+    pub fn write(&mut self, line: &Line, out: &mut Vec<u8>) {
+        let digits = out.len() + BEFORE_SUM.len();
+        out.extend([BEFORE_SUM, &[0; SUM_DIGITS], AFTER_SUM].into_iter().flatten());
+        let rest = out.len();
+        serde_json::to_writer(&mut *out, line).expect("our own types always serialize");
+        // The object has been opened already.
+        out[rest] = b',';
+        let sum = self.next(&out[rest..]);
+        self.0 = Some(sum);
+        write!(&mut out[digits..], "{sum:0SUM_DIGITS$x}").expect("there is room for the digits");
+        out.push(b'\n');
+    }
+
+    /// Whether this line is as it was written, and is the one that followed the last.
+    /// In a file from before there were sums, only torn lines and zeros can be told.
+    pub fn admits(&mut self, line: &[u8]) -> bool {
+        let Some((sum, rest)) = split(line) else {
+            return self.0.is_none() && line.starts_with(WITHOUT_SUM) && !line.contains(&0);
+        };
+        let expected = self.next(rest);
+        *self.0.insert(sum) == expected
+    }
+
+    fn next(&self, rest: &[u8]) -> u32 {
+        xxh3_64_with_seed(rest, self.0.unwrap_or(0).into()) as u32
+    }
+}
+
+fn split(line: &[u8]) -> Option<(u32, &[u8])> {
+    let (digits, rest) = line.strip_prefix(BEFORE_SUM)?.split_at_checked(SUM_DIGITS)?;
+    Some((u32::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()?, rest.strip_prefix(AFTER_SUM)?))
+}
