@@ -52,6 +52,16 @@ fn files_that_are_not_a_tiers_are_left_alone() {
 }
 
 #[test]
+fn another_programs_layout_does_not_make_a_folder_a_tiers() {
+    let shell = Shell::new();
+    shell.ok("keys keys --hosts 10.0.0.1");
+    shell.write("layout.json", "{}");
+    shell.ok("down --dir .");
+    assert!(shell.dir().join("keys/ca.pem").exists() && shell.files().len() == 2, "`down` removed them");
+    shell.fails("up --dir .", 1, "`keys` that is not a tier's");
+}
+
+#[test]
 fn commands_ride_out_a_frozen_leader_and_restarts() {
     let (_turn, shell) = (take_turn(), Shell::new());
     let config = config_file::founding(ConfigFile::default()).unwrap();
