@@ -22,7 +22,7 @@ pub fn founding(file: ConfigFile) -> Result<Config, ConfigError> {
 }
 
 /// What an operator knows of a lost tier's timeouts. A node of it that still runs can tell them too.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Timeouts that were longer in the lost tier, and must be waited out")]
 pub struct OldTimeouts {
     /// The longest that `timeouts.udp` has been.

@@ -224,6 +224,9 @@ pub struct PlannedTransfer {
 /// The tier as its leader sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    /// The format of its messages and its log. Only nodes of one format work together. Before 4 it was not given.
+    #[serde(default)]
+    pub format: u8,
     pub identity: Identity,
     pub leader: CoordinatorId,
     pub term: u64,
@@ -330,7 +333,7 @@ pub struct AutoscaleStatus {
 /// The nodes that keep the configuration from being wholly in force.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Awaited {
-    /// New public addresses and peers wait for all of these, even the unreachable.
+    /// These lack a change that switches act on. New public addresses and peers wait for them all, even the unreachable.
     pub switches: Vec<SwitchId>,
     /// These still open connections by an older configuration.
     pub instances: Vec<InstanceId>,

@@ -4,9 +4,10 @@ use std::fs;
 use std::net::TcpListener;
 use std::time::Duration;
 
+use ferry_node::api::{Question, Server};
 use ferry_node::local::{Disk, Options, Process, Shape, Tier};
-use ferry_wire::api::Status;
-use ferry_wire::{ConfigFile, InstanceId, SwitchId};
+use ferry_wire::api::{Request, Response, Status};
+use ferry_wire::{ConfigFile, InstanceId, SwitchId, VERSION};
 
 use crate::rig::{FERRY, Shell, eventually, take_turn};
 
@@ -56,6 +57,26 @@ fn a_roll_stops_at_the_first_failure_and_resumes_there() {
     let after = status(&shell);
     assert!(after.instances.iter().all(|it| u64::from(it.incarnation.0) > before));
     assert_eq!(after.serving(), 2);
+}
+
+/// A stand-in answers for a tier of another format, with what a real one said.
+#[test]
+fn a_roll_to_another_format_is_refused_before_anything_is_drained() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = start(&shell, 2, 0);
+    let listener = TcpListener::bind((tier.layout().host, 0)).unwrap();
+    let (address, status) = (listener.local_addr().unwrap(), Status { format: 3, ..status(&shell) });
+    let answer = move |Question { request, answer }| {
+        _ = answer.send(match request {
+            Request::Status => Response::Status(status.clone().into()),
+            _ => Response::Rejected("the roll has begun".into()),
+        })
+    };
+    Server::new(&tier.folder().keys(), &[address], answer).unwrap().spawn(listener).unwrap();
+    for how in ["--restart true", "--dry-run", "--resume"] {
+        let saying = format!("the tier has format 3, and this build {VERSION}; no upgrade keeps connections");
+        shell.fails(&format!("roll {how} --api {address} --keys .ferry/keys"), 2, &saying);
+    }
 }
 
 #[test]

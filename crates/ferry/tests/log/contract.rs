@@ -1,6 +1,6 @@
 //! What the store promises a coordinator.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::Command;
@@ -10,9 +10,7 @@ use ferry_lab::hooks::protocol::Impairment;
 use ferry_node::keys::{Keys, Role};
 use ferry_node::local::Process;
 use ferry_node::log::Store;
-use ferry_protocol::Ledger;
-use ferry_wire::log::{Batch, Head, Record, Reply, Request, Snapshot};
-use ferry_wire::{Config, ConfigFile, Identity};
+use ferry_wire::log::{Head, Reply, Request, Snapshot};
 
 use crate::members::{ALL, CLIENT, Members, besides, eventually, links_of, settle};
 use crate::writer::{Writer, append, batch, head};
@@ -127,40 +125,30 @@ fn is_answered(address: SocketAddr, keys: &Path, role: Role) -> bool {
     stream.read_exact(&mut [0]).is_ok()
 }
 
+/// etcd's own port for metrics would keep this caller, and all that it sends.
 #[tokio::test]
-async fn a_backup_fills_an_empty_log_and_no_other() {
-    let (old, new) = (Members::start(), Members::start());
-    let config = ConfigFile::default().resolve([1, 2]).unwrap();
-    let snapshot = Snapshot { index: 2, bytes: ferry_wire::encode(&Ledger::new(9, config.clone())) };
-    let config = Config { mtu: 1500, ..config };
-    let batch =
-        Some(Batch { unix_us: 0, records: vec![Record::Configured { config: config.clone().into() }] });
-    let founded = Head { identity: Some(Identity::at_founding(9)), ..head(4) };
-    let last = Request::Write { expect: head(3), head: founded, batch, snapshot: None };
-    let mut store = old.store();
-    for request in [append(1, None), append(2, None), append(3, Some(snapshot)), last] {
-        assert_eq!(settle(&mut store, request).await, Reply::Written);
-    }
-    let file = old.keys().join("backup");
-    let succeeds = |verb, members: &Members| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_ferry"));
-        command.arg(verb).arg(&file).arg("--keys").arg(members.keys());
-        command.arg(format!("--log={}", members.tier.layout().log(0))).output().unwrap().status.success()
+async fn a_caller_with_no_keys_cannot_make_a_member_hoard() {
+    let members = Members::start();
+    members.read_from(0).await;
+    let call = |request: &[u8]| {
+        let mut stream = TcpStream::connect(members.tier.layout().metrics(Process::Log(0))).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        _ = stream.write_all(request);
+        stream
     };
+    let is_hung_up = |mut stream: TcpStream| {
+        !stream.read_to_end(&mut Vec::new()).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    };
+    let endless = [b"GET /metrics HTTP/1.1\r\nX: ".as_slice(), &[b'x'; 100_000]].concat();
+    assert!(is_hung_up(call(&endless)), "a request with no end is kept");
+    let (first, _crowd) = (call(b""), Vec::from_iter((0..100).map(|_| call(b""))));
+    assert!(is_hung_up(first), "every silent caller is kept");
 
-    old.read_from(0).await;
-    new.read_from(0).await;
-    assert!(!succeeds("backup", &new) && !file.exists(), "an empty log was saved");
-    assert!(succeeds("backup", &old));
-    assert!(!succeeds("restore", &old));
-    assert!(succeeds("restore", &new));
-    assert!(!succeeds("restore", &new));
-    let Reply::Read { head, snapshot: Some(restored), batches } = new.read_from(1).await else { panic!() };
-    assert_eq!((head.index, batches), (restored.index, vec![]));
-    // It has both the snapshot and the batches, in a history of its own.
-    let Ledger { table, .. } = ferry_wire::decode(&restored.bytes).unwrap();
-    assert_eq!((table.identity.tier, table.config), (9, config));
-    assert!(head.identity == Some(table.identity) && table.identity.history != 9);
+    eventually("etcd's metrics", async || {
+        let answer = std::io::read_to_string(call(b"GET /metrics HTTP/1.0\r\n\r\n")).unwrap();
+        answer.contains("etcd_server_has_leader").then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]

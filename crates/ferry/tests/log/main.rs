@@ -1,6 +1,8 @@
 //! The log on real etcd processes: the store's contract, and what members do with old and empty disks.
 
+mod backups;
 mod contract;
+mod damage;
 mod disks;
 mod members;
 mod writer;

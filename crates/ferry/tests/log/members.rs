@@ -14,6 +14,7 @@ use ferry_wire::log::{Reply, Request};
 use tempfile::TempDir;
 use tokio::time::sleep;
 
+pub const FERRY: &str = env!("CARGO_BIN_EXE_ferry");
 pub const ALL: [u8; 3] = [0, 1, 2];
 /// The test's own process, as the relays know it.
 pub const CLIENT: Process = Process::Coordinator(CoordinatorId(0));
@@ -31,7 +32,7 @@ impl Members {
         log::member::find_etcd().unwrap();
         let dir = tempfile::tempdir().unwrap();
         let config = ConfigFile::default().resolve([1, 2]).unwrap();
-        let options = Options::new(dir.path(), env!("CARGO_BIN_EXE_ferry"), config);
+        let options = Options::new(dir.path(), FERRY, config);
         let tier = Tier::lay_out(Options { log_relays: true, ..options }).unwrap();
         let relays = Relays::start(&tier.layout().relays(), 1).unwrap();
         relays.admit(CLIENT, std::process::id());
@@ -65,7 +66,12 @@ impl Members {
     pub fn restart(&self, member: u8, disk: Disk) {
         let process = Process::Log(member);
         self.tier.restart(process, disk).unwrap();
-        self.relays.admit(process, self.tier.pid(process).unwrap());
+        self.admit(member, self.tier.pid(process).unwrap());
+    }
+
+    /// Tells the relays which process this member now is.
+    pub fn admit(&self, member: u8, pid: u32) {
+        self.relays.admit(Process::Log(member), pid);
     }
 
     /// Loses all that the first of each pair sends to the second, and heals every other link.

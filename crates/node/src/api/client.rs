@@ -12,7 +12,7 @@ use ferry_wire::api::{Goal, History, OldTier, Operation, OperationId, Plan, Stat
 use ferry_wire::config::Connectionless;
 use ferry_wire::survey::{Survey, Wanted};
 use ferry_wire::view::SlotMap;
-use ferry_wire::{Config, ConfigFile, SlotId, SwitchId};
+use ferry_wire::{Config, ConfigFile, SlotId, SwitchId, VERSION};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -128,6 +128,20 @@ impl Client {
         self.call(Method::GET, "/v1/status", NO_BODY)
     }
 
+    /// Fails unless this build's nodes could join the tier. It reads no more of the status than every format has.
+    pub(super) fn check_format(&self) -> Result<(), Error> {
+        let status: serde_json::Value = self.call(Method::GET, "/v1/status", NO_BODY)?;
+        let theirs = match status["format"].as_u64() {
+            Some(format) if format == u64::from(VERSION) => return Ok(()),
+            Some(format) => format.to_string(),
+            None => "3 or older".into(),
+        };
+        Err(Error::Rejected(format!(
+            "the tier has format {theirs}, and this build {VERSION}; {}",
+            crate::UPGRADE
+        )))
+    }
+
     pub fn history(&self) -> Result<History, Error> {
         self.call(Method::GET, "/v1/history", NO_BODY)
     }
@@ -230,7 +244,9 @@ async fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result
     let response = request.timeout(ATTEMPT_PATIENCE).send().await?;
     let status = response.status();
     if status.is_success() {
-        return Ok(Ok(response.json().await?));
+        let answer = serde_json::from_slice(&response.bytes().await?);
+        let advice = "use the `ferry` that the tier runs";
+        return Ok(Ok(answer.map_err(|error| anyhow!("its answer cannot be read ({error}); {advice}"))?));
     }
     let Problem { error } = response.json().await.context(status)?;
     match status {

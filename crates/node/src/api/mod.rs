@@ -26,7 +26,7 @@ use utoipa::ToSchema;
 
 pub use self::client::{Client, Error};
 pub(crate) use self::page::address as page_address;
-pub(crate) use self::server::{Question, Server};
+pub use self::server::{Question, Server};
 use crate::keys::{Keys, Role};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";

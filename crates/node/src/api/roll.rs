@@ -59,12 +59,14 @@ pub trait Attendant {
 
 impl<'a> Roll<'a> {
     pub fn begin(client: &'a Client) -> Result<Self> {
+        client.check_format()?;
         let status = client.status()?;
         Ok(Self::new(client, status.version, status.serving(), BTreeMap::new(), &status))
     }
 
     /// Carries on the last roll, with the instance that it had got to.
     pub fn resume(client: &'a Client) -> Result<Self> {
+        client.check_format()?;
         let steps: Vec<_> = client.history()?.operations.iter().filter_map(Step::read).collect();
         let &Step { began, size, instance: current, process, .. } =
             steps.last().ok_or(Error::Rejected("--resume: no recent operation was part of a roll".into()))?;

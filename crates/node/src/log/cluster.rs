@@ -39,6 +39,10 @@ impl Cluster {
         self.members[contact.member].clone()
     }
 
+    pub fn connections(&self) -> impl Iterator<Item = Connection> {
+        self.members.iter().cloned()
+    }
+
     /// Asks all members at once, and picks the leader. If that is out of reach, a follower can forward to it.
     pub async fn survey(&self) -> Option<Contact> {
         let mut asked: JoinSet<_> = self.members.iter().cloned().enumerate().map(ask).collect();

@@ -21,8 +21,8 @@ pub enum Failure {
     Role,
     #[error("another node answers there; list the coordinators in the order of their ids")]
     WrongNode,
-    #[error("the peer speaks no format version that this build does")]
-    Version,
+    #[error("the peer has format {0}, and this build {ours}; {how}", ours = ferry_wire::VERSION, how = crate::UPGRADE)]
+    Version(u8),
     #[error("a frame could not be read")]
     Malformed,
     #[error("a frame or a handshake is too long")]

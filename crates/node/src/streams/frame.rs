@@ -70,7 +70,7 @@ impl Hello {
     pub fn decode(frame: &[u8]) -> Result<Self, Failure> {
         let hello: Self = postcard::from_bytes(frame).map_err(|_| Failure::Malformed)?;
         let shared = (hello.lowest_version..=hello.highest_version).contains(&VERSION);
-        if shared { Ok(hello) } else { Err(Failure::Version) }
+        if shared { Ok(hello) } else { Err(Failure::Version(hello.highest_version)) }
     }
 }
 
@@ -113,7 +113,7 @@ mod tests {
         let hello = Hello::new(NodeId::Switch(ferry_wire::SwitchId(0)), None);
         let with = |lowest_version| Hello { lowest_version, highest_version: VERSION + 1, ..hello }.encode();
         assert!(Hello::decode(&with(VERSION)).is_ok());
-        assert_eq!(Hello::decode(&with(VERSION + 1)), Err(Failure::Version));
+        assert_eq!(Hello::decode(&with(VERSION + 1)), Err(Failure::Version(VERSION + 1)));
     }
 
     #[test]

@@ -24,9 +24,9 @@ use crate::pace::with_drift;
 pub struct Takeover {
     pub from: Predecessor,
     /// Those of its switches that are known not to be running, whoever names them later.
-    stopped: BTreeSet<(SwitchId, Option<SocketAddr>)>,
+    pub(super) stopped: BTreeSet<(SwitchId, Option<SocketAddr>)>,
     /// Rises with each change, from which the wait begins again.
-    revision: u32,
+    pub(super) revision: u32,
 }
 
 impl Takeover {

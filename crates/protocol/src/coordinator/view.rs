@@ -50,6 +50,7 @@ pub fn status(office: &Office, course: Option<&Course>) -> Status {
     };
     let in_use = table.config.public.iter().filter(|public| !public.retired).count() as u64;
     Status {
+        format: ferry_wire::VERSION,
         identity: table.identity,
         leader: head.leader,
         term: head.term,

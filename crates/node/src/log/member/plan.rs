@@ -13,6 +13,8 @@ const FOUNDING_TERM: u64 = 1;
 pub enum Disk {
     Empty,
     Damaged(String),
+    /// It is read-only, say, or full. etcd cannot run on it, so the others must count it as lost.
+    Unwritable(String),
     /// Where its Raft log ends, and the latest term that it has heard of.
     Holds {
         last_term: u64,
@@ -25,7 +27,7 @@ impl Disk {
     /// Raft's own order: a log that ends later holds all the confirmed writes of one that ends earlier.
     fn end(&self) -> Option<(u64, u64)> {
         match *self {
-            Self::Empty | Self::Damaged(_) => None,
+            Self::Empty | Self::Damaged(_) | Self::Unwritable(_) => None,
             Self::Holds { last_term, last_index, .. } => Some((last_term, last_index)),
         }
     }
@@ -70,7 +72,9 @@ pub fn plan(id: u8, disk: &Disk, others: &[(u8, Option<Standing>)]) -> Plan {
         _ => false,
     };
 
-    if *disk == Disk::Empty && standings().all(|standing| standing.is_some_and(unused)) {
+    if matches!(disk, Disk::Unwritable(_)) {
+        Plan::Wait
+    } else if *disk == Disk::Empty && standings().all(|standing| standing.is_some_and(unused)) {
         Plan::Found
     } else if disk.end().is_some() && (others.is_empty() || others.iter().any(behind_us)) {
         Plan::Resume

@@ -1,0 +1,212 @@
+//! Saving the log to a file, and filling an empty one from that.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
+
+use ferry_lab::hooks::protocol::Impairment;
+use ferry_node::local::{Disk, Process};
+use ferry_node::log::{Store, backup};
+use ferry_protocol::{Backup, Ledger};
+use ferry_wire::log::{Batch, Head, Record, Reply, Request, Snapshot};
+use ferry_wire::{Config, ConfigFile, Identity, VERSION};
+use serde_json::{Value, json};
+
+use crate::damage::damage;
+use crate::members::{ALL, CLIENT, FERRY, Members, eventually, settle};
+use crate::writer::{append, head};
+
+/// Backups that each released format's own program took. `tools/pin-format` makes them.
+pub const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/log/golden");
+/// A file begins with a digest of the rest.
+const DIGEST_BYTES: usize = 32;
+
+fn golden(format: u8, name: &str) -> PathBuf {
+    Path::new(GOLDEN).join(format!("{format}-{name}"))
+}
+
+fn ledger() -> Ledger {
+    Ledger::new(9, ConfigFile::default().resolve([1, 2]).unwrap())
+}
+
+async fn log_with(snapshot: Vec<u8>) -> Members {
+    let members = Members::start();
+    let write = append(1, Some(Snapshot { index: 1, bytes: snapshot }));
+    assert_eq!(settle(&mut members.store(), write).await, Reply::Written);
+    members
+}
+
+/// Runs `ferry backup` or `ferry restore` after some lines of the shell, and gives its complaint if it fails.
+fn run(before: &str, verb: &str, file: &Path, members: &Members, member: u8) -> Result<(), String> {
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("{before}\nexec \"$@\""), "sh", FERRY, verb]).arg(file);
+    command.arg("--keys").arg(members.keys()).arg(format!("--log={}", members.tier.layout().log(member)));
+    let output = command.output().unwrap();
+    if output.status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&output.stderr).into()) }
+}
+
+#[tokio::test]
+async fn a_backup_fills_an_empty_log_and_no_other() {
+    let (old, new) = (Members::start(), Members::start());
+    let config = ConfigFile::default().resolve([1, 2]).unwrap();
+    let snapshot = Snapshot { index: 2, bytes: ferry_wire::encode(&Ledger::new(9, config.clone())) };
+    let config = Config { mtu: 1500, ..config };
+    let batch =
+        Some(Batch { unix_us: 0, records: vec![Record::Configured { config: config.clone().into() }] });
+    let founded = Head { identity: Some(Identity::at_founding(9)), ..head(4) };
+    let last = Request::Write { expect: head(3), head: founded, batch, snapshot: None };
+    let mut store = old.store();
+    for request in [append(1, None), append(2, None), append(3, Some(snapshot)), last] {
+        assert_eq!(settle(&mut store, request).await, Reply::Written);
+    }
+    let file = old.keys().join("backup");
+    let succeeds = |verb, members: &Members| run("", verb, &file, members, 0).is_ok();
+
+    old.read_from(0).await;
+    new.read_from(0).await;
+    assert!(!succeeds("backup", &new) && !file.exists(), "an empty log was saved");
+    assert!(succeeds("backup", &old));
+    assert!(!succeeds("restore", &old));
+    assert!(succeeds("restore", &new));
+    assert!(!succeeds("restore", &new));
+    let Reply::Read { head, snapshot: Some(restored), batches } = new.read_from(1).await else { panic!() };
+    assert_eq!((head.index, batches), (restored.index, vec![]));
+    // It has both the snapshot and the batches, in a history of its own.
+    let Ledger { table, .. } = ferry_wire::decode(&restored.bytes).unwrap();
+    assert_eq!((table.identity.tier, table.config), (9, config));
+    assert!(head.identity == Some(table.identity) && table.identity.history != 9);
+}
+
+#[tokio::test]
+async fn no_backup_is_saved_that_could_not_be_restored() {
+    let mut unsound = ledger();
+    unsound.table.slots.pop();
+    for snapshot in [vec![VERSION, 7], ferry_wire::encode(&unsound)] {
+        let members = log_with(snapshot).await;
+        let file = members.keys().join("backup");
+        assert!(run("", "backup", &file, &members, 0).unwrap_err().contains("could not be restored"));
+        assert!(!file.exists());
+    }
+}
+
+/// The wrong bit makes `tcp_established` a minute longer, which is as sound as what was written.
+#[tokio::test]
+async fn no_backup_is_saved_from_a_damaged_disk() {
+    let members = log_with(ferry_wire::encode(&ledger())).await;
+    let file = members.keys().join("backup");
+    members.read_from(0).await;
+    // etcd may be copying the page just as it is damaged.
+    let said = eventually("a backup to fail", async || {
+        _ = fs::remove_file(&file);
+        damage(&members, 0, b"2h 4").await;
+        run("", "backup", &file, &members, 0).err()
+    });
+    assert!(said.await.contains("is damaged"));
+    assert!(!file.exists());
+}
+
+#[tokio::test]
+async fn a_backup_that_does_not_fit_its_disk_leaves_no_file() {
+    let members = log_with(ferry_wire::encode(&ledger())).await;
+    let file = members.keys().join("backup");
+    let said = run("trap '' XFSZ; ulimit -f 0", "backup", &file, &members, 0).unwrap_err();
+    assert!(said.contains("too large") && !said.contains("name a file") && !file.exists(), "{said}");
+    run("", "backup", &file, &members, 0).unwrap();
+}
+
+/// The test leads the empty log from close by, so its head changes during every round trip of the restore's.
+#[tokio::test]
+async fn a_restore_from_afar_is_not_outrun_by_the_leader_of_the_empty_log() {
+    let members = Members::start();
+    let mut near = Store::new(&ALL.map(|member| members.tier.layout().log(member)), &members.keys()).unwrap();
+    members.read_from(0).await;
+    let far = Impairment { delay: Duration::from_millis(100), ..Impairment::default() };
+    members.impair(ALL.map(|member| (CLIENT, Process::Log(member))), far);
+
+    let file = golden(VERSION, "restored.backup");
+    let options = backup::Options { file, log: members.addresses(), keys: members.keys() };
+    let restoring =
+        backup::Restoring { options, added_switches: Vec::new(), old_timeouts: Default::default() };
+    let restore = thread::spawn(move || backup::restore(&restoring).map(drop));
+    let mut expect = Head::default();
+    eventually("the restore to land", async || {
+        let head = Head { term: 1, beat: expect.beat + 1, ..expect };
+        expect = match settle(&mut near, Request::Write { expect, head, batch: None, snapshot: None }).await {
+            Reply::Conflict { head } => head,
+            _ => head,
+        };
+        expect.identity
+    })
+    .await;
+    restore.join().unwrap().unwrap();
+}
+
+/// Whether `now` says all that `then` did. A later format may say more.
+fn keeps(now: &Value, then: &Value) -> bool {
+    match (now, then) {
+        (Value::Object(_), Value::Object(then)) => then.iter().all(|(key, then)| keeps(&now[key], then)),
+        (Value::Array(now), Value::Array(then)) => {
+            now.len() == then.len() && now.iter().zip(then).all(|(now, then)| keeps(now, then))
+        }
+        _ => now == then,
+    }
+}
+
+#[tokio::test]
+async fn a_backup_of_every_format_is_restored_to_what_its_own_program_showed() {
+    let members = Members::start();
+    for (format, name) in (1..=VERSION).flat_map(|format| [(format, "restored"), (format, "busy")]) {
+        run("", "restore", &golden(format, &format!("{name}.backup")), &members, 0).unwrap();
+        let Reply::Read { snapshot: Some(snapshot), .. } = members.read_from(0).await else { panic!() };
+        let ledger: Ledger = ferry_wire::decode(&snapshot.bytes).unwrap();
+        let now = json!({ "size": ledger.keep, "config": ConfigFile::from(ledger.config()), "operations": ledger.operations });
+        let then =
+            serde_json::from_slice(&fs::read(golden(format, &format!("{name}.json"))).unwrap()).unwrap();
+        assert!(keeps(&now, &then), "{format}-{name} is restored as {now}, and was {then}");
+        let switches: Vec<_> = ledger.takeover.unwrap().switches().map(|(id, _)| id.0).collect();
+        assert!([0, 1, 2].iter().all(|id| switches.contains(id)), "{format}-{name}");
+
+        members.kill(&ALL);
+        ALL.into_iter().for_each(|member| members.restart(member, Disk::Empty));
+    }
+}
+
+#[test]
+fn the_layout_of_the_log_changes_only_with_its_format() {
+    for name in ["restored.backup", "busy.backup"] {
+        let file = fs::read(golden(VERSION, name)).expect("a new format needs `tools/pin-format`");
+        let backup = Backup::decode(&file[DIGEST_BYTES..]).ok().filter(|backup| {
+            let (_, snapshot) = backup.snapshot.as_ref().unwrap();
+            let ledger = ferry_wire::decode::<Ledger>(snapshot);
+            ferry_wire::encode(backup) == file[DIGEST_BYTES..]
+                && ledger.is_ok_and(|ledger| ferry_wire::encode(&ledger) == *snapshot)
+        });
+        assert!(
+            backup.is_some(),
+            "The layout has changed. If format {VERSION} has been released, keep it in `backup/old.rs` and raise \
+             VERSION. Then run `tools/pin-format`."
+        );
+    }
+}
+
+#[test]
+fn a_backup_of_a_layout_that_was_never_released_is_refused() {
+    for (format, claims) in [(1, 2), (2, 1), (VERSION, VERSION + 1)] {
+        let mut body = fs::read(golden(format, "busy.backup")).unwrap().split_off(DIGEST_BYTES);
+        body[0] = claims;
+        assert!(Backup::decode(&body).is_err());
+    }
+    let body = fs::read(golden(1, "busy.backup")).unwrap().split_off(DIGEST_BYTES);
+    assert!(Backup::decode(&[body, vec![0]].concat()).is_err());
+}
+
+#[test]
+fn a_hold_deadline_that_only_format_1_allowed_is_raised_to_the_least_of_today() {
+    let mut body = fs::read(golden(1, "restored.backup")).unwrap().split_off(DIGEST_BYTES);
+    while let Some(at) = body.windows(4).position(|text| text == b"25ms") {
+        body[at] = b'1';
+    }
+    let ledger = Backup::decode(&body).unwrap().ledger().unwrap().unwrap();
+    assert_eq!(ledger.config().timing.hold_deadline, ferry_wire::config::MIN_HOLD_DEADLINE);
+}
