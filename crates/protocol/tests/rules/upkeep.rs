@@ -1,20 +1,16 @@
 //! What a leader tells an operator, and what it leaves in its log, after many requests.
 
-#[allow(dead_code)]
-#[path = "rules/tier.rs"]
-mod tier;
-
 use std::net::SocketAddrV4;
 
 use ferry_protocol::{Coordinator, Machine};
-use ferry_wire::api::{self, Goal, Response};
+use ferry_wire::api::{self, Awaited, Goal, Response};
 use ferry_wire::config::{Backend, Vip};
 use ferry_wire::log::{Abort, Head, Record, Reply, Request, Snapshot};
 use ferry_wire::message::{Message, News, Order, Progress, Report};
-use ferry_wire::table::Version;
-use ferry_wire::{Config, CoordinatorId, NodeId, encode};
+use ferry_wire::table::{Table, Version};
+use ferry_wire::{Config, CoordinatorId, NodeId, SwitchId, WorkerId, encode};
 
-use self::tier::*;
+use crate::tier::*;
 
 /// As in `ferry_node::streams::frame`.
 const MAX_FRAME_BYTES: usize = 16 << 20;
@@ -68,9 +64,34 @@ impl Bench {
         self.responses.remove(0)
     }
 
+    fn propose(&mut self, config: Config) -> Response {
+        self.ask(api::Request::Configure { expect: None, config: config.into(), key: None })
+    }
+
     fn configure(&mut self, config: Config) {
-        let answer = self.ask(api::Request::Configure { expect: None, config: config.into(), key: None });
+        let answer = self.propose(config);
         assert!(matches!(answer, Response::Config(_)), "{answer:?}");
+    }
+
+    /// These nodes say that they have the latest table.
+    fn spread_to(&mut self, switches: &[SwitchId], workers: &[WorkerId]) {
+        let Table { version, digest, .. } = self.coordinator.ledger().unwrap().table;
+        let asked_at = self.tier.now;
+        for &worker in workers {
+            let news = News::Worker { version, digest, epoch: Default::default(), asked_at, leased: true };
+            self.hear(NodeId::Worker(worker), news);
+        }
+        for &switch in switches {
+            let news =
+                News::Switch { version, digest, silent: Vec::new(), fences: Vec::new(), departure: None };
+            self.hear(NodeId::Switch(switch), news);
+        }
+        self.commit();
+    }
+
+    fn awaited(&mut self) -> Awaited {
+        let Response::Status(status) = self.ask(api::Request::Status) else { panic!() };
+        status.awaited
     }
 
     fn hear(&mut self, node: NodeId, news: News) {
@@ -120,20 +141,57 @@ fn the_log_stays_small_enough_for_one_read() {
 fn a_peer_is_not_struck_off_everywhere_while_a_switch_still_has_it() {
     let mut bench = Bench::new(Tier::new("edge.peers = ['127.0.0.1/32', '127.0.0.66/32']"));
     bench.configure(config("edge.peers = ['127.0.0.1/32']"));
-    let (version, digest, asked_at) =
-        (bench.version(), bench.coordinator.ledger().unwrap().table.digest, bench.tier.now);
-    for worker in [A, B, C] {
-        bench.hear(
-            NodeId::Worker(worker),
-            News::Worker { version, digest, epoch: Default::default(), asked_at, leased: true },
-        );
+    bench.spread_to(&SWITCHES[..2], &[A, B, C]);
+    assert_eq!(bench.awaited().switches, [SWITCHES[2]]);
+}
+
+#[test]
+fn a_peer_that_makes_way_for_another_is_not_struck_off_until_every_switch_has_the_second_step() {
+    let mut bench = Bench::new(Tier::new("edge.peers = ['127.0.0.66/32']"));
+    bench.configure(config("edge.peers = ['127.0.0.1/32']"));
+    bench.spread_to(&SWITCHES, &[A, B, C]);
+    bench.commit();
+    bench.spread_to(&SWITCHES[..2], &[A, B, C]);
+    assert_eq!(bench.awaited().switches, [SWITCHES[2]]);
+}
+
+#[test]
+fn no_key_that_a_switch_acts_on_is_in_force_while_one_lacks_it() {
+    let keys = [
+        "mtu = 1400",
+        "switches = 4",
+        "edge.outside_vni = 9",
+        "limits.switch_store = '8MiB'",
+        "timing.linger = '1ms'",
+    ];
+    for key in keys {
+        let mut bench = Bench::new(Tier::new(""));
+        bench.configure(config(key));
+        // Nor does a later change that needs no switch hide it.
+        bench.configure(config(&format!("{key}\ntimeouts.udp = '10m'")));
+        bench.spread_to(&SWITCHES[..2], &[A, B, C]);
+        assert_eq!(bench.awaited().switches, [SWITCHES[2]], "{key}");
+        bench.spread_to(&SWITCHES, &[]);
+        assert!(bench.awaited().is_empty(), "{key}");
     }
-    for &switch in &SWITCHES[..2] {
-        let news = News::Switch { version, digest, silent: Vec::new(), fences: Vec::new(), departure: None };
-        bench.hear(NodeId::Switch(switch), news);
+}
+
+#[test]
+fn a_vni_passes_to_another_side_only_once_every_node_has_given_it_up() {
+    let (first, second) = ("edge.tenants_vni = 9", "edge = { tenants_vni = 9, outside_vni = 1 }");
+    for (switches, workers) in [(&SWITCHES[..2], &[A, B, C][..]), (&SWITCHES, &[A, B])] {
+        let mut bench = Bench::new(Tier::new(""));
+        bench.configure(config(first));
+        bench.spread_to(switches, workers);
+        let answer = bench.propose(config(second));
+        assert!(matches!(&answer, Response::Rejected(why) if why.contains("VNIs")), "{answer:?}");
+
+        // A mistake can be undone all the same, and made again.
+        bench.configure(config(""));
+        bench.configure(config(first));
+        bench.spread_to(&SWITCHES, &[A, B, C]);
+        bench.configure(config(second));
     }
-    let Response::Status(status) = bench.ask(api::Request::Status) else { panic!() };
-    assert_eq!(status.awaited.switches, [SWITCHES[2]]);
 }
 
 #[test]
@@ -146,6 +204,8 @@ fn a_request_that_comes_again_is_not_refused_for_the_operations_that_have_follow
     }
     let again = bench.ask(begin(0));
     assert!(matches!(&again, Response::Operation(operation) if operation.id == 1), "{again:?}");
+    let Response::History(history) = bench.ask(api::Request::History) else { panic!() };
+    assert_eq!((history.operations.len(), history.operations[0].id), (256, 45));
 }
 
 /// The switches keep the source leased, and would carry a question to it. While the move is open, no operation plans.
