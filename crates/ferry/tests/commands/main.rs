@@ -7,5 +7,6 @@ mod next_hops;
 mod operating;
 mod rig;
 mod shipped;
+mod units;
 mod upkeep;
 mod watching;
