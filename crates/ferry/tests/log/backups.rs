@@ -96,11 +96,18 @@ async fn no_backup_is_saved_from_a_damaged_disk() {
     let members = log_with(ferry_wire::encode(&ledger())).await;
     let file = members.keys().join("backup");
     members.read_from(0).await;
-    // etcd may be copying the page just as it is damaged.
+    // For a while etcd may answer from memory, and the backup is then a good one.
+    let mut index = 1;
     let said = eventually("a backup to fail", async || {
-        _ = fs::remove_file(&file);
         damage(&members, 0, b"2h 4").await;
-        run("", "backup", &file, &members, 0).err()
+        index += 1;
+        assert_eq!(settle(&mut members.store(), append(index, None)).await, Reply::Written);
+        if let Err(said) = run("", "backup", &file, &members, 0) {
+            return Some(said);
+        }
+        assert!(!fs::read(&file).unwrap().windows(4).any(|text| text == b"2h 5"), "the damage is saved");
+        fs::remove_file(&file).unwrap();
+        None
     });
     assert!(said.await.contains("is damaged"));
     assert!(!file.exists());

@@ -16,13 +16,16 @@ const STATE: &[u8] = b"slot 7 is with worker 2";
 /// Changes the last byte of some text, wherever it stands in a running member's database.
 pub async fn damage(members: &Members, member: u8, text: &[u8]) {
     let path = members.tier.folder().disk(member).join("member/snap/db");
+    let (last, start) = text.split_last().unwrap();
+    let wrong = [start, &[last ^ 1]].concat();
     let places = eventually("the write to reach the database", async || {
         let bytes = fs::read(&path).unwrap();
-        let ends: Vec<_> = (1..bytes.len()).filter(|&end| bytes[..end].ends_with(text)).collect();
-        Some(ends).filter(|ends| !ends.is_empty())
+        let is_it = |&(_, found): &(u64, &[u8])| found == text || found == wrong;
+        let places: Vec<_> = (0..).zip(bytes.windows(text.len())).filter(is_it).map(|(at, _)| at).collect();
+        Some(places).filter(|places| !places.is_empty())
     });
-    let (file, wrong) = (OpenOptions::new().write(true).open(&path).unwrap(), text[text.len() - 1] ^ 1);
-    places.await.into_iter().for_each(|end| file.write_all_at(&[wrong], end as u64 - 1).unwrap());
+    let file = OpenOptions::new().write(true).open(&path).unwrap();
+    places.await.into_iter().for_each(|at| file.write_all_at(&wrong, at).unwrap());
 }
 
 #[tokio::test]
