@@ -12,7 +12,7 @@ A port went to whoever asked.
 
 ## Fix
 
-The last quarter of a slot's ports is kept from a host that has an eighth of them. Retired addresses do not count towards either. A slot counts each host's ports exactly, from when it is first three quarters full.
+The last quarter of a slot's ports is kept from a host that has an eighth of them. So is the last quarter of a worker's room, where that is the scarcer. Retired addresses do not count. A slot counts each host's ports exactly, from when it is first three quarters full.
 Counting in 128 hashed groups was tried first, and refused up to 4 of 200 honest connections, whose hosts shared the scanner's group. [forged-source](bug-forged-source.md) keeps a scanner from passing for other hosts.
 
 The tier knows hosts and not tenants, so a tenant with many addresses of its own is not held back. That takes a quota for each tenant, which does not exist.
@@ -25,6 +25,7 @@ three hosts, by arithmetic.
 ## Tests
 
 - `one_tenant_that_scans_leaves_ports_for_the_others` in `crates/protocol/tests/rules/floods.rs`
+- `it_leaves_room_too_if_the_pool_is_larger_than_the_table` in `crates/protocol/tests/rules/floods.rs`
 - `the_last_quarter_of_the_ports_is_kept_from_a_scanner_and_from_no_other_host` in `crates/flows/tests/slot/shares.rs`
 - `a_host_that_has_given_its_ports_back_may_have_the_last_ones` in `crates/flows/tests/slot/shares.rs`
 - `a_tenant_that_scans_from_sixteen_addresses_leaves_ports_for_the_others` in `crates/flows/tests/slot/shares.rs`, expected to fail

@@ -38,6 +38,7 @@ Each new flow at a VIP costs two steps in a small map, which was not timed.
 
 The same floods again, for 330 s at the defaults. By SYN and by UDP, 200 of 200 passed at all 28 readings, both by NAT and to another VIP.
 The SYNs held 0.93 million flows at most, and a drain could be planned. The UDP held 8.1 million, and a drain was refused.
+At 150,000 a second it stopped at 12.0 million of 16, and 200 of 200 still passed. The scenarios `flood` and `full-pool` pass, and so do the corners with full tables, floods or the autoscaler.
 
 ## Known issue
 

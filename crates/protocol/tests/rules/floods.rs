@@ -167,3 +167,10 @@ fn one_tenant_that_scans_leaves_ports_for_the_others() {
         assert_eq!(bench.honest(), [100; 3]);
     }
 }
+
+#[test]
+fn it_leaves_room_too_if_the_pool_is_larger_than_the_table() {
+    let (mut bench, scanner) = (Bench::new(MAX_FLOWS), SocketAddrV4::new([10, 0, 0, 66].into(), 2000));
+    bench.flood(Side::Tenants, 200, 110, |n| build(scanner, far(n), SYN));
+    assert_eq!(bench.honest(), [100; 3]);
+}
