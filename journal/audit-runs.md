@@ -45,6 +45,8 @@ Two now have new tests, and two name other tests that do fail. These three have 
 - A store that was full before a hold does not abort it.
 - Of rings and datagrams, the older get more of a worker.
 
+Each has since been given a test that fails without it.
+
 **Rehearsals**, at 3e443fc. An audit of 70 s passed, as did one run of the matrix, and `rescue` was invalid. Of the six variants three passed, one failed as above, and two set their fault too late for it to come. An audit with 40,000 packets a second and 30,000 flows failed (274937):
 the audit's own socket overflowed for 56% of it, and it reported five packets lost and 2,612 flows not expired. The flow that we traced had been renewed while the audit was blind. At d58f299, 30,800 seeds passed.
 

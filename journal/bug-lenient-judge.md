@@ -19,4 +19,4 @@ None.
 
 ## Tests
 In `crates/lab/src/judge/tests.rs`: `what_no_runner_could_feign_fails_a_run_that_the_runner_spoiled` and `a_freeze_or_a_cut_that_all_survive_excuses_no_loss_while_the_switch_has_room`.
-The 75 runs of the fault matrix that freeze or cut something passed under the narrower excuse, on UDP, with one fresh seed each.
+The 75 runs of the fault matrix that freeze or cut something passed under the narrower excuse, on UDP, and so did 16 such corners on rings, with one fresh seed each.
