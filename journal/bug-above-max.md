@@ -22,4 +22,4 @@ None.
 
 - `an_operators_size_above_the_maximum_stands_for_a_minute_and_no_longer` in `crates/sim/tests/races/autoscaling.rs`
 
-RERUN6
+On real processes, `tools/promises/run autoscaler` holds.
