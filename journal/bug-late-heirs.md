@@ -15,7 +15,7 @@ Each case had its own:
 | The leader hears no instance | It named only those that it heard | It falls back on those that the switches hear, which tell them |
 | An heir has missed a configuration | It was named all the same | Those that have it come first |
 | A switch is cut off from the coordinators, or stops hearing the leader after the fence | Only the table told it | [The heir tells it](bug-late-switch-loss.md) |
-| The switches hear one coordinator of three: 6.3 s | Each of the others led for a lease | The second gives way after 250 ms, and the first does not come back meanwhile |
+| The switches hear one coordinator of three: 6.3 s | Each of the others led for a lease | The second gives way after 250 ms, which is too soon for the first to come back |
 | A foreign node is heard | It kept heirs back as it does first owners | Heirs do not wait. The living owners serve beside it already |
 
 ## Fix

@@ -25,5 +25,6 @@ A worker that is truly deaf is fenced after seven writes, however long those tak
 - `a_slow_log_does_not_fence_the_whole_tier_while_half_of_the_switches_are_dead` in `crates/sim/tests/races/leases.rs`
 - `no_slowness_of_the_log_fences_a_worker_that_hears_the_leader` in `crates/sim/tests/races/leases.rs`
 - `a_slow_log_does_not_keep_a_deaf_worker_from_its_fence` in `crates/sim/tests/races/leases.rs`
+- `a_worker_that_only_the_leader_renews_is_not_fenced_for_spells_of_deafness_that_add_up` in `crates/sim/tests/races/leases.rs`
 
 On the shipped program, with the log's leader 120 ms away, the instance was fenced in 2 runs of 2 before, and in 0 of 2 now.

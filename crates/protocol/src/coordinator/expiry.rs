@@ -21,7 +21,6 @@ pub struct Expiry {
     /// When this coordinator last renewed each lease.
     renewed_at: BTreeMap<Owner, Time>,
     waits: BTreeMap<Owner, Wait>,
-    stuck_until: Time,
 }
 
 /// By when the renewals of one fenced worker are over.
@@ -77,17 +76,13 @@ impl Expiry {
         }
     }
 
-    /// Whether a fence has been short of switches for a whole lease, and this coordinator has tried too, as the leader.
-    /// That holds for a while after it has given way, so that every other has its turn before this one has another.
-    pub fn is_stuck(&mut self, now: Time, leads: bool, ledger: &Ledger) -> bool {
-        let short = self.waits.iter().filter(|&(&owner, wait)| !wait.is_blocked(Time::NEVER, owner, ledger));
-        let Some(since) = short.map(|(_, wait)| wait.since).min() else { return false };
+    /// Whether a fence has been short of switches for a whole lease, and this leader has had time to bring it to them.
+    /// A successor gets little, so that the third coordinator has its turn in time, and before the first has another.
+    pub fn is_stuck(&self, now: Time, ledger: &Ledger) -> bool {
         let pace = ledger.pace();
-        if leads {
-            let has_failed = now - since >= pace.lease && now - self.elected_at >= pace.report();
-            self.stuck_until = if has_failed { now + pace.lease } else { now };
-        }
-        now < self.stuck_until
+        let mut short =
+            self.waits.iter().filter(|&(&owner, wait)| !wait.is_blocked(Time::NEVER, owner, ledger));
+        short.any(|(_, wait)| now - wait.since >= pace.lease) && now - self.elected_at >= pace.report()
     }
 
     /// Only for the leader to ask: to a follower, the last election and renewal are not the last that there were.

@@ -63,13 +63,14 @@ fn a_log_that_was_rewound_to_before_a_released_move_reports_no_drain_complete() 
     );
 }
 
-/// A is drained, the disks are put back to before that, and B and switch 2 are cut off for this long. All the others
+/// A is drained, the disks are put back to before that, B is cut off, and so is switch 2 for this long. All the others
 /// start again meanwhile, and their joins carry the log past the version that those two have.
 fn rewound_and_outrun(cut_for: Duration) -> Script {
     let mut script = Script::silent(Setup::plain(1), 0);
     let disks = script.wait(s(1)).world.copy_the_disks();
     script.begin(Goal::Drain(InstanceId(0))).wait(s(1));
-    script.now(&[B, SWITCHES[2]], cut(&COORDINATORS), cut_for).now(&COORDINATORS, Harm::Crash, ms(100));
+    script.now(&[B], cut(&COORDINATORS), FOR_GOOD).now(&[SWITCHES[2]], cut(&COORDINATORS), cut_for);
+    script.now(&COORDINATORS, Harm::Crash, ms(100));
     script.now(&[C, SWITCHES[0], SWITCHES[1]], Harm::Crash, ms(100)).now(&[A], Harm::Crash, FOR_GOOD);
     script.world.rewind_the_disks(disks);
     script
