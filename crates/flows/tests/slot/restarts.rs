@@ -83,6 +83,18 @@ fn the_answer_to_a_new_syn_may_acknowledge_its_data_or_not() {
     }
 }
 
+// Known issue: journal/bug-forged-handshake.md
+#[test]
+#[should_panic(expected = "the forged handshake has taken its place")]
+fn a_handshake_that_is_forged_from_both_sides_does_not_end_a_connection() {
+    let mut tier = Tier::new(&config(1));
+    let port = connect(&mut tier, 1000, 5000);
+    tier.send(Tenants, &tcp(TENANT, SERVER, SYN, NEW, 0));
+    tier.send(Outside, &tcp(SERVER, port, SYN_ACK, 1 << 29, NEW + 1));
+    let (verdict, _) = tier.send(Tenants, &tcp(TENANT, SERVER, ACK, 1001, 5001));
+    assert_eq!(verdict, Verdict::Forward(Outside), "the forged handshake has taken its place");
+}
+
 fn two_backends() -> Config {
     let mut config = config(1);
     config.vips[0].backends = vec![backend(1, 1), backend(2, 1)];
