@@ -18,7 +18,7 @@ To pass the dropped packets themselves to the heir was tried first, and is wrong
 After a late switch returns, those slots refuse new UDP for up to one more timeout. The empty packet is new in the wire's format.
 
 ## Tests
-`a_flow_is_refused_if_its_owner_dies_while_its_switch_is_cut_off_from_the_coordinators`, `a_quarantine_runs_from_the_last_packet_that_a_late_switch_took_for_the_dead_owner` and
+`a_flow_is_refused_if_its_owner_dies_while_its_switch_can_hear_of_no_heir`, `a_quarantine_runs_from_the_last_packet_that_a_late_switch_took_for_the_dead_owner` and
 `such_a_quarantine_covers_the_last_moments_of_the_timeout` in `crates/sim/tests/races/remaps.rs`.
 
 On the shipped program none of 100 flows is remapped now: 45 were refused after a cut of 9 s on port 123, and 52 after one of 129 s on another port.

@@ -126,9 +126,13 @@ fn a_flow_that_has_given_way_is_not_remapped_when_its_packets_turn_to_another_sw
 
 /// The switch hears of the heir only after its quarantine, and drops what it has kept for the dead owner.
 #[test]
-fn a_flow_is_refused_if_its_owner_dies_while_its_switch_is_cut_off_from_the_coordinators() {
+fn a_flow_is_refused_if_its_owner_dies_while_its_switch_can_hear_of_no_heir() {
     let (script, flow) = &mut with_a_flow();
-    script.now(&SWITCHES[..1], cut(&COORDINATORS), s(6)).now(&[A], Harm::Crash, s(600));
+    script.now(&SWITCHES[..1], cut(&[&COORDINATORS[..], &[B, C]].concat()), s(6)).now(
+        &[A],
+        Harm::Crash,
+        s(600),
+    );
     keep_alive(script, *flow, s(10));
     assert_not_silently_remapped(script);
 }
@@ -141,7 +145,7 @@ fn a_quarantine_runs_from_the_last_packet_that_a_late_switch_took_for_the_dead_o
     let owner = |script: &Script| script.world.ledger().table.slots[0].owner;
     let dead = owner(script);
     keep_alive(script.now(&[A], Harm::Crash, s(600)), *flow, s(2));
-    let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
+    let unheard = Harm::Cut { others: [&COORDINATORS[..], &[B, C]].concat(), way: Way::In, severs: STALLS };
     script.now(&SWITCHES[..1], unheard, ms(1300));
     while owner(script.wait(ms(1))) == dead {}
     script.wait(ms(900));
