@@ -179,6 +179,16 @@ async fn a_backup_of_every_format_is_restored_to_what_its_own_program_showed() {
     }
 }
 
+/// Each has a change of routes, which takes more versions today, and then workers that join and are given slots.
+#[test]
+fn the_slots_of_an_old_backup_have_the_owners_that_they_had() {
+    for format in 1..=VERSION {
+        let file = fs::read(golden(format, "busy.backup")).unwrap();
+        let ledger = Backup::decode(&file[DIGEST_BYTES..]).unwrap().ledger().unwrap().unwrap();
+        assert!(!ledger.has_orphans(), "format {format}");
+    }
+}
+
 #[test]
 fn the_layout_of_the_log_changes_only_with_its_format() {
     for name in ["restored.backup", "busy.backup"] {
