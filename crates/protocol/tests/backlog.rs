@@ -77,7 +77,7 @@ impl Bench {
                 if let Ok((Header::PathProbe { .. }, _)) = Header::read(datagram) {
                     continue;
                 }
-                let (packets, answer) = acknowledge(datagram, self.gap, u128::MAX);
+                let (packets, answer) = acknowledge(datagram, None, self.gap, u128::MAX);
                 sent += packets;
                 if answers {
                     self.switch.handle_datagram(self.now, worker, &answer);
@@ -97,10 +97,10 @@ impl Bench {
     }
 }
 
-fn acknowledge(datagram: &[u8], gap: Duration, processed: u128) -> (usize, Vec<u8>) {
+fn acknowledge(datagram: &[u8], admit: Option<f32>, gap: Duration, processed: u128) -> (usize, Vec<u8>) {
     let Ok((Header::Bundle { mark, .. }, mut body)) = Header::read(datagram) else { panic!("not a bundle") };
     let (mut packets, mut answer) = (0, Vec::new());
-    Header::Acks { mark, admit: None, gap }.write(&mut answer);
+    Header::Acks { mark, admit, gap }.write(&mut answer);
     while let Ok((Origin { link, bundle, .. }, mut entries)) = Origin::read_run(&mut body) {
         packets += std::iter::from_fn(|| Label::read_entry(&mut entries).ok()).count();
         Ack { link, bundle, processed }.write(&mut answer);
@@ -183,7 +183,7 @@ fn a_store_presses_for_an_abort_only_if_the_hold_has_filled_it() {
             bench.switch.poll(bench.now, &mut bench.out);
             for ((worker, _), datagram) in bench.out.datagrams.iter() {
                 if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
-                    let (_, answer) = acknowledge(datagram, Duration::ZERO, Ack::SET_ASIDE);
+                    let (_, answer) = acknowledge(datagram, None, Duration::ZERO, Ack::SET_ASIDE);
                     bench.switch.handle_datagram(bench.now, worker, &answer);
                 }
             }
@@ -194,6 +194,26 @@ fn a_store_presses_for_an_abort_only_if_the_hold_has_filled_it() {
         })
     };
     assert_eq!([1, 399].map(strain), [Some(Strain::Pressed), Some(Strain::Filling)]);
+}
+
+/// The ack leaves the link with nothing to wait for, so only the switch's own lateness shows how old it is.
+#[test]
+fn a_word_that_has_waited_for_a_frozen_switch_sheds_nothing() {
+    let shed = [1, 174].map(|frozen_ms| {
+        let mut bench = Bench::new();
+        bench.offer(1);
+        bench.switch.poll(bench.now, &mut bench.out);
+        bench.now = bench.now + frozen_ms * MS;
+        for ((worker, _), datagram) in bench.out.datagrams.iter() {
+            if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
+                let (_, answer) = acknowledge(datagram, Some(0.1), Duration::ZERO, u128::MAX);
+                bench.switch.handle_datagram(bench.now, worker, &answer);
+            }
+        }
+        bench.offer(100);
+        bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
+    });
+    assert_eq!(shed, [true, false]);
 }
 
 #[test]
