@@ -3,9 +3,7 @@
 use super::*;
 
 /// The autoscaler keeps workers at 70 to 77%, by a measure that leaves out what turns cost.
-// Known issue: journal/bug-stall-sheds.md
 #[test]
-#[should_panic(expected = "shed after a stall")]
 fn a_stall_sheds_nothing_for_a_worker_that_can_carry_what_it_is_offered() {
     for (load, stall) in [(0.75, ms(300)), (0.85, s(1))] {
         let mut script = Script::with(setup());

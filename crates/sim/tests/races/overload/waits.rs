@@ -9,9 +9,7 @@ impl Script {
     }
 }
 
-// Known issue: journal/bug-shared-core.md
 #[test]
-#[should_panic(expected = "BoundedPause")]
 fn the_queue_of_a_worker_that_shares_its_core_stays_short() {
     // The checker fails any packet that takes over 250 ms.
     Script::with(setup()).share_core(A, 50).offer(0.65, EVEN).wait(s(3)).finish();
