@@ -72,12 +72,12 @@ fn a_frozen_workers_backlog_is_taken_out_of_its_rings_and_paced() {
 
 #[test]
 fn garbage_in_any_word_of_a_header_costs_no_packet_and_the_ring_comes_back() {
-    for word in 0..8 {
+    for word in 0..9 {
         let mut script = on(Rings::PLAIN);
         script.at(Cue::Reached(Moment::StateInTransit), B, Harm::Freeze, ms(5)).grow();
         for round in 1..50 {
             for (_, ring) in script.world.rings() {
-                let header = ring.packets.words()[..3].iter().chain(&ring.receipts.words()[..5]);
+                let header = ring.packets.words()[..4].iter().chain(&ring.receipts.words()[..5]);
                 header
                     .skip(word)
                     .take(1)

@@ -15,9 +15,7 @@ fn a_stall_sheds_nothing_for_a_worker_that_can_carry_what_it_is_offered() {
 
 /// Datagrams cost a real worker far more than a ring. One that they overload keeps a queue of 60 ms, and its links
 /// never get back to their rings, on which it would have time to spare.
-// Known issue: journal/bug-ring-spill.md
 #[test]
-#[should_panic(expected = "still off its ring")]
 fn a_link_keeps_to_its_ring_though_its_queue_does_not_fit() {
     let mut script =
         Script::with(Setup { rings: Some(Rings { bytes: 16 << 10, ..Rings::PLAIN }), ..setup() });
