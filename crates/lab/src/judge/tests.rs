@@ -13,7 +13,7 @@ use ferry_wire::log::{Abort, Record};
 use ferry_wire::{Epoch, InstanceId, NodeId, SwitchId};
 
 use self::stage::{A, B, C, Stage, ms};
-use crate::check::{Kind, Span};
+use crate::check::{Delays, Kind, Span};
 use crate::hooks::protocol::Impairment;
 use crate::recording::{Harm, Outage};
 use crate::report::{Outcome, Report, Verdict, Violations};
@@ -187,6 +187,17 @@ fn a_dead_owner_excuses_only_its_own_slots_and_only_for_five_seconds() {
         let report = assert_fails(&stage, "1 packets were lost");
         assert_eq!((report.violations.lost, report.excused.packets), (1, 100));
     }
+}
+
+#[test]
+fn a_death_excuses_the_queue_that_stood_though_its_slow_packets_were_too_many_to_list() {
+    let mut stage = Stage::new("");
+    stage.harm(KILL_A, 3000, None);
+    stage.inherit(A, B, 5000, 7000);
+    stage.finds(Kind::Lost, 0, 2000..=2999, 100);
+    assert_fails(&stage, "100 packets were lost");
+    stage.recording.traffic.delays = Delays::unlisted(ms(1900), Duration::from_secs(1));
+    assert_passes(&stage);
 }
 
 #[test]
