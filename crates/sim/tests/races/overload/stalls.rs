@@ -13,6 +13,16 @@ fn a_stall_sheds_nothing_for_a_worker_that_can_carry_what_it_is_offered() {
     }
 }
 
+/// No ring holds its link's queue. If each got as much of the worker's time, the busiest link would bear all of the wait.
+#[test]
+fn full_rings_are_served_in_the_order_that_their_packets_came() {
+    let mut script = Script::with(Setup { rings: Some(Rings { bytes: 4 << 10, ..Rings::PLAIN }), ..setup() });
+    script.offer(2.0, [6, 5, 5]).wait(s(1)).world.checker.longest_delay = Duration::ZERO;
+    let longest = script.wait(s(1)).world.checker.longest_delay;
+    assert!(longest < ms(100), "{longest:?}");
+    script.finish();
+}
+
 /// Datagrams cost a real worker far more than a ring. One that they overload keeps a queue of 60 ms, and its links
 /// never get back to their rings, on which it would have time to spare.
 #[test]
