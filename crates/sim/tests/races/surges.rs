@@ -38,9 +38,7 @@ fn an_overload_through_200_switches_delays_no_accepted_packet_by_over_250_ms() {
 
 /// Each link has 100 packets a second. Over UDP they wait too long. Over rings some are shed though their worker has
 /// not been busy for 100 ms.
-// Known issue: journal/bug-many-switches.md
 #[test]
-#[should_panic(expected = "an overload through 200 switches")]
 fn an_overload_through_200_quiet_switches_delays_little_and_sheds_only_while_the_worker_is_busy() {
     overload_through_200_switches(us(100));
 }
