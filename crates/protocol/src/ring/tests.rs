@@ -31,7 +31,7 @@ fn number_of(bytes: &[u8]) -> u32 {
 
 fn send(writer: &mut Writer, number: u32) -> bool {
     let fits = writer.push(Time::from_nanos(number.into()), 1, &entries(number));
-    writer.publish(Demand::default(), false);
+    writer.publish(Demand::default(), (0, 0));
     fits
 }
 
