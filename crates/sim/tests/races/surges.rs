@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::Harm;
 use ferry_sim::{Setup, ms, us};
 
 use crate::script::*;
@@ -23,8 +22,6 @@ fn overload_through_200_switches(packet_cost: Duration) {
     let mut setup = Setup { packet_cost, ..Setup::plain(16) };
     setup.config.switches = 200;
     let mut script = Script::with(setup);
-    // From here on the checker leaves delays to the test.
-    script.now(&[worker(2)], Harm::Freeze, us(1));
     script.world.surge(Some(packet_cost / 2), &[1; 200]);
     let (verdict, delay) = (script.world.run_for(s(2)), script.world.checker.longest_delay);
     assert!(verdict.is_ok() && delay < ms(250), "an overload through 200 switches: {delay:?}, {verdict:?}");
@@ -36,8 +33,7 @@ fn an_overload_through_200_switches_delays_no_accepted_packet_by_over_250_ms() {
     overload_through_200_switches(us(10));
 }
 
-/// Each link has 100 packets a second. Over UDP they wait too long. Over rings some are shed though their worker has
-/// not been busy for 100 ms.
+/// Each link has 100 packets a second.
 #[test]
 fn an_overload_through_200_quiet_switches_delays_little_and_sheds_only_while_the_worker_is_busy() {
     overload_through_200_switches(us(100));

@@ -15,6 +15,20 @@ fn the_queue_of_a_worker_that_shares_its_core_stays_short() {
     Script::with(setup()).share_core(A, 50).offer(0.65, EVEN).wait(s(3)).finish();
 }
 
+/// The queue grows faster here, and waiting counts only once its oldest packet is late.
+#[test]
+fn so_does_that_of_one_that_is_offered_nearly_twice_what_its_share_carries() {
+    Script::with(setup()).share_core(A, 50).offer(0.9, EVEN).wait(s(2)).finish();
+}
+
+#[test]
+fn a_worker_that_is_shed_for_on_a_shared_core_can_be_relieved() {
+    let mut script = Script::with(setup());
+    script.open_quiet_flows(22_000).share_core(A, 50).offer(0.7, EVEN).wait(s(1)).grow().wait(s(2));
+    assert!(script.world.ledger().running().is_none());
+    script.finish();
+}
+
 #[test]
 fn an_answer_that_came_at_once_is_not_refused_for_the_tiers_own_queue() {
     let mut setup = setup();
