@@ -1,7 +1,28 @@
-# many-switches: an overload delays packets by over 250 ms
+# many-switches: an overload through many switches, or a steep one, delays packets by over 250 ms
 
-**Open.**
+**Partly mended.**
+
+## How it showed
+In the simulator. Through 200 switches, twice what a worker carries delayed packets by 300 to 500 ms. A step to four times does so through any number.
+
+## Cause
+The share to admit travels in acknowledgements, which waited 64 ms at that size. And a link shed nothing until it owed 16 packets, which takes a quiet one a third of a second.
+
+The step is another matter. Nothing may be shed until a worker has been busy for 100 ms, and at four times it has 300 ms queued by then.
+
+## Fix
+A worker that is behind acknowledges eight times as soon, but not within less than 1 ms. Outside a flood of SYNs, a link sheds each packet by chance from the first.
+The debt had hidden that garbage in a ring could make a switch shed, so the share is now written there twice.
+
+The step was not tried. It needs shedding within some 50 ms, on the switches' word of what they are offered, and so a wider definition of overload in the scenarios' contract and in both checkers.
+Even then some step is too steep, unless a switch limits its queue by itself.
+
+## Cost
+An overloaded worker in a large tier sends up to 24,000 acknowledgements a second, not 3,000. That is reasoned, not measured.
+
+## Tests
+Both `an_overload_through_200_…` in `crates/sim/tests/races/surges.rs` pass, on both transports. `garbage_in_any_word_of_a_header_costs_no_packet_and_the_ring_comes_back` in `crates/sim/tests/races/rings.rs`.
+Still failing: `a_step_in_traffic_delays_no_accepted_packet_by_over_250_ms` in `crates/sim/tests/races/surges.rs`.
 
 ## Known issue
-
-With 200 switches, or after a step to four times what a worker carries, packets wait up to 500 ms.
+If traffic steps at once to over three times what a worker carries, or over twice on a shared core, the first packets wait over 250 ms: about 400 ms at four times. Shedding then shortens the queue. Keep more headroom if such steps are expected.
