@@ -216,6 +216,26 @@ fn a_word_that_has_waited_for_a_frozen_switch_sheds_nothing() {
     assert_eq!(shed, [true, false]);
 }
 
+/// The worker acknowledges the first of one or two packets.
+#[test]
+fn a_link_with_nothing_queued_keeps_to_its_last_word_for_less_long() {
+    let shed = [(2, 30), (1, 20), (1, 30), (2, 50)].map(|(packets, later_ms)| {
+        let mut bench = Bench::new();
+        bench.offer(packets);
+        bench.switch.poll(bench.now, &mut bench.out);
+        for ((worker, _), datagram) in bench.out.datagrams.iter() {
+            if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
+                let (_, answer) = acknowledge(datagram, Some(0.1), Duration::ZERO, 1);
+                bench.switch.handle_datagram(bench.now, worker, &answer);
+            }
+        }
+        bench.now = bench.now + later_ms * MS;
+        bench.offer(100);
+        bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
+    });
+    assert_eq!(shed, [true, true, false, false]);
+}
+
 #[test]
 fn a_burst_with_no_stall_before_it_is_not_held_back() {
     assert_eq!(Bench::new().millisecond(5000, true), 5000);
