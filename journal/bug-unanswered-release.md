@@ -21,6 +21,7 @@ once the simulator's checker took that wait off a packet's delay, and five races
 
 It was left out because it brings back [many-hops](bug-many-hops.md). There one thread plays 1,000 next hops, and the 9,000 markers of a rescale make its answers up to 270 ms late. The packets had arrived in time,
 but the destination cannot know that: in four runs of four it delayed some by 96 to 250 ms. So a move must first need fewer markers, perhaps by noting which paths each slot uses. Then this is the fix to take.
+It is kept as [a patch](attempts/unanswered-release.patch), which applies to commit ee23b5d, "Lint the tests of make links, which --all-targets leaves out".
 
 Even so a path that stalls for over half a second would be reordered. It cannot be told from a next hop that has stopped answering and still forwards.
 
