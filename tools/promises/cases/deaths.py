@@ -202,8 +202,9 @@ def woken_in_a_call():
     with Tier(instances=1) as t:
         with t.meanwhile(lambda _: t.ask(range(1, 201), DNS, wait=0), 0):
             sleep(1)
-            paths = [f"-Psocket:[{inode}]" for _, far, inode in t.sockets("instance-0", "udp") if far == HOP_PORT]
-            require(paths, "the worker has no socket that is connected to the next hop")
+            sockets, fabric = t.sockets("instance-0", "udp"), t.fabric_ports()
+            paths = [f"-Psocket:[{inode}]" for own, _, inode in sockets if own not in fabric]
+            require(paths, "the worker has no socket towards the next hop")
             delay = "inject=sendmmsg,sendmsg,sendto:delay_enter=10s:when=1"
             t.spawn(["strace", "-qq", "-f", "-o", "/dev/null", "-e", delay, *paths, "-p", t.pids["instance-0"]])
             sleep(1)
