@@ -9,24 +9,37 @@ use ferry_wire::SlotId;
 
 use crate::script::*;
 
-#[test]
-fn what_piled_up_in_a_frozen_workers_socket_is_spread_out_though_its_switch_had_been_idle() {
-    let mut script = Script::silent(Setup::plain(2), 0);
+/// A worker is frozen for 400 ms, and its idle switch gets 100 packets so far into that.
+fn spread_out_after_a_freeze(rings: Option<Rings>, came_after: Duration) {
+    let mut script = Script::silent(Setup { rings, ..Setup::plain(2) }, 0);
     let flow = script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
-    script.wait(ms(100)).now(&[A], Harm::Freeze, ms(400)).wait(ms(100));
+    script.wait(ms(100)).now(&[A], Harm::Freeze, ms(400)).wait(came_after);
     assert_eq!(script.world.pace(100, |traffic, _| traffic.talk(flow, 0)), Ok(()));
-    script.wait(ms(290));
+    script.wait(ms(390) - came_after);
     let totals: Vec<_> = (0..60).map(|_| script.wait(ms(1)).counter(A, "packets_total")).collect();
-    assert!(totals.windows(2).all(|pair| pair[1] - pair[0] < 40), "{totals:?}");
+    assert!(totals.windows(2).all(|pair| pair[1] - pair[0] < 40), "they left in a burst: {totals:?}");
     assert_eq!(totals[59] - totals[0], 100);
     script.end();
 }
 
-/// One switch of three is cut off for 3 s from a worker that is 60% busy. Returns the longest delay at another, afterwards.
-fn delay_beside_a_backlog(rings: Option<Rings>) -> Duration {
+#[test]
+fn what_piled_up_in_a_frozen_workers_socket_is_spread_out_though_its_switch_had_been_idle() {
+    spread_out_after_a_freeze(None, ms(100));
+}
+
+/// The switch has seen too short a silence to spill the ring.
+// Known issue: journal/bug-backlog-burst.md
+#[test]
+#[should_panic(expected = "they left in a burst")]
+fn what_piled_up_in_a_ring_late_in_a_freeze_is_spread_out() {
+    spread_out_after_a_freeze(Some(Rings::PLAIN), ms(200));
+}
+
+/// One switch of three is cut off for so long from a worker that is 60% busy. Returns the longest delay at another, afterwards.
+fn delay_beside_a_backlog(rings: Option<Rings>, cut_for: Duration) -> Duration {
     let mut script = Script::with(Setup { packet_cost: us(100), rings, ..Setup::plain(16) });
     script.world.surge(Some(us(167)), &[1, 1, 1]);
-    script.wait(s(1)).now(&[switch(1)], cut(&[A]), s(3)).wait(ms(2900));
+    script.wait(s(1)).now(&[switch(1)], cut(&[A]), cut_for).wait(cut_for - ms(100));
     script.world.transcript = Transcript::new(Detail::Packets);
     let (mut read_at, mut longest) = (BTreeMap::new(), Duration::ZERO);
     for (at, line) in &script.wait(s(3)).world.transcript.lines {
@@ -46,7 +59,7 @@ fn delay_beside_a_backlog(rings: Option<Rings>) -> Duration {
 #[test]
 fn one_switchs_backlog_delays_no_packet_of_another_by_over_50_ms_on_udp() {
     if !on_rings() {
-        let delay = delay_beside_a_backlog(None);
+        let delay = delay_beside_a_backlog(None, s(3));
         assert!(delay < ms(50), "{delay:?}");
     }
 }
@@ -55,6 +68,23 @@ fn one_switchs_backlog_delays_no_packet_of_another_by_over_50_ms_on_udp() {
 #[test]
 #[should_panic(expected = "a healthy switch's packet waited")]
 fn one_switchs_backlog_delays_no_packet_of_another_by_over_250_ms_on_rings() {
-    let delay = delay_beside_a_backlog(Some(Rings::PLAIN));
+    let delay = delay_beside_a_backlog(Some(Rings::PLAIN), s(3));
     assert!(delay < ms(250), "a healthy switch's packet waited for {delay:?}");
+}
+
+// Known issue: journal/bug-backlog-delays-others.md
+#[test]
+#[should_panic(expected = "a healthy switch's packet waited")]
+fn a_larger_backlog_delays_no_packet_of_another_switch_by_over_50_ms() {
+    let delay = delay_beside_a_backlog(None, s(8));
+    assert!(delay < ms(50), "a healthy switch's packet waited for {delay:?}");
+}
+
+/// The worker is 80% busy, so it has time for all that is offered.
+#[test]
+fn one_switchs_backlog_makes_no_other_shed() {
+    let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(16) });
+    script.world.surge(Some(us(125)), &[1, 1, 1]);
+    script.wait(s(1)).now(&[switch(1)], cut(&[A]), s(3)).wait(s(6));
+    assert_eq!(script.counter(switch(0), "shed_total"), 0);
 }

@@ -77,19 +77,21 @@ fn a_held_packet_whose_forward_is_lost_comes_again_within_the_bound_though_no_fl
 }
 
 /// There is no fault. The worker is 91% busy, so its pre-copy is slow, and the flows change faster than they are copied.
-fn drain_a_slot_that_changes_faster_than_it_is_copied() -> Script {
-    const FLOWS: usize = 12_000;
+fn drain_a_slot_that_changes_faster_than_it_is_copied(flows: usize, next_hop: Option<Ailment>) -> Script {
     let mut script = Script::silent(Setup { packet_cost: us(100), ..Setup::plain(1) }, 0);
     script.wait(s(1));
-    for _ in 0..FLOWS {
+    for _ in 0..flows {
         script.world.traffic.knock(SlotId(0), true, true);
         script.wait(us(500));
+    }
+    if let Some(ailment) = next_hop {
+        script.world.afflict(0, ailment, FOR_GOOD);
     }
     for turn in 0..90_000 {
         if turn == 5000 {
             script.begin(Goal::Drain(InstanceId(0)));
         }
-        script.world.traffic.talk(turn % FLOWS, turn / FLOWS % 2);
+        script.world.traffic.talk(turn % flows, turn / flows % 2);
         script.wait(us(110));
     }
     script
@@ -97,7 +99,7 @@ fn drain_a_slot_that_changes_faster_than_it_is_copied() -> Script {
 
 #[test]
 fn a_hand_over_is_not_begun_with_more_changes_than_a_pause_has_time_for() {
-    let mut script = drain_a_slot_that_changes_faster_than_it_is_copied();
+    let mut script = drain_a_slot_that_changes_faster_than_it_is_copied(12_000, None);
     assert!(script.world.checker.longest_delay < ms(50));
     assert_eq!(script.wait(s(10)).serving(), [1]);
     script.end();
@@ -107,8 +109,18 @@ fn a_hand_over_is_not_begun_with_more_changes_than_a_pause_has_time_for() {
 #[test]
 #[should_panic(expected = "the slot moves only once it is quieter")]
 fn a_slot_moves_though_it_changes_faster_than_it_is_copied() {
-    let serving = drain_a_slot_that_changes_faster_than_it_is_copied().serving();
+    let serving = drain_a_slot_that_changes_faster_than_it_is_copied(12_000, None).serving();
     assert_eq!(serving, [1], "the slot moves only once it is quieter");
+}
+
+/// The export takes over 5 ms, which leaves too little of the hold to wait out a marker that nobody answers.
+// Known issue: journal/bug-large-hand-over.md
+#[test]
+#[should_panic(expected = "the slot was held in vain")]
+fn a_hand_over_is_not_begun_with_more_changes_than_a_mute_next_hop_leaves_time_for() {
+    let script = drain_a_slot_that_changes_faster_than_it_is_copied(1500, Some(Ailment::Mute));
+    let holds = script.world.ledger().past_moves.iter().filter(|past| past.held_us > 0).count();
+    assert!(holds <= 1, "the slot was held in vain: {holds} holds");
 }
 
 #[test]
@@ -171,6 +183,70 @@ fn a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms() {
         script.wait(us(20));
     }
     script.world.run_for(ms(500)).unwrap_or_else(|violation| panic!("a step in a hold: {violation}"));
+}
+
+/// A hold gathers so many packets as it begins. `then` is given a flow of the slot that stays. Returns the longest delay.
+fn delay_of_a_burst_in_a_hold(setup: Setup, packets: usize, then: impl Fn(&mut Script, usize)) -> Duration {
+    let mut script = Script::with(setup);
+    let [moving, staying] = begin_a_long_hold(&mut script);
+    script.world.checker.allow_any_delay();
+    assert_eq!(script.world.pace(packets, |traffic, _| traffic.talk(moving, CLIENT)), Ok(()));
+    then(&mut script, staying);
+    script.wait(ms(500)).world.checker.longest_delay
+}
+
+// Known issue: journal/bug-deadline-40.md
+#[test]
+#[should_panic(expected = "a deadline of 40 ms delayed a packet")]
+fn a_deadline_of_40_ms_keeps_a_pause_within_the_bound() {
+    let [by_default, longer] = [ms(30), ms(40)].map(|deadline| {
+        let mut setup = Setup { packet_cost: us(100), ..Setup::plain(2) };
+        setup.config.timing.hold_deadline = deadline;
+        delay_of_a_burst_in_a_hold(setup, 190, |_, _| {})
+    });
+    assert!(by_default < ms(50), "{by_default:?}");
+    assert!(longer < ms(50), "a deadline of 40 ms delayed a packet by {longer:?}");
+}
+
+/// Just before its deadline the source gets 64 packets at once, as when it is also a destination and is sent what was
+/// held for it. A turn may always take that many. Without them the hold just fits.
+// Known issue: journal/bug-long-turn.md
+#[test]
+#[should_panic(expected = "a late release delayed a packet")]
+fn one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms() {
+    let late = delay_of_a_burst_in_a_hold(
+        Setup { packet_cost: us(150), ..Setup::plain(2) },
+        140,
+        |script, staying| {
+            script.wait(us(26_800));
+            (0..64).for_each(|_| script.world.traffic.talk(staying, CLIENT));
+        },
+    );
+    assert!(late < ms(50), "a late release delayed a packet by {late:?}");
+}
+
+/// Both slots were quiet when they were installed, so the leader granted both moves. Either step alone would fit.
+// Known issue: journal/bug-long-turn.md
+#[test]
+#[should_panic(expected = "two holds for one destination delayed a packet")]
+fn a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms() {
+    let [one, both] = [1, 2].map(|stepping| {
+        let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(6) });
+        let flows = [0, 1, 2, 3, 4, 5].map(|slot| script.world.traffic.open(SlotId(slot), true, false));
+        script.grow().wait(s(1)).world.afflict(0, Ailment::Mute, s(5));
+        script.skip(ms(1)).begin(Goal::Scale(3)).world.checker.allow_any_delay();
+        while script.world.transcript.to_string().matches(" holds ").count() < 2 {
+            script.wait(us(100));
+        }
+        let moves = script.world.ledger().moves.values();
+        let held: Vec<_> = moves.map(|open| flows[open.of.slots[0].index()]).collect();
+        let step =
+            script.world.pace(170 * stepping, |traffic, nth| traffic.talk(held[nth % stepping], CLIENT));
+        assert_eq!(step, Ok(()));
+        script.wait(ms(500)).world.checker.longest_delay
+    });
+    assert!(one < ms(50), "{one:?}");
+    assert!(both < ms(50), "two holds for one destination delayed a packet by {both:?}");
 }
 
 /// A machine that is full makes each of them wait for 12 ms, which is a few time slices. To the tier that is a freeze.

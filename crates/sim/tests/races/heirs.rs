@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::{Cue, Harm};
+use ferry_sim::fault::{Cue, Harm, Severs};
 use ferry_sim::traffic::SERVER;
-use ferry_sim::{Setup, ms};
+use ferry_sim::{Setup, Violation, ms, us};
 use ferry_wire::api::{Goal, Outcome};
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
@@ -252,4 +252,44 @@ fn a_switch_that_has_missed_a_flip_and_a_death_and_the_heirs_word_asks_too() {
     script.wait(ms(3050)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
     assert_eq!(script.wait(ms(50)).counter(A, "refused_total"), 1);
     script.end();
+}
+
+/// B inherits the slot, and has never read switch 2's clock. A UDP client comes by that switch just after the
+/// quarantine, while the switch is frozen, so many times running. Returns the checker's objections, for every point of the
+/// freeze at which B may ask, and of the switch's tick at which the client may come.
+fn come_after_a_quarantine_by_a_stalled_switch(stalls: usize) -> Vec<Violation> {
+    const STALL: Duration = ms(495);
+    let run = |frozen_for: Duration, phase: Duration| {
+        let mut setup = Setup { threads: vec![1; 2], ..Setup::plain(1) };
+        setup.config.timeouts.udp = ms(600);
+        let mut script = Script::silent(setup, 0);
+        script.wait(s(1) + phase).now(&[switch(2)], Harm::Crash, ms(100));
+        script.now(&[B], mute(&[switch(2)], Severs::Datagrams), FOR_GOOD);
+        script.wait(s(1) - phase).now(&[A], Harm::Crash, FOR_GOOD);
+        while script.servers(0) != [B] {
+            script.wait(ms(1));
+        }
+        script.wait(ms(1140) - frozen_for).world.heal(A.node());
+        script.now(&[switch(2)], Harm::Freeze, STALL).wait(frozen_for);
+        script.world.traffic.switches = vec![SwitchId(2)];
+        script.world.traffic.open(SlotId(0), true, false);
+        script.wait(STALL - frozen_for + us(1));
+        if stalls > 1 {
+            script.now(&[switch(2)], Harm::Freeze, STALL);
+        }
+        script.run_on(s(2))
+    };
+    (0..10).flat_map(|point| [0, 45, 90].map(|phase| run(ms(50) * point, ms(phase)))).flatten().collect()
+}
+
+#[test]
+fn one_slow_reading_of_a_switchs_clock_prolongs_no_quarantine() {
+    assert_eq!(come_after_a_quarantine_by_a_stalled_switch(1), []);
+}
+
+// Known issue: journal/bug-long-quarantine.md
+#[test]
+#[should_panic(expected = "but the quarantine is over")]
+fn two_slow_readings_of_a_switchs_clock_prolong_no_quarantine() {
+    assert_eq!(come_after_a_quarantine_by_a_stalled_switch(2), []);
 }
