@@ -21,5 +21,7 @@ None.
 `a_pause_is_within_the_bound_though_both_parties_wait_for_a_core_at_its_end` in `crates/sim/tests/races/delays.rs` is expected to fail. The runs on a full machine were not repeated.
 
 ## Known issue
-When a machine has more busy threads than cores, a move can pause flows for more than 50 ms: 71 ms has been seen, and delays of 125 ms. Nothing is lost.
-Give each busy switch and instance cores of its own with `FERRY_CORES`.
+When a machine has more busy threads than cores, a move can pause flows for more than 50 ms: 71 ms has been seen, and delays of 125 ms. Nothing is lost. Give each busy switch and instance cores of its own with `FERRY_CORES`.
+
+## Review
+The race was run again, and fails as it should, with 53 ms. The rest was only read.

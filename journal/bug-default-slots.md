@@ -16,3 +16,7 @@ Such a tier balances more coarsely over more than two workers, unless it sets `s
 
 ## Tests
 `the_default_number_of_slots_leaves_each_1500_ports` in `crates/wire/tests/config.rs` is the first reproduction, and passes.
+
+## Review
+Only read. An existing tier keeps its number when its file names none. The simulator and the checks from outside set their own, and the runner takes more if its workers need them.
+A tier of one address can now give slots to 32 workers at most, unless it is founded with more.

@@ -20,3 +20,6 @@ None.
 ## Tests
 In `crates/lab/src/judge/tests.rs`: `what_no_runner_could_feign_fails_a_run_that_the_runner_spoiled` and `a_freeze_or_a_cut_that_all_survive_excuses_no_loss_while_the_switch_has_room`.
 The 75 runs of the fault matrix that freeze or cut something passed under the narrower excuse, on UDP, and so did 16 such corners on rings, with one fresh seed each.
+
+## Review
+Only read. Both rules are stricter than they were. The excuse is still wider than its cause in that an overflow, or a death of the slot's owner, counts at any time in the run.

@@ -4,7 +4,7 @@
 
 ## How it showed
 In the simulator, where a packet may cost 100 µs. Seed 1999003503 held a slot for 54.9 ms. Seeds 1900060939, 1000001900060939 and 1900111854 delayed a packet by 50.3 to 56.9 ms.
-Any change sends a seed elsewhere, so these now pass or fail by chance, and races stand for them.
+Any change sends a seed elsewhere, so these pass or fail by chance, and races stand for them. When last run, both that end in 60939 still failed, by the second cause, with 58.5 and 51.8 ms.
 
 ## Cause
 There are two.
@@ -14,7 +14,7 @@ There are two.
    20 ms that are left. The leader's limit on what it grants together goes by the load before the hold.
 
 ## Fix
-The first is mended. During a hold, a turn takes 5 ms of packets, or 64 if that is more, and the rest wait for the next.
+The first is mended unless a packet costs over 78 µs. During a hold, a turn takes 5 ms of packets, or 64 if that is more, and the rest wait for the next. In seed 1900111854 those 64 were the long turn.
 
 Nothing was tried for the second. To abort would not help, since the source would have the same queue. A source could end a hold as soon as its age and the work that it has gathered add up
 to the bound, but that aborts a move just when the load calls for it.
@@ -24,7 +24,11 @@ One comparison for each packet, not measured. At the shipped program's cost of a
 
 ## Tests
 In `crates/sim/tests/races/delays.rs`: `a_burst_for_another_slot_does_not_prolong_a_hold` for the first cause, and `a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms`, which is expected to fail, for the second.
+So are `one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms`, in which a burst stands for what a source is sent as another move's destination, and
+`a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms`.
 
 ## Known issue
-If traffic for the moving slots surges to more than a worker can carry while a move waits out its whole `hold_deadline`, packets can be delayed by a little over 50 ms. None is lost.
-Next hops that answer the tier's echo requests keep holds far too short for that.
+If traffic for the moving slots surges to more than a worker can carry while a move waits out its whole `hold_deadline`, packets can be delayed by over 50 ms: about 60 ms in the simulator. None is lost. Nearby next hops that answer the tier's echo requests keep holds far too short for that.
+
+## Review
+An independent review replayed the four seeds, added the last two races, and read the limit on a turn for a packet that it could strand or reorder. It found none.

@@ -21,3 +21,6 @@ are sent again by datagram, though their forward arrived as a rule. The destinat
 
 ## Tests
 `a_lost_forward_is_made_good_within_the_bound_in_a_large_tier` in `crates/sim/tests/races/delays.rs` is the first reproduction, with 50, 100 and 200 switches on both transports. It passes.
+
+## Review
+An independent review lost the forward under steady traffic that began at seven points of the hold, with 3 to 200 switches, both deadlines and both transports. No packet took over 43 ms.
