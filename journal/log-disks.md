@@ -35,7 +35,8 @@ their disks' logs end. Then it does one of these, or waits.
    kill at any point leaves one or the other.
 2. **Resume** on its own disk, if its log ends no earlier than that of another *stopped* member. It then holds all the
    confirmed writes of that member, so it and the third hold all that any two disks held. The member furthest behind
-   never resumes: it copies once the other two have elected.
+   copies once the other two have elected. It resumes only in the place of one whose etcd has just failed, and only if the
+   third holds all that that one does.
 3. **Found** a new log, if its disk is empty and neither other member has seen an election. Two empty disks beside a
    used one wait for a person.
 

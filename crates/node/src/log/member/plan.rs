@@ -13,8 +13,6 @@ const FOUNDING_TERM: u64 = 1;
 pub enum Disk {
     Empty,
     Damaged(String),
-    /// It is read-only, say, or full. etcd cannot run on it, so the others must count it as lost.
-    Unwritable(String),
     /// Where its Raft log ends, and the latest term that it has heard of.
     Holds {
         last_term: u64,
@@ -23,11 +21,13 @@ pub enum Disk {
     },
 }
 
+/// Raft's own order: a log that ends later holds all the confirmed writes of one that ends earlier.
+pub type End = Option<(u64, u64)>;
+
 impl Disk {
-    /// Raft's own order: a log that ends later holds all the confirmed writes of one that ends earlier.
-    fn end(&self) -> Option<(u64, u64)> {
+    pub fn end(&self) -> End {
         match *self {
-            Self::Empty | Self::Damaged(_) | Self::Unwritable(_) => None,
+            Self::Empty | Self::Damaged(_) => None,
             Self::Holds { last_term, last_index, .. } => Some((last_term, last_index)),
         }
     }
@@ -43,8 +43,19 @@ impl Disk {
 pub enum Standing {
     /// It will not vote without asking the others first.
     Stopped(Disk),
-    /// It votes, or may be about to.
-    Active { unused: bool },
+    /// The same, and etcd has just failed to run there: its disk is read-only, say, or its port is taken.
+    Unable(Disk),
+    /// It votes, or may be about to. Its log ends no earlier than `from`.
+    Active { unused: bool, from: End },
+}
+
+impl Standing {
+    fn end(&self) -> End {
+        match self {
+            Self::Stopped(disk) | Self::Unable(disk) => disk.end(),
+            Self::Active { from, .. } => *from,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,19 +73,23 @@ pub enum Plan {
 pub fn plan(id: u8, disk: &Disk, others: &[(u8, Option<Standing>)]) -> Plan {
     let standings = || others.iter().map(|(_, standing)| standing.as_ref());
     let unused = |standing: &Standing| match standing {
-        Standing::Stopped(disk) => disk.is_unused(),
-        Standing::Active { unused } => *unused,
+        Standing::Stopped(disk) | Standing::Unable(disk) => disk.is_unused(),
+        Standing::Active { unused, .. } => *unused,
     };
     // We hold all that a stopped member does, so we and the third lack nothing, whichever disk is old.
     // Ties go by id, so that the member furthest behind always stays out.
     let behind_us = |(other, standing): &(u8, Option<Standing>)| match standing {
         Some(Standing::Stopped(theirs)) => (theirs.end(), *other) < (disk.end(), id),
+        // It stays out whatever its place, if we or the third hold all that it does. Its disk is not a lost one.
+        Some(Standing::Unable(theirs)) => {
+            let third = others.iter().filter(|(third, _)| third != other);
+            let ends = third.filter_map(|(_, standing)| standing.as_ref()).map(Standing::end);
+            ends.chain([disk.end()]).any(|end| theirs.end() <= end)
+        }
         _ => false,
     };
 
-    if matches!(disk, Disk::Unwritable(_)) {
-        Plan::Wait
-    } else if *disk == Disk::Empty && standings().all(|standing| standing.is_some_and(unused)) {
+    if *disk == Disk::Empty && standings().all(|standing| standing.is_some_and(unused)) {
         Plan::Found
     } else if disk.end().is_some() && (others.is_empty() || others.iter().any(behind_us)) {
         Plan::Resume
@@ -89,7 +104,7 @@ pub fn plan(id: u8, disk: &Disk, others: &[(u8, Option<Standing>)]) -> Plan {
 mod tests {
     use super::*;
 
-    const ACTIVE: Option<Standing> = Some(Standing::Active { unused: false });
+    const ACTIVE: Option<Standing> = Some(Standing::Active { unused: false, from: None });
 
     fn holds(last_term: u64, last_index: u64) -> Disk {
         Disk::Holds { last_term, last_index, term: last_term }
@@ -125,6 +140,18 @@ mod tests {
         assert_eq!(plan(0, &old, &[(1, stopped(&lagging)), (2, None)]), Plan::Wait);
         assert_eq!(plan(0, &old, &[(1, ACTIVE), (2, None)]), Plan::Wait);
         assert_eq!(plan(0, &old, &[(1, ACTIVE), (2, ACTIVE)]), Plan::Copy);
+    }
+
+    #[test]
+    fn two_go_on_without_one_that_cannot_run_only_if_they_hold_all_that_it_does() {
+        let (behind, unable) = (holds(2, 9), Some(Standing::Unable(holds(2, 20))));
+        for (third, then) in [(19, Plan::Wait), (20, Plan::Resume), (21, Plan::Resume)] {
+            let active = Some(Standing::Active { unused: false, from: holds(2, third).end() });
+            for standing in [stopped(&holds(2, third)), active] {
+                assert_eq!(plan(0, &behind, &[(1, standing), (2, unable.clone())]), then);
+            }
+            assert_eq!(plan(0, &holds(2, third), &[(1, None), (2, unable.clone())]), then);
+        }
     }
 
     #[test]

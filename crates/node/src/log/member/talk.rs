@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::etcd::Etcd;
-use super::plan::{Disk, Standing};
+use super::plan::Standing;
 use crate::keys::{Keys, Role};
 
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -38,12 +38,7 @@ async fn hear(supervisor: SocketAddr, keys: Keys) -> Result<Standing> {
 }
 
 /// Answers the other supervisors, for ever.
-pub async fn answer(
-    listener: TcpListener,
-    keys: Keys,
-    stopped: watch::Receiver<Option<Disk>>,
-    etcd: Arc<Etcd>,
-) {
+pub async fn answer(listener: TcpListener, keys: Keys, standing: watch::Receiver<Standing>, etcd: Arc<Etcd>) {
     let acceptor = TlsAcceptor::from(keys.server);
     let mut callers = JoinSet::new();
     loop {
@@ -53,7 +48,7 @@ pub async fn answer(
         };
         while callers.try_join_next().is_some() {}
         if callers.len() < MAX_CALLERS {
-            callers.spawn(timeout(PATIENCE, tell(stream, acceptor.clone(), stopped.clone(), etcd.clone())));
+            callers.spawn(timeout(PATIENCE, tell(stream, acceptor.clone(), standing.clone(), etcd.clone())));
         }
     }
 }
@@ -61,18 +56,17 @@ pub async fn answer(
 async fn tell(
     stream: TcpStream,
     acceptor: TlsAcceptor,
-    stopped: watch::Receiver<Option<Disk>>,
+    standing: watch::Receiver<Standing>,
     etcd: Arc<Etcd>,
 ) -> Result<()> {
     stream.set_nodelay(true)?;
     let mut stream = acceptor.accept(stream).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     ensure!(certificate.is_some_and(|certificate| Role::Log.holds(certificate)), "not a member of the log");
-    let disk = stopped.borrow().clone();
-    let standing = match disk {
-        Some(disk) => Standing::Stopped(disk),
-        None => Standing::Active { unused: etcd.is_unused().await? },
-    };
+    let mut standing = standing.borrow().clone();
+    if let Standing::Active { unused, .. } = &mut standing {
+        *unused = etcd.is_unused().await?;
+    }
     stream.write_all(&ferry_wire::encode(&standing)).await?;
     Ok(stream.shutdown().await?)
 }
