@@ -24,17 +24,22 @@ func foundDisk(args []string) error {
 	members := flags.String("initial-cluster", "", "every member, as NAME=PEER-URL,...")
 	flags.Parse(args)
 
-	urls, err := types.NewURLsMap(*members)
+	cluster, err := clusterOf(*members)
 	if err != nil {
 		return err
 	}
-	cluster, err := membership.NewClusterFromURLsMap(zap.NewNop(), "ferry", urls)
-	if err != nil {
-		return err
-	}
-	return install(*dir, uint64(cluster.ID()), *peerURL, func(path string) error {
+	return install(*dir, cluster, *peerURL, func(path string) error {
 		return writeMembers(path, cluster.Members())
 	})
+}
+
+// clusterOf gives the log and its members their ids, which follow from their addresses.
+func clusterOf(members string) (*membership.RaftCluster, error) {
+	urls, err := types.NewURLsMap(members)
+	if err != nil {
+		return nil, err
+	}
+	return membership.NewClusterFromURLsMap(zap.NewNop(), "ferry", urls)
 }
 
 func writeMembers(path string, members []*membership.Member) error {

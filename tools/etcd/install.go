@@ -3,13 +3,13 @@ package main
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -21,7 +21,7 @@ import (
 )
 
 // install replaces a member's disk with one built around the database that write puts at path.
-func install(dir string, clusterID uint64, peerURL string, write func(path string) error) error {
+func install(dir string, cluster *membership.RaftCluster, peerURL string, write func(path string) error) error {
 	staging := filepath.Join(dir, "staging")
 	if err := os.RemoveAll(staging); err != nil {
 		return err
@@ -33,27 +33,28 @@ func install(dir string, clusterID uint64, peerURL string, write func(path strin
 	if err := write(datadir.ToBackendFileName(staging)); err != nil {
 		return err
 	}
-	if err := errors.Join(beginLog(staging, clusterID, peerURL), syncDir(datadir.ToSnapDir(staging))); err != nil {
+	if err := errors.Join(beginLog(staging, cluster, peerURL), syncDir(datadir.ToSnapDir(staging))); err != nil {
 		return err
 	}
 	return exchange(datadir.ToMemberDir(staging), datadir.ToMemberDir(dir))
 }
 
 // beginLog writes a Raft log that starts where the database ends, as if a leader had just sent it.
-func beginLog(dir string, clusterID uint64, peerURL string) error {
+func beginLog(dir string, cluster *membership.RaftCluster, peerURL string) error {
 	db := backend.NewDefaultBackend(zap.NewNop(), datadir.ToBackendFileName(dir))
 	defer db.Close()
 	index, term := schema.ReadConsistentIndex(db.ReadTx())
 	roster, _ := schema.NewMembershipBackend(zap.NewNop(), db).MustReadMembersFromBackend()
-	members := slices.Collect(maps.Values(roster))
+	members, clusterID := cluster.Members(), uint64(cluster.ID())
 	var self uint64
 	for _, member := range members {
+		// The list has no digest, but is known beforehand.
+		if listed := roster[member.ID]; listed == nil || !slices.Equal(listed.PeerURLs, member.PeerURLs) {
+			return fmt.Errorf("the log has no member at %s: give every member the same --members", member.PeerURLs[0])
+		}
 		if slices.Contains(member.PeerURLs, peerURL) {
 			self = uint64(member.ID)
 		}
-	}
-	if self == 0 {
-		return fmt.Errorf("the log has no member at %s: give every member the same --members", peerURL)
 	}
 
 	identity := pbutil.MustMarshalMessage(&etcdserverpb.Metadata{NodeID: &self, ClusterID: &clusterID})
