@@ -18,3 +18,6 @@ More snapshots while a large configuration is being changed: about one in ten ch
 - `the_log_stays_small_enough_for_one_read` in `crates/protocol/tests/rules/upkeep.rs`
 
 On the shipped program the database has 21 MB after the same changes. The backup is saved, and restarted coordinators lead.
+
+## Review
+Only read. Nothing was found.

@@ -1,6 +1,6 @@
 # damaged-disk: one wrong bit on one disk of the log is copied over the two good ones, and into backups
 
-**Mended.**
+**Partly mended.**
 
 ## How it showed
 One bit turned in the leading member's database. The runbook's restart of one host at a time left all three disks damaged, and connections went to a backend that nobody had
@@ -10,21 +10,31 @@ configured. With the bit in a snapshot, `ferry backup` said "Saved" of a file th
 etcd's database has no checksums, and Ferry added none. Every restart replaces a member's disk with the leader's. A backup was never replayed before it was needed.
 
 ## Fix
-- Each value ends with a digest of its key and itself. A reader that finds a bad one warns, and asks the other members.
+- Each value ends with a digest of its key and itself. A coordinator that is given a bad one, to a read or to a write, warns and asks the other members.
 - A member checks its own disk before it starts, and any copy before it installs it: each digest, each value's revision, and that the batches run from the snapshot to the head.
-  If the leader's disk is bad it copies the other's.
+  A copy must also list the members that `--members` does. If the leader's disk is bad it copies the other's.
 - A backup is replayed, with a coordinator's checks, before it is written.
 
-etcd's own bookkeeping (its index, its list of members) has no digest. Damage there is noticed only if etcd trips over it, and was not tried. A running member is not mended until
-it is restarted; if the bit is in the head, by the code no coordinator leads until then, and each says why.
+The rest of etcd's own records (its index, its version, its alarms) have no digest, which only a change to etcd could give them. They hold nothing of the tier's, and
+what damage to each does was not tried. A running member is not mended until it is restarted.
 
 ## Cost
-32 bytes and one SHA-256 for each value, and a new format of the log. Not measured.
+32 bytes and one SHA-256 for each value, and a new format of the log. While the leading member's head is damaged, each write is sent twice. Not measured.
 
 ## Tests
 - `restarts_do_not_spread_one_disks_damage_to_the_other_two` in `crates/ferry/tests/log/damage.rs`
 - `a_disk_that_lacks_a_batch_is_a_damaged_one` in `crates/ferry/tests/log/damage.rs`
+- `a_damaged_list_of_members_is_not_copied` in `crates/ferry/tests/log/damage.rs`
+- `writes_go_on_while_the_leaders_head_is_damaged` in `crates/ferry/tests/log/damage.rs`
+- `a_disk_with_a_wrong_bit_in_etcds_own_records_is_a_damaged_one` in `crates/ferry/tests/log/damage.rs`, which is expected to fail
 - `no_backup_is_saved_from_a_damaged_disk` in `crates/ferry/tests/log/backups.rs`
 - `no_backup_is_saved_that_could_not_be_restored` in `crates/ferry/tests/log/backups.rs`
 
 On the shipped program the two good disks stay good, the third is mended by its restart, and connections go to the right backend.
+
+## Known issue
+Ferry checks all that it stores in the log, but not the few records that etcd keeps for itself on each member's disk. A wrong bit in those is noticed only if etcd trips over it, and restarts may copy it to the other members. If members of the log keep failing after a restart, empty all three disks and restore a backup, which holds none of those records.
+
+## Review
+A wrong bit in the leader's list of members was copied by a restart, and one in its head stopped every write. Both are mended.
+The test of restarts could pass without meeting the damage, and its helper could race etcd for a page. It now holds the member still, and goes on until the damage has been refused.

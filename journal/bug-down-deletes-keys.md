@@ -18,3 +18,6 @@ None.
 - `another_programs_layout_does_not_make_a_folder_a_tiers` in `crates/ferry/tests/commands/lifetime.rs`
 
 On the shipped program the keys are still there.
+
+## Review
+Only read. Nothing was found.

@@ -18,3 +18,6 @@ Each change is encoded once more as it comes, and once as it goes. After 1,000 l
 - `what_brings_a_node_up_to_date_fits_a_frame` in `crates/protocol/tests/rules/upkeep.rs`
 
 On the shipped program the switch catches up, with no election and no closed connection.
+
+## Review
+Only read, a single change of over 2 MiB too, after which a node gets the table. Nothing was found.

@@ -18,3 +18,6 @@ One more sync.
 - `a_backup_that_does_not_fit_its_disk_leaves_no_file` in `crates/ferry/tests/log/backups.rs`
 
 It limits the file's size, in place of a full disk. No test shows the sync of the folder, which would take a loss of power.
+
+## Review
+Read, and its test was run again and again on a busy machine. A backup that is killed as it writes can still leave a part of a file, which a restore refuses by its digest.

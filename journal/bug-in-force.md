@@ -22,3 +22,6 @@ With a dead switch in the table, more changes make `ferry config` exit with 1 an
 - `a_vni_passes_to_another_side_only_once_every_node_has_given_it_up` in `crates/protocol/tests/rules/upkeep.rs`
 
 On the shipped program the command exits with 1, and names the switch.
+
+## Review
+Only read, with changes of VNIs that are undone, made again, or wait in a rollout. Nothing was found.

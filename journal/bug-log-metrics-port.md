@@ -18,3 +18,6 @@ A TLS handshake for each scrape, and scrapes are answered one at a time.
 - `a_caller_with_no_keys_cannot_make_a_member_hoard` in `crates/ferry/tests/log/contract.rs`
 
 On the shipped program the member goes from 57 MB to 63 MB, and still answers.
+
+## Review
+Read, and its test was run again and again on a busy machine. Nothing was found.

@@ -18,3 +18,6 @@ A snapshot may hold 4,096 more operations, of about 100 bytes each. Reasoned, no
 - `a_request_that_comes_again_is_not_refused_for_the_operations_that_have_followed_it` in `crates/protocol/tests/rules/upkeep.rs`
 
 On the shipped program the key gets 200, and its operation.
+
+## Review
+Only read. Nothing was found.

@@ -18,3 +18,6 @@ Hosts must be set up again, which the new format needs in any case.
 - `no_role_can_read_the_keys_of_another_on_its_host` in `crates/ferry/tests/commands/units.rs`
 
 That runs the runbook's own commands, with stand-ins for `ssh` and `scp`, and reads the units. The new units have not been run under systemd.
+
+## Review
+Only read, and not run under systemd. Nothing was found.

@@ -19,3 +19,6 @@ One more key in etcd.
 - `a_backup_fills_an_empty_log_and_no_other` in `crates/ferry/tests/log/backups.rs`
 
 On the shipped program the same restore takes 0.3 s.
+
+## Review
+Read for a race with a founding, a second restore and a late copy, and its test was run again and again on a busy machine. Nothing was found.

@@ -18,3 +18,6 @@ After a restore or a new founding, more answers are uncertain until the port is 
 - `a_port_that_has_changed_its_slot_is_not_vouched_for_by_the_old_one` in `crates/node/src/nat_log/tests.rs`
 
 That is the first reproduction, and it passes.
+
+## Review
+Only read. Nothing was found.

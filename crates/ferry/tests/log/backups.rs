@@ -218,6 +218,17 @@ fn a_backup_of_a_layout_that_was_never_released_is_refused() {
     assert!(Backup::decode(&[body, vec![0]].concat()).is_err());
 }
 
+// Known issue: journal/bug-old-backups.md
+/// The earliest builds began the file with the time at which it was taken. This has only their outermost layout.
+#[test]
+#[should_panic(expected = "a backup of the earliest builds is refused")]
+fn a_backup_of_the_earliest_builds_is_read() {
+    let (taken_unix_us, head) = (1_798_800_000_000_000_u64, (1_u64, 0_u8, 7_u64, 0_u64, 1_u64, false));
+    let mut body = ferry_wire::encode(&(taken_unix_us, head, None::<()>, Vec::<()>::new()));
+    body[0] = 1;
+    Backup::decode(&body).expect("a backup of the earliest builds is refused");
+}
+
 #[test]
 fn a_hold_deadline_that_only_format_1_allowed_is_raised_to_the_least_of_today() {
     let mut body = fs::read(golden(1, "restored.backup")).unwrap().split_off(DIGEST_BYTES);

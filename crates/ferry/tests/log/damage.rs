@@ -1,31 +1,65 @@
 //! Disks that have one wrong bit, that take no write, or that another format wrote.
 
 use std::fs::{self, OpenOptions};
+use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 
 use ferry_node::local::{Disk, Process};
-use ferry_wire::log::{Reply, Request, Snapshot};
+use ferry_wire::log::{Head, Reply, Request, Snapshot};
 
+use crate::disks::assert_no_quorum;
 use crate::members::{ALL, FERRY, Members, besides, eventually, links_of, settle};
 use crate::writer::{Writer, append};
 
 const STATE: &[u8] = b"slot 7 is with worker 2";
 
-/// Changes the last byte of some text, wherever it stands in a running member's database.
-pub async fn damage(members: &Members, member: u8, text: &[u8]) {
+/// Changes the last byte of some text, wherever it stands in a member's database. Says whether it was found.
+fn turn_bit(members: &Members, member: u8, text: &[u8]) -> bool {
     let path = members.tier.folder().disk(member).join("member/snap/db");
     let (last, start) = text.split_last().unwrap();
     let wrong = [start, &[last ^ 1]].concat();
-    let places = eventually("the write to reach the database", async || {
-        let bytes = fs::read(&path).unwrap();
-        let is_it = |&(_, found): &(u64, &[u8])| found == text || found == wrong;
-        let places: Vec<_> = (0..).zip(bytes.windows(text.len())).filter(is_it).map(|(at, _)| at).collect();
-        Some(places).filter(|places| !places.is_empty())
-    });
-    let file = OpenOptions::new().write(true).open(&path).unwrap();
-    places.await.into_iter().for_each(|at| file.write_all_at(&wrong, at).unwrap());
+    let (bytes, file) = (fs::read(&path).unwrap(), OpenOptions::new().write(true).open(&path).unwrap());
+    let places = (0..).zip(bytes.windows(text.len())).filter(|&(_, found)| found == text || found == wrong);
+    places.map(|(at, _)| file.write_all_at(&wrong, at).unwrap()).count() > 0
+}
+
+/// The same in a running member, which is held still meanwhile: it might put something else where the text was.
+pub async fn damage(members: &Members, member: u8, text: &[u8]) {
+    eventually("the write to reach the database", async || {
+        members.tier.freeze(Process::Log(member)).unwrap();
+        let found = turn_bit(members, member, text);
+        members.tier.thaw(Process::Log(member)).unwrap();
+        found.then_some(())
+    })
+    .await;
+}
+
+/// What `inspect-disk` says of a disk that no member is using.
+fn inspect(disk: &Path) -> String {
+    let mut command = Command::new(ferry_node::log::member::find_etcd().unwrap());
+    String::from_utf8(command.args(["inspect-disk", "--data-dir"]).arg(disk).output().unwrap().stdout)
+        .unwrap()
+}
+
+async fn restart(members: &Members, member: u8) {
+    members.kill(&[member]);
+    members.restart(member, Disk::Kept);
+    members.read_from(member).await;
+}
+
+/// Damages the leader's disk, and restarts another member until that has been offered it and has said why it refused.
+/// Once may not do: on a busy machine the lead passes by itself, and etcd may write a page again as it was just before.
+async fn offer_damage(members: &Members, leader: u8, other: u8, text: &[u8], why: &str) {
+    eventually("a damaged disk to be refused", async || {
+        damage(members, leader, text).await;
+        let leads = members.leader().await;
+        restart(members, if leads == leader { other } else { leads }).await;
+        let said = fs::read_to_string(members.tier.folder().output(Process::Log(other))).unwrap();
+        said.contains(why).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -33,22 +67,75 @@ async fn restarts_do_not_spread_one_disks_damage_to_the_other_two() {
     let (members, snapshot) = (Members::start(), Snapshot { index: 1, bytes: STATE.into() });
     assert_eq!(settle(&mut members.store(), append(1, Some(snapshot.clone()))).await, Reply::Written);
     let leader = members.leader().await;
-    damage(&members, leader, STATE).await;
+    let [first, second] = besides(leader);
+    offer_damage(&members, leader, first, STATE, "does not match its digest").await;
     let read = settle(&mut members.store(), Request::Read { after: 0 }).await;
     assert!(
         matches!(read, Reply::Read { snapshot: Some(read), .. } if read == snapshot),
         "a good disk is read"
     );
 
-    for member in besides(leader).into_iter().chain([leader]) {
-        members.kill(&[member]);
-        members.restart(member, Disk::Kept);
-        members.read_from(member).await;
+    for member in [second, leader] {
+        restart(&members, member).await;
     }
     for member in ALL {
         let Reply::Read { snapshot: Some(read), .. } = members.read_from(member).await else { panic!() };
         assert_eq!(read, snapshot, "member {member}");
     }
+}
+
+/// With a wrong address in both of the other disks, the member that it belongs to could never come back.
+#[tokio::test]
+async fn a_damaged_list_of_members_is_not_copied() {
+    let members = Members::start();
+    for member in ALL {
+        members.read_from(member).await;
+    }
+    let leader = members.leader().await;
+    let [first, second] = besides(leader);
+    let mut peer = members.addresses()[usize::from(second)];
+    peer.set_port(peer.port() + 1);
+    offer_damage(
+        &members,
+        leader,
+        first,
+        format!(r#""peerURLs":["https://{peer}"#).as_bytes(),
+        "no member at",
+    )
+    .await;
+    restart(&members, second).await;
+}
+
+/// Each member compares the head with its own, so the damaged one alone finds that no write fits.
+#[tokio::test]
+async fn writes_go_on_while_the_leaders_head_is_damaged() {
+    let members = Members::start();
+    let (mut store, mut expect) = (members.store(), Head::default());
+    let leader = members.leader().await;
+    for beat in 1..=5 {
+        let head = Head { beat, nonce: 0x0123_4567_89ab_cdef, ..expect };
+        let write = Request::Write { expect, head, batch: None, snapshot: None };
+        assert_eq!(settle(&mut store, write).await, Reply::Written);
+        if beat == 1 {
+            damage(&members, leader, &ferry_wire::encode(&head)).await;
+        }
+        expect = head;
+    }
+    let read = settle(&mut store, Request::Read { after: 0 }).await;
+    assert!(matches!(read, Reply::Read { head, .. } if head == expect), "{read:?}");
+}
+
+// Known issue: journal/bug-damaged-disk.md
+#[tokio::test]
+#[should_panic(expected = "a wrong bit in etcd's own records goes unnoticed")]
+async fn a_disk_with_a_wrong_bit_in_etcds_own_records_is_a_damaged_one() {
+    let members = Members::start();
+    members.read_from(0).await;
+    members.kill(&ALL);
+    assert!(turn_bit(&members, 0, b"consistent_index"));
+    let said = inspect(&members.tier.folder().disk(0));
+    drop(members);
+    assert!(said.contains("damaged"), "a wrong bit in etcd's own records goes unnoticed: {said}");
 }
 
 /// Every value is as it was written, as when damage to the database's own pages has hidden a key.
@@ -66,12 +153,61 @@ async fn a_disk_that_lacks_a_batch_is_a_damaged_one() {
         let copy = members.tier.folder().disk(leader).with_extension("old");
         eventually("the disk to be called damaged", async || {
             members.save_disk(leader);
-            let mut inspect = Command::new(ferry_node::log::member::find_etcd().unwrap());
-            let said = inspect.args(["inspect-disk", "--data-dir"]).arg(&copy).output().unwrap().stdout;
             let why = if missing == 2 { "follows batch 1" } else { "the log ends at 2" };
-            String::from_utf8_lossy(&said).contains(why).then_some(())
+            inspect(&copy).contains(why).then_some(())
         })
         .await;
+    }
+}
+
+/// All three lose power while member 0 lags. Also gives each one's command line.
+async fn lose_power(members: &Members, writer: &Writer) -> [String; 3] {
+    let line = |member| format!("/proc/{}/cmdline", members.tier.pid(Process::Log(member)).unwrap());
+    let lines = ALL.map(|member| fs::read_to_string(line(member)).unwrap());
+    members.cut(links_of(0));
+    writer.progress().await;
+    members.kill(&ALL);
+    members.cut([]);
+    lines
+}
+
+/// Members 1 and 2, of which the first has all that the second does. A last write may have reached only one.
+fn by_their_ends(members: &Members) -> [u8; 2] {
+    let end = |member| {
+        let said: serde_json::Value =
+            serde_json::from_str(&inspect(&members.tier.folder().disk(member))).unwrap();
+        ["last_term", "last_index"].map(|key| said["holds"][key].as_u64().unwrap())
+    };
+    if end(1) >= end(2) { [1, 2] } else { [2, 1] }
+}
+
+/// A member whose disk is mounted read-only, until this is dropped.
+struct ReadOnly(Child);
+
+impl ReadOnly {
+    fn start(members: &Members, member: u8, lines: &[String; 3]) -> Self {
+        let mut command = Command::new("unshare");
+        command.args([
+            "--map-root-user",
+            "--mount",
+            "sh",
+            "-c",
+            r#"mount --bind -o ro "$0" "$0" && exec "$@""#,
+        ]);
+        command
+            .arg(members.tier.folder().disk(member))
+            .args(lines[usize::from(member)].split_terminator('\0'));
+        ferry_node::sys::die_with_parent(&mut command);
+        let child = command.stderr(Stdio::null()).spawn().unwrap();
+        members.admit(member, child.id());
+        Self(child)
+    }
+}
+
+impl Drop for ReadOnly {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
     }
 }
 
@@ -80,25 +216,66 @@ async fn a_disk_that_lacks_a_batch_is_a_damaged_one() {
 async fn after_a_power_loss_the_log_returns_without_a_disk_that_is_read_only() {
     let members = Members::start();
     let writer = Writer::start(&members).await;
-    let line = fs::read_to_string(format!("/proc/{}/cmdline", members.tier.pid(Process::Log(2)).unwrap()));
-    members.cut(links_of(0));
-    writer.progress().await;
-    members.kill(&ALL);
-    members.cut([]);
-
-    let mut command = Command::new("unshare");
-    command.args(["--map-root-user", "--mount", "sh", "-c", r#"mount --bind -o ro "$0" "$0" && exec "$@""#]);
-    command.arg(members.tier.folder().disk(2)).args(line.unwrap().split_terminator('\0'));
-    ferry_node::sys::die_with_parent(&mut command);
-    let mut read_only = command.spawn().unwrap();
-    members.admit(2, read_only.id());
-    [0, 1].into_iter().for_each(|member| members.restart(member, Disk::Kept));
+    let lines = lose_power(&members, &writer).await;
+    let [good, bad] = by_their_ends(&members);
+    let read_only = ReadOnly::start(&members, bad, &lines);
+    [0, good].into_iter().for_each(|member| members.restart(member, Disk::Kept));
     writer.progress().await;
 
-    read_only.kill().unwrap();
-    read_only.wait().unwrap();
+    drop(read_only);
+    members.restart(bad, Disk::Kept);
+    writer.check(&members).await;
+}
+
+#[tokio::test]
+async fn after_a_power_loss_the_log_returns_without_a_member_whose_port_is_taken() {
+    let members = Members::start();
+    let writer = Writer::start(&members).await;
+    lose_power(&members, &writer).await;
+    let [_, bad] = by_their_ends(&members);
+    let port = members.tier.layout().log(bad);
+    let taken = eventually("etcd to free its port", async || TcpListener::bind(port).ok()).await;
+    ALL.into_iter().for_each(|member| members.restart(member, Disk::Kept));
+    writer.progress().await;
+
+    drop(taken);
+    writer.check(&members).await;
+}
+
+/// Members 1 and 2 confirm writes that 0 misses. Then 1 forgets them, and the disk of 2 comes back read-only.
+async fn leave_writes_on_a_read_only_disk() -> (Members, Writer, ReadOnly) {
+    let members = Members::start();
+    let writer = Writer::start(&members).await;
+    members.save_disk(1);
+    let lines = lose_power(&members, &writer).await;
+    let read_only = ReadOnly::start(&members, 2, &lines);
+    members.restart(0, Disk::Kept);
+    members.restart(1, Disk::Old);
+    (members, writer, read_only)
+}
+
+#[tokio::test]
+async fn writes_that_only_a_read_only_disk_has_are_not_lost() {
+    let (members, writer, read_only) = leave_writes_on_a_read_only_disk().await;
+    assert_no_quorum(&members).await;
+    drop(read_only);
     members.restart(2, Disk::Kept);
     writer.check(&members).await;
+}
+
+// Known issue: journal/bug-read-only-disk.md
+#[tokio::test]
+#[should_panic(expected = "the log waits for the read-only disk")]
+async fn the_log_returns_with_writes_that_only_a_read_only_disk_has() {
+    let (members, writer, read_only) = leave_writes_on_a_read_only_disk().await;
+    let mut answer = Reply::Unknown;
+    for _ in 0..3 {
+        answer = members.store().call(Request::Read { after: 0 }).await;
+    }
+    let confirmed = writer.confirmed();
+    drop((writer, read_only, members));
+    let Reply::Read { head, .. } = answer else { panic!("the log waits for the read-only disk") };
+    assert!(head.index >= confirmed);
 }
 
 #[test]

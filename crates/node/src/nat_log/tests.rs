@@ -169,10 +169,24 @@ fn no_wrong_bit_and_no_missing_line_makes_an_answer_certain_and_wrong() {
     }
 }
 
+fn without_sums(entries: &[(u64, Entry)]) -> String {
+    lines(entries).iter().map(|line| serde_json::to_string(line).unwrap() + "\n").collect()
+}
+
+// Known issue: journal/bug-who-damaged.md
+#[test]
+#[should_panic(expected = "a changed digit in a file with no sums is believed")]
+fn a_changed_digit_in_a_file_from_before_there_were_sums_is_noticed() {
+    let said = ask(&[&without_sums(&two_holders()).replace("10.0.0.2:", "10.0.0.3:")], 70);
+    assert!(
+        !said.starts_with('3') || said.contains("gap"),
+        "a changed digit in a file with no sums is believed"
+    );
+}
+
 #[test]
 fn a_file_from_before_there_were_sums_is_read() {
-    let old: String =
-        lines(&two_holders()).iter().map(|line| serde_json::to_string(line).unwrap() + "\n").collect();
+    let old = without_sums(&two_holders());
     assert_eq!([20, 35, 70].map(|at| ask(&[&old], at)), ["1 10..30 Freed", "nobody", "2 40.. Unknown"]);
     assert_eq!(ask(&[&old.replacen("freed", "\0\0\0", 1)], 35), "1 10.. Unknown, gap 10..35");
 }
@@ -181,7 +195,7 @@ fn a_file_from_before_there_were_sums_is_read() {
 fn scribed(entries: &[(u64, i64, Entry)]) -> String {
     let dir = tempfile::tempdir().unwrap();
     let mut scribe = Scribe::new(dir.path(), Arc::default()).unwrap();
-    scribe.clocks = (second(0), at(0));
+    scribe.clocks = (second(entries[0].1.unsigned_abs()), at(0));
     for (now, ahead, entry) in entries {
         scribe.write((second(now.strict_add_signed(*ahead)), at(*now)), at(*now), entry.clone());
     }
@@ -218,6 +232,20 @@ fn nothing_is_certain_between_a_step_and_the_one_that_undoes_it() {
     ]);
     assert_eq!(ask(&[&log], 55), "nobody, gap 20..55");
     assert_eq!(ask(&[&log], 65), "1 60..70 Freed, gap 20..65");
+}
+
+// Known issue: journal/bug-who-clock.md
+/// The clock is 30 s ahead from the start. At second 50 the port was truly the second client's.
+#[test]
+#[should_panic(expected = "a clock that was wrong all along is believed")]
+fn nothing_is_certain_by_a_clock_that_was_wrong_all_along() {
+    let entries = two_holders().into_iter().map(|(at, entry)| (at, 30, entry));
+    let log = scribed(&Vec::from_iter([(0, 30, has(&[], 0))].into_iter().chain(entries)));
+    let said = ask(&[&log], 50);
+    assert!(
+        said.starts_with('2') || said.contains("gap"),
+        "a clock that was wrong all along is believed: {said}"
+    );
 }
 
 /// A worker of a tier that was founded over a lost one. It has eight slots where that had one.
