@@ -41,7 +41,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, node: switch 2, identity: "tier 7, history 8"}
             exp_annotations:
-              summary: switch 2 is of tier 7, history 8, which the log does not hold. No slot gets its first owner while it runs.
+              summary: switch 2 is of tier 7, history 8, which the log does not hold. No slot is dealt out while it runs.
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 5m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))

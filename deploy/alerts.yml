@@ -22,7 +22,7 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.node }} is of {{ $labels.identity }}, which the log does not hold. No slot gets its first owner while it runs."
+          summary: "{{ $labels.node }} is of {{ $labels.identity }}, which the log does not hold. No slot is dealt out while it runs."
 
       - alert: FerrySlotsOrphaned
         expr: max(ferry_tier_orphaned_slots) > 0

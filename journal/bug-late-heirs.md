@@ -16,7 +16,6 @@ Each case had its own:
 | An heir has missed a configuration | It was named all the same | Those that have it come first |
 | A switch is cut off from the coordinators, or stops hearing the leader after the fence | Only the table told it | [The heir tells it](bug-late-switch-loss.md) |
 | The switches hear one coordinator of three: 6.3 s | Each of the others led for a lease | The second gives way after 250 ms, which is too soon for the first to come back |
-| A foreign node is heard | It kept heirs back as it does first owners | Heirs do not wait. The living owners serve beside it already |
 
 ## Fix
 
@@ -27,6 +26,8 @@ The table has what was mended. Giving way after half a lease was tried, and chan
 - **Most switches are dead, out of reach or very late. No fix can exist** while traffic needs no coordinator. The rest of the tier sees just what it would if the owner and those switches were alive behind a
   partition. There an heir is a second owner, and even a reset ends a live flow. If every switch had to renew a lease, one dead switch and an outage of the log would stop all traffic.
 - **Most of a recent set of voters are dead. None can exist,** by the same argument: switches that never heard of the change may still be renewing in the old set.
+- **A foreign node is heard.** To let heirs pass it was tried, and undone. The node may be serving the dead owner's slots, so an operator who found two tiers on the same addresses, and killed the new one's owner,
+  got a second owner all over again. Nothing that such a node says shows that the rest of its tier has stopped.
 - **The log is very slow, or it or every coordinator is down. None can exist,** since an owner changes only by the log. Logging the expiry and the heirs together would save one commit.
 
 ## Cost
@@ -40,7 +41,7 @@ An heir may be one that the leader cannot reach, which cannot be emptied until t
 - `heirs_serve_within_five_seconds_though_the_switches_stop_hearing_the_leader_after_the_fence` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_the_switches_hear_only_one_coordinator` in `crates/sim/tests/races/heirs.rs`
-- `a_dead_owners_slots_get_an_heir_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
+- `no_heir_starts_beside_an_owner_of_another_tier_that_is_heard` in `crates/sim/tests/races/histories.rs`
 
 On the shipped program, a death while the leader hears no instance lost 31,964 packets, and now passes in 2 runs of 2. The audit was not run again. Expected to fail:
 
@@ -49,9 +50,15 @@ On the shipped program, a death while the leader hears no instance lost 31,964 p
 - `heirs_serve_within_five_seconds_though_most_switches_have_the_fence_four_seconds_late` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_the_log_is_very_slow` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
 - `heirs_serve_within_five_seconds_though_the_only_former_voter_dies_with_the_owner` in `crates/sim/tests/races/switches.rs`
 
 ## Known issue
 
-A dead instance's connections stay silent for over five seconds, and its slots take no new ones, while most switches are dead or late, the log is slow or down, or every other instance is cut off
-from the coordinators and lacks the latest configuration. Heirs follow when that ends. `ferry forget` the switches that you know to be dead.
+A dead instance's connections stay silent for over five seconds, and its slots take no new ones, while most switches are dead or late, the log is slow or down, `ferry status` lists a `foreign` node, or the instances that would inherit are cut off
+from the coordinators and lack the latest configuration. Heirs follow when that ends. `ferry forget` the switches that you know to be dead, and stop any foreign node.
+
+## Review
+
+A race showed that an heir which does not wait for a foreign node becomes a second owner, so it waits again. Another found [a cordoned instance passed over](bug-cordon.md) for an heir that nobody could tell.
+The rest was read, and its races run.

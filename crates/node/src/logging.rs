@@ -41,7 +41,7 @@ pub(crate) fn event(node: NodeId, event: &Event) {
             error!(%node, %identity, "the coordinators do not have this tier or history")
         }
         Event::Foreign { node: foreign, identity } => {
-            error!(%node, %identity, "{foreign} is of another tier or history; no slot gets its first owner while it is heard")
+            error!(%node, %identity, "{foreign} is of another tier or history; no slot is dealt out while it is heard")
         }
         Event::LogRewound { version } => {
             error!(%node, version, "the log is behind its nodes; back it up, empty its disks, and restore it")

@@ -83,8 +83,7 @@ impl Ledger {
     }
 }
 
-/// Why the slots may not be dealt out to their first owners just now. Nothing keeps heirs back: by then this history
-/// serves, beside whatever else does.
+/// Why no slot may be dealt out just now, to a first owner or to an heir.
 pub enum Obstacle {
     Foreign(String),
     Switches(BTreeSet<SwitchId>),

@@ -6,7 +6,7 @@ use ferry_wire::api::{Goal, OldTier, Request, Response, Status};
 use ferry_wire::config::Connectionless;
 use ferry_wire::{NodeId, SwitchId};
 
-use crate::script::{A, B, COORDINATORS, STALLS, SWITCHES, Script, cut, mute, s, switch};
+use crate::script::{A, B, COORDINATORS, FOR_GOOD, STALLS, SWITCHES, Script, cut, mute, s, switch};
 
 const DEALT: [&str; 1] = ["inherited"];
 
@@ -126,18 +126,39 @@ fn an_old_switch_that_cannot_hear_is_waited_for_all_the_same() {
 }
 
 #[test]
-fn a_dead_owners_slots_get_an_heir_though_a_node_of_another_tier_is_heard() {
+fn a_dead_owners_slots_get_no_heir_while_a_node_of_another_tier_is_heard() {
     let mut script = Script::new();
     let others = all_but(&script, &[B]);
     script.now(&[B], Harm::Freeze, s(6)).lose_the_log().restart(&others).skip(s(1)).init(OldTier::Stopped);
     script.wait(s(3)).begin(Goal::Scale(1)).skip(s(3));
-    script.now(&[A], Harm::Crash, s(60)).expect_of(
-        &["log: inherited"],
-        s(3),
-        &["log: inherited e3: [0, 1] by 2.0"],
-    );
-    assert_eq!(Vec::from_iter(script.leaders_view().foreign.iter().map(|it| &it.node)), ["worker 1.0"]);
-    script.restart(&[B]).wait(s(4)).end();
+    script.now(&[A], Harm::Crash, s(60)).deals_nothing(s(6), "stop or restart worker 1.0");
+    script.restart(&[B]).takes_over(s(4)).end();
+}
+
+/// The operator was wrong that the old tier had stopped, and learns so when its cut heals. The new owner is then killed.
+#[test]
+fn no_heir_starts_beside_an_owner_of_another_tier_that_is_heard() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let old = [A, SWITCHES[0], SWITCHES[1]];
+    let others = all_but(&script, &old);
+    script.wait(s(1)).now(&old, cut(&COORDINATORS), s(9));
+    script.lose_the_log().restart(&others).skip(s(1)).init(OldTier::Stopped);
+    script.wait(s(3)).begin(Goal::Scale(1)).run_on(s(6));
+    assert_eq!(script.servers(0), [A, B]);
+    script.now(&[B], Harm::Crash, FOR_GOOD).run_on(s(10));
+    assert_eq!(script.servers(0), [A]);
+}
+
+/// B is frozen as the log is lost, and lives on in the old tier.
+// Known issue: journal/bug-late-heirs.md
+#[test]
+#[should_panic(expected = "no heir serves beside a foreign node")]
+fn heirs_serve_within_five_seconds_though_a_node_of_another_tier_is_heard() {
+    let mut script = Script::new();
+    let others = all_but(&script, &[B]);
+    script.now(&[B], Harm::Freeze, s(6)).lose_the_log().restart(&others).skip(s(1)).init(OldTier::Stopped);
+    script.wait(s(3)).begin(Goal::Scale(1)).skip(s(3)).now(&[A], Harm::Crash, FOR_GOOD).wait(ms(4950));
+    assert!(!script.servers(0).is_empty(), "no heir serves beside a foreign node");
 }
 
 #[test]
