@@ -13,8 +13,8 @@ and a follower takes over only after 700 ms. So any stall between those, if it r
 
 ## Fix
 
-A write takes eight requests at most. And a stall of up to 1.2 s no longer makes a coordinator forget: it only counts against a worker from the next look, once
-what came meanwhile has been read.
+A write takes eight requests at most. And a stall of up to 1.2 s no longer makes a coordinator forget: it only counts against a worker 250 ms later, once
+what came meanwhile has been read, or when the next stall ends.
 
 ## Cost
 
@@ -27,3 +27,7 @@ Stalls that recur put a fence off by a few of their lengths. Viewers can still f
 - `a_workers_silence_does_not_count_the_stall_that_the_leader_has_just_woken_from` in `crates/protocol/tests/rules/stalls.rs`
 
 On the shipped program, `tools/promises/run viewer` holds.
+
+## Review
+
+A stall at first counted 25 ms after it. So a worker whose cut healed during the stall was fenced if its word took longer, as one that TCP sends again does. The last test now has that case, and the wait is 250 ms.

@@ -103,10 +103,10 @@ fn a_leader_that_stalls_again_and_again_still_fences_a_dead_worker() {
     }
 }
 
-/// A may have come back during the stall, with its word still unread.
+/// A may have come back during the stall, with its word still unread, or to be sent again by TCP after 200 ms.
 #[test]
 fn a_workers_silence_does_not_count_the_stall_that_the_leader_has_just_woken_from() {
-    for (stall, reading_takes) in [(ms(450), ms(20)), (ms(5000), ms(700))] {
+    for (stall, reading_takes) in [(ms(450), ms(20)), (ms(450), ms(220)), (ms(5000), ms(700))] {
         let mut bench = Bench::new();
         bench.run(ms(1700), |bench| _ = bench.turn());
         bench.tier.now = bench.tier.now + stall;
