@@ -22,5 +22,11 @@ The tier may be an instance short while one restarts. If the others have no room
 
 - `a_cordoned_instance_stays_empty_when_another_has_sigterm` in `crates/sim/tests/races/departures.rs`
 - `a_cordoned_instance_inherits_nothing_while_there_is_another_spare` in `crates/sim/tests/races/departures.rs`
+- `a_cordoned_instance_inherits_if_the_only_other_is_cut_off_and_has_missed_a_configuration` in `crates/sim/tests/races/departures.rs`
 
 The first is the first reproduction, and passes.
+
+## Review
+
+The fix at first preferred an heir that was cut off and lacked the configuration, which left the slots with no owner while a cordoned instance stood by. The last test shows that, and it is mended.
+One that is heard and cannot hear is still preferred: that is a case of [late-heirs](bug-late-heirs.md).

@@ -132,3 +132,14 @@ fn a_cordoned_instance_inherits_nothing_while_there_is_another_spare() {
     assert_eq!(script.wait(s(3)).serving(), [2]);
     script.end();
 }
+
+/// A is cordoned, and B serves. C would inherit, but nobody could tell it so.
+#[test]
+fn a_cordoned_instance_inherits_if_the_only_other_is_cut_off_and_has_missed_a_configuration() {
+    let mut script = Script::silent(Setup::plain(6), 0);
+    script.configure(|config| config.autoscale = Some(Autoscale::between(1, 1))).wait(s(1));
+    script.begin(Goal::Drain(InstanceId(0))).wait(s(1)).now(&[C], cut(&COORDINATORS), FOR_GOOD);
+    script.configure(|config| config.timeouts.udp *= 2).wait(s(1)).now(&[B], Harm::Crash, FOR_GOOD);
+    assert_eq!(script.wait(ms(4950)).servers(0), [A]);
+    script.end();
+}
