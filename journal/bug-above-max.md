@@ -23,3 +23,7 @@ None.
 - `an_operators_size_above_the_maximum_stands_for_a_minute_and_no_longer` in `crates/sim/tests/races/autoscaling.rs`
 
 On real processes, `tools/promises/run autoscaler` holds.
+
+## Review
+
+Only read, and its tests run. Nothing was found.

@@ -28,3 +28,7 @@ Expected to fail:
 
 If your next hops answer no echoes, a new instance that cannot reach the switches may be given slots in its first second, and their traffic stops until it is emptied. The autoscaler does that by itself.
 Otherwise `ferry status` shows it as `cut off`: drain it.
+
+## Review
+
+Only read. Its race fails as this says.

@@ -24,3 +24,7 @@ None.
 - `a_fill_is_not_complete_if_its_instance_has_died` in `crates/sim/tests/races/readiness.rs`
 
 Those are the first reproductions, and pass.
+
+## Review
+
+Only read, and its tests run. Nothing was found.

@@ -28,3 +28,7 @@ Expected to fail:
 ## Known issue
 
 A switch that starts while no coordinator leads carries no traffic until one does. Its `/readyz` says so, so have the router follow that, and restart no switch during an outage of the log.
+
+## Review
+
+Only read. Its race fails as this says.

@@ -25,3 +25,7 @@ One message to each switch every 200 ms, for each such move until it is answered
 - `a_move_whose_source_is_heard_and_hears_no_coordinator_is_closed` in `crates/sim/tests/races/moves.rs`
 
 On the shipped program, `tools/promises/run cancel open-move` holds.
+
+## Review
+
+Only read, and its tests run. Nothing was found.

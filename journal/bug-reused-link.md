@@ -24,3 +24,7 @@ A switch that is cut off keeps a link for each life that redirects it meanwhile 
 - `a_worker_that_the_table_does_not_list_yet_keeps_its_link` in `crates/protocol/tests/rules/store.rs`
 
 The race is the first reproduction, and passes. It was never shown on real processes.
+
+## Review
+
+Only read, and its tests run. Nothing was found.

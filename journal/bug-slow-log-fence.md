@@ -17,7 +17,8 @@ Counting only those whose write was quick was tried first, but then a deaf worke
 
 ## Cost
 
-A worker that is truly deaf is fenced after seven writes, however long those take.
+A worker that is truly deaf is fenced after seven writes, however long those take. One whose every path slowly comes to take longer than a lease is no longer fenced:
+it has no lease, and its flows wait until the delay ends or it stops (reasoned).
 
 ## Tests
 
@@ -28,3 +29,7 @@ A worker that is truly deaf is fenced after seven writes, however long those tak
 - `a_worker_that_only_the_leader_renews_is_not_fenced_for_spells_of_deafness_that_add_up` in `crates/sim/tests/races/leases.rs`
 
 On the shipped program, with the log's leader 120 ms away, the instance was fenced in 2 runs of 2 before, and in 0 of 2 now.
+
+## Review
+
+Read, and its races run. No way was found to count seven renewals against a worker that hears them, by a backlog, an outage of the log or a change of leader. The second cost was found so.

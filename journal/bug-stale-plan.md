@@ -27,3 +27,7 @@ Expected to fail:
 ## Known issue
 
 A scale or a drain that begins within a second of a burst of new connections goes by the figures from before it, so it may end out of balance, or be admitted though there is no room. No connection is harmed. Run `ferry rebalance` afterwards.
+
+## Review
+
+Only read. Its race fails as this says.

@@ -92,3 +92,21 @@ fn a_rewound_log_gives_no_second_owner_while_all_that_know_better_are_cut_off() 
     script.run_on(s(10));
     assert!(script.servers(0).len() < 2, "{:?} serve one slot of a rewound log", script.servers(0));
 }
+
+/// A, B and C serve a slot each. The disks lose a move from A to C that was released, and those two are cut off until
+/// B's heir has been given that move's epoch.
+// Known issue: journal/bug-rewound-log.md
+#[test]
+#[should_panic(expected = "leads a log that has lost a released move")]
+fn a_log_that_has_lost_a_released_move_is_noticed_though_it_has_given_out_that_epoch_again() {
+    let mut script = Script::silent(Setup { threads: vec![1; 4], ..Setup::plain(3) }, 0);
+    let disks = script.begin(Goal::Scale(3)).wait(s(1)).world.copy_the_disks();
+    let slot = (0..3).find(|&slot| script.servers(slot) == [A]).unwrap();
+    CONTROL_PLANE.into_iter().for_each(|site| _ = script.at(Cue::Held, site, Harm::Crash, s(1)));
+    assert_eq!(script.begin(Goal::Drain(InstanceId(0))).wait(ms(500)).servers(slot), [C]);
+    script.now(&[A, C], cut(&COORDINATORS), s(8)).now(&[B], Harm::Crash, FOR_GOOD);
+    script.world.rewind_the_disks(disks);
+    script.run_on(s(12));
+    let leaders = COORDINATORS.map(|it| script.counter(it, "leading"));
+    assert!(leaders == [0; 3], "one of {leaders:?} leads a log that has lost a released move");
+}
