@@ -22,3 +22,5 @@ A follower whose own reads fail is not ready, and passes no request on, even if 
 ## Tests
 
 - `a_follower_that_cannot_read_the_log_knows_of_no_leader` in `crates/protocol/tests/rules/coordinator.rs`
+
+On real processes, `tools/promises/run statuses` now holds in 6 runs of 6.
