@@ -22,7 +22,7 @@ def wrong_ends():
         expect(t.answer(flows) == (50, 0) and t.alive(connections) == 50, "the right ends' packets pass")
 
 
-@case("strays", "D8 D20 D22 D23", 12)
+@case("strays", "D8 D20 D22 D23", 12, "unanswered-strays")
 def strays():
     """A packet with no flow gets one answer, if it is for the tier. Fragments are dropped and counted."""
     free, backend, third = (PUBLIC, 60001), ("172.16.0.1", 8080), ("192.0.2.77", 9)

@@ -5,6 +5,7 @@ use std::time::Duration;
 use ferry_flows::{Discard, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{self, Backends, Outside, Tenants};
+use ferry_wire::packet::build::Transport::{EchoReply, EchoRequest};
 
 use crate::tier::*;
 
@@ -119,4 +120,21 @@ fn no_icmp_error_comes_from_a_retired_address_while_the_tier_has_another() {
         *Tier::heir(&config).answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine).source.ip()
     };
     assert_eq!([0, 1].map(&mut from_after_retiring), [public(2).address, *VIP.ip()]);
+}
+
+// Known issue: journal/bug-unanswered-strays.md
+#[test]
+#[should_panic(expected = "no answer to a ping to a VIP, a ping to the pool, an echo reply, GRE")]
+fn what_can_never_have_a_flow_is_answered_too() {
+    let strays = [
+        ("a ping to a VIP", Outside, packet(CLIENT, VIP, EchoRequest, &[])),
+        ("a ping to the pool", Outside, packet(CLIENT, end([203, 0, 113, 1], 0), EchoRequest, &[])),
+        ("an echo reply", Tenants, packet(TENANT, SERVER, EchoReply, &[])),
+        ("GRE", Tenants, with_header(&udp(TENANT, SERVER), |ip| ip.protocol = 47.into())),
+    ];
+    let mut tier = Tier::new(&config(1));
+    let unanswered =
+        strays.iter().filter(|(_, side, stray)| !matches!(tier.send(*side, stray).0, Verdict::Reply(..)));
+    let names = Vec::from_iter(unanswered.map(|(name, ..)| *name));
+    assert!(names.is_empty(), "no answer to {}", names.join(", "));
 }

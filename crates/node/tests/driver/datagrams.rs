@@ -1,10 +1,13 @@
 //! Datagrams between real sockets: what reaches the machine, and when.
 
 use std::net::UdpSocket;
+use std::process::Command;
 use std::time::{Duration, Instant};
+use std::{env, thread};
 
 use ferry_node::keys::FabricSecret;
 use ferry_node::seal::Seal;
+use ferry_node::sys::Udp;
 use ferry_wire::event::Event;
 use ferry_wire::{Incarnation, Peer};
 
@@ -125,4 +128,36 @@ fn the_machine_is_told_when_each_datagram_from_the_edge_reached_the_host() {
     switch.remote.call(move |probe, _| sender.send(probe.waits.clone()).unwrap());
     let waits = told.recv_timeout(PATIENCE).unwrap();
     assert!(waits[0] > waits[1] + GAP / 2, "{waits:?}");
+}
+
+/// A switch sends to all its workers from one such socket. The slow link needs two seconds for its datagrams.
+// Known issue: journal/bug-slow-link.md
+#[test]
+#[should_panic(expected = "the other link's datagram waited")]
+fn a_slow_link_holds_up_no_datagram_for_another() {
+    const INSIDE: &str = "FERRY_TEST_IS_IN_ITS_NAMESPACE";
+    const SHAPE: &str = "PATH=$PATH:/usr/sbin:/sbin && ip link set lo up &&
+        tc qdisc add dev lo root handle 1: htb &&
+        tc class add dev lo parent 1: classid 1:1 htb rate 16mbit &&
+        tc qdisc add dev lo parent 1:1 pfifo limit 10000 &&
+        tc filter add dev lo parent 1: protocol ip u32 match ip dport 4790 0xffff flowid 1:1";
+    if env::var_os(INSIDE).is_none() {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--map-root-user", "--net", "sh", "-c", &format!("{SHAPE} && exec \"$0\" \"$@\"")]);
+        unshare.arg(env::current_exe().unwrap()).args(["--nocapture", "--exact"]);
+        let run = unshare.arg(thread::current().name().unwrap()).env(INSIDE, "1").output().unwrap();
+        let errors = String::from_utf8_lossy(&run.stderr);
+        return assert!(run.status.success() && !errors.contains("panicked"), "{errors}");
+    }
+    let [slow, other] = ["127.0.0.1:4790", "127.0.0.1:4791"].map(|address| UdpSocket::bind(address).unwrap());
+    let (to_slow, bytes) = (slow.local_addr().unwrap(), [0; 1200]);
+    // Sizes that keep rising are not joined into runs, so the queue shrinks steadily.
+    let backlog = (0..4000).map(|n| (to_slow, &bytes[..800 + n % 400]));
+    let (mut udp, began) = (Udp::bind(ANY_PORT.parse().unwrap()).unwrap(), Instant::now());
+    udp.send(backlog.chain([(other.local_addr().unwrap(), &bytes[..])]));
+    assert!(
+        began.elapsed() < Duration::from_millis(250),
+        "the other link's datagram waited {:?}",
+        began.elapsed()
+    );
 }

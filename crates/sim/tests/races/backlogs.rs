@@ -88,3 +88,26 @@ fn one_switchs_backlog_makes_no_other_shed() {
     script.wait(s(1)).now(&[switch(1)], cut(&[A]), s(3)).wait(s(6));
     assert_eq!(script.counter(switch(0), "shed_total"), 0);
 }
+
+/// A switch is cut off for so long from a worker, and keeps 500 packets a second for it. Returns how many times as fast
+/// as that the worker sends in the 200 ms after the backlog begins to leave.
+fn speed_up_after_a_cut(cut_for: Duration) -> u64 {
+    let mut script = Script::new();
+    script.world.talking = false;
+    script.world.surge(Some(ms(2)), &[1, 0, 0]);
+    let before = script.now(&[switch(0)], cut(&[A]), cut_for).wait(cut_for).counter(A, "packets_total");
+    assert!((0..1000).any(|_| script.wait(ms(1)).counter(A, "packets_total") > before));
+    (script.wait(ms(200)).counter(A, "packets_total") - before) / 100
+}
+
+// Known issue: journal/bug-long-backlog.md
+#[test]
+#[should_panic(expected = "the long backlog left")]
+fn a_backlog_of_twenty_seconds_leaves_no_faster_than_one_of_four() {
+    let (short, long) = (speed_up_after_a_cut(s(4)), speed_up_after_a_cut(s(20)));
+    assert!((10..=15).contains(&short), "{short}");
+    assert!(
+        long <= 15,
+        "the long backlog left {long} times as fast as it came, and the short one {short} times"
+    );
+}

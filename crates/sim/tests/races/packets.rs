@@ -5,7 +5,7 @@ use ferry_sim::fault::{Harm, Medium, Storm};
 use ferry_sim::{Branch, Setup, ms};
 use ferry_wire::api::Goal;
 use ferry_wire::config::Timeouts;
-use ferry_wire::{Config, InstanceId};
+use ferry_wire::{Config, InstanceId, SlotId};
 
 use crate::script::*;
 
@@ -58,6 +58,21 @@ fn a_hold_ends_before_it_fills_a_switchs_store() {
     script.distance(A, ms(10));
     script.begin(Goal::Drain(InstanceId(0))).flood(1500).end();
     assert!(script.reached(Branch::AbortedForBuffer));
+}
+
+/// The flood lasts two seconds, and each hold of 10 ms would take in five times the store.
+// Known issue: journal/bug-heavy-slot.md
+#[test]
+#[should_panic(expected = "the slot has not moved")]
+fn a_slot_moves_though_it_fills_half_a_store_in_every_hold() {
+    let mut setup = Setup::plain(2);
+    setup.config.limits.switch_store = ByteSize::kib(128);
+    let mut script = Script::silent(setup, 0);
+    script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
+    script.distance(A, ms(10)).wait(s(1)).begin(Goal::Drain(InstanceId(0))).flood(100_000);
+    let moves = &script.world.ledger().past_moves;
+    assert!(script.reached(Branch::AbortedForBuffer));
+    assert!(script.servers(1) != [A], "the slot has not moved in {} tries", moves.len());
 }
 
 #[test]
