@@ -1,0 +1,104 @@
+# What was admitted, and what became of it
+
+At 2514181 the README, the documents and this journal admitted all that follows, or a run had just shown it. Each item has one of four ends:
+**mended**, **open** (which includes partly mended), **not a bug**, or **not yet traced**. A bug's own page has the last word on how far it is mended.
+What is not yet traced has no test, since nobody could make it happen again or say why it did. None of those runs was repeated for this list.
+
+## Wrong answers
+
+| what was admitted | its end |
+| --- | --- |
+| After a death, a late DNS answer can reach another client once three quarters of the ports are used | Mended for DNS, and open for other UDP with a short timeout: [late-dns](bug-late-dns.md) |
+| An heir notes 8,192 streams a slot, and anyone can fill that | Mended: [crowded-stream](bug-crowded-stream.md). Open beside it: [forged-strays](bug-forged-strays.md) |
+| A frozen worker sends its last batch on waking, after its heir serves | Open: [woken-owner](bug-woken-owner.md) |
+| One stray SYN-ACK in 255 passes an heir's check | Mended: [stray-syn-ack](bug-stray-syn-ack.md) |
+| A rewound log may go unnoticed | Open: [rewound-log](bug-rewound-log.md) |
+| Two live logs of one tier would send each other's nodes away; a foreign node that only a follower hears holds nothing back | Not yet traced: [only read](bug-rewound-log.md#fix) |
+| Each restore of a backup prefers the same eighth of the ports | Mended with [late-dns](bug-late-dns.md): it still does, but translates no query or ping for a hold-down |
+| A partition with a switch that the owner never heard of ends a flow | Mended: [unknown-switch](bug-unknown-switch.md) |
+| A reply that waited over four leases is refused | Mended: [late-reply](bug-late-reply.md). Open when ports or room are short: [silent-switch](bug-silent-switch.md) |
+| A true restart is missed within 16 MB of sequence | Mended: [reused-port](bug-reused-port.md) |
+| A guessed reset cuts an idle connection to four minutes | Mended: [blind-reset](bug-blind-reset.md) |
+| Only its client keeps a UDP flow alive | Mended, but open for DNS, NTP and pings: [listener-remap](bug-listener-remap.md) |
+| A packet's arrival is too late if the wall clock is set back | Mended: [clock-set-back](bug-clock-set-back.md) |
+| The log's count of unconfirmed moves is not exact | Open: [uncounted-release](bug-uncounted-release.md) |
+| A scale at 0 s is admitted with no room, or ends out of balance; `switch-smoke` once did too | Open: [stale-plan](bug-stale-plan.md) |
+| `ferry who` trusts a damaged file | Mended: [who-damaged](bug-who-damaged.md) |
+| `dns_ntp` is silently capped by `udp` | Mended: [dns-timeout](bug-dns-timeout.md) |
+| A scale above `--max` stood for 661 s | Mended: [above-max](bug-above-max.md) |
+| Schemathesis gets 400 from three endpoints | Not a bug: the requests were invalid, and 400 is documented. The schema is looser than the server |
+
+## Loss and order
+
+| what was admitted | its end |
+| --- | --- |
+| A full link drops what has waited 20 ms, and a backlog too | Mended for a link with room: [egress-drops](bug-egress-drops.md). A link that cannot carry its traffic still drops, and the status names it. That is not a bug: no queue can make up for it |
+| A switch that dies takes its packets with it | Open: [dead-switch](bug-dead-switch.md) |
+| A path that stalls for longer than `hold_deadline` is reordered | Open: [unanswered-release](bug-unanswered-release.md) |
+| A backlog's first 66 ms come as a burst | Open: [backlog-burst](bug-backlog-burst.md) |
+| A backlog of over 4.8 s leaves too fast | Open: [long-backlog](bug-long-backlog.md) |
+| `rescue` sheds in its last 30 ms | Open: [rescue-tail](bug-rescue-tail.md) |
+| 78 to 174 packets were shed on a dead source's last word | Mended: in a like case the judge erred, [unreported-overload](bug-unreported-overload.md) |
+| `eighth-vxlan` shed 4,979 packets, `eighth` 5,770 and `unattended` 79,607, with no overloaded worker | Not yet traced. The last two had time stolen, so [stall-sheds](bug-stall-sheds.md) or [ring-spill](bug-ring-spill.md) may be their cause |
+| `harborline-killed` lost 45,846 packets beyond its dead owner's | Not yet traced. It was 9 s behind, so [unlisted-queue](bug-unlisted-queue.md) may be the cause |
+| `watch.toml` had heirs after 21 s, and lost 384,460 packets | Not yet traced. The log's disk was loaded, so [late-heirs](bug-late-heirs.md) or [slow-log-fence](bug-slow-log-fence.md) may be the cause |
+| Seed 1920003650 failed at d9a8c00 | Not yet traced. It passed at 2514181 |
+
+## Time
+
+| what was admitted | its end |
+| --- | --- |
+| Nothing is shed for a worker that shares its core; `rescue` fails on eight cores | Mended: [shared-core](bug-shared-core.md) |
+| Heirs came after 5.2 and 8.1 s while the leader heard no instance | Mended: [late-heirs](bug-late-heirs.md) |
+| Heirs are late if most switches or old voters are dead, switches are late, the log is slow or down, or the heirs lack a configuration | Open: [late-heirs](bug-late-heirs.md) |
+| Holds and delays of 50 to 61 ms in the simulator: a long turn, or a step in traffic during a hold | Open: [long-turn](bug-long-turn.md), [large-hand-over](bug-large-hand-over.md). A seed that passes again proves nothing, so races stand for them |
+| A lost forward and a late flip, from about 40 members | Mended: [lost-forward](bug-lost-forward.md) |
+| `harborline` and its kin pause for 51 to 351 ms | Open: [full-rate](bug-full-rate.md), [core-wait](bug-core-wait.md). The runs across machines are not yet traced |
+| A step to four times capacity, or an overload that is moved onto one worker, delays packets by over 250 ms | Open: [many-switches](bug-many-switches.md) |
+| A switch waits whole for one slow link | Open: [slow-link](bug-slow-link.md) |
+| A lost wake-up on a ring costs 20 ms | Not a bug, by reasoning: it takes a datagram that is lost within one host, loses no packet, and is under the 50 ms |
+| Under faults packets may wait over 50 ms, and a rescale may be rolled back | Not a bug on the fault's own path: promise 4 allows it. Open for other paths: [backlog-delays-others](bug-backlog-delays-others.md) |
+| Four audits had refusals after 63 to 105 ms | Not yet traced. In the two cases that were looked into, the nodes were waiting for a core |
+| `autoscaler` paused for 157 ms, `unattended-steady` for 53 and `rescue-destination-killed` for 53.7; `rescue-leader-killed` settled in 5.07 s | Not yet traced. [core-wait](bug-core-wait.md) would explain the pauses |
+| Seeds 1900009102 and 1000001971000221 failed in trees that were never committed | Not yet traced. Both passed at 2514181 |
+| A slot that fills half a store within one hold never moves | Open: [heavy-slot](bug-heavy-slot.md) |
+| A restarted switch waits for a leader | Open: [leaderless-switch](bug-leaderless-switch.md) |
+| An instance that reaches no switch can be filled | Open: [blind-fill](bug-blind-fill.md) |
+
+## Refusals and floods
+
+| what was admitted | its end |
+| --- | --- |
+| A slow first reading of a switch's clock lengthens a quarantine | Open: [long-quarantine](bug-long-quarantine.md) |
+| After a death, a share of new UDP is refused for one timeout | Open: [udp-after-death](bug-udp-after-death.md) |
+| The survivors of a full pool refuse | Open: [full-slot](bug-full-slot.md) |
+| The default `slots` left one address 1,000 ports a slot | Mended: [default-slots](bug-default-slots.md) |
+| A ping to the tier, a tenant's echo reply and GRE get no answer | Open: [unanswered-strays](bug-unanswered-strays.md) |
+| There is no quota: one host that scans can use up the pool | Open: [port-scan](bug-port-scan.md) |
+| A flood of refused DNS takes 60% of a core | Open, for what it does to other tenants: [worn-out-server](bug-worn-out-server.md) |
+| Half-open flows are never evicted | Open: [syn-flood](bug-syn-flood.md) |
+| An heir reflects resets with no limit | Open: [heir-reflects](bug-heir-reflects.md) |
+| A neighbour on a ring can claim false demand | Open: [false-demand](bug-false-demand.md) |
+| A flood of TLS greetings keeps new connections out, and one at a fabric port fills its socket | Not yet traced: [only reasoned](trust.md#what-this-does-not-do) |
+| Switches and instances share one secret, certificates cannot be revoked, and the edge is plain VXLAN | Not a bug: nothing else is promised |
+| No endpoint-independent mapping or paired addresses, one address space, no port forwarding, no IPv6, no fragments | Not a bug: features that Ferry does not offer. Promise 2 rules out the first |
+
+## Checks that were too kind
+
+| what was admitted | its end |
+| --- | --- |
+| The simulator excused a refusal at an unknown switch, and one after four leases | Mended with [unknown-switch](bug-unknown-switch.md) and [late-reply](bug-late-reply.md) |
+| A woken worker was excused any number of packets | Narrowed with [woken-owner](bug-woken-owner.md) |
+| One fault excused every delay for the rest of a run | Narrowed in time, but not to the fault's path: [backlog-delays-others](bug-backlog-delays-others.md) |
+| The judge excused any loss during a freeze or a cut, and let "invalid" outrank two owners | Mended: [lenient-judge](bug-lenient-judge.md) |
+| A race of a frozen worker was given an easier workload, and others a shorter deadline | Put back: see [backlog-burst](bug-backlog-burst.md). The others now run with the default deadline too |
+| `make mutants` failed on three rules | Mended: each has its test (e39dd56) |
+| The fuzzers were not run on rings | Mended: one now writes any word of a ring (558b46e) |
+| The audit lets a quarantine last up to 8 s longer after a fault at any switch or instance | Not narrowed. It is not known to hide a bug |
+| The simulator excuses a TCP flow for good once it was reopened | Not narrowed. The four seeds that were traced were harmless |
+| It excuses a swamped store, a reply to a port's next client, and 250 ms behind any past party that was busy | Not narrowed. Of 47,600 fresh seeds at 2514181, none used the first two, nor the third below capacity |
+| The judge bounds no packet's delay unless a scenario has `max_pause`, and one dropped datagram covers about 190 lost packets | Not narrowed. A slot's pause is always bounded, and such a loss makes a run invalid, never passed |
+| The judge accepts resets by an owner that was fenced with no fault to explain it | Not narrowed. The packets that such a death loses are not excused |
+| Seeds draw no more than 8 switches, no load between 41 and 119%, no shared core and no deadline of 40 ms, and do not time heirs | Not widened. Races stand for each: [many-switches](bug-many-switches.md), [stall-sheds](bug-stall-sheds.md), [shared-core](bug-shared-core.md), [deadline-40](bug-deadline-40.md), [late-heirs](bug-late-heirs.md) |
+| Every simulated operation is forced, one test of heirs opens 8,000 flows where it had 16,000, and one of stalled links skips rings | Not put back. None is known to hide a bug |
+| Tests of real processes lean on the wall clock | Not changed. New ones that need idle cores go to `make links` and `make promises` |
