@@ -9,7 +9,7 @@ import (
 	"ferry/audit/record"
 )
 
-// An orphan is what an heir can tell of a lost UDP flow whose server sends on: its remote host, or its balanced client.
+// An orphan is what an heir can tell of a lost UDP flow whose server sends on: its remote end, or its balanced client.
 type orphan struct {
 	slot int
 	end  netip.AddrPort
@@ -19,7 +19,7 @@ func (f *flow) orphan() orphan {
 	if f.balanced {
 		return orphan{f.slot, f.client}
 	}
-	return orphan{f.slot, netip.AddrPortFrom(f.server.Addr(), 0)}
+	return orphan{f.slot, f.server}
 }
 
 // quarantines says when heirs may refuse new flows that have no handshake. They take TCP at once.

@@ -3,8 +3,8 @@
 //! Such an *orphan* would have lived on, and its client has had no word of the loss. So until its server has been silent
 //! for a timeout, no flow opens that could be that one. That also keeps its packets from every other client.
 //!
-//! Anyone can forge orphans. So a slot tells only so many apart, and remembers the rest by group: a flood bars more
-//! flows, and takes no more memory.
+//! Anyone can forge orphans. So a slot tells only so many apart, then as many more by their hosts, and remembers the
+//! rest by group: a flood bars more flows, and takes no more memory.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
@@ -18,7 +18,9 @@ use crate::{Context, Policy};
 /// Their digests lie among those of the hold-downs, and so move with the slot.
 const ORPHAN: u8 = 2;
 const GROUP: u8 = 3;
-const MOST_TOLD_APART: u32 = 1 << 13;
+const HOST: u8 = 4;
+/// Until a slot has noted this many, it notes a new one by its end, and then by its host.
+const MOST_TOLD_APART: [u32; 2] = [1 << 12, 1 << 13];
 const GROUPS: u64 = 1 << 13;
 
 impl Slot {
@@ -33,25 +35,25 @@ impl Slot {
     }
 
     pub(super) fn note_orphan(&mut self, key: &Key, until: Deadline, policy: &Policy) {
-        let [own, group] = digests(key, policy);
-        let is_known = self.ports.hold_downs.contains(own, 0);
-        let has_room = self.quarantine.orphans < MOST_TOLD_APART;
-        self.quarantine.orphans += u32::from(!is_known && has_room);
-        self.ports.hold_downs.insert(if is_known || has_room { own } else { group }, until);
+        let [own, host, group] = digests(key, policy);
+        let is_known = |digest| self.ports.hold_downs.contains(digest, 0);
+        let fits = |&(digest, most): &(u64, u32)| is_known(digest) || self.quarantine.orphans < most;
+        let narrow = [own, host].into_iter().zip(MOST_TOLD_APART).find(fits).map(|(digest, _)| digest);
+        self.quarantine.orphans += u32::from(narrow.is_some_and(|digest| !is_known(digest)));
+        self.ports.hold_downs.insert(narrow.unwrap_or(group), until);
     }
 }
 
-/// Of what the packets of both directions show: a translated flow's remote host, or a balanced one's client. Then of
-/// its group.
-fn digests(key: &Key, policy: &Policy) -> [u64; 2] {
+/// Of what the packets of both directions show: a translated flow's remote end, or a balanced one's client. Then of
+/// that end's host, and of the host's group.
+fn digests(key: &Key, policy: &Policy) -> [u64; 3] {
     let Tuple { source, destination } = key.tuple;
     let end = match key.way {
-        Way::FromTenant => SocketAddrV4::new(*destination.ip(), 0),
-        Way::ToPublic => SocketAddrV4::new(*source.ip(), 0),
-        Way::ToVip => source,
-        Way::FromBackend => destination,
+        Way::FromTenant | Way::FromBackend => destination,
+        Way::ToPublic | Way::ToVip => source,
     };
-    let own = policy.hasher.digest(ORPHAN, end, end);
-    let group = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, scale(own, GROUPS) as u16);
-    [own, policy.hasher.digest(GROUP, group, group)]
+    let digest = |purpose, end| policy.hasher.digest(purpose, end, end);
+    let host = digest(HOST, SocketAddrV4::new(*end.ip(), 0));
+    let group = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, scale(host, GROUPS) as u16);
+    [digest(ORPHAN, end), host, digest(GROUP, group)]
 }

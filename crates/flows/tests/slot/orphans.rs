@@ -67,6 +67,38 @@ fn and_so_is_the_client_of_a_balanced_one() {
 }
 
 #[test]
+fn an_orphan_bars_no_flow_to_another_port_of_its_host() {
+    let mut heir = Tier::heir(&config(1));
+    stream(&mut heir, Outside, &udp(SERVER, end([203, 0, 113, 1], 1536)));
+    heir.maps(&udp(TENANT, SocketAddrV4::new(*SERVER.ip(), SERVER.port() + 1)));
+}
+
+/// The flood is the host's own, and takes all the room for ends.
+#[test]
+fn one_that_is_noted_only_by_its_host_is_barred_too() {
+    let (mut heir, port) = (Tier::heir(&config(1)), end([203, 0, 113, 1], 1536));
+    (0..5000).for_each(|n| _ = heir.send(Outside, &udp(nth(SERVER, n), port)));
+    stream(&mut heir, Outside, &udp(SERVER, port));
+    heir.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
+}
+
+/// Each end of a tunnel has a fixed port, and sends a keep-alive. The client is told of the death every time.
+// Known issue: journal/bug-endless-orphan.md
+#[test]
+#[should_panic(expected = "the tunnel never came back")]
+fn a_client_that_has_been_refused_gets_a_new_flow_though_its_server_never_stops() {
+    let config = config(1);
+    let port = Tier::new(&config).maps(&udp(TENANT, SERVER));
+    let mut heir = Tier::nth_heir(1, &config);
+    let passes = |_| {
+        heir.wait(Duration::from_secs(25));
+        heir.send(Outside, &udp(SERVER, port));
+        heir.send(Tenants, &udp(TENANT, SERVER)).0 == Verdict::Forward(Outside)
+    };
+    assert!((0..1000).any(passes), "the tunnel never came back");
+}
+
+#[test]
 fn thousands_of_orphans_bar_no_flow_to_another_host() {
     let config = config(1);
     let mut heir = Tier::heir(&config);
