@@ -49,6 +49,9 @@ pub struct Finding {
     pub opened: Time,
     /// Of the flow. A run of losses may be of both.
     pub protocol: Protocol,
+    /// For refusals: within a timeout before each, the tier had refused a server's UDP that could have been of that flow.
+    #[serde(default)]
+    pub follows_stray: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -61,7 +64,7 @@ pub struct Findings {
     pub examples: BTreeMap<Kind, Vec<String>>,
     /// The position in `listed` of the latest run on each path.
     #[serde(skip)]
-    runs: HashMap<(Kind, SlotId, SwitchId, Option<Protocol>), usize>,
+    runs: HashMap<(Kind, SlotId, SwitchId, Option<Protocol>, bool), usize>,
 }
 
 impl Findings {
@@ -84,7 +87,7 @@ impl Findings {
     pub fn add(&mut self, finding: Finding, describe: impl FnOnce() -> String) {
         self.illustrate(finding.kind, describe);
         let protocol = (finding.kind == Kind::Refused).then_some(finding.protocol);
-        let path = (finding.kind, finding.slot, finding.switch, protocol);
+        let path = (finding.kind, finding.slot, finding.switch, protocol, finding.follows_stray);
         let comes_in_runs = matches!(finding.kind, Kind::Lost | Kind::Refused);
         if let Some(run) = self.runs.get(&path).map(|&position| &mut self.listed[position])
             && finding.sent.first - run.sent.last <= RUN_GAP

@@ -317,9 +317,14 @@ fn a_quarantine_runs_from_the_last_refusal_of_a_dead_owners_udp_within_it() {
     stage.harm(KILL_A, 3000, None);
     stage.inherit(A, B, 5000, 7000);
     stage.finds(Kind::Reset, 0, 8000..=8000, 1);
+    let follow_stray =
+        |stage: &mut Stage| stage.recording.traffic.findings.listed.last_mut().unwrap().follows_stray = true;
     stage.finds(Kind::Refused, 0, 7100..=10_500, 8);
+    assert_fails(&stage, "no full table or pool");
+    follow_stray(&mut stage);
     assert_passes(&stage);
     stage.finds(Kind::Refused, 0, 10_501..=10_501, 1);
+    follow_stray(&mut stage);
     assert_fails(&stage, "no full table or pool");
 }
 

@@ -181,6 +181,7 @@ impl Stage {
             count,
             opened: ms(2),
             protocol: crate::check::Protocol::Udp,
+            follows_stray: false,
         };
         self.recording.traffic.findings.listed.push(finding);
     }
