@@ -70,6 +70,14 @@ fn a_flow_lives_on_while_its_packets_wait_in_a_frozen_switch() {
     }
 }
 
+/// It asserts nothing of its own. So the mutant that names it shows that the checker sees such a remap in any run.
+#[test]
+fn the_checker_accepts_what_comes_out_after_a_long_freeze() {
+    let (script, flow) = &mut with_a_flow();
+    keep_alive(script.now(&SWITCHES[..1], Harm::Freeze, s(12)), *flow, s(15));
+    script.end();
+}
+
 #[test]
 fn a_flow_lives_on_while_its_packets_wait_briefly_at_a_switch_that_has_long_been_silent() {
     let (script, flow) = &mut with_a_flow();
