@@ -18,3 +18,6 @@ A tier whose `timeouts.udp` is under 5 s now keeps queries for 5 s, and its heir
 `dns_has_its_own_timeout_though_that_is_longer_than_other_udps` in `crates/flows/tests/slot/timeouts.rs`.
 
 On the shipped program all 100 answers now pass.
+
+## Review
+Only read.

@@ -1,24 +1,30 @@
 # forged-strays: forged packets in a server's name keep tenants from that server
 
-**Open.**
+**Partly mended.**
 
 ## How it showed
 In a slot alone. A forger who sees nothing sends one datagram in a server's name to each public port every 100 s, which is 640 a second for each address. After half an hour, 0 of 5,000 new flows to that server opened.
 
 ## Cause
-Anyone can renew a stream. Since the fix of [listener-remap](bug-listener-remap.md) it is worse: such packets keep the flows themselves alive, so their ports are lost to every server, and to TCP.
+Anyone can renew a stream. Since the fix of [listener-remap](bug-listener-remap.md) such packets keep the flows themselves alive, which at first let them use up the whole pool.
 After a death they also keep [orphans](bug-crowded-stream.md) alive.
 
 ## Fix
-None was found. A forged datagram is the same, bit for bit, as one from a server whose client only listens. Any bound on how long those may go on ends a live flow, or lets a true stream reach the port's next tenant.
-Both are worse than to refuse new flows. Not tried: a limit on the share of a slot's ports that one remote host may hold, which would confine the harm to that server again.
+A flow that only its server has kept alive for a timeout is a *listener*. Once listeners have an eighth of a slot's ports or room, its last quarter is kept from new UDP to any remote end that has one.
+So a forger bars only the servers that he names, however many those are.
+
+For those servers no fix was found. A forged datagram is the same, bit for bit, as one from a server whose client only listens. Any bound on how long those may go on ends a live flow, or lets a true stream reach the port's next tenant.
+Both are worse than to refuse new flows.
 
 ## Cost
-None.
+Reasoned. In a slot that is three quarters full and has that many honest listeners, their servers get no new UDP flows. A tenant's UDP packet writes its time into spare bytes of its record.
 
 ## Tests
-`forged_strays_do_not_keep_tenants_from_a_server_for_ever` in `crates/flows/tests/slot/streams.rs`.
+- `forged_strays_leave_a_quarter_of_the_ports_to_others_however_many_servers_they_name` and `a_server_whose_clients_speak_may_have_every_port` in `crates/flows/tests/slot/streams.rs`.
+- Expected to fail: `forged_strays_do_not_keep_tenants_from_a_server_for_ever` in `crates/flows/tests/slot/streams.rs`.
 
 ## Known issue
-Someone who forges the address and port of a UDP server that tenants use, at 640 packets a second for each public address, keeps every flow to that server from ending, until the pool is used up.
-After an instance's death he can keep new UDP to any host out of its slots. DNS and NTP flows cannot be kept so. Filter the forged packets upstream, and the ports come free within four minutes.
+Someone who forges the address and port of a UDP server that tenants use, at 640 packets a second for each public address, keeps every flow to that server from ending. Once three quarters of the pool are in use, new flows to that server are refused, and all other traffic shares the last quarter. After an instance's death such a forger can keep new UDP to any server out of that instance's slots. Servers on ports 53 and 123 cannot be barred so. Filter the forged packets upstream, and the ports come free within four minutes.
+
+## Review
+The review added the bound, and tested it in slots alone, with one forged server and with 500.

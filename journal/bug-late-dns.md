@@ -1,6 +1,6 @@
 # late-dns: after a death, late DNS answers reach other tenants
 
-**Partly mended.** It is mended for queries and echoes, and so for all UDP at the timeouts that ship.
+**Partly mended.** It is mended except just after `port_hold_down` has been raised above `timeouts.udp`.
 
 ## How it showed
 56,000 queries on one address, a kill, and 16,000 more: 1,869 of 4,000 late answers reached another tenant. After two deaths, 16,000 and 16,000 were enough.
@@ -12,20 +12,25 @@ An heir takes DNS after 5 s of a hold-down of 120, and the order in which it han
 For queries and echoes it is a rule. No owner gives them the first eighth of another order, and for a hold-down an heir gives them only its own first eighth. There are four orders, so a fourth heir refuses them
 until the first owner has been dead for a hold-down. Each worker dates deaths by its own clock, and a restore counts as a death in all four orders.
 
-Ordinary UDP needs no such rule while its quarantine lasts as long as the hold-down. To extend the rule to a shorter `timeouts.udp` is the next thing to try. It would cost that UDP three eighths of its ports towards each server.
+Ordinary UDP needs no such rule while its quarantine lasts as long as the hold-down. While `timeouts.udp` is shorter, the rule holds for it too.
+The ports that were handed out before a change to such settings did not follow it. To mend that, the table would have to tell heirs of the change, as it does of lowered timeouts. That was not tried.
 
 ## Cost
 By arithmetic: about 330 queries a second for each public address and resolver, where it was 500, and 65 in an heir's slots for two minutes. No translated query or ping for up to two minutes after a restore, after a slot's
 fourth death in that time, or if a slot that has ever had four goes to a worker that joined in that time. The slot's state has two new fields.
+All of that holds for other translated UDP too, while `timeouts.udp` is under `port_hold_down`.
 
 ## Tests
 - `a_late_answer_reaches_no_other_tenant_however_many_ports_the_dead_owner_had_used`, `four_owners_in_a_row_share_no_port_towards_a_resolver_though_their_slots_are_full` and
   `a_fourth_heir_translates_no_query_and_no_echo_until_the_first_owners_hold_downs_are_over` in `crates/flows/tests/slot/late_answers.rs`.
 - `the_fourth_heir_within_a_hold_down_refuses_queries` and `the_first_owner_after_a_restore_takes_every_order_of_ports_to_be_in_use` in `crates/protocol/tests/rules/heirs.rs`.
-- Expected to fail: `nor_does_a_late_answer_to_other_udp_whose_timeout_is_set_below_the_hold_down` in `crates/flows/tests/slot/late_answers.rs`.
+- `nor_does_a_late_answer_to_other_udp_whose_timeout_is_set_below_the_hold_down` in `crates/flows/tests/slot/late_answers.rs`.
+- Expected to fail: `nor_if_the_hold_down_has_only_just_been_raised_above_that_timeout` in `crates/flows/tests/slot/late_answers.rs`.
 
 On the shipped program, of 50,000 queries before a kill and 50,000 after it, 40,000 and 4,000 were taken, and no late answer reached another client. Nor did any in the first two reproductions.
 
 ## Known issue
-If `timeouts.udp` is set below `timeouts.port_hold_down`, then after a death in a nearly full pool, a UDP answer that is later than the one and sooner than the other may reach another tenant. DNS, NTP and pings are not affected.
-Keep `timeouts.udp` no shorter than `timeouts.port_hold_down`, as the defaults do.
+If `timeouts.port_hold_down` is raised above `timeouts.udp` on a running tier, UDP flows that were opened before the change are not covered by it should their instance die. If one server had most of a slot's ports, an answer that comes after `timeouts.udp` may then reach another tenant. DNS, NTP and pings are not affected. Raise `timeouts.udp` with it.
+
+## Review
+The review extended the rule to a short `timeouts.udp`. The simulator's checker had to follow it: after a restore or a slot's fourth death, it lets translated UDP be refused for a hold-down.

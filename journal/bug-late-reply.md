@@ -18,3 +18,6 @@ The same.
 `a_reply_that_came_in_time_passes_after_a_minute_in_a_frozen_switch` in `crates/sim/tests/races/remaps.rs`.
 
 On the shipped program all 1,000 answers now arrive after 16 s.
+
+## Review
+Only read. Runs that are short of ports or room still excuse such a refusal in every slot, and not only in those that are short.

@@ -22,3 +22,6 @@ After a late switch returns, those slots refuse new UDP for up to one more timeo
 `such_a_quarantine_covers_the_last_moments_of_the_timeout` in `crates/sim/tests/races/remaps.rs`.
 
 On the shipped program none of 100 flows is remapped now: 45 were refused after a cut of 9 s on port 123, and 52 after one of 129 s on another port.
+
+## Review
+Read, and raced with the switch frozen all through the quarantine. That still remaps, and now has a test under [silent-switch](bug-silent-switch.md). The judge's and the audit's allowances were read.

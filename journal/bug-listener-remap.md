@@ -15,7 +15,7 @@ UDP to ports 53 and 123, and echoes, are still renewed by their clients alone. T
 queries have had, and after a death keep a slot from that resolver for ever.
 
 ## Cost
-A server can keep its flow's port for ever, as a client can, and so can [a forger](bug-forged-strays.md). After a death, a server that goes on sending stays barred in the dead owner's slots.
+A server can keep its flow's port for ever, as a client can, and so can [a forger](bug-forged-strays.md). After a death, a server that goes on sending [stays barred](bug-endless-orphan.md) in the dead owner's slots.
 
 ## Tests
 - `a_flow_that_only_its_server_keeps_busy_keeps_its_port`, `one_that_only_its_backend_keeps_busy_keeps_its_backend` and
@@ -26,3 +26,6 @@ On the shipped program, with a timeout of 4 s, 200 flows got every packet of the
 
 ## Known issue
 UDP to port 53 or 123, and a ping, end `timeouts.dns_ntp` or `timeouts.icmp` after the client's last packet, even if the server is still sending. The client's next packet then has a new port. Run streams on other ports, or have the client send a keep-alive.
+
+## Review
+The fix brought two bugs. A forger could use up the pool, which is now [bounded](bug-forged-strays.md), and a tunnel may [never come back](bug-endless-orphan.md) after a death. Both only refuse, so the fix stays.

@@ -27,3 +27,7 @@ port keeps its old backend, even a retired one, and the NAT log shows ports as h
 
 On the shipped program, after a cut of 16 s and after a freeze of 16 s, none of 200 flows changed, none was refused, and all 8,400 packets passed.
 Nor did any of 100 change after a cut of 135 s, at the default timeout.
+
+## Review
+With the old bound planted again, the simulator's checker alone reports the remap, and without its new rule it does not: `the_checker_accepts_what_comes_out_after_a_long_freeze` and its mutant keep that so.
+An instance with over a quarter of its `max_flows` still ends such a flow and refuses its client, so a busy tier gains less than an empty one.

@@ -16,3 +16,6 @@ None of its own.
 
 ## Tests
 `a_stream_that_passed_while_its_flow_was_kept_for_a_frozen_switch_reaches_no_other_client` in `crates/sim/tests/races/ports.rs`. That was the first reproduction, and it passes.
+
+## Review
+Only read.

@@ -23,3 +23,6 @@ With a tenth of connections UDP and one instance of three dead, 3 to 4% of all n
 ## Known issue
 After an instance dies, its share of new UDP flows and pings is refused for one idle timeout: 5 s for DNS and NTP, a minute for pings, and two for other UDP, or longer towards a server that still sends to a dead flow.
 A client that tries again from another port will usually land in another slot. Drain an instance before you stop it.
+
+## Review
+Only read, and the argument holds. A quarantine that never ends is [endless-orphan](bug-endless-orphan.md).

@@ -16,3 +16,6 @@ Reasoned. A worker that hears no leader keeps idle flows as it does [for a silen
 
 ## Tests
 `a_flow_is_kept_for_a_reply_that_waits_at_a_switch_which_nobody_on_its_owners_side_knows_of` in `crates/sim/tests/races/watermark.rs`. That was the first reproduction, and it passes.
+
+## Review
+Only read. The audit now excuses a flow that outlives its timeout while any instance is out of touch, which is wider than the rule: only its owner counts.

@@ -132,6 +132,18 @@ fn a_flow_that_has_given_way_is_not_remapped_when_its_packets_turn_to_another_sw
     assert_not_silently_remapped(script.wait(ms(10)));
 }
 
+/// Nothing is short. The heir's quarantine ends while the only switch that has the flow's packets is still frozen.
+// Known issue: journal/bug-silent-switch.md
+#[test]
+#[should_panic(expected = "silently remapped")]
+fn nor_is_a_dead_owners_flow_whose_packets_waited_in_a_frozen_switch_all_through_the_quarantine() {
+    let (script, flow) = &mut with_a_flow();
+    script.now(&SWITCHES[..1], Harm::Freeze, s(20)).now(&[A], Harm::Crash, FOR_GOOD);
+    keep_alive(script, *flow, s(15));
+    script.world.traffic.talk_through(*flow, CLIENT, SwitchId(1));
+    assert_not_silently_remapped(script.wait(ms(10)));
+}
+
 /// The switch hears of the heir only after its quarantine, and drops what it has kept for the dead owner.
 #[test]
 fn a_flow_is_refused_if_its_owner_dies_while_its_switch_can_hear_of_no_heir() {
