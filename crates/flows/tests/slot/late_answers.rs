@@ -93,10 +93,10 @@ fn a_fourth_heir_translates_no_query_and_no_echo_until_the_first_owners_hold_dow
     packets.iter().for_each(|packet| _ = heir.maps(packet));
 }
 
-/// The owner and its heir each get 40,000 clients of one server, the heir as soon as its quarantine is over.
+/// The owner and its heir each get 64,000 clients of one server, the heir as soon as its quarantine is over.
 fn late_answers_that_go_astray(mut owner: Tier, config: &Config) -> usize {
     let open = |tier: &mut Tier, first: u32| -> Vec<_> {
-        let sent = (first..first + 40_000).map(|n| tier.send(Tenants, &udp(nth_of_many(TENANT, n), SERVER)));
+        let sent = (first..first + 64_000).map(|n| tier.send(Tenants, &udp(nth_of_many(TENANT, n), SERVER)));
         sent.filter(|it| it.0 == Verdict::Forward(Outside)).map(|it| Seen::read(&it.1).source).collect()
     };
     let (old, mut heir) = (open(&mut owner, 0), Tier::nth_heir(1, config));
@@ -121,8 +121,7 @@ fn nor_does_a_late_answer_to_other_udp_whose_timeout_is_set_below_the_hold_down(
 #[test]
 #[should_panic(expected = "late answers reached other tenants")]
 fn nor_if_the_hold_down_has_only_just_been_raised_above_that_timeout() {
-    let mut owner = Tier::new(&with_brief_udp(Duration::from_secs(30)));
-    (0..20_000).for_each(|n| _ = owner.maps(&udp(nth_of_many(TENANT, 200_000 + n), SERVER)));
+    let owner = Tier::new(&with_brief_udp(Duration::from_secs(30)));
     let astray = late_answers_that_go_astray(owner, &with_brief_udp(Duration::from_secs(120)));
     assert_eq!(astray, 0, "late answers reached other tenants");
 }
