@@ -196,24 +196,34 @@ fn a_store_presses_for_an_abort_only_if_the_hold_has_filled_it() {
     assert_eq!([1, 399].map(strain), [Some(Strain::Pressed), Some(Strain::Filling)]);
 }
 
+/// Whether a switch sheds, so long after it has woken from a freeze and read the word that had waited for it.
 /// The ack leaves the link with nothing to wait for, so only the switch's own lateness shows how old it is.
+fn sheds_after_a_freeze(frozen_ms: u32, later_ms: u32) -> bool {
+    let mut bench = Bench::new();
+    bench.offer(1);
+    bench.switch.poll(bench.now, &mut bench.out);
+    bench.now = bench.now + frozen_ms * MS;
+    for ((worker, _), datagram) in bench.out.datagrams.iter() {
+        if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
+            let (_, answer) = acknowledge(datagram, Some(0.1), Duration::ZERO, u128::MAX);
+            bench.switch.handle_datagram(bench.now, worker, &answer);
+        }
+    }
+    bench.now = bench.now + later_ms * MS;
+    bench.offer(100);
+    bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
+}
+
 #[test]
 fn a_word_that_has_waited_for_a_frozen_switch_sheds_nothing() {
-    let shed = [1, 174].map(|frozen_ms| {
-        let mut bench = Bench::new();
-        bench.offer(1);
-        bench.switch.poll(bench.now, &mut bench.out);
-        bench.now = bench.now + frozen_ms * MS;
-        for ((worker, _), datagram) in bench.out.datagrams.iter() {
-            if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
-                let (_, answer) = acknowledge(datagram, Some(0.1), Duration::ZERO, u128::MAX);
-                bench.switch.handle_datagram(bench.now, worker, &answer);
-            }
-        }
-        bench.offer(100);
-        bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
-    });
-    assert_eq!(shed, [true, false]);
+    assert_eq!([1, 174].map(|frozen_ms| sheds_after_a_freeze(frozen_ms, 0)), [true, false]);
+}
+
+// Known issue: journal/bug-stale-word.md
+#[test]
+#[should_panic(expected = "by a word that is 70 ms old")]
+fn a_word_that_has_waited_through_a_short_freeze_lasts_no_longer_for_that() {
+    assert!(!sheds_after_a_freeze(50, 20), "it sheds by a word that is 70 ms old");
 }
 
 /// The worker acknowledges the first of one or two packets.

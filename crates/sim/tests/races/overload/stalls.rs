@@ -13,6 +13,19 @@ fn a_stall_sheds_nothing_for_a_worker_that_can_carry_what_it_is_offered() {
     }
 }
 
+/// Nothing is shed until the queue is half as long again as the stall left it, which takes a slight overload seconds.
+// Known issue: journal/bug-stall-sheds.md
+#[test]
+#[should_panic(expected = "two seconds into an overload that followed a stall")]
+fn an_overload_that_follows_a_stall_soon_has_a_short_queue() {
+    let mut script = Script::with(setup());
+    script.offer(0.7, EVEN).wait(ms(300)).now(&[A], Harm::Freeze, s(1)).wait(ms(1150));
+    script.offer(1.05, EVEN).wait(s(2)).world.checker.longest_delay = Duration::ZERO;
+    let longest = script.wait(ms(500)).world.checker.longest_delay;
+    assert!(longest < ms(250), "{longest:?}, two seconds into an overload that followed a stall");
+    script.finish();
+}
+
 /// No ring holds its link's queue. If each got as much of the worker's time, the busiest link would bear all of the wait.
 #[test]
 fn full_rings_are_served_in_the_order_that_their_packets_came() {
@@ -33,4 +46,14 @@ fn a_link_keeps_to_its_ring_though_its_queue_does_not_fit() {
     let before = by_datagram(script.offer(1.2, EVEN).wait(s(2)));
     assert_eq!(by_datagram(script.wait(s(1))), before, "a link is still off its ring");
     script.finish();
+}
+
+#[test]
+fn packets_that_wait_for_room_in_a_ring_outlast_a_freeze_in_a_move() {
+    for (victim, lasts) in [A, B, SWITCHES[0]].into_iter().flat_map(|it| [(it, ms(30)), (it, ms(300))]) {
+        let mut script =
+            Script::with(Setup { rings: Some(Rings { bytes: 2 << 10, ..Rings::PLAIN }), ..setup() });
+        script.offer(1.6, UNEVEN).wait(ms(500));
+        script.at(Cue::Reached(Moment::Granted), victim, Harm::Freeze, lasts).grow().wait(s(2)).finish();
+    }
 }

@@ -29,6 +29,21 @@ fn a_worker_that_is_shed_for_on_a_shared_core_can_be_relieved() {
     script.finish();
 }
 
+/// As on a full machine, where the new workers take time from the old while they are being filled.
+// Known issue: journal/bug-crowded-rescale.md
+#[test]
+#[should_panic(expected = "shed for a rescale that crowded")]
+fn a_rescale_that_crowds_its_sources_core_sheds_nothing() {
+    let mut script = Script::with(setup());
+    script.open_quiet_flows(22_000).offer(0.8, EVEN).wait(s(1));
+    script.grow().wait(ms(20)).share_core(A, 50).wait(ms(450));
+    assert!(script.world.ledger().running().is_some());
+    // With nothing shed, no packet would have waited for 200 ms.
+    script.share_core(A, 100).wait(s(2));
+    assert_eq!(script.shed(), 0, "shed for a rescale that crowded its source's core");
+    script.finish();
+}
+
 #[test]
 fn an_answer_that_came_at_once_is_not_refused_for_the_tiers_own_queue() {
     let mut setup = setup();
