@@ -16,3 +16,6 @@ None known. A destination that stays nearly full is as slow as before, by design
 
 ## Tests
 `a_long_rest_ends_once_the_worker_is_overloaded` in `crates/protocol/src/moves/pre_copy.rs`. The race takes 650 ms.
+
+## Review
+Only read. The race that showed it has the limit that it had.

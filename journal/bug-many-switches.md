@@ -26,3 +26,6 @@ Still failing: `a_step_in_traffic_delays_no_accepted_packet_by_over_250_ms` in `
 
 ## Known issue
 If traffic steps at once to over three times what a worker carries, or over twice on a shared core, the first packets wait over 250 ms: about 400 ms at four times. Shedding then shortens the queue. Keep more headroom if such steps are expected.
+
+## Review
+Only read. The two races through 200 switches are stricter than they were, since no fault now turns the checker's bounds off in them.

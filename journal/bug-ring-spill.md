@@ -24,5 +24,9 @@ What did not work:
 A ring's header has one more word, which is stored with each batch. A switch looks at a full ring every 200 µs. Neither was measured.
 
 ## Tests
-`a_link_keeps_to_its_ring_though_its_queue_does_not_fit` and `full_rings_are_served_in_the_order_that_their_packets_came` in `crates/sim/tests/races/overload/stalls.rs`. That a link keeps its place has only seeds.
+`a_link_keeps_to_its_ring_though_its_queue_does_not_fit` and `full_rings_are_served_in_the_order_that_their_packets_came` in `crates/sim/tests/races/overload/stalls.rs`. `packets_that_wait_for_room_in_a_ring_outlast_a_freeze_in_a_move` is there too. That a link keeps its place has only seeds.
 The first reproduction wants eight idle cores, and was not run again as it was. At 1.5 million a second on four cores of a busy machine, two runs shed nothing and caught up. Before, the worker never did, and packets waited 1.4 s.
+
+## Review
+192 races froze or killed a source, a destination or a switch at four moments of a move, with rings of 2 and 16 KiB. None hung or reordered, and only a dead worker's store of 1 MiB filled.
+A switch that keeps lying about what waits raised an overload's delay from 67 to 104 ms. The shipped program was not stalled on rings again.

@@ -16,3 +16,6 @@ None.
 
 ## Tests
 `a_death_excuses_the_queue_that_stood_though_its_slow_packets_were_too_many_to_list` in `crates/lab/src/judge/tests.rs`. The run passes, though its queue is now [short](bug-shared-core.md).
+
+## Review
+Only read. The excuse is no wider than the documented rule, except that it dates an interval's slowest packet from the interval's start, which is up to 20 ms early.

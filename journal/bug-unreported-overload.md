@@ -16,3 +16,6 @@ That excuses up to 50 ms of shedding for which there is no record.
 
 ## Tests
 `an_overload_lasts_until_a_death_that_cut_its_record_short` in `crates/lab/src/judge/tests/overload.rs`. The scenario passed, in one run.
+
+## Review
+Only read. The excuse needs a kill of that very instance, and an overload in the last stretch that it reported, so it is no wider than its cause.
