@@ -23,7 +23,7 @@ pub struct Bench {
     pub worker: Worker,
     /// The size of each packet that has left the tier.
     pub left: Vec<usize>,
-    /// The link to the worker drops what its queue has no room for. The way back is perfect.
+    /// The link to the worker drops what its queue has no room for. The way back loses nothing.
     bytes_per_turn: usize,
     queue_bytes: usize,
     queue: VecDeque<(Peer, Vec<u8>)>,
@@ -31,6 +31,12 @@ pub struct Bench {
     credit: usize,
     offered: usize,
     owed_bytes: usize,
+    /// The share of datagrams that it loses however short its queue is.
+    loss: f64,
+    random: fastrand::Rng,
+    /// All of the round trip is spent on the way back.
+    way_back: VecDeque<(Time, SwitchId, Vec<u8>)>,
+    round_trip: Duration,
 }
 
 impl Bench {
@@ -62,6 +68,10 @@ impl Bench {
             credit,
             offered,
             owed_bytes,
+            loss: 0.0,
+            random: fastrand::Rng::with_seed(0),
+            way_back: VecDeque::new(),
+            round_trip: Duration::ZERO,
         };
         bench.run(ms(1000), 0, true);
         bench
@@ -108,6 +118,7 @@ impl Bench {
                 *due = switch.poll(now, &mut out);
                 for ((to, _), payload) in out.datagrams.iter() {
                     let bytes = OVERHEAD_BYTES + payload.len();
+                    let is_up = is_up && self.random.f64() >= self.loss;
                     if is_up && to.node == NodeId::Worker(A) && self.queued_bytes + bytes <= self.queue_bytes
                     {
                         self.queued_bytes += bytes;
@@ -137,9 +148,12 @@ impl Bench {
             self.left.extend(packets.map(|(_, datagram)| datagram.len() - edge::VXLAN_OVERHEAD));
             for ((to, _), payload) in out.datagrams.iter() {
                 if let NodeId::Switch(id) = to.node {
-                    let from = self.tier.owner(A).into();
-                    self.switch(id.index()).handle_datagram(now, from, payload);
+                    self.way_back.push_back((now + self.round_trip, id, payload.to_vec()));
                 }
+            }
+            while let Some((_, id, payload)) = self.way_back.pop_front_if(|(at, ..)| *at <= now) {
+                let from = self.tier.owner(A).into();
+                self.switch(id.index()).handle_datagram(now, from, &payload);
             }
             out = Outbox::default();
         }
@@ -201,4 +215,13 @@ fn no_packet_is_accepted_that_a_shallow_queue_would_always_cut_short() {
     bench.run(ms(500), 5, true);
     bench.run(ms(500), 0, true);
     assert_eq!(bench.waiting(), 0);
+}
+
+#[test]
+fn a_link_that_loses_one_datagram_in_a_hundred_still_carries_its_traffic() {
+    let mut bench = Bench::new(3, 1500, 1000, 1500 << 10);
+    (bench.loss, bench.round_trip) = (0.01, ms(2));
+    bench.run(ms(1000), 50, true);
+    assert!(bench.sum("resent_packets_total") > 100);
+    assert!(bench.waiting() < 500, "{} packets wait", bench.waiting());
 }
