@@ -19,13 +19,21 @@ impl Workers {
     }
 }
 
-/// How a hold ends if its marker is still on the source's host, or is not.
-fn hold_with_marker(is_on_host: bool) -> Progress {
+/// Their next hop is new, and answers nothing. After half a second of that it is silent.
+fn with_a_mute_next_hop() -> Workers {
     let mut workers = Workers::new(ROUTE);
-    // The next hop answers nothing. After half a second of that it is silent, and the kernel's queue would not count.
     let route = config(&ROUTE.replace("4789", "4790"));
     workers.tier.log(Record::Configured { config: route.into() });
     [A, B].into_iter().for_each(|who| _ = workers.send_table(who));
+    workers
+}
+
+fn hold_with_marker(is_on_host: bool) -> Progress {
+    hold(with_a_mute_next_hop(), is_on_host)
+}
+
+/// How a hold ends if its marker is still in the kernel of the source's host, or is not.
+fn hold(mut workers: Workers, is_on_host: bool) -> Progress {
     assert!(workers.processes(A, workers.origin(), label(SLOT, 0)));
     let offer = workers.offer();
     let confirmed = workers.tell(A, B, &offer.transfers);
@@ -47,6 +55,46 @@ fn hold_with_marker(is_on_host: bool) -> Progress {
 fn a_source_resumes_if_its_last_packets_are_still_on_its_own_host() {
     assert!(matches!(hold_with_marker(false), Progress::Released { .. }));
     assert!(matches!(hold_with_marker(true), Progress::Aborted { why: Abort::Deadline, .. }));
+}
+
+// Known issue: journal/bug-release-before-sent.md
+#[test]
+#[should_panic(expected = "released while its packets for a silent next hop were on its host")]
+fn so_it_does_if_their_next_hop_is_silent() {
+    let mut workers = with_a_mute_next_hop();
+    assert!(falls_silent(&mut workers, Time::NEVER));
+    let is_released = matches!(hold(workers, true), Progress::Released { .. });
+    assert!(!is_released, "released while its packets for a silent next hop were on its host");
+}
+
+/// Every try ends as this one does, for as long as the link is full. A fix must keep order by other means than an abort.
+// Known issue: journal/bug-full-link-blocks-drain.md
+#[test]
+#[should_panic(expected = "one next hop's link blocks the move")]
+fn a_full_link_to_one_next_hop_blocks_no_move() {
+    assert!(
+        matches!(hold_with_marker(true), Progress::Released { .. }),
+        "one next hop's link blocks the move"
+    );
+}
+
+/// Whether A's next hop does within 1.8 s, if A's own queue has had a marker for it since then.
+fn falls_silent(workers: &mut Workers, queued_since: Time) -> bool {
+    let path = EgressPath { via: address(4790), port: 0 };
+    workers.machine(A).handle_unsent_markers(path, queued_since, queued_since);
+    (0..1800).any(|_| {
+        workers.wait(ms(1));
+        workers.count(A, "silent_next_hops") > 0
+    })
+}
+
+/// With a health check its slots would take another next hop, and overtake what waits.
+#[test]
+fn a_next_hop_is_not_silent_while_its_markers_wait_behind_the_workers_own_backlog() {
+    let mut workers = with_a_mute_next_hop();
+    let now = workers.tier.now;
+    assert!(!falls_silent(&mut workers, now));
+    assert!(falls_silent(&mut with_a_mute_next_hop(), Time::NEVER));
 }
 
 #[test]
