@@ -16,3 +16,6 @@ None.
 
 ## Tests
 `a_packet_that_has_waited_for_a_far_worker_does_not_wait_for_ever` in `crates/sim/tests/races/packets.rs`. It is the first reproduction, and passes on both transports.
+
+## Review
+An independent review only read the fix, and found nothing.

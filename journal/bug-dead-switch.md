@@ -21,3 +21,6 @@ Expected to fail: `a_packet_outlives_the_switch_that_accepted_it` in `crates/pro
 
 ## Known issue
 A switch that crashes loses the packets that it had not yet got to a worker, as a router would: the last few milliseconds' as a rule, and more if a worker was behind or out of reach. No flow ends. Stop a switch with SIGTERM, which loses none.
+
+## Review
+An independent review only read the argument and the test, and found no fault in them.

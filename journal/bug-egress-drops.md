@@ -22,3 +22,7 @@ A worker sees only its own queues, so a link that other workers' backlogs keep f
 - In `make links`: `what_a_move_has_held_is_not_dropped_by_a_link_with_room_to_spare` and the three that follow it in `crates/ferry/tests/links.rs`.
 
 Run again, those lost nothing. Nor did the shipped program, checked from outside: in seven moves at 85% of 400 Mbit/s, and in a freeze of a second at 50% of 100 Mbit/s.
+
+## Review
+An independent review found that the longer queue [made a healthy next hop silent](bug-backlog-silences-hop.md), which is mended. It only read the rest: the 256 MiB count payloads alone, and are shared,
+so next hops whose queues fill them can have the longest queue dropped, though that be another's honest backlog.

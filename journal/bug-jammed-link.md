@@ -9,17 +9,25 @@ On UDP, with 100 Mbit/s and a queue of 150 KB on the way to an instance, 60% use
 There was no congestion control. The window was a fixed 1 to 4 MB, and a whole one was resent at once. The queue dropped most of it, and the rest came out of turn and was sent again.
 
 ## Fix
-The worker tells of every gap in the marks. The switch halves its window on that, once a round trip, and grows it by a sixteenth of what arrives.
+The worker tells of every gap in the marks. The switch halves its window, once a round trip, while it loses over a sixteenth of what it sends and four datagrams more. It grows it by a sixteenth of what arrives.
 
 At first no window fell below 16 KiB. With 200 switches that is 3.2 MB, and a gigabit link that was half used stayed jammed after a cut of 500 ms: some 33,000 packets still waited 2 s later.
 So the least windows of all switches now add up to 48 KiB, and that link is clear after 1.5 s, with a queue of 1.5 MB or of 150 KB.
 
+At first, too, every loss halved the window. Three switches with 500 Mbit/s between them, a round trip of 2 ms and a loss of 1% then fell behind by 22,000 packets a second, for as long as that lasted. Now under 100 wait, as with no halving at all.
+To take from the window only what is lost was tried as well, and left the link of 200 switches jammed.
+
 ## Cost
-A link that loses packets for another reason than congestion now carries less, down to 16 KiB a round trip, or one datagram with 200 switches (reasoned). A burst into a shallow queue is still late:
+A link that loses several percent, or many datagrams at once, for another reason than congestion now carries less: down to 16 KiB a round trip, or one datagram with 200 switches.
+In the model, those three switches get through three quarters of their traffic at a loss of 5%, and catch up once it ends. A burst into a shallow queue is still late:
 the drain above delayed packets by up to 98 ms in one run, and 154 in another.
 
 ## Tests
 - `a_gigabit_link_with_a_queue_of_a_thousand_packets_recovers_from_a_short_cut`, `so_does_one_with_jumbo_frames` and `so_does_one_that_two_hundred_switches_share` in `crates/protocol/tests/rules/bottleneck.rs`. The 200 switches were tried only in this model.
+- `a_link_that_loses_one_datagram_in_a_hundred_still_carries_its_traffic`, beside them.
 - In `make links`: `a_move_does_not_jam_the_link_to_its_destination_for_good` and `nor_does_a_switch_that_stalls_for_a_moment` in `crates/ferry/tests/links.rs`.
 
 Those two are the first reproductions. Run again, they lost none of 26,061 and 22,235 packets.
+
+## Review
+An independent review gave the model random loss of 1% and 5%, and round trips of up to 20 ms, with 3 switches and with 200. A stray loss starved a busy link, which is mended above. Without the halving, all three tests of recovery fail.

@@ -24,3 +24,6 @@ The table takes 512 KB of the kernel's memory for each process. A turn that has 
 
 Run again five times, that one gave 22, 11, 11, 8 and 13 ms, with about 5,500 markers. The rescales of the shipped program, checked from outside, lost nothing, and their slowest packets took 34, 33 and 37 ms,
 and 46 with next hops that answer no echo. That was on four cores and unpinned, beside builds. The old program there took 106 ms and shed 36 packets.
+
+## Review
+An independent review read the fix, and ran the test in `make links` again. `make test` shows the first two causes, and not the third.

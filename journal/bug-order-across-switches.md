@@ -23,3 +23,6 @@ Expected to fail: `a_flow_that_changes_switches_keeps_its_order` in `crates/prot
 
 ## Known issue
 A flow's packets that enter by different switches may leave out of order, by as much as one switch is later than the other. Have the router choose a switch by each flow's addresses and ports, as ECMP does: this then happens only as it moves a flow to another switch.
+
+## Review
+An independent review only read the argument and the test, and found no fault in them.

@@ -18,3 +18,6 @@ None.
 `a_stranger_cannot_keep_a_worker_from_its_own_source_port` in `crates/node/tests/driver/neighbours.rs`.
 
 The first reproduction, run again: `nobody` got none of 8 ports, and all 2,000 flows passed, before a drain and after it.
+
+## Review
+An independent review only read the fix, and found nothing.

@@ -34,3 +34,6 @@ Expected to fail: `a_path_that_stalls_during_a_hold_reorders_nothing` and `a_sou
 ## Known issue
 If a next hop has not answered a move's marker within `timing.hold_deadline`, 30 ms, the move goes on, and packets may reach that next hop out of order. That takes a path from the old instance which has stalled, or is longer than the new one's by more than the deadline.
 The operation then says that the move went unconfirmed, and names the next hop; raise the deadline if the paths differ by that much.
+
+## Review
+An independent review only read this. The patch was not run again.

@@ -33,3 +33,6 @@ The first reproduction, run again on the shipped program: no packet in 12 tries 
 ## Known issue
 A worker that is frozen in the instant between its last look at its lease and a call that sends makes that one call when it wakes, even if it has been fenced: up to 256 datagrams to one next hop.
 They were translated under its lease, and look like packets that the network has delayed. Kill an instance that was frozen, rather than resume it, to rule this out.
+
+## Review
+An independent review only read the code, and found no other way to send without a lease, nor for a queue to outlive its life. The audit's and the runner's excuses are both narrower than they were.

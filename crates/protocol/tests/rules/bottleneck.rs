@@ -217,6 +217,19 @@ fn no_packet_is_accepted_that_a_shallow_queue_would_always_cut_short() {
     assert_eq!(bench.waiting(), 0);
 }
 
+// Known issue: journal/bug-long-packet.md
+#[test]
+#[should_panic(expected = "stuck behind a jumbo packet")]
+fn nor_one_that_a_still_shallower_queue_would() {
+    let mut bench = Bench::new(3, 1500, 100, 6 << 10);
+    bench.offer(1000);
+    bench.run(ms(500), 0, true);
+    assert_eq!(bench.waiting(), 0);
+    bench.offer(9000);
+    bench.run(ms(5000), 0, true);
+    assert_eq!(bench.waiting(), 0, "stuck behind a jumbo packet");
+}
+
 #[test]
 fn a_link_that_loses_one_datagram_in_a_hundred_still_carries_its_traffic() {
     let mut bench = Bench::new(3, 1500, 1000, 1500 << 10);

@@ -1,0 +1,26 @@
+# changed-core: a worker that changes cores overtakes its own packets
+
+**Partly mended.**
+
+## How it showed
+On a device with two slow transmit queues, one for each core (XPS), a socket like a path's sent ten datagrams from one core and then ten from the other. They came out interleaved. A connected socket kept their order.
+
+## Cause
+The fix of [forged-icmp](bug-forged-icmp.md) left a path's socket unconnected. The kernel remembers a transmit queue only for a connected socket, and picks any other's by the core that sends. By default workers are not pinned.
+
+## Fix
+The socket is connected to a random address and port of loopback, and still names its next hop in each call. A forged error would have to guess 39 bits.
+
+That leaves three cases. IPv6 has no such range of addresses, and a port alone can be guessed. A socket that is bound to no address would take loopback's as its source. And the socket that paths share when [descriptors run out](bug-no-descriptors.md)
+stays unconnected, since some socket must take the ICMP errors that tell of a path's MTU. To connect to the next hop and try each call many times would cover the first two, but a fast enough flood would again lose packets. That was only reasoned.
+
+## Cost
+Two more system calls when a path is opened. Not measured.
+
+## Tests
+- `a_paths_socket_is_connected_and_so_keeps_to_one_transmit_queue` in `crates/node/src/sys/udp.rs`. Only root can give cores their queues, so this checks no more than that the socket is connected.
+- In `make links`: `a_path_keeps_to_one_transmit_queue_though_its_worker_changes_cores` in `crates/ferry/tests/links.rs`, on such a device.
+- Expected to fail: `so_is_one_that_is_bound_to_no_address` in `crates/node/src/sys/udp.rs`.
+
+## Known issue
+If an instance listens on an IPv6 address or on `0.0.0.0`, or has run out of descriptors for its paths, a worker that the kernel moves to another core can reorder the packets that its network card has yet to send. That takes a card that picks a transmit queue by the core (XPS), as most do. Pin the workers with `FERRY_CORES`, which rules it out.
