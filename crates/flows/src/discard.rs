@@ -63,7 +63,7 @@ reasons! {
     TcpFlags = "tcp_flags",
     /// A TCP sequence or acknowledgement number that the other end would not accept.
     TcpWindow = "tcp_window",
-    /// It is a SYN from the port of a connection whose backend takes no new ones. Its client is asked to reset that first.
+    /// It would begin a connection on the ports of one that it may not replace. Its sender is asked to reset that first.
     OldConnection = "old_connection",
 }
 

@@ -175,6 +175,38 @@ def reused_port():
         expect(broken == 0, f"{broken} of 150 busy connections broke")
 
 
+@case("linux:forgotten", "B16", 15, load=SLEEPS, deaf=None)
+@case("linux:forgotten-deaf-server", "B16", 15, load=SLEEPS, deaf="backend")
+@case("linux:forgotten-deaf-client", "B16", 15, load=SLEEPS, deaf="internet")
+def forgotten(deaf):
+    """Both ends lose 100 connections without a word, and the ports are used again. One end may hear no challenge."""
+    tcp_repair, ports = 19, range(20000, 20100)
+
+    def waits(port):
+        began = now()
+        with contextlib.suppress(OSError):
+            ask(dial("internet", VIP[0], port))
+            return now() - began
+
+    with network():
+        listener = socket_on("backend")
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        listener.bind(("", 80))
+        listener.listen(1000)
+        ends = [dial("internet", VIP[0], port) for port in ports] + [listener.accept()[0] for _ in ports]
+        for end in ends:
+            end.setsockopt(socket.IPPROTO_TCP, tcp_repair, 1)
+            end.close()
+        listener.close()
+        serve("backend")
+        if deaf:
+            rule = "type filter hook input priority 0; ct state invalid drop; tcp flags == ack ct status & assured == 0 drop;"
+            shell(f"ip netns exec {deaf} nft 'table ip deaf {{ chain in {{ {rule} }}; }}'")
+        took = [wait for wait in each(waits, ports) if wait]
+        expect(len(took) == 100, f"{len(took)} of 100 connected")
+        note(f"they took {min(took):.2f} to {max(took):.2f} s")
+
+
 @case("linux:half-close", "B1", 260, "half-close", SLEEPS)
 def half_close():
     """A client sends its request and a FIN, and the answer takes 250 s."""

@@ -1,7 +1,8 @@
 //! A new TCP connection from a port whose last one still has a record.
 //!
-//! It usually takes that record over, backend and all. But it must not get a backend or a public address that
-//! takes no new connections. Anyone can forge a SYN, so the old flow ends only on the word of one of its ends.
+//! It takes that record over, backend and all, if the last one was seen to end. But it must not get a backend or a public
+//! address that takes no new connections. A SYN can be forged, and so can its answer. So a connection that seems live ends
+//! only on the word of one of its ends, with a number that no forger knows.
 
 use ferry_wire::packet::Protocol;
 
@@ -20,8 +21,8 @@ impl Slot {
             && Segment::read(payload).is_ok_and(|it| self.table.get(place).tcp.is_superseded_by(&it))
     }
 
-    /// Stops a restart on a mapping that a new connection would not get, so that a later copy of the SYN chooses afresh.
-    pub(super) fn keep_from_retired(
+    /// Stops a restart that may not take the record over, so that a later copy of the SYN opens a flow afresh.
+    pub(super) fn check_restart(
         &mut self,
         place: Place,
         lookup: &Lookup,
@@ -30,21 +31,26 @@ impl Slot {
         cx: &mut Context,
     ) -> Result<(), Discard> {
         let Record { flow, tcp, .. } = self.table.get(place);
-        let restart = tcp.restart(lookup.key.way.is_from_client(), segment);
-        match restart.filter(|_| !cx.policy.would_choose(flow)) {
-            None => Ok(()),
+        let Some(restart) = tcp.restart(lookup.key.way.is_from_client(), segment) else { return Ok(()) };
+        match restart {
+            Restart::Accepted | Restart::Resent if tcp.seems_live() => Err(self.challenge(place, lookup, cx)),
+            _ if cx.policy.would_choose(flow) => Ok(()),
             // The server is reset, like any that has no flow.
-            Some(Restart::Accepted) => {
+            Restart::Accepted => {
                 self.remove(place, now_ns, cx);
                 Err(Discard::NoFlow)
             }
             // The client would give up, and its next connection would fare no better.
-            Some(Restart::Refused) => Err(Discard::TcpWindow),
+            Restart::Refused => Err(Discard::TcpWindow),
             // The server may be dead, so only the client can say that the old connection is over.
-            Some(Restart::Resent) => {
-                cx.write_challenge(&lookup.key, self.table.update(place, |record| record.tcp.challenge()));
-                Err(Discard::OldConnection)
-            }
+            Restart::Resent => Err(self.challenge(place, lookup, cx)),
         }
+    }
+
+    /// Asks the packet's sender whether it still has the old connection.
+    fn challenge(&mut self, place: Place, lookup: &Lookup, cx: &mut Context) -> Discard {
+        let to_client = lookup.key.way.is_from_client();
+        cx.write_challenge(&lookup.key, self.table.update(place, |record| record.tcp.challenge(to_client)));
+        Discard::OldConnection
     }
 }

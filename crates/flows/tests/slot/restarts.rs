@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use ferry_flows::{Discard, Verdict};
 use ferry_wire::Config;
-use ferry_wire::Side::{Backends, Outside, Tenants};
+use ferry_wire::Side::{self, Backends, Outside, Tenants};
+use ferry_wire::config::Timeouts;
 
 use crate::tier::*;
 
@@ -21,13 +22,27 @@ fn connect(tier: &mut Tier, client: u32, server: u32) -> SocketAddrV4 {
     port
 }
 
+/// A connection that ends with data and then a reset, which leaves its record for `tcp_transitory`.
+fn connect_and_abort(tier: &mut Tier, client: u32, server: u32) -> SocketAddrV4 {
+    let port = connect(tier, client, server);
+    tier.maps(&packet(TENANT, SERVER, segment(ACK, client + 1, server + 1), b"bye"));
+    tier.maps(&tcp(TENANT, SERVER, RST_ACK, client + 4, server + 1));
+    port
+}
+
+/// The number that the sender of this packet is challenged to reset, if it has forgotten the old connection.
+#[track_caller]
+fn challenged(tier: &mut Tier, side: Side, packet: &[u8]) -> u32 {
+    let challenge = tier.answers(side, packet, Discard::OldConnection).transport.tcp().unwrap();
+    assert!(challenge.ack && !challenge.rst && !challenge.syn);
+    challenge.acknowledgment_number
+}
+
 /// Linux takes both first numbers from a clock that wraps in 275 s, so they fall behind the old ones together.
 #[test]
 fn a_connection_whose_numbers_are_a_little_behind_the_last_one_on_its_port_is_followed() {
     let (mut tier, old, new) = (Tier::new(&config(1)), 20_000_000, 12_000_000);
-    connect(&mut tier, old, old);
-    tier.maps(&packet(TENANT, SERVER, segment(ACK, old + 1, old + 1), b"bye"));
-    tier.maps(&tcp(TENANT, SERVER, RST_ACK, old + 4, old + 1));
+    connect_and_abort(&mut tier, old, old);
     tier.wait(SECOND * 200);
 
     let port = connect(&mut tier, new, new);
@@ -43,9 +58,7 @@ fn a_connection_whose_numbers_are_a_little_behind_the_last_one_on_its_port_is_fo
 #[test]
 fn nor_is_such_a_connection_stalled() {
     let (mut tier, old, new) = (Tier::new(&config(1)), 20_000_000, 19_000_000);
-    connect(&mut tier, old, old);
-    tier.maps(&packet(TENANT, SERVER, segment(ACK, old + 1, old + 1), b"bye"));
-    tier.maps(&tcp(TENANT, SERVER, RST_ACK, old + 4, old + 1));
+    connect_and_abort(&mut tier, old, old);
 
     let port = connect(&mut tier, new, new);
     for sent in (new + 1..new + 2_000_000).step_by(1000) {
@@ -59,7 +72,7 @@ fn nor_is_such_a_connection_stalled() {
 #[test]
 fn no_stray_answer_passes_for_that_to_a_new_syn() {
     for mut tier in [Tier::new(&config(1)), Tier::heir(&config(1))] {
-        let port = connect(&mut tier, 1000, 5000);
+        let port = connect_and_abort(&mut tier, 1000, 5000);
         tier.maps(&tcp(TENANT, SERVER, SYN, NEW, 0));
         for wrong in (0..32).map(|bit| (NEW + 1) ^ 1 << bit) {
             for flags in [SYN_ACK, RST_ACK] {
@@ -75,7 +88,7 @@ fn no_stray_answer_passes_for_that_to_a_new_syn() {
 fn the_answer_to_a_new_syn_may_acknowledge_its_data_or_not() {
     for taken in [0, 100] {
         let mut tier = Tier::new(&config(1));
-        let port = connect(&mut tier, 1000, 5000);
+        let port = connect_and_abort(&mut tier, 1000, 5000);
         tier.maps(&packet(TENANT, SERVER, segment(SYN, NEW, 0), &[0; 100]));
         tier.maps(&tcp(TENANT, SERVER, SYN, NEW, 0));
         tier.forwards(Outside, &tcp(SERVER, port, SYN_ACK, 1 << 29, NEW + 1 + taken), Tenants);
@@ -83,16 +96,65 @@ fn the_answer_to_a_new_syn_may_acknowledge_its_data_or_not() {
     }
 }
 
-// Known issue: journal/bug-forged-handshake.md
+/// The forger knows every number but the connection's own, whose client may have sent data or a FIN.
 #[test]
-#[should_panic(expected = "the forged handshake has taken its place")]
 fn a_handshake_that_is_forged_from_both_sides_does_not_end_a_connection() {
-    let mut tier = Tier::new(&config(1));
-    let port = connect(&mut tier, 1000, 5000);
-    tier.send(Tenants, &tcp(TENANT, SERVER, SYN, NEW, 0));
-    tier.send(Outside, &tcp(SERVER, port, SYN_ACK, 1 << 29, NEW + 1));
-    let (verdict, _) = tier.send(Tenants, &tcp(TENANT, SERVER, ACK, 1001, 5001));
-    assert_eq!(verdict, Verdict::Forward(Outside), "the forged handshake has taken its place");
+    for (flags, sent) in [(ACK, &b""[..]), (ACK, b"x"), (FIN_ACK, b"")] {
+        let mut tier = Tier::new(&config(1));
+        let port = connect(&mut tier, 1000, 5000);
+        let last = packet(TENANT, SERVER, segment(flags, 1001, 5001), sent);
+        tier.maps(&last);
+        for first in [NEW, NEW, NEW, 2 * NEW, 3 * NEW] {
+            tier.send(Tenants, &tcp(TENANT, SERVER, SYN, first, 0));
+            tier.send(Outside, &tcp(SERVER, port, SYN_ACK, 1 << 29, first + 1));
+            for flags in [ACK, RST_ACK] {
+                tier.send(Tenants, &tcp(TENANT, SERVER, flags, first + 1, (1 << 29) + 1));
+                tier.send(Outside, &tcp(SERVER, port, flags, (1 << 29) + 1, first + 1));
+            }
+        }
+        tier.wait(Timeouts::default().tcp_established - SECOND);
+        tier.forwards(Outside, &tcp(SERVER, port, ACK, 5001, 1001), Tenants);
+        assert_eq!(tier.maps(&last), port);
+    }
+}
+
+/// Thousands of resets would hit a download's data in flight. And a reset is forgotten once the client speaks again.
+#[test]
+fn nor_does_it_after_a_guessed_reset() {
+    for (guess, speaks) in [(5500, false), (6001, true)] {
+        let mut tier = Tier::new(&config(1));
+        let port = connect(&mut tier, 1000, 5000);
+        tier.forwards(Outside, &packet(SERVER, port, segment(ACK, 5001, 1001), &[0; 1000]), Tenants);
+        tier.forwards(Outside, &tcp(SERVER, port, RST, guess, 0), Tenants);
+        if speaks {
+            tier.maps(&tcp(TENANT, SERVER, ACK, 1001, 5001));
+        }
+        tier.maps(&tcp(TENANT, SERVER, SYN, NEW, 0));
+        challenged(&mut tier, Outside, &tcp(SERVER, port, SYN_ACK, 1 << 29, NEW + 1));
+        assert_eq!(tier.maps(&tcp(TENANT, SERVER, ACK, 1001, 6001)), port);
+    }
+}
+
+/// A firewall may drop either end's challenge, or the first of each.
+#[test]
+fn either_end_that_has_forgotten_a_connection_frees_its_port_for_the_next() {
+    for unheard in 0..4 {
+        let (mut tier, syn) = (Tier::new(&config(1)), tcp(TENANT, SERVER, SYN, NEW, 0));
+        let port = connect(&mut tier, 1000, 5000);
+        for turn in 0..=unheard {
+            let (side, reset) = if turn % 2 == 0 {
+                tier.maps(&syn);
+                let number = challenged(&mut tier, Outside, &tcp(SERVER, port, SYN_ACK, 1 << 29, NEW + 1));
+                (Outside, tcp(SERVER, port, RST, number, 0))
+            } else {
+                (Tenants, tcp(TENANT, SERVER, RST, challenged(&mut tier, Tenants, &syn), 0))
+            };
+            if turn == unheard {
+                tier.send(side, &reset);
+            }
+        }
+        assert_eq!(connect(&mut tier, NEW, 1 << 29), port);
+    }
 }
 
 fn two_backends() -> Config {
@@ -161,9 +223,8 @@ fn a_new_connection_from_the_port_of_an_established_one_avoids_a_backend_that_is
             tier.discards(Backends, &tcp(down, CLIENT, RST_ACK, 0, NEW + 1), Discard::TcpWindow);
         }
         // A client that is opening a connection resets an ACK of anything else (RFC 9293, section 3.10.7.3).
-        let challenge = tier.answers(Outside, &syn, Discard::OldConnection).transport.tcp().unwrap();
-        assert!(challenge.ack && !challenge.rst && !challenge.syn);
-        tier.balances(&tcp(CLIENT, VIP, RST, challenge.acknowledgment_number, 0));
+        let number = challenged(&mut tier, Outside, &syn);
+        tier.balances(&tcp(CLIENT, VIP, RST, number, 0));
         assert_ne!(tier.balances(&syn), down);
     }
 }
@@ -181,6 +242,14 @@ fn forged_syns_do_not_end_a_connection_to_such_a_backend() {
     assert_eq!(tier.balances(&tcp(CLIENT, VIP, ACK, 1001, 5001)), down);
 }
 
+#[test]
+fn nor_does_a_forged_answer_to_them() {
+    let (mut tier, down) = established_and_down();
+    tier.balances(&tcp(CLIENT, VIP, SYN, NEW, 0));
+    tier.send(Backends, &tcp(down, CLIENT, SYN_ACK, 0, NEW + 1));
+    assert_eq!(tier.balances(&tcp(CLIENT, VIP, ACK, 1001, 5001)), down);
+}
+
 /// Its firewall drops the challenge, and its first SYN is lost on the way to the backend.
 #[test]
 fn a_client_that_hears_no_challenge_is_still_freed_by_its_backend() {
@@ -188,6 +257,7 @@ fn a_client_that_hears_no_challenge_is_still_freed_by_its_backend() {
     tier.balances(&syn);
     tier.answers(Outside, &syn, Discard::OldConnection);
     assert_eq!(tier.balances(&syn), down);
-    tier.answers(Backends, &tcp(down, CLIENT, SYN_ACK, 0, NEW + 1), Discard::NoFlow).reset();
+    let number = challenged(&mut tier, Backends, &tcp(down, CLIENT, SYN_ACK, 0, NEW + 1));
+    tier.forwards(Backends, &tcp(down, CLIENT, RST, number, 0), Outside);
     assert_ne!(tier.balances(&syn), down);
 }
