@@ -25,3 +25,7 @@ About 250 bytes more for each slot.
 - `it_finds_what_a_plain_set_would` in `crates/flows/src/bitmap.rs`
 
 The same flood again: 200 of 200 passed at each reading, and the workers were 8% busy. That shows the share of a host more than the search, which only the test measures.
+
+## Review
+
+Only read. The count of words is as strict as the timed test that it replaced, and does not depend on load.

@@ -1,6 +1,6 @@
 # forged-source: a tenant's peer could use any source address
 
-**Mended.**
+**Partly mended.**
 
 ## How it showed
 
@@ -32,5 +32,14 @@ and a next hop that sends for another's hosts. A wider route that names it allow
 - `an_icmp_error_speaks_for_the_host_that_it_is_about` in `crates/protocol/tests/peers.rs`
 - `so_do_those_that_come_with_a_new_route_through_an_old_next_hop` in `crates/sim/tests/races/configuration.rs`
 - `a_change_that_takes_hosts_from_a_next_hop_that_keeps_others_says_so` in `crates/wire/tests/config.rs`
+- `a_peer_that_is_no_next_hop_does_not_speak_for_the_hosts_of_one_that_is` in `crates/protocol/tests/peers.rs`, expected to fail
 
 The same run again: 0 of the 600 passed, and 200 of 200 both from that peer's own hosts and through the shared gateway.
+
+## Known issue
+
+An address in `edge.peers` that is no route's next hop may still send in any tenant's or backend's name. So may a gateway that takes a spare address of a listed prefix, or whose last route has been removed. List each gateway by its own address, and take it off the list with its last route.
+
+## Review
+
+A spare address of a listed prefix gets round the rule, so this is no longer called mended. Routers' ICMP errors, answers to markers and the order of a new route were read and found sound, and stock Linux hosts still pass.

@@ -23,3 +23,7 @@ A half-closed flow that both ends abandon keeps its record and its port for two 
 - `a_half_closed_connection_may_be_as_idle_as_any_other` in `crates/flows/tests/slot/tcp.rs`
 
 `each_state_has_its_timeout` held the old rule in one line, and now expects the longer time. The same run again: the answer came.
+
+## Review
+
+Only read, and nothing was found. The edited test's longer time is the rule itself.

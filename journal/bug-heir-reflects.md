@@ -28,3 +28,7 @@ The run above is of the shipped program as it is now.
 ## Known issue
 
 For `timeouts.tcp_established` after an instance dies, its slots answer every stray TCP segment with a reset of no greater size, whatever `limits.stray_replies_per_s` says. A forger can aim those at a third party. Limit resets at the outside router if that matters.
+
+## Review
+
+Only read. The marked test shows what this file says.

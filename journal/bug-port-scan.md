@@ -34,4 +34,8 @@ Eight old tests filled a slot from a few hosts, which is just what the rule forb
 
 ## Known issue
 
-A tenant that scans from several addresses of its own can still take every public port, and other tenants' new connections are then refused. `ferry who` names its hosts; block them upstream, or add public addresses.
+A tenant that scans from several addresses of its own can still take every public port, and other tenants' new connections are then refused. `ferry who` names its hosts; block them upstream, or add public addresses. And the rule that stops a lone scanner also refuses an honest proxy or gateway that has an eighth of the ports or of an instance's flows, once three quarters are in use, which is before the alerts of filling fire.
+
+## Review
+
+By reading, a tier whose tenants are five hosts or fewer is now refused from 75% of its pool and not 88%, with no alert before it. The runbook did not say so, and now does. The eight edited tests assert what they did.

@@ -15,7 +15,7 @@ A new SYN took over any record that was not closed, backend and all. So it was w
 
 A new SYN replaces a record whose own SYN was never answered. Any other record ends only on the word of one of its ends, since a SYN may be forged. If its backend takes no new connections:
 
-- and it accepts the SYN, the tier resets it, and the client's resent SYN chooses afresh;
+- and it accepts the SYN, the tier resets it, or [challenges it](bug-forged-handshake.md) if the old connection seems live, and the client's resent SYN chooses afresh;
 - and it is silent or resets the SYN, the tier answers the resent SYN with the old connection's ACK, as RFC 5961 has a server do. A client that has forgotten that connection resets it,
   with the exact number. One that has not sees a keep-alive.
 
@@ -35,3 +35,7 @@ Such a connection waits for one resend, which is a second in Linux, or for two i
 - `a_client_that_hears_no_challenge_is_still_freed_by_its_backend` in `crates/flows/tests/slot/restarts.rs`
 
 Both runs again, with stock Linux: 100 of 100 reached the right backend in each of three rounds. Under 100 established flows, 48 failed in every round before. Now none does, if it waits 5 s; with 1.5 s the first attempt still fails, and the next passes.
+
+## Review
+
+A forged SYN and a forged answer ended a live connection to a backend that only failed its checks. That is [mended](bug-forged-handshake.md). No SYN alone does, however the checks flap. Both stock runs passed again.

@@ -25,3 +25,7 @@ Four bytes of each record, three of which were spare.
 - `nor_is_such_a_connection_stalled` in `crates/flows/tests/slot/restarts.rs`
 
 The same run again: 0 of 150 broke.
+
+## Review
+
+Only read, and nothing was found. Its tests pass unchanged with the fix of [forged-handshake](bug-forged-handshake.md).

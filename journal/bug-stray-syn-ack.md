@@ -25,3 +25,7 @@ With [reused-port](bug-reused-port.md) and [two-syn-acks](bug-two-syn-acks.md), 
 - `the_answer_to_a_new_syn_may_acknowledge_its_data_or_not` in `crates/flows/tests/slot/restarts.rs`
 
 It was never seen on the shipped program, so the first test is its reproduction.
+
+## Review
+
+Only read, and nothing was found. Its two tests now restart a connection that was reset, since a live one is [no longer replaced](bug-forged-handshake.md).

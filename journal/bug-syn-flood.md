@@ -33,6 +33,7 @@ Each new flow at a VIP costs two steps in a small map, which was not timed.
 - `a_flood_of_syns_holds_little_room` in `crates/protocol/tests/rules/floods.rs`
 - `a_crowded_worker_takes_udp_at_a_vip_for_as_long_as_its_backends_answer` in `crates/flows/tests/slot/shares.rs`
 - `in_a_flood_a_handshake_lasts_four_seconds_from_its_last_step_and_a_connection_as_long_as_ever` in `crates/flows/tests/slot/shares.rs`
+- `nor_is_it_ended_by_a_move_or_while_its_last_step_waits_in_a_switch` in `crates/flows/tests/slot/shares.rs`
 - `a_flood_of_udp_leaves_room_to_drain_one_instance_of_two` in `crates/protocol/tests/rules/floods.rs`, expected to fail
 - `a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out` in `crates/protocol/tests/rules/floods.rs`, expected to fail
 
@@ -43,3 +44,7 @@ At 150,000 a second it stopped at 12.0 million of 16, and 200 of 200 still passe
 ## Known issue
 
 A flood of forged UDP at a VIP can hold three quarters of every table, so that a drain is refused. If the VIP's backends answer it, or a flood of TCP finishes its handshakes from real addresses, it fills the tables and all new connections are refused. Open flows notice nothing: filter the flood upstream, or scale up.
+
+## Review
+
+An honest handshake outlived a move and a wait in a switch. By reading, one that is cut short is reset and never remapped, and a flooded slot ends any overdue flow once a switch is four leases late.

@@ -26,3 +26,7 @@ It shares its seven bytes with [stray-syn-ack](bug-stray-syn-ack.md). If a serve
 - `the_windows_are_wide_enough_for_either_answer` in `crates/flows/tests/slot/tcp.rs`
 
 The first test is its reproduction. It was never seen on the shipped program.
+
+## Review
+
+Only read, and nothing was found.

@@ -28,3 +28,7 @@ The run above is of the shipped program as it is now.
 ## Known issue
 
 A tenant that opens several hundred flows a second for each public address to one server, such as a resolver, gets every tenant's new flows to that server refused. Other servers are hardly affected, and open flows not at all. Limit that tenant upstream, or add public addresses.
+
+## Review
+
+Only read. The marked test shows what this file says.

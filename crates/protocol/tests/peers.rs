@@ -121,6 +121,15 @@ fn a_shared_gateway_speaks_for_all_behind_it_and_a_peer_that_is_no_next_hop_for_
     }
 }
 
+/// A tenant's gateway has taken another address that `edge.peers` lists.
+// Known issue: journal/bug-forged-source.md
+#[test]
+#[should_panic(expected = "a spare address speaks for a routed tenant")]
+fn a_peer_that_is_no_next_hop_does_not_speak_for_the_hosts_of_one_that_is() {
+    let [fate, ..] = fates_of(&mut routed_switch(), "192.0.2.4", &udp("10.1.0.1:1000", SERVER));
+    assert_eq!(fate, FORGED, "a spare address speaks for a routed tenant");
+}
+
 /// A router on the way may have any address.
 #[test]
 fn an_icmp_error_speaks_for_the_host_that_it_is_about() {

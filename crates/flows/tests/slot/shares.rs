@@ -94,3 +94,18 @@ fn in_a_flood_a_handshake_lasts_four_seconds_from_its_last_step_and_a_connection
         tier.wait(Timeouts::default().tcp_established - MILLISECOND);
     }
 }
+
+#[test]
+fn nor_is_it_ended_by_a_move_or_while_its_last_step_waits_in_a_switch() {
+    let (config, long) = (config(1), Duration::from_secs(8));
+    let mut tier = Tier::new(&config);
+    tier.cx.is_crowded = true;
+    tier.balances(&tcp(CLIENT, VIP, SYN, 0, 0));
+    tier.forwards(Backends, &tcp(BACKEND, CLIENT, SYN_ACK, 0, 1), Outside);
+    tier.wait(Duration::from_secs(3));
+    let mut tier = moved(tier, &config, long);
+    tier.wait(long);
+    (tier.cx.is_crowded, tier.cx.lag, tier.cx.age) = (true, long, long);
+    tier.expire();
+    tier.balances(&tcp(CLIENT, VIP, ACK, 1, 1));
+}
