@@ -49,17 +49,24 @@ async fn restart(members: &Members, member: u8) {
     members.read_from(member).await;
 }
 
-/// Damages the leader's disk, and restarts another member until that has been offered it and has said why it refused.
+/// Damages a member's disk, has it lead, and restarts the next member until that says why it refused the disk.
 /// Once may not do: on a busy machine the lead passes by itself, and etcd may write a page again as it was just before.
-async fn offer_damage(members: &Members, leader: u8, other: u8, text: &[u8], why: &str) {
-    eventually("a damaged disk to be refused", async || {
+async fn offer_damage(members: &Members, leader: u8, text: &[u8], why: &str) {
+    let [next, third] = besides(leader);
+    for _ in 0..20 {
         damage(members, leader, text).await;
-        let leads = members.leader().await;
-        restart(members, if leads == leader { other } else { leads }).await;
-        let said = fs::read_to_string(members.tier.folder().output(Process::Log(other))).unwrap();
-        said.contains(why).then_some(())
-    })
-    .await;
+        // The third misses a write, which changes nothing, and so cannot be elected.
+        members.cut(links_of(third));
+        settle(&mut members.store(), append(1000, None)).await;
+        members.kill(&[next]);
+        members.cut([]);
+        members.restart(next, Disk::Kept);
+        members.read_from(next).await;
+        if fs::read_to_string(members.tier.folder().output(Process::Log(next))).unwrap().contains(why) {
+            return;
+        }
+    }
+    panic!("the damaged disk was never refused");
 }
 
 #[tokio::test]
@@ -67,15 +74,15 @@ async fn restarts_do_not_spread_one_disks_damage_to_the_other_two() {
     let (members, snapshot) = (Members::start(), Snapshot { index: 1, bytes: STATE.into() });
     assert_eq!(settle(&mut members.store(), append(1, Some(snapshot.clone()))).await, Reply::Written);
     let leader = members.leader().await;
-    let [first, second] = besides(leader);
-    offer_damage(&members, leader, first, STATE, "does not match its digest").await;
+    let [_, third] = besides(leader);
+    offer_damage(&members, leader, STATE, "does not match its digest").await;
     let read = settle(&mut members.store(), Request::Read { after: 0 }).await;
     assert!(
         matches!(read, Reply::Read { snapshot: Some(read), .. } if read == snapshot),
         "a good disk is read"
     );
 
-    for member in [second, leader] {
+    for member in [third, leader] {
         restart(&members, member).await;
     }
     for member in ALL {
@@ -92,18 +99,12 @@ async fn a_damaged_list_of_members_is_not_copied() {
         members.read_from(member).await;
     }
     let leader = members.leader().await;
-    let [first, second] = besides(leader);
-    let mut peer = members.addresses()[usize::from(second)];
+    let [_, third] = besides(leader);
+    let mut peer = members.addresses()[usize::from(third)];
     peer.set_port(peer.port() + 1);
-    offer_damage(
-        &members,
-        leader,
-        first,
-        format!(r#""peerURLs":["https://{peer}"#).as_bytes(),
-        "no member at",
-    )
-    .await;
-    restart(&members, second).await;
+    let listed = format!(r#""peerURLs":["https://{peer}"#);
+    offer_damage(&members, leader, listed.as_bytes(), "no member at").await;
+    restart(&members, third).await;
 }
 
 /// Each member compares the head with its own, so the damaged one alone finds that no write fits.
