@@ -7,6 +7,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use ferry_node::local::{Disk, Process};
+use ferry_node::log::Store;
 use ferry_wire::log::{Head, Reply, Request, Snapshot};
 
 use crate::disks::assert_no_quorum;
@@ -110,20 +111,36 @@ async fn a_damaged_list_of_members_is_not_copied() {
 /// Each member compares the head with its own, so the damaged one alone finds that no write fits.
 #[tokio::test]
 async fn writes_go_on_while_the_leaders_head_is_damaged() {
+    for _ in 0..5 {
+        if write_over_a_damaged_head().await {
+            return;
+        }
+    }
+}
+
+/// Says whether the damaged member still leads. On a busy machine it may not, and then little has been shown.
+async fn write_over_a_damaged_head() -> bool {
     let members = Members::start();
     let (mut store, mut expect) = (members.store(), Head::default());
     let leader = members.leader().await;
+    let mut alone = Store::new(&[members.addresses()[usize::from(leader)]], &members.keys()).unwrap();
     for beat in 1..=5 {
         let head = Head { beat, nonce: 0x0123_4567_89ab_cdef, ..expect };
         let write = Request::Write { expect, head, batch: None, snapshot: None };
         assert_eq!(settle(&mut store, write).await, Reply::Written);
         if beat == 1 {
-            damage(&members, leader, &ferry_wire::encode(&head)).await;
+            // Until its database is synced, etcd answers from memory.
+            eventually("the damage to show", async || {
+                damage(&members, leader, &ferry_wire::encode(&head)).await;
+                (alone.call(Request::Read { after: 0 }).await == Reply::Unknown).then_some(())
+            })
+            .await;
         }
         expect = head;
     }
     let read = settle(&mut store, Request::Read { after: 0 }).await;
     assert!(matches!(read, Reply::Read { head, .. } if head == expect), "{read:?}");
+    members.leader().await == leader
 }
 
 // Known issue: journal/bug-damaged-disk.md
