@@ -5,13 +5,15 @@ use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
+use ferry_lab::hooks::protocol::Impairment;
 use ferry_node::local::{Disk, Process};
 use ferry_node::log::Store;
 use ferry_wire::log::{Head, Reply, Request, Snapshot};
 
 use crate::disks::assert_no_quorum;
-use crate::members::{ALL, FERRY, Members, besides, eventually, links_of, settle};
+use crate::members::{ALL, CLIENT, FERRY, Members, besides, eventually, links_of, settle};
 use crate::writer::{Writer, append};
 
 const STATE: &[u8] = b"slot 7 is with worker 2";
@@ -135,11 +137,16 @@ async fn write_over_a_damaged_head() -> bool {
                 (alone.call(Request::Read { after: 0 }).await == Reply::Unknown).then_some(())
             })
             .await;
+            // A store may be talking to a follower. A new one that hears those late picks the leader.
+            let far = Impairment { delay: Duration::from_millis(150), ..Impairment::default() };
+            members.impair(besides(leader).map(|member| (CLIENT, Process::Log(member))), far);
+            store = members.store();
         }
         expect = head;
     }
     let read = settle(&mut store, Request::Read { after: 0 }).await;
     assert!(matches!(read, Reply::Read { head, .. } if head == expect), "{read:?}");
+    members.cut([]);
     members.leader().await == leader
 }
 
