@@ -12,6 +12,8 @@ use super::slots::MIN_LOAD_WINDOW;
 /// Waking up takes no more than this share of the time that packets leave. So whatever the fit says, a
 /// worker that is never idle is full.
 const MOST_WAKING: f64 = 1.0 / 3.0;
+/// Fewer say nothing of what one costs. They would be charged the worker's upkeep, and so would all that come next.
+const LEAST_PACKETS: f64 = 64.0;
 
 #[derive(Default)]
 pub struct PacketCost {
@@ -49,12 +51,12 @@ impl PacketCost {
 
     /// In seconds, over the turns since the last measure.
     pub fn measure(&mut self, now: Time) -> f64 {
-        if now - self.since >= MIN_LOAD_WINDOW {
+        if now - self.since >= MIN_LOAD_WINDOW && self.sums.x >= LEAST_PACKETS {
             let window = (now - std::mem::replace(&mut self.since, now)).as_secs_f64();
             let Sums { turns, x, y, xx, xy } = std::mem::take(&mut self.sums);
-            let (mean, spread) = (y / x.max(1.0), turns * xx - x * x);
+            let (mean, spread) = (y / x, turns * xx - x * x);
             let slope = if spread > 0.0 { (turns * xy - x * y) / spread } else { mean };
-            let least = (y - window * MOST_WAKING).max(0.0) / (1.0 - MOST_WAKING) / x.max(1.0);
+            let least = (y - window * MOST_WAKING).max(0.0) / (1.0 - MOST_WAKING) / x;
             self.seconds = slope.max(least).min(mean);
         }
         self.seconds
