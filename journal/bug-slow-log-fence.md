@@ -18,7 +18,7 @@ Counting only those whose write was quick was tried first, but then a deaf worke
 ## Cost
 
 A worker that is truly deaf is fenced after seven writes, however long those take. One whose every path slowly comes to take longer than a lease is no longer fenced:
-it has no lease, and its flows wait until the delay ends or it stops (reasoned).
+that is [far-worker](bug-far-worker.md), which is open.
 
 ## Tests
 
@@ -32,4 +32,4 @@ On the shipped program, with the log's leader 120 ms away, the instance was fenc
 
 ## Review
 
-Read, and its races run. No way was found to count seven renewals against a worker that hears them, by a backlog, an outage of the log or a change of leader. The second cost was found so.
+Read, and its races run. No way was found to count seven renewals against a worker that hears them, by a backlog, an outage of the log or a change of leader. The second cost was found so, and a race has since shown it.

@@ -79,6 +79,8 @@ impl World {
         let mut arrival = self.now + self.setup.latency / 4 + self.dice.up_to(self.setup.latency * 3 / 4);
         if medium == Medium::Datagrams {
             arrival = arrival + self.nodes[at].fabric_delay + self.nodes[receiver].fabric_delay;
+        } else {
+            arrival = arrival + self.nodes[at].message_delay + self.nodes[receiver].message_delay;
         }
         if medium == Medium::Messages || !self.setup.reorders {
             let last = &mut self.paths[at][receiver][usize::from(medium == Medium::Datagrams)];
