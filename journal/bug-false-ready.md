@@ -17,10 +17,14 @@ It goes by when a read last found the head moved. The allowance counts only towa
 
 ## Cost
 
-A follower whose own reads fail is not ready, and passes no request on, even if there is a leader. It already was so for most of that time.
+A follower whose own reads fail is not ready, and passes no request on, even if there is a leader. Where reads time out, it already was so for most of that time. Where they fail at once, it used to pass requests on, and now answers 503.
 
 ## Tests
 
 - `a_follower_that_cannot_read_the_log_knows_of_no_leader` in `crates/protocol/tests/rules/coordinator.rs`
 
 On real processes, `tools/promises/run statuses` now holds in 6 runs of 6.
+
+## Review
+
+Only read. Nothing changes unless a read fails, so a slow log, an election or a restore makes no coordinator less ready than before. A follower still answers nothing from its own ledger.

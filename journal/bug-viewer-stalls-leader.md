@@ -31,3 +31,4 @@ On the shipped program, `tools/promises/run viewer` holds.
 ## Review
 
 A stall at first counted 25 ms after it. So a worker whose cut healed during the stall was fenced if its word took longer, as one that TCP sends again does. The last test now has that case, and the wait is 250 ms.
+A second review read that wait: only the last stall is left out of a silence, so stalls that recur still cannot stop a fence.
