@@ -24,3 +24,6 @@ Two more system calls when a path is opened. Not measured.
 
 ## Known issue
 If an instance listens on an IPv6 address or on `0.0.0.0`, or has run out of descriptors for its paths, a worker that the kernel moves to another core can reorder the packets that its network card has yet to send. That takes a card that picks a transmit queue by the core (XPS), as most do. Pin the workers with `FERRY_CORES`, which rules it out.
+
+## Review
+An independent review read the fix for a return of forged-icmp or squatted-ports and for loss, and found none. It ran the sockets' tests twenty times on a busy machine, but not the one in `make links`.

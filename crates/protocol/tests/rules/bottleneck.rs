@@ -207,6 +207,34 @@ fn so_does_one_that_two_hundred_switches_share() {
     }
 }
 
+/// A link with any room to spare should at least gain on what a cut has left.
+fn gains_on_its_backlog(mut bench: Bench, percent: usize) {
+    bench.run(ms(100), percent, true);
+    assert!(bench.waiting() < 10, "the link carries this traffic");
+    bench.run(ms(500), percent, false);
+    let backlog = bench.waiting();
+    bench.run(ms(4000), percent, true);
+    assert!(
+        bench.waiting() < backlog,
+        "the link stays jammed: {backlog} waited, and now {}",
+        bench.waiting()
+    );
+}
+
+// Known issue: journal/bug-jammed-link.md
+#[test]
+#[should_panic(expected = "the link stays jammed")]
+fn so_does_a_busy_one() {
+    gains_on_its_backlog(Bench::new(3, 1500, 100, 150 << 10), 85);
+}
+
+// Known issue: journal/bug-jammed-link.md
+#[test]
+#[should_panic(expected = "the link stays jammed")]
+fn so_does_a_slow_one_that_many_switches_share() {
+    gains_on_its_backlog(Bench::new(200, 1500, 20, 64 << 10), 50);
+}
+
 /// The pieces of a packet leave in one burst, of which this link takes 32 KiB.
 #[test]
 fn no_packet_is_accepted_that_a_shallow_queue_would_always_cut_short() {

@@ -1,5 +1,8 @@
 //! What a worker tells its driver about its packets for next hops, and what it makes of the driver's word.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use ferry_protocol::{EgressPath, Machine};
 use ferry_wire::Time;
 use ferry_wire::log::{Abort, Record};
@@ -95,6 +98,31 @@ fn a_next_hop_is_not_silent_while_its_markers_wait_behind_the_workers_own_backlo
     let now = workers.tier.now;
     assert!(!falls_silent(&mut workers, now));
     assert!(falls_silent(&mut with_a_mute_next_hop(), Time::NEVER));
+}
+
+/// Whether A's next hop is silent after 1.8 s, if each marker leaves A's own queue after so long.
+fn falls_silent_behind(backlog: Duration) -> bool {
+    let (mut workers, path) = (with_a_mute_next_hop(), EgressPath { via: address(4790), port: 0 });
+    let mut queued = VecDeque::new();
+    for _ in 0..1800 {
+        workers.tier.now = workers.tier.now + ms(1);
+        let now = workers.tier.now;
+        if workers.poll(A).marked.contains(&path) {
+            queued.push_back(now);
+        }
+        while queued.pop_front_if(|since| now - *since >= backlog).is_some() {}
+        let since = queued.front().copied().unwrap_or(Time::NEVER);
+        workers.machine(A).handle_unsent_markers(path, since, since);
+    }
+    workers.count(A, "silent_next_hops") > 0
+}
+
+// Known issue: journal/bug-backlog-silences-hop.md
+#[test]
+#[should_panic(expected = "a backlog hides a dead next hop")]
+fn but_it_is_once_they_have_left_that_backlog_and_get_no_answer() {
+    assert!(falls_silent_behind(ms(50)));
+    assert!(falls_silent_behind(ms(250)), "a backlog hides a dead next hop");
 }
 
 #[test]
