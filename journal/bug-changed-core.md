@@ -26,4 +26,4 @@ Two more system calls when a path is opened. Not measured.
 If an instance listens on an IPv6 address or on `0.0.0.0`, or has run out of descriptors for its paths, a worker that the kernel moves to another core can reorder the packets that its network card has yet to send. That takes a card that picks a transmit queue by the core (XPS), as most do. Pin the workers with `FERRY_CORES`, which rules it out.
 
 ## Review
-An independent review read the fix for a return of forged-icmp or squatted-ports and for loss, and found none. It ran the sockets' tests twenty times on a busy machine, but not the one in `make links`.
+An independent review looked for a return of forged-icmp or squatted-ports, and found none: two floods of ICMP errors lost no packet. The test of two transmit queues passed twice, and the sockets' own tests twenty times on a busy machine.
