@@ -13,16 +13,27 @@ fn a_stall_sheds_nothing_for_a_worker_that_can_carry_what_it_is_offered() {
     }
 }
 
-/// Nothing is shed until the queue is half as long again as the stall left it, which takes a slight overload seconds.
-// Known issue: journal/bug-stall-sheds.md
+/// A slight overload would take seconds to make the queue half as long again as the stall left it.
 #[test]
-#[should_panic(expected = "two seconds into an overload that followed a stall")]
 fn an_overload_that_follows_a_stall_soon_has_a_short_queue() {
     let mut script = Script::with(setup());
     script.offer(0.7, EVEN).wait(ms(300)).now(&[A], Harm::Freeze, s(1)).wait(ms(1150));
     script.offer(1.05, EVEN).wait(s(2)).world.checker.longest_delay = Duration::ZERO;
     let longest = script.wait(ms(500)).world.checker.longest_delay;
     assert!(longest < ms(250), "{longest:?}, two seconds into an overload that followed a stall");
+    script.finish();
+}
+
+/// Nothing is shed below 95%, so the queue shrinks only by the tenth that the worker has to spare.
+// Known issue: journal/bug-stall-sheds.md
+#[test]
+#[should_panic(expected = "three seconds after a stall")]
+fn the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short() {
+    let mut script = Script::with(setup());
+    script.offer(0.9, EVEN).wait(ms(300)).now(&[A], Harm::Freeze, s(1)).wait(s(4));
+    script.world.checker.longest_delay = Duration::ZERO;
+    let longest = script.wait(ms(500)).world.checker.longest_delay;
+    assert!(longest < ms(250), "{longest:?}, three seconds after a stall");
     script.finish();
 }
 
