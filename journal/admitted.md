@@ -37,7 +37,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | A path that stalls for longer than `hold_deadline` is reordered | Open: [unanswered-release](bug-unanswered-release.md) |
 | A backlog's first 66 ms come as a burst | Open: [backlog-burst](bug-backlog-burst.md) |
 | A backlog of over 4.8 s leaves too fast | Open: [long-backlog](bug-long-backlog.md) |
-| `rescue` sheds in its last 30 ms | Open: [rescue-tail](bug-rescue-tail.md) |
+| `rescue` sheds in its last 30 ms | Mended in the simulator: [rescue-tail](bug-rescue-tail.md) |
 | 78 to 174 packets were shed on a dead source's last word | Mended: in a like case the judge erred, [unreported-overload](bug-unreported-overload.md) |
 | `eighth-vxlan` shed 4,979 packets, `eighth` 5,770 and `unattended` 79,607, with no overloaded worker | Not yet traced. The last two had time stolen, so [stall-sheds](bug-stall-sheds.md) or [ring-spill](bug-ring-spill.md) may be their cause |
 | `harborline-killed` lost 45,846 packets beyond its dead owner's | Not yet traced. It was 9 s behind, so [unlisted-queue](bug-unlisted-queue.md) may be the cause |

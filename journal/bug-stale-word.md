@@ -1,6 +1,6 @@
 # stale-word: a switch that wakes sheds by a word that has waited for it
 
-**Partly mended.**
+**Mended.**
 
 ## How it showed
 Seed 1000001978000911: a switch was frozen for 174 ms, and shed on waking for an overload that was over.
@@ -11,17 +11,14 @@ The old acknowledgement emptied the link, so it no longer looked silent. And the
 ## Fix
 It notices the stall before it takes the word, and a link that is catching up sheds nothing. A word in a ring wakes nobody, so it is dated from the look before the one that found it, by 4 ms at most (seed 1000001900000181).
 
-A freeze of under 50 ms is no stall, and the word that waited through it still counts as fresh. Dating every word by the switch's own lateness should mend that, and was not tried.
+A freeze of under 50 ms is no stall, so every word that comes by datagram is dated from when the switch should have woken, if that is past. While an acknowledgement is owed it wakes to probe, 8 ms after that was due, so little of a freeze goes unseen.
 
 ## Cost
-One comparison for each acknowledgement.
+One comparison for each acknowledgement. A switch that runs late keeps to a word for that much less.
 
 ## Tests
 `a_word_that_has_waited_for_a_frozen_switch_sheds_nothing` in `crates/protocol/tests/backlog.rs`. `a_word_in_a_ring_is_as_old_as_the_look_that_missed_it` in `crates/protocol/tests/rules/rings.rs`. The seeds pass.
-Still failing: `a_word_that_has_waited_through_a_short_freeze_lasts_no_longer_for_that` in `crates/protocol/tests/backlog.rs`.
-
-## Known issue
-If a switch stands still for up to 50 ms just as a worker's overload ends, it may go on shedding that worker's packets for some 25 ms after it wakes. No accepted packet is affected.
+And `a_word_that_has_waited_through_a_short_freeze_lasts_no_longer_for_that` in `crates/protocol/tests/backlog.rs`.
 
 ## Review
-Shorter freezes were tried, and showed the remainder. The dating of a ring's word got its scripted test.
+Shorter freezes were tried, and showed that their word still counted as fresh. The mend of that came after the review, and has not run on real processes. The dating of a ring's word got its scripted test.

@@ -219,9 +219,7 @@ fn a_word_that_has_waited_for_a_frozen_switch_sheds_nothing() {
     assert_eq!([1, 174].map(|frozen_ms| sheds_after_a_freeze(frozen_ms, 0)), [true, false]);
 }
 
-// Known issue: journal/bug-stale-word.md
 #[test]
-#[should_panic(expected = "by a word that is 70 ms old")]
 fn a_word_that_has_waited_through_a_short_freeze_lasts_no_longer_for_that() {
     assert!(!sheds_after_a_freeze(50, 20), "it sheds by a word that is 70 ms old");
 }
