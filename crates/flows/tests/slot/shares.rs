@@ -48,6 +48,23 @@ fn a_tenant_that_scans_from_sixteen_addresses_leaves_ports_for_the_others() {
     assert!(scan(&mut tier, |n| end([10, 9, 0, n as u8 % 16], 2000)) < 64_000, "one tenant has every port");
 }
 
+/// Every tenant is behind this one address, so the last quarter is kept for nobody. A pool serves up to 88% otherwise.
+// Known issue: journal/bug-port-scan.md
+#[test]
+#[should_panic(expected = "a lone gateway is refused with ports to spare")]
+fn a_gateway_that_is_the_only_host_may_use_the_last_quarter_of_the_ports() {
+    let mut tier = Tier::new(&config(1));
+    for n in 0..56_000 {
+        let syn = tcp(SocketAddrV4::new(*TENANT.ip(), 1024 + n), nth(SERVER, u32::from(n) % 100), SYN, 0, 0);
+        let (verdict, _) = tier.send(Tenants, &syn);
+        assert!(
+            verdict == Verdict::Forward(Outside),
+            "a lone gateway is refused {}: {verdict:?} after {n}",
+            if n > 48_000 { "with ports to spare" } else { "sooner than is known" }
+        );
+    }
+}
+
 // Known issue: journal/bug-worn-out-server.md
 #[test]
 #[should_panic(expected = "one host has worn out the resolver")]
