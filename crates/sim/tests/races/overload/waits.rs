@@ -56,3 +56,32 @@ fn an_answer_that_came_at_once_is_not_refused_for_the_tiers_own_queue() {
     script.offer(0.25, EVEN).wait(s(32));
     assert_eq!(script.count(A, "refused_total", None), 0, "prompt answers were refused");
 }
+
+/// The longest delay when a worker that is offered 2.7 times what it carries is drained, early or late in that.
+fn longest_delay_in_an_overloaded_drain(is_mute: bool) -> Duration {
+    let delays = [100, 300, 1000].map(|after| {
+        let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(1) });
+        if is_mute {
+            script.mute_the_next_hop();
+        }
+        script.offer(2.7, EVEN).wait(ms(after)).begin(Goal::Drain(InstanceId(0)));
+        let violations = script.run_on(s(1));
+        assert!(violations.iter().all(|it| it.to_string().starts_with("BoundedPause")), "{violations:?}");
+        assert!(script.reached(Branch::Flipped));
+        script.world.checker.longest_delay
+    });
+    delays.into_iter().max().unwrap()
+}
+
+/// The same drains keep the bound if the next hop answers, so the hold is what breaks it.
+// Known issue: journal/bug-overloaded-hold.md
+#[test]
+#[should_panic(expected = "a hold came on top of an overload's queue")]
+fn a_hold_that_waits_out_its_deadline_in_an_overload_delays_no_packet_by_over_250_ms() {
+    let [answered, unanswered] = [false, true].map(longest_delay_in_an_overloaded_drain);
+    assert!(answered < ms(250), "{answered:?} with no long hold");
+    assert!(
+        unanswered < ms(250),
+        "a hold came on top of an overload's queue: {unanswered:?}, not {answered:?}"
+    );
+}
