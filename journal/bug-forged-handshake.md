@@ -24,7 +24,7 @@ To keep the old numbers beside the new was turned down: it takes 21 bytes, and a
 ## Cost
 
 No memory. If both ends have lost a connection without a word, the next one from its port waits for a resend: 1.0 s with stock Linux, and 2.1 s if a firewall drops the server's challenge.
-If firewalls drop both, that one port fails towards that server until the old record times out, after two hours. That was only reasoned about.
+If firewalls drop both, that one port fails towards that server until the old record times out, after two hours. That is open as [unheard-challenge](bug-unheard-challenge.md).
 
 ## Tests
 
@@ -38,4 +38,5 @@ Four older tests let a handshake replace an established connection. Two now do s
 
 ## Review
 
-The review of the other fixes to TCP wrote this one, so it has had no independent review of its own.
+An independent review ran its mutants, and put the established connection back into the test of stray answers. By reading, a challenge is routed to the address that was claimed, so a forger who cannot see that host's
+packets learns no number. Challenges have no limit of their own, but each answers one packet on a known connection's ports, and is no larger.

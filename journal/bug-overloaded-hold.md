@@ -7,7 +7,7 @@
 In the simulator, in a tree that was [never committed](bug-idle-cost.md). Seed 1000001900000189 moved an overload onto one worker, and then on again. A packet that had already waited some 220 ms was held for 32 more, since
 the marker went unanswered. That seed passes now only because its dice fall otherwise.
 
-A race shows the same sum with no luck. A worker that is offered 2.7 times what it carries is drained: the longest delay is 217 ms if the next hop answers, and 280 ms if it is mute.
+A race shows the same sum with no luck. A worker that is offered 2.7 times what it carries is drained: the longest delay is 217 ms if the next hop answers, and 290 ms if it is mute.
 
 ## Cause
 
@@ -32,4 +32,4 @@ Any change to the simulator's dice may make another seed of `every_overloads_que
 
 ## Known issue
 
-If slots move while a worker is offered over twice what it carries, and a next hop does not answer the move's marker, accepted packets can wait over 250 ms: about 280 ms in the simulator. Have next hops answer the tier's echo requests, and relieve an overload by adding instances rather than by draining one.
+If slots move while a worker is offered over twice what it carries, and a next hop does not answer the move's marker, accepted packets can wait over 250 ms: about 290 ms in the simulator. Have next hops answer the tier's echo requests, and relieve an overload by adding instances rather than by draining one.

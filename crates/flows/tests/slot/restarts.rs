@@ -71,15 +71,25 @@ fn nor_is_such_a_connection_stalled() {
 /// The stray is a late answer to another client, which had this public port under a dead owner.
 #[test]
 fn no_stray_answer_passes_for_that_to_a_new_syn() {
-    for mut tier in [Tier::new(&config(1)), Tier::heir(&config(1))] {
-        let port = connect_and_abort(&mut tier, 1000, 5000);
+    for (is_heir, is_aborted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut tier = if is_heir { Tier::heir(&config(1)) } else { Tier::new(&config(1)) };
+        let port = if is_aborted {
+            connect_and_abort(&mut tier, 1000, 5000)
+        } else {
+            connect(&mut tier, 1000, 5000)
+        };
         tier.maps(&tcp(TENANT, SERVER, SYN, NEW, 0));
         for wrong in (0..32).map(|bit| (NEW + 1) ^ 1 << bit) {
             for flags in [SYN_ACK, RST_ACK] {
                 tier.discards(Outside, &tcp(SERVER, port, flags, 1 << 29, wrong), Discard::TcpWindow);
             }
         }
-        tier.forwards(Outside, &tcp(SERVER, port, SYN_ACK, 1 << 29, NEW + 1), Tenants);
+        let answer = tcp(SERVER, port, SYN_ACK, 1 << 29, NEW + 1);
+        if is_aborted {
+            tier.forwards(Outside, &answer, Tenants);
+        } else {
+            assert_eq!(challenged(&mut tier, Outside, &answer), 5001);
+        }
     }
 }
 
@@ -155,6 +165,22 @@ fn either_end_that_has_forgotten_a_connection_frees_its_port_for_the_next() {
         }
         assert_eq!(connect(&mut tier, NEW, 1 << 29), port);
     }
+}
+
+/// Both ends have lost the old connection without a word, and the firewalls of both drop the challenges.
+// Known issue: journal/bug-unheard-challenge.md
+#[test]
+#[should_panic(expected = "the port is still kept for a connection that both ends have lost")]
+fn a_port_is_freed_though_neither_end_hears_its_challenge() {
+    let mut tier = Tier::new(&config(1));
+    let port = connect(&mut tier, 1000, 5000);
+    let opens = [0, 1, 2, 4, 8, 16, 32].into_iter().any(|seconds| {
+        tier.wait(SECOND * seconds);
+        tier.send(Tenants, &tcp(TENANT, SERVER, SYN, NEW, 0)).0 == Verdict::Forward(Outside)
+            && tier.send(Outside, &tcp(SERVER, port, SYN_ACK, 1 << 29, NEW + 1)).0
+                == Verdict::Forward(Tenants)
+    });
+    assert!(opens, "the port is still kept for a connection that both ends have lost");
 }
 
 fn two_backends() -> Config {
