@@ -28,3 +28,4 @@ Someone who forges the address and port of a UDP server that tenants use, at 640
 
 ## Review
 The review added the bound, and tested it in slots alone, with one forged server and with 500.
+A second review found that it only refuses new flows. On the shipped program a forger stopped at 47,864 ports of 64,000, 200 honest listeners kept every packet and their ports, and 7,000 other flows all opened.
