@@ -26,3 +26,4 @@ In the first reproduction, too, none reached another tenant.
 ## Review
 Two audits of earlier builds had failed with `wrongly refused`, and both records were traced. In one a client shared a group with an orphan, which was mended, and the audit still fails that record.
 In the other an orphan barred another port of its host, which the audit had come to excuse. Orphans are now told apart by port too, and the audit, the simulator and the judge excuse no more than that.
+A second review read that change and found no way to a wrong client or past the bound. On the shipped program, 11,000 forged datagrams again led no stream astray.

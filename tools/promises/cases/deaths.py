@@ -89,6 +89,19 @@ def late_dns(before, after, wait=8.5, deaths=1):
         )
 
 
+@case("late-dns:brief-udp", "B7", 25, "late-dns")
+def late_brief_udp():
+    """Nor do slow answers to other UDP, whose timeout is set below the hold-down."""
+    with Tier('timeouts = { udp = "6s" }', instances=1) as t:
+        old = t.ask(range(1, 50001))
+        t.signal("KILL", "instance-0")
+        sleep(10.5)
+        new = t.ask(range(100000, 150000))
+        require(len(old) > 25000 and new, f"only {len(old)} and {len(new)} flows opened")
+        wrong = t.answer(old)[1]
+        expect(wrong == 0, f"{len(old)} flows, then {len(new)} more: {wrong} answers to the first reach another client")
+
+
 @case("heir-streams", "B7 D50", 20, forged=0)
 @case("heir-streams:forged", "B7 D50", 20, "crowded-stream", forged=11000)
 def heir_streams(forged):
