@@ -38,5 +38,6 @@ Four older tests let a handshake replace an established connection. Two now do s
 
 ## Review
 
-An independent review ran its mutants, and put the established connection back into the test of stray answers. By reading, a challenge is routed to the address that was claimed, so a forger who cannot see that host's
+An independent review ran its mutants and all the cases `linux:*`, `tcp-state` and `forged-handshake`, which held, [reused-port](bug-reused-port.md)'s too.
+It put the established connection back into the test of stray answers. By reading, a challenge is routed to the address that was claimed, so a forger who cannot see that host's
 packets learns no number. Challenges have no limit of their own, but each answers one packet on a known connection's ports, and is no larger.
