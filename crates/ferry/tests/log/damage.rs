@@ -144,6 +144,11 @@ async fn write_over_a_damaged_head() -> bool {
         }
         expect = head;
     }
+    // A deposed coordinator expects the last head that the damaged member took.
+    let stale = Head { beat: 1, ..expect };
+    let write =
+        Request::Write { expect: stale, head: Head { nonce: 7, ..stale }, batch: None, snapshot: None };
+    assert_eq!(settle(&mut store, write).await, Reply::Conflict { head: expect });
     let read = settle(&mut store, Request::Read { after: 0 }).await;
     assert!(matches!(read, Reply::Read { head, .. } if head == expect), "{read:?}");
     members.cut([]);
