@@ -19,7 +19,8 @@ The rest of etcd's own records (its index, its version, its alarms) have no dige
 what damage to each does was not tried. A running member is not mended until it is restarted.
 
 ## Cost
-32 bytes and one SHA-256 for each value, and a new format of the log. While the leading member's head is damaged, each write is sent twice. Not measured.
+32 bytes and one SHA-256 for each value, and a new format of the log. While the leading member's head is damaged, each write is sent again to all three, with a warning.
+That member applies none of them, so it also has no old revision compacted, and the two good disks grow towards etcd's quota until it is restarted. Not measured.
 
 ## Tests
 - `restarts_do_not_spread_one_disks_damage_to_the_other_two` in `crates/ferry/tests/log/damage.rs`
@@ -38,3 +39,4 @@ Ferry checks all that it stores in the log, but not the few records that etcd ke
 ## Review
 A wrong bit in the leader's list of members was copied by a restart, and one in its head stopped every write. Both are mended.
 The test of restarts could pass without meeting the damage, and its helper could race etcd for a page. It now holds the member still, and goes on until the damage has been refused.
+A second review read both mends, and had a deposed coordinator write on the last head that the damaged member took: it is refused.

@@ -30,3 +30,4 @@ If all members of the log stop at once, and one then cannot start (its disk is r
 
 ## Review
 The first fix let a rewound disk and a lagging one go on without confirmed writes that the read-only disk held, and did nothing for a taken port. The rule above replaced it.
+A second review read that rule for races between the three and for a second founding, and found none. With its condition taken out, the tests lose a confirmed write.
