@@ -225,6 +225,14 @@ fn a_link_that_is_full_soon_keeps_a_short_queue_and_later_takes_bursts_again() {
     }
 }
 
+// Known issue: journal/bug-slow-to-drop.md
+#[test]
+#[should_panic(expected = "a full link's packets waited")]
+fn a_link_that_has_just_become_full_keeps_a_short_queue_too() {
+    let delay = Bench::new(&[0]).run(ms(500), 200).last_delay;
+    assert!(delay < ms(25), "a full link's packets waited for {delay:?}");
+}
+
 #[test]
 fn a_queue_is_bounded_in_time_and_in_size() {
     let mut bench = Bench::new(&[0]);
