@@ -51,7 +51,7 @@ def new_address():
     with Tier() as t:
         with frozen(t, "switch-2"):
             code, said = t.ferry("config add-public 203.0.113.2 --wait 3s")
-            expect(code != 0, f"with a frozen switch: {said}", "D70")
+            expect(code not in (0, None), f"with a frozen switch: {said}", "D70")
             expect({host for host, _ in t.ask(range(1, 2001)).values()} == {PUBLIC}, "it is not used", "D71")
         sleep(2)
         expect(len({host for host, _ in t.ask(range(3001, 5001)).values()}) == 2, "and is used afterwards", "D71")
@@ -68,7 +68,7 @@ def in_force():
         cut()
         sleep(2)
         code, said = t.configure(f"public = ['{PUBLIC}']\nedge.peers = [{sides}]\n{ROUTES}", "--wait 5s")
-        require(code != 2, said)
+        require(code not in (2, None), said)
         sleep(5)
         got = [len(t.ask(range(100 * n + 1, 100 * n + 101), switch=n, through=peer, wait=0.6)) for n in range(3)]
         expect(code != 0 or not any(got), f"the switches pass {got} of 100 from that peer, after: {said}")

@@ -26,7 +26,7 @@ def quarantine():
         expect(4.9 < last - first < 5.2, f"they refused DNS for {last - first:.2f} s", "D49")
 
 
-@case("empty-tier-refuses", "B16", 15, load=SLEEPS)
+@case("empty-tier-refuses", "B16", 15, "udp-after-death", SLEEPS)
 def empty_tier_refuses():
     """New connections are refused only while capacity is short. An heir's quarantine breaks this."""
     with Tier() as t:
@@ -140,6 +140,39 @@ def crowded_streams():
         expect(wrong == 0, f"2,000 streams, {opened} new flows: {wrong} packets reach another client")
 
 
+@case("orphans", "B7 B13 B16 D49", 30, "endless-orphan", SLEEPS)
+def orphans():
+    """Both ends of a tunnel have fixed ports, and never stop sending. After a death it is refused, and then returns."""
+    with Tier('timeouts = { udp = "4s" }', instances=1) as t:
+        old = t.ask(range(1, 501))
+        require(len(old) == 500, "flows did not open")
+        t.kill("instance-0")
+        first = len(t.seen)
+        for _ in range(40):
+            t.answer(old)
+            back = t.ask(old, wait=0.35)
+        wrong = sum(s.dst != tenant(s.number) for s in passed(t.seen, TENANTS, UDP))
+        expect(wrong == 0, f"{wrong} of the old streams' packets reach another client", "B7")
+        expect(not (remapped := silently_remapped(old, t.seen[first:])), f"{remapped} are silently remapped", "B13")
+        expect(len(back) == 500, f"five timeouts later, {len(back)} of 500 tunnels are back", "B16 D49")
+
+
+@case("orphans:balanced", "B16 D49", 30, "endless-orphan", SLEEPS)
+def balanced_orphans():
+    """The same between a VIP's clients and its backends."""
+
+    def clients(**how):
+        return passed(t.burst(OUTSIDE, (udp((f"11.0.0.{n}", 9), VIP) for n in range(200)), **how), BACKENDS, UDP)
+
+    with Tier('timeouts = { udp = "4s" }', instances=1) as t:
+        require(len(old := clients()) == 200, "flows did not open")
+        t.kill("instance-0")
+        for _ in range(40):
+            t.burst(BACKENDS, (udp(s.dst, s.src) for s in old))
+            back = clients(wait=0.35)
+        expect(len(back) == 200, f"five timeouts later, {len(back)} of 200 clients are back")
+
+
 @case("late-switch", "B8 B12 D43 D44 D52", 25, "late-switch-loss", SLEEPS, death=True)
 @case("late-switch:drain", "B10 D52", 25, load=SLEEPS, death=False)
 def late_switch(death):
@@ -159,6 +192,22 @@ def late_switch(death):
         expect(live == len(new) == 200, f"{live} of {len(new)} packets of flows that were opened meanwhile arrive")
         expect(told == 200, f"{told} of 200 packets of older flows pass or are reset")
         expect(t.alive(new, data=b"x", switch=2) == 200, "the new flows were alive all along")
+
+
+@case("late-switch:alone", "B8 D52", 25, "late-switch-loss", SLEEPS)
+def lonely_switch():
+    """Nor does one that is cut off from the heirs too."""
+    with Tier(env=BY_UDP, instances=1) as t:
+        [port] = t.ports("switch-2", "--listen")
+        with cut_from_coordinators(t, "switch-2"), dropping(f"udp sport {port}", f"udp dport {port}"):
+            t.kill("instance-0")
+            sleep(5)
+            require(len(new := t.connect(range(1, 201))) == 200, "no heir yet")
+            first = len(t.seen)
+            t.alive(new, data=b"x", switch=2, wait=5)
+        sleep(6)
+        live = len(passed(t.seen[first:], TENANTS))
+        expect(live == 200, f"{live} of 200 packets of flows that were opened meanwhile arrive")
 
 
 @case("late-switch-remap", "B13", 25, "late-switch-remap", SLEEPS, remote=(DNS[0], 123), cut=9)

@@ -52,9 +52,9 @@ def flood(flood, length=330, is_pool_full=False):
         note(t.ferry("drain 0 --dry-run")[1][-250:])
         require(attacker.wait() == 0, "the flood was too slow")
         tenants, balanced, kept = map(min, zip(*readings))
-        expect(balanced >= 198, f"at worst, {balanced} of 200 new connections to another VIP pass")
+        expect(balanced == 200, f"at worst, {balanced} of 200 new connections to another VIP pass")
         if not is_pool_full:
-            expect(tenants >= 198, f"at worst, {tenants} of 200 new connections of another tenant pass")
+            expect(tenants == 200, f"at worst, {tenants} of 200 new connections of another tenant pass")
         expect(kept == 200, f"at worst, {kept} of 200 open connections pass", "D28")
 
 
@@ -141,7 +141,7 @@ def replayed_markers():
         expect(got == [2000] * 5, f"{got} of 2,000 pass")
 
 
-@case("forged-handshake", "D9", 6)
+@case("forged-handshake", "D9", 6, "forged-handshake")
 def forged_handshake():
     """Someone who can forge both ends' addresses, and sees nothing, sends each connection a SYN and its answer."""
     with Tier() as t:

@@ -45,19 +45,14 @@ def timeouts():
         )
 
 
-@case("dns-timeout", "D5", 10, load=SLEEPS)
+@case("dns-timeout", "D5", 10, "dns-timeout", SLEEPS)
 def dns_timeout():
-    """UDP to port 53 times out after `dns_ntp`, also if that is longer than `udp`. Or such a setting is refused."""
-    settings = 'timeouts = { udp = "3s", dns_ntp = "10s" }'
-    try:
-        t = Tier(settings).__enter__()
-    except RuntimeError as refusal:
-        require("dns_ntp" in str(refusal), refusal)
-        return expect(True, "the setting is refused")
-    queries = t.ask(range(1, 101), DNS)
-    sleep(5)
-    right = t.answer(queries, DNS)[0]
-    expect(right == 100, f"{right} of 100 answers pass after 5 s")
+    """UDP to port 53 times out after `dns_ntp`, also if that is longer than `udp`."""
+    with Tier('timeouts = { udp = "3s", dns_ntp = "10s" }') as t:
+        queries = t.ask(range(1, 101), DNS)
+        sleep(5)
+        right = t.answer(queries, DNS)[0]
+        expect(right == 100, f"{right} of 100 answers pass after 5 s")
 
 
 @case("lowered", "B13 D7", 25)
@@ -86,17 +81,19 @@ def lowered():
 
 @case("listener", "B6 D6", 15, "listener-remap", SLEEPS, settings='timeouts = { udp = "4s" }', turns=14)
 @case("listener:defaults", "B6 D6", 135, "listener-remap", SLEEPS, settings="", turns=250)
-def listener(settings, turns):
+@case("listener:dns", "B6 D5 D6", 15, "listener-remap", SLEEPS, settings="", turns=20, remote=DNS)
+@case("listener:ntp", "B6 D5 D6", 15, "listener-remap", SLEEPS, settings="", turns=20, remote=(DNS[0], 123))
+def listener(settings, turns, remote=SERVER):
     """A UDP flow whose server goes on sending is not cut, and keeps its mapping."""
     with Tier(settings) as t:
-        flows = t.ask(range(1, 101))
+        flows = t.ask(range(1, 101), remote)
         balanced = t.burst(OUTSIDE, (udp((f"11.0.0.{n}", 9), VIP) for n in range(100)))
         for _ in range(turns):
-            t.answer(flows)
+            t.answer(flows, remote)
             t.burst(BACKENDS, (udp(s.dst, s.src) for s in balanced), wait=0.35)
-        again = t.ask(flows, wait=1)
+        again = t.ask(flows, remote, wait=1)
         changed = sum(again.get(n) != flows[n] for n in flows)
-        heard = sum(s.proto == UDP and s.src in (SERVER, VIP) for s in t.seen)
+        heard = sum(s.proto == UDP and s.src in (remote, VIP) for s in t.seen)
         expect(len(flows) == 100 and not changed, f"{changed} of {len(flows)} mappings changed")
         expect(heard == 200 * turns, f"{heard} of {200 * turns} packets from servers and backends arrived")
 
@@ -237,6 +234,21 @@ def full_table():
         sleep(3)
         expect(t.serving() == [0, 1, 2], "and the tier returns to its size", "D65")
         expect(t.alive(flows) == len(flows), "all still pass", "D65")
+
+
+@case("gateway", "B16", 25, "port-scan")
+def gateway():
+    """The only tenant is a gateway, whose connections are all answered. It may have five sixths of the pool."""
+    host = "10.1.0.1"
+    with Tier() as t:
+        for first in range(1024, 54024, 1000):
+            ports = range(first, first + 1000)
+            syns = passed(t.burst(TENANTS, (tcp((host, port), SERVER, SYN, 999) for port in ports), wait=0.05), OUTSIDE)
+            t.burst(OUTSIDE, (tcp(SERVER, s.src, SYN | ACK, 4999, 1000) for s in syns if s.flags == SYN), wait=0.02)
+            t.burst(TENANTS, (tcp((host, port), SERVER, ACK, 1000, 5000) for port in ports), wait=0.02)
+        sleep(1)
+        opened = sum(s.flags == SYN for s in passed(t.seen, OUTSIDE, TCP))
+        expect(opened == 53000, f"{opened} of 53,000 connections open, in a pool of 64,000 ports")
 
 
 @case("weights", "D16 D17", 22, load=SLEEPS)

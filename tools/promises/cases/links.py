@@ -9,6 +9,8 @@ import threading
 
 from rig import *
 
+from .moves import expect_in_order, expect_once_and_in_order
+
 
 class BusyLink(Tier):
     """One flow fills some of the link to its next hop, at an even pace."""
@@ -63,7 +65,10 @@ def busy_link(echo_delay):
         gaps = [(b.at, b.number - a.number - 1) for a, b in zip(out, out[1:])]
         by_move = [sum(gap for at, gap in gaps if move <= at < move + 0.15) for move in moves]
         require(moves, "the flow never moved")
-        expect(not any(by_move), f"{lost} are lost, and just after each move {by_move}; {t.full_link_drops()}")
+        expect(
+            lost == 0 and not any(by_move),
+            f"{lost} are lost, and just after each move {by_move}; {t.full_link_drops()}",
+        )
 
 
 @case("busy-link:short-stall", "B8 D45", 30, "egress-drops", ALONE, 3, stall=0.3)
@@ -111,6 +116,82 @@ def full_link():
         got, took = len(t.seen) - first, t.seen[-1].at - t.seen[backlog].at
         expect(code == 0 and got == 30000, f"{got} of 30,000 pass after the store is lowered: {said}", "D38")
         expect(took < 0.45, f"the backlog of {len(t.seen) - backlog} left in {took * 1e3:.0f} ms", "D53")
+
+
+@case("full-link:queue", "D36", 10, "slow-to-drop", ALONE)
+def queue_of_a_full_link():
+    """A link of 100 Mbit/s is offered twice that. Its packets are dropped after 20 ms, so those that pass are prompt."""
+    narrow(100, "dport 4790", burst="32k")
+    with Tier(instances=1, routes=TO_TENANTS + route("outside", "0.0.0.0/0", 4790)) as t:
+        Hop(t, 4790)
+        with paced(t, 200e6 / 8 / 8064, 4, 8000, 1):
+            pass
+        sleep(2)
+        require(t.metric("instance", "ferry_worker_full_link_drops_total"), "the link was never full")
+        waits = [arrived - sent for sent, arrived in journeys(t)]
+        # The link's own queue, in the kernel, has the other 30 ms.
+        expect(max(waits) < 0.05, f"they wait up to {max(waits) * 1e3:.0f} ms, and the last {waits[-1] * 1e3:.0f} ms")
+
+
+def journeys(t):
+    """When each packet of `paced` was sent, and when it arrived."""
+    return [(*struct.unpack("!d", s.data[4:12]), s.at) for s in t.seen]
+
+
+def paced(t, rate, seconds, size, flows, switches=1):
+    """Sends to these flows in turn, evenly, from a process of its own. A packet has its number and its time."""
+
+    def send(edge):
+        due = now()
+        for n in range(int(rate * seconds)):
+            until(due := max(due + 1 / rate, now() - 0.002))
+            data = (struct.pack("!I", n) + stamp(now())).ljust(size - 28, b"\0")
+            t.send(TENANTS, udp(tenant(1 + n % flows), SERVER, data), n % switches, edge)
+
+    return own_process(send)
+
+
+# It has one core, since a loopback device whose queue is served by several reorders by itself.
+@case("full-link:drain", "B9 D30 D65", 25, "full-link-blocks-drain", ALONE, 1)
+def drain_beside_a_full_link():
+    """Forty flows offer 24 Mbit/s to an instance's link of 20. SIGTERM still empties that instance, and in order."""
+    with Tier("slots = 4", instances=1) as t:
+        connections = t.connect(range(101, 301))
+        narrow(20, *(f"sport {port}" for port in t.source_ports("instance-0")), burst="32k", shared=True)
+        with paced(t, 24e6 / 8 / 1464, 16, 1400, 40):
+            sleep(3)
+            t.signal("TERM", "instance-0")
+            left = eventually(lambda: not t.is_alive("instance-0"), 12)
+            aborted = sum(operation["aborted_moves"] for operation in t.json("history")["operations"])
+            expect(left, f"it has {'left' if left else 'not left in 12 s'}, and {aborted} moves aborted", "D30 D65")
+        sleep(2)
+        require(len(out := passed(t.seen, OUTSIDE, UDP)) < 32500, "the link was never full")
+        expect_in_order([s.number for s in out], 40, "B9")
+        expect(t.alive(connections) == 200, "no connection has ended", "D65")
+
+
+@case("jam:busy", "D33 D39", 25, load=ALONE, mbit=100, queue=150000, use=0.85, mtu=1500, switches=3)
+@case("jam:jumbo", "D33 D39", 25, load=ALONE, mbit=100, queue=150000, use=0.6, mtu=8900, switches=3)
+@case("jam:slow", "D33 D39", 25, "jammed-link", ALONE, mbit=20, queue=64000, use=0.5, mtu=1500, switches=30)
+def jam(mbit, queue, use, mtu, switches):
+    """The link from the switches to an instance has room for its traffic. After a cut of half a second it catches up."""
+
+    def longest_delay(since, seconds):
+        return max((at - sent for sent, at in journeys(t) if since <= sent < since + seconds), default=float("inf"))
+
+    with Tier(f"switches = {switches}\nmtu = {mtu}", env=BY_UDP, instances=1, spares=0) as t:
+        bottleneck(mbit, queue, f"dport {t.ports('instance-0', '--listen')[0]}")
+        size = mtu - 200
+        rate, began = use * mbit * 1e6 / 8 / (size + 120), now()  # with the headers of the tier and of the link
+        with paced(t, rate, 15, size, switches, switches):
+            sleep(3)
+            with deaf(t, "instance-0"):
+                sleep(0.5)
+        sleep(3)
+        before, after = longest_delay(began + 1, 1), longest_delay(began + 14, 1)
+        note(f"before the cut, packets took up to {before * 1e3:.0f} ms")
+        expect(after < 0.05, f"10 s after it, they take up to {after * 1e3:.0f} ms", "D33")
+        expect_once_and_in_order(t, int(rate * 15), switches)
 
 
 def offer(t, edge, bundles, rate, seconds, each_millisecond=lambda: None):

@@ -175,11 +175,12 @@ def reused_port():
         expect(broken == 0, f"{broken} of 150 busy connections broke")
 
 
-@case("linux:forgotten", "B16", 15, load=SLEEPS, deaf=None)
-@case("linux:forgotten-deaf-server", "B16", 15, load=SLEEPS, deaf="backend")
-@case("linux:forgotten-deaf-client", "B16", 15, load=SLEEPS, deaf="internet")
+@case("linux:forgotten", "B16", 15, load=SLEEPS, deaf=[])
+@case("linux:forgotten-deaf-server", "B16", 15, load=SLEEPS, deaf=["backend"])
+@case("linux:forgotten-deaf-client", "B16", 15, load=SLEEPS, deaf=["internet"])
+@case("linux:forgotten-both-deaf", "B16", 15, "unheard-challenge", SLEEPS, deaf=["backend", "internet"])
 def forgotten(deaf):
-    """Both ends lose 100 connections without a word, and the ports are used again. One end may hear no challenge."""
+    """Both ends lose 100 connections without a word, and the ports are used again. The `deaf` hear no challenge."""
     tcp_repair, ports = 19, range(20000, 20100)
 
     def waits(port):
@@ -199,12 +200,11 @@ def forgotten(deaf):
             end.close()
         listener.close()
         serve("backend")
-        if deaf:
+        for host in deaf:
             rule = "type filter hook input priority 0; ct state invalid drop; tcp flags == ack ct status & assured == 0 drop;"
-            shell(f"ip netns exec {deaf} nft 'table ip deaf {{ chain in {{ {rule} }}; }}'")
+            shell(f"ip netns exec {host} nft 'table ip deaf {{ chain in {{ {rule} }}; }}'")
         took = [wait for wait in each(waits, ports) if wait]
-        expect(len(took) == 100, f"{len(took)} of 100 connected")
-        note(f"they took {min(took):.2f} to {max(took):.2f} s")
+        expect(len(took) == 100, f"{len(took)} of 100 connected, in up to {max(took, default=0):.2f} s")
 
 
 @case("linux:half-close", "B1", 260, "half-close", SLEEPS)

@@ -164,7 +164,7 @@ def slow_restore():
             eventually(lambda: "log is lost" in t.ferry("status")[1]), "the status does not say that the log is lost"
         )
         for port in t.ports("coordinator-0", "--log"):
-            Relay(t.host, port, delay=0.01, rate=1250000)
+            Relay(t.host, port, delay=lambda: 0.01, rate=1250000)
         began = now()
         code, said = t.on_log("restore saved", Relay.SHIFT, limit=60)
         expect(code == 0, f"after {now() - began:.1f} s, restore has exit code {code}: {said}")

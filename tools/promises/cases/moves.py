@@ -8,13 +8,20 @@ import struct
 
 from rig import *
 
+from .floods import FLOODED
+
 
 def expect_once_and_in_order(t, count, flows):
     """Packet `n` was of flow `n % flows`."""
     numbers = [s.number for s in t.seen]
     expect(sorted(numbers) == list(range(count)), f"{len(numbers)} of {count} pass, {len(set(numbers))} different ones")
+    expect_in_order(numbers, flows)
+
+
+def expect_in_order(numbers, flows, rows=""):
     by_flow = [[n for n in numbers if n % flows == flow] for flow in range(flows)]
-    expect(all(own == sorted(own) for own in by_flow), "each flow's are in order")
+    late = sum(a >= b for own in by_flow for a, b in zip(own, own[1:]))
+    expect(late == 0, f"{late} packets come just after a later one of their flow", rows)
 
 
 @case("sizes", "B8 B9 D1 D34", 15)
@@ -35,6 +42,16 @@ def sizes():
         sleep(1)
         expect_once_and_in_order(t, 30000, 20)
         expect(all(packets[s.number].endswith(s.data) for s in t.seen), "all are whole")
+
+
+@case("sizes:long", "D34", 5, "long-packet", SLEEPS)
+def long_packets():
+    """So do packets that are longer than a jumbo frame."""
+    lengths = [9216, 9217, 16000, 32000, 65000]
+    with Tier() as t:
+        out = t.burst(TENANTS, (udp(tenant(1), SERVER, bytes(length - 28)) for length in lengths), wait=1)
+        got = [len(s.ip) for s in passed(out, OUTSIDE, UDP)]
+        expect(got == lengths, f"of packets of {lengths} bytes, these pass: {got}")
 
 
 @case("live-changes", "B8 B9 B15", 20)
@@ -64,7 +81,7 @@ def live_changes():
         expect_once_and_in_order(t, 30000, 20)
 
 
-@case("switches", "B9", 17, load=ALONE, delay=0, settings="")
+@case("switches", "B9", 17, "order-across-switches", ALONE, delay=0, settings="")
 @case("switches:late-hop", "B9", 17, load=ALONE, delay=0.025, settings="")
 @case("switches:small-buffer", "B9", 17, load=ALONE, delay=0.025, settings='limits = { move_buffer = "64KiB" }')
 def order_across_switches(delay, settings):
@@ -132,7 +149,7 @@ def far_path(extra):
         return extra if via[1] in far else 0
 
     with Tier() as t:
-        far = {int(port) for port in t.readings("instance-0", r"ferry_\w*source_port")}
+        far = t.source_ports("instance-0")
         t.hop.delay = delay
         with t.rescaling(sizes=(3, 2, 3, 1), pause=0.3):
             for turn in range(1500):
@@ -200,3 +217,27 @@ def many_hops(sizes, hosts=1000):
         expect(
             result[0] == 0, f"{result[0]} are lost: {shed} were shed, and {socket_drops()} met a full socket", "D39 D42"
         )
+
+
+@case("evening", "B3", 75, load=ALONE, cores=8)
+def evening():
+    """Harborline's 40 instances, 200 switches and 12 million flows go to 64 instances, at a hundredth of its packets."""
+    tier = Tier(
+        "switches = 200",
+        env=BY_UDP,
+        instances=40,
+        spares=24,
+        **FLOODED | {"public": ["203.0.112.0/24", "203.0.113.0/25"]},
+    )
+    with tier as t, udp_socket((t.host, 4790)):
+        flood = [compiled("flood"), t.host, "vip", "udp"]
+        require(t.spawn([*flood, 300000, 44]).wait() == 0, "the flows opened too slowly")
+        traffic = Traffic(t, tenants=200, switches=200)
+        t.spawn([*flood, 250000, 120])
+        with t.meanwhile(lambda _: traffic.run(0.2, gap=0.1), 0):
+            sleep(2)
+            flows = sum(instance["flows"] for instance in t.json("status")["instances"])
+            require(flows >= 12e6, f"it has only {flows} flows")
+            began, (code, said) = now(), t.ferry("scale 64 --force")
+        expect(code == 0 and len(t.serving()) == 64, f"with {flows} flows, after {now() - began:.1f} s: {said[-300:]}")
+        traffic.judge()

@@ -232,6 +232,8 @@ def ring_nonsense(liar):
 
     with Tier() as t:
         traffic = Traffic(t)
+        traffic.run(0.5)
+        its_own = traffic.flows_of(liar)
         with t.meanwhile(scribble, 0.5) as halves:
             traffic.run(5)
         require(any(halves), "it has no ring")
@@ -240,7 +242,7 @@ def ring_nonsense(liar):
             t.start(liar)
         traffic.run(5)
         expect(not t.dead(), f"these other nodes died: {t.dead()}")
-        traffic.judge(deaths=has_died and liar == "instance-0", lossy=liar == "switch-0")
+        traffic.judge(dead=its_own if has_died else set(), lossy_switch=0 if liar == "switch-0" else None)
 
 
 @case("growth", "D92", 310)

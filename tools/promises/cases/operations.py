@@ -44,7 +44,7 @@ def cancel():
         t.must("drain 1 --no-wait")
         began = now()
         code, said = t.ferry("cancel", limit=100)
-        expect(code is not None, f"after {now() - began:.0f} s, cancel has exit code {code}: {said}")
+        expect(code == 0, f"after {now() - began:.0f} s, cancel has exit code {code}: {said}")
 
 
 @case("open-move", "B11 D58 D65", 50, "open-move", SLEEPS)
@@ -193,6 +193,19 @@ def forget():
         expect(len(t.ask(range(1001, 1101), switch=2)) == 100, "and carries new flows", "D54 D55")
 
 
+@case("leaderless-switch", "D32 D54", 15, "leaderless-switch", SLEEPS)
+def leaderless_switch():
+    """A switch that is restarted while no coordinator runs carries its traffic again."""
+    with Tier() as t:
+        flows = t.connect(range(1, 201))
+        with frozen(t, *COORDINATORS):
+            t.kill("switch-2")
+            t.start("switch-2")
+            sleep(5)
+            got = t.alive(flows, switch=2, wait=2)
+            expect(got == 200, f"5 s later, {got} of 200 packets pass through it")
+
+
 @case("upgrade", "D69 D74 D78", 50, load=SLEEPS, needs_old=True)
 def upgrade():
     """An upgrade from a program of older formats is refused before it harms a flow. Its backup can be restored."""
@@ -203,7 +216,7 @@ def upgrade():
 
         code, said = t.ferry("roll --join-within 5s --restart", "touch restarted", program=new)
         expect(
-            code != 0 and not (t.dir / "restarted").exists() and "format" in said,
+            code == 2 and not (t.dir / "restarted").exists() and "format" in said,
             f"the new `roll`: {code} {said}",
             "D69",
         )
@@ -224,3 +237,18 @@ def upgrade():
         t.start(*LOGS, env=etcd, program=new)
         code, said = t.on_log("restore old", program=new)
         expect(code == 0, f"the new `restore` of the old backup: {said}", "D78")
+
+
+@case("upgrade:by-restarts", "D69", 55, "old-backups", SLEEPS, needs_old=True)
+def upgrade_by_restarts():
+    """The upgrade that the runbook had at 2514181, which restarts one instance at a time, keeps every flow."""
+    with Tier(spares=0, program=os.environ["OLD_FERRY"], env={"FERRY_ETCD": os.environ["OLD_FERRY_ETCD"]}) as t:
+        require(len(flows := t.ask(range(1, 201))) == 200, "the old tier does not work")
+        for name in "instance-0", "instance-1":
+            t.signal("TERM", name)
+            if not eventually(lambda: not t.is_alive(name), 20):
+                t.kill(name)  # as systemd does after five minutes
+            t.start(name, program=os.environ["FERRY"])
+            note(f"the new {name} is ready: {eventually(lambda: t.is_ready(name), 10)}")
+        kept = len(t.ask(flows).items() & flows.items())
+        expect(kept == 200, f"{kept} of 200 flows pass afterwards")

@@ -16,12 +16,13 @@ def death_beside(fault):
     with Tier(env=BY_UDP) as t:
         traffic = Traffic(t)
         traffic.run(1)
+        require(doomed := traffic.flows_of("instance-0"), "it has no flows")
         with fault(t):
             traffic.run(1)
             t.signal("KILL", "instance-0")
             traffic.run(12, gap=0.25)
         traffic.run(8)
-        traffic.judge(deaths=True)
+        traffic.judge(dead=doomed)
 
 
 def rescales_beside(fault):

@@ -58,3 +58,36 @@ def late_replies(wait):
         sleep(2)
         right = sum(s.dst == tenant(s.number) for s in passed(t.seen, TENANTS, UDP))
         expect(right == 1000, f"after {wait} s, {right} of 1,000 arrive")
+
+
+BRIEF = 'timeouts = { udp = "3s", port_hold_down = "3s" }\n'
+SMALL_TABLE = BRIEF + "limits = { max_flows_per_instance = 2000 }"
+
+
+@case("silent-switch:ports", "B6 B7 D52", 35, "silent-switch", settings=BRIEF, newcomers=70000)
+@case("silent-switch:room", "B6 B7 D52", 30, "silent-switch", SLEEPS, settings=SMALL_TABLE, newcomers=3000)
+@case("silent-switch:death", "B7 B13", 30, "silent-switch", SLEEPS, settings=BRIEF, newcomers=3000, death=True)
+def silent_switch(settings, newcomers, death=False):
+    """Busy flows' packets all go to a frozen switch, while others want their ports or room. Then they turn to another."""
+
+    def talk(switch):
+        t.answer(old, switch=switch, wait=0.25)
+        t.ask(old, switch=switch, wait=0.25)
+
+    with Tier(settings, instances=1) as t:
+        require(len(old := t.ask(range(1, 51))) == 50, "flows did not open")
+        with frozen_switch(t, None):
+            if death:
+                t.kill("instance-0")
+            with t.meanwhile(lambda _: talk(0), 0):
+                sleep(18)
+                t.ask(range(1000, 1000 + newcomers), switch=1, wait=1)
+            talk(1)
+        sleep(2)
+        wrong = sum(s.dst != tenant(s.number) for s in passed(t.seen, TENANTS, UDP))
+        expect(wrong == 0, f"{wrong} of their servers' packets reach another client", "B7")
+        remapped = silently_remapped(old, t.seen)
+        expect(not remapped, f"{remapped} of 50 flows get another port with no word", "B13" if death else "B6")
+        if not death:
+            told = {s.dst[0] for s in passed(t.seen, TENANTS, ICMP)} & {tenant(n)[0] for n in old}
+            expect(not told, f"{len(told)} of 50 flows are refused", "D52")

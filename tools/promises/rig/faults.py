@@ -1,10 +1,15 @@
 """Faults of the network. Each case has a network namespace of its own, so they reach nothing else."""
 
 import contextlib
+import fcntl
+import heapq
+import itertools
 import os
 import queue
+import select
 import signal
 import socket
+import struct
 import subprocess
 import time
 
@@ -75,21 +80,62 @@ def lossy_fabric(t, percent):
     return dropping(f"udp sport {ports} udp dport {ports} numgen random mod 100 < {percent}")
 
 
-def narrow(mbit, *matches, burst=None):
-    """Gives what each of these matches, such as `dport 4790`, a link of its own with this rate and a queue."""
+def narrow(mbit, *matches, burst=None, shared=False):
+    """Gives what each of these matches, such as `dport 4790`, a link with this rate and a queue. Or they share one."""
     bursts = f"burst {burst} cburst {burst}" if burst else ""
     shell("tc qdisc add dev lo root handle 1: htb")
-    for band, match in enumerate(matches, 1):
-        shell(f"tc class add dev lo parent 1: classid 1:{band} htb rate {mbit}mbit {bursts} quantum 65536")
+    for band, match in zip(itertools.repeat(1) if shared else itertools.count(1), matches):
+        shell(f"tc class replace dev lo parent 1: classid 1:{band} htb rate {mbit}mbit {bursts} quantum 65536")
         shell(f"tc filter add dev lo parent 1: protocol ip u32 match ip {match} 0xffff flowid 1:{band}")
 
 
+def _divert(device, matches):
+    shell("ip link set lo gso_max_segs 1; tc qdisc add dev lo ingress")  # each datagram alone, as on a wire
+    for match in matches:
+        shell(
+            f"tc filter add dev lo ingress protocol ip u32 match ip {match} 0xffff action mirred egress redirect dev {device}"
+        )
+
+
+def bottleneck(mbit, queue_bytes, *matches):
+    """One link for all that these match, beyond its senders' hosts. It drops what its queue has no room for."""
+    shell("ip link add way type ifb; ip link set way up")
+    shell(f"tc qdisc add dev way root tbf rate {mbit}mbit burst 16k limit {queue_bytes}")
+    _divert("way", matches)
+
+
+def delay_line(delay, *matches):
+    """What these match arrives `delay(source port, destination port)` seconds late, in order. It stands in for netem."""
+    tunsetiff, tun_no_pi = 0x400454CA, 0x1001
+    device = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(device, tunsetiff, struct.pack("16sH", b"far", tun_no_pi))
+
+    def carry():
+        line, last_due = [], {}
+        for turn in itertools.count():
+            if select.select([device], [], [], max(0, line[0][0] - time.time()) if line else None)[0]:
+                packet = os.read(device, 1 << 16)
+                ports = struct.unpack("!HH", packet[20:24])
+                last_due[ports] = max(last_due.get(ports, 0), time.time() + max(0, delay(*ports)))
+                heapq.heappush(line, (last_due[ports], turn, packet))
+            while line and line[0][0] <= time.time():
+                os.write(device, heapq.heappop(line)[2])
+
+    shell("""
+        ip link set far mtu 65535 txqueuelen 10000 addrgenmode none up
+        cd /proc/sys/net/ipv4/conf; echo 1 > far/accept_local; echo 1 > far/route_localnet
+        echo 0 > far/rp_filter; echo 0 > all/rp_filter
+    """)
+    background(carry)
+    _divert("far", matches)
+
+
 class Relay:
-    """Passes TCP from `SHIFT` above a port to that port, after a delay each way and at some bytes a second."""
+    """Passes TCP from `SHIFT` above a port to that port, after `delay()` each way and at some bytes a second."""
 
     SHIFT = 1000
 
-    def __init__(self, host, port, delay=0, rate=None):
+    def __init__(self, host, port, delay, rate=None):
         self.to, self.delay, self.rate, self.is_cut, self.open = (host, port), delay, rate, False, []
         background(self.accept, socket.create_server((host, port + self.SHIFT)))
 
@@ -111,7 +157,7 @@ class Relay:
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
                 free_at = max(free_at, time.monotonic()) + (len(data) / self.rate if self.rate else 0)
-                line.put((free_at + self.delay, data))
+                line.put((free_at + self.delay(), data))
         line.put(None)
 
     def deliver(self, line, sink):
@@ -128,10 +174,10 @@ class Relay:
                 self.open.pop().shutdown(socket.SHUT_RDWR)
 
 
-def behind_relays(t, name):
+def behind_relays(t, name, delay=lambda: 0):
     """Restarts a node, which then reaches the coordinators by relays. Returns what cuts those, or mends them."""
     ports = t.ports(name, "--coordinators")
-    relays = [Relay(t.host, port) for port in ports]
+    relays = [Relay(t.host, port, delay) for port in ports]
     t.set_flag(name, "--coordinators", ",".join(f"{t.host}:{port + Relay.SHIFT}" for port in ports))
     t.kill(name)
     t.start(name)

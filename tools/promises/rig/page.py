@@ -2,17 +2,19 @@
 
 import re
 
+from . import bugs
 from .runner import BROKEN, HELD
 from .tier import ROOT
 from .verdicts import ALONE, CASES
 
 PAGE, AUDITS = ROOT / "docs/promises.md", ROOT / "docs/audit.md"
-ROW = re.compile(r"(?m)^(\| ([BD]\d+) \|.*\| )[^|]* \|$")
+ROW = re.compile(r"(?m)^(\| ([BD]\d+) \|.*\| )([^|]*) \|$")
+BY_BUGS = re.compile(r"^\*\*BROKEN\*\* by .*\. By its cases: ")
 NOT_CHECKED = "not checked"
 
 
 def rows():
-    return [row for _, row in ROW.findall(PAGE.read_text())]
+    return [row for _, row, _ in ROW.findall(PAGE.read_text())]
 
 
 def standing(row, results):
@@ -52,12 +54,30 @@ def line(*cells):
     return "| " + " | ".join(str(cell).replace("|", "/") for cell in cells) + " |"
 
 
-def links(bugs):
-    return ", ".join(f"[{bug}](../journal/bug-{bug}.md)" for bug in bugs)
+def links(names):
+    return ", ".join(f"[{bug}](../journal/bug-{bug}.md)" for bug in names)
+
+
+def record_bugs():
+    """Names in each row the open bugs that break it, whatever its cases found, and counts the rows."""
+
+    def last_cell(found):
+        open_bugs, by_cases = bugs.breaking(found[2]), BY_BUGS.sub("", found[3])
+        return f"{found[1]}{f'**BROKEN** by {links(open_bugs)}. By its cases: ' if open_bugs else ''}{by_cases} |"
+
+    text = ROW.sub(last_cell, PAGE.read_text())
+    cells = [cell for _, _, cell in ROW.findall(text)]
+    counts = [sum(cell.startswith(word) for cell in cells) for word in (HELD, "**BROKEN**", NOT_CHECKED)]
+    lines = ["With the open bugs counted, **{} rows are held, {} are broken and {} are not checked.**".format(*counts)]
+    if beside := [bug for bug in bugs.OPEN if bugs.ROWS_OF.get(bug) == ""]:
+        lines.append(f"These open bugs do a harm that no row rules out: {links(beside)}.")
+    if bugs.UNLISTED:
+        lines.append(f"Nobody has yet said which rows these break: {links(bugs.UNLISTED)}.")
+    PAGE.write_text(between(text, "standing", lines))
 
 
 def record(results, commit):
-    """Fills the last column and the list of failures, and adds the audit's runs to its page."""
+    """Fills the last column and the list of failures, and adds this run and its audits to their lists."""
 
     def last_cell(found):
         verdict, why = standing(found[2], results)
@@ -68,11 +88,14 @@ def record(results, commit):
 
     failed = [result for result in results.values() if result.outcome != HELD]
     lines = [
-        f"At **{commit}**, {len(results)} of {len(CASES)} cases ran, and {len(failed)} did not hold. Of the rows, {summary(results)}."
+        f"At **{commit}**, {len(results)} of {len(CASES)} cases ran, and {len(failed)} did not hold. By the cases alone, the rows are {summary(results)}."
     ]
     lines += ["", line("case", "outcome", "what it saw first", "stolen"), line(*["---"] * 4)]
     lines += [line(f"`{result.name}`", result.outcome.lower(), result.reason, stolen(result)) for result in failed]
-    PAGE.write_text(between(ROW.sub(last_cell, PAGE.read_text()), "results", lines))
+    text = between(ROW.sub(last_cell, PAGE.read_text()), "results", lines)
+    run = line(commit, len(results), ", ".join(f"`{result.name}`" for result in failed))
+    PAGE.write_text(between(text, "runs", [run], keep=True))
+    record_bugs()
     record_audits(results, commit)
 
 

@@ -184,6 +184,10 @@ class Nodes:
     def ports(self, name, flag):
         return [int(address.split(":")[1]) for address in self.flag(name, flag).split(",")]
 
+    def source_ports(self, name):
+        """Those by which an instance sends to next hops."""
+        return {int(port) for port in re.findall(r"(?m)^ferry_\w*source_port\S* (\d+)", self.page(name)[1])}
+
     def fabric_ports(self):
         return [self.ports(name, "--listen")[0] for name in self.pids if name.startswith(("switch", "instance"))]
 

@@ -4,6 +4,7 @@ import collections
 import struct
 import time
 
+from .hosts import passed
 from .packets import *
 from .verdicts import expect, require
 
@@ -31,11 +32,16 @@ class Traffic:
             self.rounds += 1
             time.sleep(gap)
 
-    def judge(self, deaths=False, lossy=False):
+    def flows_of(self, instance):
+        """Those that it has served so far."""
+        ports = self.tier.source_ports(instance)
+        return {(s.proto, s.dst[0]) for s in passed(self.tier.seen[self.first :], TENANTS) if s.via[1] in ports}
+
+    def judge(self, dead=frozenset(), lossy_switch=None):
         """Every packet came out once, in order and rightly translated.
 
-        After `deaths`, a flow whose client was reset or refused may lose packets. If `lossy`, any flow may, but for
-        its last packet."""
+        The `dead` flows' clients were reset or refused instead, and no others. Those that enter by `lossy_switch` may lose
+        any packet but their last."""
         time.sleep(2)
         got, told, astray, remapped = collections.defaultdict(list), set(), 0, 0
         for s in self.tier.seen[self.first :]:
@@ -53,9 +59,24 @@ class Traffic:
         )
         disordered = sum(turns != sorted(set(turns)) for turns in got.values())
         expect(disordered == 0, f"{disordered} flows had packets doubled or out of order")
-        require(not deaths or told, "no flow died")
         live = [(proto, n) for proto, flows in self.publics.items() for n in flows if (proto, tenant(n)[0]) not in told]
-        expect(live if deaths else not told, f"{len(told)} flows were reset or refused, and {len(live)} were not")
-        wanted = {self.rounds - 1} if lossy else set(range(self.rounds))
-        lost = sum(len(wanted - set(got[proto, n, side])) for proto, n in live for side in (TENANTS, OUTSIDE))
-        expect(lost == 0, f"those that were not have lost {lost} of {2 * len(live) * len(wanted)} packets")
+        expect(
+            told == dead,
+            f"{len(told & dead)} of {len(dead)} dead flows were reset or refused, and {len(told - dead)} others",
+        )
+        lost = 0
+        for proto, n in live:
+            wanted = {self.rounds - 1} if n % self.switches == lossy_switch else set(range(self.rounds))
+            lost += sum(len(wanted - set(got[proto, n, side])) for side in (TENANTS, OUTSIDE))
+        expect(lost == 0, f"those that were not have lost {lost} of {2 * len(live) * self.rounds} packets")
+
+
+def silently_remapped(mappings, seen):
+    """How many of these tenants' UDP flows came out with another public address before their clients were refused."""
+    told, remapped = set(), set()
+    for s in seen:
+        if s.proto == ICMP and s.vni == TENANTS:
+            told.add(s.dst[0])
+        elif s.proto == UDP and s.vni == OUTSIDE and s.src != mappings.get(s.number, s.src):
+            remapped |= {tenant(s.number)[0]} - told
+    return len(remapped)

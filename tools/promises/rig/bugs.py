@@ -1,0 +1,75 @@
+"""Which rows of docs/promises.md the open bugs break. Many of those bugs need a race that no case can aim."""
+
+import re
+
+from .tier import ROOT
+
+# For a bug that is partly mended, these are the rows that the rest of it breaks. Some do a harm that no row rules out.
+ROWS_OF = {
+    "backlog-burst": "D53",
+    "backlog-delays-others": "D53",
+    "backlog-silences-hop": "D19",
+    "blind-fill": "D62",
+    "blind-reset": "D9",
+    "changed-core": "B9 D29",
+    "core-wait": "B14",
+    "crowded-rescale": "D39 D42",
+    "damaged-disk": "D75",
+    "dead-switch": "B8",
+    "deadline-40": "B14",
+    "endless-orphan": "B16 D49",
+    "false-demand": "D35 D39",
+    "far-worker": "B12 B16 D43",
+    "forged-source": "",
+    "forged-strays": "B16 D49",
+    "full-link-blocks-drain": "D30 D65",
+    "full-rate": "B3 B14",
+    "full-slot": "B16",
+    "heavy-slot": "D65",
+    "heir-reflects": "",
+    "jammed-link": "D33 D39",
+    "large-hand-over": "B14 D42 D65",
+    "late-dns": "B7",
+    "late-heirs": "B12 D43",
+    "late-switch-loss": "B8 B12 D52",
+    "leaderless-switch": "D32 D54",
+    "listener-remap": "B6 D5 D6",
+    "long-backlog": "",
+    "long-packet": "B8 D34",
+    "long-quarantine": "D49",
+    "long-turn": "B14",
+    "many-switches": "D41",
+    "old-backups": "D69 D78",
+    "order-across-switches": "B9",
+    "overloaded-hold": "D41",
+    "port-scan": "B16",
+    "read-only-disk": "D76",
+    "release-before-sent": "B9",
+    "rewound-log": "B4 B7",
+    "silent-switch": "B6 B7 B13 D5 D52",
+    "slow-link": "",
+    "slow-to-drop": "D36",
+    "stale-plan": "D57 D61",
+    "stall-sheds": "D39 D41",
+    "syn-flood": "B16",
+    "udp-after-death": "B16",
+    "unanswered-release": "B9",
+    "unanswered-strays": "D8",
+    "uncounted-release": "D31",
+    "uneven-shedding": "",
+    "unheard-challenge": "B16",
+    "who-clock": "D86",
+    "who-damaged": "D86",
+    "woken-owner": "B4",
+    "worn-out-server": "B16",
+}
+OPEN = sorted(
+    path.stem.removeprefix("bug-")
+    for path in ROOT.glob("journal/bug-*.md")
+    if re.search(r"(?m)^\*\*(Open|Partly mended)\.\*\*", path.read_text())
+)
+UNLISTED = [bug for bug in OPEN if bug not in ROWS_OF]
+
+
+def breaking(row):
+    return [bug for bug in OPEN if row in ROWS_OF.get(bug, "").split()]
