@@ -17,8 +17,8 @@ Counting only those whose write was quick was tried first, but then a deaf worke
 
 ## Cost
 
-A worker that is truly deaf is fenced after seven writes, however long those take. One whose every path slowly comes to take longer than a lease is no longer fenced:
-that is [far-worker](bug-far-worker.md), which is open.
+A worker that is truly deaf is fenced after seven writes, however long those take. One whose every path slowly comes to take longer than a lease was no longer fenced:
+that is [far-worker](bug-far-worker.md), which has been mended since.
 
 ## Tests
 

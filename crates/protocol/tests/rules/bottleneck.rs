@@ -137,8 +137,12 @@ impl Bench {
             }
             // The leader's renewals come by another way, so the lease has no part in this.
             if now.as_nanos().is_multiple_of(100_000_000) {
-                let lease =
-                    Order::Lease { incarnation: self.tier.owner(A).incarnation, asked_at: now, version: 0 };
+                let lease = Order::Lease {
+                    incarnation: self.tier.owner(A).incarnation,
+                    asked_at: now,
+                    version: 0,
+                    held: Default::default(),
+                };
                 let message = Message::Order(self.tier.ledger.table.identity, lease);
                 self.worker.handle_message(now, NodeId::Coordinator(CoordinatorId(0)), message);
             }

@@ -61,7 +61,12 @@ impl Bench {
             worker.work_off(tier.now);
             let out = tier.order(
                 worker,
-                Order::Lease { incarnation: of_worker.incarnation, asked_at: tier.now, version: 0 },
+                Order::Lease {
+                    incarnation: of_worker.incarnation,
+                    asked_at: tier.now,
+                    version: 0,
+                    held: Default::default(),
+                },
             );
             for (_, payload) in out.datagrams.iter().filter(|(to, _)| to.0 == of_switch) {
                 switch.handle_datagram(tier.now, of_worker, payload);

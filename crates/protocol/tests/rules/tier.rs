@@ -104,7 +104,14 @@ impl Tier {
     /// The report of a worker that has this table and a lease.
     pub fn worker_news(&self) -> News {
         let Table { version, digest, .. } = self.ledger.table;
-        News::Worker { version, digest, epoch: Epoch(0), asked_at: self.now, leased: true }
+        News::Worker {
+            version,
+            digest,
+            epoch: Epoch(0),
+            asked_at: self.now,
+            leased: true,
+            reach: Default::default(),
+        }
     }
 
     /// The report of a switch that has this table, gives no age for any fence, and has lost these workers.

@@ -78,7 +78,14 @@ impl Bench {
         let Table { version, digest, .. } = self.coordinator.ledger().unwrap().table;
         let asked_at = self.tier.now;
         for &worker in workers {
-            let news = News::Worker { version, digest, epoch: Default::default(), asked_at, leased: true };
+            let news = News::Worker {
+                version,
+                digest,
+                epoch: Default::default(),
+                asked_at,
+                leased: true,
+                reach: Default::default(),
+            };
             self.hear(NodeId::Worker(worker), news);
         }
         for &switch in switches {
