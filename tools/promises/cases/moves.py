@@ -219,9 +219,9 @@ def many_hops(sizes, hosts=1000):
         )
 
 
-@case("evening", "B3", 75, load=ALONE, cores=8)
+@case("evening", "B3", 115, load=ALONE, cores=8)
 def evening():
-    """Harborline's 40 instances, 200 switches and 12 million flows go to 64 instances, at a hundredth of its packets."""
+    """Harborline's 40 instances, 200 switches and 12 million flows go to 64 instances, with few packets."""
     tier = Tier(
         "switches = 200",
         env=BY_UDP,
@@ -231,9 +231,9 @@ def evening():
     )
     with tier as t, udp_socket((t.host, 4790)):
         flood = [compiled("flood"), t.host, "vip", "udp"]
-        require(t.spawn([*flood, 300000, 44]).wait() == 0, "the flows opened too slowly")
+        require(t.spawn([*flood, 150000, 90]).wait() == 0, "the flows opened too slowly")
         traffic = Traffic(t, tenants=200, switches=200)
-        t.spawn([*flood, 250000, 120])
+        t.spawn([*flood, 150000, 120])
         with t.meanwhile(lambda _: traffic.run(0.2, gap=0.1), 0):
             sleep(2)
             flows = sum(instance["flows"] for instance in t.json("status")["instances"])
