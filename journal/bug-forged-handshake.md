@@ -24,7 +24,7 @@ To keep the old numbers beside the new was turned down: it takes 21 bytes, and a
 ## Cost
 
 No memory. If both ends have lost a connection without a word, the next one from its port waits for a resend: 1.0 s with stock Linux, and 2.1 s if a firewall drops the server's challenge.
-If firewalls drop both, that one port fails towards that server until the old record times out, after two hours. That is open as [unheard-challenge](bug-unheard-challenge.md).
+If firewalls drop both, see [unheard-challenge](bug-unheard-challenge.md).
 
 ## Tests
 

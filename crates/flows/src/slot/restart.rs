@@ -2,7 +2,8 @@
 //!
 //! It takes that record over, backend and all, if the last one was seen to end. But it must not get a backend or a public
 //! address that takes no new connections. A SYN can be forged, and so can its answer. So a connection that seems live ends
-//! only on the word of one of its ends, with a number that no forger knows.
+//! only on the word of one of its ends, with a number that no forger knows. If neither gives that word, the two connections
+//! share the record.
 
 use ferry_wire::packet::Protocol;
 
@@ -32,7 +33,14 @@ impl Slot {
     ) -> Result<(), Discard> {
         let Record { flow, tcp, .. } = self.table.get(place);
         let Some(restart) = tcp.restart(lookup.key.way.is_from_client(), segment) else { return Ok(()) };
+        let may_share =
+            tcp.has_asked_in_vain() && cx.policy.would_choose(flow) && !self.quarantine.wants_proof(now_ns);
         match restart {
+            Restart::Accepted if tcp.seems_live() && may_share => {
+                self.table.update(place, |record| record.tcp.stop_following());
+                Ok(())
+            }
+            _ if may_share => Ok(()),
             Restart::Accepted | Restart::Resent if tcp.seems_live() => Err(self.challenge(place, lookup, cx)),
             _ if cx.policy.would_choose(flow) => Ok(()),
             // The server is reset, like any that has no flow.

@@ -168,9 +168,7 @@ fn either_end_that_has_forgotten_a_connection_frees_its_port_for_the_next() {
 }
 
 /// Both ends have lost the old connection without a word, and the firewalls of both drop the challenges.
-// Known issue: journal/bug-unheard-challenge.md
 #[test]
-#[should_panic(expected = "the port is still kept for a connection that both ends have lost")]
 fn a_port_is_freed_though_neither_end_hears_its_challenge() {
     let mut tier = Tier::new(&config(1));
     let port = connect(&mut tier, 1000, 5000);
@@ -181,6 +179,49 @@ fn a_port_is_freed_though_neither_end_hears_its_challenge() {
                 == Verdict::Forward(Tenants)
     });
     assert!(opens, "the port is still kept for a connection that both ends have lost");
+}
+
+/// How many SYNs a handshake takes between ends that answer no challenge, if it passes within ten.
+fn insist(tier: &mut Tier, port: SocketAddrV4, client: u32, server: u32) -> Option<u32> {
+    (1..=10).find(|_| {
+        tier.send(Tenants, &tcp(TENANT, SERVER, SYN, client, 0)).0 == Verdict::Forward(Outside)
+            && tier.send(Outside, &tcp(SERVER, port, SYN_ACK, server, client + 1)).0
+                == Verdict::Forward(Tenants)
+    })
+}
+
+/// The tier cannot know whether the first connection is the true one or the second. Its reset comes late, if it is the second.
+#[test]
+fn a_forger_who_outlasts_the_challenges_ends_neither_connection() {
+    let mut tier = Tier::new(&config(1));
+    let port = connect(&mut tier, 1000, 5000);
+    assert_eq!(insist(&mut tier, port, NEW, 1 << 29), Some(5));
+    for first in [2 * NEW, 3 * NEW] {
+        assert_eq!(insist(&mut tier, port, first, first), Some(1));
+        for (flags, next) in [(ACK, 1), (FIN_ACK, 1), (ACK, 2), (RST_ACK, 2)] {
+            tier.maps(&tcp(TENANT, SERVER, flags, first + next, first + next));
+            tier.forwards(Outside, &tcp(SERVER, port, flags, first + next, first + next), Tenants);
+        }
+    }
+    tier.maps(&tcp(TENANT, SERVER, RST, 1001, 0));
+    for (client, server) in [(1001, 5001), (NEW + 1, (1 << 29) + 1)] {
+        tier.wait(Timeouts::default().tcp_established - SECOND);
+        tier.forwards(Outside, &tcp(SERVER, port, ACK, server, client), Tenants);
+        assert_eq!(tier.maps(&tcp(TENANT, SERVER, ACK, client, server)), port);
+    }
+    tier.wait(Timeouts::default().tcp_established);
+    tier.expire();
+    assert_eq!(tier.counts(), (0, 0));
+}
+
+/// Until then a segment may be for a dead owner's client, and only its numbers would show that.
+#[test]
+fn an_heir_follows_every_connection_for_as_long_as_it_wants_proof() {
+    let mut tier = Tier::heir(&config(1));
+    let port = connect(&mut tier, 1000, 5000);
+    assert_eq!(insist(&mut tier, port, NEW, 1 << 29), None);
+    tier.wait(Timeouts::default().inherited_ports);
+    assert_eq!(insist(&mut tier, port, NEW, 1 << 29), Some(1));
 }
 
 fn two_backends() -> Config {
@@ -286,4 +327,38 @@ fn a_client_that_hears_no_challenge_is_still_freed_by_its_backend() {
     let number = challenged(&mut tier, Backends, &tcp(down, CLIENT, SYN_ACK, 0, NEW + 1));
     tier.forwards(Backends, &tcp(down, CLIENT, RST, number, 0), Outside);
     assert_ne!(tier.balances(&syn), down);
+}
+
+/// The backend that takes a new connection between ends that answer no challenge, within ten SYNs.
+fn insist_at_vip(tier: &mut Tier, first: u32) -> Option<SocketAddrV4> {
+    (0..10).find_map(|_| {
+        let (verdict, syn) = tier.send(Outside, &tcp(CLIENT, VIP, SYN, first, 0));
+        let backend = (verdict == Verdict::Forward(Backends)).then(|| Seen::read(&syn).destination)?;
+        let (verdict, _) = tier.send(Backends, &tcp(backend, CLIENT, SYN_ACK, 0, first + 1));
+        (verdict == Verdict::Forward(Outside)).then_some(backend)
+    })
+}
+
+#[test]
+fn a_record_that_two_connections_have_shared_keeps_no_retired_backend_either() {
+    let mut tier = Tier::new(&two_backends());
+    let retired = insist_at_vip(&mut tier, 1000).unwrap();
+    tier.balances(&tcp(CLIENT, VIP, ACK, 1001, 1));
+    assert_eq!(insist_at_vip(&mut tier, NEW), Some(retired));
+    tier.configure(&without(retired));
+    assert_eq!(insist_at_vip(&mut tier, 2 * NEW), None);
+    let syn = tcp(CLIENT, VIP, SYN, 3 * NEW, 0);
+    tier.balances(&syn);
+    let number = challenged(&mut tier, Outside, &syn);
+    tier.balances(&tcp(CLIENT, VIP, RST, number, 0));
+    assert_ne!(insist_at_vip(&mut tier, 3 * NEW).unwrap(), retired);
+}
+
+// Known issue: journal/bug-unheard-challenge.md
+#[test]
+#[should_panic(expected = "the port is still kept for a backend that takes no new connections")]
+fn a_port_is_freed_from_such_a_backend_though_neither_end_hears_its_challenge() {
+    let (mut tier, down) = established_and_down();
+    let backend = insist_at_vip(&mut tier, NEW);
+    assert_ne!(backend.expect("the port is still kept for a backend that takes no new connections"), down);
 }
