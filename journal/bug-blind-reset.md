@@ -14,24 +14,30 @@ Any reset within a window on either side cut the flow's time to four minutes, an
 
 A reset cuts the time only if its number is within the data that is still unacknowledged. An idle connection has none, so a reset must now hit one number in 2³².
 
-Whoever first guesses the windows of both directions in one segment can still make data seem to be in flight. With that guess he could write into the connection itself, which no NAT prevents.
-He can then also [forge a handshake](bug-forged-handshake.md) over it. To let no inexact reset cut the time would keep many ended connections for two hours, and was not tried.
+Whoever guessed the windows of both directions in one segment could still make data seem to be in flight, or send the second FIN of a half-closed connection. But such a segment leaves a *gap*, unless it hits one number in 2³².
+So until the other end has acknowledged all, no reset or FIN behind a gap cuts the time.
+
+A forger of *both* ends can acknowledge his own guess. No fix was found for that: the tier sees the same packets when a true segment was overtaken and then acknowledged. With such a guess he could also write into
+the connection itself, which no NAT prevents.
 
 ## Cost
 
-If the data before a true reset was lost on the way to the tier, and the receiver does not challenge the reset, the record stays for `tcp_established`. Only reasoned about.
+If a segment before a true reset or the second FIN was lost or overtaken on the way to the tier, and the other end then says nothing, the record stays for `tcp_established`. Each segment takes a few more instructions. Both were only reasoned about.
 
 ## Tests
 
 - `a_guessed_reset_does_not_end_an_idle_connection` in `crates/flows/tests/slot/tcp.rs`
-- `a_guessed_segment_and_a_guessed_reset_do_not_end_an_idle_connection` in `crates/flows/tests/slot/tcp.rs`, expected to fail
+- `a_guessed_segment_and_a_guessed_reset_do_not_end_an_idle_connection` in `crates/flows/tests/slot/tcp.rs`
+- `a_guessed_fin_does_not_end_a_half_closed_connection` in `crates/flows/tests/slot/tcp.rs`
+- `a_reset_after_data_cuts_the_time_again_once_a_gap_has_been_acknowledged` in `crates/flows/tests/slot/tcp.rs`
+- `nor_do_guessed_segments_from_both_sides_end_an_idle_connection` in `crates/flows/tests/slot/tcp.rs`, expected to fail
 
 `a_guessed_reset_ends_nothing` held the old rule in one line, and now expects the longer time. The same sweep again: 0 of 8 were reset.
 
 ## Known issue
 
-Someone who can forge a far end's address, and knows a TCP connection's ports, can still have it forgotten after four idle minutes, if he first guesses the windows of both its directions in one segment. By arithmetic that takes some 200,000 packets with windows of 8 MB, and 2 billion with 64 KB. Keep-alives more often than `timeouts.tcp_transitory` prevent it, unless he can forge the other end too.
+Someone who can forge the addresses of both ends of a TCP connection, each from its own side of the tier, and knows its ports, can end it if he guesses the windows of both its directions in one segment. By arithmetic that takes some 200,000 tries with windows of 8 MB, and 2 billion with 64 KB. Someone who is only outside the tier cannot.
 
 ## Review
 
-The edited test is as strict as it was. The remainder that the fix names was shown by a test, so this is no longer called mended.
+The edited test is as strict as it was. The rule about gaps has not been reviewed.

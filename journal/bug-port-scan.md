@@ -12,32 +12,38 @@ A port went to whoever asked.
 
 ## Fix
 
-The last quarter of a slot's ports is kept from a host that has an eighth of them. So is the last quarter of a worker's room, where that is the scarcer. Retired addresses do not count. A slot counts each host's ports exactly, from when it is first three quarters full.
-Counting in 128 hashed groups was tried first, and refused up to 4 of 200 honest connections, whose hosts shared the scanner's group. [forged-source](bug-forged-source.md) keeps a scanner from passing for other hosts.
+The last sixteenth of a slot's ports is a [reserve](../docs/protocol.md#shares), and so is that of a worker's room. Each tenth of it that is used halves what a host may have and still take more.
+Retired addresses do not count. A slot counts each host's ports exactly, from when it is first nearly full.
 
-The tier knows hosts and not tenants, so a tenant with many addresses of its own is not held back. That takes a quota for each tenant, which does not exist.
+Two things were tried first. Counting in 128 hashed groups refused up to 4 of 200 honest connections, whose hosts shared the scanner's group. To keep the last *quarter* from a host that had an eighth refused an honest
+gateway with a quarter of the pool free, and three addresses got round it.
+
+[forged-source](bug-forged-source.md) keeps a scanner from passing for other hosts. But the tier knows hosts and not tenants, and a scanner that is spread so thin that each address has no more than an honest host looks like
+so many honest hosts. That takes a quota for each tenant, which does not exist.
 
 ## Cost
 
-One host alone can have three quarters of the pool, and so can a gateway that hides many behind one address. The price of taking every port was 267 SYNs a second for each public address, from one host. It is now the same rate from
-three hosts, by arithmetic.
+One host alone can have 94% of each slot, and so can a gateway that hides many behind one address. That is after `FerryPoolFilling`. A scan leaves the others 6% of the pool, where the first fix left 25%.
+In a pool of 32 slots, after a scan from 1, 3, 16, 64, 128 and 256 addresses, an honest host opened 200, 200, 200, 199, 186 and 20 connections of 200.
 
 ## Tests
 
 - `one_tenant_that_scans_leaves_ports_for_the_others` in `crates/protocol/tests/rules/floods.rs`
 - `it_leaves_room_too_if_the_pool_is_larger_than_the_table` in `crates/protocol/tests/rules/floods.rs`
-- `the_last_quarter_of_the_ports_is_kept_from_a_scanner_and_from_no_other_host` in `crates/flows/tests/slot/shares.rs`
+- `the_last_of_the_ports_are_kept_from_a_scanner_and_from_no_other_host` in `crates/flows/tests/slot/shares.rs`
 - `a_host_that_has_given_its_ports_back_may_have_the_last_ones` in `crates/flows/tests/slot/shares.rs`
-- `a_tenant_that_scans_from_sixteen_addresses_leaves_ports_for_the_others` in `crates/flows/tests/slot/shares.rs`, expected to fail
-- `a_gateway_that_is_the_only_host_may_use_the_last_quarter_of_the_ports` in `crates/flows/tests/slot/shares.rs`, expected to fail
+- `a_tenant_that_scans_from_sixteen_addresses_leaves_ports_for_the_others` in `crates/flows/tests/slot/shares.rs`
+- `an_honest_host_gets_what_a_scan_from_up_to_sixteen_addresses_leaves` in `crates/flows/tests/slot/shares.rs`
+- `a_gateway_that_is_the_only_host_may_use_the_last_quarter_of_the_ports` in `crates/flows/tests/slot/shares.rs`
+- `the_ports_of_a_retired_address_do_not_make_the_others_scarce` in `crates/flows/tests/slot/shares.rs`
+- `a_scan_from_a_thousand_addresses_leaves_ports_too` in `crates/flows/tests/slot/shares.rs`, expected to fail
 
-Eight old tests filled a slot from a few hosts, which is just what the rule forbids. They now fill it from a thousand, and assert what they did. The same scan again, for 330 s at the defaults: it stopped at 75% of the pool, and 200 of 200 passed at all 28 readings.
+Eight old tests filled a slot from a few hosts, which is just what the rule forbids. They now fill it from a thousand, and assert what they did. The test of the last ports has the new rule's numbers: 60,401 for the scanner, in place of 48,001.
 
 ## Known issue
 
-A tenant that scans from several addresses of its own can still take every public port, and other tenants' new connections are then refused. `ferry who` names its hosts; block them upstream, or add public addresses. And the rule that stops a lone scanner also refuses an honest proxy or gateway that has an eighth of the ports or of an instance's flows, once three quarters are in use, which is before the alerts of filling fire. So a tier whose tenants are all behind one address refuses new connections with a quarter of its pool free, though they should be refused only when capacity is short; size the pool a third larger for such a gateway.
+A tenant that scans from some dozens of addresses of its own gets a few of the other tenants' new connections refused, and from a few hundred it can take every public port. `ferry who` names its hosts; block them upstream, or add public addresses.
 
 ## Review
 
-By reading, a tier whose tenants are five hosts or fewer is now refused from 75% of its pool and not 88%, with no alert before it. The runbook did not say so, and now does. The eight edited tests assert what they did.
-A second review gave that its test: a lone gateway is refused after 48,001 of 64,000 ports, which breaks B16 of [the promises](../docs/promises.md).
+The eight edited tests assert what they did. Two reviews found that the first fix refused a lone gateway after 48,001 of 64,000 ports. The reserve, which replaced it, has not been reviewed.

@@ -13,17 +13,19 @@ A forged SYN was kept for four minutes, and forged UDP for two, against the one 
 ## Fix
 
 Each slot counts the flows of each VIP that are [unproven](../docs/protocol.md#shares): in their handshake, or UDP that no backend has answered. Over a share of the room, a handshake lasts 4 s. UDP cannot be cut
-short, since it could then change its backend. So the last quarter of a worker's room is kept from a VIP's UDP while it is over its share.
+short, since it could then change its backend. So a VIP that is over its share gets no new UDP while unproven UDP has more than half as much room as is free.
+Any other flood looks honest, and is held back as a [scanning host](bug-port-scan.md) is: a VIP's TCP and its UDP are each a party to the reserve.
 
 To refuse *all* UDP at VIPs from three quarters full was tried first. It refused honest clients, and failed six of `make corners`.
 
-What is left has no fix that was found. UDP that a backend answers looks just like honest UDP, whose second packet can be forged too. And to hold unanswered UDP to less than half of a table would
-take that room from honest one-way services as well. Both need a limit that the operator sets for each VIP.
+What is left has no fix that was found. UDP that a backend answers looks just like honest UDP, whose second packet can be forged too. To keep room for a drain from that would keep half of every table from any tier
+that has one VIP. It needs a limit that the operator sets for each VIP.
 
 ## Cost
 
 The price of filling an instance with SYNs was 33,000 packets a second. By arithmetic it is now about 1.9 million. No rate of unanswered UDP fills one.
-In a flood, or a worker that is three quarters full, an honest handshake at a VIP is reset if both its ends are silent for 4 s. A one-way UDP service can fill only three quarters of a worker.
+In a flood, or a worker that is three quarters full, an honest handshake at a VIP is reset if both its ends are silent for 4 s. A one-way UDP service can fill only a third of the room that others leave, which is too little to set
+the autoscaler to work: raise `max_flows_per_instance` for it. Any other VIP can fill 94% of a worker.
 Each new flow at a VIP costs two steps in a small map, which was not timed.
 
 ## Tests
@@ -34,8 +36,10 @@ Each new flow at a VIP costs two steps in a small map, which was not timed.
 - `a_crowded_worker_takes_udp_at_a_vip_for_as_long_as_its_backends_answer` in `crates/flows/tests/slot/shares.rs`
 - `in_a_flood_a_handshake_lasts_four_seconds_from_its_last_step_and_a_connection_as_long_as_ever` in `crates/flows/tests/slot/shares.rs`
 - `nor_is_it_ended_by_a_move_or_while_its_last_step_waits_in_a_switch` in `crates/flows/tests/slot/shares.rs`
-- `a_flood_of_udp_leaves_room_to_drain_one_instance_of_two` in `crates/protocol/tests/rules/floods.rs`, expected to fail
-- `a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out` in `crates/protocol/tests/rules/floods.rs`, expected to fail
+- `a_flood_of_udp_leaves_room_to_drain_one_instance_of_two` in `crates/protocol/tests/rules/floods.rs`
+- `a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out` in `crates/protocol/tests/rules/floods.rs`
+- `a_flood_of_whole_handshakes_keeps_out_only_that_vips_tcp` in `crates/protocol/tests/rules/floods.rs`
+- `it_leaves_room_for_a_drain_too` in `crates/protocol/tests/rules/floods.rs`, expected to fail
 
 The same floods again, for 330 s at the defaults. By SYN and by UDP, 200 of 200 passed at all 28 readings, both by NAT and to another VIP.
 The SYNs held 0.93 million flows at most, and a drain could be planned. The UDP held 8.1 million, and a drain was refused.
@@ -43,8 +47,9 @@ At 150,000 a second it stopped at 12.0 million of 16, and 200 of 200 still passe
 
 ## Known issue
 
-A flood of forged UDP at a VIP can hold three quarters of every table, so that a drain is refused. If the VIP's backends answer it, or a flood of TCP finishes its handshakes from real addresses, it fills the tables and all new connections are refused. Open flows notice nothing: filter the flood upstream, or scale up.
+A flood of UDP that a VIP's backends answer, or of TCP that finishes its handshakes from real addresses, can hold 94% of every table, so that a drain is refused. One that is not answered holds a third of the room that others leave, which can still refuse a drain that would only just have fitted. Open flows and other services notice nothing: filter the flood upstream, or scale up.
 
 ## Review
 
 An honest handshake outlived a move and a wait in a switch. By reading, one that is cut short is reset and never remapped, and a flooded slot ends any overdue flow once a switch is four leases late.
+The limit on unanswered UDP and the reserve have not been reviewed.

@@ -1,27 +1,43 @@
-# unheard-challenge: a port cannot be used again if both ends lost its connection and neither hears a challenge
+# unheard-challenge: a port could not be used again if both ends lost its connection and neither heard a challenge
 
-**Open.**
+**Partly mended.**
 
 ## How it showed
 
-By reading the fix of [forged-handshake](bug-forged-handshake.md), which brought it, and then in a test of one slot. It was not tried with real firewalls.
+By reading the fix of [forged-handshake](bug-forged-handshake.md), which brought it, and then in a test of one slot.
 
 ## Cause
 
-No handshake replaces a connection that seems live until one of its ends has reset a challenge. If firewalls drop both challenges, a true handshake looks just like a forged one.
+No handshake replaced a connection that seems live until one of its ends had reset a challenge. If firewalls drop both challenges, a true handshake looks just like a forged one.
 
 ## Fix
 
-None was tried. To give way after some tries would let a forger win by trying as often. The fix stays, since the old bug ended live connections, and this one refuses one pair of ports.
+To replace the old connection after some tries would let a forger win by trying as often. But the tier need not choose, since both connections have the same mapping. After two challenges of the client the handshake passes,
+and the record is *unfollowed*: every segment passes, for its receiver to judge. It ends only by `tcp_established`, or by the reset of a later challenge, whose number no forger knows.
+
+An heir does not do this for `inherited_ports`, while only a segment's numbers keep it from the wrong client.
+
+Nor is it done if the old backend or public address takes no new connections, and there no fix is possible. The two connections would need two mappings for one key, and the packets do not show which is the true one.
 
 ## Cost
 
-None so far.
+No memory. Such a connection opens at its fifth SYN. Its close is not seen, so its record stays for `tcp_established`, and the tier no longer drops segments outside its windows. Whoever can forge both ends can do that
+to a live connection, which goes on as it would with no NAT. The bits of one byte of a record have changed, in a format of patches that has not been released.
 
 ## Tests
 
-- `a_port_is_freed_though_neither_end_hears_its_challenge` in `crates/flows/tests/slot/restarts.rs`, expected to fail
+In `crates/flows/tests/slot/restarts.rs`:
+
+- `a_port_is_freed_though_neither_end_hears_its_challenge`
+- `a_forger_who_outlasts_the_challenges_ends_neither_connection`
+- `an_heir_follows_every_connection_for_as_long_as_it_wants_proof`
+- `a_record_that_two_connections_have_shared_keeps_no_retired_backend_either`
+- `a_port_is_freed_from_such_a_backend_though_neither_end_hears_its_challenge`, expected to fail
 
 ## Known issue
 
-If both ends lose a TCP connection without a FIN or a reset, and both are behind firewalls that drop stray ACKs, a new connection from the same port to the same server times out, until the old flow expires after `timeouts.tcp_established`, about two hours. `old_connection` counts the refusals. Another source port works at once.
+If both ends lose a TCP connection without a FIN or a reset, both are behind firewalls that drop stray ACKs, and its backend or public address has since been retired or marked down, a new connection from the same port to the same server times out. That lasts until the old flow expires after `timeouts.tcp_established`, about two hours. `old_connection` counts the refusals. Another source port works at once.
+
+## Review
+
+The fix has not been reviewed.

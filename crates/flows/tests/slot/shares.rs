@@ -20,14 +20,14 @@ fn scan(tier: &mut Tier, client: impl Fn(u32) -> SocketAddrV4) -> usize {
 }
 
 #[test]
-fn the_last_quarter_of_the_ports_is_kept_from_a_scanner_and_from_no_other_host() {
+fn the_last_of_the_ports_are_kept_from_a_scanner_and_from_no_other_host() {
     let mut config = config(1);
     config.public.push(PublicAddress { retired: true, ..public(2) });
     let mut tier = Tier::new(&config);
-    assert_eq!(scan(&mut tier, |_| SCANNER), 48_001);
+    assert_eq!(scan(&mut tier, |_| SCANNER), 60_401);
     let mut tier = moved(tier, &config, Duration::ZERO);
     tier.answers(Tenants, &udp(SCANNER, CLIENT), Discard::PortsFull);
-    (0..15_999).for_each(|n| _ = tier.maps(&tcp(nth_of_many(TENANT, n), CLIENT, SYN, 0, 0)));
+    (0..3599).for_each(|n| _ = tier.maps(&tcp(nth_of_many(TENANT, n), CLIENT, SYN, 0, 0)));
 }
 
 #[test]
@@ -40,18 +40,44 @@ fn a_host_that_has_given_its_ports_back_may_have_the_last_ones() {
     tier.maps(&tcp(SCANNER, CLIENT, SYN, 0, 0));
 }
 
-// Known issue: journal/bug-port-scan.md
 #[test]
-#[should_panic(expected = "one tenant has every port")]
 fn a_tenant_that_scans_from_sixteen_addresses_leaves_ports_for_the_others() {
     let mut tier = Tier::new(&config(1));
     assert!(scan(&mut tier, |n| end([10, 9, 0, n as u8 % 16], 2000)) < 64_000, "one tenant has every port");
 }
 
-/// Every tenant is behind this one address, so the last quarter is kept for nobody. A pool serves up to 88% otherwise.
+/// How many of 200 honest connections open after a scan from so many addresses. A slot has 2,000 ports, as by default.
+fn open_after_scan_from(addresses: u32) -> usize {
+    let mut tier = Tier::new(&config(32));
+    scan(&mut tier, |n| nth_of_many(SCANNER, n % addresses));
+    let syns = (0..200).map(|n| tcp(nth(TENANT, n), CLIENT, SYN, 0, 0));
+    syns.filter(|syn| tier.send(Tenants, syn).0 == Verdict::Forward(Outside)).count()
+}
+
+#[test]
+fn an_honest_host_gets_what_a_scan_from_up_to_sixteen_addresses_leaves() {
+    assert_eq!([1, 3, 16].map(open_after_scan_from), [200; 3]);
+}
+
 // Known issue: journal/bug-port-scan.md
 #[test]
-#[should_panic(expected = "a lone gateway is refused with ports to spare")]
+#[should_panic(expected = "one tenant keeps the others out")]
+fn a_scan_from_a_thousand_addresses_leaves_ports_too() {
+    assert_eq!(open_after_scan_from(1000), 200, "one tenant keeps the others out");
+}
+
+#[test]
+fn the_ports_of_a_retired_address_do_not_make_the_others_scarce() {
+    let mut config = config(1);
+    let mut tier = Tier::new(&config);
+    scan(&mut tier, |_| TENANT);
+    config.public = vec![PublicAddress { retired: true, ..public(1) }, public(2)];
+    tier.configure(&config);
+    (0..60_000).for_each(|n| _ = tier.maps(&tcp(TENANT, nth(CLIENT, n), SYN, 0, 0)));
+}
+
+/// Every tenant is behind this one address, so what is kept from it is kept for nobody. A pool serves up to 88% otherwise.
+#[test]
 fn a_gateway_that_is_the_only_host_may_use_the_last_quarter_of_the_ports() {
     let mut tier = Tier::new(&config(1));
     for n in 0..56_000 {
@@ -89,7 +115,7 @@ fn a_crowded_worker_takes_udp_at_a_vip_for_as_long_as_its_backends_answer() {
         tier.forwards(Backends, &udp(BACKEND, nth(CLIENT, n)), Outside);
     }
     let mut tier = moved(tier, &config, Duration::ZERO);
-    (tier.cx.is_crowded, tier.cx.flows_per_slot) = (true, 2500);
+    (tier.cx.free_room, tier.cx.flows_per_slot) = (0.2, 2500);
     tier.balances(&udp(CLIENT, VIP));
     tier.answers(Outside, &udp(SERVER, OTHER_VIP), Discard::TableFull);
     tier.balances(&udp(nth(SERVER, 0), OTHER_VIP));

@@ -143,24 +143,51 @@ fn a_flood_of_syns_holds_little_room() {
     assert!(flooded(&[VIP], SYN).flows() < u64::from(MAX_FLOWS) / 8);
 }
 
-// Known issue: journal/bug-syn-flood.md
 #[test]
-#[should_panic(expected = "the flood holds")]
 fn a_flood_of_udp_leaves_room_to_drain_one_instance_of_two() {
     let flows = flooded(&[VIP], Transport::Udp).flows();
     assert!(flows <= u64::from(MAX_FLOWS) / 2, "the flood holds {flows} flows");
 }
 
-// Known issue: journal/bug-syn-flood.md
-#[test]
-#[should_panic(expected = "the answered flood keeps others out")]
-fn a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out() {
+fn flooded_and_answered() -> Bench {
     let mut bench = Bench::new(MAX_FLOWS);
     for clients in (0..MAX_FLOWS).step_by(20).map(|first| (first..first + 20).map(far)) {
         bench.step(Side::Outside, clients.clone().map(|client| build(client, VIP, Transport::Udp)));
         bench.step(Side::Backends, clients.map(|client| build(BACKEND, client, Transport::Udp)));
     }
-    assert_eq!(bench.honest(), [100; 3], "the answered flood keeps others out");
+    bench
+}
+
+#[test]
+fn a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out() {
+    assert_eq!(flooded_and_answered().honest(), [100; 3], "the answered flood keeps others out");
+}
+
+// Known issue: journal/bug-syn-flood.md
+#[test]
+#[should_panic(expected = "the answered flood holds")]
+fn it_leaves_room_for_a_drain_too() {
+    let flows = flooded_and_answered().flows();
+    assert!(flows <= u64::from(MAX_FLOWS) / 2, "the answered flood holds {flows} flows");
+}
+
+#[test]
+fn a_flood_of_whole_handshakes_keeps_out_only_that_vips_tcp() {
+    let mut bench = Bench::new(MAX_FLOWS);
+    let segment = |flags, sequence| Transport::Tcp {
+        flags,
+        sequence,
+        acknowledgement: 2,
+        window: 1000,
+        window_scale: None,
+    };
+    let (syn_ack, ack) = (segment(Flags::SYN | Flags::ACK, 1), segment(Flags::ACK, 2));
+    for clients in (0..MAX_FLOWS).step_by(20).map(|first| (first..first + 20).map(far)) {
+        bench.step(Side::Outside, clients.clone().map(|client| build(client, VIP, SYN)));
+        bench.step(Side::Backends, clients.clone().map(|client| build(BACKEND, client, syn_ack)));
+        bench.step(Side::Outside, clients.map(|client| build(client, VIP, ack)));
+    }
+    assert_eq!(bench.honest(), [100, 0, 100]);
 }
 
 #[test]
