@@ -1,5 +1,6 @@
 //! Saving the log to a file, and filling an empty one from that.
 
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -22,7 +23,14 @@ pub const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/log/golden"
 /// A file begins with a digest of the rest.
 const DIGEST_BYTES: usize = 32;
 
-fn golden(format: u8, name: &str) -> PathBuf {
+/// The layouts that came before the last of format 1, by the commits that wrote their files.
+const EARLY: [&str; 2] = ["1-ed2725e", "1-b04e135"];
+
+fn layouts() -> impl Iterator<Item = String> {
+    EARLY.map(String::from).into_iter().chain((1..=VERSION).map(|format| format.to_string()))
+}
+
+fn golden(format: impl Display, name: &str) -> PathBuf {
     Path::new(GOLDEN).join(format!("{format}-{name}"))
 }
 
@@ -163,13 +171,15 @@ fn keeps(now: &Value, then: &Value) -> bool {
 #[tokio::test]
 async fn a_backup_of_every_format_is_restored_to_what_its_own_program_showed() {
     let members = Members::start();
-    for (format, name) in (1..=VERSION).flat_map(|format| [(format, "restored"), (format, "busy")]) {
-        run("", "restore", &golden(format, &format!("{name}.backup")), &members, 0).unwrap();
+    for (format, name) in layouts().flat_map(|format| [(format.clone(), "restored"), (format, "busy")]) {
+        run("", "restore", &golden(&format, &format!("{name}.backup")), &members, 0).unwrap();
         let Reply::Read { snapshot: Some(snapshot), .. } = members.read_from(0).await else { panic!() };
         let ledger: Ledger = ferry_wire::decode(&snapshot.bytes).unwrap();
         let now = json!({ "size": ledger.keep, "config": ConfigFile::from(ledger.config()), "operations": ledger.operations });
-        let then =
-            serde_json::from_slice(&fs::read(golden(format, &format!("{name}.json"))).unwrap()).unwrap();
+        let mut then: Value =
+            serde_json::from_slice(&fs::read(golden(&format, &format!("{name}.json"))).unwrap()).unwrap();
+        // Markers have taken its place.
+        then["config"]["timing"].as_object_mut().unwrap().remove("egress_guard");
         assert!(keeps(&now, &then), "{format}-{name} is restored as {now}, and was {then}");
         let switches: Vec<_> = ledger.takeover.unwrap().switches().map(|(id, _)| id.0).collect();
         assert!([0, 1, 2].iter().all(|id| switches.contains(id)), "{format}-{name}");
@@ -182,8 +192,8 @@ async fn a_backup_of_every_format_is_restored_to_what_its_own_program_showed() {
 /// Each has a change of routes, which takes more versions today, and then workers that join and are given slots.
 #[test]
 fn the_slots_of_an_old_backup_have_the_owners_that_they_had() {
-    for format in 1..=VERSION {
-        let file = fs::read(golden(format, "busy.backup")).unwrap();
+    for format in layouts() {
+        let file = fs::read(golden(&format, "busy.backup")).unwrap();
         let ledger = Backup::decode(&file[DIGEST_BYTES..]).unwrap().ledger().unwrap().unwrap();
         assert!(!ledger.has_orphans(), "format {format}");
     }
@@ -201,7 +211,7 @@ fn the_layout_of_the_log_changes_only_with_its_format() {
         });
         assert!(
             backup.is_some(),
-            "The layout has changed. If format {VERSION} has been released, keep it in `backup/old.rs` and raise \
+            "The layout has changed. If format {VERSION} has been released, keep it in `backup/old` and raise \
              VERSION. Then run `tools/pin-format`."
         );
     }
@@ -214,19 +224,10 @@ fn a_backup_of_a_layout_that_was_never_released_is_refused() {
         body[0] = claims;
         assert!(Backup::decode(&body).is_err());
     }
-    let body = fs::read(golden(1, "busy.backup")).unwrap().split_off(DIGEST_BYTES);
-    assert!(Backup::decode(&[body, vec![0]].concat()).is_err());
-}
-
-// Known issue: journal/bug-old-backups.md
-/// The earliest builds began the file with the time at which it was taken. This has only their outermost layout.
-#[test]
-#[should_panic(expected = "a backup of the earliest builds is refused")]
-fn a_backup_of_the_earliest_builds_is_read() {
-    let (taken_unix_us, head) = (1_798_800_000_000_000_u64, (1_u64, 0_u8, 7_u64, 0_u64, 1_u64, false));
-    let mut body = ferry_wire::encode(&(taken_unix_us, head, None::<()>, Vec::<()>::new()));
-    body[0] = 1;
-    Backup::decode(&body).expect("a backup of the earliest builds is refused");
+    for format in layouts() {
+        let body = fs::read(golden(format, "busy.backup")).unwrap().split_off(DIGEST_BYTES);
+        assert!(Backup::decode(&[body, vec![0]].concat()).is_err());
+    }
 }
 
 #[test]

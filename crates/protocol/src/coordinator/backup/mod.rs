@@ -32,10 +32,12 @@ pub enum Unreadable {
 impl Backup {
     /// Reads a backup of any format, as if this build had written it.
     pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
-        match bytes.first() {
-            Some(1) => old::read::<1>(bytes),
-            Some(2) => old::read::<2>(bytes),
-            Some(3) => old::read::<3>(bytes),
+        match bytes {
+            // A later one begins with whether its head has an identity, and these with a time.
+            [1, 2..=u8::MAX, ..] => old::early::read(bytes),
+            [1, ..] => old::read::<1>(bytes),
+            [2, ..] => old::read::<2>(bytes),
+            [3, ..] => old::read::<3>(bytes),
             _ => decode_whole(VERSION, bytes),
         }
     }

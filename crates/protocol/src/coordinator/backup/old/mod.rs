@@ -4,6 +4,8 @@
 //! borrowed from today's code. Before you change one, copy it here: the golden backups in
 //! `crates/ferry/tests/log/golden` fail until you have.
 
+pub mod early;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
@@ -28,8 +30,17 @@ use crate::soundness;
 /// Reads a backup of format `F`, into one that has only a snapshot.
 pub fn read<const F: u8>(bytes: &[u8]) -> Result<super::Backup, Unreadable> {
     let Backup::<F> { head, snapshot, batches } = decode_whole(F, bytes)?;
-    let mut ledger =
-        snapshot.map(|(_, bytes)| decode_whole(F, &bytes).map(Ledger::<F>::renew)).transpose()?;
+    let ledger = snapshot.map(|(_, bytes)| decode_whole(F, &bytes)).transpose()?;
+    let (identity, _term, _leader, _nonce, index, _beat, _deaf) = head;
+    replay(log::Head { identity, index, ..log::Head::default() }, ledger, batches)
+}
+
+fn replay<const F: u8>(
+    head: log::Head,
+    ledger: Option<Ledger<F>>,
+    batches: Vec<Batch<F>>,
+) -> Result<super::Backup, Unreadable> {
+    let mut ledger = ledger.map(Ledger::renew);
     if !ledger.as_ref().is_none_or(soundness::ledger) {
         return Err(Unreadable::Unsound);
     }
@@ -44,13 +55,8 @@ pub fn read<const F: u8>(bytes: &[u8]) -> Result<super::Backup, Unreadable> {
             ledger.iter_mut().for_each(ledger::Ledger::finish_rollout);
         }
     }
-    let (identity, _term, _leader, _nonce, index, _beat, _deaf) = head;
-    let snapshot = ledger.map(|ledger| (index, ferry_wire::encode(&ledger)));
-    Ok(super::Backup {
-        head: log::Head { identity, index, ..log::Head::default() },
-        snapshot,
-        batches: Vec::new(),
-    })
+    let snapshot = ledger.map(|ledger| (head.index, ferry_wire::encode(&ledger)));
+    Ok(super::Backup { head, snapshot, batches: Vec::new() })
 }
 
 /// A field that came with format 2. In format 1 it takes no bytes, and has its default.
