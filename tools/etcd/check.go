@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -23,32 +24,45 @@ const firstSealedFormat = 4
 var errOldFormat = errors.New("its log has an older format. Go back to the program that wrote it, or restore " +
 	`a backup from that on empty disks: see "An upgrade" in docs/runbook.md`)
 
-// checkDatabase touches every page in use, and checks what Ferry has stored: see crates/node/src/log/schema.rs.
-// Opening the database also waits for a dying etcd to let go.
-func checkDatabase(path string) error {
+// buckets are all that a database may have.
+var buckets = []string{"alarm", "auth", "authRoles", "authUsers", "cluster", "key", "lease", "members", "members_removed", "meta"}
+
+// checkDatabase touches every page in use. It checks what Ferry has stored (see crates/node/src/log/schema.rs), and
+// etcd's own records. Opening the database also waits for a dying etcd to let go.
+func checkDatabase(path string) (*contents, error) {
 	db, err := bolt.Open(path, 0, &bolt.Options{ReadOnly: true})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer db.Close()
-	log := contents{live: map[string][]byte{}}
-	return db.View(func(tx *bolt.Tx) error {
+	log := &contents{live: map[string][]byte{}, own: records{members: map[uint64]bool{}}}
+	return log, db.View(func(tx *bolt.Tx) error {
 		err := tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
-			return bucket.ForEach(func(revision, value []byte) error {
-				if string(name) == "key" {
-					log.add(revision, value)
+			if !slices.Contains(buckets, string(name)) {
+				return fmt.Errorf("etcd has no bucket %q", name)
+			}
+			return bucket.ForEach(func(key, value []byte) error {
+				if string(name) != "key" {
+					return log.own.add(string(name), key, value)
 				}
+				log.add(key, value)
 				return nil
 			})
 		})
-		return errors.Join(err, log.check())
+		if err != nil {
+			return err
+		}
+		return cmp.Or(log.check(), log.own.check(log.revision))
 	})
 }
 
 // contents is what the revisions of all keys add up to.
 type contents struct {
-	// live has each key's value, without its digest.
+	// live has each key's value.
 	live map[string][]byte
+	// revision is the last.
+	revision int64
+	own      records
 	// damage is the last that was found.
 	damage error
 	// sealed and old count the values that match their digests, and those that do not and name an old format.
@@ -60,14 +74,17 @@ func (c *contents) add(revision, value []byte) {
 	pbutil.MustUnmarshalMessage(&pair, value)
 	key, end := string(pair.Key), max(len(pair.Value)-sha256.Size, 0)
 	sum := sha256.Sum256(slices.Concat(pair.Key, pair.Value[:end]))
+	c.revision = mvcc.BytesToRev(revision).Main
 	switch {
 	case mvcc.IsTombstone(revision):
 		delete(c.live, key)
-	case mvcc.BytesToRev(revision).Main != pair.ModRevision:
+	case c.revision != pair.ModRevision:
 		c.damage = fmt.Errorf("%q is filed under another revision than its own", key)
+	case pair.Lease != 0 || pair.Version <= 0 || pair.CreateRevision <= 0 || pair.CreateRevision > c.revision:
+		c.damage = fmt.Errorf("etcd's own record of %q is not as it was written", key)
 	case strings.HasPrefix(key, copiedPrefix):
 	case bytes.Equal(sum[:], pair.Value[end:]):
-		c.live[key] = pair.Value[:end]
+		c.live[key] = bytes.Clone(pair.Value)
 		c.sealed++
 	default:
 		c.damage = fmt.Errorf("%q does not match its digest", key)
@@ -96,8 +113,8 @@ func (c *contents) check() error {
 		}
 		reached = index
 	}
-	if head := c.live["head"]; len(head) >= 8 {
-		last = binary.BigEndian.Uint64(head[len(head)-8:])
+	if head := c.live["head"]; len(head) >= 8+sha256.Size {
+		last = binary.BigEndian.Uint64(head[len(head)-8-sha256.Size:])
 	}
 	if reached != last {
 		return fmt.Errorf("the head is at batch %d, and the log ends at %d", last, reached)

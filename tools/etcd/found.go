@@ -6,12 +6,15 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 )
 
 const foundingIndex, foundingTerm = 1, 1
+
+const clusterName = "ferry"
 
 // foundDisk writes the beginning of a log, which comes out the same on every member.
 //
@@ -28,8 +31,8 @@ func foundDisk(args []string) error {
 	if err != nil {
 		return err
 	}
-	return install(*dir, cluster, *peerURL, func(path string) error {
-		return writeMembers(path, cluster.Members())
+	return install(*dir, cluster, *peerURL, func(staging string) (*raftLog, error) {
+		return logFrom(foundingIndex, foundingTerm), writeMembers(datadir.ToBackendFileName(staging), cluster.Members())
 	})
 }
 
@@ -39,7 +42,7 @@ func clusterOf(members string) (*membership.RaftCluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return membership.NewClusterFromURLsMap(zap.NewNop(), "ferry", urls)
+	return membership.NewClusterFromURLsMap(zap.NewNop(), clusterName, urls)
 }
 
 func writeMembers(path string, members []*membership.Member) error {

@@ -20,8 +20,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// install replaces a member's disk with one built around the database that write puts at path.
-func install(dir string, cluster *membership.RaftCluster, peerURL string, write func(path string) error) error {
+// install replaces a member's disk with one built around the database that write puts in staging, and the Raft log that it returns.
+func install(dir string, cluster *membership.RaftCluster, peerURL string, write func(staging string) (*raftLog, error)) error {
 	staging := filepath.Join(dir, "staging")
 	if err := os.RemoveAll(staging); err != nil {
 		return err
@@ -30,20 +30,20 @@ func install(dir string, cluster *membership.RaftCluster, peerURL string, write 
 	if err := os.MkdirAll(datadir.ToSnapDir(staging), 0o700); err != nil {
 		return err
 	}
-	if err := write(datadir.ToBackendFileName(staging)); err != nil {
+	log, err := write(staging)
+	if err != nil {
 		return err
 	}
-	if err := errors.Join(beginLog(staging, cluster, peerURL), syncDir(datadir.ToSnapDir(staging))); err != nil {
+	if err := errors.Join(writeLog(staging, cluster, peerURL, log), syncDir(datadir.ToSnapDir(staging))); err != nil {
 		return err
 	}
 	return exchange(datadir.ToMemberDir(staging), datadir.ToMemberDir(dir))
 }
 
-// beginLog writes a Raft log that starts where the database ends, as if a leader had just sent it.
-func beginLog(dir string, cluster *membership.RaftCluster, peerURL string) error {
+// writeLog writes a Raft log in the name of the member at peerURL.
+func writeLog(dir string, cluster *membership.RaftCluster, peerURL string, from *raftLog) error {
 	db := backend.NewDefaultBackend(zap.NewNop(), datadir.ToBackendFileName(dir))
 	defer db.Close()
-	index, term := schema.ReadConsistentIndex(db.ReadTx())
 	roster, _ := schema.NewMembershipBackend(zap.NewNop(), db).MustReadMembersFromBackend()
 	members, clusterID := cluster.Members(), uint64(cluster.ID())
 	var self uint64
@@ -63,9 +63,9 @@ func beginLog(dir string, cluster *membership.RaftCluster, peerURL string) error
 		return err
 	}
 	return errors.Join(
-		log.SaveSnapshot(&walpb.Snapshot{Index: &index, Term: &term, ConfState: allVote(members)}),
+		log.SaveSnapshot(&walpb.Snapshot{Index: &from.startIndex, Term: &from.startTerm, ConfState: allVote(members)}),
 		// The member may have voted in this term. A vote for itself keeps it from voting again.
-		log.Save(&raftpb.HardState{Term: &term, Vote: &self, Commit: &index}, nil),
+		log.Save(&raftpb.HardState{Term: &from.term, Vote: &self, Commit: &from.commit}, from.entries),
 		log.Close(),
 	)
 }

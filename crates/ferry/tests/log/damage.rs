@@ -12,11 +12,14 @@ use ferry_node::local::{Disk, Process};
 use ferry_node::log::Store;
 use ferry_wire::log::{Head, Reply, Request, Snapshot};
 
-use crate::disks::assert_no_quorum;
 use crate::members::{ALL, CLIENT, FERRY, Members, besides, eventually, links_of, settle};
 use crate::writer::{Writer, append};
 
 const STATE: &[u8] = b"slot 7 is with worker 2";
+
+fn find<'a>(bytes: &'a [u8], text: &'a [u8]) -> impl Iterator<Item = usize> + 'a {
+    (0..bytes.len()).filter(move |&at| bytes[at..].starts_with(text))
+}
 
 /// Changes the last byte of some text, wherever it stands in a member's database. Says whether it was found.
 fn turn_bit(members: &Members, member: u8, text: &[u8]) -> bool {
@@ -155,17 +158,74 @@ async fn write_over_a_damaged_head() -> bool {
     members.leader().await == leader
 }
 
-// Known issue: journal/bug-damaged-disk.md
 #[tokio::test]
-#[should_panic(expected = "a wrong bit in etcd's own records goes unnoticed")]
 async fn a_disk_with_a_wrong_bit_in_etcds_own_records_is_a_damaged_one() {
     let members = Members::start();
-    members.read_from(0).await;
+    // etcd notes its version a while after it has started.
+    eventually("etcd to note its version", async || {
+        members.read_from(0).await;
+        let database = fs::read(members.tier.folder().disk(0).join("member/snap/db")).unwrap();
+        find(&database, b"storageVersion3.7.0").next().map(drop)
+    })
+    .await;
     members.kill(&ALL);
-    assert!(turn_bit(&members, 0, b"consistent_index"));
-    let said = inspect(&members.tier.folder().disk(0));
-    drop(members);
-    assert!(said.contains("damaged"), "a wrong bit in etcd's own records goes unnoticed: {said}");
+    let disk = members.tier.folder().disk(0);
+    assert!(inspect(&disk).contains("holds"));
+    let path = disk.join("member/snap/db");
+    let sound = fs::read(&path).unwrap();
+    // Each record's key, and so many bytes of its value. The last two of the index may name an earlier entry.
+    for (key, value_bytes) in [
+        ("consistent_index", 6),
+        ("term", 8),
+        (r#"confState{"voters":["#, 18),
+        ("storageVersion", 5),
+        ("clusterVersion", 5),
+        ("authRevision", 8),
+        (r#"{"id":"#, 18),
+        ("members_removed", 0),
+    ] {
+        for offset in 0..key.len() + value_bytes {
+            let mut bytes = sound.clone();
+            find(&sound, key.as_bytes()).for_each(|at| bytes[at + offset] ^= 1);
+            fs::write(&path, bytes).unwrap();
+            let said = inspect(&disk);
+            assert!(said.contains("damaged"), "a wrong bit at {offset} of {key} goes unnoticed: {said}");
+        }
+    }
+}
+
+/// etcd would take the second write for applied, and answer from then on as if it had never been made.
+#[tokio::test]
+async fn a_database_that_claims_a_write_which_it_lacks_is_a_damaged_one() {
+    let members = Members::start();
+    let copy = members.tier.folder().disk(0).with_extension("old");
+    let (path, mut databases) = (copy.join("member/snap/db"), Vec::new());
+    for index in 1..=2 {
+        assert_eq!(settle(&mut members.store(), append(index, None)).await, Reply::Written);
+        let database = eventually("the write to reach the database", async || {
+            members.save_disk(0);
+            let (bytes, key) = (fs::read(&path).unwrap(), format!("log/{index:020}/batch"));
+            let has_it = find(&bytes, key.as_bytes()).next().is_some();
+            (has_it && inspect(&copy).contains("holds")).then_some(bytes)
+        });
+        databases.push(database.await);
+    }
+    let said: serde_json::Value = serde_json::from_str(&inspect(&copy)).unwrap();
+    let mut early = databases[0].clone();
+    for (key, field) in [("consistent_index", "last_index"), ("term", "last_term")] {
+        let value = said["holds"][field].as_u64().unwrap().to_be_bytes();
+        find(&databases[0], key.as_bytes())
+            .for_each(|at| early[at + key.len()..][..8].copy_from_slice(&value));
+    }
+    fs::write(&path, early).unwrap();
+    assert!(inspect(&copy).contains("lacks entry"), "{}", inspect(&copy));
+}
+
+/// The leader's etcd never reads this record again, and a member that started on it would not run.
+#[tokio::test]
+async fn a_wrong_bit_in_etcds_own_records_is_not_copied() {
+    let members = Members::start();
+    offer_damage(&members, members.leader().await, b"clusterVersion3.7", "etcd's own record").await;
 }
 
 /// Every value is as it was written, as when damage to the database's own pages has hidden a key.
@@ -284,28 +344,14 @@ async fn leave_writes_on_a_read_only_disk() -> (Members, Writer, ReadOnly) {
     (members, writer, read_only)
 }
 
+/// The writer's next write fits only the head of its last, so it goes on only if none is lost.
 #[tokio::test]
-async fn writes_that_only_a_read_only_disk_has_are_not_lost() {
+async fn the_log_returns_with_writes_that_only_a_read_only_disk_has() {
     let (members, writer, read_only) = leave_writes_on_a_read_only_disk().await;
-    assert_no_quorum(&members).await;
+    writer.progress().await;
     drop(read_only);
     members.restart(2, Disk::Kept);
     writer.check(&members).await;
-}
-
-// Known issue: journal/bug-read-only-disk.md
-#[tokio::test]
-#[should_panic(expected = "the log waits for the read-only disk")]
-async fn the_log_returns_with_writes_that_only_a_read_only_disk_has() {
-    let (members, writer, read_only) = leave_writes_on_a_read_only_disk().await;
-    let mut answer = Reply::Unknown;
-    for _ in 0..3 {
-        answer = members.store().call(Request::Read { after: 0 }).await;
-    }
-    let confirmed = writer.confirmed();
-    drop((writer, read_only, members));
-    let Reply::Read { head, .. } = answer else { panic!("the log waits for the read-only disk") };
-    assert!(head.index >= confirmed);
 }
 
 #[test]

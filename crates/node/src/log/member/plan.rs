@@ -66,6 +66,8 @@ pub enum Plan {
     Resume,
     /// Replace the disk with a copy of the leader's, made after the other two have committed alone.
     Copy,
+    /// Take over the log of this member, which cannot run and ends later. Then plan again.
+    Adopt(u8),
     Wait,
 }
 
@@ -88,6 +90,7 @@ pub fn plan(id: u8, disk: &Disk, others: &[(u8, Option<Standing>)]) -> Plan {
         }
         _ => false,
     };
+    let is_unable = |(_, standing): &&(u8, Option<Standing>)| matches!(standing, Some(Standing::Unable(_)));
 
     if *disk == Disk::Empty && standings().all(|standing| standing.is_some_and(unused)) {
         Plan::Found
@@ -95,6 +98,8 @@ pub fn plan(id: u8, disk: &Disk, others: &[(u8, Option<Standing>)]) -> Plan {
         Plan::Resume
     } else if standings().all(|standing| matches!(standing, Some(Standing::Active { .. }))) {
         Plan::Copy
+    } else if let Some(&(lender, _)) = others.iter().find(is_unable).filter(|_| disk.end().is_some()) {
+        Plan::Adopt(lender)
     } else {
         Plan::Wait
     }
@@ -145,7 +150,7 @@ mod tests {
     #[test]
     fn two_go_on_without_one_that_cannot_run_only_if_they_hold_all_that_it_does() {
         let (behind, unable) = (holds(2, 9), Some(Standing::Unable(holds(2, 20))));
-        for (third, then) in [(19, Plan::Wait), (20, Plan::Resume), (21, Plan::Resume)] {
+        for (third, then) in [(19, Plan::Adopt(2)), (20, Plan::Resume), (21, Plan::Resume)] {
             let active = Some(Standing::Active { unused: false, from: holds(2, third).end() });
             for standing in [stopped(&holds(2, third)), active] {
                 assert_eq!(plan(0, &behind, &[(1, standing), (2, unable.clone())]), then);

@@ -1,11 +1,11 @@
-//! The talk between supervisors: one dials, and the other sends its member's standing and hangs up.
+//! The talk between supervisors: one dials and asks, and the other sends its member's standing, or its disk, and hangs up.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -17,9 +17,14 @@ use super::plan::Standing;
 use crate::keys::{Keys, Role};
 
 const PATIENCE: Duration = Duration::from_secs(2);
+pub const DISK_PATIENCE: Duration = Duration::from_secs(120);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 const MAX_CALLERS: usize = 256;
 const MAX_STANDING_BYTES: u64 = 64 << 10;
+
+/// The two questions, of one byte each.
+const STANDING: u8 = b's';
+const DISK: u8 = b'd';
 
 /// None if the supervisor there is dead, or out of reach.
 pub async fn ask(supervisor: SocketAddr, keys: Keys) -> Option<Standing> {
@@ -28,11 +33,21 @@ pub async fn ask(supervisor: SocketAddr, keys: Keys) -> Option<Standing> {
     standing.inspect_err(|error| tracing::debug!(%supervisor, "{error:#}")).ok()
 }
 
-async fn hear(supervisor: SocketAddr, keys: Keys) -> Result<Standing> {
+pub async fn borrow_disk(supervisor: SocketAddr, keys: Keys) -> Result<impl AsyncRead + Unpin> {
+    timeout(PATIENCE, dial(supervisor, keys, DISK)).await?
+}
+
+async fn dial(supervisor: SocketAddr, keys: Keys, question: u8) -> Result<impl AsyncRead + Unpin> {
     let stream = TcpStream::connect(supervisor).await?;
     stream.set_nodelay(true)?;
-    let stream = TlsConnector::from(keys.client).connect(Role::Log.server_name(), stream).await?;
-    let mut bytes = Vec::new();
+    let mut stream = TlsConnector::from(keys.client).connect(Role::Log.server_name(), stream).await?;
+    stream.write_all(&[question]).await?;
+    stream.flush().await?;
+    Ok(stream)
+}
+
+async fn hear(supervisor: SocketAddr, keys: Keys) -> Result<Standing> {
+    let (stream, mut bytes) = (dial(supervisor, keys, STANDING).await?, Vec::new());
     stream.take(MAX_STANDING_BYTES).read_to_end(&mut bytes).await?;
     Ok(ferry_wire::decode(&bytes)?)
 }
@@ -48,7 +63,10 @@ pub async fn answer(listener: TcpListener, keys: Keys, standing: watch::Receiver
         };
         while callers.try_join_next().is_some() {}
         if callers.len() < MAX_CALLERS {
-            callers.spawn(timeout(PATIENCE, tell(stream, acceptor.clone(), standing.clone(), etcd.clone())));
+            callers.spawn(timeout(
+                DISK_PATIENCE,
+                tell(stream, acceptor.clone(), standing.clone(), etcd.clone()),
+            ));
         }
     }
 }
@@ -60,13 +78,17 @@ async fn tell(
     etcd: Arc<Etcd>,
 ) -> Result<()> {
     stream.set_nodelay(true)?;
-    let mut stream = acceptor.accept(stream).await?;
+    let mut stream = timeout(PATIENCE, acceptor.accept(stream)).await??;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     ensure!(certificate.is_some_and(|certificate| Role::Log.holds(certificate)), "not a member of the log");
-    let mut standing = standing.borrow().clone();
-    if let Standing::Active { unused, .. } = &mut standing {
-        *unused = etcd.is_unused().await?;
+    if timeout(PATIENCE, stream.read_u8()).await?? == DISK {
+        etcd.lend_disk(&mut stream).await?;
+    } else {
+        let mut standing = standing.borrow().clone();
+        if let Standing::Active { unused, .. } = &mut standing {
+            *unused = timeout(PATIENCE, etcd.is_unused()).await??;
+        }
+        stream.write_all(&ferry_wire::encode(&standing)).await?;
     }
-    stream.write_all(&ferry_wire::encode(&standing)).await?;
     Ok(stream.shutdown().await?)
 }

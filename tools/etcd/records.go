@@ -1,0 +1,126 @@
+package main
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/pkg/v3/pbutil"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// versions are those that an etcd of Ferry's has ever written. A log has the first until its members have met.
+var versions = []string{"3.0.0", "3.7.0"}
+
+// records is what etcd keeps for itself in the database. None has a digest, but each is known beforehand, or follows
+// from something that has one. Ferry uses no leases and no accounts, and never changes the members.
+type records struct {
+	// index and term are those of the last entry of the Raft log that the database has taken in.
+	index, term uint64
+	compacted   int64
+	isAlarmed   bool
+	members     map[uint64]bool
+	voters      []uint64
+}
+
+func (r *records) add(bucket string, key, value []byte) error {
+	isSound := false
+	switch name := bucket + "/" + string(key); {
+	case name == "meta/consistent_index" && len(value) == 8:
+		r.index, isSound = binary.BigEndian.Uint64(value), true
+	case name == "meta/term" && len(value) == 8:
+		r.term, isSound = binary.BigEndian.Uint64(value), true
+	case name == "meta/scheduledCompactRev", name == "meta/finishedCompactRev":
+		revision := mvcc.BytesToRev(value)
+		r.compacted, isSound = max(r.compacted, revision.Main), revision.Sub == 0
+	case name == "meta/confState":
+		var state raftpb.ConfState
+		isSound = decodeExactly(value, &state)
+		r.voters = state.Voters
+	case name == "meta/storageVersion", name == "cluster/clusterVersion":
+		isSound = slices.Contains(versions, string(value))
+	case name == "auth/authRevision":
+		isSound = bytes.Equal(value, binary.BigEndian.AppendUint64(nil, 1))
+	case bucket == "members":
+		return r.addMember(key, value)
+	case bucket == "alarm":
+		var alarm etcdserverpb.AlarmMember
+		pbutil.MustUnmarshalMessage(&alarm, key)
+		r.isAlarmed, isSound = true, alarm.Alarm == etcdserverpb.AlarmType_NOSPACE
+	}
+	if !isSound {
+		return fmt.Errorf("etcd's own record %q in %q is not as it was written", key, bucket)
+	}
+	return nil
+}
+
+// addMember relies on a member's id being a hash of its address.
+func (r *records) addMember(key, value []byte) error {
+	var member membership.Member
+	isWhole := decodeExactly(value, &member) && string(key) == member.ID.String()
+	urls, err := types.NewURLs(member.PeerURLs)
+	if !isWhole || err != nil || membership.NewMember(member.Name, urls, clusterName, nil).ID != member.ID {
+		return fmt.Errorf("the log can have no member at %q with the id %q", member.PeerURLs, key)
+	}
+	r.members[uint64(member.ID)] = true
+	return nil
+}
+
+// decodeExactly notices a changed name too, which JSON's decoder would pass over.
+func decodeExactly(text []byte, value any) bool {
+	if json.Unmarshal(text, value) != nil {
+		return false
+	}
+	again, err := json.Marshal(value)
+	return err == nil && bytes.Equal(again, text)
+}
+
+func (r *records) check(lastRevision int64) error {
+	switch {
+	case r.index == 0 || r.term == 0:
+		return fmt.Errorf("the database does not say how much of the Raft log it has")
+	case r.compacted > lastRevision:
+		return fmt.Errorf("revision %d is compacted, and the last is %d", r.compacted, lastRevision)
+	case len(r.voters) == 0 || !slices.Equal(slices.Sorted(slices.Values(r.voters)), slices.Sorted(maps.Keys(r.members))):
+		return fmt.Errorf("the voters are not the members")
+	}
+	return nil
+}
+
+// checkAgainst compares the database's place in the Raft log with that log, which has checksums. etcd would skip the
+// entries up to a place that is too late. One that is too early does no harm: a write of Ferry's lands only once.
+func (c *contents) checkAgainst(log *raftLog) error {
+	if term, ok := log.termAt(c.own.index); !ok || term != c.own.term {
+		return fmt.Errorf("the Raft log has no entry %d of term %d, where the database ends", c.own.index, c.own.term)
+	}
+	for _, entry := range log.entries {
+		var request etcdserverpb.InternalRaftRequest
+		// A full database turns writes down.
+		if entry.GetIndex() > c.own.index || c.own.isAlarmed {
+			break
+		} else if entry.GetType() == raftpb.EntryNormal {
+			pbutil.MustUnmarshalMessage(&request, entry.GetData())
+		}
+		if compares := request.GetTxn().GetCompare(); len(compares) > 0 && !slices.ContainsFunc(compares, c.fails) {
+			return fmt.Errorf("the database ends at entry %d, and lacks entry %d", c.own.index, entry.GetIndex())
+		}
+	}
+	return nil
+}
+
+// fails knows Ferry's two conditions: that a key has a value, and that there is no key. Each write ends its own for good.
+func (c *contents) fails(compare *etcdserverpb.Compare) bool {
+	first, end := string(compare.Key), string(compare.RangeEnd)
+	if compare.Target == etcdserverpb.Compare_VALUE {
+		return !bytes.Equal(c.live[first], compare.GetValue())
+	}
+	isNamed := func(key string) bool { return key == first || first < key && key < end }
+	return slices.ContainsFunc(slices.Collect(maps.Keys(c.live)), isNamed)
+}
