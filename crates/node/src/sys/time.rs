@@ -29,6 +29,17 @@ pub fn unix_us() -> Result<u64, SystemTimeError> {
     Ok(UNIX_EPOCH.elapsed()?.as_micros() as u64)
 }
 
+/// How far the wall clock may be from the true time, if a time service keeps it and has told the kernel.
+pub fn clock_error() -> Option<Duration> {
+    // SAFETY: it is a C structure of integers, for which zero is valid. With no mode set, the call changes nothing.
+    let (state, clock) = unsafe {
+        let mut clock: libc::timex = std::mem::zeroed();
+        (libc::adjtimex(&raw mut clock), clock)
+    };
+    let error_us = u64::try_from(clock.maxerror).ok().filter(|_| ![-1, libc::TIME_ERROR].contains(&state));
+    error_us.map(Duration::from_micros)
+}
+
 /// Has this thread's timeouts end on time. By default the kernel may add 50 µs to each.
 pub fn sharpen_timers() {
     // SAFETY: this option takes one number and no pointer.
