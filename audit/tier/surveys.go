@@ -38,6 +38,8 @@ type Who func(public netip.AddrPort, at time.Time) (Ends, int)
 func NATLogs(ferry, dir string) Who {
 	return func(public netip.AddrPort, at time.Time) (Ends, int) {
 		command := exec.Command(ferry, "who", public.String(), "--at", at.UTC().Format(time.RFC3339Nano), "--nat-log", dir, "--json")
+		// The logs go by the same clock as the audit.
+		command.Env = append(command.Environ(), "FERRY_CLOCK_ERROR=0s")
 		text, _ := command.Output()
 		var said struct{ Holding struct{ Flow Ends } }
 		json.Unmarshal(text, &said) // Without an answer, the code says why.

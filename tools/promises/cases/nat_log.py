@@ -5,7 +5,8 @@ import time
 
 from rig import *
 
-NAT_LOG = {"FERRY_NAT_LOG": "nat"}
+# The questions and the logs go by one host's clock.
+NAT_LOG = {"FERRY_NAT_LOG": "nat", "FERRY_CLOCK_ERROR": "0s"}
 
 
 def who(t, public, at, folder="nat"):

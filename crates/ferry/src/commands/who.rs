@@ -4,18 +4,18 @@ use std::io::{self, Write};
 use std::net::SocketAddrV4;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ferry_node::BadInput;
-use ferry_node::nat_log::{Ending, Gap, History, Holding, Verdict};
+use ferry_node::nat_log::{Doubt, Ending, Gap, History, Holding, Verdict};
 use humantime::format_rfc3339_millis;
 
 use crate::print::Format;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exit codes:\n  0  a flow had it\n  1  nobody had it\n  2  bad input\n  3  the logs have a gap that matters, or it may have been a dead owner's flow"
+    after_help = "Exit codes:\n  0  a flow had it\n  1  nobody had it\n  2  bad input\n  3  the logs have a gap that matters, their clocks or contents are in doubt, or it may have been a dead owner's flow"
 )]
 pub struct Args {
     /// A public address and port.
@@ -27,12 +27,22 @@ pub struct Args {
     /// A folder with the NAT logs of all the instances, in folders of their own or not.
     #[arg(long, env = "FERRY_NAT_LOG", value_name = "DIR")]
     nat_log: PathBuf,
+    /// The most that a host's clock was wrong by, where its logs do not say. They do if a time service kept it.
+    #[arg(long, env = "FERRY_CLOCK_ERROR", value_name = "DURATION", value_parser = parse_clock_error)]
+    clock_error: Option<Duration>,
     #[command(flatten)]
     format: Format,
 }
 
+fn parse_clock_error(text: &str) -> Result<Duration> {
+    let error = humantime::parse_duration(text)?;
+    ensure!(error <= Duration::from_hours(24), "give a day at most");
+    Ok(error)
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
-    let history = History::read(&args.nat_log, args.port).context("--nat-log").map_err(BadInput)?;
+    let history =
+        History::read(&args.nat_log, args.port, args.clock_error).context("--nat-log").map_err(BadInput)?;
     let verdict = history.at(args.at);
     args.format.print(&verdict, print_verdict)?;
     let is_certain = verdict.gaps.is_empty() && verdict.dead.is_empty();
@@ -52,7 +62,23 @@ fn print_verdict(out: &mut dyn Write, verdict: &Verdict) -> io::Result<()> {
     verdict.gaps.iter().try_for_each(|&Gap { from, until }| {
         let from = if from == SystemTime::UNIX_EPOCH { "the beginning".into() } else { text(from) };
         writeln!(out, "This is not certain: no log speaks for the time from {from} to {}.", text(until))
-    })
+    })?;
+    verdict.doubts.iter().try_for_each(|&doubt| writeln!(out, "{}", explain(doubt)))
+}
+
+fn explain(doubt: Doubt) -> &'static str {
+    match doubt {
+        Doubt::NoSums => {
+            "A file of that time is from before there were checksums; compare it with another copy."
+        }
+        Doubt::UnknownClock => {
+            "No time service vouched for a host's clock; if you can, do so with --clock-error."
+        }
+        Doubt::SteppedClock => "A host's clock was stepped.",
+        Doubt::CloseCall => {
+            "The port or its slot changed hands within what the clocks may have been wrong by."
+        }
+    }
 }
 
 fn print_holding(out: &mut dyn Write, Holding { flow, from, until, ending }: Holding) -> io::Result<()> {

@@ -42,6 +42,10 @@ impl Chain {
         *self.0.insert(sum) == expected
     }
 
+    pub fn has_sums(&self) -> bool {
+        self.0.is_some()
+    }
+
     fn next(&self, rest: &[u8]) -> u32 {
         xxh3_64_with_seed(rest, self.0.unwrap_or(0).into()) as u32
     }

@@ -58,14 +58,19 @@ fn file(entries: &[(u64, Entry)]) -> String {
     String::from_utf8(text).unwrap()
 }
 
-/// The verdict at a time, as "client from..until ending, gaps".
+/// With the reader's word that the clocks were right.
 fn ask(files: &[&String], at: u64) -> String {
+    ask_assuming(Some(Duration::ZERO), files, at)
+}
+
+/// The verdict at a time, as "client from..until ending, gaps".
+fn ask_assuming(clock_error: Option<Duration>, files: &[&String], at: u64) -> String {
     let dir = tempfile::tempdir().unwrap();
     for (number, text) in files.iter().enumerate() {
         fs::write(dir.path().join(format!("{number}.{EXTENSION}")), text).unwrap();
     }
-    let Verdict { holding, dead, gaps } =
-        History::read(dir.path(), PORT.parse().unwrap()).unwrap().at(second(at));
+    let Verdict { holding, dead, gaps, .. } =
+        History::read(dir.path(), PORT.parse().unwrap(), clock_error).unwrap().at(second(at));
     let show = |time: SystemTime| time.duration_since(second(0)).unwrap().as_secs().to_string();
     let holding = holding.map_or("nobody".into(), |Holding { flow, from, until, ending }| {
         let [from, until] = [from, until].map(|time| time.map(show).unwrap_or_default());
@@ -173,9 +178,7 @@ fn without_sums(entries: &[(u64, Entry)]) -> String {
     lines(entries).iter().map(|line| serde_json::to_string(line).unwrap() + "\n").collect()
 }
 
-// Known issue: journal/bug-who-damaged.md
 #[test]
-#[should_panic(expected = "a changed digit in a file with no sums is believed")]
 fn a_changed_digit_in_a_file_from_before_there_were_sums_is_noticed() {
     let said = ask(&[&without_sums(&two_holders()).replace("10.0.0.2:", "10.0.0.3:")], 70);
     assert!(
@@ -185,10 +188,16 @@ fn a_changed_digit_in_a_file_from_before_there_were_sums_is_noticed() {
 }
 
 #[test]
-fn a_file_from_before_there_were_sums_is_read() {
+fn a_file_from_before_there_were_sums_is_read_and_is_never_certain() {
     let old = without_sums(&two_holders());
-    assert_eq!([20, 35, 70].map(|at| ask(&[&old], at)), ["1 10..30 Freed", "nobody", "2 40.. Unknown"]);
-    assert_eq!(ask(&[&old.replacen("freed", "\0\0\0", 1)], 35), "1 10.. Unknown, gap 10..35");
+    let said = ["1 10..30 Freed, gap 0..20", "nobody, gap 0..35", "2 40.. Unknown, gap 0..70"];
+    assert_eq!([20, 35, 70].map(|at| ask(&[&old], at)), said);
+    assert_eq!(ask(&[&old.replacen("freed", "\0\0\0", 1)], 35), "1 10.. Unknown, gap 0..35");
+    let newer = file(&[(99, has(&[SLOT], 0)), (110, freed(2)), (120, opened(3)), (200, Entry::Alive)]);
+    assert_eq!(
+        [105, 130].map(|at| ask(&[&old, &newer], at)),
+        ["2 40..110 Freed, gap 0..99", "3 120.. Unknown"]
+    );
 }
 
 /// What a scribe writes of each entry, at a true time at which its wall clock is so many seconds ahead.
@@ -234,17 +243,55 @@ fn nothing_is_certain_between_a_step_and_the_one_that_undoes_it() {
     assert_eq!(ask(&[&log], 65), "1 60..70 Freed, gap 20..65");
 }
 
-// Known issue: journal/bug-who-clock.md
 /// The clock is 30 s ahead from the start. At second 50 the port was truly the second client's.
 #[test]
-#[should_panic(expected = "a clock that was wrong all along is believed")]
 fn nothing_is_certain_by_a_clock_that_was_wrong_all_along() {
     let entries = two_holders().into_iter().map(|(at, entry)| (at, 30, entry));
     let log = scribed(&Vec::from_iter([(0, 30, has(&[], 0))].into_iter().chain(entries)));
-    let said = ask(&[&log], 50);
+    let said = ask_assuming(None, &[&log], 50);
     assert!(
         said.starts_with('2') || said.contains("gap"),
         "a clock that was wrong all along is believed: {said}"
+    );
+}
+
+fn clock(error_s: Option<u64>) -> Entry {
+    Entry::Clock { error: error_s.map(Duration::from_secs) }
+}
+
+#[test]
+fn an_answer_is_certain_only_if_it_holds_however_wrong_the_clock_may_have_been() {
+    let entries = |error_s| file(&[&[(0, clock(error_s))][..], &two_holders()].concat());
+    for (log, assumed) in [(entries(Some(3)), None), (entries(None), Some(Duration::from_secs(3)))] {
+        let said = [20, 28, 32, 35, 70, 98].map(|at| ask_assuming(assumed, &[&log], at));
+        let unsure = ["1 10..30 Freed, gap 25..31", "nobody, gap 29..35", "2 40.. Unknown, gap 99..101"];
+        let sure = ["1 10..30 Freed", "nobody", "2 40.. Unknown"];
+        assert_eq!(said, [sure[0], unsure[0], unsure[1], sure[1], sure[2], unsure[2]]);
+    }
+}
+
+/// The destination's clock is behind the source's, so the flow seems to end before it begins.
+#[test]
+fn what_two_hosts_wrote_within_their_clocks_errors_has_no_certain_order() {
+    let source = file(&[(0, clock(Some(3))), (1, took(1, true)), (22, opened(1)), (23, released(2))]);
+    let destination = file(&[(0, clock(Some(3))), (18, took(2, false)), (20, freed(1)), (99, Entry::Alive)]);
+    assert_eq!(ask(&[&source, &destination], 50), "1 22.. Unknown, gap 18..24");
+}
+
+#[test]
+fn a_scribe_says_how_wrong_its_clock_may_be_and_when_it_no_longer_knows() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut scribe = Scribe::new(dir.path(), Arc::default()).unwrap();
+    scribe.clocks = (second(0), at(0));
+    for (now, entry) in [(0, has(&[], 0))].into_iter().chain(two_holders()) {
+        scribe.vouch((now < 60).then_some(Duration::from_millis(20)));
+        scribe.write((second(now), at(now)), at(now), entry);
+    }
+    scribe.flush(false);
+    let log = fs::read_to_string(fs::read_dir(dir.path()).unwrap().next().unwrap().unwrap().path()).unwrap();
+    assert_eq!(
+        [20, 70].map(|at| ask_assuming(None, &[&log], at)),
+        ["1 10..30 Freed", "2 40.. Unknown, gap 40..70"]
     );
 }
 
@@ -372,7 +419,8 @@ fn a_new_file_leaves_no_gap() {
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
 
     let later = SystemTime::now() + hour;
-    let Verdict { holding, gaps, .. } = History::read(dir.path(), PORT.parse().unwrap()).unwrap().at(later);
+    let Verdict { holding, gaps, .. } =
+        History::read(dir.path(), PORT.parse().unwrap(), Some(Duration::ZERO)).unwrap().at(later);
     let opened = holding.unwrap().from.unwrap();
     assert!(
         matches!(gaps[..], [Gap { from, until }] if until == later && from > opened + Duration::from_millis(400))

@@ -25,9 +25,12 @@ impl Scene {
         survey.flows[0]
     }
 
-    /// Waits until the logs are whole up to `time`.
+    /// Waits until the logs are whole up to `time`. They go by the same clock as the test.
     fn who(&self, port: SocketAddrV4, time: SystemTime) -> Verdict {
-        let line = format!("who {port} --at {} --nat-log nat --json", humantime::format_rfc3339_nanos(time));
+        let line = format!(
+            "who {port} --at {} --nat-log nat --clock-error 0s --json",
+            humantime::format_rfc3339_nanos(time)
+        );
         let ask = || {
             serde_json::from_slice::<Verdict>(&self.shell.command(&line).output().unwrap().stdout).unwrap()
         };
@@ -92,7 +95,7 @@ fn the_nat_log_says_who_had_a_port_across_a_move_and_a_death() {
 
         let inherited = scene.who(lasting, moved).holding.unwrap().until.unwrap();
         let unknown = humantime::format_rfc3339_millis(inherited - std::time::Duration::from_secs(1));
-        scene.shell.fails(&format!("who {lasting} --at {unknown} --nat-log nat"), 3, "");
+        scene.shell.fails(&format!("who {lasting} --at {unknown} --nat-log nat --clock-error 0s"), 3, "");
         scene.shell.fails(&format!("who {lasting} --at {unknown} --nat-log .ferry/keys"), 2, "no NAT logs");
     });
 }
