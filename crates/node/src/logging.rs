@@ -43,8 +43,8 @@ pub(crate) fn event(node: NodeId, event: &Event) {
         Event::Foreign { node: foreign, identity } => {
             error!(%node, %identity, "{foreign} is of another tier or history; no slot is dealt out while it is heard")
         }
-        Event::LogRewound { version } => {
-            error!(%node, version, "the log is behind its nodes; back it up, empty its disks, and restore it")
+        Event::LogRewound { witness } => {
+            error!(%node, %witness, "the log is behind its nodes; back it up, empty its disks, and restore it")
         }
         Event::LogLost { identity } => error!(%node, %identity, "the log no longer holds this history"),
         Event::Staying(Delay::Draining) => info!(%node, "draining, in order to exit"),

@@ -1,5 +1,6 @@
 //! What a switch and a worker have in common: joining the tier, following its table, and writing to it.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -24,6 +25,9 @@ pub struct Membership {
     incarnation: Option<Incarnation>,
     /// Whether this life has said that the coordinators have another history.
     is_foreign: bool,
+    /// The histories in which a life of this node was ended by another. If such a log turns out to be alive, the two
+    /// would send the node away in turn.
+    outlasted: BTreeSet<Identity>,
     join_at: Time,
     events: Vec<(Time, Event)>,
     messages: Vec<(NodeId, Option<SocketAddr>, Message)>,
@@ -66,6 +70,7 @@ impl Membership {
             table: None,
             incarnation: None,
             is_foreign: false,
+            outlasted: BTreeSet::new(),
             join_at: Time::ZERO,
             events: Vec::new(),
             messages: Vec::new(),
@@ -103,6 +108,9 @@ impl Membership {
 
     /// Orders need no check of the leader's term: each states something that the log has committed.
     pub fn handle_order(&mut self, now: Time, from: CoordinatorId, of: Identity, order: Order) -> Heard {
+        if self.outlasted.contains(&of) {
+            return Heard::Nothing;
+        }
         if self.incarnation.is_some() && of != self.identity() {
             return self.handle_foreign(now, &order);
         }
@@ -126,7 +134,10 @@ impl Membership {
     fn handle_foreign(&mut self, now: Time, order: &Order) -> Heard {
         match *order {
             Order::Introduce => Heard::Asked,
-            Order::Outlasted(lost) if lost == self.identity() => self.end_life(now),
+            Order::Outlasted(lost) if lost == self.identity() => {
+                self.outlasted.insert(lost);
+                self.end_life(now)
+            }
             _ => Heard::Nothing,
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferry_protocol::{Drain, Ledger, Machine, Outbox, Switch};
 use ferry_wire::datagram::{HEADER_BYTES, Header, Renewal, read_value};
 use ferry_wire::log::Record;
-use ferry_wire::message::{Fence, Message, News, Order, Report};
+use ferry_wire::message::{Fence, Landmark, Message, News, Order, Report};
 use ferry_wire::table::Applicant;
 use ferry_wire::{ConfigFile, CoordinatorId, NodeId, Owner, SwitchId, Time, WorkerId};
 
@@ -56,7 +56,7 @@ impl Bench {
     /// Whether the request that the worker made in this second is granted.
     fn ask(&mut self, second: u32) -> bool {
         let (at, worker, mut ask) = (Time::ZERO + SECOND * second, self.worker.into(), Vec::new());
-        let asker = (self.ledger.table.version, self.applicant.address);
+        let asker = (self.ledger.table.version, self.applicant.address, Vec::<Landmark>::new());
         Header::Ask { at, leased: true }.write_with(&asker, &mut ask);
         let out = self.turn(|switch, now| switch.handle_datagram(now, worker, &ask));
         out.datagrams.iter().any(|(to, answer)| {

@@ -57,8 +57,8 @@ pub enum Event {
     Deposed,
     /// The log no longer holds the history that this coordinator had read.
     LogLost { identity: Identity },
-    /// The log is behind a node of its own history, which has this version. It must not be led.
-    LogRewound { version: Version },
+    /// The log lacks something of its own history that this node has told of. It must not be led.
+    LogRewound { witness: NodeId },
     /// A coordinator learned that the log has these records, which bring the table to `version`.
     /// The leader that wrote them says so before it acts on them; the others, when they read them.
     Logged { index: u64, version: Version, records: Vec<Record> },

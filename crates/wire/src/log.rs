@@ -5,11 +5,12 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 use utoipa::ToSchema;
 
 use crate::api::{Goal, OperationId, Outcome};
 use crate::config::Connectionless;
-use crate::table::{Applicant, Table, Version};
+use crate::table::{Applicant, Digest, Table, Version};
 use crate::{Config, CoordinatorId, Epoch, Identity, NodeId, Owner, SlotId, SwitchId};
 
 /// One attempt to take some slots from one worker to another.
@@ -19,6 +20,13 @@ pub struct Move {
     pub source: Owner,
     pub destination: Owner,
     pub slots: Vec<SlotId>,
+}
+
+impl Move {
+    /// Tells apart two moves that a rewound log gave one epoch.
+    pub fn digest(&self) -> Digest {
+        SipHasher13::new().hash(&crate::encode(self)) as Digest
+    }
 }
 
 /// Why a move did not happen.
@@ -242,6 +250,8 @@ pub struct Head {
     pub beat: u64,
     /// The leader is in touch with too few switches to fence a dead worker. A follower that hears enough takes over.
     pub deaf: bool,
+    /// The leader hears a foreign node, and no slot has been dealt out. If only a follower does, that takes over.
+    pub wary: bool,
 }
 
 /// The state that the batches up to `index` lead to. It stands in for them.

@@ -5,36 +5,47 @@
 
 use std::collections::BTreeMap;
 
-use ferry_wire::message::News;
-use ferry_wire::table::{Digest, Version};
-use ferry_wire::{Epoch, Identity, NodeId, Time};
+use ferry_wire::message::{Landmark, News};
+use ferry_wire::{Identity, NodeId, Time};
 
 use super::ledger::Ledger;
 
-/// How far a node says that it has come.
-#[derive(Clone, Copy, PartialEq)]
+/// How far a node says that it has come, or that others have.
+#[derive(Clone, PartialEq)]
 pub struct Claim {
     of: Identity,
-    pub version: Version,
-    digest: Digest,
-    epoch: Epoch,
+    landmarks: Vec<Landmark>,
 }
 
 impl Claim {
     pub fn read(of: Identity, news: &News) -> Option<Self> {
         match *news {
-            News::Switch { version, digest, .. } => Some(Self { of, version, digest, epoch: Epoch(0) }),
-            News::Worker { version, digest, epoch, .. } => Some(Self { of, version, digest, epoch }),
+            News::Switch { version, digest, ref landmarks, .. }
+            | News::Worker { version, digest, ref landmarks, .. } => {
+                Some(Self { of, landmarks: [&[Landmark::Table(version, digest)], &landmarks[..]].concat() })
+            }
             _ => None,
         }
     }
 
-    /// A rewound log that has gone on has the node's version again, but came to it by other changes.
     fn exceeds(&self, ledger: &Ledger) -> bool {
-        self.of == ledger.table.identity
-            && (self.version > ledger.table.version
-                || self.epoch >= ledger.next_epoch
-                || ledger.digest_at(self.version).is_some_and(|digest| digest != self.digest))
+        self.of == ledger.table.identity && self.landmarks.iter().any(|&landmark| ledger.lacks(landmark))
+    }
+}
+
+impl Ledger {
+    /// A rewound log that has gone on has the same versions and epochs again, but for other changes and other moves.
+    fn lacks(&self, landmark: Landmark) -> bool {
+        match landmark {
+            Landmark::Table(version, digest) => {
+                version > self.table.version || self.digest_at(version).is_some_and(|ours| ours != digest)
+            }
+            Landmark::Move(epoch, digest) => match self.move_in(epoch) {
+                Some(ours) => ours.digest() != digest,
+                None => epoch > self.forgotten_moves,
+            },
+            Landmark::Epoch(epoch) => epoch >= self.next_epoch,
+        }
     }
 }
 
@@ -47,15 +58,15 @@ impl Doubts {
     /// Returns whether the claim is one of them.
     pub fn hear(&mut self, now: Time, from: NodeId, claim: Claim, ledger: Option<&Ledger>) -> bool {
         let is_doubt = ledger.is_none_or(|ledger| claim.exceeds(ledger));
-        if is_doubt && self.0.get(&from).is_none_or(|&(known, _)| known != claim) {
+        if is_doubt && self.0.get(&from).is_none_or(|(known, _)| *known != claim) {
             self.0.insert(from, (claim, now));
         }
         is_doubt
     }
 
-    /// The oldest that remains.
-    pub fn review(&mut self, ledger: &Ledger) -> Option<(Claim, Time)> {
+    /// Who has made the oldest that remains, and since when.
+    pub fn review(&mut self, ledger: &Ledger) -> Option<(NodeId, Time)> {
         self.0.retain(|_, (claim, _)| claim.exceeds(ledger));
-        self.0.values().copied().min_by_key(|&(_, since)| since)
+        self.0.iter().map(|(&node, &(_, since))| (node, since)).min_by_key(|&(_, since)| since)
     }
 }

@@ -220,6 +220,7 @@ mod tests {
             let news = News::Switch {
                 version: ledger.table.version,
                 digest: ledger.table.digest,
+                landmarks: vec![],
                 silent: vec![],
                 fences: vec![],
                 departure: None,

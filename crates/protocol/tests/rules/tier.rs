@@ -107,7 +107,7 @@ impl Tier {
         News::Worker {
             version,
             digest,
-            epoch: Epoch(0),
+            landmarks: Vec::new(),
             asked_at: self.now,
             leased: true,
             reach: Default::default(),
@@ -117,7 +117,14 @@ impl Tier {
     /// The report of a switch that has this table, gives no age for any fence, and has lost these workers.
     pub fn switch_news(&self, silent: &[Owner]) -> News {
         let Table { version, digest, .. } = self.ledger.table;
-        News::Switch { version, digest, silent: silent.into(), fences: Vec::new(), departure: None }
+        News::Switch {
+            version,
+            digest,
+            landmarks: Vec::new(),
+            silent: silent.into(),
+            fences: Vec::new(),
+            departure: None,
+        }
     }
 
     pub fn order(&self, machine: &mut impl Machine, order: Order) -> Outbox {

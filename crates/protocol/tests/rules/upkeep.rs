@@ -81,7 +81,7 @@ impl Bench {
             let news = News::Worker {
                 version,
                 digest,
-                epoch: Default::default(),
+                landmarks: Vec::new(),
                 asked_at,
                 leased: true,
                 reach: Default::default(),
@@ -89,8 +89,14 @@ impl Bench {
             self.hear(NodeId::Worker(worker), news);
         }
         for &switch in switches {
-            let news =
-                News::Switch { version, digest, silent: Vec::new(), fences: Vec::new(), departure: None };
+            let news = News::Switch {
+                version,
+                digest,
+                landmarks: Vec::new(),
+                silent: Vec::new(),
+                fences: Vec::new(),
+                departure: None,
+            };
             self.hear(NodeId::Switch(switch), news);
         }
         self.commit();

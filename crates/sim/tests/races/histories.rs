@@ -115,6 +115,19 @@ fn a_tier_that_was_founded_as_new_learns_from_an_old_node_that_it_is_not() {
 }
 
 #[test]
+fn an_old_node_that_only_a_follower_hears_holds_back_the_first_owners() {
+    let mut script = Script::new();
+    let ([first, second, _], old) = (COORDINATORS, [A, SWITCHES[0], SWITCHES[1]]);
+    let others = all_but(&script, &old);
+    script.now(&old, cut(&[first, second]), s(60)).lose_the_log().restart(&others).restart(&COORDINATORS);
+    script.skip(s(1)).init(OldTier::Stopped);
+    script
+        .wait(s(3))
+        .begin(Goal::Scale(1))
+        .deals_nothing(s(6), "stop or restart switch 0, switch 1, worker 0.0");
+}
+
+#[test]
 fn an_old_switch_that_cannot_hear_is_waited_for_all_the_same() {
     let mut script = Script::new();
     let (old, deaf) = ([A, SWITCHES[0], SWITCHES[1]], Severs::Everything(Connections::Break));

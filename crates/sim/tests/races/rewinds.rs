@@ -84,29 +84,72 @@ fn a_rewound_log_is_noticed_though_joins_have_carried_it_past_the_survivors_vers
     assert_eq!(COORDINATORS.map(|it| script.counter(it, "leading")), [0; 3]);
 }
 
-// Known issue: journal/bug-rewound-log.md
+/// B still has its lease, from switches that have started again and know only the rewound log.
 #[test]
-#[should_panic(expected = "serve one slot of a rewound log")]
 fn a_rewound_log_gives_no_second_owner_while_all_that_know_better_are_cut_off() {
     let mut script = rewound_and_outrun(FOR_GOOD);
     script.run_on(s(10));
     assert!(script.servers(0).len() < 2, "{:?} serve one slot of a rewound log", script.servers(0));
 }
 
-/// A, B and C serve a slot each. The disks lose a move from A to C that was released, and those two are cut off until
-/// B's heir has been given that move's epoch.
+/// B wakes at any time from before the election until after A's heir would be named.
+#[test]
+fn a_rewound_log_gives_no_second_owner_beside_one_that_wakes_late() {
+    for frozen_ms in (0..5000).step_by(125) {
+        let mut script = rewound_and_outrun(FOR_GOOD);
+        script.now(&[B], Harm::Freeze, ms(frozen_ms));
+        for _ in 0..80 {
+            script.run_on(ms(100));
+            assert!(
+                script.servers(0).len() < 2,
+                "after a freeze of {frozen_ms} ms: {}",
+                script.world.transcript
+            );
+        }
+    }
+}
+
+/// The copy is from before four of the seven switches had joined. Those keep B leased, out of everybody else's reach.
 // Known issue: journal/bug-rewound-log.md
 #[test]
-#[should_panic(expected = "leads a log that has lost a released move")]
-fn a_log_that_has_lost_a_released_move_is_noticed_though_it_has_given_out_that_epoch_again() {
+#[should_panic(expected = "serve one slot of a rewound log")]
+fn a_rewound_log_gives_no_second_owner_beside_a_part_of_the_tier_that_it_never_knew() {
+    let mut script = Script::silent(Setup { idle_switches: 3..7, ..Setup::plain(1) }, 0);
+    let disks = script.wait(s(1)).world.copy_the_disks();
+    (3..7).for_each(|id| script.world.add_switch(SwitchId(id)));
+    script.wait(s(5)).begin(Goal::Drain(InstanceId(0))).wait(s(1));
+    let (island, rest) =
+        ([B, switch(3), switch(4), switch(5), switch(6)], [&SWITCHES[..], &COORDINATORS, &[C]].concat());
+    script.now(&island, cut(&rest), FOR_GOOD).now(&rest, Harm::Crash, ms(100)).now(
+        &[A],
+        Harm::Crash,
+        FOR_GOOD,
+    );
+    script.world.rewind_the_disks(disks);
+    script.run_on(s(10));
+    assert!(script.servers(0).len() < 2, "{:?} serve one slot of a rewound log", script.servers(0));
+}
+
+/// A, B and C serve a slot each. The disks lose a move from A to C that was released, and those two are cut off from
+/// `others` while B dies, whose heir would be given that move's epoch.
+fn lose_a_released_move(others: &[Site], cut_for: Duration) -> Script {
     let mut script = Script::silent(Setup { threads: vec![1; 4], ..Setup::plain(3) }, 0);
     let disks = script.begin(Goal::Scale(3)).wait(s(1)).world.copy_the_disks();
     let slot = (0..3).find(|&slot| script.servers(slot) == [A]).unwrap();
     CONTROL_PLANE.into_iter().for_each(|site| _ = script.at(Cue::Held, site, Harm::Crash, s(1)));
     assert_eq!(script.begin(Goal::Drain(InstanceId(0))).wait(ms(500)).servers(slot), [C]);
-    script.now(&[A, C], cut(&COORDINATORS), s(8)).now(&[B], Harm::Crash, FOR_GOOD);
+    script.now(&[A, C], cut(others), cut_for).now(&[B], Harm::Crash, FOR_GOOD);
     script.world.rewind_the_disks(disks);
     script.run_on(s(12));
-    let leaders = COORDINATORS.map(|it| script.counter(it, "leading"));
-    assert!(leaders == [0; 3], "one of {leaders:?} leads a log that has lost a released move");
+    script
+}
+
+#[test]
+fn a_log_that_has_lost_a_released_move_is_noticed_though_it_has_given_out_that_epoch_again() {
+    let switches_too = [COORDINATORS, SWITCHES].concat();
+    for (others, cut_for) in [(&COORDINATORS[..], s(8)), (&COORDINATORS, FOR_GOOD), (&switches_too, s(8))] {
+        let script = lose_a_released_move(others, cut_for);
+        let leaders = COORDINATORS.map(|it| script.counter(it, "leading"));
+        assert!(leaders == [0; 3], "one of {leaders:?} leads a log that has lost a released move");
+    }
 }
