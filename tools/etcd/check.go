@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -29,13 +30,15 @@ var buckets = []string{"alarm", "auth", "authRoles", "authUsers", "cluster", "ke
 
 // checkDatabase touches every page in use. It checks what Ferry has stored (see crates/node/src/log/schema.rs), and
 // etcd's own records. Opening the database also waits for a dying etcd to let go.
-func checkDatabase(path string) (*contents, error) {
+func checkDatabase(path string) (log *contents, err error) {
+	debug.SetPanicOnFault(true)
+	defer catchPanic(&err)
 	db, err := bolt.Open(path, 0, &bolt.Options{ReadOnly: true})
 	if err != nil {
 		return nil, err
 	}
 	defer db.Close()
-	log := &contents{live: map[string][]byte{}, own: records{members: map[uint64]bool{}}}
+	log = &contents{live: map[string][]byte{}, own: records{members: map[uint64]bool{}}}
 	return log, db.View(func(tx *bolt.Tx) error {
 		err := tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
 			if !slices.Contains(buckets, string(name)) {
@@ -54,6 +57,13 @@ func checkDatabase(path string) (*contents, error) {
 		}
 		return cmp.Or(log.check(), log.own.check(log.revision))
 	})
+}
+
+// catchPanic is for deferring. Both etcd and bbolt answer damage with a panic, or with a fault in a mapped file.
+func catchPanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("%v", cause)
+	}
 }
 
 // contents is what the revisions of all keys add up to.

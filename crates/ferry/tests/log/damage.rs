@@ -11,6 +11,7 @@ use ferry_lab::hooks::protocol::Impairment;
 use ferry_node::local::{Disk, Process};
 use ferry_node::log::Store;
 use ferry_wire::log::{Head, Reply, Request, Snapshot};
+use tokio::task::JoinSet;
 
 use crate::members::{ALL, CLIENT, FERRY, Members, besides, eventually, links_of, settle};
 use crate::writer::{Writer, append};
@@ -95,6 +96,41 @@ async fn restarts_do_not_spread_one_disks_damage_to_the_other_two() {
         let Reply::Read { snapshot: Some(read), .. } = members.read_from(member).await else { panic!() };
         assert_eq!(read, snapshot, "member {member}");
     }
+}
+
+/// etcd keeps 2,000 entries at most for a member that lags, and after that sends it a whole database.
+#[tokio::test]
+async fn a_member_that_was_far_behind_does_not_keep_the_leaders_damage() {
+    let (members, snapshot) = (Members::start(), Snapshot { index: 1, bytes: STATE.into() });
+    assert_eq!(settle(&mut members.store(), append(1, Some(snapshot.clone()))).await, Reply::Written);
+    // On a busy machine the lead may pass to the good disk.
+    for _ in 0..5 {
+        let leader = members.leader().await;
+        let [late, _] = besides(leader);
+        members.read_from(late).await;
+        members.cut(links_of(late));
+        let mut writers = JoinSet::new();
+        for mut store in (0..30).map(|_| members.store()) {
+            writers.spawn(async move {
+                for _ in 0..70 {
+                    while store.call(append(1000, None)).await == Reply::Unknown {}
+                }
+            });
+        }
+        writers.join_all().await;
+        damage(&members, leader, STATE).await;
+        members.cut([]);
+        let Reply::Read { snapshot: Some(read), .. } = members.read_from(late).await else { panic!() };
+        assert_eq!(read, snapshot);
+        if fs::read_to_string(members.tier.folder().output(Process::Log(late)))
+            .unwrap()
+            .contains("was sent a damaged")
+        {
+            return;
+        }
+        restart(&members, leader).await;
+    }
+    panic!("no damaged database was ever sent");
 }
 
 /// With a wrong address in both of the other disks, the member that it belongs to could never come back.
