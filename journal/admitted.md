@@ -13,7 +13,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | A frozen worker sends its last batch on waking, after its heir serves | Open: [woken-owner](bug-woken-owner.md) |
 | One stray SYN-ACK in 255 passes an heir's check | Mended: [stray-syn-ack](bug-stray-syn-ack.md) |
 | A rewound log may go unnoticed | Open: [rewound-log](bug-rewound-log.md) |
-| Two live logs of one tier would send each other's nodes away; a foreign node that only a follower hears holds nothing back | Not yet traced: [only read](bug-rewound-log.md#fix) |
+| Two live logs of one tier would send each other's nodes away; a foreign node that only a follower hears holds nothing back | Mended with [rewound-log](bug-rewound-log.md#fix) |
 | Each restore of a backup prefers the same eighth of the ports | Mended with [late-dns](bug-late-dns.md): it still does, but translates no query or ping for a hold-down |
 | A partition with a switch that the owner never heard of ends a flow | Mended: [unknown-switch](bug-unknown-switch.md) |
 | A reply that waited over four leases is refused | Mended: [late-reply](bug-late-reply.md). Open when ports or room are short: [silent-switch](bug-silent-switch.md) |
