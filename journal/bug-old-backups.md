@@ -22,7 +22,7 @@ its flows: the old program cannot be taught to refuse that. Three layouts were c
 Single commits between these had passing layouts of their own, which are refused.
 
 ## Cost
-About 550 lines of frozen types, and 1 MB of golden files. From the two earliest layouts, `dns_ntp` becomes `udp`, each peer may speak for every side as it did, and `egress_guard` and the keys of requests are dropped. The status has a new field, `format`. From format 1, a `hold_deadline` under 20 ms becomes 20 ms. A request that comes again
+About 550 lines of frozen types, and 450 KB of golden files. From the two earliest layouts, `dns_ntp` becomes `udp`, each peer may speak for every side as it did, and `egress_guard` and the keys of requests are dropped. The status has a new field, `format`. From format 1, a `hold_deadline` under 20 ms becomes 20 ms. A request that comes again
 with a key from an older format's backup is not run again, but gets 409 and not its first verdict.
 
 ## Tests
