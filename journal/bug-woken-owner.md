@@ -34,7 +34,7 @@ Two readings of the clock a turn, and one reading and two uncontended locks for 
 - `a_process_that_wakes_with_no_lease_sends_nothing` and `nor_does_a_thread_that_is_held_up_as_it_enters_the_kernel` in `crates/node/src/sys/alarm.rs`.
 - Expected to fail: `nor_does_one_that_is_held_up_there_with_its_watchdog` in `crates/node/src/sys/alarm.rs`.
 
-The first reproduction, run again on the shipped program: no packet in 12 tries of 12.
+The first reproduction, run again on the shipped program: no packet in 12 tries of 12. The case `woken-owner:in-a-call`, in which strace holds the thread as it enters the call, now holds too, on a debug build.
 
 ## Known issue
 If a whole machine is paused while a worker is inside a call that sends, that call goes on when it resumes, even if the worker has been fenced: up to 256 datagrams to one next hop. So does the one message that the kernel has begun on, if the worker is held up just then.
