@@ -46,9 +46,9 @@ def flood(flood, length=330, is_pool_full=False):
             balanced = count_out(t, OUTSIDE, (tcp(("192.0.2.9", port), OTHER_VIP, SYN, 1) for port in ports), BACKENDS)
             readings.append((tenants, balanced, t.alive(old, wait=0.7)))
             flows = sum(instance["flows"] for instance in t.json("status")["instances"])
-            note(
-                f"{now() - began:3.0f} s, {flows} flows: of 200 translated, balanced and old ones, {readings[-1]} pass"
-            )
+            shed = t.metric("switch", "ferry_switch_shed_total")
+            state = f"{now() - began:3.0f} s, {flows} flows, {shed} packets shed"
+            note(f"{state}: of 200 translated, balanced and old ones, {readings[-1]} pass")
         note(t.ferry("drain 0 --dry-run")[1][-250:])
         require(attacker.wait() == 0, "the flood was too slow")
         tenants, balanced, kept = map(min, zip(*readings))

@@ -118,6 +118,18 @@ def full_link():
         expect(took < 0.45, f"the backlog of {len(t.seen) - backlog} left in {took * 1e3:.0f} ms", "D53")
 
 
+@case("full-store", "D38", 12)
+def full_store():
+    """A switch is sent 400 MB for an instance that it cannot reach. It takes twice `switch_store_total` at most."""
+    with Tier('limits = { switch_store_total = "32MiB" }', env=BY_UDP, instances=1) as t:
+        before, packet = megabytes(t.pids["switch-0"]), udp(tenant(1), SERVER, bytes(8000))
+        with cut_from_switches(t, "instance-0"):
+            t.burst(TENANTS, [packet] * 50000, wait=1.5)
+            grown = megabytes(t.pids["switch-0"]) - before
+        require(grown > 8, "it has stored nothing")
+        expect(grown <= 64, f"it has grown by {grown:.0f} MiB")
+
+
 @case("full-link:queue", "D36", 10, "slow-to-drop", ALONE)
 def queue_of_a_full_link():
     """A link of 100 Mbit/s is offered twice that. Its packets are dropped after 20 ms, so those that pass are prompt."""
@@ -170,7 +182,7 @@ def drain_beside_a_full_link():
         expect(t.alive(connections) == 200, "no connection has ended", "D65")
 
 
-@case("jam:busy", "D33 D39", 25, load=ALONE, mbit=100, queue=150000, use=0.85, mtu=1500, switches=3)
+@case("jam:busy", "D33 D39", 25, "jammed-link", ALONE, mbit=100, queue=150000, use=0.85, mtu=1500, switches=3)
 @case("jam:jumbo", "D33 D39", 25, load=ALONE, mbit=100, queue=150000, use=0.6, mtu=8900, switches=3)
 @case("jam:slow", "D33 D39", 25, "jammed-link", ALONE, mbit=20, queue=64000, use=0.5, mtu=1500, switches=30)
 def jam(mbit, queue, use, mtu, switches):
@@ -192,6 +204,13 @@ def jam(mbit, queue, use, mtu, switches):
         note(f"before the cut, packets took up to {before * 1e3:.0f} ms")
         expect(after < 0.05, f"10 s after it, they take up to {after * 1e3:.0f} ms", "D33")
         expect_once_and_in_order(t, int(rate * 15), switches)
+
+
+def expect_short_waits(t, rows=""):
+    probes = passed(t.seen, OUTSIDE, UDP)
+    late = [s.at - s.delay - (probes[0].at - probes[0].delay) for s in probes if s.delay >= 0.25]
+    when = f"; those over 250 ms were sent from {min(late):.2f} to {max(late):.2f} s" if late else ""
+    expect(not late, f"the longest wait was {max(s.delay for s in probes) * 1e3:.0f} ms{when}", rows)
 
 
 def offer(t, edge, bundles, rate, seconds, each_millisecond=lambda: None):
@@ -217,8 +236,8 @@ def shared_core():
         offer(t, t.hop.socket, [load], 400000, 6, lambda: t.send(TENANTS, udp(tenant(1), SERVER, stamp(now()))))
         hog.kill()
         sleep(6)
-        longest, shed = max(s.delay for s in t.seen), t.metric("switch", "ferry_switch_shed_total")
-        expect(longest < 0.25, f"the longest wait was {longest * 1e3:.0f} ms, and {shed} packets were shed")
+        note(f"{t.metric('switch', 'ferry_switch_shed_total')} packets were shed")
+        expect_short_waits(t)
 
 
 @case("overload", "D40 D41", 15, load=ALONE, cores=4)
@@ -242,8 +261,7 @@ def overload():
         require(shed and not socket_drops(EDGE_PORT, EDGE_PORT + 1, EDGE_PORT + 2), "the worker was not the bottleneck")
         expect(-2 <= out + shed - sent < 50, f"of {sent}, {shed} are shed, and {out} come out, with markers", "D40")
         expect(passed(t.seen, OUTSIDE, UDP) == t.seen, "nothing is refused", "D40")
-        longest = max(s.delay for s in passed(t.seen, OUTSIDE, UDP))
-        expect(longest < 0.25, f"the longest wait was {longest * 1e3:.0f} ms", "D41")
+        expect_short_waits(t, "D41")
         expect(t.alive(connections) == 200, "no connection has ended", "D40")
 
 

@@ -8,8 +8,6 @@ import struct
 
 from rig import *
 
-from .floods import FLOODED
-
 
 def expect_once_and_in_order(t, count, flows):
     """Packet `n` was of flow `n % flows`."""
@@ -222,14 +220,10 @@ def many_hops(sizes, hosts=1000):
 @case("evening", "B3", 115, load=ALONE, cores=8)
 def evening():
     """Harborline's 40 instances, 200 switches and 12 million flows go to 64 instances, with few packets."""
-    tier = Tier(
-        "switches = 200",
-        env=BY_UDP,
-        instances=40,
-        spares=24,
-        **FLOODED | {"public": ["203.0.112.0/24", "203.0.113.0/25"]},
+    public, routes = ["203.0.112.0/24", "203.0.113.0/25"], TO_TENANTS + TO_OUTSIDE + route(
+        "backends", "0.0.0.0/0", 4790
     )
-    with tier as t, udp_socket((t.host, 4790)):
+    with Tier("switches = 200", public, routes, env=BY_UDP, instances=40, spares=24) as t, udp_socket((t.host, 4790)):
         flood = [compiled("flood"), t.host, "vip", "udp"]
         require(t.spawn([*flood, 150000, 90]).wait() == 0, "the flows opened too slowly")
         traffic = Traffic(t, tenants=200, switches=200)
@@ -240,4 +234,8 @@ def evening():
             require(flows >= 12e6, f"it has only {flows} flows")
             began, (code, said) = now(), t.ferry("scale 64 --force")
         expect(code == 0 and len(t.serving()) == 64, f"with {flows} flows, after {now() - began:.1f} s: {said[-300:]}")
+        shed = t.metric("switch", "ferry_switch_shed_total")
+        note(
+            f"{shed} packets were shed, and {socket_drops(*range(EDGE_PORT, EDGE_PORT + 200))} met a switch's full socket"
+        )
         traffic.judge()

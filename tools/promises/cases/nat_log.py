@@ -86,3 +86,31 @@ def clock():
         sleep(4)
         expect(examine(t, [(live, at, 2)])[0] == 0, f"of a flow that lived: {who(t, live, at)}")
         expect(examine(t, [(ended, at, None)])[0] == 0, f"of one that had ended over 3 s before: {who(t, ended, at)}")
+
+
+@case("nat-log:stuck-disk", "D87", 20, is_full=False)
+@case("nat-log:full-disk", "D87", 20, is_full=True)
+def bad_disk(is_full):
+    """For a while the NAT log's disk is full, or its writes hang. No packet waits, and what is not written is counted."""
+
+    def files():
+        return [path for path in (t.dir / "nat").rglob("*") if path.is_file()]
+
+    def written():
+        return sum(path.read_text().count("10.1.") for path in files())
+
+    t = Tier(public=None, instances=1, spares=0, env=NAT_LOG)
+    shell(f"mkdir {t.dir}/nat; mount -t tmpfs -o size={'256k' if is_full else '100m'} none {t.dir}/nat")
+    with t:
+        if not is_full:
+            aim = ["-e", "inject=write,writev,pwrite64:delay_enter=60s", *(f"-P{path}" for path in files())]
+            tracer = t.spawn(["strace", "-qq", "-f", "-o", "/dev/null", *aim, "-p", t.pids["instance-0"]])
+            sleep(1)
+        flows = (udp((f"10.1.0.{n % 200}", 1024 + n // 200), SERVER) for n in range(100000))
+        opened = len(passed(t.burst(TENANTS, flows, wait=2), OUTSIDE))
+        require(written() < 10000, "the disk kept up")
+        expect(opened == 100000, f"{opened} of 100,000 flows open")
+        shell(f"mount -o remount,size=100m {t.dir}/nat") if is_full else tracer.kill()
+        sleep(4)
+        counted = t.metric("instance", "ferry_worker_nat_log_lost_total")
+        expect(written() + counted >= 100000, f"afterwards {written()} are written, and {counted} counted as lost")
