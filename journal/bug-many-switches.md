@@ -5,6 +5,9 @@
 ## How it showed
 In the simulator. Through 200 switches, twice what a worker carries delayed packets by 300 to 500 ms. A step to four times does so through any number.
 
+From outside at 069545a, the case `overload` steps to 3.7 times what its worker carries, and `shared-core` to three times on a shared core. Packets waited up to 439 and 553 ms, and 481 and 554 in a second run.
+In that one, all that waited over 250 ms were sent in the first 0.2 and 0.4 s.
+
 ## Cause
 The share to admit travels in acknowledgements, which waited 64 ms at that size. And a link shed nothing until it owed 16 packets, which takes a quiet one a third of a second.
 
