@@ -12,7 +12,8 @@ use crate::report::Report;
 
 /// How much greater chance may make a moving slot's share of shed packets than the others', in standard deviations.
 const MOST_UNFAIRNESS: f64 = 4.0;
-/// A packet is compared with those that were sent within the same stretch of this length.
+/// A packet is compared with those that were sent within the same stretch of this length, and while the same slots of its
+/// worker were moving. A source sheds more of every slot from the moment of a plan, and only the planned would show that.
 const STRETCH_NS: u64 = 5_000_000;
 
 /// Packets sent and shed.
@@ -20,7 +21,8 @@ type Counts = [f64; 2];
 
 /// Over all of a source's moves, compares the packets of slots that were moving with its others of that time.
 pub(super) fn judge(case: &Case, report: &mut Report) {
-    let mut counts = BTreeMap::<(WorkerId, u64), [Counts; 2]>::new();
+    let mut counts = BTreeMap::<(WorkerId, u64, usize), [Counts; 2]>::new();
+    let changes = plans_and_closes(case);
     for offered in &case.recording.traffic.offered {
         let moving = moving_slots(case, Span::between(offered.at, offered.at + INTERVAL));
         if moving.is_empty() {
@@ -33,7 +35,8 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
                 let source = moves.find(|(span, _)| span.includes(sent)).map(|&(_, source)| source);
                 let tenure = case.timeline.tenures(slot).iter().find(|it| it.span.includes(sent));
                 if let Some(worker) = source.or(tenure.map(|tenure| tenure.owner.worker)) {
-                    let both = counts.entry((worker, sent.as_nanos() / STRETCH_NS)).or_default();
+                    let past = changes.get(&worker).map_or(0, |all| all.partition_point(|&at| at <= sent));
+                    let both = counts.entry((worker, sent.as_nanos() / STRETCH_NS, past)).or_default();
                     both[usize::from(source.is_some())][fate] += 1.0;
                 }
             }
@@ -41,7 +44,7 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
     }
     // The packets of its moving slots, how many more than their share were shed, and the variance of that by chance.
     let mut sources = BTreeMap::<WorkerId, [f64; 3]>::new();
-    for ((worker, _), [others, moved]) in counts.into_iter().filter(|(_, [others, _])| others[0] > 0.0) {
+    for ((worker, ..), [others, moved]) in counts.into_iter().filter(|(_, [others, _])| others[0] > 0.0) {
         let [sent, excess, variance] = sources.entry(worker).or_default();
         *sent += moved[0];
         *excess += moved[1] - moved[0] * others[1] / others[0];
@@ -55,6 +58,16 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
                 .push(format!("worker {worker}'s moving slots shed {percent:.1}% more than its others"));
         }
     }
+}
+
+/// For each source, in order, when one of its moves was planned or closed.
+fn plans_and_closes(case: &Case) -> BTreeMap<WorkerId, Vec<Time>> {
+    let mut changes = BTreeMap::<_, Vec<_>>::new();
+    for LoggedMove { of, planned, closed, .. } in case.timeline.history.moves.values() {
+        changes.entry(of.source.worker).or_default().extend(closed.iter().chain([planned]));
+    }
+    changes.values_mut().for_each(|times| times.sort());
+    changes
 }
 
 /// The moves that were open at some moment of this span: from when to when, and their source.
