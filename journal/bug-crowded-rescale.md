@@ -1,6 +1,6 @@
 # crowded-rescale: a rescale on a machine whose cores are full sheds packets
 
-**Open.**
+**Partly mended.**
 
 ## How it showed
 A tier grew from three instances to six, with its switches and the runner, on three cores of a busy machine. Two runs of three shed 14,729 and 20,239 packets, until seconds after the rescale had ended, and delayed none by over 156 ms.
@@ -10,14 +10,18 @@ At 2514181 three runs shed nothing, and their longest delays were 111 to 442 ms.
 It came with the fix of [shared-core](bug-shared-core.md). A worker sheds once packets have waited 110 ms, whoever has taken its core, and the new workers take time from the old.
 
 ## Fix
-None. The move already gives way, down to 2% of the worker's time, but the new workers' own turns remain. The fix of shared-core stays, since without it packets waited for up to 20 s.
-Not tried: waiting longer before shedding while a move may be the cause. That spares a short crowding, and risks the 250 ms in a long one.
+If a worker's queue began during a move, waits for a core lead to shedding only once packets have waited 450 ms, and not 110. That covers the delays that were seen at 2514181. The move has long since given way, down to 2% of the worker's time.
+
+A crowding that lasts longer still sheds, since without that packets waited for up to 20 s. Until it ends, a short one cannot be told from a long one, so no rule can both spare the first and keep 250 ms in the second. Time is the promise that gives way.
 
 ## Cost
-None.
+If a worker loses part of its core during a move, for whatever reason, its packets may wait 450 ms times its overload before shedding shortens the queue.
 
 ## Tests
-`a_rescale_that_crowds_its_sources_core_sheds_nothing` in `crates/sim/tests/races/overload/waits.rs`, expected to fail.
+`a_rescale_that_crowds_its_sources_core_sheds_nothing` and `the_queue_of_a_source_that_stays_crowded_is_bounded` in `crates/sim/tests/races/overload/waits.rs`. Still failing there: `a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing`.
 
 ## Known issue
-If workers share cores that are already nearly full, growing the tier on that machine can make the switches shed packets, during the rescale and after it, because the new workers take time from the old. No accepted packet is lost and no connection is reset. Give each worker a core of its own.
+If workers share cores that are already nearly full, growing the tier on that machine can delay packets by half a second or more, because the new workers take time from the old. If that goes on, the switches shed packets. No accepted packet is lost and no connection is reset. Give each worker a core of its own.
+
+## Review
+The fix has not been reviewed. The test that such a move gets no fixed share now has a longer queue, so that it still sheds.

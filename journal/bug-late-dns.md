@@ -36,3 +36,4 @@ If `timeouts.port_hold_down` is raised above `timeouts.udp` on a running tier, U
 The review extended the rule to a short `timeouts.udp`. The simulator's checker had to follow it: after a restore or a slot's fourth death, it lets translated UDP be refused for a hold-down.
 For the same reason the tests of a lost log, which shorten `timeouts.udp`, now shorten `port_hold_down` with it.
 A second review found both changes forced, though the checker grants the whole hold-down even if the earlier deaths are old. On the shipped program, with a timeout of 6 s, none of 40,000 late answers went astray (`late-dns:brief-udp`).
+That a move after the quarantine prolongs only the checker's wait for ports was checked by reading, by someone who had not written it. That wait ends when it did, and every other ends no later, so it only takes an excuse away.

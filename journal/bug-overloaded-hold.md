@@ -1,6 +1,6 @@
 # overloaded-hold: a hold that waits out its deadline in an overload delays packets by over 250 ms
 
-**Open.**
+**Partly mended.**
 
 ## How it showed
 
@@ -17,19 +17,20 @@ in which nothing may be shed.
 In the seed the queue was the source's, and the hold came last. A source waits for a long queue to shorten, but for 400 ms at most. That this wait had run out fits the transcript, but was not traced, and no race has that order.
 
 ## Fix
+A source took its own hold for relief, since it was idle and its switches leave held packets out of their queue. So it had all admitted. Now it sheds no less during a hold than before it, for the 30 ms that its saturation lasts.
+In the race the hold gathers 30 ms of work and not 80, and the longest delay is 277 ms on UDP and 282 on rings.
 
-None was tried. A destination could shed at once for an overload that its source has already shown. Like the step in [many-switches](bug-many-switches.md), that needs a wider definition of overload in both checkers.
+The rest is a [steep step](bug-many-switches.md) for the destination, which gathers 190 ms before anything may be shed for it. By reckoning, to find that it is saturated a slice sooner and to hand it next to nothing would only just keep the bound at this load. That was not tried.
 
 ## Cost
-
-None so far.
+A worker that a hold happens to relieve sheds for up to 30 ms longer, which is within the 50 that are allowed.
 
 ## Tests
-
-- `a_hold_that_waits_out_its_deadline_in_an_overload_delays_no_packet_by_over_250_ms` in `crates/sim/tests/races/overload/waits.rs`, expected to fail
-
-Any change to the simulator's dice may make another seed of `every_overloads_queue_is_short` fail in this way.
+`shedding_goes_on_through_a_hold` in `crates/sim/tests/races/overload/waits.rs`. Still failing there: `a_hold_that_waits_out_its_deadline_in_an_overload_delays_no_packet_by_over_250_ms`.
 
 ## Known issue
 
-If slots move while a worker is offered over twice what it carries, and a next hop does not answer the move's marker, accepted packets can wait over 250 ms: about 290 ms in the simulator. Have next hops answer the tier's echo requests, and relieve an overload by adding instances rather than by draining one.
+If slots move while a worker is offered over twice what it carries, and a next hop does not answer the move's marker, accepted packets can wait over 250 ms: about 280 ms at 2.7 times, in the simulator. Have next hops answer the tier's echo requests, and relieve an overload by adding instances rather than by draining one.
+
+## Review
+The fix has not been reviewed.

@@ -1,10 +1,11 @@
 //! When a switch's packets leave: at once, in batches, or as a backlog at a pace that a network can take, whose memory is given back.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_protocol::{Ledger, Machine, Outbox, Switch};
-use ferry_wire::datagram::{Ack, Header, Label, Origin, Strain};
+use ferry_wire::datagram::{Ack, Admit, Header, Label, Origin, Strain};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Message, Order};
 use ferry_wire::packet::build::{Packet, Transport};
@@ -97,7 +98,12 @@ impl Bench {
     }
 }
 
-fn acknowledge(datagram: &[u8], admit: Option<f32>, gap: Duration, processed: u128) -> (usize, Vec<u8>) {
+/// The word of a worker that is saturated just now.
+fn admit(share: f32) -> Option<Admit> {
+    Some(Admit { share, age: Duration::ZERO })
+}
+
+fn acknowledge(datagram: &[u8], admit: Option<Admit>, gap: Duration, processed: u128) -> (usize, Vec<u8>) {
     let Ok((Header::Bundle { mark, .. }, mut body)) = Header::read(datagram) else { panic!("not a bundle") };
     let (mut packets, mut answer) = (0, Vec::new());
     Header::Acks { mark, admit, gap }.write(&mut answer);
@@ -145,7 +151,7 @@ fn an_ack_that_has_been_long_on_its_way_sheds_nothing() {
         (0..late_ms).for_each(|_| _ = bench.millisecond(1, false));
         let (worker, _) = bench.ledger.table.workers().next().unwrap();
         let mut ack = Vec::new();
-        Header::Acks { mark: 1, admit: Some(0.1), gap: Duration::ZERO }.write(&mut ack);
+        Header::Acks { mark: 1, admit: admit(0.1), gap: Duration::ZERO }.write(&mut ack);
         bench.switch.handle_datagram(bench.now, worker.into(), &ack);
         bench.offer(100);
         bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
@@ -159,10 +165,11 @@ fn a_late_ack_with_no_new_mark_sheds_nothing_either() {
     let shed = [1, 200].map(|late_ms| {
         let mut bench = Bench::new();
         let (worker, _) = bench.ledger.table.workers().next().unwrap();
-        for (after_ms, admit) in [(1, None), (late_ms, Some(0.1))] {
+        for (after_ms, admit) in [(1, None), (late_ms, admit(0.1))] {
             (0..after_ms).for_each(|_| _ = bench.millisecond(1, false));
             let mut ack = Vec::new();
             Header::Acks { mark: 1, admit, gap: Duration::ZERO }.write(&mut ack);
+            Ack { link: 0, bundle: 0, processed: admit.is_some().into() }.write(&mut ack);
             bench.switch.handle_datagram(bench.now, worker.into(), &ack);
         }
         bench.offer(100);
@@ -205,7 +212,7 @@ fn sheds_after_a_freeze(frozen_ms: u32, later_ms: u32) -> bool {
     bench.now = bench.now + frozen_ms * MS;
     for ((worker, _), datagram) in bench.out.datagrams.iter() {
         if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
-            let (_, answer) = acknowledge(datagram, Some(0.1), Duration::ZERO, u128::MAX);
+            let (_, answer) = acknowledge(datagram, admit(0.1), Duration::ZERO, u128::MAX);
             bench.switch.handle_datagram(bench.now, worker, &answer);
         }
     }
@@ -224,24 +231,74 @@ fn a_word_that_has_waited_through_a_short_freeze_lasts_no_longer_for_that() {
     assert!(!sheds_after_a_freeze(50, 20), "it sheds by a word that is 70 ms old");
 }
 
-/// The worker acknowledges the first of one or two packets.
-#[test]
-fn a_link_with_nothing_queued_keeps_to_its_last_word_for_less_long() {
-    let shed = [(2, 30), (1, 20), (1, 30), (2, 50)].map(|(packets, later_ms)| {
-        let mut bench = Bench::new();
-        bench.offer(packets);
-        bench.switch.poll(bench.now, &mut bench.out);
+/// How many of 10,000 packets a switch sheds if it runs only this often, as under a tight quota. The worker carries 60 of
+/// each 100, and every ack asks for half.
+fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> u64 {
+    let (mut bench, mut unread) = (Bench::new(), VecDeque::new());
+    for _ in 0..100 {
+        bench.now = bench.now + turn_ms * MS;
+        let mut carried = 0;
+        while carried < 60
+            && let Some((worker, (packets, answer))) = unread.pop_front()
+        {
+            carried += packets;
+            bench.switch.handle_datagram(bench.now, worker, Vec::as_slice(&answer));
+        }
+        bench.offer(100);
+        for _ in 0..10 {
+            bench.switch.poll(bench.now, &mut bench.out);
+            bench.now = bench.now + MS;
+        }
         for ((worker, _), datagram) in bench.out.datagrams.iter() {
             if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
-                let (_, answer) = acknowledge(datagram, Some(0.1), Duration::ZERO, 1);
-                bench.switch.handle_datagram(bench.now, worker, &answer);
+                unread.push_back((worker, acknowledge(datagram, admit(0.5), Duration::ZERO, u128::MAX)));
             }
         }
-        bench.now = bench.now + later_ms * MS;
-        bench.offer(100);
-        bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
-    });
-    assert_eq!(shed, [true, true, false, false]);
+        bench.out.datagrams.clear();
+    }
+    bench.switch.counters().iter().filter(|counter| counter.name == "shed_total").map(|it| it.value).sum()
+}
+
+#[test]
+fn a_switch_that_keeps_stalling_still_sheds() {
+    let shed = [1, 10, 20, 30, 40, 50, 60, 80, 200].map(shed_by_a_switch_that_runs_every);
+    assert!(shed.iter().all(|shed| (3000..5500).contains(shed)), "{shed:?}");
+}
+
+/// Whether a switch sheds so long after the worker has acknowledged the first of its packets, and after a copy of that ack.
+fn sheds_after_an_ack(packets: usize, age_ms: u32, later_ms: u32, is_copied: bool) -> bool {
+    let mut bench = Bench::new();
+    bench.offer(packets);
+    bench.switch.poll(bench.now, &mut bench.out);
+    let mut acks = Vec::new();
+    for ((worker, _), datagram) in bench.out.datagrams.iter() {
+        if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
+            let word = Some(Admit { share: 0.1, age: age_ms * MS });
+            acks.push((worker, acknowledge(datagram, word, Duration::ZERO, 1).1));
+        }
+    }
+    acks.iter().for_each(|(worker, ack)| bench.switch.handle_datagram(bench.now, *worker, ack));
+    (0..later_ms).for_each(|_| _ = bench.millisecond(0, false));
+    if is_copied {
+        acks.iter().for_each(|(worker, ack)| bench.switch.handle_datagram(bench.now, *worker, ack));
+    }
+    bench.offer(100);
+    bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
+}
+
+#[test]
+fn a_link_sheds_for_under_50_ms_from_when_its_worker_was_last_saturated() {
+    for packets in [1, 2] {
+        let shed = [(0, 44), (0, 46), (30, 14), (30, 16)]
+            .map(|(age_ms, later_ms)| sheds_after_an_ack(packets, age_ms, later_ms, false));
+        assert_eq!(shed, [true, false, true, false]);
+    }
+}
+
+/// A link that has gone back to its ring, or has fallen quiet, sends no new mark that would show the ack's age.
+#[test]
+fn a_late_copy_of_an_ack_sheds_nothing() {
+    assert!(!sheds_after_an_ack(1, 0, 500, true));
 }
 
 #[test]

@@ -30,9 +30,7 @@ fn a_worker_that_is_shed_for_on_a_shared_core_can_be_relieved() {
 }
 
 /// As on a full machine, where the new workers take time from the old while they are being filled.
-// Known issue: journal/bug-crowded-rescale.md
 #[test]
-#[should_panic(expected = "shed for a rescale that crowded")]
 fn a_rescale_that_crowds_its_sources_core_sheds_nothing() {
     let mut script = Script::with(setup());
     script.open_quiet_flows(22_000).offer(0.8, EVEN).wait(s(1));
@@ -42,6 +40,27 @@ fn a_rescale_that_crowds_its_sources_core_sheds_nothing() {
     script.share_core(A, 100).wait(s(2));
     assert_eq!(script.shed(), 0, "shed for a rescale that crowded its source's core");
     script.finish();
+}
+
+/// What is shed, and the longest delay, if the source is left with a quarter of its core for good.
+fn crowd_a_source_for_good() -> (u64, Duration) {
+    let mut script = Script::with(setup());
+    script.open_quiet_flows(22_000).offer(0.8, EVEN).wait(s(1)).world.checker.allow_any_delay();
+    script.grow().wait(ms(20)).share_core(A, 25).wait(s(4));
+    (script.shed(), script.world.checker.longest_delay)
+}
+
+#[test]
+fn the_queue_of_a_source_that_stays_crowded_is_bounded() {
+    let (_, longest) = crowd_a_source_for_good();
+    assert!(longest < s(2), "{longest:?}");
+}
+
+// Known issue: journal/bug-crowded-rescale.md
+#[test]
+#[should_panic(expected = "shed for a rescale that crowded")]
+fn a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing() {
+    assert_eq!(crowd_a_source_for_good().0, 0, "shed for a rescale that crowded its source's core");
 }
 
 #[test]
@@ -71,6 +90,20 @@ fn longest_delay_in_an_overloaded_drain(is_mute: bool) -> Duration {
         script.world.checker.longest_delay
     });
     delays.into_iter().max().unwrap()
+}
+
+/// The worker is idle for as long as it holds its one slot, and what is accepted meanwhile all goes to the destination.
+#[test]
+fn shedding_goes_on_through_a_hold() {
+    let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(1) });
+    script.mute_the_next_hop().offer(2.0, EVEN).wait(s(1)).begin(Goal::Drain(InstanceId(0)));
+    while !script.servers(0).is_empty() {
+        script.wait(us(500));
+    }
+    let before = script.shed();
+    let shed = script.wait(ms(25)).shed() - before;
+    assert!(shed > 220, "{shed} of 500 packets were shed during a hold");
+    script.wait(ms(300)).finish();
 }
 
 /// The same drains keep the bound if the next hop answers, so the hold is what breaks it.

@@ -1,0 +1,24 @@
+# stalling-switch: a switch that keeps stalling sheds next to nothing
+
+**Mended.**
+
+## How it showed
+One worker was offered about 1.6 times what it carries, by UDP. For 3 s its one switch was frozen for 80 ms in every 100, as a tight CPU quota would do. 9,793 packets were shed in the whole run, and the worker's queue grew to 2.3 s,
+which was still there a second after the last freeze. With freezes of 30 ms in every 40, 55,692 were shed, and the longest wait was 411 ms, during the freezes.
+
+## Cause
+It came with the fix of [stale-word](bug-stale-word.md). A switch that is catching up on a stall takes no word to shed, since the word may be of an overload that is over. If it stalls again and again, it reads nearly all of its packets just then.
+This is read from the code and a script: the real run was not traced.
+
+## Fix
+It takes the word all the same if the link still has packets that had waited 250 ms when the stall began. Those show that the worker has not caught up.
+To take it after any second stall would be simpler, but would shed for a worker that has no queue.
+
+## Cost
+Behind such a switch, packets wait 250 ms and a stall or two before any are shed.
+
+## Tests
+`a_switch_that_keeps_stalling_still_sheds` in `crates/protocol/tests/backlog.rs`. The simulator cannot show it: its switches' sockets keep too little of a stall's traffic.
+
+## Review
+The fix has not been reviewed.
