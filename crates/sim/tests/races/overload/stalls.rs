@@ -37,6 +37,15 @@ fn the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short() {
     script.finish();
 }
 
+/// Nothing may be shed for a worker that is cut off, so it has 6 s of work when the cut ends, and may drop none of that.
+#[test]
+fn a_packet_behind_a_faults_backlog_leaves_soon_after_that_does() {
+    let mut setup = setup();
+    setup.config.timing.lease = ms(500);
+    let mut script = Script::with(setup);
+    script.now(&[A], cut(&SWITCHES), s(3)).offer(2.0, EVEN).wait(s(3)).offer(0.0, EVEN).wait(s(8)).finish();
+}
+
 /// No ring holds its link's queue. If each got as much of the worker's time, the busiest link would bear all of the wait.
 #[test]
 fn full_rings_are_served_in_the_order_that_their_packets_came() {
