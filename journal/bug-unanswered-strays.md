@@ -1,23 +1,29 @@
-# unanswered-strays: a ping to the tier, a tenant's echo reply and GRE get no answer
+# unanswered-strays: a ping to the tier, a tenant's echo reply and GRE got no answer
 
-**Open.**
+**Mended.**
 
 ## How it showed
-The protocol says that a packet which has no flow and cannot open one gets a reset or an ICMP error. `tools/promises/run strays` sent four that got neither:
+The protocol says that a packet which has no flow and cannot open one gets a reset or an ICMP error, which is D8 of [the promises](../docs/promises.md). `tools/promises/run strays` sent four that got neither:
 a ping to a VIP, a ping to a public address, and a tenant's echo reply and GRE.
 
 ## Cause
-Only workers answer, and a packet reaches one by its flow's key. These can have no key, so the switch drops them, and counts them as `no_flow` or `unsupported_protocol`.
+Only workers answer, and a packet reached one by its flow's key. These can have no key, so the switch dropped them.
 
 ## Fix
-None was tried. They could be steered by their addresses alone, to a worker that only refuses them. But a switch knows the answers to [markers](next-hops.md) by the fact that they cannot be steered,
-and a worker's fast path trusts that the switch has read each packet as a flow's. Both would have to change with it.
+They are steered by their addresses alone, to a slot that refuses them with an ICMP error. From outside that is limited as for any stray, at an heir too, and only for the tier's own addresses.
+A switch first takes out the answers to [markers](next-hops.md). Fragments, damaged packets, and ICMP that is or may be an error still get nothing. A ping is refused, and not echoed.
 
 ## Cost
-None.
+Such a packet now crosses the fabric and takes a worker's time, as a stray of UDP does. It is counted in a worker's `refused_total`, and no longer in a switch's `dropped_total`. Not timed.
 
 ## Tests
-Expected to fail: `what_can_never_have_a_flow_is_answered_too` in `crates/flows/tests/slot/replies.rs`.
+In `crates/flows/tests/slot/replies.rs`:
 
-## Known issue
-A ping to a VIP or a public address, a tenant's echo reply, and any protocol but TCP, UDP and ICMP are dropped and counted with no ICMP error, so their senders wait for a timeout. Probe a VIP on its service's port.
+- `what_can_never_have_a_flow_is_answered_too`
+- `from_outside_that_is_limited_like_any_stray_and_only_for_the_tiers_addresses`
+- `but_no_icmp_error_is_answered_whatever_it_is_about`
+
+`a_tenant_can_ping` and `each_fault_has_its_reason` each held the old silence in one line, and now expect an answer with the same reason.
+
+## Review
+The fix has not been reviewed.

@@ -18,6 +18,26 @@ pub struct Lookup {
     pub(crate) key: Key,
     /// The packet is an ICMP error, and the key is that of an answer to the packet that it quotes.
     pub(crate) is_error: bool,
+    /// Why the packet can never have a flow. Its key then has only its addresses, and leads to a slot that refuses it.
+    pub(crate) flowless: Option<Discard>,
+}
+
+/// The key of a packet that [`read`] turned down for this `reason`, if it is sound and its sender is owed an answer.
+#[cold]
+pub fn read_flowless(side: Side, packet: &[u8], reason: Discard) -> Result<Key, Discard> {
+    if !matches!(reason, Discard::NoFlow | Discard::UnsupportedProtocol) {
+        return Err(reason);
+    }
+    let (ip, _, payload) = ipv4::split(packet)?;
+    if ip.protocol == Protocol::Icmp as u8 && !icmp::split(payload)?.0.is_query() {
+        return Err(reason);
+    }
+    let way = match side {
+        Side::Tenants => Way::FromTenant,
+        Side::Outside => Way::ToVip,
+        Side::Backends => Way::FromBackend,
+    };
+    Ok(Key { tuple: tuple(ip, 0, 0), kind: Kind::NatEcho, way })
 }
 
 /// The packet's key, and whether it is an ICMP error.
@@ -81,7 +101,10 @@ pub fn port_key(side: Side, protocol: Protocol, tuple: Tuple, pool: &Pool) -> Ke
 fn read_icmp(side: Side, ip: &ipv4::Header, message: &[u8], pool: &Pool) -> Result<(Key, bool), Discard> {
     let (header, quoted) = icmp::split(message)?;
     if !header.is_error() {
-        return Ok((echo_key(side, header.kind == icmp::ECHO_REQUEST, echo_tuple(ip, header)?)?, false));
+        return Ok((
+            echo_key(side, header.kind == icmp::ECHO_REQUEST, echo_tuple(ip, header)?, pool)?,
+            false,
+        ));
     }
     // An error gets a new checksum, which must not bless a damaged message (RFC 5508 REQ-3).
     let (quoted_ip, options, payload) = ipv4::split_quoted(quoted)?;
@@ -97,7 +120,7 @@ fn read_icmp(side: Side, ip: &ipv4::Header, message: &[u8], pool: &Pool) -> Resu
     let key = match protocol(quoted_ip)? {
         Protocol::Icmp => {
             let (echo, _) = icmp::split(payload)?;
-            echo_key(side, echo.kind == icmp::ECHO_REPLY, echo_tuple(quoted_ip, echo)?.reversed())?
+            echo_key(side, echo.kind == icmp::ECHO_REPLY, echo_tuple(quoted_ip, echo)?.reversed(), pool)?
         }
         protocol => port_key(side, protocol, port_tuple(quoted_ip, payload)?.reversed(), pool),
     };
@@ -120,10 +143,10 @@ fn echo_tuple(ip: &ipv4::Header, echo: &icmp::Header) -> Result<Tuple, Discard> 
 }
 
 /// Only tenants can ping through the tier.
-fn echo_key(side: Side, is_request: bool, tuple: Tuple) -> Result<Key, Discard> {
+fn echo_key(side: Side, is_request: bool, tuple: Tuple, pool: &Pool) -> Result<Key, Discard> {
     let way = match (side, is_request) {
         (Side::Tenants, true) => Way::FromTenant,
-        (Side::Outside, false) => Way::ToPublic,
+        (Side::Outside, false) if pool.contains(tuple.destination) => Way::ToPublic,
         _ => return Err(Discard::NoFlow),
     };
     Ok(Key { tuple, kind: Kind::NatEcho, way })

@@ -77,7 +77,8 @@ impl Context {
 /// Whether the packet is from outside, and is not a new connection to a service of ours.
 fn is_stray(key: &Key, reason: Discard, policy: &Policy) -> bool {
     match (key.way, reason) {
-        (Way::ToPublic, _) | (Way::ToVip, Discard::NoFlow | Discard::TtlExceeded) => true,
+        (Way::ToPublic, _)
+        | (Way::ToVip, Discard::NoFlow | Discard::UnsupportedProtocol | Discard::TtlExceeded) => true,
         (Way::ToVip, Discard::NoVip) => !policy.retired_vips.contains(&key.tuple.destination),
         _ => false,
     }

@@ -54,7 +54,6 @@ ROWS_OF = {
     "syn-flood": "B16",
     "udp-after-death": "B16",
     "unanswered-release": "B9",
-    "unanswered-strays": "D8",
     "uncounted-release": "D31",
     "uneven-shedding": "",
     "unheard-challenge": "B16",

@@ -24,7 +24,10 @@ fn each_fault_has_its_reason() {
         (with_byte(&datagram, 4, 1), Discard::BadChecksum),
         (with_header(&datagram, |ip| ip.more_fragments = true), Discard::Fragment),
         (with_header(&datagram, |ip| ip.fragment_offset = 1.try_into().unwrap()), Discard::Fragment),
-        (with_header(&datagram, |ip| ip.protocol = 47.into()), Discard::UnsupportedProtocol),
+        (
+            packet(TENANT, SERVER, Transport::IcmpError { kind: 5, code: 0 }, &syn),
+            Discard::UnsupportedProtocol,
+        ),
         (udp(end([224, 0, 0, 1], 1), SERVER), Discard::BadAddress),
         (udp(TENANT, end([255; 4], 1)), Discard::BadAddress),
         (tcp(TENANT, SERVER, SYN | Flags::FIN, 0, 0), Discard::TcpFlags),
@@ -32,6 +35,11 @@ fn each_fault_has_its_reason() {
     ] {
         tier.discards(Tenants, &packet, reason);
     }
+    let gre = with_header(&datagram, |ip| ip.protocol = 47.into());
+    assert_eq!(
+        tier.send(Tenants, &gre).0,
+        ferry_flows::Verdict::Reply(Tenants, Discard::UnsupportedProtocol)
+    );
     assert_eq!(tier.counts(), (0, 0));
 }
 

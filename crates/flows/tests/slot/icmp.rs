@@ -21,7 +21,7 @@ fn a_tenant_can_ping() {
     let mapping = tier.maps(&packet(TENANT, SERVER, Transport::EchoRequest, b"ping"));
     let reply = |to| packet(SERVER, to, Transport::EchoReply, b"ping");
     assert_eq!(tier.forwards(Outside, &reply(mapping), Tenants).bytes, routed(&reply(TENANT)));
-    tier.discards(Outside, &packet(SERVER, mapping, Transport::EchoRequest, &[]), Discard::NoFlow);
+    tier.answers(Outside, &packet(SERVER, mapping, Transport::EchoRequest, &[]), Discard::NoFlow);
     tier.wait(Timeouts::default().icmp);
     tier.answers(Outside, &reply(mapping), Discard::NoFlow);
 }

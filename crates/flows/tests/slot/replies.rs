@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferry_flows::{Discard, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{self, Backends, Outside, Tenants};
-use ferry_wire::packet::build::Transport::{EchoReply, EchoRequest};
+use ferry_wire::packet::build::Transport::{EchoReply, EchoRequest, IcmpError};
 
 use crate::tier::*;
 
@@ -122,9 +122,7 @@ fn no_icmp_error_comes_from_a_retired_address_while_the_tier_has_another() {
     assert_eq!([0, 1].map(&mut from_after_retiring), [public(2).address, *VIP.ip()]);
 }
 
-// Known issue: journal/bug-unanswered-strays.md
 #[test]
-#[should_panic(expected = "no answer to a ping to a VIP, a ping to the pool, an echo reply, GRE")]
 fn what_can_never_have_a_flow_is_answered_too() {
     let strays = [
         ("a ping to a VIP", Outside, packet(CLIENT, VIP, EchoRequest, &[])),
@@ -137,4 +135,29 @@ fn what_can_never_have_a_flow_is_answered_too() {
         strays.iter().filter(|(_, side, stray)| !matches!(tier.send(*side, stray).0, Verdict::Reply(..)));
     let names = Vec::from_iter(unanswered.map(|(name, ..)| *name));
     assert!(names.is_empty(), "no answer to {}", names.join(", "));
+}
+
+/// A dead owner can have had no such flow, so its heir owes them nothing either.
+#[test]
+fn from_outside_that_is_limited_like_any_stray_and_only_for_the_tiers_addresses() {
+    let strays = |to| {
+        let gre = with_header(&udp(CLIENT, to), |ip| ip.protocol = 47.into());
+        [gre, packet(CLIENT, to, EchoRequest, &[]), packet(CLIENT, to, EchoReply, &[])]
+    };
+    for (to, answers) in [(VIP, 200), (end(public(1).address.octets(), 1), 200), (TENANT, 0)] {
+        for stray in strays(to) {
+            assert_eq!(answered(&mut Tier::heir(&config(4)), Outside, |_| stray.clone()), answers);
+        }
+    }
+}
+
+#[test]
+fn but_no_icmp_error_is_answered_whatever_it_is_about() {
+    let gre = with_header(&udp(SERVER, TENANT), |ip| ip.protocol = 47.into());
+    for quoted in [gre, packet(SERVER, TENANT, EchoRequest, &[]), udp(SERVER, TENANT)] {
+        for kind in [3, 4, 5, 11, 12, 40] {
+            let error = packet(TENANT, SERVER, IcmpError { kind, code: 0 }, &quoted);
+            assert!(matches!(Tier::new(&config(1)).send(Tenants, &error).0, Verdict::Discard(_)));
+        }
+    }
 }

@@ -45,6 +45,12 @@ pub fn split_mut(message: &mut [u8]) -> Result<(&mut Header, &mut [u8]), Error> 
 }
 
 impl Header {
+    /// Whether this is an echo, or a request or reply about time, information or masks. No other message may draw an
+    /// error, since it may be one (RFC 1122, section 3.2.2).
+    pub fn is_query(&self) -> bool {
+        matches!(self.kind, ECHO_REPLY | ECHO_REQUEST | 13..=18)
+    }
+
     /// Whether this is an error for the far host. Redirects are not: they mean nothing off their link.
     #[inline]
     pub fn is_error(&self) -> bool {
