@@ -18,6 +18,8 @@ An ICMP error speaks for the host that it is about. The rest is dropped as `wron
 The simulator showed at once that a switch which is late to hear of a new route then drops the packets of its backends. So such a route is announced to the switches first, and used once all have it.
 
 A peer that is no next hop on its side is taken as before. A gateway may well send from another address than the one that it listens on, and to drop those packets would break tiers that work today.
+No rule can do both. A pair of routers that listen on a floating address and send from their own has the same configuration, and sends the same packets, as a tenant that has taken a spare address. The same goes for
+a next hop whose last route has been given to such a floating address. To learn a gateway's addresses from its answers to markers was considered, but a gateway need not answer, and an answer reaches only one switch.
 So `edge.peers` must list no spare address that a tenant could take, and a shared gateway must check its own hosts.
 
 ## Cost

@@ -11,6 +11,7 @@ A port belongs to one slot, and a hash chooses a connection's slot. By chance th
 
 ## Fix
 None was tried. [Larger slots](bug-default-slots.md) made it rarer. The cure is for a slot to borrow ports, and every switch would then have to learn where each borrowed port's replies go.
+Nothing less would do: a switch finds the slot of a reply by its port alone, and promise 2 lets no port serve two flows. By arithmetic, chance would leave only a fiftieth unused with some 20,000 ports in a slot, which makes too few slots to move.
 
 ## Cost
 None.

@@ -13,7 +13,8 @@ Each of a dead owner's connections is owed its reset, and may be silent for two 
 ## Fix
 
 None was made, since the harm is small: nothing is amplified, and a forger gets as much from any host with a closed port. A budget as large as the dead owner's table would bound it, but a forger could spend that first,
-and true connections would then wait for their resets.
+and true connections would then wait for their resets. So would they under any other limit, since a forged segment can be the same, bit for bit, as one that is owed its reset. To answer only a segment that comes twice
+would just have the forger send it twice. So no bound keeps promise 4, which comes first.
 
 ## Cost
 
