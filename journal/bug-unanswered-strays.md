@@ -22,6 +22,7 @@ In `crates/flows/tests/slot/replies.rs`:
 - `what_can_never_have_a_flow_is_answered_too`
 - `from_outside_that_is_limited_like_any_stray_and_only_for_the_tiers_addresses`
 - `but_no_icmp_error_is_answered_whatever_it_is_about`
+- `nor_is_a_damaged_echo`
 
 `a_tenant_can_ping` and `each_fault_has_its_reason` each held the old silence in one line, and now expect an answer with the same reason.
 

@@ -29,7 +29,9 @@ pub fn read_flowless(side: Side, packet: &[u8], reason: Discard) -> Result<Key, 
         return Err(reason);
     }
     let (ip, _, payload) = ipv4::split(packet)?;
-    if ip.protocol == Protocol::Icmp as u8 && !icmp::split(payload)?.0.is_query() {
+    if ip.protocol == Protocol::Icmp as u8
+        && !(icmp::split(payload)?.0.is_query() && Sum::of(payload).is_right())
+    {
         return Err(reason);
     }
     let way = match side {

@@ -161,3 +161,10 @@ fn but_no_icmp_error_is_answered_whatever_it_is_about() {
         }
     }
 }
+
+#[test]
+fn nor_is_a_damaged_echo() {
+    let mut echo = packet(CLIENT, VIP, EchoRequest, b"ping");
+    *echo.last_mut().unwrap() ^= 1;
+    Tier::new(&config(1)).discards(Outside, &echo, Discard::NoFlow);
+}
