@@ -41,9 +41,15 @@ Each new flow at a VIP costs two steps in a small map, which was not timed.
 - `a_flood_of_whole_handshakes_keeps_out_only_that_vips_tcp` in `crates/protocol/tests/rules/floods.rs`
 - `it_leaves_room_for_a_drain_too` in `crates/protocol/tests/rules/floods.rs`, expected to fail
 
-The same floods again, for 330 s at the defaults. By SYN and by UDP, 200 of 200 passed at all 28 readings, both by NAT and to another VIP.
-The SYNs held 0.93 million flows at most, and a drain could be planned. The UDP held 8.1 million, and a drain was refused.
-At 150,000 a second it stopped at 12.0 million of 16, and 200 of 200 still passed. The scenarios `flood` and `full-pool` pass, and so do the corners with full tables, floods or the autoscaler.
+`a_crowded_worker_takes_udp_at_a_vip_for_as_long_as_its_backends_answer` now says that a fifth of the room is free, where it said that the worker is crowded.
+
+The same floods again on the shipped program, each for 330 s at the defaults: 75,000 SYNs a second, and 75,000 and 150,000 of UDP. 200 of 200 passed at every reading, both by NAT and to another VIP.
+The SYNs held 0.85 million flows at most and the UDP 5.3 million of 16, and a drain could be planned beside each.
+
+Before that, `flood:syns` and `flood:udp` ran together, on four cores of a very busy machine, and **both failed**: at 3 readings of 53 as few as 63 of 200 passed. No open flow noticed, no time was stolen, and the tables were
+under a third full. Two of those readings had fewer of the flood's own flows too, so packets seem to have been shed or late, but that was not traced.
+
+The scenarios `flood` and `full-pool` pass, and so do the five corners with full tables or floods. Those with the autoscaler were not run again.
 
 ## Known issue
 

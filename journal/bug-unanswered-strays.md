@@ -25,6 +25,7 @@ In `crates/flows/tests/slot/replies.rs`:
 - `nor_is_a_damaged_echo`
 
 `a_tenant_can_ping` and `each_fault_has_its_reason` each held the old silence in one line, and now expect an answer with the same reason.
+On the shipped program `strays`, `garbage` and `replayed-markers` held, just before the check of an echo's checksum was added.
 
 ## Review
 The fix has not been reviewed.

@@ -21,7 +21,7 @@ Nor is it done if the old backend or public address takes no new connections, an
 
 ## Cost
 
-No memory. Such a connection opens at its fifth SYN. Its close is not seen, so its record stays for `tcp_established`, and the tier no longer drops segments outside its windows. Whoever can forge both ends can do that
+No memory. Such a connection opens at its fifth SYN, which Linux sends after 4 s, or 15 s before version 6.5. Its close is not seen, so its record stays for `tcp_established`, and the tier no longer drops segments outside its windows. Whoever can forge both ends can do that
 to a live connection, which goes on as it would with no NAT. The bits of one byte of a record have changed, in a format of patches that has not been released.
 
 ## Tests
@@ -33,6 +33,8 @@ In `crates/flows/tests/slot/restarts.rs`:
 - `an_heir_follows_every_connection_for_as_long_as_it_wants_proof`
 - `a_record_that_two_connections_have_shared_keeps_no_retired_backend_either`
 - `a_port_is_freed_from_such_a_backend_though_neither_end_hears_its_challenge`, expected to fail
+
+On the shipped program the four cases `linux:forgotten*` hold, and so do `forged-handshake`, `linux:reused-port` and `tcp-state`.
 
 ## Known issue
 
