@@ -239,7 +239,7 @@ def upgrade():
         expect(code == 0, f"the new `restore` of the old backup: {said}", "D78")
 
 
-@case("upgrade:by-restarts", "D69", 55, "old-backups", SLEEPS, needs_old=True)
+@case("upgrade:by-restarts", "D69", 55, "format-upgrade", SLEEPS, needs_old=True)
 def upgrade_by_restarts():
     """The upgrade that the runbook had at 2514181, which restarts one instance at a time, keeps every flow."""
     with Tier(spares=0, program=os.environ["OLD_FERRY"], env={"FERRY_ETCD": os.environ["OLD_FERRY_ETCD"]}) as t:

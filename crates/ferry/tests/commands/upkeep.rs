@@ -59,9 +59,8 @@ fn a_roll_stops_at_the_first_failure_and_resumes_there() {
     assert_eq!(after.serving(), 2);
 }
 
-/// A stand-in answers for a tier of another format, with what a real one said.
-#[test]
-fn a_roll_to_another_format_is_refused_before_anything_is_drained() {
+/// A stand-in answers for a tier of another format, with what a real one said. `act` gets the flags that reach it.
+fn with_a_tier_of_format_3(act: impl FnOnce(&Shell, &str)) {
     let (_turn, shell) = (take_turn(), Shell::new());
     let tier = start(&shell, 2, 0);
     let listener = TcpListener::bind((tier.layout().host, 0)).unwrap();
@@ -73,10 +72,24 @@ fn a_roll_to_another_format_is_refused_before_anything_is_drained() {
         })
     };
     Server::new(&tier.folder().keys(), &[address], answer).unwrap().spawn(listener).unwrap();
-    for how in ["--restart true", "--dry-run", "--resume"] {
-        let saying = format!("the tier has format 3, and this build {VERSION}; no upgrade keeps connections");
-        shell.fails(&format!("roll {how} --api {address} --keys .ferry/keys"), 2, &saying);
-    }
+    act(&shell, &format!("--api {address} --keys .ferry/keys"));
+}
+
+#[test]
+fn a_roll_to_another_format_is_refused_before_anything_is_drained() {
+    let saying = format!("the tier has format 3, and this build {VERSION}; no upgrade keeps connections");
+    with_a_tier_of_format_3(|shell, flags| {
+        for how in ["--restart true", "--dry-run", "--resume"] {
+            shell.fails(&format!("roll {how} {flags}"), 2, &saying);
+        }
+    });
+}
+
+// Known issue: journal/bug-format-upgrade.md
+#[test]
+#[should_panic(expected = "no upgrade keeps connections")]
+fn a_tier_of_the_last_format_can_be_rolled() {
+    with_a_tier_of_format_3(|shell, flags| _ = shell.ok(&format!("roll --dry-run {flags}")));
 }
 
 #[test]
