@@ -38,7 +38,7 @@ func checkDatabase(path string) (log *contents, err error) {
 		return nil, err
 	}
 	defer db.Close()
-	log = &contents{live: map[string][]byte{}, own: records{members: map[uint64]bool{}}}
+	log = &contents{live: map[string][]byte{}, revision: 1, own: records{members: map[uint64]bool{}}}
 	return log, db.View(func(tx *bolt.Tx) error {
 		err := tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
 			if !slices.Contains(buckets, string(name)) {
@@ -70,7 +70,7 @@ func catchPanic(err *error) {
 type contents struct {
 	// live has each key's value.
 	live map[string][]byte
-	// revision is the last.
+	// revision is the last. A database with no keys is at the first.
 	revision int64
 	own      records
 	// damage is the last that was found.

@@ -13,6 +13,7 @@ use ferry_node::log::Store;
 use ferry_wire::log::{Head, Reply, Request, Snapshot};
 use tokio::task::JoinSet;
 
+use crate::disks::assert_no_quorum;
 use crate::members::{ALL, CLIENT, FERRY, Members, besides, eventually, links_of, settle};
 use crate::writer::{Writer, append};
 
@@ -230,6 +231,27 @@ async fn a_disk_with_a_wrong_bit_in_etcds_own_records_is_a_damaged_one() {
     }
 }
 
+/// As before `ferry init` or a restore. etcd counts revisions from 1, and compacts that though no key has it.
+#[tokio::test]
+async fn a_log_that_nobody_has_written_to_is_not_a_damaged_one() {
+    let members = Members::start();
+    let disk = |member| members.tier.folder().disk(member);
+    for member in ALL {
+        members.read_from(member).await;
+        eventually("a compaction", async || {
+            find(&fs::read(disk(member).join("member/snap/db")).unwrap(), b"finishedCompactRev").next()
+        })
+        .await;
+    }
+    members.kill(&ALL);
+    for member in ALL {
+        let said = inspect(&disk(member));
+        assert!(said.contains("holds"), "{said}");
+        members.restart(member, Disk::Kept);
+    }
+    Writer::start(&members).await;
+}
+
 /// etcd would take the second write for applied, and answer from then on as if it had never been made.
 #[tokio::test]
 async fn a_database_that_claims_a_write_which_it_lacks_is_a_damaged_one() {
@@ -387,6 +409,32 @@ async fn the_log_returns_with_writes_that_only_a_read_only_disk_has() {
     writer.progress().await;
     drop(read_only);
     members.restart(2, Disk::Kept);
+    writer.check(&members).await;
+}
+
+/// Members 1 and 2 confirm writes that 0 misses. Then 2 forgets the last of them, and 1 stays down.
+#[tokio::test]
+async fn a_member_that_took_over_a_rewound_log_makes_no_quorum_with_its_lender() {
+    let members = Members::start();
+    let writer = Writer::start(&members).await;
+    members.cut(links_of(0));
+    writer.progress().await;
+    members.save_disk(2);
+    let lines = lose_power(&members, &writer).await;
+    let disk = |member| members.tier.folder().disk(member);
+    fs::remove_dir_all(disk(2)).unwrap();
+    fs::rename(disk(2).with_extension("old"), disk(2)).unwrap();
+
+    let read_only = ReadOnly::start(&members, 2, &lines);
+    members.restart(0, Disk::Kept);
+    let output = members.tier.folder().output(Process::Log(0));
+    let has_adopted = async || fs::read_to_string(&output).unwrap().find("took over the log");
+    eventually("the adoption", has_adopted).await;
+    drop(read_only);
+    members.restart(2, Disk::Kept);
+    assert_no_quorum(&members).await;
+
+    members.restart(1, Disk::Kept);
     writer.check(&members).await;
 }
 

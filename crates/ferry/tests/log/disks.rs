@@ -22,7 +22,7 @@ async fn start() -> (Members, Writer) {
 }
 
 /// For several times as long as members take to start and to elect.
-async fn assert_no_quorum(members: &Members) {
+pub async fn assert_no_quorum(members: &Members) {
     let mut store = members.store();
     for _ in 0..2 {
         assert_eq!(store.call(Request::Read { after: 0 }).await, Reply::Unknown);
