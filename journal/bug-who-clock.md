@@ -1,6 +1,6 @@
 # who-clock: after a step of the clock, `ferry who` is certain and wrong
 
-**Mended.**
+**Partly mended.**
 
 ## How it showed
 An instance's clock was an hour ahead for half a second. Every line of the next hour got one time, and `ferry who` said that nobody had a port that was in use, and named the old client of a free one.
@@ -14,21 +14,32 @@ steps as a gap, for every slot that the file speaks of.
 
 A clock that is wrong and is never stepped cannot be told from a right one by its host alone. So the scribe writes down what the host's time service has told the kernel (`adjtimex`): the most that the clock
 may be wrong by, or that nobody knows. An answer is certain only if it is the same throughout that margin, and if no hand-over within it leaves the order of two hosts' lines open.
-Where nobody knows, none is, unless the reader gives a bound with `--clock-error`. A time service that lies, or a reader who does, is believed.
+If other lines in the folder show a time service, no answer is certain by a clock that has none. `--clock-error` gives a bound for every clock, in place of the logs'. A time service that lies, or a reader who does, is believed.
+
+**Tried and undone:** to exit with 3 wherever nobody vouches for a clock. A tier with no time service then never got a certain answer, from whole files and a right clock, which the promise D86 and the first check of it ask for.
+Its files are the same whether its clocks are right or all along wrong, so no reader can have both. It now answers by the hosts' own clocks, and says that it does.
 
 ## Cost
 One more reading of the clock for each line, and ten system calls a second. A flow that was open across a step is never again named with certainty.
-On a host with no time service, and from files that were written before this, `ferry who` exits with 3 unless it is given `--clock-error`. The tests, the audit and the promises' cases give it 0s, since they go by the logs' own clock.
+The kernel adds 0.5 ms to a clock's error each second between polls, so the margin is up to 2 s under a time service that polls seldom, and a question so near to a flow's opening exits with 3 (reasoned).
+The tests, the audit and the promises' cases give `--clock-error 0s`, since they go by the logs' own clock.
 
 ## Tests
 - `a_step_of_the_clock_is_a_gap_and_the_times_after_it_are_kept` in `crates/node/src/nat_log/tests.rs`
 - `nothing_is_certain_between_a_step_and_the_one_that_undoes_it` in `crates/node/src/nat_log/tests.rs`
-- `nothing_is_certain_by_a_clock_that_was_wrong_all_along` in `crates/node/src/nat_log/tests.rs`
+- `the_readers_word_for_the_clocks_takes_the_place_of_a_time_services` in `crates/node/src/nat_log/tests.rs`
+- `nothing_is_certain_by_a_clock_that_alone_has_no_time_service` in `crates/node/src/nat_log/tests.rs`
 - `an_answer_is_certain_only_if_it_holds_however_wrong_the_clock_may_have_been` in `crates/node/src/nat_log/tests.rs`
 - `what_two_hosts_wrote_within_their_clocks_errors_has_no_certain_order` in `crates/node/src/nat_log/tests.rs`
 - `a_scribe_says_how_wrong_its_clock_may_be_and_when_it_no_longer_knows` in `crates/node/src/nat_log/tests.rs`
+- Expected to fail: `nothing_is_certain_by_a_clock_that_was_wrong_all_along` in `crates/node/src/nat_log/tests.rs`
 
 On the shipped program both answers are right, and exit with 3. It has not been run on a host that has a time service.
 
+## Known issue
+If no instance's host has a time service, `ferry who` takes the hosts' clocks to be right. It says so, but exits with 0 or 1, and a clock that was wrong all along can make it name the wrong client. Run a time service, or give `--clock-error`.
+
 ## Review
-The bound on the clock has not been reviewed.
+The bound made two new bugs. With no time service every answer was 3: see above. With one, the logs' bound overruled `--clock-error 0s`, so the tests and the audit, which ask just after a change, would have failed on such a host.
+Both are mended, and the mends have had no second reader. By reading, the units in `deploy/` do not filter `adjtimex`; `ProtectClock=yes` would.
+chrony tells the kernel that it is in step only with `rtcsync`, and systemd-timesyncd reports no error at each poll, whatever its path. Neither was run.

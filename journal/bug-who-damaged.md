@@ -23,4 +23,4 @@ Damage in a file from before there were sums cannot be seen. So it is read, but 
 With the shipped program's files, each of three in turn missing, cut or damaged in seven ways, none of 48 answers was wrong.
 
 ## Review
-By reading, no wrong bit or lost line makes a new file pass for an old one: after one line with a sum, none without is taken. The doubt of old files has not been reviewed.
+By reading, no wrong bit or lost line makes a new file pass for an old one: after one line with a sum, none without is taken. A second review read the doubt of old files, and the test that now expects it, which is stricter.

@@ -27,7 +27,7 @@ pub struct Args {
     /// A folder with the NAT logs of all the instances, in folders of their own or not.
     #[arg(long, env = "FERRY_NAT_LOG", value_name = "DIR")]
     nat_log: PathBuf,
-    /// The most that a host's clock was wrong by, where its logs do not say. They do if a time service kept it.
+    /// The most that any host's clock was wrong by, in place of what its time service told its logs.
     #[arg(long, env = "FERRY_CLOCK_ERROR", value_name = "DURATION", value_parser = parse_clock_error)]
     clock_error: Option<Duration>,
     #[command(flatten)]
@@ -72,7 +72,7 @@ fn explain(doubt: Doubt) -> &'static str {
             "A file of that time is from before there were checksums; compare it with another copy."
         }
         Doubt::UnknownClock => {
-            "No time service vouched for a host's clock; if you can, do so with --clock-error."
+            "This goes by a clock that no time service vouched for; say how wrong it may have been with --clock-error."
         }
         Doubt::SteppedClock => "A host's clock was stepped.",
         Doubt::CloseCall => {
