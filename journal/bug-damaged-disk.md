@@ -48,4 +48,4 @@ A wrong bit in the leader's list of members was copied by a restart, and one in 
 The test of restarts could pass without meeting the damage, and its helper could race etcd for a page. It now holds the member still, and goes on until the damage has been refused.
 A second review read both mends, and had a deposed coordinator write on the last head that the damaged member took: it is refused.
 The checks of etcd's own records called a sound disk damaged if the log had stood empty for five seconds, as before `ferry init` or a restore. After a restart of all three, none would ever have started. That is mended, and the mend has had no second reader.
-No other false verdict came from 54 disks that were taken under load, as members caught up, restarted or lost power.
+No other false verdict came from 90 disks that were taken under load, as members caught up, restarted or lost power.

@@ -22,4 +22,4 @@ Expected to fail: `a_tier_of_the_last_format_can_be_rolled` in `crates/ferry/tes
 No upgrade from one format to another keeps connections, and this build's format is new. `ferry roll` refuses it. Use the runbook's backup and restore at a quiet time, and never restart the instances one by one.
 
 ## Review
-Found by the check from outside. Nobody else has looked at it.
+Found by the check from outside. A review agreed that it is open: in that case the old program and systemd make the stop, and the new one cannot refuse it. The runbook now rolls only if its dry run has passed.

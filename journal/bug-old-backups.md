@@ -38,4 +38,4 @@ Against real tiers of formats 1, 2 and 3, `ferry roll` exited with 2, and 200 of
 configuration and size, which passed 200 new flows. The first reproduction kills the old instances regardless: it still ends the flows, after errors that name both formats.
 
 ## Review
-By reading the history: the layout of formats 2 and 3 never changed. The reader of the two earliest layouts has not been reviewed.
+By reading the history: the layout of formats 2 and 3 never changed. The reader of the two earliest layouts is checked only by its golden files. Their comparison leaves out `egress_guard` alone, which is obsolete.

@@ -42,4 +42,5 @@ They were translated under its lease, and look like packets that the network has
 
 ## Review
 An independent review only read the code, and found no other way to send without a lease, nor for a queue to outlive its life. The audit's and the runner's excuses are both narrower than they were.
-The signal and the watchdog have not been reviewed.
+A second review read the signal and the watchdog, and found no way to lose a packet by them. A spoilt call counts as a full socket, and the kernel reports a spoilt message only if it is the first, so what did not go stays in its queue, also if the lease is renewed a moment later.
+They also spoil a call to a switch that is under way just then. That is tried once more, and is at worst a datagram lost on the fabric, which the protocol allows for.

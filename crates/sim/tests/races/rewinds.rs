@@ -130,6 +130,22 @@ fn a_rewound_log_gives_no_second_owner_beside_a_part_of_the_tier_that_it_never_k
     assert!(script.servers(0).len() < 2, "{:?} serve one slot of a rewound log", script.servers(0));
 }
 
+/// A and one switch miss A's fence. Then they alone reach the rewound log, whose leader renews A's lease.
+// Known issue: journal/bug-rewound-log.md
+#[test]
+#[should_panic(expected = "serve one slot of a rewound log")]
+fn a_rewound_log_does_not_revive_an_owner_that_missed_its_fence() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let disks = script.wait(s(1)).world.copy_the_disks();
+    let (stale, island) = ([A, SWITCHES[2]], [B, C, SWITCHES[0], SWITCHES[1]]);
+    script.now(&stale, cut(&island), FOR_GOOD).now(&stale, cut(&COORDINATORS), s(7)).run_on(s(6));
+    assert_eq!(script.servers(0), [B]);
+    script.now(&island, cut(&COORDINATORS), FOR_GOOD).now(&COORDINATORS, Harm::Crash, ms(100));
+    script.world.rewind_the_disks(disks);
+    script.run_on(s(10));
+    assert!(script.servers(0).len() < 2, "{:?} serve one slot of a rewound log", script.servers(0));
+}
+
 /// A, B and C serve a slot each. The disks lose a move from A to C that was released, and those two are cut off from
 /// `others` while B dies, whose heir would be given that move's epoch.
 fn lose_a_released_move(others: &[Site], cut_for: Duration) -> Script {
