@@ -27,3 +27,6 @@ and 46 with next hops that answer no echo. That was on four cores and unpinned, 
 
 ## Review
 An independent review read the fix, and ran the test in `make links` again. `make test` shows the first two causes, and not the third.
+
+The test in `make links` passed at 069545a with 40 ms, and failed at fea032f with 56. At 6ce746f it failed three times in nine, with 59, 84 and 86 ms, and the other six took 9 to 26. Builds shared the cores in all
+those failures, so they may be [waits for a core](bug-core-wait.md). That was not traced, and it has yet to be repeated on idle cores.
