@@ -1,22 +1,28 @@
-# heavy-slot: a slot that fills half of a switch's store within one hold never moves
+# heavy-slot: a slot that fills half of a switch's store within one hold never moved
 
-**Open.**
+**Partly mended.**
 
 ## How it showed
-By reading: the list of failures admitted it. The race below shows it with a store of 128 KiB and a next hop that is 10 ms away.
+By reading: the list of failures admitted it. The first race below shows it with a store of 128 KiB and a next hop that is 10 ms away.
 
 ## Cause
 A hold is given up before it can fill a switch's store, since a full store drops packets. Every try meets the same traffic, and a slot cannot be split.
 
 ## Fix
-None was tried. To go on would drop packets, which promise 5 forbids, and a hold cannot be shorter than the round trip to the next hop.
-With the default store of 512 MiB it takes some 70 Gbit/s for one worker through one switch, for all of a hold of 30 ms. So it needs a store that was set small, or one that dead workers' packets have left little of.
+`switch_store` only divides a switch's memory among the workers. Once holds have been aborting for it for a second, the switch lets a worker have half of what the others leave of `switch_store_total`,
+until 10 s after the last such abort. The limit then comes down as the store empties, as any lowered limit does.
+
+A slot that fills a quarter of the total in one hold still cannot move. Its packets must be kept somewhere for a round trip to the next hop, or be dropped, or overtake those before them, and the switch has no more memory.
+A worker could keep them instead, but then the switch's copy would no longer make good a lost forward.
 
 ## Cost
-None.
+For those seconds any worker's share, a dead one's too, can exceed `switch_store`. The total holds as before. By default `switch_store` is already half of it, so nothing changes.
 
 ## Tests
-Expected to fail: `a_slot_moves_though_it_fills_half_a_store_in_every_hold` in `crates/sim/tests/races/packets.rs`.
+In `crates/sim/tests/races/packets.rs`: `a_slot_moves_though_it_fills_half_a_store_in_every_hold`. `a_slot_moves_though_it_fills_all_that_a_switch_may_store_in_every_hold` is expected to fail. It was not run on the shipped program.
 
 ## Known issue
-If `limits.switch_store` is so small that one slot's traffic fills half of it during a pause, that slot's moves abort as `buffer` for as long as the traffic lasts, and a drain cannot complete. No packet is lost. Raise the limit: the default is far above this.
+If `limits.switch_store_total` is so small that one slot's traffic fills a quarter of it during a pause, that slot's moves abort as `buffer` for as long as the traffic lasts, and a drain cannot complete. No packet is lost. Raise the limit: the default is far above this.
+
+## Review
+The fix has not been reviewed.

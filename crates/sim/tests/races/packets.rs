@@ -61,9 +61,7 @@ fn a_hold_ends_before_it_fills_a_switchs_store() {
 }
 
 /// The flood lasts two seconds, and each hold of 10 ms would take in five times the store.
-// Known issue: journal/bug-heavy-slot.md
 #[test]
-#[should_panic(expected = "the slot has not moved")]
 fn a_slot_moves_though_it_fills_half_a_store_in_every_hold() {
     let mut setup = Setup::plain(2);
     setup.config.limits.switch_store = ByteSize::kib(128);
@@ -73,6 +71,21 @@ fn a_slot_moves_though_it_fills_half_a_store_in_every_hold() {
     let moves = &script.world.ledger().past_moves;
     assert!(script.reached(Branch::AbortedForBuffer));
     assert!(script.servers(1) != [A], "the slot has not moved in {} tries", moves.len());
+    assert_eq!(SWITCHES.map(|switch| script.counter(switch, "dropped_total")), [0; 3]);
+    script.end();
+}
+
+// Known issue: journal/bug-heavy-slot.md
+#[test]
+#[should_panic(expected = "the slot has not moved")]
+fn a_slot_moves_though_it_fills_all_that_a_switch_may_store_in_every_hold() {
+    let mut setup = Setup::plain(2);
+    setup.config.limits.switch_store = ByteSize::kib(128);
+    setup.config.limits.switch_store_total = ByteSize::kib(256);
+    let mut script = Script::silent(setup, 0);
+    script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
+    script.distance(A, ms(10)).wait(s(1)).begin(Goal::Drain(InstanceId(0))).flood(100_000);
+    assert!(script.servers(1) != [A], "the slot has not moved");
 }
 
 #[test]
