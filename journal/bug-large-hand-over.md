@@ -13,22 +13,32 @@ After 100 ms of catching up, a source held the slots whatever was left, and expo
 A source times its full parts. If the changes would take over half of `hold_deadline` at the rate of the quickest, it aborts without holding. Such a hold would have run out of time anyway,
 since the destination needs as long again.
 
-The pause is gone, but the move still fails, and is tried again until the slot is quieter, or the operation gives up after 30 s. In the race the copy gets 4.5% of the worker, and would need all of the spare 9% just to keep up. Giving it a fixed
-quarter was not tried: the worker's packets would then queue for longer than a pause. The cure is to hand over a part of a slot, which the protocol cannot do.
+That left a move that failed again and again, so that an instance which was sent SIGTERM served on until it was killed. Three more rules deal with that.
 
-A smaller hand-over can still be held in vain. If its export takes over 5 ms and a next hop answers no marker, the wait does not fit the hold, which aborts after 35 ms, again and again.
-That delayed packets by up to 59 ms, as it did before. Nothing was tried for it.
+- If the first pass leaves too many changes, the source makes more, for up to 8 s, and both parties copy whenever no packets wait. A fixed share of all the spare time was tried first: the queue drifted up to 57 ms, and shedding began. A hurried worker is never idle, so only a standing queue now lets it count the copy towards saturation.
+- If the source is to exit, both take half of their time after 2 s of that. Packets then wait, or are shed, since open flows count for more than time.
+- The markers of a large hand-over leave a turn ahead of its export. They used to leave after it, so the wait for a mute next hop did not fit the hold, which aborted after 35 ms, again and again.
+
+What is left is a plain drain of a worker whose spare time is no more than its changes need. In the first race the two are equal, at 9%. No flow is at stake there, so the move gives way and the packets do not.
+From about 93% busy, even a first pass can make the worker count as saturated. It then sheds a little, and the slot moves.
 
 ## Cost
-None in the shipped program, by reasoning: a record costs [over twice as much to import](flow-table.md) as to export, so the holds that are no longer begun would have aborted.
-In the simulator some of them did complete, in 20 to 80 ms, because a turn there sends before it pays for its work.
+A hurried copy keeps the other slots for its destination waiting. The rescue of a worker that is to exit delayed packets by up to 59 ms in the simulator, and can shed some.
+
+The holds that are no longer begun would have aborted in the shipped program, by reasoning: a record costs [over twice as much to import](flow-table.md) as to export.
 
 ## Tests
-In `crates/sim/tests/races/delays.rs`, both with the first reproduction's workload: `a_hand_over_is_not_begun_with_more_changes_than_a_pause_has_time_for`, which passes, and
-`a_slot_moves_though_it_changes_faster_than_it_is_copied`, which is expected to fail. So is `a_hand_over_is_not_begun_with_more_changes_than_a_mute_next_hop_leaves_time_for`.
+In `crates/sim/tests/races/delays.rs`. None of it was run on the shipped program.
+
+- `a_hand_over_is_not_begun_with_more_changes_than_a_pause_has_time_for`
+- `a_hand_over_is_not_begun_with_more_changes_than_a_mute_next_hop_leaves_time_for`
+- `a_copy_that_cannot_keep_up_takes_all_the_time_that_packets_leave`
+- `a_worker_that_is_to_exit_hands_over_a_slot_though_packets_leave_too_little_time_to_copy_it`
+
+Expected to fail: `a_slot_moves_though_it_changes_faster_than_it_is_copied`.
 
 ## Known issue
-A nearly full worker cannot hand over a slot that has hundreds of thousands of busy flows, or tens of thousands if a next hop answers no echo request. The move aborts until the slot is quieter, in the second case after a pause that can exceed 50 ms. So a drain gives up, and an instance that was sent SIGTERM serves on until it is killed, which ends those flows. Found a tier with enough `slots` that each stays far smaller, and let `ferry drain` complete before you stop an instance.
+A drain cannot move a slot that has hundreds of thousands of busy flows off a worker that has too little time to spare to copy their changes. It gives up, and harms no flow. Send the instance SIGTERM, and it takes the time from its packets, which are delayed or shed for a few seconds. Found a tier with enough `slots` that each stays far smaller.
 
 ## Review
-An independent review drained slots of 1,000 to 12,000 busy flows in the simulator, with the rule and without. It kept the rule, since by reading the shipped program aborted those moves before too. That was not run.
+An independent review drained slots of 1,000 to 12,000 busy flows in the simulator, with the rule and without. It kept the rule, since by reading the shipped program aborted those moves before too. That was not run. The three later rules have not been reviewed.

@@ -105,6 +105,7 @@ fn a_hand_over_is_not_begun_with_more_changes_than_a_pause_has_time_for() {
     script.end();
 }
 
+/// The copy needs exactly the time that packets leave, just to keep up.
 // Known issue: journal/bug-large-hand-over.md
 #[test]
 #[should_panic(expected = "the slot moves only once it is quieter")]
@@ -113,10 +114,43 @@ fn a_slot_moves_though_it_changes_faster_than_it_is_copied() {
     assert_eq!(serving, [1], "the slot moves only once it is quieter");
 }
 
-/// The export takes over 5 ms, which leaves too little of the hold to wait out a marker that nobody answers.
-// Known issue: journal/bug-large-hand-over.md
+/// A has 12,000 flows in one slot, which take turns to send a packet after each `gap`. Runs for ten seconds from `empty`.
+fn empty_a_busy_worker(gap: Duration, empty: fn(&mut Script) -> &mut Script) -> Script {
+    const FLOWS: usize = 12_000;
+    let mut script = Script::silent(Setup { packet_cost: us(100), ..Setup::plain(1) }, 0);
+    script.wait(s(1)).world.checker.allow_any_delay();
+    for _ in 0..FLOWS {
+        script.world.traffic.knock(SlotId(0), true, true);
+        script.wait(us(500));
+    }
+    for turn in 0..90_000 {
+        if turn == 5000 {
+            empty(&mut script);
+        }
+        script.world.traffic.talk(turn % FLOWS, turn / FLOWS % 2);
+        script.wait(gap);
+    }
+    script
+}
+
+/// The worker is 87% busy, and the copy needs two thirds of the rest.
 #[test]
-#[should_panic(expected = "the slot was held in vain")]
+fn a_copy_that_cannot_keep_up_takes_all_the_time_that_packets_leave() {
+    let mut script = empty_a_busy_worker(us(115), |script| script.begin(Goal::Drain(InstanceId(0))));
+    assert_eq!((script.serving(), script.counter(SWITCHES[0], "shed_total")), (vec![1], 0));
+    assert!(script.world.checker.longest_delay < ms(50));
+    script.end();
+}
+
+#[test]
+fn a_worker_that_is_to_exit_hands_over_a_slot_though_packets_leave_too_little_time_to_copy_it() {
+    let script = empty_a_busy_worker(us(110), |script| script.terminate(0, FOR_GOOD));
+    assert_eq!((script.serving(), script.counter(B, "flows")), (vec![1], 12_000));
+    assert!(script.world.checker.longest_delay < ms(250));
+}
+
+/// The export takes over 5 ms. After that, too little of the hold would be left to wait out a marker that nobody answers.
+#[test]
 fn a_hand_over_is_not_begun_with_more_changes_than_a_mute_next_hop_leaves_time_for() {
     let script = drain_a_slot_that_changes_faster_than_it_is_copied(1500, Some(Ailment::Mute));
     let holds = script.world.ledger().past_moves.iter().filter(|past| past.held_us > 0).count();
