@@ -63,7 +63,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | Seeds 1900009102 and 1000001971000221 failed in trees that were never committed | Not yet traced. Both passed at 2514181 |
 | A slot that fills half a store within one hold never moves | Open: [heavy-slot](bug-heavy-slot.md) |
 | A restarted switch waits for a leader | Open: [leaderless-switch](bug-leaderless-switch.md) |
-| An instance that reaches no switch can be filled | Open: [blind-fill](bug-blind-fill.md) |
+| An instance that reaches no switch can be filled | Mended: [blind-fill](bug-blind-fill.md) |
 
 ## Refusals and floods
 

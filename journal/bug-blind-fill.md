@@ -1,34 +1,32 @@
-# blind-fill: a new instance that reaches no switch can be filled in its first second
+# blind-fill: a new instance that reached no switch could be filled in its first second
 
-**Open.**
+**Mended.**
 
 ## How it showed
 
-Where no next hop answers echoes, an instance with a wrong firewall is given slots if it is asked for within a second of joining. Their packets then wait in the switches.
+Where no next hop answers echoes, an instance with a wrong firewall was given slots if it was asked for within a second of joining. Their packets then waited in the switches.
 
 ## Cause
 
-A switch says only whom it has *not* heard for a second. A new worker is otherwise held back until a next hop has answered it, which shows nothing where none ever does.
+A switch says only whom it has *not* heard for a second. A new worker was otherwise held back until a next hop had answered it, which shows nothing where none ever does.
 
 ## Fix
 
-None was tried. A worker could say whether most voters have renewed it, and not be ready until they have.
+A worker says how many switches have answered it. No slot is moved or dealt to a spare until that is most of the switches that the leader hears, and such a spare inherits only if there is no better.
+The operation waits meanwhile, and turns to another instance once the switches have lost this one.
 
 ## Cost
 
-None.
+One more report in a worker's life. A spare that is cut off from half of the switches from its start gets no slots, as it got none after its first second.
 
 ## Tests
 
-Expected to fail:
+In `crates/sim/tests/races/readiness.rs`. It was not run on the shipped program.
 
-- `a_new_instance_that_reaches_no_switch_is_not_filled_in_its_first_second` in `crates/sim/tests/races/readiness.rs`
-
-## Known issue
-
-If your next hops answer no echoes, a new instance that cannot reach the switches may be given slots in its first second, and their traffic stops until it is emptied. The autoscaler does that by itself.
-Otherwise `ferry status` shows it as `cut off`: drain it.
+- `a_new_instance_that_reaches_no_switch_is_not_filled_in_its_first_second`
+- `a_new_instance_that_reaches_most_switches_is_filled_at_once`
+- `a_new_spare_that_reaches_no_switch_is_no_heir_in_its_first_second`
 
 ## Review
 
-Only read. Its race fails as this says.
+The fix has not been reviewed.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferry_protocol::{Ledger, Machine, Outbox};
 use ferry_wire::log::{Move, Record};
-use ferry_wire::message::{Message, News, Order};
+use ferry_wire::message::{Message, News, Order, Reach};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::table::{Applicant, Table};
 use ferry_wire::{
@@ -110,7 +110,7 @@ impl Tier {
             landmarks: Vec::new(),
             asked_at: self.now,
             leased: true,
-            reach: Default::default(),
+            reach: Reach { switches: SWITCHES.len() as u16, ..Reach::default() },
         }
     }
 

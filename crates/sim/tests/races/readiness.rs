@@ -112,13 +112,27 @@ fn a_fill_is_not_complete_if_its_instance_has_died() {
 }
 
 /// Only next hops could show at once that something is wrong with it, and these answer no echo.
-// Known issue: journal/bug-blind-fill.md
 #[test]
-#[should_panic(expected = "was given slots, and reaches no switch")]
 fn a_new_instance_that_reaches_no_switch_is_not_filled_in_its_first_second() {
     let mut script = Script::silent(Setup::plain(4), 0);
     script.world.afflict(0, Ailment::Mute, FOR_GOOD);
     script.wait(s(5)).now(&[B], cut(&SWITCHES), FOR_GOOD).now(&[B], Harm::Crash, ms(10)).wait(ms(400));
     script.begin(Goal::Fill(InstanceId(1))).wait(ms(500));
     assert!(script.serving() == [0], "instance 1 was given slots, and reaches no switch");
+}
+
+#[test]
+fn a_new_instance_that_reaches_most_switches_is_filled_at_once() {
+    let mut script = Script::silent(Setup::plain(4), 0);
+    script.world.afflict(0, Ailment::Mute, FOR_GOOD);
+    script.wait(s(5)).now(&[B], cut(&SWITCHES[..1]), FOR_GOOD).now(&[B], Harm::Crash, ms(10)).wait(ms(30));
+    assert_eq!(script.begin(Goal::Fill(InstanceId(1))).wait(ms(150)).serving(), [0, 1]);
+}
+
+/// B starts again just before the heirs are named.
+#[test]
+fn a_new_spare_that_reaches_no_switch_is_no_heir_in_its_first_second() {
+    let mut script = Script::silent(Setup::plain(4), 0);
+    script.wait(s(1)).now(&[B], cut(&SWITCHES), FOR_GOOD).now(&[A], Harm::Crash, FOR_GOOD).wait(ms(1700));
+    assert_eq!(script.now(&[B], Harm::Crash, ms(10)).wait(s(1)).serving(), [2]);
 }
