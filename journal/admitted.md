@@ -22,7 +22,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | Only its client keeps a UDP flow alive | Mended, but open for DNS, NTP and pings: [listener-remap](bug-listener-remap.md) |
 | A packet's arrival is too late if the wall clock is set back | Mended: [clock-set-back](bug-clock-set-back.md) |
 | The log's count of unconfirmed moves is not exact | Open: [uncounted-release](bug-uncounted-release.md) |
-| A scale at 0 s is admitted with no room, or ends out of balance; `switch-smoke` once did too | Open: [stale-plan](bug-stale-plan.md) |
+| A scale at 0 s is admitted with no room, or ends out of balance; `switch-smoke` once did too | Partly mended: [stale-plan](bug-stale-plan.md) |
 | `ferry who` trusts a damaged file | Mended: [who-damaged](bug-who-damaged.md) |
 | `dns_ntp` is silently capped by `udp` | Mended: [dns-timeout](bug-dns-timeout.md) |
 | A scale above `--max` stood for 661 s | Mended: [above-max](bug-above-max.md) |

@@ -1,6 +1,6 @@
-# stale-plan: a scale just after a burst of new flows ends out of balance
+# stale-plan: a scale just after a burst of new flows ended out of balance
 
-**Open.**
+**Partly mended.**
 
 ## How it showed
 
@@ -8,26 +8,32 @@ A scale at the instant that traffic began was `complete` with 1.34 times the mea
 
 ## Cause
 
-An operation is planned once, from the workers' last reports of their slots, which are up to half a second old. The race below shows that this is enough; the two runs were not traced.
+An operation was admitted and planned by the workers' last reports of their slots, which are up to half a second old. The first race below shows that this is enough; the two runs were not traced.
 
 ## Fix
 
-None was tried. An operation could wait for reports that were made after it began, and plan again before it is complete, at the price of half a second each time.
+When an operation is asked for, the leader has every worker that serves report at once, and decides when all have, or after 100 ms. That runs beside the write that each request waits for anyway.
+
+So the counts of flows are no older than the request, but for a worker that does not answer in that time, and a slot that came to its worker in the last 100 ms. A rate of packets is still a mean over up to half a second.
+An operation is still planned once: to plan again at its end was not tried, since under changing traffic each round would pause more flows, and none would be the last.
 
 ## Cost
 
-None.
+Two small messages and a report for each worker that serves. An operation begins 100 ms later while one of them has just fallen silent.
 
 ## Tests
 
-Expected to fail:
+In `crates/sim/tests/races/moves.rs`. It was not run on the shipped program.
 
-- `a_scale_just_after_a_burst_of_new_flows_ends_in_balance` in `crates/sim/tests/races/moves.rs`
+- `a_scale_just_after_a_burst_of_new_flows_ends_in_balance`
+- `a_drain_just_after_a_burst_of_new_flows_is_refused_if_they_leave_no_room`
+
+Expected to fail: `a_scale_during_a_burst_of_new_flows_ends_in_balance`.
 
 ## Known issue
 
-A scale or a drain that begins within a second of a burst of new connections goes by the figures from before it, so it may end out of balance, or be admitted though there is no room. No connection is harmed. Run `ferry rebalance` afterwards.
+A scale or a drain goes by the connections that were open when it was asked for, and by the packets of the half second before. If a burst comes while it runs, it may end out of balance. No connection is harmed. Run `ferry rebalance` afterwards.
 
 ## Review
 
-Only read. Its race fails as this says.
+The fix has not been reviewed.
