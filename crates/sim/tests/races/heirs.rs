@@ -287,9 +287,7 @@ fn one_slow_reading_of_a_switchs_clock_prolongs_no_quarantine() {
     assert_eq!(come_after_a_quarantine_by_a_stalled_switch(1), []);
 }
 
-// Known issue: journal/bug-long-quarantine.md
 #[test]
-#[should_panic(expected = "but the quarantine is over")]
 fn two_slow_readings_of_a_switchs_clock_prolong_no_quarantine() {
     assert_eq!(come_after_a_quarantine_by_a_stalled_switch(2), []);
 }
