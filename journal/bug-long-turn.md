@@ -4,7 +4,7 @@
 
 ## How it showed
 In the simulator, where a packet may cost 100 µs. Seed 1999003503 held a slot for 54.9 ms. Seeds 1900060939, 1000001900060939 and 1900111854 delayed a packet by 50.3 to 56.9 ms.
-Any change sends a seed elsewhere, so these pass or fail by chance, and races stand for them. When last run, both that end in 60939 still failed, by the second cause, with 58.5 and 51.8 ms.
+Any change sends a seed elsewhere, so these pass or fail by chance, and races stand for them. When last run, 1900060939 still failed, with 55.6 ms, and its twin on rings passed by chance.
 
 ## Cause
 There are two.
@@ -16,8 +16,8 @@ There are two.
 ## Fix
 The first is mended unless a packet costs over 78 µs. During a hold, a turn takes 5 ms of packets, or 64 if that is more, and the rest wait for the next. In seed 1900111854 those 64 were the long turn.
 
-Nothing was tried for the second. To abort would not help, since the source would have the same queue. A source could end a hold as soon as its age and the work that it has gathered add up
-to the bound, but that aborts a move just when the load calls for it.
+For the second, it was tried to have a source abort a hold, once for each slot, as soon as its age and the most by which its gathered work had outrun that came to 10 ms more than `hold_deadline`. All three races below then passed.
+But it aborts a move just when the load calls for it: `a_source_sheds_most_of_its_queue_before_it_hands_the_rest_on` failed, since an overloaded source's slot moved too late. To spare a source that is saturated was not tried, and no seeds were run.
 
 ## Cost
 One comparison for each packet, not measured. At the shipped program's cost of a packet, 5 ms is over 10,000 of them, so the limit is not reached.
