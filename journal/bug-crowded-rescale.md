@@ -19,6 +19,7 @@ If a worker loses part of its core during a move, for whatever reason, its packe
 
 ## Tests
 `a_rescale_that_crowds_its_sources_core_sheds_nothing` and `the_queue_of_a_source_that_stays_crowded_is_bounded` in `crates/sim/tests/races/overload/waits.rs`. Still failing there: `a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing`.
+The real runs were not repeated.
 
 ## Known issue
 If workers share cores that are already nearly full, growing the tier on that machine can delay packets by half a second or more, because the new workers take time from the old. If that goes on, the switches shed packets. No accepted packet is lost and no connection is reset. Give each worker a core of its own.

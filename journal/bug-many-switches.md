@@ -18,7 +18,7 @@ A worker that is behind acknowledges eight times as soon, but not within less th
 The debt had hidden that garbage in a ring could make a switch shed, so the share is now written there twice.
 
 The step of the test has no fix while both promises stand. Nothing may be shed until the worker has been busy for 95 ms of the last 100. Since it was a third busy before, that takes over 90 ms, in which four times its capacity brings 360 ms of work.
-In whatever order that is served, the last packet leaves 360 ms after the step and came within 90, so it has waited 270. Time is the promise that gives way. Ferry begins to shed after about 115 ms, so from three times to about 3.7 a quicker rule could still help. None was tried.
+In whatever order that is served, the last packet leaves 360 ms after the step and came within 90, so it has waited 270. Time is the promise that gives way. Ferry begins to shed after about 115 ms, so from three times to about 3.7 a quicker rule could still help. One was tried for [overloaded-hold](bug-overloaded-hold.md), and not kept.
 
 ## Cost
 An overloaded worker in a large tier sends up to 24,000 acknowledgements a second, not 3,000. That is reasoned, not measured.

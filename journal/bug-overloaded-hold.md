@@ -20,7 +20,7 @@ In the seed the queue was the source's, and the hold came last. A source waits f
 A source took its own hold for relief, since it was idle and its switches leave held packets out of their queue. So it had all admitted. Now it sheds no less during a hold than before it, for the 30 ms that its saturation lasts.
 In the race the hold gathers 30 ms of work and not 80, and the longest delay is 277 ms on UDP and 282 on rings.
 
-The rest is a [steep step](bug-many-switches.md) for the destination, which gathers 190 ms before anything may be shed for it. By reckoning, to find that it is saturated a slice sooner and to hand it next to nothing would only just keep the bound at this load. That was not tried.
+The rest is a [steep step](bug-many-switches.md) for the destination, which gathers 190 ms before anything may be shed for it. A trial made the race pass, with 237 ms on UDP and 216 on rings: the source admitted only a tenth of its capacity during a hold, and a worker judged its saturation by exactly 105 ms and without waiting for the end of a slice. It was not kept. It sheds nearly all of a worker's traffic even for a hold of one small slot, it may begin to shed before a scenario would count an overload, and no fresh seeds were run with it.
 
 ## Cost
 A worker that a hold happens to relieve sheds for up to 30 ms longer, which is within the 50 that are allowed.

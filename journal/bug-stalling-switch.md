@@ -19,6 +19,7 @@ Behind such a switch, packets wait 250 ms and a stall or two before any are shed
 
 ## Tests
 `a_switch_that_keeps_stalling_still_sheds` in `crates/protocol/tests/backlog.rs`. The simulator cannot show it: its switches' sockets keep too little of a stall's traffic.
+On real processes, three switches were frozen for 80 ms in every 100 for 5 s, in front of an overloaded worker on a shared core. The longest wait was 959 ms, and none that was sent 0.3 s after the freezes or later was over 250. That ran once, on a busy machine, and not without the fix.
 
 ## Review
 The fix has not been reviewed.
