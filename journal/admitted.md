@@ -21,7 +21,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | A guessed reset cuts an idle connection to four minutes | Mended: [blind-reset](bug-blind-reset.md) |
 | Only its client keeps a UDP flow alive | Mended, but open for DNS, NTP and pings: [listener-remap](bug-listener-remap.md) |
 | A packet's arrival is too late if the wall clock is set back | Mended: [clock-set-back](bug-clock-set-back.md) |
-| The log's count of unconfirmed moves is not exact | Open: [uncounted-release](bug-uncounted-release.md) |
+| The log's count of unconfirmed moves is not exact | Mended: [uncounted-release](bug-uncounted-release.md) |
 | A scale at 0 s is admitted with no room, or ends out of balance; `switch-smoke` once did too | Partly mended: [stale-plan](bug-stale-plan.md) |
 | `ferry who` trusts a damaged file | Mended: [who-damaged](bug-who-damaged.md) |
 | `dns_ntp` is silently capped by `udp` | Mended: [dns-timeout](bug-dns-timeout.md) |
@@ -34,7 +34,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | --- | --- |
 | A full link drops what has waited 20 ms, and a backlog too | Mended for a link with room: [egress-drops](bug-egress-drops.md). A link that cannot carry its traffic still drops, and the status names it. That is not a bug: no queue can make up for it |
 | A switch that dies takes its packets with it | Open: [dead-switch](bug-dead-switch.md) |
-| A path that stalls for longer than `hold_deadline` is reordered | Open: [unanswered-release](bug-unanswered-release.md) |
+| A path that stalls for longer than `hold_deadline` is reordered | Partly mended: [unanswered-release](bug-unanswered-release.md) |
 | A backlog's first 66 ms come as a burst | Open: [backlog-burst](bug-backlog-burst.md) |
 | A backlog of over 4.8 s leaves too fast | Open: [long-backlog](bug-long-backlog.md) |
 | `rescue` sheds in its last 30 ms | Mended in the simulator: [rescue-tail](bug-rescue-tail.md) |

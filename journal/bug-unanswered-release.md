@@ -1,39 +1,42 @@
 # unanswered-release: a path that stalls, or is far, is reordered at the next hop
 
-**Open.**
+**Partly mended.**
 
 ## How it showed
 In the simulator: a source that had measured 45 ms to its next hop, and a path that stalled for 100 ms during a hold. Both moves went on after 30 ms, and the destination's packets overtook the source's.
 Across machines, a stall once reordered 155 packets.
 
 ## Cause
-The source releases when its marker has been gone for `hold_deadline`, as if that had shown anything.
+The source released when its marker had been gone for `hold_deadline`, as if that had shown anything.
 
 ## Fix
-Two were tried, and neither is in.
+The source still releases on time. But first it names the next hops that have not answered, those of the offer's markers too, and the destination agrees to keep back the slots' packets for them.
+The source goes on asking, and passes on each answer. The wait ends half a second after the deadline, which is when a next hop counts as silent. No time counts while the marker is [on the source's host](bug-release-before-sent.md).
 
-1. **Resume and try again.** It has to give up after a few tries, or a tenant could block a drain, and then it reorders all the same.
-2. **The destination keeps back.** The source releases on time. But first it names the next hops that have not answered and are not silent, those of the offer's markers too, and the destination agrees to keep back
-   the slots' packets for them. The source goes on asking, and passes on each answer. Both give up half a second after the deadline, and the slots do not move on meanwhile.
+A first try at this brought back [many-hops](bug-many-hops.md): the 9,000 markers of a rescale made the answers late, and packets waited for them. So a move with many paths now thins out its markers before its hold, and repeats them less often.
+To resume and try again was tried too. It has to give up after a few tries, or a tenant could block a drain, and then it reorders all the same.
 
-The second keeps order in both cases above, and in a stall of 450 ms. It aborts no move, and delays no other next hop's packets. The races, the sample of seeds and 12 cells of the fault matrix passed with it,
-once the simulator's checker took that wait off a packet's delay, and five races made their next hop silent where it had only just fallen mute.
-
-It was left out because it brings back [many-hops](bug-many-hops.md). There one thread plays 1,000 next hops, and the 9,000 markers of a rescale make its answers up to 270 ms late. The packets had arrived in time,
-but the destination cannot know that: in four runs of four it delayed some by 96 to 250 ms. So a move must first need fewer markers, perhaps by noting which paths each slot uses. Then this is the fix to take.
-It is kept as [a patch](attempts/unanswered-release.patch), which applies to commit ee23b5d, "Lint the tests of make links, which --all-targets leaves out".
-
-Even so a path that stalls for over half a second would be reordered. It cannot be told from a next hop that has stopped answering and still forwards.
+The rest is open. A path that stalls for longer cannot be told from a next hop that has stopped answering and still forwards. Any bound has that edge, and with none the second one's packets would never leave.
 
 ## Cost
-None so far. With the second fix, packets for a next hop that answers late, rations its echoes or has just fallen mute would wait for up to 550 ms, where they now wait 30.
+- Packets for a next hop that answers late, rations its echoes or has just fallen mute wait for up to 530 ms, where they waited 30. So do they if the answers are lost on their way back, or the source dies just then.
+  The simulator's checker takes that wait off a packet's delay, if it has made the next hop late itself. The runner and the audit excuse nothing.
+- A slot's next move, and the source's exit, wait as long. A move with over 128 paths takes up to a second longer, which pauses nothing.
+- A hold that gets no answer is aborted unless the destination agrees in time. So workers that are over 25 ms apart, there and back, cannot move a slot whose next hop is late. The limit was 30 ms (reasoned).
+- Two new messages between workers, which a hold that ends within 20 ms does not send as a rule, and a new field in a worker's request to leave.
+- A test for each packet that leaves, which was not measured. Up to 64 MiB at a destination, shown in `ferry_worker_kept_back_bytes`.
 
 ## Tests
-Expected to fail: `a_path_that_stalls_during_a_hold_reorders_nothing` and `a_source_that_is_known_to_be_far_reorders_nothing` in `crates/sim/tests/races/next_hops.rs`.
+In `crates/sim/tests/races/next_hops.rs`:
+- `a_path_that_stalls_during_a_hold_reorders_nothing` and `a_source_that_is_known_to_be_far_reorders_nothing` are the first reproductions.
+- `what_a_far_source_sent_before_the_offer_is_not_overtaken`, `a_slot_does_not_move_on_while_its_packets_are_kept_back`, `a_next_hop_that_is_late_to_answer_delays_no_other_next_hops_packets` and `what_is_kept_back_goes_in_the_end_though_the_source_dies`.
+- Expected to fail: `nor_does_one_that_stalls_until_its_next_hop_is_taken_for_silent`.
+
+And `a_source_resumes_unless_its_destination_agrees_to_keep_back` in `crates/protocol/tests/rules/next_hops.rs`. Races that want a hold of full length used to make the next hop mute just before the move. They now wait until it is silent.
 
 ## Known issue
-If a next hop has not answered a move's marker within `timing.hold_deadline`, 30 ms, the move goes on, and packets may reach that next hop out of order. That takes a path from the old instance which has stalled, or is longer than the new one's by more than the deadline.
-The operation then says that the move went unconfirmed, and names the next hop; raise the deadline if the paths differ by that much.
+A move can reorder packets at a next hop whose path stalls for over half a second, or when over 64 MiB have had to wait for it. So it can at one that answers no echo, if the two instances' paths to it differ by more than `timing.hold_deadline`.
+The operation then says that the move went unconfirmed, and names the next hop. Let every next hop answer ICMP echoes promptly: the packets for one that is late wait for it, by up to half a second in each move.
 
 ## Review
-An independent review only read this. The patch was not run again.
+The fix has not been reviewed.

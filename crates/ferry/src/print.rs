@@ -129,7 +129,10 @@ pub fn operation(out: &mut dyn Write, operation: &Operation) -> io::Result<()> {
             out,
             "  {moves} moves went unconfirmed: no echo came back in time from next hop {next_hops}"
         )?;
-        writeln!(out, "  order was kept if the paths there differ by less than timing.hold_deadline")?;
+        writeln!(
+            out,
+            "  order was kept if one came within half a second, or the paths there differ by less than timing.hold_deadline"
+        )?;
     }
     Ok(())
 }

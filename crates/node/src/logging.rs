@@ -76,7 +76,7 @@ pub(crate) fn event(node: NodeId, event: &Event) {
         Event::Released { epoch } => debug!(%node, %epoch, "released"),
         Event::Unconfirmed { epoch, next_hops } => warn!(
             %node, %epoch, ?next_hops,
-            "released a move with no answer from a next hop; order rests on the paths differing by less than `hold_deadline`"
+            "released a move with no answer from a next hop; the destination keeps that one's packets back until it answers or is silent"
         ),
         Event::NextHop { via, answers: false } => warn!(%node, %via, "a next hop answers no marker"),
         Event::NextHop { via, answers: true } => info!(%node, %via, "a next hop answers again"),

@@ -168,7 +168,7 @@ pub struct Operation {
     pub flows_moved: u64,
     pub aborted_moves: u32,
     /// The moves that were released without a next hop's answer. They kept order as far as that next hop only if
-    /// the paths to it differ by less than `hold_deadline`.
+    /// it answered within half a second more, or the paths to it differ by less than `hold_deadline`.
     pub unconfirmed_moves: u32,
     /// The first few of those next hops.
     #[schema(value_type = Vec<String>)]

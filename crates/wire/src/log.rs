@@ -51,7 +51,7 @@ pub enum Abort {
     Format,
 }
 
-/// How a hold went. Only its source knows, so it is all zero if word of the release came some other way.
+/// How a hold went. Only its source knows for how long, so that is zero if word of the release came some other way.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
     pub held_us: u32,

@@ -19,7 +19,7 @@ impl Config {
         let long_hold = (deadline > LONGEST_HOLD).then(|| {
             format!(
                 "timing.hold_deadline: {deadline:?} gives up the promise that a move pauses a flow for 50 ms at most; \
-                 keep it to {LONGEST_HOLD:?} unless the paths to a next hop differ by more"
+                 keep it to {LONGEST_HOLD:?} unless the paths to a next hop that answers no echo differ by more"
             )
         });
         self.edge.unbound_peers().map(unbound).chain(long_hold).collect()

@@ -70,6 +70,9 @@ pub fn of(name: &str) -> Option<&'static str> {
         }
         "source_port" => "The UDP ports from which a worker sends to its next hops.",
         "silent_next_hops" => "Next hops that answer none of this worker's markers.",
+        "kept_back_bytes" => {
+            "Packets that wait until those of their slot's last owner have reached their next hop."
+        }
         "held_bytes" => "Packets that wait for a move, or for their turn.",
         "peak_held_bytes" => "The most that has waited during a move.",
         "bundles_received_total" => "Bundles from switches.",

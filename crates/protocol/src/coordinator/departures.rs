@@ -18,8 +18,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Departures {
-    /// The workers that have asked this leader, each with the switches that it does not hear.
-    asked: BTreeMap<Owner, Vec<SwitchId>>,
+    /// The workers that have asked this leader, each with the switches that it does not hear, and whether it still sends.
+    asked: BTreeMap<Owner, (Vec<SwitchId>, bool)>,
     /// Why no operation could be begun for them.
     obstacle: Option<String>,
     look_at: Time,
@@ -27,8 +27,14 @@ pub struct Departures {
 
 impl Departures {
     /// Takes a member's request, and says what it waits for.
-    pub fn handle_leaving(&mut self, owner: Owner, silent: &[SwitchId], ledger: &Ledger) -> Delay {
-        self.asked.insert(owner, silent.into());
+    pub fn handle_leaving(
+        &mut self,
+        owner: Owner,
+        silent: &[SwitchId],
+        is_sending: bool,
+        ledger: &Ledger,
+    ) -> Delay {
+        self.asked.insert(owner, (silent.into(), is_sending));
         match &self.obstacle {
             _ if !ledger.holdings.contains_key(&owner) && ledger.emptied.contains_key(&owner) => {
                 Delay::Forwarding
@@ -61,11 +67,14 @@ impl Departures {
     /// Logs who is leaving, and who may go.
     pub fn decide(&mut self, office: &Office, records: &mut Vec<Record>) {
         self.asked.retain(|&owner, _| office.ledger.is_member(owner));
-        for (&owner, silent) in &self.asked {
+        for (&owner, (silent, is_sending)) in &self.asked {
             if !office.ledger.leaving.contains(&owner) {
                 self.look_at = Time::ZERO;
                 records.push(Record::Leaving { owner });
-            } else if is_empty(owner, office.ledger) && switches_have_moved_on(owner, silent, office) {
+            } else if !is_sending
+                && is_empty(owner, office.ledger)
+                && switches_have_moved_on(owner, silent, office)
+            {
                 records.push(Record::Left { owner });
             }
         }

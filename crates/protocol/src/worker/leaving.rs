@@ -8,6 +8,8 @@ use super::Worker;
 
 pub struct Leaving {
     ask_at: Time,
+    /// As it last told the leader.
+    is_sending: bool,
     /// The leader's last answer.
     delay: Option<Delay>,
     /// When that came or, until there is one, when the worker first asked.
@@ -18,7 +20,7 @@ impl Worker {
     /// Asks to leave the tier. There is no way back.
     pub fn leave(&mut self, now: Time) {
         self.membership.join_no_more();
-        self.leaving.get_or_insert(Leaving { ask_at: now, delay: None, answered_at: now });
+        self.leaving.get_or_insert(Leaving { ask_at: now, is_sending: false, delay: None, answered_at: now });
     }
 
     /// Whether it was asked to leave and can now exit, at no cost to any flow.
@@ -40,12 +42,14 @@ impl Worker {
         state.source.is_leaving = true;
         // With no leader, only a worker to which no switch can be sending may go. It is fenced later.
         let unused = !state.slots.ever_owned && state.destination.open_moves() == 0;
+        let is_sending = state.slots.count() > 0 || state.source.has_stragglers();
         if unused && now - leaving.answered_at >= state.pace.silence() {
             self.state = None;
-        } else if now >= leaving.ask_at {
-            leaving.ask_at = now + state.pace.report();
+        } else if now >= leaving.ask_at || is_sending != leaving.is_sending {
+            (leaving.ask_at, leaving.is_sending) = (now + state.pace.report(), is_sending);
             self.membership.tell_coordinators(News::Leaving {
                 silent: state.lease.silent_switches(now, &state.directory),
+                is_sending,
             });
         }
     }

@@ -5,20 +5,35 @@ use std::time::Duration;
 
 use ferry_protocol::{EgressPath, Machine};
 use ferry_wire::Time;
-use ferry_wire::log::{Abort, Record};
-use ferry_wire::message::{Order, Progress};
+use ferry_wire::datagram::Label;
+use ferry_wire::log::{Abort, Hold, Record};
+use ferry_wire::message::{Message, News, Order, Progress, Report};
 
 use crate::tier::*;
 use crate::workers::*;
 
 impl Workers {
-    /// What A next tells the leader of the move. No marker is answered.
-    fn progress(&mut self) -> Progress {
-        let next_ms = |_| {
-            self.tier.now = self.tier.now + ms(1);
-            Said::from(self.poll(A)).progress.pop()
+    /// A millisecond passes, and B hears A or does not. No marker is answered. Returns what A told the leader.
+    fn tick(&mut self, b_hears: bool) -> Option<Progress> {
+        self.tier.now = self.tier.now + ms(1);
+        let mut said = Said::from(self.poll(A));
+        let answers = if b_hears { self.tell(A, B, &said.transfers).transfers } else { Vec::new() };
+        said.progress.pop().or_else(|| self.tell(B, A, &answers).progress.pop())
+    }
+
+    fn progress(&mut self, b_hears: bool) -> Progress {
+        (0..100).find_map(|_| self.tick(b_hears)).expect("the move stands still")
+    }
+
+    /// Gives B the slot's next packet, and says for how many milliseconds it keeps that back, up to so many.
+    fn keeps_back(&mut self, place: u32, most_ms: usize) -> usize {
+        assert!(self.processes(B, self.origin(), Label { epoch: self.of.epoch, ..label(SLOT, place) }));
+        let is_kept = |_: &usize| {
+            self.tick(true);
+            [A, B].into_iter().for_each(|who| _ = self.renew(who));
+            self.count(B, "kept_back_bytes") > 0
         };
-        (0..100).find_map(next_ms).expect("the move stands still")
+        (0..most_ms).take_while(is_kept).count()
     }
 }
 
@@ -31,54 +46,98 @@ fn with_a_mute_next_hop() -> Workers {
     workers
 }
 
-fn hold_with_marker(is_on_host: bool) -> Progress {
-    hold(with_a_mute_next_hop(), is_on_host)
+fn path() -> EgressPath {
+    EgressPath { via: address(4790), port: 0 }
 }
 
-/// How a hold ends if its marker is still in the kernel of the source's host, or is not.
-fn hold(mut workers: Workers, is_on_host: bool) -> Progress {
+/// Takes a move as far as the confirmed hand-over. Its marker is still in the kernel of the source's host, or is not.
+fn hold(workers: &mut Workers, is_on_host: bool) {
     assert!(workers.processes(A, workers.origin(), label(SLOT, 0)));
     let offer = workers.offer();
     let confirmed = workers.tell(A, B, &offer.transfers);
     workers.tell(B, A, &confirmed.transfers);
-    assert!(matches!(workers.progress(), Progress::Installed { .. }));
+    assert!(matches!(workers.progress(true), Progress::Installed { .. }));
 
     assert!(workers.processes(A, workers.origin(), label(SLOT, 1)));
     let held = workers.order(A, Order::Grant(workers.of.epoch));
-    let path = EgressPath { via: address(4790), port: 0 };
-    assert!(held.marked.contains(&path));
+    assert!(held.marked.contains(&path()));
     let since = if is_on_host { workers.tier.now } else { Time::NEVER };
-    workers.machine(A).handle_unsent_markers(path, Time::NEVER, since);
+    workers.machine(A).handle_unsent_markers(path(), Time::NEVER, since);
     let confirmed = workers.tell(A, B, &Said::from(held).transfers);
     workers.tell(B, A, &confirmed.transfers);
-    workers.progress()
 }
 
-#[test]
-fn a_source_resumes_if_its_last_packets_are_still_on_its_own_host() {
-    assert!(matches!(hold_with_marker(false), Progress::Released { .. }));
-    assert!(matches!(hold_with_marker(true), Progress::Aborted { why: Abort::Deadline, .. }));
+fn release(mut workers: Workers, is_on_host: bool) -> Workers {
+    hold(&mut workers, is_on_host);
+    assert!(matches!(workers.progress(true), Progress::Released { .. }), "one next hop blocks the move");
+    workers
 }
 
-// Known issue: journal/bug-release-before-sent.md
-#[test]
-#[should_panic(expected = "released while its packets for a silent next hop were on its host")]
-fn so_it_does_if_their_next_hop_is_silent() {
+fn with_a_silent_next_hop() -> Workers {
     let mut workers = with_a_mute_next_hop();
     assert!(falls_silent(&mut workers, Time::NEVER));
-    let is_released = matches!(hold(workers, true), Progress::Released { .. });
-    assert!(!is_released, "released while its packets for a silent next hop were on its host");
+    workers
 }
 
-/// Every try ends as this one does, for as long as the link is full. A fix must keep order by other means than an abort.
-// Known issue: journal/bug-full-link-blocks-drain.md
 #[test]
-#[should_panic(expected = "one next hop's link blocks the move")]
 fn a_full_link_to_one_next_hop_blocks_no_move() {
-    assert!(
-        matches!(hold_with_marker(true), Progress::Released { .. }),
-        "one next hop's link blocks the move"
-    );
+    assert!(release(with_a_mute_next_hop(), true).serves(B));
+}
+
+/// Once they have left, the wait is the deadline, and half a second more if an answer may come.
+#[test]
+fn a_destination_keeps_back_while_the_sources_last_packets_are_still_on_its_host() {
+    for (workers, wait_ms) in [(with_a_mute_next_hop(), 530), (with_a_silent_next_hop(), 30)] {
+        let mut workers = release(workers, true);
+        assert_eq!(workers.keeps_back(2, 4000), 4000);
+        workers.machine(A).handle_unsent_markers(path(), Time::NEVER, Time::NEVER);
+        assert!(workers.keeps_back(3, 4000).abs_diff(wait_ms) <= 1);
+    }
+}
+
+#[test]
+fn a_silent_next_hop_whose_packets_have_left_is_not_waited_for_after_the_release() {
+    assert_eq!(release(with_a_silent_next_hop(), false).keeps_back(2, 100), 0);
+}
+
+#[test]
+fn a_source_resumes_unless_its_destination_agrees_to_keep_back() {
+    let mut workers = with_a_mute_next_hop();
+    hold(&mut workers, false);
+    assert!(matches!(workers.progress(false), Progress::Aborted { why: Abort::Deadline, .. }));
+}
+
+#[test]
+fn a_source_does_not_exit_while_its_last_packets_are_still_on_its_host() {
+    let says_it_sends = |workers: &mut Workers| {
+        let next_word = |_| {
+            workers.tier.now = workers.tier.now + ms(1);
+            workers.poll(A).messages.into_iter().find_map(|(.., message)| match message {
+                Message::Report(_, Report::Member(_, News::Leaving { is_sending, .. })) => Some(is_sending),
+                _ => None,
+            })
+        };
+        (0..1000).find_map(next_word).unwrap()
+    };
+    let mut workers = with_a_silent_next_hop();
+    workers.of.slots = SLOTS.into();
+    let mut workers = release(workers, true);
+    let now = workers.tier.now;
+    workers.machine(A).leave(now);
+    assert!(says_it_sends(&mut workers));
+    workers.machine(A).handle_unsent_markers(path(), Time::NEVER, Time::NEVER);
+    workers.wait(ms(40));
+    assert!(!says_it_sends(&mut workers));
+}
+
+/// A new leader has heard neither party's first word.
+#[test]
+fn both_parties_remember_that_a_move_went_unconfirmed() {
+    let mut workers = release(with_a_mute_next_hop(), false);
+    let hold = Hold { held_us: 0, unconfirmed_by: Some(path().via) };
+    for who in [A, B] {
+        assert_eq!(workers.ask(who).progress, [Progress::Released { flows: 0, hold }]);
+    }
 }
 
 /// Whether A's next hop does within 1.8 s, if A's own queue has had a marker for it since then.

@@ -78,6 +78,9 @@ pub fn drained(world: &World) -> Result<(), String> {
         return Err("a packet is on its way to a next hop".into());
     }
     world.nodes.iter().try_for_each(|node| {
+        if matches!(node.id, NodeId::Worker(_)) && node.counters().get("kept_back_bytes") > 0 {
+            return Err(format!("{} keeps packets back", node.id));
+        }
         let gauge = match node.id {
             NodeId::Switch(_) => "stored_bytes",
             NodeId::Worker(_) => "held_bytes",

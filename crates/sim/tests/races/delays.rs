@@ -66,7 +66,7 @@ fn a_held_packet_whose_forward_is_lost_comes_again_within_the_bound_though_no_fl
         script.at(Cue::Released, coordinator, Harm::Freeze, ms(200));
     }
     script.at(Cue::Released, A, mute(&[B], Severs::Datagrams), ms(1));
-    script.world.afflict(0, Ailment::Mute, s(2));
+    script.silence_the_next_hop();
     script.grow();
     while script.world.ledger().moves.values().all(|open| !open.granted) {
         script.wait(us(100));
@@ -168,7 +168,7 @@ fn a_lost_forward_is_made_good_within_the_bound_in_a_large_tier() {
             script.at(Cue::Released, coordinator, Harm::Freeze, ms(200));
         }
         script.at(Cue::Released, A, mute(&[B], Severs::Datagrams), ms(1));
-        script.world.afflict(0, Ailment::Mute, s(2));
+        script.silence_the_next_hop();
         script.grow();
         while script.world.ledger().moves.values().all(|open| !open.granted) {
             script.wait(us(100));
@@ -182,7 +182,7 @@ fn a_lost_forward_is_made_good_within_the_bound_in_a_large_tier() {
 /// Returns a flow of the slot that moves, and one of the slot that stays.
 fn begin_a_long_hold(script: &mut Script) -> [usize; 2] {
     let flows = [0, 1].map(|slot| script.world.traffic.open(SlotId(slot), true, false));
-    script.wait(s(1)).world.afflict(0, Ailment::Mute, s(5));
+    script.wait(s(1)).silence_the_next_hop();
     script.skip(ms(1)).grow();
     while !script.world.transcript.to_string().contains(" holds ") {
         script.wait(us(100));
@@ -248,14 +248,15 @@ fn a_deadline_of_40_ms_keeps_a_pause_within_the_bound() {
 #[test]
 #[should_panic(expected = "a late release delayed a packet")]
 fn one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms() {
-    let late = delay_of_a_burst_in_a_hold(
-        Setup { packet_cost: us(150), ..Setup::plain(2) },
-        140,
-        |script, staying| {
-            script.wait(us(26_800));
+    // The burst must come in the last moments of the hold.
+    let delays = (26_000..27_400).step_by(100).map(|wait_us| {
+        let setup = Setup { packet_cost: us(150), ..Setup::plain(2) };
+        delay_of_a_burst_in_a_hold(setup, 140, |script, staying| {
+            script.wait(us(wait_us));
             (0..64).for_each(|_| script.world.traffic.talk(staying, CLIENT));
-        },
-    );
+        })
+    });
+    let late = delays.max().unwrap();
     assert!(late < ms(50), "a late release delayed a packet by {late:?}");
 }
 
@@ -267,7 +268,7 @@ fn a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms() {
     let [one, both] = [1, 2].map(|stepping| {
         let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(6) });
         let flows = [0, 1, 2, 3, 4, 5].map(|slot| script.world.traffic.open(SlotId(slot), true, false));
-        script.grow().wait(s(1)).world.afflict(0, Ailment::Mute, s(5));
+        script.grow().wait(s(1)).silence_the_next_hop();
         script.skip(ms(1)).begin(Goal::Scale(3)).world.checker.allow_any_delay();
         while script.world.transcript.to_string().matches(" holds ").count() < 2 {
             script.wait(us(100));

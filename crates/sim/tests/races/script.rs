@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::{Ambush, Connections, Cue, Fault, Harm, Severs, Site, Target, Way};
+use ferry_sim::fault::{Ailment, Ambush, Connections, Cue, Fault, Harm, Severs, Site, Target, Way};
 use ferry_sim::{Branch, Detail, Dice, Rings, Setup, Violation, World, conclude, ms, operator};
 use ferry_wire::api::{Goal, Outcome, Request};
 use ferry_wire::{Config, CoordinatorId, InstanceId, NodeId, SlotId, SwitchId, WorkerId};
@@ -94,6 +94,13 @@ impl Script {
         let nodes = self.world.nodes.iter_mut().filter(|node| worker == node.id.into());
         nodes.flat_map(|node| &mut node.paths).for_each(|path| path.delay = delay);
         self
+    }
+
+    /// From now on it answers no echo, and every worker has noticed. So each hold lasts for its whole deadline, and no
+    /// destination keeps packets back for an answer, as it would if the next hop had only just fallen mute.
+    pub fn silence_the_next_hop(&mut self) -> &mut Self {
+        self.world.afflict(0, Ailment::Mute, Duration::MAX);
+        self.wait(s(2))
     }
 
     pub fn begin(&mut self, goal: Goal) -> &mut Self {

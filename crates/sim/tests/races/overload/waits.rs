@@ -81,7 +81,7 @@ fn longest_delay_in_an_overloaded_drain(is_mute: bool) -> Duration {
     let delays = [100, 300, 1000].map(|after| {
         let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(1) });
         if is_mute {
-            script.mute_the_next_hop();
+            script.silence_the_next_hop();
         }
         script.offer(2.7, EVEN).wait(ms(after)).begin(Goal::Drain(InstanceId(0)));
         let violations = script.run_on(s(1));

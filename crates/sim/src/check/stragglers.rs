@@ -1,0 +1,72 @@
+//! The one case in which time gives way to order: a destination keeps packets back for a next hop that is late to answer.
+//!
+//! That excuses a delay only after the release, only while the source asks for it, and only if the next hop really was
+//! far, or its answers really were lost.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ferry_wire::config::MIN_HOLD_DEADLINE;
+use ferry_wire::message::Transfer;
+use ferry_wire::{Epoch, SlotId, Time};
+
+use super::Checker;
+use crate::ms;
+
+/// Half a second, and the time between repeats of a marker, by a slow clock.
+const LONGEST_WAIT: Duration = ms(550);
+const LONGEST_REPEAT: Duration = ms(110);
+
+#[derive(Default)]
+pub struct Stragglers {
+    /// From the release until when each next hop was waited for, in each move.
+    waits: BTreeMap<(SocketAddr, Epoch), (Time, Time)>,
+    /// Until when each next hop has had a reason to be late.
+    late_until: BTreeMap<SocketAddr, Time>,
+}
+
+impl Stragglers {
+    pub fn note_unanswered(&mut self, via: SocketAddr, until: Time) {
+        self.note_late(via, until + LONGEST_REPEAT);
+    }
+
+    pub fn note_marker(&mut self, via: SocketAddr, sent: Time, arrives: Time) {
+        if arrives - sent >= MIN_HOLD_DEADLINE {
+            self.note_late(via, arrives);
+        }
+    }
+
+    fn note_late(&mut self, via: SocketAddr, until: Time) {
+        self.late_until.entry(via).and_modify(|it| *it = until.max(*it)).or_insert(until);
+    }
+}
+
+impl Checker {
+    pub fn follow_stragglers(&mut self, now: Time, epoch: Epoch, transfer: &Transfer) {
+        if matches!(transfer, Transfer::Release(_)) {
+            self.stragglers
+                .waits
+                .iter_mut()
+                .filter(|((_, of), _)| *of == epoch)
+                .for_each(|(_, wait)| wait.0 = now);
+        }
+        let Transfer::KeepBack { waits: asked, .. } = transfer else { return };
+        let (waits, until) = (&mut self.stragglers.waits, now + self.loosest.hold_deadline + LONGEST_WAIT);
+        for (_, wait) in waits.iter_mut().filter(|((via, of), _)| *of == epoch && !asked.contains_key(via)) {
+            wait.1 = wait.1.min(now);
+        }
+        for &via in asked.keys() {
+            waits.entry((via, epoch)).or_insert((Time::NEVER, until));
+        }
+    }
+
+    /// For how much of its time in the tier, since it was accepted, a packet of this slot had to wait for this next hop.
+    pub(super) fn kept_back_for(&self, via: SocketAddr, slot: SlotId, accepted: Time, now: Time) -> Duration {
+        let Stragglers { waits, late_until } = &self.stragglers;
+        let end = late_until.get(&via).map_or(Time::ZERO, |&until| until.min(now));
+        let has_slot = |epoch| self.move_of(epoch).is_some_and(|of| of.slots.contains(&slot));
+        let waits = waits.iter().filter(|&(&(of, epoch), _)| of == via && has_slot(epoch));
+        waits.map(|(_, &(since, until))| until.min(end) - since.max(accepted)).max().unwrap_or_default()
+    }
+}
