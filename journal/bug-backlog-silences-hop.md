@@ -9,21 +9,23 @@ A route had two next hops and `health_check`. The link to one had 40 Mbit/s, and
 Since [egress-drops](bug-egress-drops.md) a backlog waits in the worker's queue, and markers wait behind it. After half a second their next hop counted as silent, so its slots took the other one, and overtook the queue.
 
 ## Fix
-While a marker has waited in the worker's own queue for over 100 ms, no time counts against its next hop. A full link drops what has waited 20 ms, so a next hop that fails ARP still falls silent.
+While a marker has waited in the worker's own queue for over 100 ms, no time counts against its next hop, unless markers are leaving that queue meanwhile. Each that does counts for one timeout, 100 ms at most,
+so one lost echo ahead of a burst makes nobody silent. A full link drops what has waited 20 ms, so a next hop that fails ARP still falls silent.
 
 ## Cost
-A next hop that dies behind a backlog is found later, by as long as the queue stays over 100 ms, and so not within the promised 1.5 s. Even a marker that has left the queue counts for nothing while a later one waits there.
-To count from when a marker leaves would bound that, but then one lost echo ahead of a burst would reorder again. That was only reasoned.
+A next hop that dies just as a burst is queued for it is found later, by as long as the first marker takes to leave. A standing queue delays nothing, since markers leave it all the time.
+A probe by another source port would not wait behind the burst. That was only reasoned.
 
 ## Tests
 - `a_next_hop_is_not_silent_while_its_markers_wait_behind_the_workers_own_backlog` in `crates/protocol/tests/rules/next_hops.rs`.
-- Expected to fail: `but_it_is_once_they_have_left_that_backlog_and_get_no_answer` in `crates/protocol/tests/rules/next_hops.rs`.
+- `but_it_is_once_they_have_left_that_backlog_and_get_no_answer` in `crates/protocol/tests/rules/next_hops.rs`.
+- Expected to fail: `a_dead_next_hop_is_found_in_time_though_a_burst_is_ahead_of_its_first_marker` in `crates/protocol/tests/rules/next_hops.rs`.
 - In `make links`: `a_backlog_sends_no_flow_to_another_next_hop` in `crates/ferry/tests/links.rs`.
 
 The one in `make links` is the first reproduction. Run again, it lost and reordered nothing.
 
 ## Known issue
-While an instance has over 100 ms of packets queued for a next hop, as after a stall or under bursts on a slow link, it does not notice that this next hop has died. With `health_check`, flows then leave it later than the promised 1.5 s, by as long as that queue lasts, and their packets are lost meanwhile. Give the links to next hops room for bursts, and take a next hop that is known to be dead out of its route.
+If a next hop dies just as an instance queues a long burst for it, as after a stall on a slow link, the instance notices only once that burst has left, which may take 5 s. With `health_check`, flows then leave it later than the promised 1.5 s, and their packets are lost meanwhile. Give the links to next hops room for bursts, and take a next hop that is known to be dead out of its route.
 
 ## Review
-An independent review kept markers waiting 250 ms each for a dead next hop, in a scripted test, and it went unnoticed. The fix stays, since order comes first.
+An independent review kept markers waiting 250 ms each for a dead next hop, in a scripted test, and it went unnoticed. The mend of that has not been reviewed.

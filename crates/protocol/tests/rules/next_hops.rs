@@ -176,12 +176,17 @@ fn falls_silent_behind(backlog: Duration) -> bool {
     workers.count(A, "silent_next_hops") > 0
 }
 
-// Known issue: journal/bug-backlog-silences-hop.md
 #[test]
-#[should_panic(expected = "a backlog hides a dead next hop")]
 fn but_it_is_once_they_have_left_that_backlog_and_get_no_answer() {
     assert!(falls_silent_behind(ms(50)));
     assert!(falls_silent_behind(ms(250)), "a backlog hides a dead next hop");
+}
+
+// Known issue: journal/bug-backlog-silences-hop.md
+#[test]
+#[should_panic(expected = "a long burst hides a dead next hop")]
+fn a_dead_next_hop_is_found_in_time_though_a_burst_is_ahead_of_its_first_marker() {
+    assert!(falls_silent_behind(ms(2000)), "a long burst hides a dead next hop");
 }
 
 #[test]
