@@ -229,9 +229,7 @@ fn delay_of_a_burst_in_a_hold(setup: Setup, packets: usize, then: impl Fn(&mut S
     script.wait(ms(500)).world.checker.longest_delay
 }
 
-// Known issue: journal/bug-deadline-40.md
 #[test]
-#[should_panic(expected = "a deadline of 40 ms delayed a packet")]
 fn a_deadline_of_40_ms_keeps_a_pause_within_the_bound() {
     let [by_default, longer] = [ms(30), ms(40)].map(|deadline| {
         let mut setup = Setup { packet_cost: us(100), ..Setup::plain(2) };
@@ -240,6 +238,17 @@ fn a_deadline_of_40_ms_keeps_a_pause_within_the_bound() {
     });
     assert!(by_default < ms(50), "{by_default:?}");
     assert!(longer < ms(50), "a deadline of 40 ms delayed a packet by {longer:?}");
+}
+
+/// The path from the source may be as long as the deadline, and nothing shows that it is not.
+// Known issue: journal/bug-deadline-40.md
+#[test]
+#[should_panic(expected = "a deadline of 60 ms delayed a packet")]
+fn so_does_a_longer_one_towards_a_silent_next_hop() {
+    let mut setup = Setup::plain(2);
+    setup.config.timing.hold_deadline = ms(60);
+    let delay = delay_of_a_burst_in_a_hold(setup, 1, |_, _| {});
+    assert!(delay < ms(50), "a deadline of 60 ms delayed a packet by {delay:?}");
 }
 
 /// Just before its deadline the source gets 64 packets at once, as when it is also a destination and is sent what was
