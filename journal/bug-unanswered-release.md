@@ -32,7 +32,7 @@ In `crates/sim/tests/races/next_hops.rs`:
 - `what_a_far_source_sent_before_the_offer_is_not_overtaken`, `a_slot_does_not_move_on_while_its_packets_are_kept_back`, `a_next_hop_that_is_late_to_answer_delays_no_other_next_hops_packets` and `what_is_kept_back_goes_in_the_end_though_the_source_dies`.
 - Expected to fail: `nor_does_one_that_stalls_until_its_next_hop_is_taken_for_silent`.
 
-And `a_source_resumes_unless_its_destination_agrees_to_keep_back` in `crates/protocol/tests/rules/next_hops.rs`. Races that want a hold of full length used to make the next hop mute just before the move. They now wait until it is silent.
+And `a_source_resumes_unless_its_destination_agrees_to_keep_back` and `a_move_lets_many_markers_be_answered_before_its_hold` in `crates/protocol/tests/rules/next_hops.rs`. Races that want a hold of full length used to make the next hop mute just before the move. They now wait until it is silent.
 
 ## Known issue
 A move can reorder packets at a next hop whose path stalls for over half a second, or when over 64 MiB have had to wait for it. So it can at one that answers no echo, if the two instances' paths to it differ by more than `timing.hold_deadline`.

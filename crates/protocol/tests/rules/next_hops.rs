@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use ferry_protocol::{EgressPath, Machine};
 use ferry_wire::Time;
-use ferry_wire::datagram::Label;
+use ferry_wire::datagram::{Header, Label, Strain};
 use ferry_wire::log::{Abort, Hold, Record};
 use ferry_wire::message::{Message, News, Order, Progress, Report};
+use ferry_wire::packet::build::{Packet, Transport};
 
 use crate::tier::*;
 use crate::workers::*;
@@ -204,4 +205,39 @@ fn the_markers_of_many_paths_go_a_few_in_each_turn() {
     workers.tier.now = workers.tier.now + ms(200);
     let markers = Vec::from_iter((0..40).map(|_| workers.poll(A).marked.len()));
     assert!(markers.iter().sum::<usize>() >= 50 && markers.iter().all(|&count| count <= 41), "{markers:?}");
+}
+
+/// How long after its offer a move is installed, if its slot has just used so many next hops, which are slow to answer.
+fn time_to_install(next_hops: u8) -> Duration {
+    let mut workers = Workers::new(ROUTE);
+    let route = |host: u8| {
+        ROUTE.replace("0.0.0.0/0", &format!("192.0.2.{host}/32")).replace("4789", &format!("5{host:03}"))
+    };
+    let routes = config(&Vec::from_iter((0..next_hops).map(route)).join("\n"));
+    workers.tier.log(Record::Configured { config: routes.into() });
+    [A, B].into_iter().for_each(|who| _ = workers.send_table(who));
+    let (origin, began, from) = (workers.origin(), workers.tier.now, workers.tier.owner(C).into());
+    workers.tell_clock(A, origin);
+    for host in 0..next_hops {
+        let [source, destination] =
+            ["10.0.0.1:1000".into(), format!("192.0.2.{host}:443")].map(|it: String| it.parse().unwrap());
+        let (packet, mut datagram) =
+            (Packet { source, destination, transport: Transport::Udp, payload: &[] }, Vec::new());
+        Header::Forwarded { strain: Strain::None }.write(&mut datagram);
+        origin.write_run(&mut datagram, |out| label(SLOT, host.into()).write_entry(out, &packet.to_vec()));
+        workers.machine(A).handle_datagram(began, from, &datagram);
+    }
+    workers.poll(A);
+    let offer = workers.offer();
+    let confirmed = workers.tell(A, B, &offer.transfers);
+    workers.tell(B, A, &confirmed.transfers);
+    assert!(matches!((0..1100).find_map(|_| workers.tick(true)), Some(Progress::Installed { .. })));
+    workers.tier.now - began
+}
+
+/// A hold's markers would queue behind them, and its packets would be kept back for the answers.
+#[test]
+fn a_move_lets_many_markers_be_answered_before_its_hold() {
+    let [few, many] = [100, 200].map(time_to_install);
+    assert!(few < ms(50) && many > ms(400), "{few:?}, {many:?}");
 }

@@ -96,7 +96,7 @@ fn longest_delay_in_an_overloaded_drain(is_mute: bool) -> Duration {
 #[test]
 fn shedding_goes_on_through_a_hold() {
     let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(1) });
-    script.mute_the_next_hop().offer(2.0, EVEN).wait(s(1)).begin(Goal::Drain(InstanceId(0)));
+    script.silence_the_next_hop().offer(2.0, EVEN).wait(s(1)).begin(Goal::Drain(InstanceId(0)));
     while !script.servers(0).is_empty() {
         script.wait(us(500));
     }
