@@ -14,7 +14,7 @@ Each of 1,000 tenant hosts had its route, and the tier carried 10,000 packets a 
 A turn sends 32 new markers and repeats 8. The table is grown as the process starts. A move forgets its markers as they are answered, and asks whether any is still on the host only when its wait is over.
 With the first two alone, five runs gave 77, 17, 25, 12 and 76 ms.
 
-Since a destination [keeps back](bug-unanswered-release.md) for late answers, a move also thins out its markers before its hold.
+Since a destination [keeps back](bug-unanswered-release.md) for late answers, a move also thins out its markers before its hold. An answer that is late all the same now delays that next hop's packets: that page has the runs.
 
 ## Cost
 The table takes 512 KB of the kernel's memory for each process. A turn that has markers due still looks at every path. Nothing was measured beyond 1,000 next hops, though 16,384 are allowed.

@@ -23,6 +23,8 @@ The rest is open. A path that stalls for longer cannot be told from a next hop t
   The simulator's checker takes that wait off a packet's delay, if it has made the next hop late itself. The runner and the audit excuse nothing.
 - A slot's next move, and the source's exit, wait as long. A move with over 128 paths takes up to a second longer, which pauses nothing.
 - A hold that gets no answer is aborted unless the destination agrees in time. So workers that are over 25 ms apart, there and back, cannot move a slot whose next hop is late. The limit was 30 ms (reasoned).
+- A host that plays many next hops can still be late. `many-hops:two` of `tools/promises`, where one thread plays 1,000, held in eight runs of nine on a busy machine. In the ninth a hold got no answer in time, and 41 packets
+  took up to 136 ms. Before the repeats were limited to 4,000 a second it failed in about half. That limit has no other test. `many-hops`, with three instances, was not run.
 - Two new messages between workers, which a hold that ends within 20 ms does not send as a rule, and a new field in a worker's request to leave.
 - A test for each packet that leaves, which was not measured. Up to 64 MiB at a destination, shown in `ferry_worker_kept_back_bytes`.
 
@@ -33,6 +35,8 @@ In `crates/sim/tests/races/next_hops.rs`:
 - Expected to fail: `nor_does_one_that_stalls_until_its_next_hop_is_taken_for_silent`.
 
 And `a_source_resumes_unless_its_destination_agrees_to_keep_back` and `a_move_lets_many_markers_be_answered_before_its_hold` in `crates/protocol/tests/rules/next_hops.rs`. Races that want a hold of full length used to make the next hop mute just before the move. They now wait until it is silent.
+
+`stalled-path` and `far-path:past-the-deadline` of `tools/promises` hold on the shipped program.
 
 ## Known issue
 A move can reorder packets at a next hop whose path stalls for over half a second, or when over 64 MiB have had to wait for it. So it can at one that answers no echo, if the two instances' paths to it differ by more than `timing.hold_deadline`.
