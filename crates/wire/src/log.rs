@@ -51,7 +51,8 @@ pub enum Abort {
     Format,
 }
 
-/// How a hold went. Only its source knows for how long, so that is zero if word of the release came some other way.
+/// How a hold went. Only its source knows just how long it was: a destination counts from the hand-over, and a party
+/// that is asked later says zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
     pub held_us: u32,
