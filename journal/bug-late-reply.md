@@ -1,6 +1,6 @@
 # late-reply: a reply that came in time is refused after waiting four leases
 
-**Mended.** What is left when ports or room run short is [silent-switch](bug-silent-switch.md).
+**Mended.** UDP has since stopped giving way when ports or room run short: see [silent-switch](bug-silent-switch.md).
 
 ## How it showed
 1,000 DNS answers waited 16 s in a frozen switch. None arrived.
@@ -9,7 +9,7 @@
 That of [long-wait-remap](bug-long-wait-remap.md): their flows had been ended.
 
 ## Fix
-The same. The simulator's checker excuses such a refusal only in a run whose ports or room are short.
+The same. The simulator's checker no longer excuses such a refusal.
 
 ## Cost
 The same.
@@ -20,4 +20,4 @@ The same.
 On the shipped program all 1,000 answers now arrive after 16 s.
 
 ## Review
-Only read. Runs that are short of ports or room still excuse such a refusal in every slot, and not only in those that are short.
+Only read.

@@ -1,6 +1,6 @@
 # late-switch-remap: behind a switch that is late to hear of an heir, a dead owner's UDP is remapped
 
-**Mended.** A flow that turns to another switch meanwhile is [silent-switch](bug-silent-switch.md).
+**Mended.** So is a flow that turns to another switch meanwhile: see [silent-switch](bug-silent-switch.md).
 
 ## How it showed
 A switch was cut off from the coordinators, and an instance was killed. Of 100 clients that sent once a second, 42 to 47 got another port, and none was refused.
@@ -24,4 +24,4 @@ After a late switch returns, those slots refuse new UDP for up to one more timeo
 On the shipped program none of 100 flows is remapped now: 45 were refused after a cut of 9 s on port 123, and 52 after one of 129 s on another port.
 
 ## Review
-Read, and raced with the switch frozen all through the quarantine. That still remaps, and now has a test under [silent-switch](bug-silent-switch.md). The judge's and the audit's allowances were read.
+Read, and raced with the switch frozen all through the quarantine. That remapped, and has since been mended under [silent-switch](bug-silent-switch.md). The judge's and the audit's allowances were read.

@@ -1,6 +1,6 @@
 # long-wait-remap: a UDP flow whose packets wait through a long fault comes back on another port
 
-**Mended.** What is left when ports or room run short is [silent-switch](bug-silent-switch.md).
+**Mended.** UDP has since stopped giving way when ports or room run short: see [silent-switch](bug-silent-switch.md).
 
 ## How it showed
 An instance was cut off from the switches, or a switch was frozen, while clients went on sending. After the flows' timeout and 8 s more, half or all of them came back with another port
@@ -21,13 +21,12 @@ port keeps its old backend, even a retired one, and the NAT log shows ports as h
 
 ## Tests
 - `a_flow_lives_on_while_its_packets_wait_in_a_frozen_switch`, `a_flow_lives_on_while_its_packets_wait_for_an_owner_that_is_cut_off_from_the_switches` and
-  `a_flow_that_has_given_way_behind_a_frozen_switch_is_refused_and_not_remapped` in `crates/sim/tests/races/remaps.rs`.
-- `it_gives_its_port_to_a_new_flow_once_the_workers_patience_is_over` in `crates/flows/tests/slot/overdue.rs`.
-- The simulator's checker now counts a UDP flow as alive from what its ends sent, unless ports or room are short.
+  `a_flow_lives_on_behind_a_frozen_switch_though_its_room_is_wanted` in `crates/sim/tests/races/remaps.rs`.
+- `tcp_gives_its_port_to_a_new_flow_once_the_workers_patience_is_over` in `crates/flows/tests/slot/overdue.rs`.
+- The simulator's checker now counts a UDP flow as alive from what its ends sent.
 
 On the shipped program, after a cut of 16 s and after a freeze of 16 s, none of 200 flows changed, none was refused, and all 8,400 packets passed.
 Nor did any of 100 change after a cut of 135 s, at the default timeout.
 
 ## Review
 With the old bound planted again, the simulator's checker alone reports the remap, and without its new rule it does not: `the_checker_accepts_what_comes_out_after_a_long_freeze` and its mutant keep that so.
-An instance with over a quarter of its `max_flows` still ends such a flow and refuses its client, so a busy tier gains less than an empty one.

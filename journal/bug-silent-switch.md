@@ -1,35 +1,43 @@
 # silent-switch: the tier has to guess what a silent switch has been sent
 
-**Open.** It is what is left of [long-wait-remap](bug-long-wait-remap.md), [late-reply](bug-late-reply.md), [late-switch-remap](bug-late-switch-remap.md) and [stalled-stream](bug-stalled-stream.md).
+**Partly mended.** No flow is remapped any more, and no packet reaches another client. A TCP flow may still be reset, and the fix refuses new UDP.
 
 ## How it showed
-By reading, and then in the tests below. All of a UDP flow's packets go to a switch that is frozen or cut off, for longer than the flow's timeout and 9 s, and the flow's port or room is wanted.
-The flow gives way, and its waiting packets are refused. If its client's next packet comes by *another* switch before those, it opens a new flow without a word. If the port has gone to another client of the same server,
-that server's next packets reach the wrong one.
-
-An heir's quarantine can be outwaited in the same way, with nothing short, if the old flow's packets all go to a silent switch for the whole of it and then turn to another.
+All of a UDP flow's packets went to a switch that was frozen or cut off, for longer than the flow's timeout and 9 s, and the flow's port or room was wanted. The flow gave way. Its client's next packet, by *another* switch,
+opened a new flow without a word, and its server's packets could reach the port's next client. An heir's quarantine could be outwaited in the same way, with nothing short.
 
 ## Cause
-A worker cannot tell a frozen switch, which has packets for it, from a dead one, which has none.
+A worker cannot tell a frozen switch, which has packets for it, from a dead one, which has none. After four leases it took it for dead.
 
 ## Fix
-One exists, and is not in: let no flow give way, and refuse new ones instead. That is one line, and with it the first test below passes. A right answer ranks above new connections, so it is the fix that is due.
-But as it stands, one dead switch would use up every port and all the room within minutes, until an operator forgot it. Five races that need flows to give way then fail.
+UDP flows, echoes, streams and quarantines end only by the watermark. While that stands still, new UDP and echoes are kept from the last quarter of the ports and of the room, so that TCP goes on.
+The rule that refused the waiting packets of a flow that had given way is gone.
 
-The next thing to try is to keep only UDP and echoes, let TCP give way, and refuse new UDP once the overdue flows have a share of the slot. An heir would also have to refuse UDP until every switch had spoken.
-A dead switch would then stop new UDP, DNS included, but no TCP.
+The wait ends when the switch speaks, joins again, leaves or is forgotten, and, for a worker that hears no leader, when it hears one. No timer can end it: up to any moment, a switch that has died looks the same as
+one that will wake just afterwards, with packets of any flow that seems idle. `ferry forget` is the operator's word that it will not. Packets that were sent to a switch that does die keep no flow alive.
+
+TCP still gives way, since otherwise one dead switch would stop every new connection. Such a flow is reset, and never remapped.
 
 ## Cost
-None.
+Reasoned. One dead switch that nobody forgets, or the lack of a leader, stops new UDP and pings once they have used up their share. A busy resolver is reached first: it has 40,000 ports of each address, and none comes back.
+An heir takes none at all meanwhile. Kept flows count against a drain, up to three quarters of the room.
+
+When a quarantine runs out, its worker asks every switch and the leader once more, and the leader writes at once. That request is new in the wire's format, and a slot's state has a new field and a new list.
 
 ## Tests
-- `a_flow_that_has_given_way_is_not_remapped_when_its_packets_turn_to_another_switch` and
-  `nor_is_a_dead_owners_flow_whose_packets_waited_in_a_frozen_switch_all_through_the_quarantine` in `crates/sim/tests/races/remaps.rs`.
-- `a_stream_that_only_a_silent_switch_has_seen_reaches_no_other_tenant_though_ports_are_short` in `crates/flows/tests/slot/overdue.rs`.
+- `such_a_flow_is_not_remapped_when_its_packets_turn_to_another_switch`, `nor_is_a_dead_owners_flow_whose_packets_waited_in_a_frozen_switch_all_through_the_quarantine` and
+  `an_heir_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_that_is_forgotten` in `crates/sim/tests/races/remaps.rs`.
+- `a_stream_that_only_a_silent_switch_has_seen_reaches_no_other_tenant_though_ports_are_short` and `udp_that_cannot_end_leaves_tcp_the_last_quarter_of_the_ports_and_of_the_room` in `crates/flows/tests/slot/overdue.rs`.
+- Expected to fail: `a_connection_whose_packet_has_waited_for_longer_is_not_ended` in `crates/flows/tests/slot/overdue.rs`.
+
+The simulator's checker has lost its excuses for UDP that gave way. It judges each remap again at the end of the run, across a death too, when frozen switches have read their packets:
+`the_checker_accepts_what_comes_out_after_a_death_beside_a_frozen_switch` and its mutant keep that so. It, the runner's judge and the audit now let a quarantine outlast a fault that may silence a switch or the leader, and the simulated operator
+forgets a dead switch if new UDP is refused.
+
+On the shipped program the three `silent-switch` cases hold, and an heir still refuses DNS for under 5.2 s.
 
 ## Known issue
-If a switch is frozen or cut off for longer than a flow's timeout, and meanwhile a slot runs out of ports or is flooded with SYNs, or an instance has over a quarter of its `max_flows` or dies, a flow whose packets all go to that switch may end.
-A UDP flow that then turns to another switch may get a new port without being told, and its server's packets may reach the port's next client. Have the router leave a silent switch within seconds, and keep ports and room to spare.
+While a switch is dead, frozen or cut off, or no coordinator leads, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. Run `ferry forget` on a dead switch within minutes. If ports or room are short meanwhile, a TCP connection whose packets all wait in that switch for its timeout and 9 s more is reset.
 
 ## Review
-The review tried the fix above in the simulator, and added the race of an heir, whose remap the simulator's checker does not see by itself. Flows give way at a quarter of `max_flows`, well before a table is full.
+The new fix has not been reviewed.

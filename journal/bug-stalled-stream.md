@@ -1,6 +1,6 @@
 # stalled-stream: after a switch has stalled, a server's stream reaches another tenant
 
-**Mended.** A stream that goes only to the stalled switch, while ports are short, is [silent-switch](bug-silent-switch.md).
+**Mended.** So is a stream that goes only to the stalled switch, while ports are short: see [silent-switch](bug-silent-switch.md).
 
 ## How it showed
 In the simulator. A frozen switch kept a flow past its timeout, and its stream passed all that time. When the switch woke the flow ended, its port went to a new client of that server, and so did the stream.

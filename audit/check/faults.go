@@ -333,6 +333,20 @@ func (t *timeline) arrival(now instant) span {
 
 // mayKeepFlows says that the watermark may have stood still for the whole span. It does so too for want of a leader.
 func (t *timeline) mayKeepFlows(during span) bool {
+	return t.stillWatermark().within(during) >= during.length()
+}
+
+// watermarkPasses is by when the watermark must have passed an instant, apart from its usual lag.
+func (t *timeline) watermarkPasses(mark instant) instant {
+	for _, s := range t.stillWatermark() {
+		if s.begin <= mark+usualLag {
+			mark = max(mark, s.end)
+		}
+	}
+	return mark
+}
+
+func (t *timeline) stillWatermark() spans {
 	lists := append([]spans{t.stalls}, t.silent[:]...)
 	for instance := range t.unheard {
 		lists = append(append(lists, t.unheard[instance]), t.apart[instance][:]...)
@@ -340,7 +354,7 @@ func (t *timeline) mayKeepFlows(during span) bool {
 	for id := range t.slow {
 		lists = append(lists, t.slow[id][:]...)
 	}
-	return union(lists...).within(during) >= during.length()
+	return union(lists...)
 }
 
 // passedOver is when a switch may be sending to an instance that has left: "A switch is passed over only if neither the

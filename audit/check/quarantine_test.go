@@ -32,7 +32,8 @@ func TestAQuarantineOutlastsItsTimeoutOnlyWhileAPacketMayBeWaiting(t *testing.T)
 		{"but not from a coordinator", plan.ICMP, 26 * second, from(21*second, 6*second, record.Partition, "switch-1", "coordinator-0"), true},
 		{"it fell silent too late", plan.ICMP, 26 * second, from(24*second, 6*second, record.Freeze, "switch-1"), true},
 		{"it is long back", plan.ICMP, 26 * second, from(21*second, 3*second, record.Freeze, "switch-1"), true},
-		{"four leases are the most", plan.ICMP, 31 * second, from(21*second, 20*second, record.Freeze, "switch-1"), true},
+		{"however long it is silent", plan.ICMP, 31 * second, from(21*second, 20*second, record.Freeze, "switch-1"), false},
+		{"but no longer", plan.ICMP, 43 * second, from(21*second, 20*second, record.Freeze, "switch-1"), true},
 		{"TCP is never refused", plan.TCP, 22 * second, from(21*second, 6*second, record.Freeze, "switch-1"), true},
 	} {
 		c := follow(dies(14*second), append(test.faults, fault(record.Kill, 9*second, "instance-0")))

@@ -29,12 +29,12 @@ type quarantines struct {
 }
 
 // findQuarantines gives each one timeout: from the heir's start, from the last packet that a switch took for the dead
-// owner, and from each packet of a stream that began meanwhile and has not paused for so long.
+// owner, and from each packet of a stream that began meanwhile and has not paused for so long. Each then waits for the watermark.
 func (c *checker) findQuarantines() quarantines {
 	q := quarantines{map[int]spans{}, map[orphan]spans{}}
 	for id := range c.slots {
 		for _, d := range c.slots[id].deaths {
-			q.ofSlots[id] = append(q.ofSlots[id], span{d.begin, d.over + plan.UDPTimeout})
+			q.ofSlots[id] = append(q.ofSlots[id], span{d.begin, c.time.watermarkPasses(d.over + plan.UDPTimeout)})
 		}
 	}
 	// Each is from when the packet reached the tier, at the soonest, until it was turned away.
@@ -66,7 +66,7 @@ func (c *checker) findQuarantines() quarantines {
 		isLate := c.time.stale[p.switchID].meets(at(p.sent))
 		if isLate && slices.ContainsFunc(c.slots[f.slot].deaths, isLost) && !slices.ContainsFunc(refused[way{p.flow, p.direction}], answers) &&
 			!c.time.shutOut(int(p.switchID), p.sent) {
-			q.ofSlots[f.slot] = append(q.ofSlots[f.slot], span{p.sent, p.sent + plan.UDPTimeout})
+			q.ofSlots[f.slot] = append(q.ofSlots[f.slot], span{p.sent, c.time.watermarkPasses(p.sent + plan.UDPTimeout)})
 		}
 	}
 	for id, list := range q.ofSlots {
@@ -75,7 +75,7 @@ func (c *checker) findQuarantines() quarantines {
 	slices.SortFunc(strays, func(a, b stray) int { return cmp.Compare(a.end, b.end) })
 	for _, s := range strays {
 		if key := s.flow.orphan(); q.mayRefuse(s.flow, span{min(s.begin, s.end-usualLag), s.end}) {
-			q.ofOrphans[key] = union(q.ofOrphans[key], spans{{s.begin, s.end + plan.UDPTimeout}})
+			q.ofOrphans[key] = union(q.ofOrphans[key], spans{{s.begin, c.time.watermarkPasses(s.end + plan.UDPTimeout)}})
 		}
 	}
 	return q

@@ -314,7 +314,7 @@ impl Traffic {
     }
 
     /// A UDP flow, or one that never opened, just falls silent.
-    fn close(&mut self, flow: usize) {
+    pub fn close(&mut self, flow: usize) {
         self.open.retain(|&open| open != flow);
         let connection = &self.connections[flow];
         if connection.flow.tcp && connection.ready[CLIENT] {

@@ -47,7 +47,7 @@ ROWS_OF = {
     "read-only-disk": "D76",
     "release-before-sent": "B9",
     "rewound-log": "B4 B7",
-    "silent-switch": "B6 B7 B13 D5 D52",
+    "silent-switch": "B16 D5 D32 D49 D52",
     "slow-link": "",
     "slow-to-drop": "D36",
     "stale-plan": "D57 D61",

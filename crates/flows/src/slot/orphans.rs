@@ -9,13 +9,13 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use super::Slot;
+use crate::Policy;
 use crate::clock::Deadline;
 use crate::hash::scale;
 use crate::record::{Key, Tuple, Way};
 use crate::timeouts::Class;
-use crate::{Context, Policy};
 
-/// Their digests lie among those of the hold-downs, and so move with the slot.
+/// Their digests lie among those of the streams, and so move with the slot.
 const ORPHAN: u8 = 2;
 const GROUP: u8 = 3;
 const HOST: u8 = 4;
@@ -24,23 +24,22 @@ const MOST_TOLD_APART: [u32; 2] = [1 << 12, 1 << 13];
 const GROUPS: u64 = 1 << 13;
 
 impl Slot {
-    /// Whether a packet that has no flow may be of one that was lost.
-    pub(super) fn may_be_orphan(&self, key: &Key, now_ns: u64, cx: &Context) -> bool {
-        let arrived_ns = cx.arrived_ns(now_ns);
-        let is_noted = |digest| self.ports.hold_downs.contains(digest, arrived_ns);
-        self.quarantine.is_in_force(key, arrived_ns)
+    /// Whether a packet that has no flow may be of one that was lost, and was still live at `at_ns`.
+    pub(super) fn may_be_orphan(&self, key: &Key, at_ns: u64, policy: &Policy) -> bool {
+        let is_noted = |digest| self.ports.streams.contains(digest, at_ns);
+        self.quarantine.is_in_force(key, at_ns)
             || key.class() == Class::Udp
                 && self.quarantine.orphans > 0
-                && digests(key, &cx.policy).into_iter().any(is_noted)
+                && digests(key, policy).into_iter().any(is_noted)
     }
 
     pub(super) fn note_orphan(&mut self, key: &Key, until: Deadline, policy: &Policy) {
         let [own, host, group] = digests(key, policy);
-        let is_known = |digest| self.ports.hold_downs.contains(digest, 0);
+        let is_known = |digest| self.ports.streams.contains(digest, 0);
         let fits = |&(digest, most): &(u64, u32)| is_known(digest) || self.quarantine.orphans < most;
         let narrow = [own, host].into_iter().zip(MOST_TOLD_APART).find(fits).map(|(digest, _)| digest);
         self.quarantine.orphans += u32::from(narrow.is_some_and(|digest| !is_known(digest)));
-        self.ports.hold_downs.insert(narrow.unwrap_or(group), until);
+        self.ports.streams.insert(narrow.unwrap_or(group), until);
     }
 }
 

@@ -22,19 +22,20 @@ const VERSION: u8 = 3;
 /// A build that brings a new format must keep the one before, or no live tier can be upgraded to it.
 pub const FORMATS: Formats = Formats { oldest: VERSION, newest: VERSION };
 
-/// After it come the flows that were removed, the records and the hold-downs, each as it lies in memory.
+/// After it come the flows that were removed, the records, the hold-downs and the streams, each as it lies in memory.
 /// They name flows and never places, so the two tables need not be laid out alike.
 #[derive(Serialize, Deserialize)]
 struct Header {
     slot: SlotId,
     clock_ns: u64,
     quarantine: Quarantine,
+    answered_ns: u64,
     deaths: u8,
     /// What the whole slot needs room for.
     whole_records: u32,
     whole_ports: u32,
-    /// Of each of the three lists.
-    lengths: [u32; 3],
+    /// Of each of the four lists.
+    lengths: [u32; 4],
 }
 
 /// Why a patch was refused.
@@ -60,17 +61,19 @@ impl Slot {
     pub fn begin_export(&mut self) {
         self.table.begin_copy();
         self.ports.hold_downs.begin_copy();
+        self.ports.streams.begin_copy();
     }
 
     pub fn end_export(&mut self) {
         self.table.end_copy();
         self.ports.hold_downs.end_copy();
+        self.ports.streams.end_copy();
     }
 
     /// How many records have opened, changed or gone since they were last exported, with several digests counting
     /// as one. While this is 0, a copy that has imported every patch in order is the same as this slot.
     pub fn unexported(&self) -> usize {
-        self.table.changes_left() + self.ports.hold_downs.changes_left()
+        self.table.changes_left() + self.ports.hold_downs.changes_left() + self.ports.streams.changes_left()
     }
 
     /// Appends a patch with at most `max_records` of those to `out`.
@@ -78,16 +81,19 @@ impl Slot {
         let (removed, places) = self.table.take_changes(max_records);
         let mut left = max_records - removed.len() - places.len();
         let hold_downs = self.ports.hold_downs.take_changes(&mut left);
+        let streams = self.ports.streams.take_changes(&mut left);
         let header = Header {
             slot: self.id,
             clock_ns: self.clock.read_ns(now),
             quarantine: self.quarantine,
+            answered_ns: self.answered_ns,
             deaths: self.deaths,
             whole_records: self.table.counts().records,
             whole_ports: self.table.counts().ports,
-            lengths: [removed.len(), places.len(), hold_downs.len()].map(|length| length as u32),
+            lengths: [removed.len(), places.len(), hold_downs.len(), streams.len()]
+                .map(|length| length as u32),
         };
-        let lists = [removed.as_bytes(), hold_downs.as_bytes()];
+        let lists = [removed.as_bytes(), hold_downs.as_bytes(), streams.as_bytes()];
         let list_bytes: usize = lists.iter().map(|list| list.len()).sum();
         out.reserve(size_of::<Header>() + list_bytes + places.len() * size_of::<Record>());
         out.push(VERSION);
@@ -95,17 +101,19 @@ impl Slot {
         out.extend_from_slice(removed.as_bytes());
         places.into_iter().for_each(|place| out.extend_from_slice(self.table.get(place).as_bytes()));
         out.extend_from_slice(hold_downs.as_bytes());
+        out.extend_from_slice(streams.as_bytes());
     }
 
     /// Applies the next patch to a slot that began [fresh](super::Start::Fresh) and has not served.
     /// After an error the slot is only good for dropping.
     pub fn import(&mut self, patch: &[u8], policy: &Policy, now: Time) -> Result<(), PatchError> {
-        let (header, [removed, records, hold_downs]) = split(patch)?;
+        let (header, [removed, records, hold_downs, streams]) = split(patch)?;
         if header.slot != self.id {
             return Err(PatchError::WrongSlot(header.slot));
         }
         self.clock = Clock::set(header.clock_ns, now);
-        (self.quarantine, self.deaths) = (header.quarantine, header.deaths);
+        (self.quarantine, self.answered_ns, self.deaths) =
+            (header.quarantine, header.answered_ns, header.deaths);
         self.table.reserve(header.whole_records, header.whole_ports);
         for flow in read::<Flow>(removed) {
             if let Some(place) = self.table.find(&flow?.client_key()) {
@@ -113,7 +121,8 @@ impl Slot {
             }
         }
         read(records).try_for_each(|record| self.import_record(record?, policy))?;
-        read(hold_downs).try_for_each(|entry| entry.map(|entry| self.ports.hold_downs.import(*entry)))
+        read(hold_downs).try_for_each(|entry| entry.map(|entry| self.ports.hold_downs.import(*entry)))?;
+        read(streams).try_for_each(|entry| entry.map(|entry| self.ports.streams.import(*entry)))
     }
 
     /// The record is read where it lies in the patch, and copied once.
@@ -151,7 +160,8 @@ impl Slot {
         let (mut header, now_ns) = (Vec::new(), self.clock.read_ns(now));
         append(&(self.id, self.quarantine, self.deaths), &mut header);
         let hash = |bytes: &[u8]| SipHasher13::new().hash(bytes);
-        let hold_downs = self.ports.hold_downs.entries().filter(|entry| !entry.is_due(now_ns));
+        let entries = self.ports.hold_downs.entries().chain(self.ports.streams.entries());
+        let hold_downs = entries.filter(|entry| !entry.is_due(now_ns));
         (self.table.records().map(|record| hash(record.as_bytes())))
             .chain(hold_downs.map(|entry| hash(entry.as_bytes())))
             .fold(hash(&header), u64::wrapping_add)
@@ -159,14 +169,15 @@ impl Slot {
 }
 
 /// The header, and the bytes of each list.
-fn split(patch: &[u8]) -> Result<(Header, [&[u8]; 3]), PatchError> {
-    const ITEM_BYTES: [usize; 3] = [size_of::<Flow>(), size_of::<Record>(), size_of::<Entry<4>>()];
+fn split(patch: &[u8]) -> Result<(Header, [&[u8]; 4]), PatchError> {
+    const ITEM_BYTES: [usize; 4] =
+        [size_of::<Flow>(), size_of::<Record>(), size_of::<Entry<4>>(), size_of::<Entry<4>>()];
     let (header, mut rest): (Header, _) = match *patch {
         [VERSION, ref body @ ..] => postcard::take_from_bytes(body).map_err(|_| PatchError::Malformed)?,
         [other, ..] => return Err(PatchError::Version(other)),
         [] => return Err(PatchError::Malformed),
     };
-    let mut lists = [&[][..]; 3];
+    let mut lists = [&[][..]; 4];
     for (list, (length, item_bytes)) in lists.iter_mut().zip(header.lengths.into_iter().zip(ITEM_BYTES)) {
         *list = rest.split_off(..length as usize * item_bytes).ok_or(PatchError::Malformed)?;
     }

@@ -37,8 +37,8 @@ impl Slot {
     /// Takes one step of a search, begun `from` 0, for what still has a longer timeout than a new UDP flow or echo would
     /// get. Gives where to go on, unless there is nothing. It does not go past what it finds.
     pub fn seek_lowered_timeouts(&self, from: u32, cx: &Context) -> Option<u32> {
-        let (idle, due_ns) = (&cx.policy.waits.idle, cx.due_ns(self.clock.read_ns(cx.now)));
-        if self.quarantine.allows_for_longer(idle, due_ns) {
+        let (idle, watermark_ns) = (&cx.policy.waits.idle, cx.watermark_ns(self.clock.read_ns(cx.now)));
+        if self.quarantine.allows_for_longer(idle, watermark_ns) {
             return Some(from);
         }
         let (mut places, next) = self.table.places(from, SEARCH_CHUNKS);

@@ -32,8 +32,27 @@ fn a_flow_whose_port_and_room_nobody_wants_is_kept_for_any_time() {
 }
 
 #[test]
-fn it_gives_its_port_to_a_new_flow_once_the_workers_patience_is_over() {
-    let (mut tier, _) = after_a_silence_of(Timeouts::default().udp + PATIENCE - MILLISECOND);
+fn udp_is_kept_even_if_they_are_wanted() {
+    let (mut tier, request) = after_a_silence_of(HOUR);
+    tier.cx.wants_room = true;
+    tier.expire();
+    tier.answers(Tenants, &first_of_slot(&tier, |client| tcp(client, CLIENT, SYN, 0, 0)), Discard::PortsFull);
+    assert_eq!(tier.maps(&request), PORT);
+}
+
+/// Slot 0's only port is a connection's, and a switch has been silent for this long since that timed out.
+fn with_tcp_overdue_by(time: Duration) -> Tier {
+    let (mut tier, silence) = (Tier::new(&config(64_000)), Timeouts::default().tcp_transitory + time);
+    tier.maps(&first_of_slot(&tier, |client| tcp(client, SERVER, SYN, 0, 0)));
+    tier.wait(silence);
+    (tier.cx.lag, tier.cx.patience) = (silence, PATIENCE);
+    tier.expire();
+    tier
+}
+
+#[test]
+fn tcp_gives_its_port_to_a_new_flow_once_the_workers_patience_is_over() {
+    let mut tier = with_tcp_overdue_by(PATIENCE - MILLISECOND);
     let syn = first_of_slot(&tier, |client| tcp(client, CLIENT, SYN, 0, 0));
     tier.answers(Tenants, &syn, Discard::PortsFull);
     tier.wait(MILLISECOND);
@@ -41,15 +60,50 @@ fn it_gives_its_port_to_a_new_flow_once_the_workers_patience_is_over() {
 }
 
 #[test]
-fn one_that_has_given_up_its_room_is_not_opened_again_by_a_packet_that_came_while_it_lived() {
-    let (mut tier, request) = after_a_silence_of(HOUR);
+fn and_its_room_if_that_is_wanted() {
+    let mut tier = with_tcp_overdue_by(PATIENCE);
+    assert_eq!(tier.counts(), (1, 1));
     tier.cx.wants_room = true;
     tier.expire();
     assert_eq!(tier.counts(), (0, 0));
-    tier.cx.age = HOUR - Timeouts::default().udp + MILLISECOND;
-    tier.answers(Tenants, &request, Discard::Quarantine);
-    tier.cx.age -= MILLISECOND;
-    tier.maps(&request);
+}
+
+/// The server's answer came in time, and has waited in the silent switch.
+// Known issue: journal/bug-silent-switch.md
+#[test]
+#[should_panic(expected = "a live connection gave way")]
+fn a_connection_whose_packet_has_waited_for_longer_is_not_ended() {
+    let mut tier = with_tcp_overdue_by(PATIENCE);
+    (tier.cx.wants_room, tier.cx.age) = (true, tier.cx.lag);
+    let verdict = tier.send(Outside, &tcp(SERVER, PORT, SYN_ACK, 0, 1)).0;
+    assert_eq!(verdict, Verdict::Forward(Tenants), "a live connection gave way");
+}
+
+#[test]
+fn udp_that_cannot_end_leaves_tcp_the_last_quarter_of_the_ports_and_of_the_room() {
+    let mut tier = Tier::new(&config(64));
+    (tier.cx.lag, tier.cx.patience) = (HOUR, PATIENCE);
+    for n in 0..70_000 {
+        tier.wait(MILLISECOND * 10);
+        tier.send(Tenants, &udp(nth_of_many(TENANT, n), nth(SERVER, n)));
+    }
+    (0..12_000).for_each(|n| _ = tier.maps(&tcp(nth_of_many(TENANT, n), CLIENT, SYN, 0, 0)));
+    tier.balances(&udp(CLIENT, VIP));
+    tier.cx.is_crowded = true;
+    tier.answers(Outside, &udp(SERVER, VIP), Discard::TableFull);
+    tier.balances(&tcp(SERVER, VIP, SYN, 0, 0));
+}
+
+/// The flow had ended before the switch fell silent, and its server has gone on.
+#[test]
+fn a_stream_keeps_its_port_for_as_long_as_a_switch_is_silent() {
+    let (mut tier, request) = after_a_silence_of(Timeouts::default().udp);
+    tier.cx.lag = Duration::ZERO;
+    tier.expire();
+    tier.wait(HOUR);
+    (tier.cx.lag, tier.cx.wants_room) = (HOUR, true);
+    tier.expire();
+    tier.answers(Tenants, &request, Discard::PortsFull);
 }
 
 /// Its age is a second too great.
@@ -62,10 +116,8 @@ fn a_flow_that_ends_by_the_watermark_gets_no_fresh_packet_refused() {
     tier.maps(&first_of_slot(&tier, |client| udp(client, CLIENT)));
 }
 
-/// The server has been sending all along, to the silent switch, and its port has gone to another of its clients.
-// Known issue: journal/bug-silent-switch.md
+/// The server has been sending all along, to the silent switch, and another of its clients wants its port.
 #[test]
-#[should_panic(expected = "the stream reached another tenant")]
 fn a_stream_that_only_a_silent_switch_has_seen_reaches_no_other_tenant_though_ports_are_short() {
     let (mut tier, request) = after_a_silence_of(HOUR);
     let first = Seen::read(&request).source;

@@ -8,6 +8,7 @@ use ferry_wire::{Identity, Owner, Time};
 use super::owners::Owners;
 use super::{Checker, Promise};
 use crate::Branch;
+use crate::fault::Site;
 use crate::world::node::Node;
 
 #[derive(Default)]
@@ -27,7 +28,8 @@ impl Histories {
 }
 
 impl Checker {
-    pub fn log_is_lost(&mut self, nodes: &[Node]) {
+    pub fn log_is_lost(&mut self, now: Time, nodes: &[Node]) {
+        self.silences.lose(now, Site::Log);
         self.histories.lost = self.histories.all.len();
         self.allow_for_no_leader(nodes);
     }

@@ -46,7 +46,7 @@ impl World {
         let Some(identity) = self.identity() else { return };
         self.say(Detail::Steps, format_args!("log: lost"));
         self.lost_logs.insert(identity, self.store.wipe());
-        self.checker.log_is_lost(&self.nodes);
+        self.checker.log_is_lost(self.now, &self.nodes);
         let on_its_way = |_: &_, it: &mut Box<Happening>| matches!(**it, Happening::Land { .. });
         for (_, happening) in self.agenda.extract_if(.., on_its_way).collect::<Vec<_>>() {
             if let Happening::Land { from, ticket: Some(ticket), .. } = *happening {

@@ -273,9 +273,10 @@ fn come_after_a_quarantine_by_a_stalled_switch(stalls: usize) -> Vec<Violation> 
         script.now(&[switch(2)], Harm::Freeze, STALL).wait(frozen_for);
         script.world.traffic.switches = vec![SwitchId(2)];
         script.world.traffic.open(SlotId(0), true, false);
+        script.world.checker.allow_for_no_silence();
         script.wait(STALL - frozen_for + us(1));
         if stalls > 1 {
-            script.now(&[switch(2)], Harm::Freeze, STALL);
+            script.now(&[switch(2)], Harm::Freeze, STALL).world.checker.allow_for_no_silence();
         }
         script.run_on(s(2))
     };

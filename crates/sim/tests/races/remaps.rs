@@ -5,6 +5,7 @@ use std::time::Duration;
 use ferry_sim::fault::{Harm, Way};
 use ferry_sim::traffic::{CLIENT, SERVER};
 use ferry_sim::{Detail, Dice, Rings, Setup, World, ms, operator};
+use ferry_wire::api::Request;
 use ferry_wire::{SlotId, SwitchId};
 
 use crate::script::*;
@@ -107,11 +108,10 @@ fn with_a_flow_whose_room_is_wanted() -> (Script, usize) {
 }
 
 #[test]
-fn a_flow_that_has_given_way_behind_a_frozen_switch_is_refused_and_not_remapped() {
+fn a_flow_lives_on_behind_a_frozen_switch_though_its_room_is_wanted() {
     let (script, flow) = &mut with_a_flow_whose_room_is_wanted();
     keep_alive(script.now(&SWITCHES[..1], Harm::Freeze, s(15)), *flow, s(18));
-    assert_not_silently_remapped(script);
-    assert!(script.counter(A, "refused_total") > 0);
+    assert_lived_on(script);
 }
 
 #[test]
@@ -121,11 +121,9 @@ fn no_flow_gives_way_in_a_worker_that_is_cut_off_from_every_switch() {
     assert_lived_on(script);
 }
 
-/// The client's first packet by another switch comes before any of those that would have it refused.
-// Known issue: journal/bug-silent-switch.md
+/// The client's first packet by another switch comes before any of those that have waited.
 #[test]
-#[should_panic(expected = "silently remapped")]
-fn a_flow_that_has_given_way_is_not_remapped_when_its_packets_turn_to_another_switch() {
+fn such_a_flow_is_not_remapped_when_its_packets_turn_to_another_switch() {
     let (script, flow) = &mut with_a_flow_whose_room_is_wanted();
     keep_alive(script.now(&SWITCHES[..1], Harm::Freeze, s(20)), *flow, s(15));
     script.world.traffic.talk_through(*flow, CLIENT, SwitchId(1));
@@ -133,15 +131,37 @@ fn a_flow_that_has_given_way_is_not_remapped_when_its_packets_turn_to_another_sw
 }
 
 /// Nothing is short. The heir's quarantine ends while the only switch that has the flow's packets is still frozen.
-// Known issue: journal/bug-silent-switch.md
 #[test]
-#[should_panic(expected = "silently remapped")]
 fn nor_is_a_dead_owners_flow_whose_packets_waited_in_a_frozen_switch_all_through_the_quarantine() {
     let (script, flow) = &mut with_a_flow();
     script.now(&SWITCHES[..1], Harm::Freeze, s(20)).now(&[A], Harm::Crash, FOR_GOOD);
     keep_alive(script, *flow, s(15));
     script.world.traffic.talk_through(*flow, CLIENT, SwitchId(1));
     assert_not_silently_remapped(script.wait(ms(10)));
+}
+
+/// It asserts nothing of its own, so its mutant shows that the checker sees that remap.
+#[test]
+fn the_checker_accepts_what_comes_out_after_a_death_beside_a_frozen_switch() {
+    let (script, flow) = &mut with_a_flow();
+    script.now(&SWITCHES[..1], Harm::Freeze, s(20)).now(&[A], Harm::Crash, FOR_GOOD);
+    keep_alive(script, *flow, s(15));
+    script.world.traffic.talk_through(*flow, CLIENT, SwitchId(1));
+    script.wait(s(6)).end();
+}
+
+#[test]
+fn an_heir_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_that_is_forgotten() {
+    let (script, _) = &mut with_a_flow();
+    script.now(&[A, SWITCHES[0]], Harm::Crash, FOR_GOOD).wait(s(40)).world.traffic.switches =
+        vec![SwitchId(1)];
+    let opens = |script: &mut Script, tcp| {
+        let flow = script.world.traffic.open(SlotId(0), true, tcp);
+        script.wait(ms(100)).world.traffic.is_answered(flow)
+    };
+    assert!(opens(script, true) && !opens(script, false));
+    script.world.request(script.world.leader(), Request::Forget { switch: SwitchId(0), key: None });
+    assert!(opens(script.wait(s(1)), false));
 }
 
 /// The switch hears of the heir only after its quarantine, and drops what it has kept for the dead owner.

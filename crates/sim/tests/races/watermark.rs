@@ -3,7 +3,7 @@
 use ferry_sim::fault::{Cue, Harm, Site, Way};
 use ferry_sim::traffic::{CLIENT, SERVER};
 use ferry_sim::{Branch, Setup, Stop, ms};
-use ferry_wire::api::Goal;
+use ferry_wire::api::{Goal, Request};
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
@@ -109,12 +109,42 @@ fn a_flow_is_kept_for_a_reply_that_waits_at_a_switch_which_its_new_owner_has_nev
     end_with_no_refusal(script.wait(s(5)));
 }
 
+/// Each connection is closed at once.
 #[test]
-fn flows_end_on_time_again_half_a_minute_after_a_switch_has_died() {
+fn tcp_flows_end_on_time_again_half_a_minute_after_a_switch_has_died() {
     let script = &mut quiet();
     script.wait(s(1)).now(&SWITCHES[..1], Harm::Crash, s(600)).wait(s(31));
     script.world.traffic.switches = vec![SwitchId(1)];
-    assert_eq!(refused(script), 0, "of 60 new flows");
+    assert!(refused(script) > 0, "UDP has not used up its share");
+    let is_refused = |_: &u32| {
+        let flow = script.world.traffic.open(SLOT, true, true);
+        let is_answered = script.wait(ms(10)).world.traffic.is_answered(flow);
+        script.world.traffic.close(flow);
+        script.wait(s(1));
+        !is_answered
+    };
+    assert_eq!((0..60).filter(is_refused).count(), 0, "of 60 new connections");
+}
+
+#[test]
+fn an_overdue_connection_gives_up_its_room() {
+    let mut setup = Setup::plain(1);
+    setup.config.limits.max_flows_per_instance = 16;
+    let script = &mut Script::silent(setup, 0);
+    script.wait(s(1)).now(&SWITCHES[..1], Harm::Crash, s(600)).world.traffic.switches = vec![SwitchId(1)];
+    (0..12).for_each(|_| script.world.traffic.knock(SlotId(0), true, false));
+    assert_eq!(script.wait(s(1)).counter(A, "flows"), 12);
+    assert!(script.wait(s(12)).counter(A, "flows") <= 4);
+}
+
+#[test]
+fn udp_flows_end_again_once_a_dead_switch_is_forgotten() {
+    let script = &mut quiet();
+    script.wait(s(1)).now(&SWITCHES[..1], Harm::Crash, s(600)).wait(s(31));
+    script.world.traffic.switches = vec![SwitchId(1)];
+    refused(script);
+    script.world.request(script.world.leader(), Request::Forget { switch: SwitchId(0), key: None });
+    assert_eq!(refused(script.wait(s(5))), 0, "of 60 new flows");
 }
 
 /// The flow has long ended when its server writes again. That waits at a frozen switch for 2 s, while the client opens

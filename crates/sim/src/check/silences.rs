@@ -1,0 +1,89 @@
+//! When a worker may not have heard from every switch, or from a leader. No quarantine has to end in such a time.
+
+use std::time::Duration;
+
+use ferry_wire::log::Record;
+use ferry_wire::{NodeId, Time};
+
+use crate::fault::{Fault, Harm, Site};
+use crate::ms;
+
+pub struct Silences {
+    /// How long after one it may take until a leader is elected, and all have been heard.
+    recovery: Duration,
+    spans: Vec<Span>,
+}
+
+struct Span {
+    from: Time,
+    to: Time,
+    backlog_until: Time,
+    ends: End,
+}
+
+/// What may end a span early.
+#[derive(Clone, Copy, PartialEq)]
+pub enum End {
+    Healing,
+    /// A dead switch, or a lost log, is silent until a record says otherwise.
+    Return(Site),
+    Nothing,
+}
+
+impl Silences {
+    pub fn new(lease: Duration) -> Self {
+        Self { recovery: lease * 3 + ms(500), spans: Vec::new() }
+    }
+
+    /// The death of an instance silences nobody.
+    pub fn struck(&mut self, now: Time, Fault { victims, harm, lasts }: &Fault) {
+        let is_crash = matches!(harm, Harm::Crash);
+        if !(is_crash && victims.iter().all(|victim| victim.is_worker())) {
+            let (to, ends) = match harm {
+                // One that never ends has to be found out.
+                Harm::Narrow(_) if *lasts == Duration::MAX => (now, End::Nothing),
+                Harm::Narrow(_) => (now + *lasts, End::Nothing),
+                _ => (now + *lasts, End::Healing),
+            };
+            self.spans.push(Span { from: now, to, backlog_until: now, ends });
+        }
+        victims.iter().filter(|victim| is_crash && victim.is_switch()).for_each(|&it| self.lose(now, it));
+    }
+
+    pub fn lose(&mut self, now: Time, site: Site) {
+        self.spans.push(Span { from: now, to: Time::NEVER, backlog_until: now, ends: End::Return(site) });
+    }
+
+    pub fn record(&mut self, now: Time, record: &Record) {
+        let site = match *record {
+            Record::Joined { node, .. } => node.into(),
+            Record::Stopped { switch } | Record::SwitchLeft { switch } => NodeId::Switch(switch).into(),
+            Record::Inherited { .. } => Site::Log,
+            _ => return,
+        };
+        self.end(now, End::Return(site));
+    }
+
+    pub fn end(&mut self, now: Time, by: End) {
+        self.spans.iter_mut().filter(|span| span.ends == by).for_each(|span| span.to = span.to.min(now));
+    }
+
+    /// A packet has come out. If it was part of a silence's backlog, that has lasted until now.
+    pub fn came_out(&mut self, now: Time, arrived_at: Time) {
+        let caught = self.spans.iter_mut().filter(|span| (span.from..span.to).contains(&arrived_at));
+        caught.for_each(|span| span.backlog_until = now);
+    }
+
+    pub fn clear(&mut self) {
+        self.spans.clear();
+    }
+
+    /// The first moment from `time` on at which everyone must have been heard.
+    pub fn outlast(&self, time: Time) -> Time {
+        let prolong = |time: Time, span: &Span| match span.from <= time {
+            true => time.max(span.to.max(span.backlog_until) + self.recovery),
+            false => time,
+        };
+        self.spans.iter().fold(time, prolong)
+    }
+}
