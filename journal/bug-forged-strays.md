@@ -24,7 +24,7 @@ Reasoned. In a slot that is three quarters full and has that many honest listene
 - Expected to fail: `forged_strays_do_not_keep_tenants_from_a_server_for_ever` in `crates/flows/tests/slot/streams.rs`.
 
 ## Known issue
-Someone who forges the address and port of a UDP server that tenants use, at 640 packets a second for each public address, keeps every flow to that server from ending. Once three quarters of the pool are in use, new flows to that server are refused, and all other traffic shares the last quarter. After an instance's death such a forger can keep new UDP to any server out of that instance's slots. Servers on ports 53 and 123 cannot be barred so. Filter the forged packets upstream, and the ports come free within four minutes.
+Someone who forges the address and port of a UDP server that tenants use, at 640 packets a second for each public address, keeps every flow to that server from ending. Once three quarters of the pool are in use, new flows to that server are refused, and all other traffic shares the last quarter. After an instance's death such a forger can keep new UDP to any server out of that instance's slots. To hold the ports of a server on port 53 or 123 takes 13,000 packets a second for each address, but to bar it after a death takes one for each slot every few seconds. Filter the forged packets upstream, and the ports come free within four minutes.
 
 ## Review
 The review added the bound, and tested it in slots alone, with one forged server and with 500.

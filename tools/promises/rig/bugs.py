@@ -34,7 +34,6 @@ ROWS_OF = {
     "late-heirs": "B12 D43",
     "late-switch-loss": "B8 B12 D52",
     "leaderless-switch": "D32 D54",
-    "listener-remap": "B6 D5 D6",
     "long-backlog": "",
     "long-packet": "B8 D34",
     "long-quarantine": "D49",

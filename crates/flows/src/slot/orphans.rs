@@ -1,4 +1,4 @@
-//! UDP flows that a slot has lost, and whose servers go on sending.
+//! UDP flows and echoes that a slot has lost, and whose servers go on sending.
 //!
 //! Such an *orphan* would have lived on, and its client has had no word of the loss. So until its server has been silent
 //! for a timeout, no flow opens that could be that one. That also keeps its packets from every other client.
@@ -25,16 +25,16 @@ const GROUPS: u64 = 1 << 13;
 
 impl Slot {
     /// Whether a packet that has no flow may be of one that was lost, and was still live at `at_ns`.
-    pub(super) fn may_be_orphan(&self, key: &Key, at_ns: u64, policy: &Policy) -> bool {
+    pub(super) fn may_be_orphan(&self, key: &Key, class: Class, at_ns: u64, policy: &Policy) -> bool {
         let is_noted = |digest| self.ports.streams.contains(digest, at_ns);
-        self.quarantine.is_in_force(key, at_ns)
-            || key.class() == Class::Udp
+        self.quarantine.is_in_force(class, at_ns)
+            || class != Class::Tcp
                 && self.quarantine.orphans > 0
-                && digests(key, policy).into_iter().any(is_noted)
+                && digests(key, class, policy).into_iter().any(is_noted)
     }
 
-    pub(super) fn note_orphan(&mut self, key: &Key, until: Deadline, policy: &Policy) {
-        let [own, host, group] = digests(key, policy);
+    pub(super) fn note_orphan(&mut self, key: &Key, class: Class, until: Deadline, policy: &Policy) {
+        let [own, host, group] = digests(key, class, policy);
         let is_known = |digest| self.ports.streams.contains(digest, 0);
         let fits = |&(digest, most): &(u64, u32)| is_known(digest) || self.quarantine.orphans < most;
         let narrow = [own, host].into_iter().zip(MOST_TOLD_APART).find(fits).map(|(digest, _)| digest);
@@ -45,14 +45,19 @@ impl Slot {
 
 /// Of what the packets of both directions show: a translated flow's remote end, or a balanced one's client. Then of
 /// that end's host, and of the host's group.
-fn digests(key: &Key, policy: &Policy) -> [u64; 3] {
+fn digests(key: &Key, class: Class, policy: &Policy) -> [u64; 3] {
     let Tuple { source, destination } = key.tuple;
     let end = match key.way {
         Way::FromTenant | Way::FromBackend => destination,
         Way::ToPublic | Way::ToVip => source,
     };
-    let digest = |purpose, end| policy.hasher.digest(purpose, end, end);
+    let digest = |purpose, end| policy.hasher.digest(of_class(purpose, class), end, end);
     let host = digest(HOST, SocketAddrV4::new(*end.ip(), 0));
     let group = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, scale(host, GROUPS) as u16);
     [digest(ORPHAN, end), host, digest(GROUP, group)]
+}
+
+/// Each class has its own timeout, and so its own digests.
+fn of_class(purpose: u8, class: Class) -> u8 {
+    purpose | (class as u8) << 4
 }

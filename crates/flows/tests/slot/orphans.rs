@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ferry_flows::{Discard, Verdict};
 use ferry_wire::Side::{Backends, Outside, Tenants};
+use ferry_wire::packet::build::Transport;
 use ferry_wire::{Config, Side};
 
 use crate::moving::moved;
@@ -128,12 +129,33 @@ fn forged_orphans_do_not_fill_an_heirs_memory() {
     assert!(heir.slots[0].unexported() < 2100);
 }
 
-// Known issue: journal/bug-listener-remap.md
 #[test]
-#[should_panic(expected = "a busy flow was remapped")]
 fn a_flow_that_only_its_server_keeps_busy_keeps_its_port_though_that_server_is_on_port_53() {
     let (mut tier, server) = (Tier::new(&config(1)), end([198, 51, 100, 1], 53));
     let port = tier.maps(&udp(TENANT, server));
     stream(&mut tier, Outside, &udp(server, port));
     assert_eq!(tier.maps(&udp(TENANT, server)), port, "a busy flow was remapped");
+}
+
+#[test]
+fn after_a_death_the_client_of_a_busy_query_or_echo_is_refused_until_its_server_has_been_silent_for_its_timeout()
+ {
+    let (mut config, resolver, port) = (config(1), end([198, 51, 100, 1], 53), end([203, 0, 113, 1], 1536));
+    let vip = end([192, 0, 2, 1], 123);
+    config.vips[0].address = vip;
+    let echo = |from, to, transport| packet(from, to, transport, &[]);
+    let (ping, pong) =
+        (echo(TENANT, SERVER, Transport::EchoRequest), echo(SERVER, port, Transport::EchoReply));
+    for (server, client, timeout) in [
+        ((Outside, udp(resolver, port)), (Tenants, udp(TENANT, resolver)), config.timeouts.dns_ntp),
+        ((Backends, udp(BACKEND, CLIENT)), (Outside, udp(CLIENT, vip)), config.timeouts.dns_ntp),
+        ((Outside, pong), (Tenants, ping), config.timeouts.icmp),
+    ] {
+        let mut heir = Tier::heir(&config);
+        stream(&mut heir, server.0, &server.1);
+        heir.wait(timeout - MILLISECOND);
+        heir.answers(client.0, &client.1, Discard::Quarantine);
+        heir.wait(MILLISECOND);
+        assert!(matches!(heir.send(client.0, &client.1).0, Verdict::Forward(_)));
+    }
 }

@@ -41,34 +41,36 @@ fn open_flows_keep_the_longest_timeout_that_they_have_had() {
 }
 
 #[test]
-fn dns_and_ntp_soon_time_out_and_only_their_clients_renew_them() {
+fn dns_and_ntp_soon_time_out_and_either_end_renews_them() {
     let mut tier = Tier::new(&config(1));
     for port in [53, 123] {
         let server = end([198, 51, 100, 1], port);
         let mapping = tier.maps(&udp(TENANT, server));
         for _ in 0..3 {
-            assert_eq!(tier.maps(&udp(TENANT, server)), mapping);
             tier.wait(Timeouts::default().dns_ntp - MILLISECOND);
             tier.forwards(Outside, &udp(server, mapping), Tenants);
         }
-        tier.wait(MILLISECOND);
+        assert_eq!(tier.maps(&udp(TENANT, server)), mapping);
+        tier.wait(Timeouts::default().dns_ntp);
         tier.answers(Outside, &udp(server, mapping), Discard::NoFlow);
     }
 }
 
 #[test]
-fn nor_does_an_echo_reply_renew_its_flow() {
+fn an_echo_reply_renews_its_flow_too() {
     let mut tier = Tier::new(&config(1));
     let mapping = tier.maps(&packet(TENANT, SERVER, Transport::EchoRequest, &[]));
     let reply = packet(SERVER, mapping, Transport::EchoReply, &[]);
-    tier.wait(Timeouts::default().icmp - MILLISECOND);
-    tier.forwards(Outside, &reply, Tenants);
-    tier.wait(MILLISECOND);
+    for _ in 0..3 {
+        tier.wait(Timeouts::default().icmp - MILLISECOND);
+        tier.forwards(Outside, &reply, Tenants);
+    }
+    tier.wait(Timeouts::default().icmp);
     tier.answers(Outside, &reply, Discard::NoFlow);
 }
 
 #[test]
-fn an_heir_takes_dns_after_five_seconds_whoever_sends_in_the_resolvers_name() {
+fn an_heir_takes_dns_after_five_seconds_though_another_resolver_goes_on_sending() {
     let (resolver, vip) = (end([198, 51, 100, 1], 53), end([192, 0, 2, 1], 53));
     let mut config = config(1);
     config.vips[0].address = vip;
@@ -76,7 +78,11 @@ fn an_heir_takes_dns_after_five_seconds_whoever_sends_in_the_resolvers_name() {
     for _ in 0..5 {
         heir.answers(Tenants, &udp(TENANT, resolver), Discard::Quarantine);
         heir.answers(Outside, &udp(CLIENT, vip), Discard::Quarantine);
-        heir.answers(Outside, &udp(resolver, end([203, 0, 113, 1], 2000)), Discard::Quarantine);
+        heir.answers(
+            Outside,
+            &udp(end([198, 51, 100, 9], 53), end([203, 0, 113, 1], 2000)),
+            Discard::Quarantine,
+        );
         heir.wait(Duration::from_secs(1));
     }
     heir.maps(&udp(TENANT, resolver));
