@@ -8,6 +8,7 @@ use ferry_wire::Config;
 use ferry_wire::Side::{Outside, Tenants};
 use ferry_wire::config::Timeouts;
 use ferry_wire::packet::build::Transport;
+use ferry_wire::table::{Change, Table};
 
 use crate::tier::*;
 
@@ -93,15 +94,17 @@ fn a_fourth_heir_translates_no_query_and_no_echo_until_the_first_owners_hold_dow
     packets.iter().for_each(|packet| _ = heir.maps(packet));
 }
 
-/// The owner and its heir each get 64,000 clients of one server, the heir as soon as its quarantine is over.
+/// Gives the ports of those clients of one server that are not refused.
+fn open_64_000(tier: &mut Tier, first: u32) -> Vec<SocketAddrV4> {
+    let sent = (first..first + 64_000).map(|n| tier.send(Tenants, &udp(nth_of_many(TENANT, n), SERVER)));
+    sent.filter(|it| it.0 == Verdict::Forward(Outside)).map(|it| Seen::read(&it.1).source).collect()
+}
+
+/// The owner and its heir each get that many, the heir as soon as its quarantine is over.
 fn late_answers_that_go_astray(mut owner: Tier, config: &Config) -> usize {
-    let open = |tier: &mut Tier, first: u32| -> Vec<_> {
-        let sent = (first..first + 64_000).map(|n| tier.send(Tenants, &udp(nth_of_many(TENANT, n), SERVER)));
-        sent.filter(|it| it.0 == Verdict::Forward(Outside)).map(|it| Seen::read(&it.1).source).collect()
-    };
-    let (old, mut heir) = (open(&mut owner, 0), Tier::nth_heir(1, config));
+    let (old, mut heir) = (open_64_000(&mut owner, 0), Tier::nth_heir(1, config));
     heir.wait(config.timeouts.udp);
-    assert!(old.len() > 39_000 && open(&mut heir, 100_000).len() > 7800);
+    assert!(old.len() > 39_000 && open_64_000(&mut heir, 100_000).len() > 7800);
     heir.delivers(SERVER, &old)
 }
 
@@ -116,12 +119,36 @@ fn nor_does_a_late_answer_to_other_udp_whose_timeout_is_set_below_the_hold_down(
     assert_eq!(late_answers_that_go_astray(Tier::new(&config), &config), 0);
 }
 
-/// The owner had handed out its ports under the old setting.
-// Known issue: journal/bug-late-dns.md
+/// The owner had handed out its ports under the old setting. Its heir goes by the table.
 #[test]
-#[should_panic(expected = "late answers reached other tenants")]
 fn nor_if_the_hold_down_has_only_just_been_raised_above_that_timeout() {
-    let owner = Tier::new(&with_brief_udp(Duration::from_secs(30)));
-    let astray = late_answers_that_go_astray(owner, &with_brief_udp(Duration::from_secs(120)));
-    assert_eq!(astray, 0, "late answers reached other tenants");
+    let [before, after] = [30, 120].map(|seconds| with_brief_udp(Duration::from_secs(seconds)));
+    let mut table = Table::new(0, before.clone());
+    table.apply(&Change::Configured { config: after.clone().into() });
+    let old = open_64_000(&mut Tier::new(&before), 0);
+    let start = Start::Inherited { deaths: 1, longest: table.longest, order_unused_for: Duration::MAX };
+    for wait in [after.timeouts.udp, after.timeouts.port_hold_down - MILLISECOND] {
+        let mut heir = Tier::starting(start, &after);
+        heir.wait(wait);
+        open_64_000(&mut heir, 100_000);
+        assert_eq!(heir.delivers(SERVER, &old), 0, "late answers reached other tenants");
+    }
+}
+
+#[test]
+fn heirs_must_wait_so_long_until_the_older_flows_and_their_hold_downs_have_ended() {
+    let [before, after] = [30, 120].map(|seconds| with_brief_udp(Duration::from_secs(seconds)));
+    let must_wait =
+        |tier: &Tier| tier.slots.iter().any(|slot| slot.seek_lowered_timeouts(0, &tier.cx).is_some());
+    let mut owner = Tier::new(&before);
+    open_64_000(&mut owner, 0);
+    assert!(!must_wait(&owner));
+    owner.configure(&after);
+    for expected in [true, true, true, false] {
+        assert!(must_wait(&owner));
+        owner.wait(Duration::from_secs(30));
+        owner.expire();
+        assert_eq!(must_wait(&owner), expected);
+    }
+    assert!(open_64_000(&mut owner, 100_000).len() > 39_000 && !must_wait(&owner));
 }
