@@ -14,7 +14,7 @@ It notes a stream by its remote end, or by its balanced client, and opens no UDP
 Groups alone were tried first. One simulated run in 9,000 then refused a client whose only fault was to share a group with an orphan.
 
 ## Cost
-Reasoned. Up to 150 kB a slot. After a death a streaming server gets [no new UDP flows](bug-endless-orphan.md) in the dead owner's slots, where it used to lose one port. A forger who starts in the quarantine, and never stops, keeps any hosts
+Reasoned. Up to 150 kB a slot. After a death a streaming server may get [no new UDP flows](bug-endless-orphan.md) in the dead owner's slots, where it used to lose one port. A forger who starts in the quarantine, and never stops, keeps any hosts
 that he names barred there: see [forged-strays](bug-forged-strays.md). The slot's state has a new field.
 
 ## Tests

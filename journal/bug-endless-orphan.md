@@ -1,32 +1,33 @@
 # endless-orphan: after a death, a UDP server that never stops sending is barred for ever
 
-**Open.**
+**Partly mended.** A client that tries again from the same port comes back, unless the orphans are thousands, or its VIP has no other backend.
 
 ## How it showed
 In a slot alone. Both ends of a tunnel have fixed ports, and send every 25 s. Their owner dies. Seven hours later the client is still refused, though it has been told a thousand times. On the shipped program, with a timeout of 4 s, none of 2,000 such clients came back.
 
 ## Cause
-It came with the fix of [listener-remap](bug-listener-remap.md). An heir opens no flow that could be an [orphan](bug-crowded-stream.md) until that one's server has been silent for a timeout. It cannot tell which client was the
-orphan's, and does not remember whom it has told. Before, such a client came back after two minutes, and one that only listened was silently remapped, which is worse.
+It came with the fix of [listener-remap](bug-listener-remap.md). An heir opened no flow that could be an [orphan](bug-crowded-stream.md) until that one's server had been silent for a timeout. It cannot tell which client was the
+orphan's, and did not remember whom it has told. Before, such a client came back after two minutes, and one that only listened was silently remapped, which is worse.
 
 ## Fix
-One was tried, and is not in the code yet. After its quarantine, a slot holds down each port to which an orphan sends, and remembers for a timeout each tenant that it refuses for one, by two digests, since a chance match
-would remap a client. From a second later that tenant may open its flow, on another port. Nobody is let in until every orphan's packet for a whole timeout has come to a port that is held down. After 4,096 such notes a slot refuses as before.
+After its quarantine, a slot holds down each port to which an orphan sends, and remembers for a timeout each client that it refuses for one, by two digests, since a chance match would remap a client.
+From a second later that client may open its flow, on another port or with another backend. Nobody is let in until every orphan's packet for a whole timeout has come to a port that is held down.
+So a tunnel is back two timeouts after the death.
 
-On the shipped program, 2,000 of 2,000 tunnels then came back, each after a refusal, where none had. No packet reached another client, and the races and three minutes of the UDP audit passed.
-But `every_overloads_queue_is_short` in `crates/sim/tests/seeds.rs` failed: with seeds 1900000961 and 1000001900000856 a switch shed a packet without excuse. Both pass without the change.
-Its slightly longer state probably only shifts their timing, since 3 of 1,600 other such seeds fail alike without it: 1900001350, 1900001539 and 1900001647. That was not traced.
+Anyone can cause such notes, so they are bounded, for each kind of flow: 4,096 ports until the slot's next death, and 4,096 refusals in each timeout. Beyond that the slot refuses as before.
 
-It would leave a VIP's client barred. A backend's packet does not name its VIP, so the old stream could reach that client from another VIP.
+A client never gets the backend that still sends to it. That backend's packets do not name their VIP, so the old stream could seem to come from another VIP.
 
 ## Cost
-None.
+Reasoned. Up to 260 kB more in a slot for each kind of flow, and a new field in its state. While an orphan lives, every new flow to its server in that slot is refused for a second first.
 
 ## Tests
-`a_client_that_has_been_refused_gets_a_new_flow_though_its_server_never_stops` in `crates/flows/tests/slot/orphans.rs`.
+- `a_client_that_has_been_refused_gets_a_new_flow_though_its_server_never_stops`, `so_does_the_client_of_a_vip_with_another_backend`, `each_client_of_that_server_is_told_first_and_given_time_to_hear_it`,
+  `a_client_that_is_let_in_gets_no_port_to_which_an_orphan_sends` and `none_is_let_in_while_such_a_port_may_be_unknown` in `crates/flows/tests/slot/orphans.rs`.
+- Expected to fail: `so_does_the_client_of_a_vip_that_has_only_one` and `clients_are_let_in_beside_five_thousand_orphans` in `crates/flows/tests/slot/orphans.rs`.
 
 ## Known issue
-After an instance dies, a UDP server that goes on sending to one of its flows, as a tunnel's peer may, gets no new UDP flows in that flow's slot for as long as it does. The same holds for a VIP's client to which a backend goes on sending. A client with a fixed port is then refused without end. Have it use another port, or keep the server silent for `timeouts.udp`.
+After an instance dies, a UDP server that goes on sending to one of its flows gets no new flows in that flow's slot for two timeouts, and after that only from clients that are refused and try again from the same port. Even those stay barred if the slot has over 4,096 such flows, or if the sender is their VIP's only backend. Have the client use another port, or keep the sender silent for `timeouts.udp`.
 
 ## Review
-The review of listener-remap found it.
+The review of listener-remap found it. The fix has not been reviewed.

@@ -14,7 +14,7 @@ Either end renews it. After a death, an heir that sees a server send to no flow 
 UDP to ports 53 and 123, and echoes, were left out at first. They now follow the same rules, each by its own timeout.
 
 ## Cost
-A server can keep its flow's port for ever, as a client can, and so can [a forger](bug-forged-strays.md). After a death, a server that goes on sending [stays barred](bug-endless-orphan.md) in the dead owner's slots.
+A server can keep its flow's port for ever, as a client can, and so can [a forger](bug-forged-strays.md). After a death, a server that goes on sending [may stay barred](bug-endless-orphan.md) in the dead owner's slots.
 A resolver's address is known to all, so it is the likeliest to be forged. A late answer during a quarantine keeps the slot from that resolver for 5 s more, and a forger who sends one every few seconds for as long as he does.
 
 ## Tests

@@ -5,15 +5,20 @@
 //!
 //! Anyone can forge orphans. So a slot tells only so many apart, then as many more by their hosts, and remembers the
 //! rest by group: a flood bars more flows, and takes no more memory.
+//!
+//! A server may never fall silent. So after the quarantine a slot holds down each port to which an orphan sends, and
+//! remembers each client that it has refused. That one has had word, and may have another port, or another backend.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
+use serde::{Deserialize, Serialize};
+
 use super::Slot;
-use crate::Policy;
 use crate::clock::Deadline;
 use crate::hash::scale;
 use crate::record::{Key, Tuple, Way};
 use crate::timeouts::Class;
+use crate::{Context, Policy};
 
 /// Their digests lie among those of the streams, and so move with the slot.
 const ORPHAN: u8 = 2;
@@ -22,6 +27,26 @@ const HOST: u8 = 4;
 /// Until a slot has noted this many, it notes a new one by its end, and then by its host.
 const MOST_TOLD_APART: [u32; 2] = [1 << 12, 1 << 13];
 const GROUPS: u64 = 1 << 13;
+
+/// These lie among the hold-downs. A chance match of a digest would let a client in untold, so it takes two.
+const TOLD: [u8; 2] = [5, 6];
+const JUST_TOLD: u8 = 7;
+/// How long a refusal is given to reach its client.
+const TELLING_NS: u64 = 1_000_000_000;
+/// In each class: of orphans' ports in all, and of the clients that are refused within one timeout.
+const MOST_NOTES: u32 = 1 << 12;
+
+/// What a slot needs in order to let the clients of one class in beside its orphans.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Notes {
+    /// How many ports of orphans have been held down.
+    ports: u32,
+    /// Until then, an orphan may send to a port that is not.
+    unknown_ports: Deadline,
+    /// How many refusals have been noted in the timeout that ends then.
+    refusals: u32,
+    counted_until: Deadline,
+}
 
 impl Slot {
     /// Whether a packet that has no flow may be of one that was lost, and was still live at `at_ns`.
@@ -41,6 +66,61 @@ impl Slot {
         self.quarantine.orphans += u32::from(narrow.is_some_and(|digest| !is_known(digest)));
         self.ports.streams.insert(narrow.unwrap_or(group), until);
     }
+
+    /// For an orphan whose port is not held down. Most of those that come in a quarantine are only late answers.
+    ///
+    /// A backend sends to its client's own port, so for it this keeps the client from that backend.
+    pub(super) fn note_orphans_port(
+        &mut self,
+        key: &Key,
+        class: Class,
+        until: Deadline,
+        now_ns: u64,
+        cx: &Context,
+    ) {
+        let is_early = self.quarantine.is_in_force(class, cx.arrived_ns(now_ns));
+        let notes = &mut self.quarantine.notes.get_or_insert_default()[class as usize];
+        if !is_early && take_one(&mut notes.ports) {
+            self.ports.hold_for_stream(key.tuple.destination, key.tuple.source, until, &cx.policy);
+        } else {
+            notes.unknown_ports = std::cmp::max_by_key(notes.unknown_ports, until, |it| it.as_ns());
+        }
+    }
+
+    /// Whether a new flow that could be an orphan may open all the same. If not, its client is about to be told.
+    ///
+    /// Every packet that reached the tier before `heard_ns` has been seen, and this one came no sooner.
+    pub(super) fn lets_in(&mut self, key: &Key, heard_ns: u64, now_ns: u64, cx: &Context) -> bool {
+        let (class, policy) = (key.class(), &cx.policy);
+        if self.quarantine.is_in_force(class, heard_ns) {
+            return false;
+        }
+        let (notes, hold_downs) =
+            (&mut self.quarantine.notes.get_or_insert_default()[class as usize], &mut self.ports.hold_downs);
+        let Tuple { source, destination } = key.tuple;
+        let digest = |purpose| policy.hasher.digest(of_class(purpose, class), source, destination);
+        let (told, just_told) = (TOLD.map(digest), digest(JUST_TOLD));
+        if told.iter().all(|&digest| hold_downs.contains(digest, now_ns)) {
+            return !hold_downs.contains(just_told, cx.arrived_ns(now_ns))
+                && notes.unknown_ports.has_passed(heard_ns);
+        }
+        // No longer than a new flow lasts, so that word of one loss is never taken for word of the next.
+        let until = Deadline::after(now_ns, policy.waits.idle[class as usize].as_ns());
+        if notes.counted_until.has_passed(now_ns) {
+            (notes.refusals, notes.counted_until) = (0, until);
+        }
+        if policy.router_address.is_some() && take_one(&mut notes.refusals) {
+            told.into_iter().for_each(|digest| hold_downs.insert(digest, until));
+            hold_downs.insert(just_told, Deadline::after(now_ns, TELLING_NS));
+        }
+        false
+    }
+}
+
+fn take_one(notes: &mut u32) -> bool {
+    let has_room = *notes < MOST_NOTES;
+    *notes += u32::from(has_room);
+    has_room
 }
 
 /// Of what the packets of both directions show: a translated flow's remote end, or a balanced one's client. Then of

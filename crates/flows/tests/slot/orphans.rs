@@ -84,19 +84,104 @@ fn one_that_is_noted_only_by_its_host_is_barred_too() {
 }
 
 /// Each end of a tunnel has a fixed port, and sends a keep-alive. The client is told of the death every time.
-// Known issue: journal/bug-endless-orphan.md
+fn tunnel_comes_back(heir: &mut Tier, server: (Side, &[u8]), client: (Side, &[u8])) -> bool {
+    (0..1000).any(|_| {
+        heir.wait(Duration::from_secs(25));
+        heir.send(server.0, server.1);
+        matches!(heir.send(client.0, client.1).0, Verdict::Forward(_))
+    })
+}
+
 #[test]
-#[should_panic(expected = "the tunnel never came back")]
 fn a_client_that_has_been_refused_gets_a_new_flow_though_its_server_never_stops() {
     let config = config(1);
     let port = Tier::new(&config).maps(&udp(TENANT, SERVER));
-    let mut heir = Tier::nth_heir(1, &config);
-    let passes = |_| {
-        heir.wait(Duration::from_secs(25));
-        heir.send(Outside, &udp(SERVER, port));
-        heir.send(Tenants, &udp(TENANT, SERVER)).0 == Verdict::Forward(Outside)
+    let (server, client) = (udp(SERVER, port), udp(TENANT, SERVER));
+    let is_back = tunnel_comes_back(&mut Tier::nth_heir(1, &config), (Outside, &server), (Tenants, &client));
+    assert!(is_back, "the tunnel never came back");
+}
+
+#[test]
+fn so_does_the_client_of_a_vip_with_another_backend() {
+    let mut config = config(1);
+    config.vips[0].backends.push(backend(2, 1));
+    for old in [1, 2].map(|host| backend(host, 1).address) {
+        let (mut heir, client) = (Tier::heir(&config), udp(CLIENT, VIP));
+        assert!(tunnel_comes_back(&mut heir, (Backends, &udp(old, CLIENT)), (Outside, &client)));
+        assert_ne!(heir.balances(&client), old);
+    }
+}
+
+// Known issue: journal/bug-endless-orphan.md
+#[test]
+#[should_panic(expected = "the tunnel never came back")]
+fn so_does_the_client_of_a_vip_that_has_only_one() {
+    let (backend, client) = (udp(BACKEND, CLIENT), udp(CLIENT, VIP));
+    let is_back = tunnel_comes_back(&mut Tier::heir(&config(1)), (Backends, &backend), (Outside, &client));
+    assert!(is_back, "the tunnel never came back");
+}
+
+#[test]
+fn so_does_the_client_of_a_server_on_port_53() {
+    let (mut heir, resolver) = (Tier::heir(&config(1)), end([198, 51, 100, 1], 53));
+    stream(&mut heir, Outside, &udp(resolver, end([203, 0, 113, 1], 1536)));
+    heir.answers(Tenants, &udp(TENANT, resolver), Discard::Quarantine);
+    heir.wait(Duration::from_secs(1));
+    heir.maps(&udp(TENANT, resolver));
+}
+
+#[test]
+fn so_does_a_tenant_that_comes_after_thousands_of_others() {
+    let (mut heir, server) = (Tier::heir(&config(1)), udp(SERVER, end([203, 0, 113, 1], 1536)));
+    stream(&mut heir, Outside, &server);
+    (1..5000).for_each(|n| _ = heir.send(Tenants, &udp(nth_of_many(TENANT, n), SERVER)));
+    let is_back = tunnel_comes_back(&mut heir, (Outside, &server), (Tenants, &udp(TENANT, SERVER)));
+    assert!(is_back, "the tunnel never came back");
+}
+
+#[test]
+fn each_client_of_that_server_is_told_first_and_given_time_to_hear_it() {
+    let config = config(1);
+    let mut heir = Tier::heir(&config);
+    stream(&mut heir, Outside, &udp(SERVER, end([203, 0, 113, 1], 1536)));
+    for client in [TENANT, nth(TENANT, 1)] {
+        (0..2).for_each(|_| _ = heir.answers(Tenants, &udp(client, SERVER), Discard::Quarantine));
+        heir = moved(heir, &config, Duration::ZERO);
+        heir.wait(Duration::from_secs(1));
+        heir.maps(&udp(client, SERVER));
+    }
+}
+
+/// The heir prefers the same ports as the streams have. Returns how many new flows opened.
+fn clients_let_in_beside(streams: u32, seconds: u32) -> usize {
+    let config = config(1);
+    let (mut owner, mut heir) = (Tier::new(&config), Tier::nth_heir(4, &config));
+    let old: Vec<_> = (0..streams).map(|n| owner.maps(&udp(nth_of_many(TENANT, n), SERVER))).collect();
+    for _ in 0..seconds / 50 {
+        heir.wait(Duration::from_secs(50));
+        assert_eq!(heir.delivers(SERVER, &old), 0);
+    }
+    heir.wait(Duration::from_secs(25));
+    let mut knock = || {
+        heir.wait(Duration::from_secs(1));
+        let verdicts =
+            (0..1000).map(|n| heir.send(Tenants, &udp(nth_of_many(TENANT, 100_000 + n), SERVER)).0);
+        verdicts.filter(|&it| it == Verdict::Forward(Outside)).count()
     };
-    assert!((0..1000).any(passes), "the tunnel never came back");
+    let opened = [knock(), knock()];
+    assert_eq!((opened[0], heir.delivers(SERVER, &old)), (0, 0));
+    opened[1]
+}
+
+#[test]
+fn a_client_that_is_let_in_gets_no_port_to_which_an_orphan_sends() {
+    assert_eq!(clients_let_in_beside(2000, 300), 1000);
+}
+
+/// First the streams have not sent since the quarantine. Then they are too many.
+#[test]
+fn none_is_let_in_while_such_a_port_may_be_unknown() {
+    assert_eq!([clients_let_in_beside(2000, 100), clients_let_in_beside(5000, 300)], [0, 0]);
 }
 
 #[test]
@@ -140,7 +225,8 @@ fn a_flow_that_only_its_server_keeps_busy_keeps_its_port_though_that_server_is_o
 #[test]
 fn after_a_death_the_client_of_a_busy_query_or_echo_is_refused_until_its_server_has_been_silent_for_its_timeout()
  {
-    let (mut config, resolver, port) = (config(1), end([198, 51, 100, 1], 53), end([203, 0, 113, 1], 1536));
+    let (mut config, resolver, port) =
+        (with_another_backend(), end([198, 51, 100, 1], 53), end([203, 0, 113, 1], 1536));
     let vip = end([192, 0, 2, 1], 123);
     config.vips[0].address = vip;
     let echo = |from, to, transport| packet(from, to, transport, &[]);
@@ -158,4 +244,11 @@ fn after_a_death_the_client_of_a_busy_query_or_echo_is_refused_until_its_server_
         heir.wait(MILLISECOND);
         assert!(matches!(heir.send(client.0, &client.1).0, Verdict::Forward(_)));
     }
+}
+
+// Known issue: journal/bug-endless-orphan.md
+#[test]
+#[should_panic(expected = "nobody was let in")]
+fn clients_are_let_in_beside_five_thousand_orphans() {
+    assert!(clients_let_in_beside(5000, 300) > 0, "nobody was let in");
 }
