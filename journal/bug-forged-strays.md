@@ -13,8 +13,11 @@ After a death they also keep [orphans](bug-crowded-stream.md) alive.
 A flow that only its server has kept alive for a timeout is a *listener*. Once listeners have an eighth of a slot's ports or room, its last quarter is kept from new UDP to any remote end that has one.
 So a forger bars only the servers that he names, however many those are.
 
-For those servers no fix was found. A forged datagram is the same, bit for bit, as one from a server whose client only listens. Any bound on how long those may go on ends a live flow, or lets a true stream reach the port's next tenant.
-Both are worse than to refuse new flows.
+For those servers no fix can exist inside the tier. Take two runs in which the same tenants open the same flows and fall silent. In one the server streams to each of them, and in the other a forger sends the same
+bytes at the same times. The tier sees the same in both, so it does the same. If it ever ends such a flow, or gives its port to another client of that server, then in the first run it has ended a live flow or
+passed a stream to the wrong client. So it keeps them in both, and the ports towards that server run out. A right answer comes before new connections.
+
+To ask the client would not help: UDP has no question that every client answers. After a death it is the same with orphans, except that a client which tries again from the same port [is let in](bug-endless-orphan.md).
 
 ## Cost
 Reasoned. In a slot that is three quarters full and has that many honest listeners, their servers get no new UDP flows. A tenant's UDP packet writes its time into spare bytes of its record.

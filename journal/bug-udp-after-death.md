@@ -14,6 +14,9 @@ The heir sees the same in both, so it does the same. If it opens a flow, then in
 
 To tell the runs apart, some survivor must learn of each flow before its first packet leaves. That is replication, which Ferry does not do.
 
+Nor can the wait be shorter, since the old flow's client may be silent for all but a moment of its timeout. What could be spared is the *second* refusal of one client, which has had word by then. That would keep
+its mapping honest, but not its port safe: the heir does not yet know to which ports the old flows' servers are sending.
+
 ## Cost
 With a tenth of connections UDP and one instance of three dead, 3 to 4% of all new ones are refused for two minutes.
 
