@@ -1,6 +1,6 @@
 # worn-out-server: one tenant can keep all the others from one server
 
-**Open.**
+**Partly mended.** One host cannot any more. Sixteen or more together still can.
 
 ## How it showed
 
@@ -13,22 +13,24 @@ A port is held down towards a server for two minutes after its flow, whoever had
 
 ## Fix
 
-None was tried. The [share of a host](bug-port-scan.md) counts ports in use. A hold-down does not name its host, so to share those out needs more state, or a quota of new flows for each host.
+Ports towards a server are handed out an eighth at a time, and the last eighth that a flow may have is now rationed. Each host may take a sixteenth of it in each hold-down, or four ports if that is more.
+A hold-down does not name its host, so the host holds down one of its numbered rations beside it. In a slot that is over three quarters full, the [shares of ports in use](bug-port-scan.md) do instead. A slot of under 128 ports has too few to ration.
+
+The tier knows hosts and not tenants, so it cannot tell one tenant with many addresses from many tenants.
 
 ## Cost
 
-Nothing.
+By arithmetic. A lone host gets a fifth fewer queries a second to one resolver, about 270 for each public address, and an eighth fewer short flows to any other server. Each port of a last eighth costs nine bytes more.
 
 ## Tests
 
-- `one_host_that_asks_a_resolver_without_pause_does_not_keep_the_others_from_it` in `crates/flows/tests/slot/shares.rs`, expected to fail
-
-The run above is of the shipped program as it is now.
+- `one_host_that_asks_a_resolver_without_pause_does_not_keep_the_others_from_it` in `crates/flows/tests/slot/shares.rs`
+- Expected to fail: `thirty_two_hosts_that_ask_a_resolver_without_pause_do_not_keep_the_others_from_it` in `crates/flows/tests/slot/shares.rs`
 
 ## Known issue
 
-A tenant that opens several hundred flows a second for each public address to one server, such as a resolver, gets every tenant's new flows to that server refused. Other servers are hardly affected, and open flows not at all. Limit that tenant upstream, or add public addresses.
+A tenant that opens several hundred flows a second for each public address to one server, such as a resolver, from sixteen or more addresses, gets every tenant's new flows to that server refused. For two minutes after an instance's death one address is enough in that instance's slots, for DNS, NTP and pings. Other servers are hardly affected, and open flows not at all. Limit that tenant upstream, or add public addresses.
 
 ## Review
 
-Only read. The marked test shows what this file says.
+The fix has not been reviewed.

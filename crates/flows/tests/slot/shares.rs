@@ -91,17 +91,33 @@ fn a_gateway_that_is_the_only_host_may_use_the_last_quarter_of_the_ports() {
     }
 }
 
-// Known issue: journal/bug-worn-out-server.md
-#[test]
-#[should_panic(expected = "one host has worn out the resolver")]
-fn one_host_that_asks_a_resolver_without_pause_does_not_keep_the_others_from_it() {
-    let (mut tier, resolver) =
-        (Tier::new(&Config { timeouts: Timeouts::default(), ..config(1) }), end([198, 51, 100, 53], 53));
+const RESOLVER: SocketAddrV4 = end([198, 51, 100, 53], 53);
+
+/// So many hosts ask a thousand queries a second between them, for a minute.
+fn with_a_resolver_asked_by(hosts: u16) -> Tier {
+    let mut tier = Tier::new(&Config { timeouts: Timeouts::default(), ..config(1) });
     for n in 0..60_000 {
         tier.wait(MILLISECOND);
-        tier.send(Tenants, &udp(SocketAddrV4::new(*SCANNER.ip(), 1024 + n), resolver));
+        tier.send(Tenants, &udp(end([10, 9, 0, 66 + (n % hosts) as u8], 1024 + n), RESOLVER));
     }
-    let (verdict, _) = tier.send(Tenants, &udp(TENANT, resolver));
+    tier
+}
+
+// Known issue: journal/bug-worn-out-server.md
+#[test]
+#[should_panic(expected = "they have worn out the resolver")]
+fn thirty_two_hosts_that_ask_a_resolver_without_pause_do_not_keep_the_others_from_it() {
+    let mut tier = with_a_resolver_asked_by(32);
+    let passes =
+        |n| tier.send(Tenants, &udp(nth_of_many(TENANT, n), RESOLVER)).0 == Verdict::Forward(Outside);
+    assert!((0..200).all(passes), "they have worn out the resolver");
+}
+
+#[test]
+fn one_host_that_asks_a_resolver_without_pause_does_not_keep_the_others_from_it() {
+    let mut tier = with_a_resolver_asked_by(1);
+    (1..3000).for_each(|n| _ = tier.maps(&udp(nth_of_many(TENANT, n), RESOLVER)));
+    let (verdict, _) = tier.send(Tenants, &udp(TENANT, RESOLVER));
     assert_eq!(verdict, Verdict::Forward(Outside), "one host has worn out the resolver");
 }
 
