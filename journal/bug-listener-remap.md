@@ -25,6 +25,7 @@ A resolver's address is known to all, so it is the likeliest to be forged. A lat
 - `an_echo_reply_renews_its_flow_too` in `crates/flows/tests/slot/timeouts.rs`.
 
 On the shipped program, with a timeout of 4 s, 200 flows got every packet of their servers for 7 s, and no mapping changed. At the default timeout all 12,500 packets arrived, and none of 100 flows changed.
+`listener:dns` and `listener:ntp` hold too.
 
 ## Review
 The fix brought two bugs. A forger could use up the pool, which is now [bounded](bug-forged-strays.md), and a tunnel may [never come back](bug-endless-orphan.md) after a death. Both only refuse, so the fix stays.

@@ -33,4 +33,4 @@ A tenant that opens several hundred flows a second for each public address to on
 
 ## Review
 
-The fix has not been reviewed.
+The fix has not been reviewed, nor run on the shipped program.
