@@ -13,8 +13,11 @@ After a death they also keep [orphans](bug-crowded-stream.md) alive.
 A flow that only its server has kept alive for a timeout is a *listener*. Once listeners have an eighth of a slot's ports or room, its last quarter is kept from new UDP to any remote end that has one.
 So a forger bars only the servers that he names, however many those are.
 
-For those servers no fix was found. A forged datagram is the same, bit for bit, as one from a server whose client only listens. Any bound on how long those may go on ends a live flow, or lets a true stream reach the port's next tenant.
-Both are worse than to refuse new flows.
+For those servers no fix can exist inside the tier. Take two runs in which the same tenants open the same flows and fall silent. In one the server streams to each of them, and in the other a forger sends the same
+bytes at the same times. The tier sees the same in both, so it does the same. If it ever ends such a flow, or gives its port to another client of that server, then in the first run it has ended a live flow or
+passed a stream to the wrong client. So it keeps them in both, and the ports towards that server run out. A right answer comes before new connections.
+
+To ask the client would not help: UDP has no question that every client answers. After a death it is the same with orphans, except that a client which tries again from the same port [is let in](bug-endless-orphan.md).
 
 ## Cost
 Reasoned. In a slot that is three quarters full and has that many honest listeners, their servers get no new UDP flows. A tenant's UDP packet writes its time into spare bytes of its record.
@@ -24,7 +27,7 @@ Reasoned. In a slot that is three quarters full and has that many honest listene
 - Expected to fail: `forged_strays_do_not_keep_tenants_from_a_server_for_ever` in `crates/flows/tests/slot/streams.rs`.
 
 ## Known issue
-Someone who forges the address and port of a UDP server that tenants use, at 640 packets a second for each public address, keeps every flow to that server from ending. Once three quarters of the pool are in use, new flows to that server are refused, and all other traffic shares the last quarter. After an instance's death such a forger can keep new UDP to any server out of that instance's slots. Servers on ports 53 and 123 cannot be barred so. Filter the forged packets upstream, and the ports come free within four minutes.
+Someone who forges the address and port of a UDP server that tenants use, at 640 packets a second for each public address, keeps every flow to that server from ending. Once three quarters of the pool are in use, new flows to that server are refused, and all other traffic shares the last quarter. After an instance's death such a forger can keep new UDP to any server out of that instance's slots. To hold the ports of a server on port 53 or 123 takes 13,000 packets a second for each address, but to bar it after a death takes one for each slot every few seconds. Filter the forged packets upstream, and the ports come free within four minutes.
 
 ## Review
 The review added the bound, and tested it in slots alone, with one forged server and with 500.

@@ -14,6 +14,9 @@ The heir sees the same in both, so it does the same. If it opens a flow, then in
 
 To tell the runs apart, some survivor must learn of each flow before its first packet leaves. That is replication, which Ferry does not do.
 
+Nor can the wait be shorter, since the old flow's client may be silent for all but a moment of its timeout. What could be spared is the *second* refusal of one client, which has had word by then. That would keep
+its mapping honest, but not its port safe: the heir does not yet know to which ports the old flows' servers are sending.
+
 ## Cost
 With a tenth of connections UDP and one instance of three dead, 3 to 4% of all new ones are refused for two minutes.
 
@@ -25,4 +28,4 @@ After an instance dies, its share of new UDP flows and pings is refused for one 
 A client that tries again from another port will usually land in another slot. Drain an instance before you stop it.
 
 ## Review
-Only read, and the argument holds. A quarantine that never ends is [endless-orphan](bug-endless-orphan.md).
+Only read, and the argument holds. A quarantine that does not end is [endless-orphan](bug-endless-orphan.md) or [silent-switch](bug-silent-switch.md).
