@@ -26,6 +26,8 @@ so many honest hosts. That takes a quota for each tenant, which does not exist.
 One host alone can have 94% of each slot, and so can a gateway that hides many behind one address. That is after `FerryPoolFilling`. A scan leaves the others 6% of the pool, where the first fix left 25%.
 In a pool of 32 slots, after a scan from 1, 3, 16, 64, 128 and 256 addresses, an honest host opened 200, 200, 200, 199, 186 and 20 connections of 200.
 
+A slot's first count reads all its records: 0.4 to 4.3 ms for 30,000, the more the more hosts there are. All of a worker's slots count when its room first passes 94%. By arithmetic that holds up one with 8 million flows for 0.1 to 1.1 s, once.
+
 ## Tests
 
 - `one_tenant_that_scans_leaves_ports_for_the_others` in `crates/protocol/tests/rules/floods.rs`
@@ -43,8 +45,10 @@ On the shipped program `flood:scan` and `gateway` hold: the same scan, for 330 s
 
 ## Known issue
 
-A tenant that scans from some dozens of addresses of its own gets a few of the other tenants' new connections refused, and from a few hundred it can take every public port. `ferry who` names its hosts; block them upstream, or add public addresses.
+A tenant that scans from some dozens of addresses of its own gets a few of the other tenants' new connections refused, and from a few hundred it can take every public port. `ferry who` names its hosts; block them upstream, or add public addresses. When an instance's table first passes 94%, its packets can be delayed or shed for up to a second.
 
 ## Review
 
-The eight edited tests assert what they did. Two reviews found that the first fix refused a lone gateway after 48,001 of 64,000 ports. The reserve, which replaced it, has not been reviewed.
+The eight edited tests assert what they did. Two reviews found that the first fix refused a lone gateway after 48,001 of 64,000 ports. The reserve replaced it.
+
+A third review timed the first count. The test of the last ports still has exact numbers that add up to the whole pool, but it now shows a weaker guard: 3,599 ports for the others, and not 15,999. No rule that stops a scanner at 48,001 can let a gateway have 56,000.

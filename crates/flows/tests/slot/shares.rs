@@ -131,7 +131,7 @@ fn a_crowded_worker_takes_udp_at_a_vip_for_as_long_as_its_backends_answer() {
         tier.forwards(Backends, &udp(BACKEND, nth(CLIENT, n)), Outside);
     }
     let mut tier = moved(tier, &config, Duration::ZERO);
-    (tier.cx.free_room, tier.cx.flows_per_slot) = (0.2, 2500);
+    (tier.cx.free_room, tier.cx.flows_per_slot) = (0.08, 2500);
     tier.balances(&udp(CLIENT, VIP));
     tier.answers(Outside, &udp(SERVER, OTHER_VIP), Discard::TableFull);
     tier.balances(&udp(nth(SERVER, 0), OTHER_VIP));
