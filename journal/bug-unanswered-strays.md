@@ -23,9 +23,12 @@ In `crates/flows/tests/slot/replies.rs`:
 - `from_outside_that_is_limited_like_any_stray_and_only_for_the_tiers_addresses`
 - `but_no_icmp_error_is_answered_whatever_it_is_about`
 - `nor_is_a_damaged_echo`
+- `nor_is_a_fragment_or_a_packet_for_or_from_more_than_one_host`
 
 `a_tenant_can_ping` and `each_fault_has_its_reason` each held the old silence in one line, and now expect an answer with the same reason.
-On the shipped program `strays`, `garbage` and `replayed-markers` held, just before the check of an echo's checksum was added.
+On the shipped program `strays` holds. `garbage` and `replayed-markers` held just before the check of an echo's checksum was added.
 
 ## Review
-The fix has not been reviewed.
+
+It was not broken. The answer is an error, which nothing answers, so there is no loop. It is at most 28 bytes longer than its cause, and outside it shares the limit of all strays. Groups and fragments get none.
+By reading, a flood of such packets can now fill a worker, as one of UDP always could. The two edited tests are as strict as they were.

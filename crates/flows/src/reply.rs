@@ -57,7 +57,9 @@ impl Context {
         let Ok(Some(answer)) = answer(key, packet, reason, &self.policy) else {
             return Verdict::Discard(reason);
         };
-        let is_limited = is_stray(key, reason, &self.policy) && !may_be_old;
+        // No flow ever carried a packet whose TTL runs out here.
+        let is_owed = may_be_old && reason != Discard::TtlExceeded;
+        let is_limited = is_stray(key, reason, &self.policy) && !is_owed;
         if is_limited && !self.stray_replies.take(self.now, self.policy.stray_replies_per_s) {
             return Verdict::Discard(Discard::RateLimited);
         }

@@ -102,6 +102,13 @@ fn an_heir_sends_no_more_resets_at_once_than_a_dead_owner_could_be_owed() {
     assert!(resets <= 1000 + 200, "{resets} forged segments were answered");
 }
 
+/// Such an error is longer than the segment that draws it.
+#[test]
+fn an_heir_limits_its_errors_about_a_ttl_like_any_owner() {
+    let last_hop = |n| with_header(&tcp(nth(CLIENT, n), VIP, ACK, 0, 0), |ip| ip.time_to_live = 1);
+    assert_eq!(answered(&mut Tier::heir(&config(4)), Outside, last_hop), 200);
+}
+
 #[test]
 fn a_retired_vip_refuses_every_new_connection() {
     let old = config(4);
@@ -167,4 +174,17 @@ fn nor_is_a_damaged_echo() {
     let mut echo = packet(CLIENT, VIP, EchoRequest, b"ping");
     *echo.last_mut().unwrap() ^= 1;
     Tier::new(&config(1)).discards(Outside, &echo, Discard::NoFlow);
+}
+
+/// Routing protocols speak to groups all the time.
+#[test]
+fn nor_is_a_fragment_or_a_packet_for_or_from_more_than_one_host() {
+    let gre = |from, to| with_header(&udp(from, to), |ip| ip.protocol = 47.into());
+    for (packet, reason) in [
+        (with_header(&gre(TENANT, SERVER), |ip| ip.more_fragments = true), Discard::Fragment),
+        (gre(TENANT, end([224, 0, 0, 5], 0)), Discard::BadAddress),
+        (gre(end([255; 4], 0), SERVER), Discard::BadAddress),
+    ] {
+        Tier::new(&config(1)).discards(Tenants, &packet, reason);
+    }
 }
