@@ -40,4 +40,5 @@ Someone who can forge the addresses of both ends of a TCP connection, each from 
 
 ## Review
 
-The edited test is as strict as it was. The rule about gaps has not been reviewed.
+The edited test is as strict as it was. The rule about gaps was read for a way round it from one side, and none was found: only the other end clears a gap. Probes, keep-alives and plain resends leave none.
+A transfer that loses one segment keeps its gap until nothing is in flight, so its sender's abort often pays the cost above.

@@ -45,3 +45,6 @@ An address in `edge.peers` that is no route's next hop may still send in any ten
 ## Review
 
 A spare address of a listed prefix gets round the rule, so this is no longer called mended. Routers' ICMP errors, answers to markers and the order of a new route were read and found sound, and stock Linux hosts still pass.
+
+"No rule can do both" is true only of configurations as they are written today. The tier could trust a peer that is no next hop only if `edge.peers` names its very address. That would close the spare addresses,
+and silence every such router that is listed by a prefix until its operator had rewritten the list. It was not tried, so this is a fix that is left, and not one that is impossible.

@@ -30,6 +30,8 @@ In `crates/flows/tests/slot/restarts.rs`:
 
 - `a_port_is_freed_though_neither_end_hears_its_challenge`
 - `a_forger_who_outlasts_the_challenges_ends_neither_connection`
+- `a_move_at_every_step_forgets_neither_the_challenges_nor_the_sharing`
+- `a_forger_who_is_only_outside_cannot_switch_off_the_checks_of_a_window`
 - `an_heir_follows_every_connection_for_as_long_as_it_wants_proof`
 - `a_record_that_two_connections_have_shared_keeps_no_retired_backend_either`
 - `a_port_is_freed_from_such_a_backend_though_neither_end_hears_its_challenge`, expected to fail
@@ -38,8 +40,9 @@ On the shipped program the four cases `linux:forgotten*` hold, and so do `forged
 
 ## Known issue
 
-If both ends lose a TCP connection without a FIN or a reset, both are behind firewalls that drop stray ACKs, and its backend or public address has since been retired or marked down, a new connection from the same port to the same server times out. That lasts until the old flow expires after `timeouts.tcp_established`, about two hours. `old_connection` counts the refusals. Another source port works at once.
+If both ends lose a TCP connection without a FIN or a reset, both are behind firewalls that drop stray ACKs, and its backend or public address has since been retired or marked down, a new connection from the same port to the same server times out. That lasts until the old flow expires after `timeouts.tcp_established`, about two hours. `old_connection` counts the refusals. Another source port works at once. An instance that has inherited the slot refuses likewise, whatever the backend or address, until `timeouts.inherited_ports` after the death.
 
 ## Review
 
-The fix has not been reviewed.
+It was not broken. A forger who is only outside does use up the challenges of a VIP's client, but a backend that has the connection accepts no SYN, so the record stays followed. The marks outlive a move at each step.
+By reading, a shared record keeps its mapping and is closed only by an old number. It is never followed again, and anyone who knows its ports can keep it alive. The mutants that were pointed at new code take out the same rules.

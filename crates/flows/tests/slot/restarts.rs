@@ -8,6 +8,7 @@ use ferry_wire::Config;
 use ferry_wire::Side::{self, Backends, Outside, Tenants};
 use ferry_wire::config::Timeouts;
 
+use crate::moving::moved;
 use crate::tier::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -214,6 +215,25 @@ fn a_forger_who_outlasts_the_challenges_ends_neither_connection() {
     assert_eq!(tier.counts(), (0, 0));
 }
 
+#[test]
+fn a_move_at_every_step_forgets_neither_the_challenges_nor_the_sharing() {
+    let config = config(1);
+    let mut tier = Tier::new(&config);
+    let port = connect(&mut tier, 1000, 5000);
+    let (syn, answer) = (tcp(TENANT, SERVER, SYN, NEW, 0), tcp(SERVER, port, SYN_ACK, 1 << 29, NEW + 1));
+    for _ in 0..2 {
+        for (side, packet) in [(Tenants, &syn), (Outside, &answer), (Tenants, &syn)] {
+            tier.send(side, packet);
+            tier = moved(tier, &config, Duration::ZERO);
+        }
+    }
+    assert_eq!(insist(&mut tier, port, NEW, 1 << 29), Some(1));
+    let mut tier = moved(tier, &config, Duration::ZERO);
+    for (client, server) in [(1001, 5001), (NEW + 1, (1 << 29) + 1)] {
+        assert_eq!(tier.maps(&tcp(TENANT, SERVER, ACK, client, server)), port);
+    }
+}
+
 /// Until then a segment may be for a dead owner's client, and only its numbers would show that.
 #[test]
 fn an_heir_follows_every_connection_for_as_long_as_it_wants_proof() {
@@ -337,6 +357,22 @@ fn insist_at_vip(tier: &mut Tier, first: u32) -> Option<SocketAddrV4> {
         let (verdict, _) = tier.send(Backends, &tcp(backend, CLIENT, SYN_ACK, 0, first + 1));
         (verdict == Verdict::Forward(Outside)).then_some(backend)
     })
+}
+
+/// A backend that has the connection answers no SYN with its own, so the challenges run out and nothing follows.
+#[test]
+fn a_forger_who_is_only_outside_cannot_switch_off_the_checks_of_a_window() {
+    let mut tier = Tier::new(&two_backends());
+    let backend = insist_at_vip(&mut tier, 1000).unwrap();
+    tier.balances(&tcp(CLIENT, VIP, ACK, 1001, 1));
+    for _ in 0..10 {
+        for flags in [SYN, SYN, SYN_ACK] {
+            tier.send(Outside, &tcp(CLIENT, VIP, flags, NEW, NEW + 1));
+            tier.forwards(Backends, &tcp(backend, CLIENT, ACK, 1, 1001), Outside);
+        }
+        tier.discards(Outside, &tcp(CLIENT, VIP, RST, NEW + 1, 0), Discard::TcpWindow);
+    }
+    assert_eq!(tier.balances(&tcp(CLIENT, VIP, ACK, 1001, 1)), backend);
 }
 
 #[test]
