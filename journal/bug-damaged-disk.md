@@ -47,5 +47,5 @@ On the shipped program the two good disks stay good, the third is mended by its 
 A wrong bit in the leader's list of members was copied by a restart, and one in its head stopped every write. Both are mended.
 The test of restarts could pass without meeting the damage, and its helper could race etcd for a page. It now holds the member still, and goes on until the damage has been refused.
 A second review read both mends, and had a deposed coordinator write on the last head that the damaged member took: it is refused.
-The checks of etcd's own records called a sound disk damaged if the log had stood empty for five seconds, as before `ferry init` or a restore. After a restart of all three, none would ever have started. That is mended, and the mend has had no second reader.
+The checks of etcd's own records called a sound disk damaged if the log had stood empty for five seconds, as before `ferry init` or a restore. After a restart of all three, none would ever have started. That is mended. A second reader saw its test fail without the mend, and found by reading that a database which has lost its keys after a later compaction is still refused.
 No other false verdict came from 90 disks that were taken under load, as members caught up, restarted or lost power.

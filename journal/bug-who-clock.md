@@ -32,6 +32,7 @@ The tests, the audit and the promises' cases give `--clock-error 0s`, since they
 - `an_answer_is_certain_only_if_it_holds_however_wrong_the_clock_may_have_been` in `crates/node/src/nat_log/tests.rs`
 - `what_two_hosts_wrote_within_their_clocks_errors_has_no_certain_order` in `crates/node/src/nat_log/tests.rs`
 - `a_scribe_says_how_wrong_its_clock_may_be_and_when_it_no_longer_knows` in `crates/node/src/nat_log/tests.rs`
+- `an_answer_by_clocks_that_have_no_time_service_says_so` in `crates/node/src/nat_log/tests.rs`
 - Expected to fail: `nothing_is_certain_by_a_clock_that_was_wrong_all_along` in `crates/node/src/nat_log/tests.rs`
 
 On the shipped program both answers are right, and exit with 3. It has not been run on a host that has a time service.
@@ -41,5 +42,7 @@ If no instance's host has a time service, `ferry who` takes the hosts' clocks to
 
 ## Review
 The bound made two new bugs. With no time service every answer was 3: see above. With one, the logs' bound overruled `--clock-error 0s`, so the tests and the audit, which ask just after a change, would have failed on such a host.
-Both are mended, and the mends have had no second reader. By reading, the units in `deploy/` do not filter `adjtimex`; `ProtectClock=yes` would.
+Both are mended. A second reader added a test that such an answer says what it goes by, and had the advice say that `--clock-error` stands for every clock, since a small one silences a time service that reports more.
+That reader doubts the first mend: it gives back a certain and wrong answer in exchange for any answer at all, and a script that reads only the exit code sees no warning.
+By reading, the units in `deploy/` do not filter `adjtimex`; `ProtectClock=yes` would.
 chrony tells the kernel that it is in step only with `rtcsync`, and systemd-timesyncd reports no error at each poll, whatever its path. Neither was run.

@@ -72,7 +72,7 @@ fn explain(doubt: Doubt) -> &'static str {
             "A file of that time is from before there were checksums; compare it with another copy."
         }
         Doubt::UnknownClock => {
-            "This goes by a clock that no time service vouched for; say how wrong it may have been with --clock-error."
+            "This goes by a clock that no time service vouched for; give --clock-error, as the most that any host's clock was wrong by."
         }
         Doubt::SteppedClock => "A host's clock was stepped.",
         Doubt::CloseCall => {

@@ -265,6 +265,14 @@ fn nothing_is_certain_by_a_clock_that_was_wrong_all_along() {
     doubt_a_clock_that_was_wrong_all_along(clock(None));
 }
 
+#[test]
+fn an_answer_by_clocks_that_have_no_time_service_says_so() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join(format!("0.{EXTENSION}")), file(&two_holders())).unwrap();
+    let verdict = History::read(dir.path(), PORT.parse().unwrap(), None).unwrap().at(second(20));
+    assert!(verdict.gaps.is_empty() && verdict.doubts == [Doubt::UnknownClock].into());
+}
+
 /// As for a question that was timed by the owner's own clock.
 #[test]
 fn the_readers_word_for_the_clocks_takes_the_place_of_a_time_services() {
