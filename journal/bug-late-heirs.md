@@ -15,7 +15,6 @@ Each case had its own:
 | The leader hears no instance | It named only those that it heard | It falls back on those that the switches hear, which tell them |
 | An heir has missed a configuration | It was named all the same | Those that have it come first |
 | A switch is cut off from the coordinators, or stops hearing the leader after the fence | Only the table told it | [The heir tells it](bug-late-switch-loss.md) |
-| A foreign worker is heard, and has had no lease for a whole lease | Any foreign node held heirs back | They pass that one: it serves nothing, and its own switches do not answer it |
 | The switches hear one coordinator of three: 6.3 s | Each of the others led for a lease | The second gives way after 250 ms, which is too soon for the first to come back |
 
 ## Fix
@@ -28,8 +27,9 @@ The table has what was mended. Giving way after half a lease was tried, and chan
 - **Most switches are dead, out of reach or very late. No fix can exist** while traffic needs no coordinator. The rest of the tier sees just what it would if the owner and those switches were alive behind a
   partition. There an heir is a second owner, and even a reset ends a live flow. If every switch had to renew a lease, one dead switch and an outage of the log would stop all traffic.
 - **Most of a recent set of voters are dead. None can exist,** by the same argument: switches that never heard of the change may still be renewing in the old set.
-- **A foreign switch is heard, or a foreign worker that has a lease.** To let heirs pass any foreign node was tried, and undone. Its tier may be serving the dead owner's slots, so an operator who found two tiers on the same addresses,
-  and killed the new one's owner, got a second owner all over again. Nothing that a switch says shows that it renews nobody for good. A worker without a lease could regain one too, but then two tiers serve whether or not there was a death.
+- **A foreign node is heard.** To let heirs pass it was tried, and undone. The node may be serving the dead owner's slots, so an operator who found two tiers on the same addresses, and killed the new one's owner,
+  got a second owner all over again. Then it was tried to pass only a worker that had said for a whole lease that it had none, and that was undone too: one that was only cut off from its switches got its lease back,
+  and served beside the heir. Nothing that such a node says shows that the rest of its tier has stopped.
 - **The log is very slow, or it or every coordinator is down. No heir can be named,** since an owner changes only by the log. Logging the expiry and the heirs together would save one commit.
 
 Those three arguments were checked by someone else, by reading. The first two hold, and `a_dead_owner_and_most_switches_look_like_living_ones_until_an_operator_vouches` shows the two runs that nobody can tell apart.
@@ -47,8 +47,7 @@ An heir may be one that the leader cannot reach, which cannot be emptied until t
 - `heirs_serve_within_five_seconds_though_the_switches_stop_hearing_the_leader_after_the_fence` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_the_switches_hear_only_one_coordinator` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
-- `no_heir_starts_beside_a_leased_worker_of_another_tier_though_its_switches_are_not_heard` in `crates/sim/tests/races/histories.rs`
+- `no_heir_starts_beside_a_worker_of_another_tier_that_may_get_its_lease_back` in `crates/sim/tests/races/histories.rs`
 - `no_heir_starts_beside_an_owner_of_another_tier_that_is_heard` in `crates/sim/tests/races/histories.rs`
 
 On the shipped program, a death while the leader hears no instance lost 31,964 packets, and now passes in 2 runs of 2. The audit was not run again. Expected to fail:
@@ -58,15 +57,15 @@ On the shipped program, a death while the leader hears no instance lost 31,964 p
 - `heirs_serve_within_five_seconds_though_most_switches_have_the_fence_four_seconds_late` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_the_log_is_very_slow` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_a_switch_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
+- `heirs_serve_within_five_seconds_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
 - `heirs_serve_within_five_seconds_though_the_only_former_voter_dies_with_the_owner` in `crates/sim/tests/races/switches.rs`
 
 ## Known issue
 
-A dead instance's connections stay silent for over five seconds, and its slots take no new ones, while most switches are dead or late, the log is slow or down, `ferry status` lists a `foreign` switch or a `foreign` instance that has a lease, or the instances that would inherit are cut off
+A dead instance's connections stay silent for over five seconds, and its slots take no new ones, while most switches are dead or late, the log is slow or down, `ferry status` lists a `foreign` node, or the instances that would inherit are cut off
 from the coordinators and lack the latest configuration. Heirs follow when that ends. `ferry forget` the switches that you know to be dead, and stop any foreign node.
 
 ## Review
 
 A race showed that an heir which does not wait for a foreign node becomes a second owner, so it waits again. Another found [a cordoned instance passed over](bug-cordon.md) for an heir that nobody could tell.
-The rest was read, and its races run. The fix for a foreign worker has not been reviewed.
+The rest was read, and its races run. A second review showed the same of an heir that passes a foreign worker with no lease, and undid that.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ferry_wire::api::ForeignNode;
 use ferry_wire::config::Timing;
 use ferry_wire::event::Event;
-use ferry_wire::message::{Introduction, News};
+use ferry_wire::message::Introduction;
 use ferry_wire::{Identity, NodeId, Time};
 
 use crate::pace::with_drift;
@@ -24,8 +24,6 @@ pub struct Foreign {
 struct Sighting {
     first_heard_at: Time,
     heard_at: Time,
-    /// When it was last heard to have a lease, or to be able to give one.
-    active_at: Time,
     /// Whether the log has been read since, so that it is not this coordinator that is out of date.
     confirmed: bool,
     ask_at: Time,
@@ -36,24 +34,16 @@ struct Sighting {
 
 impl Foreign {
     /// Takes any report from a life in another history. Returns whether to ask it to introduce itself.
-    pub fn hear(&mut self, now: Time, node: NodeId, identity: Identity, news: &News) -> bool {
+    pub fn hear(&mut self, now: Time, node: NodeId, identity: Identity) -> bool {
         let sighting = self.nodes.entry((node, identity)).or_insert(Sighting {
             first_heard_at: now,
             heard_at: now,
-            active_at: now,
             confirmed: false,
             ask_at: now,
             address: None,
             lease: Timing::default().lease,
         });
         sighting.heard_at = now;
-        let is_active = match *news {
-            News::Worker { leased, reach, .. } => leased || !reach.lapsed,
-            _ => matches!(node, NodeId::Switch(_)),
-        };
-        if is_active {
-            sighting.active_at = now;
-        }
         let is_due = sighting.confirmed && now >= sighting.ask_at;
         if is_due {
             sighting.ask_at = now + ASK_EVERY;
@@ -82,12 +72,6 @@ impl Foreign {
     /// Even one that is not confirmed counts, since to wait is always safe.
     pub fn any(&self) -> bool {
         !self.nodes.is_empty()
-    }
-
-    /// Whether any is more than a worker that has long been without a lease. Such a one serves nothing, and has been
-    /// asking its own switches in vain.
-    pub fn any_active(&self) -> bool {
-        self.nodes.values().any(|sighting| sighting.heard_at - sighting.active_at < sighting.lease)
     }
 
     pub fn confirmed(&self) -> impl Iterator<Item = (NodeId, Identity, Option<SocketAddr>)> {

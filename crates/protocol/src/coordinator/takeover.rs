@@ -139,8 +139,7 @@ impl Watch {
     }
 
     pub fn obstacle(&self, now: Time, ledger: &Ledger) -> Option<Obstacle> {
-        // A first owner waits even for a worker that serves nothing, and learns from it what its history had.
-        if self.foreign.any_active() || self.foreign.any() && !ledger.is_dealt_out() {
+        if self.foreign.any() {
             return Some(Obstacle::Foreign(self.foreign.names()));
         }
         let (takeover, awaited) = (ledger.takeover.as_ref()?, self.awaited_switches(ledger));
