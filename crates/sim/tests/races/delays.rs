@@ -114,29 +114,41 @@ fn a_slot_moves_though_it_changes_faster_than_it_is_copied() {
     assert_eq!(serving, [1], "the slot moves only once it is quieter");
 }
 
-/// A has 12,000 flows in one slot, which take turns to send a packet after each `gap`. Runs for ten seconds from `empty`.
-fn empty_a_busy_worker(gap: Duration, empty: fn(&mut Script) -> &mut Script) -> Script {
-    const FLOWS: usize = 12_000;
+/// A has so many flows in one slot, which take turns to send a packet after each `gap`. Runs for `span` from `empty`.
+fn empty_a_busy_worker(
+    flows: usize,
+    gap: Duration,
+    span: Duration,
+    empty: fn(&mut Script) -> &mut Script,
+) -> Script {
     let mut script = Script::silent(Setup { packet_cost: us(100), ..Setup::plain(1) }, 0);
     script.wait(s(1)).world.checker.allow_any_delay();
-    for _ in 0..FLOWS {
+    for _ in 0..flows {
         script.world.traffic.knock(SlotId(0), true, true);
         script.wait(us(500));
     }
-    for turn in 0..90_000 {
+    for turn in 0..5000 + span.div_duration_f64(gap) as usize {
         if turn == 5000 {
             empty(&mut script);
         }
-        script.world.traffic.talk(turn % FLOWS, turn / FLOWS % 2);
+        script.world.traffic.talk(turn % flows, turn / flows % 2);
         script.wait(gap);
     }
     script
 }
 
+fn drain(script: &mut Script) -> &mut Script {
+    script.begin(Goal::Drain(InstanceId(0)))
+}
+
+fn terminate(script: &mut Script) -> &mut Script {
+    script.terminate(0, FOR_GOOD)
+}
+
 /// The worker is 87% busy, and the copy needs two thirds of the rest.
 #[test]
 fn a_copy_that_cannot_keep_up_takes_all_the_time_that_packets_leave() {
-    let mut script = empty_a_busy_worker(us(115), |script| script.begin(Goal::Drain(InstanceId(0))));
+    let mut script = empty_a_busy_worker(12_000, us(115), s(9), drain);
     assert_eq!((script.serving(), script.counter(SWITCHES[0], "shed_total")), (vec![1], 0));
     assert!(script.world.checker.longest_delay < ms(50));
     script.end();
@@ -144,9 +156,39 @@ fn a_copy_that_cannot_keep_up_takes_all_the_time_that_packets_leave() {
 
 #[test]
 fn a_worker_that_is_to_exit_hands_over_a_slot_though_packets_leave_too_little_time_to_copy_it() {
-    let script = empty_a_busy_worker(us(110), |script| script.terminate(0, FOR_GOOD));
+    let mut script = empty_a_busy_worker(12_000, us(110), s(9), terminate);
     assert_eq!((script.serving(), script.counter(B, "flows")), (vec![1], 12_000));
     assert!(script.world.checker.longest_delay < ms(250));
+    script.end();
+}
+
+// Known issue: journal/bug-large-hand-over.md
+#[test]
+#[should_panic(expected = "the rescue delayed a packet by")]
+fn the_rescue_of_a_worker_that_is_to_exit_delays_no_packet_by_over_50_ms() {
+    let delay = empty_a_busy_worker(12_000, us(112), s(9), terminate).world.checker.longest_delay;
+    assert!(delay <= ms(50), "the rescue delayed a packet by {delay:?}");
+}
+
+/// A rescue begins only between two passes, and here a pass takes longer than a copy is hurried for.
+// Known issue: journal/bug-large-hand-over.md
+#[test]
+#[should_panic(expected = "the worker has not been rescued")]
+fn a_worker_that_is_to_exit_hands_over_a_slot_however_long_a_pass_takes() {
+    let serving = empty_a_busy_worker(100_000, us(110), s(40), terminate).serving();
+    assert_eq!(serving, [1], "the worker has not been rescued");
+}
+
+/// The source stalls just after its markers have left, with two parts of changes still to export.
+#[test]
+fn a_hold_that_has_no_time_left_for_its_export_ends_without_it() {
+    let mut script = empty_a_busy_worker(1200, us(110), s(2), |script| {
+        drain(script.at(Cue::Held, A, Harm::Freeze, ms(35)))
+    });
+    let held_us = script.world.ledger().past_moves.iter().map(|past| past.held_us).max().unwrap();
+    assert!((35_000..36_000).contains(&held_us), "a hold lasted {held_us} µs");
+    assert_eq!(script.serving(), [1]);
+    script.end();
 }
 
 /// The export takes over 5 ms. After that, too little of the hold would be left to wait out a marker that nobody answers.
