@@ -29,4 +29,4 @@ In `crates/sim/tests/races/readiness.rs`. It was not run on the shipped program.
 
 ## Review
 
-The fix has not been reviewed.
+An independent review grew tiers of one, two and three switches, in which one or two were cut off from a new spare, or could not hear the leader. No scale waited: each had a second instance within 100 ms, and another spare if the first could not reach most switches.

@@ -9,7 +9,7 @@ By reading: the list of failures admitted it. The first race below shows it with
 A hold is given up before it can fill a switch's store, since a full store drops packets. Every try meets the same traffic, and a slot cannot be split.
 
 ## Fix
-`switch_store` only divides a switch's memory among the workers. Once holds have been aborting for it for a second, the switch lets a worker have half of what the others leave of `switch_store_total`,
+`switch_store` only divides a switch's memory among the workers. Once two holds have aborted for it, between 1 and 10 s apart, the switch lets a worker have half of what the others leave of `switch_store_total`,
 until 10 s after the last such abort. The limit then comes down as the store empties, as any lowered limit does.
 
 A slot that fills a quarter of the total in one hold still cannot move. Its packets must be kept somewhere for a round trip to the next hop, or be dropped, or overtake those before them, and the switch has no more memory.
@@ -25,4 +25,5 @@ In `crates/sim/tests/races/packets.rs`: `a_slot_moves_though_it_fills_half_a_sto
 If `limits.switch_store_total` is so small that one slot's traffic fills a quarter of it during a pause, that slot's moves abort as `buffer` for as long as the traffic lasts, and a drain cannot complete. No packet is lost. Raise the limit: the default is far above this.
 
 ## Review
-The fix has not been reviewed.
+An independent review flooded the slot with totals of 256 KiB to 64 MiB, and in two runs killed the destination in a hold. Nothing was dropped, no packet waited over 14 ms, and a move that did not fit aborted.
+By reading, a worker that dies or stalls for a second while its link is over half full of held packets starts the loan too, and a link that stays over a quarter full keeps it up. The total bounds both.

@@ -22,7 +22,7 @@ Each case had its own:
 The table has what was mended. Giving way after half a lease was tried, and changed leaders whenever switches were a second late. These cases are left:
 
 - **Every possible heir is cut off from the coordinators, and has missed a configuration.** It could lack an address or a longer timeout that the dead flows had. It was tried to have such an heir serve TCP, and refuse all UDP until
-  the configuration came. Its races passed, but in seed 1000000510 a server's packet got no refusal, where today it waits and gets one. The heir seems to have lacked its address. So the heir must leave waiting what it cannot answer,
+  the configuration came. The simulator's check of a quarantine's length had to excuse that wait. Its races passed, but in seed 1000000510 a server's packet got no refusal, where today it waits and gets one. The heir seems to have lacked its address. So the heir must leave waiting what it cannot answer,
   or the switches must carry the configuration. Neither was tried.
 - **Most switches are dead, out of reach or very late. No fix can exist** while traffic needs no coordinator. The rest of the tier sees just what it would if the owner and those switches were alive behind a
   partition. There an heir is a second owner, and even a reset ends a live flow. If every switch had to renew a lease, one dead switch and an outage of the log would stop all traffic.

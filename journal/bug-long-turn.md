@@ -5,6 +5,7 @@
 ## How it showed
 In the simulator, where a packet may cost 100 µs. Seed 1999003503 held a slot for 54.9 ms. Seeds 1900060939, 1000001900060939 and 1900111854 delayed a packet by 50.3 to 56.9 ms.
 Any change sends a seed elsewhere, so these pass or fail by chance, and races stand for them. When last run, 1900060939 still failed, with 55.6 ms, and its twin on rings passed by chance.
+At ef4bd4e, seed 1000001920001497 delayed a packet by 53.2 ms: a hold waited out a mute next hop, and its destination came to the packet 30 ms after the release. That is the second cause, going by its transcript. It too now passes by chance.
 
 ## Cause
 There are two.

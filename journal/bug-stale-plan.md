@@ -36,4 +36,7 @@ A scale or a drain goes by the connections that were open when it was asked for,
 
 ## Review
 
-The fix has not been reviewed.
+An independent review asked for a scale while the only owner could not answer, once and then every 30 ms. It began after 122 ms either way, and after 3 ms with no fault. A request that is behind it waits as long.
+By reading, heirs, fences, the emptying of an instance that is to exit and the autoscaler do not wait, so the last two still go by the older reports.
+
+Two old races in `crates/sim/tests/races/next_hops.rs` now drain where they grew. With fresh loads a scale leaves their one busy slot in place and moves the idle one, which has no packets to wait for. A drain moves the busy slot too, and they assert what they did.
