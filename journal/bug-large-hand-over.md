@@ -40,6 +40,7 @@ In `crates/sim/tests/races/delays.rs`. None of it was run on the shipped program
 - `a_hand_over_is_not_begun_with_more_changes_than_a_mute_next_hop_leaves_time_for`
 - `a_copy_that_cannot_keep_up_takes_all_the_time_that_packets_leave`
 - `a_worker_that_is_to_exit_hands_over_a_slot_though_packets_leave_too_little_time_to_copy_it`
+- `no_hold_begins_after_a_hurry_that_was_in_vain`, since the first of these now passes without the first rule
 - `a_hold_that_has_no_time_left_for_its_export_ends_without_it`
 
 Expected to fail:

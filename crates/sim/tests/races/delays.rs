@@ -162,6 +162,14 @@ fn a_worker_that_is_to_exit_hands_over_a_slot_though_packets_leave_too_little_ti
     script.end();
 }
 
+#[test]
+fn no_hold_begins_after_a_hurry_that_was_in_vain() {
+    let mut script = empty_a_busy_worker(12_000, us(110), s(16), drain);
+    assert!(!script.world.ledger().past_moves.is_empty(), "the copy is still hurried");
+    assert!(script.world.transcript.lines.iter().all(|(_, line)| !line.contains(" holds ")));
+    script.end();
+}
+
 // Known issue: journal/bug-large-hand-over.md
 #[test]
 #[should_panic(expected = "the rescue delayed a packet by")]
