@@ -139,7 +139,10 @@ fn print_quorum(out: &mut dyn Write, quorum: &Quorum) -> io::Result<()> {
         writeln!(out, "\tWARNING: traffic may stop if the coordinators or the log do")?;
     }
     if !can_fail_over {
-        writeln!(out, "\tWARNING: a dead instance would get no heirs")?;
+        writeln!(
+            out,
+            "\tWARNING: a dead instance would get no heirs, and one whose lease lapses would stay stopped"
+        )?;
     }
     if reachable < voters && (reachable < majority || !can_fail_over) {
         writeln!(out, "\tstart the dead switches, or `ferry forget` them")?;

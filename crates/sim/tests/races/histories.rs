@@ -6,7 +6,7 @@ use ferry_wire::api::{Goal, OldTier, Request, Response, Status};
 use ferry_wire::config::Connectionless;
 use ferry_wire::{NodeId, SwitchId};
 
-use crate::script::{A, B, COORDINATORS, FOR_GOOD, STALLS, SWITCHES, Script, cut, mute, s, switch};
+use crate::script::{A, B, C, COORDINATORS, FOR_GOOD, STALLS, SWITCHES, Script, cut, mute, s, switch};
 
 const DEALT: [&str; 1] = ["inherited"];
 
@@ -125,6 +125,38 @@ fn an_old_node_that_only_a_follower_hears_holds_back_the_first_owners() {
         .wait(s(3))
         .begin(Goal::Scale(1))
         .deals_nothing(s(6), "stop or restart switch 0, switch 1, worker 0.0");
+}
+
+/// A serves, and cannot be asked for its switches. The first coordinator, whose turn comes first, does not hear it.
+#[test]
+fn an_old_node_holds_back_the_first_owners_though_the_leader_that_hears_it_dies() {
+    for dies in [1, 2] {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        let others = all_but(&script, &[A, SWITCHES[0], SWITCHES[1]]);
+        script.wait(s(1)).now(&SWITCHES[..2], cut(&COORDINATORS), FOR_GOOD);
+        script.now(&[A], cut(&COORDINATORS[..1]), FOR_GOOD).now(&COORDINATORS, mute(&[A], STALLS), FOR_GOOD);
+        script.lose_the_log().restart(&others).restart(&COORDINATORS).skip(s(2)).init(OldTier::Stopped);
+        script.wait(s(5)).begin(Goal::Scale(1)).run_on(ms(500));
+        assert_eq!(script.servers(0), [A]);
+        script.now(&[COORDINATORS[dies]], Harm::Crash, FOR_GOOD).run_on(s(5));
+        assert_eq!(script.servers(0), [A], "{}", script.world.transcript);
+    }
+}
+
+/// The disks that were taken for lost turn up, and are put in the place of the restored ones. The nodes take no order
+/// from that log, and come over to it only as they are restarted.
+#[test]
+fn a_log_that_was_outlasted_and_returns_gives_no_second_owner() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let (disks, backup) = (script.wait(s(1)).world.copy_the_disks(), script.world.back_up());
+    script.lose_the_log().restore(&backup).run_on(s(10));
+    script.restart(&COORDINATORS).world.rewind_the_disks(disks);
+    for node in [B, C, SWITCHES[0]] {
+        script.restart(&[node]).run_on(s(6));
+        assert_eq!(script.servers(0), [A], "{}", script.world.transcript);
+    }
+    script.restart(&[SWITCHES[1]]).run_on(s(10));
+    assert!(script.servers(0).is_empty(), "{}", script.world.transcript);
 }
 
 #[test]

@@ -130,11 +130,8 @@ fn a_rewound_log_gives_no_second_owner_beside_a_part_of_the_tier_that_it_never_k
     assert!(script.servers(0).len() < 2, "{:?} serve one slot of a rewound log", script.servers(0));
 }
 
-/// A and one switch miss A's fence. Then they alone reach the rewound log, whose leader renews A's lease.
-// Known issue: journal/bug-rewound-log.md
-#[test]
-#[should_panic(expected = "serve one slot of a rewound log")]
-fn a_rewound_log_does_not_revive_an_owner_that_missed_its_fence() {
+/// A and one switch miss A's fence. Then they alone reach the rewound log.
+fn rewound_to_before_a_fence() -> Script {
     let mut script = Script::silent(Setup::plain(1), 0);
     let disks = script.wait(s(1)).world.copy_the_disks();
     let (stale, island) = ([A, SWITCHES[2]], [B, C, SWITCHES[0], SWITCHES[1]]);
@@ -142,8 +139,48 @@ fn a_rewound_log_does_not_revive_an_owner_that_missed_its_fence() {
     assert_eq!(script.servers(0), [B]);
     script.now(&island, cut(&COORDINATORS), FOR_GOOD).now(&COORDINATORS, Harm::Crash, ms(100));
     script.world.rewind_the_disks(disks);
-    script.run_on(s(10));
-    assert!(script.servers(0).len() < 2, "{:?} serve one slot of a rewound log", script.servers(0));
+    script
+}
+
+fn assert_never_two_owners(mut script: Script) {
+    for _ in 0..100 {
+        script.run_on(ms(100));
+        assert!(script.servers(0).len() < 2, "{:?} serve one slot of a rewound log", script.servers(0));
+    }
+}
+
+#[test]
+fn a_rewound_log_does_not_revive_an_owner_that_missed_its_fence() {
+    assert_never_two_owners(rewound_to_before_a_fence());
+}
+
+/// A is heard from the first, so it asks while the new leader still counts the switches as only just noticed.
+#[test]
+fn a_rewound_log_does_not_revive_an_owner_before_it_has_missed_the_switches() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let disks = script.wait(s(1)).world.copy_the_disks();
+    script.now(&[A], cut(&SWITCHES), FOR_GOOD).now(&[A], cut(&COORDINATORS), s(6)).run_on(s(6));
+    assert_eq!(script.servers(0), [B]);
+    script.now(&[&SWITCHES[..], &[B, C]].concat(), cut(&COORDINATORS), FOR_GOOD);
+    script.now(&COORDINATORS, Harm::Crash, ms(100)).world.rewind_the_disks(disks);
+    assert_never_two_owners(script);
+}
+
+/// Switch 0 starts again and joins the rewound log, so it forgets A's fence. It makes a majority for both A and B.
+// Known issue: journal/bug-rewound-log.md
+#[test]
+#[should_panic(expected = "serve one slot of a rewound log")]
+fn a_switch_that_joins_a_rewound_log_does_not_revive_an_owner_that_missed_its_fence() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let disks = script.wait(s(1)).world.copy_the_disks();
+    let (stale, island) = ([A, SWITCHES[2]], [B, C, SWITCHES[1]]);
+    script.now(&stale, cut(&island), FOR_GOOD);
+    script.now(&stale, cut(&[&COORDINATORS[..], &SWITCHES[..1]].concat()), s(6)).run_on(s(6));
+    assert_eq!(script.servers(0), [B]);
+    script.now(&island, cut(&COORDINATORS), FOR_GOOD);
+    script.now(&[&COORDINATORS[..], &SWITCHES[..1]].concat(), Harm::Crash, ms(100));
+    script.world.rewind_the_disks(disks);
+    assert_never_two_owners(script);
 }
 
 /// A, B and C serve a slot each. The disks lose a move from A to C that was released, and those two are cut off from
