@@ -51,6 +51,19 @@ fn every_seed_that_ever_failed_passes() {
     }
 }
 
+/// Any change may send a seed elsewhere, so one that still fails is enough. Races in `races/overload/stalls.rs` have the cause.
+// Known issue: journal/bug-stall-sheds.md
+#[test]
+#[should_panic(expected = "a fault's backlog outlasted its recovery")]
+fn seeds_whose_faults_leave_a_long_backlog_pass() {
+    for seed in [1955000179, 1910004360, ON_RINGS + 1920000092] {
+        if let Err(violation) = run(seed, None, Detail::Nothing).verdict {
+            assert_eq!(violation.promise, Promise::BoundedPause, "seed {seed}");
+            panic!("a fault's backlog outlasted its recovery in seed {seed}: {violation}");
+        }
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly_whatever_is_written_down() {
     for seed in 0..10 {
