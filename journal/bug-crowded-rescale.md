@@ -16,13 +16,15 @@ A crowding that lasts longer still sheds, since without that packets waited for 
 
 ## Cost
 If a worker loses part of its core during a move, for whatever reason, its packets may wait 450 ms times its overload before shedding shortens the queue.
+That breaks the 250 ms where they held before this fix. A source at 80% that loses half its core for good delays packets by 531 ms and then sheds, against 190 ms with no move.
 
 ## Tests
-`a_rescale_that_crowds_its_sources_core_sheds_nothing` and `the_queue_of_a_source_that_stays_crowded_is_bounded` in `crates/sim/tests/races/overload/waits.rs`. Still failing there: `a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing`.
+`a_rescale_that_crowds_its_sources_core_sheds_nothing` and `the_queue_of_a_source_that_stays_crowded_is_bounded` in `crates/sim/tests/races/overload/waits.rs`. Still failing there: `a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing` and `a_core_that_is_crowded_during_a_move_delays_no_packet_by_over_250_ms`.
 The real runs were not repeated.
 
 ## Known issue
-If workers share cores that are already nearly full, growing the tier on that machine can delay packets by half a second or more, because the new workers take time from the old. If that goes on, the switches shed packets. No accepted packet is lost and no connection is reset. Give each worker a core of its own.
+If workers share cores that are already nearly full, growing the tier on that machine can delay packets by half a second or more, because the new workers take time from the old. So can anything else that takes a worker's core while slots are moving. If that goes on, the switches shed packets. No accepted packet is lost and no connection is reset. Give each worker a core of its own.
 
 ## Review
-The fix has not been reviewed. The test that such a move gets no fixed share now has a longer queue, so that it still sheds.
+The fix trades one promise for another, and the broken 250 ms now has its marked test. It was kept, since a packet that a move causes to be shed is lost, and that ranks above time. For a crowding that lasts it only does harm.
+The test that such a move gets no fixed share has a longer queue, so that it still sheds. It asserts what it did, and its mutant fails it.

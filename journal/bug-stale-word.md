@@ -9,7 +9,7 @@ Seed 1000001978000911: a switch was frozen for 174 ms, and shed on waking for an
 The old acknowledgement emptied the link, so it no longer looked silent. And the switch noticed its own stall only at its next poll.
 
 ## Fix
-It notices the stall before it takes the word, and a link that is catching up sheds nothing. A word in a ring wakes nobody, so it is dated from the look before the one that found it, by 4 ms at most (seed 1000001900000181).
+It notices the stall before it takes the word, and a link that is catching up sheds nothing. A word in a ring wakes nobody, so it is dated from the look before the one that found it (seed 1000001900000181).
 
 A freeze of under 50 ms is no stall, so every word that comes by datagram is dated from when the switch should have woken, if that is past. While an acknowledgement is owed it wakes to probe, 8 ms after that was due, so little of a freeze goes unseen.
 

@@ -231,6 +231,26 @@ fn a_word_that_has_waited_through_a_short_freeze_lasts_no_longer_for_that() {
     assert!(!sheds_after_a_freeze(50, 20), "it sheds by a word that is 70 ms old");
 }
 
+/// The worker was 300 ms behind when the switch froze. It has long been idle when the switch reads its two acks.
+#[test]
+fn a_long_freeze_outdates_a_word_though_the_worker_was_far_behind() {
+    let mut bench = Bench::new();
+    bench.offer(3);
+    bench.now = bench.now + 300 * MS;
+    bench.switch.poll(bench.now, &mut bench.out);
+    bench.now = bench.now + 2000 * MS;
+    for ((worker, _), datagram) in bench.out.datagrams.iter() {
+        if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
+            for processed in [0b01, 0b10] {
+                let (_, answer) = acknowledge(datagram, admit(0.1), Duration::ZERO, processed);
+                bench.switch.handle_datagram(bench.now, worker, &answer);
+            }
+        }
+    }
+    bench.offer(100);
+    assert!(bench.switch.counters().iter().all(|it| it.name != "shed_total" || it.value == 0));
+}
+
 /// How many of 10,000 packets a switch sheds if it runs only this often, as under a tight quota. The worker carries 60 of
 /// each 100, and every ack asks for half.
 fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> u64 {

@@ -21,6 +21,22 @@ fn so_does_that_of_one_that_is_offered_nearly_twice_what_its_share_carries() {
     Script::with(setup()).share_core(A, 50).offer(0.9, EVEN).wait(s(2)).finish();
 }
 
+/// Here a whole core would not do, so the newest packet is sure to be late before the oldest is.
+#[test]
+fn so_does_that_of_one_that_is_offered_twice_what_its_whole_core_carries() {
+    Script::with(setup()).share_core(A, 70).offer(2.0, EVEN).wait(s(2)).finish();
+}
+
+/// No packet is sure to be late until three times as much has queued.
+// Known issue: journal/bug-shared-core.md
+#[test]
+#[should_panic(expected = "on a small share of a core: BoundedPause")]
+fn so_does_that_of_one_that_is_offered_three_times_what_a_small_share_carries() {
+    let mut script = Script::with(setup());
+    script.share_core(A, 30).offer(0.9, EVEN);
+    script.world.run_for(s(2)).unwrap_or_else(|violation| panic!("on a small share of a core: {violation}"));
+}
+
 #[test]
 fn a_worker_that_is_shed_for_on_a_shared_core_can_be_relieved() {
     let mut script = Script::with(setup());
@@ -61,6 +77,23 @@ fn the_queue_of_a_source_that_stays_crowded_is_bounded() {
 #[should_panic(expected = "shed for a rescale that crowded")]
 fn a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing() {
     assert_eq!(crowd_a_source_for_good().0, 0, "shed for a rescale that crowded its source's core");
+}
+
+/// The same crowding keeps the bound if there is no move.
+// Known issue: journal/bug-crowded-rescale.md
+#[test]
+#[should_panic(expected = "a core was crowded during a move")]
+fn a_core_that_is_crowded_during_a_move_delays_no_packet_by_over_250_ms() {
+    let [without, with] = [false, true].map(|has_move| {
+        let mut script = Script::with(setup());
+        script.open_quiet_flows(22_000).offer(0.8, EVEN).wait(s(1)).world.checker.allow_any_delay();
+        if has_move {
+            script.grow();
+        }
+        script.wait(ms(20)).share_core(A, 50).wait(s(3)).world.checker.longest_delay
+    });
+    assert!(without < ms(250), "{without:?} with no move");
+    assert!(with < ms(250), "a core was crowded during a move: {with:?}, not {without:?}");
 }
 
 #[test]
