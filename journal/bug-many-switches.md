@@ -8,6 +8,9 @@ In the simulator. Through 200 switches, twice what a worker carries delayed pack
 From outside at 069545a, the case `overload` steps to 3.7 times what its worker carries, and `shared-core` to three times on a shared core. Packets waited up to 439 and 553 ms, and 481 and 554 in a second run.
 In that one, all that waited over 250 ms were sent in the first 0.2 and 0.4 s.
 
+A trace of `overload` shows that nothing but the first 115 ms holds those packets: shedding began then, and the queue shrank at once. How steep the step is depends on the machine. On a busy one the worker carried 270,000 to 480,000 packets a second of the 1.5 million.
+Run alternately there, the longest wait was 350 to 631 ms in twelve runs at 54e1a29, with a median of 460. At 2514181 it was 270 to 1,356 ms in eleven, with a median of 359. Packets may have become dearer, but the runs were too unsteady to show it.
+
 ## Cause
 The share to admit travels in acknowledgements, which waited 64 ms at that size. And a link shed nothing until it owed 16 packets, which takes a quiet one a third of a second.
 
@@ -32,3 +35,4 @@ If traffic steps at once to over three times what a worker carries, or over twic
 
 ## Review
 Only read. The two races through 200 switches are stricter than they were, since no fault now turns the checker's bounds off in them.
+The argument for the step was checked by someone else, and holds for as long as shedding must wait for 95 ms of work. From idle it rules out 250 ms above 3.6 times, which the case `overload` exceeds on most machines.

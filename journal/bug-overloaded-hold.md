@@ -33,4 +33,4 @@ A worker that a hold happens to relieve sheds for up to 30 ms longer, which is w
 If slots move while a worker is offered over twice what it carries, and a next hop does not answer the move's marker, accepted packets can wait over 250 ms: about 280 ms at 2.7 times, in the simulator. Have next hops answer the tier's echo requests, and relieve an overload by adding instances rather than by draining one.
 
 ## Review
-The fix has not been reviewed.
+Read, and its mutant fails its test. Holds that follow one another cannot prolong shedding, since it ends 30 ms after the last saturation whatever the holds do. The race now gives 265 ms.

@@ -27,4 +27,5 @@ The runs that showed it were not repeated, so it is not shown that either error 
 When an overloaded tier is scaled up, `ferry-lab run` may fail the run because moving slots shed a few percent more than the others. The judge can report that falsely if the switches shed different shares for a moment. No accepted packet is affected.
 
 ## Review
-None of 18,000 fresh overloaded seeds shed unevenly. The change to the judge has not been reviewed.
+None of 18,000 fresh overloaded seeds shed unevenly. The change to the judge was read by someone who had not written it. The old rule failed a fair run, as the test shows.
+The new one only splits a stretch at a plan or a close, and leaves out no more than the parts in which all of a worker's packets were moving.
