@@ -28,4 +28,5 @@ The one in `make links` is the first reproduction. Run again, it lost and reorde
 If a next hop dies just as an instance queues a long burst for it, as after a stall on a slow link, the instance notices only once that burst has left, which may take 5 s. With `health_check`, flows then leave it later than the promised 1.5 s, and their packets are lost meanwhile. Give the links to next hops room for bursts, and take a next hop that is known to be dead out of its route.
 
 ## Review
-An independent review kept markers waiting 250 ms each for a dead next hop, in a scripted test, and it went unnoticed. The mend of that has not been reviewed.
+An independent review kept markers waiting 250 ms each for a dead next hop, in a scripted test, and it went unnoticed. A second one read the mend of that and ran its tests, and found nothing.
+The [limit on repeats](bug-late-answer.md) also puts off finding a next hop silent, while a move has over 400 paths that do not answer (reasoned).

@@ -29,4 +29,4 @@ Two more system calls when a path is opened. An unconnected path waits for its l
 If an instance has run out of descriptors for its paths, a worker that the kernel moves to another core can reorder the packets that its network card has yet to send. So can one that listens on an IPv6 address or on `0.0.0.0`, if it is moved in the very instant of sending. That takes a card that picks a transmit queue by the core (XPS), as most do. Pin the workers with `FERRY_CORES`, which rules it out.
 
 ## Review
-An independent review looked for a return of forged-icmp or squatted-ports, and found none: two floods of ICMP errors lost no packet. The test of two transmit queues passed twice, and the sockets' own tests twenty times on a busy machine. The look at the core has not been reviewed.
+An independent review looked for a return of forged-icmp or squatted-ports, and found none: two floods of ICMP errors lost no packet. The test of two transmit queues passed twice, and the sockets' own tests twenty times on a busy machine. A second one only read the look at the core, and found nothing: what it refuses is queued in order, and tried again.

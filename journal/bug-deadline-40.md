@@ -27,4 +27,5 @@ With a longer deadline the leader waits up to 10 ms more before it asks about a 
 With `timing.hold_deadline` above its default of 30 ms, a move delays the packets for a next hop that answers no echo by the whole deadline, and all its packets by as much if the destination is that slow to confirm. So it can take over 50 ms. The configuration warns of it. Keep the default unless the paths to such a next hop differ by more than 30 ms.
 
 ## Review
-An independent review reopened this, since a warning is no fix, and wrote the race. The fix has not been reviewed.
+An independent review reopened this, since a warning is no fix, and wrote the race. A second one read the fix, and the races that changed with it. Those that now expect a hold of 30 ms still check order on a path of 45, and the one of 250 ms still has the leader wait that long.
+The one that raises the deadline in a hold now raises it only to 30 ms. A raise beyond that is not heeded once the source has named its next hops (reasoned).

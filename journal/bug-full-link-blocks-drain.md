@@ -23,4 +23,4 @@ That next hop's packets wait for the source's queue, and so do the source's exit
 - `full-link:drain` of `tools/promises` is the first reproduction.
 
 ## Review
-The fix has not been reviewed.
+An independent review read it, and took each of its rules out, which failed its test. `full-link:drain` and `full-link` held on the shipped program.

@@ -32,3 +32,6 @@ An independent review read the fix, and ran the test in `make links` again. `mak
 
 The test in `make links` passed at 069545a with 40 ms, and failed at fea032f with 56. At 6ce746f it failed three times in nine, with 59, 84 and 86 ms, and the other six took 9 to 26. Builds shared the cores in all
 those failures, so they may be [waits for a core](bug-core-wait.md). That was not traced, and it has yet to be repeated on idle cores.
+
+With the keeping back it failed twice in eight runs beside builds, with 50 and 84 ms. Then it passed 31 times with probes for kept packets and for waits for a core, so the failures are still not traced.
+None of those 31 kept a packet back.

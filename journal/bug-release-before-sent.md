@@ -24,4 +24,5 @@ A link that keeps a packet for over 6 s is a path that has [stalled for too long
 - In `make links`, the first reproductions: `a_source_whose_own_link_is_full_is_drained_at_once_and_in_order` and `so_it_is_if_its_next_hop_answers_no_echo` in `crates/ferry/tests/links.rs`.
 
 ## Review
-An independent review of the first fix found that a silent next hop was still reordered, and that the drain never ended. The new fix has not been reviewed.
+An independent review of the first fix found that a silent next hop was still reordered, and that the drain never ended. A second one read the new fix, and found that its tests fail without it. What it found wrong is [in the keeping back](bug-unanswered-release.md).
+If the source dies while its marker is on its host, the destination [waits the whole 6 s](bug-late-answer.md) (reasoned).

@@ -19,12 +19,12 @@ To resume and try again was tried too. It has to give up after a few tries, or a
 The rest is open. A path that stalls for longer cannot be told from a next hop that has stopped answering and still forwards. Any bound has that edge, and with none the second one's packets would never leave.
 
 ## Cost
-- Packets for a next hop that answers late, rations its echoes or has just fallen mute wait for up to 530 ms, where they waited 30. So do they if the answers are lost on their way back, or the source dies just then.
-  The simulator's checker takes that wait off a packet's delay, if it has made the next hop late itself. The runner and the audit excuse nothing.
+- Packets for a next hop that answers late, rations its echoes or has just fallen mute wait for up to 530 ms, where they waited 30. That breaks promise 5, and is [an open bug](bug-late-answer.md).
+  The simulator's checker takes that wait off a packet's delay, if it has made the next hop late itself, or has sent an answer to a switch that may turn packets away. The runner and the audit excuse nothing.
 - A slot's next move, and the source's exit, wait as long. A move with over 128 paths takes up to a second longer, which pauses nothing.
-- A hold that gets no answer is aborted unless the destination agrees in time. So workers that are over 25 ms apart, there and back, cannot move a slot whose next hop is late. The limit was 30 ms (reasoned).
+- A hold that gets no answer is aborted unless the destination agrees in time. One that is far is therefore asked as the hold begins.
 - A host that plays many next hops can still be late. `many-hops:two` of `tools/promises`, where one thread plays 1,000, held in eight runs of nine on a busy machine. In the ninth a hold got no answer in time, and 41 packets
-  took up to 136 ms. Before the repeats were limited to 4,000 a second it failed in about half. That limit has no other test. `many-hops`, with three instances, was not run.
+  took up to 136 ms. Before the repeats were limited to 4,000 a second it failed in about half. `many-hops`, with three instances, was not run.
 - Two new messages between workers, which a hold that ends within 20 ms does not send as a rule, and a new field in a worker's request to leave.
 - A test for each packet that leaves, which was not measured. Up to 64 MiB at a destination, shown in `ferry_worker_kept_back_bytes`.
 
@@ -32,9 +32,11 @@ The rest is open. A path that stalls for longer cannot be told from a next hop t
 In `crates/sim/tests/races/next_hops.rs`:
 - `a_path_that_stalls_during_a_hold_reorders_nothing` and `a_source_that_is_known_to_be_far_reorders_nothing` are the first reproductions.
 - `what_a_far_source_sent_before_the_offer_is_not_overtaken`, `a_slot_does_not_move_on_while_its_packets_are_kept_back`, `a_next_hop_that_is_late_to_answer_delays_no_other_next_hops_packets` and `what_is_kept_back_goes_in_the_end_though_the_source_dies`.
+- `a_flow_that_fails_over_does_not_overtake_what_is_kept_back_of_it`, `nor_does_one_whose_route_changes` and `a_next_hop_that_does_not_answer_aborts_no_move_between_workers_that_are_far_apart`.
+- `a_destination_that_is_told_to_exit_sends_what_it_keeps_back_first` and `what_is_kept_back_waits_for_a_lease_too`.
 - Expected to fail: `nor_does_one_that_stalls_until_its_next_hop_is_taken_for_silent`.
 
-And `a_source_resumes_unless_its_destination_agrees_to_keep_back` and `a_move_lets_many_markers_be_answered_before_its_hold` in `crates/protocol/tests/rules/next_hops.rs`. Races that want a hold of full length used to make the next hop mute just before the move. They now wait until it is silent.
+And `a_source_resumes_unless_its_destination_agrees_to_keep_back`, `a_worker_repeats_4000_markers_a_second_at_most_beyond_a_burst` and `a_move_lets_many_markers_be_answered_before_its_hold` in `crates/protocol/tests/rules/next_hops.rs`. Races that want a hold of full length used to make the next hop mute just before the move. They now wait until it is silent.
 
 `stalled-path` and `far-path:past-the-deadline` of `tools/promises` hold on the shipped program.
 
@@ -43,4 +45,13 @@ A move can reorder packets at a next hop whose path stalls for over half a secon
 The operation then says that the move went unconfirmed, and names the next hop. Let every next hop answer ICMP echoes promptly: the packets for one that is late wait for it, by up to half a second in each move.
 
 ## Review
-The fix has not been reviewed.
+An independent review found two new bugs, and mended them. Those mends have had no second reader.
+- A flow whose route changed or failed over left the tier out of order: its new packets went at once, and those that were kept back followed by the same path. Now they line up behind.
+- Workers that were 25 to 30 ms apart, there and back, could not move a slot at all if its next hop did not answer, since the agreement came too late.
+
+It opened [late-answer](bug-late-answer.md) for the wait, which was only a cost here. The races that now wait for silence had hidden it.
+The checker excused a lost answer from the moment that its switch had SIGTERM, though such a switch works as ever. It now does so only once that switch may turn packets away too.
+It still excuses a wait for a next hop that has long been mute, if the source asks for it. Only races show that it does not ask.
+
+A destination that got SIGTERM, lost its lease or was fenced broke no promise. The bound of 64 MiB has only a unit test, and none shows the reordering at it. Each of the fix's mutants fails its test.
+`stalled-path`, both `far-path` and one run of `many-hops:two` held on the shipped program, before these mends. Eight more of `many-hops:two` held on a debug build with them, and kept nothing back.

@@ -20,4 +20,4 @@ If the answer comes after that request and before the release, and the source's 
 - `both_parties_remember_that_a_move_went_unconfirmed` in `crates/protocol/tests/rules/next_hops.rs`.
 
 ## Review
-The fix has not been reviewed.
+An independent review read it, and found no order of messages that hides such a move. In the three `slow-hop` cases, on the shipped program, the commands and the history counted alike.

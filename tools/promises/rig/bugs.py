@@ -29,6 +29,7 @@ ROWS_OF = {
     "heir-reflects": "",
     "jammed-link": "D33 D39",
     "large-hand-over": "B14 D42 D65",
+    "late-answer": "B14 D30",
     "late-heirs": "B12 D43",
     "late-switch-loss": "B8 B12 D52",
     "leaderless-switch": "D32 D54",

@@ -2,12 +2,14 @@
 //!
 //! These packets have been processed, and would overtake the [source's](super::stragglers) if they left.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_wire::log::Move;
 use ferry_wire::{Epoch, Side, SlotId, Time};
+use foldhash::HashMap;
 
 use super::stragglers::LONGEST_WAIT;
 
@@ -18,13 +20,20 @@ const OVERHEAD_BYTES: usize = 48;
 /// A turn lets this many more packets go than it has kept, so that other next hops' packets do not wait for them all.
 const LET_GO_PER_TURN: usize = 256;
 
-type Packet = (Side, SlotId, Box<[u8]>);
+/// A side, a slot and a destination address: all that a flow's packets in one direction are routed by.
+type Line = (Side, SlotId, u32);
+type Packet = (Line, Box<[u8]>);
+/// A next hop, and a move.
+type WaitId = (SocketAddr, Epoch);
 
 #[derive(Default)]
 pub struct KeptBack {
-    waits: BTreeMap<(SocketAddr, Epoch), Wait>,
+    waits: BTreeMap<WaitId, Wait>,
     /// The slots of the moves that have a wait.
     slots: BTreeMap<SlotId, Epoch>,
+    /// Where each line's packets wait, and how many they are. Later ones join them though their route has changed, or
+    /// has failed over.
+    lines: HashMap<Line, (WaitId, usize)>,
     bytes: usize,
     kept_in_turn: usize,
     /// No wait is over before this.
@@ -71,10 +80,12 @@ impl KeptBack {
 
     /// False if the packet need not wait.
     #[cold]
-    pub fn keep(&mut self, via: SocketAddr, side: Side, slot: SlotId, packet: &[u8]) -> bool {
-        let wait = self.slots.get(&slot).and_then(|&epoch| self.waits.get_mut(&(via, epoch)));
-        let Some(wait) = wait else { return false };
-        wait.packets.push_back((side, slot, packet.into()));
+    pub fn keep(&mut self, via: SocketAddr, line @ (_, slot, _): Line, packet: &[u8]) -> bool {
+        let Some(&epoch) = self.slots.get(&slot) else { return false };
+        let id = self.lines.get(&line).map_or((via, epoch), |&(id, _)| id);
+        let Some(wait) = self.waits.get_mut(&id) else { return false };
+        self.lines.entry(line).or_insert((id, 0)).1 += 1;
+        wait.packets.push_back((line, packet.into()));
         wait.bytes += packet.len() + OVERHEAD_BYTES;
         self.bytes += packet.len() + OVERHEAD_BYTES;
         self.kept_in_turn += 1;
@@ -97,12 +108,20 @@ impl KeptBack {
                 && due.len() < most
                 && let Some(packet) = wait.packets.pop_front()
             {
-                wait.bytes -= packet.2.len() + OVERHEAD_BYTES;
-                self.bytes -= packet.2.len() + OVERHEAD_BYTES;
+                wait.bytes -= packet.1.len() + OVERHEAD_BYTES;
+                self.bytes -= packet.1.len() + OVERHEAD_BYTES;
+                if let Entry::Occupied(line) = self.lines.entry(packet.0).and_modify(|(_, count)| *count -= 1)
+                    && line.get().1 == 0
+                {
+                    line.remove();
+                }
                 due.push(packet);
             }
             now < wait.until || !wait.packets.is_empty()
         });
+        if self.waits.is_empty() {
+            self.lines.shrink_to_fit();
+        }
         let open: BTreeSet<_> = self.waits.keys().map(|&(_, epoch)| epoch).collect();
         self.slots.retain(|_, epoch| open.contains(epoch));
         self.due_at = self.waits.values().map(|wait| wait.until.max(now)).min().unwrap_or(Time::NEVER);
@@ -115,5 +134,28 @@ impl KeptBack {
 
     pub fn due_at(&self) -> Time {
         self.due_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::Owner;
+
+    use super::*;
+
+    #[test]
+    fn the_next_hop_that_fills_the_room_ends_no_other_ones_wait_and_loses_nothing() {
+        let [heavy, light]: [SocketAddr; 2] = ["192.0.2.1:1", "192.0.2.2:1"].map(|it| it.parse().unwrap());
+        let (mut kept, slot, owner) = (KeptBack::default(), SlotId(0), Owner::default());
+        let of = Move { epoch: Epoch(1), source: owner, destination: owner, slots: vec![slot] };
+        kept.begin(Time::ZERO, &of, [heavy, light].into_iter());
+        assert!(kept.keep(light, (Side::Tenants, slot, 2), &[0; 100]));
+        let mut gone = 0;
+        for _ in 0..2000 {
+            gone += usize::from(!kept.keep(heavy, (Side::Tenants, slot, 1), &[0; 60_000]));
+            gone += kept.take_due(Time::ZERO).len();
+            assert!(kept.bytes() <= MOST_BYTES);
+        }
+        assert_eq!((gone, kept.bytes(), kept.lines.len()), (2000, 100 + OVERHEAD_BYTES, 1));
     }
 }

@@ -207,8 +207,8 @@ fn the_markers_of_many_paths_go_a_few_in_each_turn() {
     assert!(markers.iter().sum::<usize>() >= 50 && markers.iter().all(|&count| count <= 41), "{markers:?}");
 }
 
-/// How long after its offer a move is installed, if its slot has just used so many next hops, which are slow to answer.
-fn time_to_install(next_hops: u8) -> Duration {
+/// A's slot has just used so many next hops, which are slow to answer.
+fn with_next_hops(next_hops: u8) -> Workers {
     let mut workers = Workers::new(ROUTE);
     let route = |host: u8| {
         ROUTE.replace("0.0.0.0/0", &format!("192.0.2.{host}/32")).replace("4789", &format!("5{host:03}"))
@@ -228,7 +228,30 @@ fn time_to_install(next_hops: u8) -> Duration {
         workers.machine(A).handle_datagram(began, from, &datagram);
     }
     workers.poll(A);
-    let offer = workers.offer();
+    workers
+}
+
+#[test]
+fn a_worker_repeats_4000_markers_a_second_at_most_beyond_a_burst() {
+    let mut workers = with_next_hops(250);
+    workers.offer();
+    let mut markers_in = |span_ms| -> usize {
+        let turn = |_| {
+            workers.tier.now = workers.tier.now + Duration::from_micros(50);
+            workers.poll(A).marked.len()
+        };
+        (0..span_ms * 20).map(turn).sum()
+    };
+    markers_in(20);
+    // Each is due twice in these 40 ms. The burst has 128, and there are a few probes.
+    let repeats = markers_in(40);
+    assert!((200..320).contains(&repeats), "{repeats}");
+}
+
+/// From the offer.
+fn time_to_install(next_hops: u8) -> Duration {
+    let mut workers = with_next_hops(next_hops);
+    let (began, offer) = (workers.tier.now, workers.offer());
     let confirmed = workers.tell(A, B, &offer.transfers);
     workers.tell(B, A, &confirmed.transfers);
     assert!(matches!((0..1100).find_map(|_| workers.tick(true)), Some(Progress::Installed { .. })));

@@ -23,14 +23,28 @@ pub struct Draining {
 impl Draining {
     /// Notes that the switch reads a packet, and says whether it may turn it away.
     pub fn may_refuse(&mut self, now: Time) -> bool {
-        self.was_quiet |= now - std::mem::replace(&mut self.last_packet, now) >= by_any_clock(DRAIN.quiet);
-        self.was_quiet || now - self.since >= by_any_clock(DRAIN.timeout)
+        self.was_quiet |= self.is_quiet(now);
+        self.last_packet = now;
+        self.may_have_closed(now)
+    }
+
+    fn may_have_closed(&self, now: Time) -> bool {
+        self.was_quiet || self.is_quiet(now) || now - self.since >= by_any_clock(DRAIN.timeout)
+    }
+
+    fn is_quiet(&self, now: Time) -> bool {
+        now - self.last_packet >= by_any_clock(DRAIN.quiet)
     }
 }
 
 impl Checker {
     pub fn switch_terminated(&mut self, now: Time, id: SwitchId) {
         self.packets.draining(id).get_or_insert(Draining { since: now, last_packet: now, was_quiet: false });
+    }
+
+    /// Whether it would be excused for turning a packet away. Until then a switch that has had SIGTERM works as ever.
+    pub fn may_have_closed(&mut self, now: Time, id: SwitchId) -> bool {
+        self.packets.draining(id).is_some_and(|draining| draining.may_have_closed(now))
     }
 
     /// A switch's process ends of its own accord. That excuses nothing, unless its time had run out.
