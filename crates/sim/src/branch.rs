@@ -89,6 +89,11 @@ pub enum Branch {
     LostHistoryServed,
     /// A switch that a lost history may have had was forgotten.
     OldSwitchForgotten,
+    /// A query or an echo got a port that another had had towards the same server.
+    QueryPortReused,
+    /// A new TCP connection got the public port of the last one between the same two ends.
+    ConnectionReopened,
+    LinkOverflowed,
 }
 
 impl Branch {
@@ -98,6 +103,9 @@ impl Branch {
     /// Those that only a run in which switches come and go is sure to reach.
     pub const OF_SWITCHES: [Self; 4] =
         [Self::SwitchLeft, Self::SwitchGaveUp, Self::ProposalReplaced, Self::ExpiredAmidChangeOfVoters];
+
+    /// Those that only the [wider](crate::Wider) seeds can reach.
+    pub const OF_WIDER: [Self; 3] = [Self::QueryPortReused, Self::ConnectionReopened, Self::LinkOverflowed];
 
     pub const OF_RINGS: [Self; 2] = [Self::RingSpilled, Self::RingClosed];
 

@@ -37,6 +37,11 @@ pub fn meddle(world: &mut World, dice: &mut Dice) {
     world.request(if dice.percent(80) { world.leader() } else { anyone }, request);
 }
 
+pub fn meddle_with_size(world: &mut World, dice: &mut Dice) {
+    let goal = Goal::Scale(1 + dice.below(world.setup.threads.len()) as u16);
+    world.request(world.leader(), Request::Begin { goal, force: true, key: None });
+}
+
 fn changed_config(world: &World, dice: &mut Dice) -> Config {
     let mut config = world.ledger().config().clone();
     vary(&mut config, dice);

@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
 
-use etherparse::{Ipv4Header, NetSlice, SlicedPacket, TransportSlice};
+use etherparse::{Icmpv4Type, Ipv4Header, NetSlice, SlicedPacket, TransportSlice};
 use ferry_flows::Policy;
-use ferry_wire::config::Edge;
+use ferry_wire::config::{Connectionless, Edge};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::tcp::Flags;
 use ferry_wire::{Side, SlotId, SwitchId, edge};
 
 use crate::dice::Dice;
 use crate::setup::{Setup, VIP};
+use crate::wider::Wider;
 
 /// The low half of a client's address, and of a translated connection's server's, is the flow's number.
 const TENANTS: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
@@ -22,6 +24,11 @@ const POPULAR: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 18, 255, 255)
 /// There, half of all UDP flows have a quiet end, which takes one in so many of its turns.
 const QUIET_TURNS: u32 = 12;
 const MOST_OPEN: usize = 32;
+/// Beside long faults, so many of those are never closed.
+const MOST_LASTING: usize = 16;
+const DNS_PORT: u16 = 53;
+/// An echo's identifier stands for its client's port, and this for its server's.
+const ECHO_PORT: u16 = 0;
 const STAMP_BYTES: usize = size_of::<u32>();
 const FLOOD_BYTES: usize = 1300;
 
@@ -38,6 +45,14 @@ pub struct Flow {
     /// The server or the VIP.
     pub target: SocketAddrV4,
     pub slot: SlotId,
+}
+
+/// Flows without a handshake that have one timeout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    Udp,
+    Query,
+    Echo,
 }
 
 /// A packet on its way to a switch. Its payload begins with its stamp.
@@ -88,6 +103,12 @@ struct Connection {
     quiet_end: Option<usize>,
     /// How many turns that end has had.
     quiet_turns: u32,
+    /// Its client never closes it.
+    lasts: bool,
+    /// How many of its packets have yet to reach the other end.
+    in_flight: u32,
+    /// The next connection between the same two ports.
+    successor: Option<usize>,
 }
 
 pub struct Traffic {
@@ -98,6 +119,7 @@ pub struct Traffic {
     pub switches: Vec<SwitchId>,
     busy_slots: Vec<SlotId>,
     lopsided: bool,
+    wider: Vec<Wider>,
     connections: Vec<Connection>,
     /// The connections that talk,
     open: Vec<usize>,
@@ -122,6 +144,7 @@ impl Traffic {
             switches: setup.switches().filter(|id| !setup.idle_switches.contains(&id.0)).collect(),
             busy_slots: setup.busy_slots.clone(),
             lopsided: setup.lopsided,
+            wider: setup.wider.clone(),
             connections: Vec::new(),
             open: Vec::new(),
             crowd: Vec::new(),
@@ -141,8 +164,9 @@ impl Traffic {
                 self.talk_both_ways(flow);
             }
             Some(flow)
-                if self.dice.percent(7) && self.open.len() > self.least_open
-                    || self.open.len() > MOST_OPEN =>
+                if (self.dice.percent(7) && self.open.len() > self.least_open
+                    || self.open.len() > MOST_OPEN)
+                    && !self.connections[flow].lasts =>
             {
                 self.close(flow)
             }
@@ -150,11 +174,57 @@ impl Traffic {
                 let from = self.dice.pick(&[CLIENT, SERVER]);
                 self.take_turn(flow, from);
             }
-            _ => {
-                let (nat, tcp) = (self.dice.percent(60), self.dice.percent(50));
-                self.open(slot, nat, tcp);
-            }
+            _ => self.open_any(slot),
         }
+    }
+
+    fn open_any(&mut self, slot: SlotId) {
+        let (nat, tcp) = (self.dice.percent(60), self.dice.percent(50));
+        let flow = if !tcp && self.wider.contains(&Wider::Queries) && self.dice.percent(60) {
+            let class = self.dice.pick(&[Class::Query, Class::Query, Class::Echo]);
+            self.ask(slot, class)
+        } else if let Some(old) = self.reusable(slot).filter(|_| tcp) {
+            self.reuse(old)
+        } else {
+            self.open(slot, nat, tcp)
+        };
+        if self.wider.contains(&Wider::LongFaults) {
+            let lasting = self.open.iter().filter(|&&flow| self.connections[flow].lasts).count();
+            self.connections[flow].lasts = lasting < MOST_LASTING && (!tcp || self.dice.percent(30));
+        }
+    }
+
+    /// A TCP connection that both ends have closed, and of which no packet is left anywhere.
+    fn reusable(&mut self, slot: SlotId) -> Option<usize> {
+        let is_over = |it: &Connection| {
+            it.flow.slot == slot && it.finished == [true; 2] && it.in_flight == 0 && it.successor.is_none()
+        };
+        let may_reuse = self.wider.contains(&Wider::ReusedPorts) && self.dice.percent(70);
+        may_reuse.then(|| self.connections.iter().rposition(is_over)).flatten()
+    }
+
+    /// The new numbers may lie just behind the old ones, or just ahead.
+    fn reuse(&mut self, old: usize) -> usize {
+        let number = self.connections.len();
+        self.connections[old].successor = Some(number);
+        let sequence = self.connections[old].sequence.map(|last| {
+            let reach = self.dice.pick(&[1 << 8, 1 << 17, 1 << 25, 1 << 32]);
+            last.wrapping_add(self.dice.below(reach) as u32).wrapping_sub((reach / 2) as u32)
+        });
+        let switches = self.connections[old].switches;
+        self.begin(Flow { number, ..self.connections[old].flow }, switches, sequence)
+    }
+
+    /// Opens a translated flow of this class. Most go to the popular server.
+    pub fn ask(&mut self, slot: SlotId, class: Class) -> usize {
+        let own = (SERVERS + self.connections.len() as u32).into();
+        let server = self.dice.pick(&[*POPULAR.ip(), *POPULAR.ip(), own]);
+        let port = match class {
+            Class::Udp => POPULAR.port(),
+            Class::Query => DNS_PORT,
+            Class::Echo => ECHO_PORT,
+        };
+        self.open_to(SocketAddrV4::new(server, port), slot, false)
     }
 
     pub fn stir_anywhere(&mut self) {
@@ -251,9 +321,14 @@ impl Traffic {
     /// Returns the flow's number.
     pub fn open(&mut self, slot: SlotId, nat: bool, tcp: bool) -> usize {
         let number = self.connections.len();
+        let own = SocketAddrV4::new((SERVERS + number as u32).into(), 443);
+        let server = if self.lopsided && number.is_multiple_of(3) { POPULAR } else { own };
+        self.open_to(if nat { server } else { VIP }, slot, tcp)
+    }
+
+    fn open_to(&mut self, target: SocketAddrV4, slot: SlotId, tcp: bool) -> usize {
+        let (number, nat) = (self.connections.len(), target != VIP);
         let host = |network: u32, port| SocketAddrV4::new((network + number as u32).into(), port);
-        let server = if self.lopsided && number.is_multiple_of(3) { POPULAR } else { host(SERVERS, 443) };
-        let target = if nat { server } else { VIP };
         let flow = |port| Flow {
             number,
             nat,
@@ -264,15 +339,20 @@ impl Traffic {
         };
         let mut probe = Vec::new();
         let lands = |flow: &Flow| {
-            let transport = flow.transport(Flags::SYN, 0, 0);
+            let transport = flow.transport(CLIENT, Flags::SYN, 0, 0);
             probe.clear();
             Packet { source: flow.client, destination: target, transport, payload: &[] }.write(&mut probe);
             self.policy.steer(flow.side_of(CLIENT), &probe) == Ok(slot)
         };
         let flow = (1..=u16::MAX).map(flow).find(lands).expect("some port leads to every slot");
         let switches = [(); 2].map(|()| self.dice.percent(80).then(|| self.any_switch()));
-        let (ready, finished) = ([false; 2], [false; 2]);
         let sequence = [0; 2].map(|_| self.dice.any() as u32);
+        self.begin(flow, switches, sequence)
+    }
+
+    fn begin(&mut self, flow: Flow, switches: [Option<SwitchId>; 2], sequence: [u32; 2]) -> usize {
+        let (Flow { number, tcp, .. }, ready, finished) = (flow, [false; 2], [false; 2]);
+        let is_lopsided = self.lopsided && !tcp || flow.class() != Class::Udp;
         self.connections.push(Connection {
             flow,
             switches,
@@ -283,8 +363,11 @@ impl Traffic {
             acknowledgement: [0; 2],
             heard: sequence,
             acknowledged: sequence[CLIENT],
-            quiet_end: [Some(CLIENT), None, Some(SERVER), None][number % 4].filter(|_| self.lopsided && !tcp),
+            quiet_end: [Some(CLIENT), None, Some(SERVER), None][number % 4].filter(|_| is_lopsided),
             quiet_turns: 0,
+            lasts: false,
+            in_flight: 0,
+            successor: None,
         });
         self.open.push(number);
         self.talk(number, CLIENT);
@@ -341,7 +424,8 @@ impl Traffic {
         // Nothing may follow a FIN, so a later stamp takes the place of the last data.
         let end = connection.sequence[from].wrapping_sub(connection.finished[from].into());
         connection.finished[from] |= flags.any(Flags::FIN);
-        let transport = flow.transport(flags, end.wrapping_sub(length), connection.acknowledgement[from]);
+        let transport =
+            flow.transport(from, flags, end.wrapping_sub(length), connection.acknowledgement[from]);
 
         let sent = Sent { stamp: self.sent.len() as u32, flow, from, flags, switch };
         let mut payload = vec![0; bytes];
@@ -354,6 +438,7 @@ impl Traffic {
         }
         let mut datagram = Vec::with_capacity(edge::VXLAN_OVERHEAD + packet.len());
         edge::write_vxlan(&mut datagram, self.edge.vni(flow.side_of(from)), [2; 6], &packet);
+        connection.in_flight += 1;
         self.sent.push((sent, end, connection.acknowledgement[from]));
         self.outgoing.push((sent, datagram));
     }
@@ -368,6 +453,12 @@ impl Traffic {
                 (tcp.source_port(), tcp.destination_port(), tcp.payload())
             }
             TransportSlice::Udp(udp) => (udp.source_port(), udp.destination_port(), udp.payload()),
+            TransportSlice::Icmpv4(icmp) if let Icmpv4Type::EchoRequest(echo) = icmp.icmp_type() => {
+                (echo.id, ECHO_PORT, icmp.payload())
+            }
+            TransportSlice::Icmpv4(icmp) if let Icmpv4Type::EchoReply(echo) = icmp.icmp_type() => {
+                (ECHO_PORT, echo.id, icmp.payload())
+            }
             TransportSlice::Tcp(reset) if destination == *POPULAR.ip() => {
                 let flow = *self.acknowledged.get(&reset.sequence_number())?;
                 return Some(Seen::Refusal { flow, to: SERVER, stamp: None });
@@ -386,7 +477,8 @@ impl Traffic {
                     SERVERS => (destination, SERVER),
                     _ => (source, SERVER),
                 };
-                let flow = self.connections.get(named.to_bits() as usize & 0xFFFF)?.flow.number;
+                let first = self.connections.get(named.to_bits() as usize & 0xFFFF)?.flow.number;
+                let flow = std::iter::successors(Some(first), |&it| self.connections[it].successor).last()?;
                 return Some(Seen::Refusal { flow, to, stamp: None });
             }
         };
@@ -407,6 +499,7 @@ impl Traffic {
             Seen::Passed { stamp, source, destination, .. } => {
                 let (sent @ Sent { flow, from, flags, .. }, end, acknowledges) = self.sent[stamp as usize];
                 let (connection, to) = (&mut self.connections[flow.number], from ^ 1);
+                connection.in_flight = connection.in_flight.saturating_sub(1);
                 let first = !connection.ready[to];
                 if first || end.wrapping_sub(connection.acknowledgement[to]).cast_signed() > 0 {
                     connection.acknowledgement[to] = end;
@@ -447,7 +540,28 @@ impl Sent {
     }
 }
 
+impl Class {
+    pub const ALL: [Self; 3] = [Self::Udp, Self::Query, Self::Echo];
+
+    pub fn timeout(self, timeouts: Connectionless) -> Duration {
+        match self {
+            Self::Udp => timeouts.udp,
+            Self::Query => timeouts.dns_ntp,
+            Self::Echo => timeouts.icmp,
+        }
+    }
+}
+
 impl Flow {
+    /// Says nothing of TCP.
+    pub fn class(&self) -> Class {
+        match self.target.port() {
+            DNS_PORT => Class::Query,
+            ECHO_PORT => Class::Echo,
+            _ => Class::Udp,
+        }
+    }
+
     pub fn side_of(&self, end: usize) -> Side {
         match (self.nat, end) {
             (true, CLIENT) => Side::Tenants,
@@ -456,10 +570,12 @@ impl Flow {
         }
     }
 
-    fn transport(&self, flags: Flags, sequence: u32, acknowledgement: u32) -> Transport {
+    fn transport(&self, from: usize, flags: Flags, sequence: u32, acknowledgement: u32) -> Transport {
         match self.tcp {
             true => Transport::Tcp { flags, sequence, acknowledgement, window: u16::MAX, window_scale: None },
-            false => Transport::Udp,
+            false if self.class() != Class::Echo => Transport::Udp,
+            false if from == CLIENT => Transport::EchoRequest,
+            false => Transport::EchoReply,
         }
     }
 }

@@ -21,6 +21,7 @@ fn a_sample_of_seeds_passes_and_reaches_every_rare_branch() {
     let mut missed = survey.branches.missed();
     missed.retain(|branch| !Branch::OF_SWITCHES.contains(branch) && !OF_LOPSIDED.contains(branch));
     missed.retain(|branch| !Branch::OF_OVERLOAD.contains(branch) && !Branch::OF_RINGS.contains(branch));
+    missed.retain(|branch| !Branch::OF_WIDER.contains(branch));
     assert_eq!(missed, [], "\n{}", survey.branches);
 }
 

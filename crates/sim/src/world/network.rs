@@ -77,6 +77,14 @@ impl World {
     fn carry(&mut self, at: usize, to: NodeId, medium: Medium, input: Input) {
         let (from, receiver) = (self.nodes[at].id, self.position(to));
         let mut arrival = self.now + self.setup.latency / 4 + self.dice.up_to(self.setup.latency * 3 / 4);
+        if let (Some(link), Input::Datagram { payload, .. }) = (self.setup.link, &input) {
+            let clear_at = &mut self.nodes[receiver].link_clear_at;
+            let wait = *clear_at - self.now + link.time_for(payload.len() + IPV4_UDP_AND_SEAL_BYTES);
+            if wait > link.time_for(link.queue_bytes) {
+                return self.checker.branches.reach(Branch::LinkOverflowed);
+            }
+            (*clear_at, arrival) = (self.now + wait, arrival + wait);
+        }
         if medium == Medium::Datagrams {
             arrival = arrival + self.nodes[at].fabric_delay + self.nodes[receiver].fabric_delay;
         } else {
@@ -120,7 +128,7 @@ impl World {
                     Input::Datagram { .. } | Input::Edge(..) | Input::Answer(_) => process.machine().nap(),
                     _ => Duration::ZERO,
                 };
-                process.queue(input);
+                process.queue(input, self.setup.socket_datagrams);
                 if !node.frozen {
                     let woken = self.now + self.dice.up_to(nap + TURN * 4);
                     node.due = node.due.min(woken.max(process.busy_until));
