@@ -21,6 +21,8 @@ pub struct Expiry {
     /// When this coordinator last renewed each lease.
     renewed_at: BTreeMap<Owner, Time>,
     waits: BTreeMap<Owner, Wait>,
+    /// The version in which this coordinator last named heirs, and when.
+    heirs_named: Option<(Version, Time)>,
 }
 
 /// By when the renewals of one fenced worker are over.
@@ -39,6 +41,16 @@ impl Expiry {
 
     pub fn note_renewal(&mut self, now: Time, of: Owner) {
         self.renewed_at.insert(of, now);
+    }
+
+    pub fn note_heirs(&mut self, now: Time, version: Version) {
+        self.heirs_named = Some((version, now));
+    }
+
+    /// That version, once this leader has had half a lease to bring it to the switches.
+    pub fn heirs_to_be_known(&self, now: Time, ledger: &Ledger) -> Option<Version> {
+        let (version, at) = self.heirs_named?;
+        (now - at.max(self.elected_at) >= ledger.pace().silence()).then_some(version)
     }
 
     /// Begins a wait for each new fence in the log.

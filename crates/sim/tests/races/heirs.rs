@@ -77,6 +77,19 @@ fn heirs_serve_within_five_seconds_though_the_switches_stop_hearing_the_leader_a
     script.end();
 }
 
+/// The leader still hears everyone, and writes to the log. So it names heirs, and nobody learns of them.
+#[test]
+fn heirs_serve_within_five_seconds_though_nobody_hears_the_leader_after_the_fence() {
+    let (mut script, _, flow) = two_serving();
+    let died_at = script.now(&[A], Harm::Crash, FOR_GOOD).world.now;
+    while script.world.ledger().fenced.is_empty() {
+        script.wait(ms(1));
+    }
+    script.wait(ms(10)).now(&[LEADER], mute(&[&SWITCHES[..], &[B, C]].concat(), BREAKS), FOR_GOOD);
+    expect_reset(script.wait(died_at + ms(4950) - script.world.now), flow, 0);
+    script.end();
+}
+
 /// It is one of three, it reaches every instance, and it goes on taking packets.
 #[test]
 fn heirs_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators() {
