@@ -1,0 +1,25 @@
+# last-voters: stopping most switches while no coordinator leads stops all traffic
+
+**Open.**
+
+## How it showed
+In 3 of 1,000 [wider seeds](simulator.md#wider-seeds) with long faults in which switches come and go. The log was down, and two switches of three had SIGTERM. They exited some seconds later, and the third one's packets then waited until the log was back.
+
+## Cause
+A switch resigns its vote through the log. If it cannot, it exits all the same, five leases after its drain. With neither a leader nor most of the voters, no worker has a lease.
+
+## Fix
+None was tried. A switch could stay for as long as it has a vote, but its supervisor would kill it, so that only puts the outage off. The rest cannot be mended: the third switch cannot tell two that have
+exited from two that are behind a partition, with a leader that is naming heirs.
+
+## Cost
+None.
+
+## Tests
+Expected to fail: `traffic_goes_on_if_most_switches_are_stopped_while_there_is_no_leader` in `crates/sim/tests/races/switches.rs`.
+
+## Known issue
+If half of the switches or more are stopped while no coordinator leads, even cleanly with SIGTERM, all traffic stops until one leads again, also through the switches that still run. Stop no switch during an outage of the log.
+
+## Review
+Not reviewed.
