@@ -1,8 +1,10 @@
 //! Packets that are late, or too many.
 
+use std::time::Duration;
+
 use bytesize::ByteSize;
-use ferry_sim::fault::{Harm, Medium, Storm};
-use ferry_sim::{Branch, Setup, ms};
+use ferry_sim::fault::{Ailment, Harm, Medium, Storm};
+use ferry_sim::{Branch, Link, Setup, ms, us};
 use ferry_wire::api::Goal;
 use ferry_wire::config::Timeouts;
 use ferry_wire::{Config, InstanceId, SlotId};
@@ -167,4 +169,25 @@ fn a_packet_that_has_waited_for_a_far_worker_does_not_wait_for_ever() {
     let switches = script.wait(s(300)).world.nodes.iter().filter(|node| SWITCHES.contains(&node.id.into()));
     let stored_bytes: u64 = switches.map(|node| node.counters().get("stored_bytes")).sum();
     assert_eq!(stored_bytes, 0, "five minutes after the cut has healed");
+}
+
+/// The traffic takes half of B's link. All that the hold has gathered is forwarded at once.
+// Known issue: journal/bug-move-burst.md
+#[test]
+#[should_panic(expected = "a move's burst overflowed a queue")]
+fn a_move_to_a_link_with_a_short_queue_delays_no_packet_by_over_50_ms() {
+    let [long, short] = [1_000_000, 32_000].map(|queue_bytes| {
+        let link = Some(Link { megabits_per_s: 200, queue_bytes });
+        let mut script = Script::with(Setup { link, ..Setup::plain(2) });
+        script.world.afflict(0, Ailment::Mute, Duration::MAX);
+        script.wait(s(3)).world.checker.allow_any_delay();
+        script.grow();
+        for _ in 0..1000 {
+            script.flood(1).wait(us(80));
+        }
+        assert!(script.wait(s(1)).reached(Branch::Flipped));
+        script.world.checker.longest_delay
+    });
+    assert!(long < ms(50), "{long:?} with a long queue");
+    assert!(short < ms(50), "a move's burst overflowed a queue: {short:?}, not {long:?}");
 }

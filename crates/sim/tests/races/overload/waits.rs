@@ -151,3 +151,24 @@ fn a_hold_that_waits_out_its_deadline_in_an_overload_delays_no_packet_by_over_25
         "a hold came on top of an overload's queue: {unanswered:?}, not {answered:?}"
     );
 }
+
+/// The longest delay if every worker has so much of a core, and slots go to and fro amid twice what one carries.
+fn longest_delay_in_overloaded_moves(core_percent: u32) -> Duration {
+    let mut script = Script::with(Setup { core_percent, ..setup() });
+    script.offer(0.02 * f64::from(core_percent), EVEN).run_on(s(2));
+    script.world.checker.longest_delay = Duration::ZERO;
+    for instance in [0, 1, 2, 0] {
+        script.begin(Goal::Drain(InstanceId(instance))).run_on(s(1));
+    }
+    assert!(script.reached(Branch::Flipped));
+    script.world.checker.longest_delay
+}
+
+// Known issue: journal/bug-shared-destination.md
+#[test]
+#[should_panic(expected = "a move handed an overload to a shared core")]
+fn an_overload_that_moves_to_a_shared_core_delays_no_packet_by_over_250_ms() {
+    let [whole, shared] = [100, 50].map(longest_delay_in_overloaded_moves);
+    assert!(whole < ms(250), "{whole:?} on whole cores");
+    assert!(shared < ms(250), "a move handed an overload to a shared core: {shared:?}, not {whole:?}");
+}
