@@ -2,7 +2,7 @@
 
 use ferry_sim::{
     AUTOSCALE_FROM, Branch, Branches, CHORES_FROM, Defect, Detail, FEW_PORTS_FROM, LOPSIDED_FROM, ON_RINGS,
-    OVERLOAD_FROM, Promise, SWITCHES_FROM, run, survey,
+    OVERLOAD_FROM, Promise, SWITCHES_FROM, Wider, run, survey,
 };
 
 const SAMPLE: u64 = 6000;
@@ -151,4 +151,22 @@ fn every_overloads_queue_is_short() {
     let failures = [OVERLOAD_FROM, ON_RINGS + OVERLOAD_FROM]
         .map(|first| survey(first..first + SAMPLE / 6, None, threads()).failures);
     assert_eq!(failures, [[].into(), [].into()]);
+}
+
+/// Only the kinds that thousands of seeds have passed. The others meet open bugs, which journal/simulator.md lists.
+#[test]
+fn a_sample_of_wider_seeds_passes() {
+    use Wider::{LongFaults, Queries, ReusedPorts, TimedHeirs, TrueClocks};
+    let mut branches = Branches::default();
+    for (kinds, count) in [
+        (&[LongFaults, Queries, ReusedPorts, TrueClocks][..], 50),
+        (&[Queries, ReusedPorts], 100),
+        (&[TimedHeirs], 50),
+    ] {
+        let first = kinds.iter().map(|kind| kind.seeds()).sum();
+        let survey = survey(first..first + count, None, threads());
+        assert_eq!(survey.failures, [].into());
+        branches.add(&survey.branches);
+    }
+    assert!(branches.runs(Branch::ConnectionReopened) > 0, "{branches}");
 }
