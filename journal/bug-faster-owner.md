@@ -4,7 +4,7 @@
 
 ## How it showed
 In the [wider seeds](simulator.md#wider-seeds), a switch was frozen for 10 to 20 s while slots moved, with nothing short. A UDP flow whose packet had arrived in time came back on another port or backend, and nobody was told.
-Of 2,000 seeds with long faults and queries, 5 remapped a flow and 9 refused a reply for this cause.
+Of 2,000 seeds with long faults and queries, 5 remapped a flow and 9 refused a reply, and passed once the lag had a tenth added.
 
 ## Cause
 A slot's clock runs at the rate of whichever worker has it, and the watermark's lag was timed by the last one alone. After a faster owner, the slot took the watermark to be later than it was.

@@ -3,7 +3,7 @@
 **Open.**
 
 ## How it showed
-In 3 of 1,000 [wider seeds](simulator.md#wider-seeds) with long faults in which switches come and go. The log was down, and two switches of three had SIGTERM. They exited some seconds later, and the third one's packets then waited until the log was back.
+In about one in 500 [wider seeds](simulator.md#wider-seeds) with long faults in which switches come and go. The log was down, and two switches of three had SIGTERM. They exited some seconds later, and the third one's packets then waited until the log was back.
 
 ## Cause
 A switch resigns its vote through the log. If it cannot, it exits all the same, five leases after its drain. With neither a leader nor most of the voters, no worker has a lease.

@@ -84,7 +84,7 @@ Two later changes blunted it, and planted defects showed by how much:
 
 ## What it does not cover
 
-ICMP flows, resets from the hosts, two live processes with one name, and a log that loses writes. A worker that
+Resets from the hosts, two live processes with one name, and a log that loses writes. A worker that
 freezes between its poll and its sending can send a dead flow's last packets after its heir has begun. No check
 before sending can close that window, so the checker allows it.
 
@@ -214,3 +214,52 @@ None doubled, reordered or misdelivered a packet, or lost one that had been acce
   The second no longer replays from `759227e` on.
 
 1000001971000221 once took 53 ms under overload, in a tree that was never committed. It passes at all ten commits that were tried from around that time, and its cause is not known.
+
+## Wider seeds
+
+The ordinary seeds could not have found most of the bugs of long faults, of DNS or of slow links. The seeds from 10¹⁶ on draw more, and leave the draws of those below as they were.
+To any seed, add 10¹⁶ times the sum of the kinds that you want. So `simulate seeds 1000 --from 30000000000000000` has long faults and queries.
+
+| kind | draws |
+| --- | --- |
+| 1 | two faults at once that outlast a UDP timeout and four leases, by up to 16 more, and flows that outlast them |
+| 2 | DNS queries and pings, most to one server. No death cuts their hold-down short. |
+| 4 | TCP connections from the port of one that has closed, with numbers near the old ones or far from them |
+| 8 | a link of 200 or 1,000 Mbit/s to each node, with a queue of 32 or 150 KB |
+| 16 | a last death beside one other fault, after which every slot must be served within five seconds |
+| 32 | 10, 40 or 200 switches |
+| 64 | surges of 41 to 119% |
+| 128 | workers with half or three quarters of a core |
+| 256 | no drift between clocks |
+
+A flow counts as alive from when its packets reached a switch's socket, however much later they were read. One that a full socket dropped, or that died with its switch, does not count.
+These are not drawn: a port that is reused after a reset or while its last connection seems live, DNS to a VIP, and a rate on the way to a next hop.
+
+Each row is the commit named, with the mends of the rows above where it says so. All are on UDP unless they say otherwise.
+
+| product | kinds | seeds | failed | causes |
+| --- | --- | --- | --- | --- |
+| `71d2bfd` | 1 | 3,000 | 34 | Eleven were looked at: [silent-switch](bug-silent-switch.md), which has since been mended for UDP, and [faster-owner](bug-faster-owner.md). |
+| the same | 2; 2 with few ports; 4 | 3,000; 1,000; 2,000 | 0 | |
+| the same | 16 | 1,500 | 4 | [mute-leader](bug-mute-leader.md) |
+| `54e1a29` with the fix of silent-switch | 1 + 2 | 2,000 | 17 | faster-owner, and the next row's |
+| the same, and a tenth on the lag | 1 + 2 | 4,000 | 7 | [drifting-ages](bug-drifting-ages.md); four were traced |
+| `54e1a29` with the fix of silent-switch | 1 + 2, lopsided, with switches that come and go | 1,000 | 4 | three delays, of which two were traced to [last-voters](bug-last-voters.md); one refusal was not traced |
+| the same | 8 | 1,000 | 16 | [move-burst](bug-move-burst.md); one was read packet by packet |
+| the same | 128 | 100 | 24 | [shared-destination](bug-shared-destination.md) |
+| `6c5ab9d`, with mute-leader mended and a tenth on the lag | 1 + 2 + 4 + 256 | 3,000 | 2 | the checker's error, below |
+| the same | the same, lopsided, with switches that come and go | 1,500 | 3 | last-voters twice; a third looks like the checker's error |
+| the same | the same, with chores, on rings | 1,500 | 2 | [unrouted-answer](bug-unrouted-answer.md); in the other, packets were also kept back, for 70 ms, behind a switch that was late with its table |
+| the same | 16; 2 + 4 | 3,000; 2,000 | 0 | |
+| `6c5ab9d`, with all three mends | 1 + 2 + 4 + 256; the same with few ports | 2,000; 200 | 0 | |
+| the same | 2 + 4 + 16, lopsided, on rings | 600 | 0 | |
+| the same | 64 | 300 | 0 | |
+| the same | 32 | 1,000 | 1 | 320000000000000595, below |
+
+No seed had two owners, or an accepted packet that was lost, doubled, reordered or given to the wrong client. That is about 36,000 seeds, and not the 100,000 on each transport that were wanted.
+`--test seeds` samples three mixes that thousands of seeds have passed: 1 + 2 + 4 + 256, 2 + 4, and 16. Long faults with drift, slow links and shared cores meet open bugs, whose marked tests stand for them. Kinds 32 and 64 have had too few.
+
+**Where the checker was wrong.** It kept a closed connection's public port for it, though the client had begun its next connection from the same port, and had been given another since that address was retired.
+The old one is over then. Its hold-down is still checked.
+
+**With 40 switches** a store of 128 KiB filled under 100 Mbit/s, with only the control plane at fault. The network reordered datagrams, which the worker reported as missed. That the window shrank for it is a guess: see [jammed-link](bug-jammed-link.md).
