@@ -254,12 +254,10 @@ Each row is the commit named, with the mends of the rows above where it says so.
 | `6c5ab9d`, with all three mends | 1 + 2 + 4 + 256; the same with few ports | 2,000; 200 | 0 | |
 | the same | 2 + 4 + 16, lopsided, on rings | 600 | 0 | |
 | the same | 64 | 300 | 0 | |
-| the same | 32 | 1,000 | 1 | 320000000000000595, below |
+| the same | 32 | 1,000 | 1 | [reordered-link](bug-reordered-link.md) |
 
 No seed had two owners, or an accepted packet that was lost, doubled, reordered or given to the wrong client. That is about 36,000 seeds, and not the 100,000 on each transport that were wanted.
-`--test seeds` samples three mixes that thousands of seeds have passed: 1 + 2 + 4 + 256, 2 + 4, and 16. Long faults with drift, slow links and shared cores meet open bugs, whose marked tests stand for them. Kinds 32 and 64 have had too few.
+`--test seeds` samples three mixes that thousands of seeds have passed: 1 + 2 + 4 + 256, 2 + 4, and 16. Long faults with drift, slow links, many switches and shared cores meet open bugs, whose marked tests stand for them. Kind 64 has had too few.
 
 **Where the checker was wrong.** It kept a closed connection's public port for it, though the client had begun its next connection from the same port, and had been given another since that address was retired.
 The old one is over then. Its hold-down is still checked.
-
-**With 40 switches** a store of 128 KiB filled under 100 Mbit/s, with only the control plane at fault. The network reordered datagrams, which the worker reported as missed. That the window shrank for it is a guess: see [jammed-link](bug-jammed-link.md).

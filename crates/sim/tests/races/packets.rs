@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use ferry_sim::fault::{Ailment, Harm, Medium, Storm};
-use ferry_sim::{Branch, Link, Setup, ms, us};
+use ferry_sim::{Branch, Link, Rings, Setup, ms, us};
 use ferry_wire::api::Goal;
 use ferry_wire::config::Timeouts;
-use ferry_wire::{Config, InstanceId, SlotId};
+use ferry_wire::{Config, InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
 
@@ -190,4 +190,27 @@ fn a_move_to_a_link_with_a_short_queue_delays_no_packet_by_over_50_ms() {
     });
     assert!(long < ms(50), "{long:?} with a long queue");
     assert!(short < ms(50), "a move's burst overflowed a queue: {short:?}, not {long:?}");
+}
+
+/// There is no fault and no move, and nothing is lost. One switch of 40 carries 100 Mbit/s.
+// Known issue: journal/bug-reordered-link.md
+#[test]
+#[should_panic(expected = "datagrams that were only overtaken choked a link")]
+fn a_link_whose_datagrams_overtake_each_other_carries_its_traffic() {
+    let [orderly, disorderly] = [false, true].map(|reorders| {
+        let rings = Some(Rings { is_mixed: true, ..Rings::PLAIN });
+        let mut setup = Setup { reorders, latency: us(500), rings, ..Setup::plain(2) };
+        setup.config.switches = 40;
+        let mut script = Script::silent(setup, 0);
+        script.wait(s(2)).world.checker.allow_any_delay();
+        // This one shares no host with A.
+        script.world.traffic.switches = vec![SwitchId(1)];
+        script.world.traffic.open(SlotId(1), true, false);
+        for _ in 0..5000 {
+            script.flood(1).wait(us(80));
+        }
+        script.wait(s(3)).world.checker.longest_delay
+    });
+    assert!(orderly < ms(50), "{orderly:?} with none overtaken");
+    assert!(disorderly < ms(50), "datagrams that were only overtaken choked a link: {disorderly:?}");
 }
