@@ -235,11 +235,11 @@ To any seed, add 10¹⁶ times the sum of the kinds that you want. So `simulate 
 A flow counts as alive from when its packets reached a switch's socket, however much later they were read. One that a full socket dropped, or that died with its switch, does not count.
 These are not drawn: a port that is reused after a reset or while its last connection seems live, DNS to a VIP, and a rate on the way to a next hop.
 
-Each row is the commit named, with the mends of the rows above where it says so. All are on UDP unless they say otherwise.
+All sweeps are on UDP unless they say otherwise.
 
 | product | kinds | seeds | failed | causes |
 | --- | --- | --- | --- | --- |
-| `71d2bfd` | 1 | 3,000 | 34 | Eleven were looked at: [silent-switch](bug-silent-switch.md), which has since been mended for UDP, and [faster-owner](bug-faster-owner.md). |
+| `71d2bfd` | 1 | 3,000 | 34 | Of those that were traced, [silent-switch](bug-silent-switch.md), since mended for UDP, and [faster-owner](bug-faster-owner.md). |
 | the same | 2; 2 with few ports; 4 | 3,000; 1,000; 2,000 | 0 | |
 | the same | 16 | 1,500 | 4 | [mute-leader](bug-mute-leader.md) |
 | `54e1a29` with the fix of silent-switch | 1 + 2 | 2,000 | 17 | faster-owner, and the next row's |
@@ -255,9 +255,12 @@ Each row is the commit named, with the mends of the rows above where it says so.
 | the same | 2 + 4 + 16, lopsided, on rings | 600 | 0 | |
 | the same | 64 | 300 | 0 | |
 | the same | 32 | 1,000 | 1 | [reordered-link](bug-reordered-link.md) |
+| `f93251d`, with all three mends | 1 + 2 | 3,000 | 3 | refused replies, not traced; one of these seeds had shown drifting-ages |
+| the same | 128 | 100 | 24 | 23 delays, as before, and one full store that was not traced |
+| the same | 64 | 1,500 | 0 | |
 
-No seed had two owners, or an accepted packet that was lost, doubled, reordered or given to the wrong client. That is about 36,000 seeds, and not the 100,000 on each transport that were wanted.
-`--test seeds` samples three mixes that thousands of seeds have passed: 1 + 2 + 4 + 256, 2 + 4, and 16. Long faults with drift, slow links, many switches and shared cores meet open bugs, whose marked tests stand for them. Kind 64 has had too few.
+No seed had two owners, or an accepted packet that was lost, doubled, reordered or given to the wrong client. That is about 38,000 seeds, and not the 100,000 on each transport that were wanted.
+`--test seeds` samples three mixes that thousands of seeds have passed: 1 + 2 + 4 + 256, 2 + 4, and 16. Long faults with drift, slow links, many switches and shared cores meet open bugs, whose marked tests stand for them. Kind 64 has had too few, and is slow.
 
 **Where the checker was wrong.** It kept a closed connection's public port for it, though the client had begun its next connection from the same port, and had been given another since that address was retired.
 The old one is over then. Its hold-down is still checked.
