@@ -34,6 +34,10 @@ In `crates/sim/tests/races/leases.rs`, where those of slow-log-fence pass as the
 - `a_leader_that_keeps_stalling_or_changing_takes_no_worker_for_a_far_one`
 - `a_far_worker_gets_an_heir_though_the_leader_is_far_from_that_too`, expected to fail
 
+In `crates/protocol/tests/rules/coordinator.rs`:
+
+- `a_worker_is_far_only_by_anothers_round_trips_and_not_by_its_own`
+
 The case `far-worker` holds on the shipped program.
 
 ## Known issue
@@ -44,4 +48,4 @@ Its connections, and new ones in its slots, are silent until the delay ends. Kil
 ## Review
 
 With half of the switches dead, a leader that stalled again and again for 0.7 to 2.5 s fenced nobody, with writes of up to 1.5 s. The escape above was found. The old tests only gained the new fields.
-A worker's own last round trip counted as another's. It no longer does; that mend has no test of its own, and has had no second reader.
+A worker's own last round trip counted as another's. It no longer does. A second reader found that mend sound, and added its test.

@@ -34,4 +34,4 @@ For `timeouts.tcp_established` after an instance dies, its slots answer every st
 ## Review
 
 The marked test shows what this file says. The argument holds for a limit on each victim too, since a forger could spend that of a busy server.
-But a segment with a TTL of 1 drew an ICMP error with no limit, which is longer than the segment and owed to nobody. That is now limited, and the mend has had no second reader.
+But a segment with a TTL of 1 drew an ICMP error with no limit, which is longer than the segment and owed to nobody. That is now limited. A second reader found no fault in that: such a packet never reaches a flow, and the resets that are owed take nothing from the limit.

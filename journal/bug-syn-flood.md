@@ -68,4 +68,5 @@ A flood of UDP at a VIP can hold 90% of every table, so that a drain is refused.
 
 An honest handshake outlived a move and a wait in a switch. By reading, one that is cut short is reset and never remapped, and a flooded slot ends any overdue flow once a switch is four leases late.
 
-A second review replaced the limit of a third, as told above, and so the room for a drain is open again. That mend has had no second reader. The reserve stops the largest party first, which need not be the flood. That was only read.
+A second review replaced the limit of a third, as told above, and so the room for a drain is open again. The reserve stops the largest party first, which need not be the flood. That was only read.
+A third read that mend. The autoscaler's 88% is the tier's mean at the highest `target_busy`, so a worker that is fuller than the rest can refuse a one-way service a little before the tier grows.
