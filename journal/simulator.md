@@ -258,9 +258,11 @@ All sweeps are on UDP unless they say otherwise.
 | `f93251d`, with all three mends | 1 + 2 | 3,000 | 3 | refused replies, not traced; one of these seeds had shown drifting-ages |
 | the same | 128 | 100 | 24 | 23 delays, as before, and one full store that was not traced |
 | the same | 64 | 1,500 | 0 | |
+| `db142b0`, with all three mends | 1 + 2 + 4 + 256; the same on rings | 6,000; 4,000 | 1; 1 | one tier, 2630000000000013046. One of its two switches restarted with no leader, and so [could not join](bug-leaderless-switch.md). No worker had a lease, as in last-voters. |
+| the same | 2 + 4; 16 | 8,000; 4,000 | 0 | |
 
-No seed had two owners, or an accepted packet that was lost, doubled, reordered or given to the wrong client. That is about 38,000 seeds, and not the 100,000 on each transport that were wanted.
-`--test seeds` samples three mixes that thousands of seeds have passed: 1 + 2 + 4 + 256, 2 + 4, and 16. Long faults with drift, slow links, many switches and shared cores meet open bugs, whose marked tests stand for them. Kind 64 has had too few, and is slow.
+No seed had two owners, or an accepted packet that was lost, doubled, reordered or given to the wrong client. That is about 60,000 seeds, and not the 100,000 on each transport that were wanted.
+`--test seeds` samples two mixes that thousands of seeds have passed: 2 + 4, and 16. Long faults, slow links, many switches and shared cores meet open bugs, whose marked tests stand for them. Kind 64 has had too few, and is slow.
 
 **Where the checker was wrong.** It kept a closed connection's public port for it, though the client had begun its next connection from the same port, and had been given another since that address was retired.
 The old one is over then. Its hold-down is still checked.

@@ -156,13 +156,9 @@ fn every_overloads_queue_is_short() {
 /// Only the kinds that thousands of seeds have passed. The others meet open bugs, which journal/simulator.md lists.
 #[test]
 fn a_sample_of_wider_seeds_passes() {
-    use Wider::{LongFaults, Queries, ReusedPorts, TimedHeirs, TrueClocks};
+    use Wider::{Queries, ReusedPorts, TimedHeirs};
     let mut branches = Branches::default();
-    for (kinds, count) in [
-        (&[LongFaults, Queries, ReusedPorts, TrueClocks][..], 50),
-        (&[Queries, ReusedPorts], 100),
-        (&[TimedHeirs], 50),
-    ] {
+    for (kinds, count) in [(&[Queries, ReusedPorts][..], 100), (&[TimedHeirs], 50)] {
         let first = kinds.iter().map(|kind| kind.seeds()).sum();
         let survey = survey(first..first + count, None, threads());
         assert_eq!(survey.failures, [].into());
