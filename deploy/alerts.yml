@@ -61,10 +61,10 @@ groups:
 
       - alert: FerrySwitchUnreachable
         expr: max by (switch) (ferry_tier_switch_reachable) == 0
-        for: 1m
-        labels: {severity: ticket}
+        for: 30s
+        labels: {severity: page}
         annotations:
-          summary: "The leader does not hear from switch {{ $labels.switch }}."
+          summary: "The leader does not hear from switch {{ $labels.switch }}. New UDP and DNS may be refused within minutes. Start it, or `ferry forget` it if it is surely not running."
 
       - alert: FerrySwitchQuorumLost
         expr: 2 * max(ferry_tier_voters_reachable) <= max(ferry_tier_voters) or max(ferry_tier_can_fail_over) == 0

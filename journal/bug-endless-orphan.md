@@ -32,4 +32,5 @@ On the shipped program all 500 tunnels of `orphans` and all 200 clients of `orph
 After an instance dies, a UDP server that goes on sending to one of its flows gets no new flows in that flow's slot for two timeouts, and after that only from clients that are refused and try again from the same port. Even those stay barred if the slot has over 4,096 such flows, or if the sender is their VIP's only backend. Have the client use another port, or keep the sender silent for `timeouts.udp`.
 
 ## Review
-The review of listener-remap found it. The fix has not been reviewed.
+The review of listener-remap found it. The fix was read against a second death, a move, a frozen switch and full notes, and no remap or misdelivery was found.
+A client counts as told once its refusal has been sent, as in any quarantine: one whose host drops ICMP comes back on a new port unaware.

@@ -24,7 +24,7 @@ Reasoned. In a slot that is three quarters full and has that many honest listene
 
 ## Tests
 - `forged_strays_leave_a_quarter_of_the_ports_to_others_however_many_servers_they_name` and `a_server_whose_clients_speak_may_have_every_port` in `crates/flows/tests/slot/streams.rs`.
-- Expected to fail: `forged_strays_do_not_keep_tenants_from_a_server_for_ever` in `crates/flows/tests/slot/streams.rs`.
+- Expected to fail: `forged_strays_do_not_keep_tenants_from_a_server_for_ever` and `after_a_death_a_trickle_in_a_resolvers_name_does_not_keep_tenants_from_it` in `crates/flows/tests/slot/streams.rs`.
 
 ## Known issue
 Someone who forges the address and port of a UDP server that tenants use, at 640 packets a second for each public address, keeps every flow to that server from ending. Once three quarters of the pool are in use, new flows to that server are refused, and all other traffic shares the last quarter. After an instance's death such a forger can keep new UDP to any server out of that instance's slots. To hold the ports of a server on port 53 or 123 takes 13,000 packets a second for each address, but to bar it after a death takes one for each slot every few seconds. Filter the forged packets upstream, and the ports come free within four minutes.
@@ -32,3 +32,5 @@ Someone who forges the address and port of a UDP server that tenants use, at 640
 ## Review
 The review added the bound, and tested it in slots alone, with one forged server and with 500.
 A second review found that it only refuses new flows. On the shipped program a forger stopped at 47,864 ports of 64,000, 200 honest listeners kept every packet and their ports, and 7,000 other flows all opened.
+A third read the argument. It holds for a forger whose packets could be a live stream's. It does not show that a resolver must be so cheap to bar: once the ports of its orphans are known, only a client's first query has to be refused,
+but a query's next try has another port, and is a first one again.

@@ -35,4 +35,4 @@ The review extended the rule to a short `timeouts.udp`. The simulator's checker 
 For the same reason the tests of a lost log, which shorten `timeouts.udp`, now shorten `port_hold_down` with it.
 A second review found both changes forced, though the checker grants the whole hold-down even if the earlier deaths are old. On the shipped program, with a timeout of 6 s, none of 40,000 late answers went astray (`late-dns:brief-udp`).
 That a move after the quarantine prolongs only the checker's wait for ports was checked by reading, by someone who had not written it. That wait ends when it did, and every other ends no later, so it only takes an excuse away.
-The fix for a hold-down that is raised has not been reviewed, nor run on the shipped program.
+The fix for a hold-down that is raised was read, also against a `timeouts.udp` that is lowered, and no gap was found. It has not been run on the shipped program.

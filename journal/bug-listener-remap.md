@@ -29,4 +29,5 @@ On the shipped program, with a timeout of 4 s, 200 flows got every packet of the
 
 ## Review
 The fix brought two bugs. A forger could use up the pool, which is now [bounded](bug-forged-strays.md), and a tunnel may [never come back](bug-endless-orphan.md) after a death. Both only refuse, so the fix stays.
-The fix for ports 53 and 123 and for echoes has not been reviewed.
+The fix for ports 53 and 123 and for echoes was read, and no remap was found. It lets a forger [bar a resolver cheaply](bug-forged-strays.md) after a death, which now has its test.
+The three old tests of timeouts asserted the old rule. The one that had a resolver forged lives on as that test.

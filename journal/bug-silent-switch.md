@@ -1,6 +1,6 @@
 # silent-switch: the tier has to guess what a silent switch has been sent
 
-**Partly mended.** No flow is remapped any more, and no packet reaches another client. A TCP flow may still be reset, and the fix refuses new UDP.
+**Partly mended.** No flow is remapped any more, and no packet reaches another client. A TCP flow may still be reset, and the fix [refuses new UDP](bug-kept-udp.md).
 
 ## How it showed
 All of a UDP flow's packets went to a switch that was frozen or cut off, for longer than the flow's timeout and 9 s, and the flow's port or room was wanted. The flow gave way. Its client's next packet, by *another* switch,
@@ -13,16 +13,16 @@ A worker cannot tell a frozen switch, which has packets for it, from a dead one,
 UDP flows, echoes, streams and quarantines end only by the watermark. While that stands still, new UDP and echoes are kept from the last quarter of the ports and of the room, so that TCP goes on.
 The rule that refused the waiting packets of a flow that had given way is gone.
 
-The wait ends when the switch speaks, joins again, leaves or is forgotten, and, for a worker that hears no leader, when it hears one. No timer can end it: up to any moment, a switch that has died looks the same as
+The wait ends when the switch speaks, joins again, leaves or is forgotten. No timer can end it: up to any moment, a switch that has died looks the same as
 one that will wake just afterwards, with packets of any flow that seems idle. `ferry forget` is the operator's word that it will not. Packets that were sent to a switch that does die keep no flow alive.
 
 TCP still gives way, since otherwise one dead switch would stop every new connection. Such a flow is reset, and never remapped.
 
 ## Cost
-Reasoned. One dead switch that nobody forgets, or the lack of a leader, stops new UDP and pings once they have used up their share. A busy resolver is reached first: it has 40,000 ports of each address, and none comes back.
+One dead switch that nobody forgets stops new UDP and pings once they have used up their share. That is a bug of its own, [kept-udp](bug-kept-udp.md).
 An heir takes none at all meanwhile. Kept flows count against a drain, up to three quarters of the room.
 
-When a quarantine runs out, its worker asks every switch and the leader once more, and the leader writes at once. That request is new in the wire's format, and a slot's state has a new field and a new list.
+When a quarantine runs out, its worker asks every switch once more. A slot's state has a new field and a new list.
 
 ## Tests
 - `such_a_flow_is_not_remapped_when_its_packets_turn_to_another_switch`, `nor_is_a_dead_owners_flow_whose_packets_waited_in_a_frozen_switch_all_through_the_quarantine` and
@@ -31,13 +31,19 @@ When a quarantine runs out, its worker asks every switch and the leader once mor
 - Expected to fail: `a_connection_whose_packet_has_waited_for_longer_is_not_ended` in `crates/flows/tests/slot/overdue.rs`.
 
 The simulator's checker has lost its excuses for UDP that gave way. It judges each remap again at the end of the run, across a death too, when frozen switches have read their packets:
-`the_checker_accepts_what_comes_out_after_a_death_beside_a_frozen_switch` and its mutant keep that so. It, the runner's judge and the audit now let a quarantine outlast a fault that may silence a switch or the leader, and the simulated operator
+`the_checker_accepts_what_comes_out_after_a_death_beside_a_frozen_switch` and its mutant keep that so. It, the runner's judge and the audit now let a quarantine outlast a fault that may silence a switch, and the simulated operator
 forgets a dead switch if new UDP is refused.
 
 On the shipped program the three `silent-switch` cases hold, and an heir still refuses DNS for under 5.2 s.
 
 ## Known issue
-While a switch is dead, frozen or cut off, or no coordinator leads, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. Run `ferry forget` on a dead switch within minutes. If ports or room are short meanwhile, a TCP connection whose packets all wait in that switch for its timeout and 9 s more is reset.
+If ports or room are short while a switch is frozen or cut off, a TCP connection whose packets all wait in that switch for its timeout and 9 s more is reset. Have the router leave a silent switch within seconds.
 
 ## Review
-The new fix has not been reviewed.
+No remap and no packet to a wrong client was found, by reading; `answered_ns` only keeps a watermark that was true. The fix brought [kept-udp](bug-kept-udp.md), which only refuses, so it stays.
+
+The three checkers excused a long quarantine after any fault of the coordinators or the log. Now they do so only if a switch has come or gone too, or in the simulator if a move has begun. That change has had no second reader.
+They are still wider than the rule. The simulator allows three leases and half a second after every other fault but an instance's crash, and all three allow for faults on paths other than the heir's.
+So there they could hide a late end with no silent switch, and only runs with no such fault, like `a_quarantine_ends_soon_after_its_timeout`, would show it. The simulated operator forgets only a switch that is dead for good.
+
+The tests that were inverted asserted the old rule, and the two mutants that were deleted went with their code. In the three races of a waiting reply, that reply now arrives long after its flow has ended, so its refusal is not [late-reply](bug-late-reply.md).

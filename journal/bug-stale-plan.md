@@ -9,6 +9,7 @@ A scale at the instant that traffic began was `complete` with 1.34 times the mea
 ## Cause
 
 An operation was admitted and planned by the workers' last reports of their slots, which are up to half a second old. The first race below shows that this is enough; the two runs were not traced.
+`switch-smoke` once ended at 2.43 times the mean, by a program that lacked the fix below. With the fix it passed in 36 runs of 36.
 
 ## Fix
 

@@ -28,4 +28,4 @@ After an instance dies, its share of new UDP flows and pings is refused for one 
 A client that tries again from another port will usually land in another slot. Drain an instance before you stop it.
 
 ## Review
-Only read, and the argument holds. A quarantine that does not end is [endless-orphan](bug-endless-orphan.md) or [silent-switch](bug-silent-switch.md).
+Only read, twice, and the argument holds. A quarantine that does not end is [endless-orphan](bug-endless-orphan.md) or [kept-udp](bug-kept-udp.md).

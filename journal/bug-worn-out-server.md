@@ -25,12 +25,12 @@ By arithmetic. A lone host gets a fifth fewer queries a second to one resolver, 
 ## Tests
 
 - `one_host_that_asks_a_resolver_without_pause_does_not_keep_the_others_from_it` in `crates/flows/tests/slot/shares.rs`
-- Expected to fail: `thirty_two_hosts_that_ask_a_resolver_without_pause_do_not_keep_the_others_from_it` in `crates/flows/tests/slot/shares.rs`
+- Expected to fail: `thirty_two_hosts_that_ask_a_resolver_without_pause_do_not_keep_the_others_from_it` and `a_host_that_is_alone_gets_as_many_ports_towards_a_resolver_as_many_hosts_do` in `crates/flows/tests/slot/shares.rs`
 
 ## Known issue
 
-A tenant that opens several hundred flows a second for each public address to one server, such as a resolver, from sixteen or more addresses, gets every tenant's new flows to that server refused. For two minutes after an instance's death one address is enough in that instance's slots, for DNS, NTP and pings. Other servers are hardly affected, and open flows not at all. Limit that tenant upstream, or add public addresses.
+A tenant that opens several hundred flows a second for each public address to one server, such as a resolver, from sixteen or more addresses, gets every tenant's new flows to that server refused. For two minutes after an instance's death one address is enough in that instance's slots, for DNS, NTP and pings. Other servers are hardly affected, and open flows not at all. And a host that is a server's only client is refused with ports to spare: it gets a fifth fewer queries than many hosts would, and an eighth fewer other short flows. Limit that tenant upstream, or add public addresses.
 
 ## Review
 
-The fix has not been reviewed, nor run on the shipped program.
+The fix was read: a ration only refuses, and cannot give out a port that is held down. It refuses a lone host with ports to spare, which is now a known issue with a test. It has not been run on the shipped program.

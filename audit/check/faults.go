@@ -331,7 +331,8 @@ func (t *timeline) arrival(now instant) span {
 	return span{now - t.lag(now), now}
 }
 
-// mayKeepFlows says that the watermark may have stood still for the whole span. It does so too for want of a leader.
+// mayKeepFlows says that the watermark may have stood still for the whole span. For want of a leader it does so only if a
+// switch has come or gone meanwhile.
 func (t *timeline) mayKeepFlows(during span) bool {
 	return t.stillWatermark().within(during) >= during.length()
 }
@@ -348,8 +349,10 @@ func (t *timeline) watermarkPasses(mark instant) instant {
 
 func (t *timeline) stillWatermark() spans {
 	lists := append([]spans{t.stalls}, t.silent[:]...)
-	for instance := range t.unheard {
-		lists = append(append(lists, t.unheard[instance]), t.apart[instance][:]...)
+	silent := union(t.silent[:]...)
+	for instance, unheard := range t.unheard {
+		behind := slices.DeleteFunc(slices.Clone(unheard), func(s span) bool { return !silent.meets(s) })
+		lists = append(append(lists, behind, t.starved[plan.Name(plan.Instance, instance)]), t.apart[instance][:]...)
 	}
 	for id := range t.slow {
 		lists = append(lists, t.slow[id][:]...)

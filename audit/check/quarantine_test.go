@@ -30,6 +30,7 @@ func TestAQuarantineOutlastsItsTimeoutOnlyWhileAPacketMayBeWaiting(t *testing.T)
 		{"or is cut off from the heir", plan.ICMP, 26 * second, from(21*second, 6*second, record.Partition, "switch-1", "instance-2"), false},
 		{"or from another", plan.ICMP, 26 * second, from(21*second, 6*second, record.Partition, "switch-1", "instance-3"), false},
 		{"but not from a coordinator", plan.ICMP, 26 * second, from(21*second, 6*second, record.Partition, "switch-1", "coordinator-0"), true},
+		{"nor does a frozen coordinator matter", plan.ICMP, 26 * second, from(21*second, 6*second, record.Freeze, "coordinator-0"), true},
 		{"it fell silent too late", plan.ICMP, 26 * second, from(24*second, 6*second, record.Freeze, "switch-1"), true},
 		{"it is long back", plan.ICMP, 26 * second, from(21*second, 3*second, record.Freeze, "switch-1"), true},
 		{"however long it is silent", plan.ICMP, 31 * second, from(21*second, 20*second, record.Freeze, "switch-1"), false},

@@ -128,6 +128,13 @@ fn print_switches(out: &mut dyn Write, status: &Status) -> io::Result<()> {
             switch.id, switch.address, switch.version
         )?;
     }
+    if status.switches.iter().any(|switch| !switch.reachable) {
+        writeln!(
+            out,
+            "\tWARNING: while a switch is silent no UDP flow ends, so new UDP and DNS will be refused"
+        )?;
+        writeln!(out, "\tstart it, or `ferry forget` it if it is surely not running")?;
+    }
     print_quorum(out, &status.quorum)
 }
 

@@ -113,6 +113,18 @@ fn thirty_two_hosts_that_ask_a_resolver_without_pause_do_not_keep_the_others_fro
     assert!((0..200).all(passes), "they have worn out the resolver");
 }
 
+// Known issue: journal/bug-worn-out-server.md
+#[test]
+#[should_panic(expected = "a lone host was refused")]
+fn a_host_that_is_alone_gets_as_many_ports_towards_a_resolver_as_many_hosts_do() {
+    let [one, many] = [1, 32].map(|hosts| {
+        let mut tier = Tier::new(&config(1));
+        let query = |n: u16| udp(end([10, 9, 0, 66 + (n % hosts) as u8], 1024 + n), RESOLVER);
+        (0..38_000).filter(|&n| tier.send(Tenants, &query(n)).0 == Verdict::Forward(Outside)).count()
+    });
+    assert!(one >= many, "a lone host was refused after {one} queries, and many after {many}");
+}
+
 #[test]
 fn one_host_that_asks_a_resolver_without_pause_does_not_keep_the_others_from_it() {
     let mut tier = with_a_resolver_asked_by(1);

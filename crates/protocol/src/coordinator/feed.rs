@@ -1,6 +1,6 @@
 //! The leader's messages to switches and workers, and the table's changes that go ahead of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ferry_wire::message::Order;
@@ -8,6 +8,7 @@ use ferry_wire::table::Version;
 use ferry_wire::{NodeId, Time};
 
 use super::ledger::Ledger;
+use super::newcomers::must_wait;
 use super::watch::Watch;
 use crate::pace::broadcast_gap;
 
@@ -28,6 +29,8 @@ pub struct Feed {
     broadcast_at: Time,
     /// The members that the latest has yet to go to.
     audience: Vec<NodeId>,
+    /// New switches whose tables have been [kept back](super::newcomers).
+    newcomers: BTreeSet<NodeId>,
     pub orders: Vec<(NodeId, Order)>,
 }
 
@@ -102,7 +105,22 @@ impl Feed {
         if self.audience.is_empty() { wake } else { now }
     }
 
-    /// Begins one if it is due, and otherwise returns when it will be.
+    pub fn take_orders(
+        &mut self,
+        now: Time,
+        ledger: &Ledger,
+        watch: &Watch,
+    ) -> impl Iterator<Item = (NodeId, Order)> {
+        let is_early = |(to, order): &mut (NodeId, Order)| {
+            matches!(order, Order::Table(_) | Order::Changes { .. }) && must_wait(*to, ledger, watch)
+        };
+        self.newcomers.extend(self.orders.extract_if(.., is_early).map(|(to, _)| to));
+        let known: Vec<_> = self.newcomers.extract_if(.., |&node| !must_wait(node, ledger, watch)).collect();
+        known.into_iter().for_each(|node| self.send_table(now, node, ledger));
+        self.orders.drain(..)
+    }
+
+    /// Begins a broadcast if one is due, and otherwise returns when it will be.
     fn begin_broadcast(&mut self, now: Time, ledger: &Ledger) -> Time {
         if self.broadcast == ledger.table.version {
             return Time::NEVER;

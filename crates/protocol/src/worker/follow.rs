@@ -14,8 +14,9 @@ impl Life<'_> {
     pub fn follow(&mut self, changed: &Changed) {
         self.state.pace = Pace::new(self.membership.table());
         if changed.members {
-            let State { directory, clocks, lease, rings, .. } = &mut *self.state;
+            let State { directory, clocks, lease, rings, watermark, .. } = &mut *self.state;
             directory.follow(self.membership.table());
+            watermark.follow(self.membership.table());
             rings.follow(directory);
             // Otherwise a switch's first packets here would wait a round trip for its clock.
             for (id, member) in self.membership.table().switches() {

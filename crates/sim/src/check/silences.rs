@@ -1,4 +1,4 @@
-//! When a worker may not have heard from every switch, or from a leader. No quarantine has to end in such a time.
+//! When a worker may not have heard from every switch, or not know of them all. No quarantine has to end in such a time.
 
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ pub struct Silences {
     /// How long after one it may take until a leader is elected, and all have been heard.
     recovery: Duration,
     spans: Vec<Span>,
+    /// When a switch last joined or went, or a move began. Only of those does a worker need a leader's word.
+    changed_at: Option<Time>,
 }
 
 struct Span {
@@ -19,6 +21,8 @@ struct Span {
     to: Time,
     backlog_until: Time,
     ends: End,
+    /// It struck nobody but coordinators and the log.
+    is_of_control: bool,
 }
 
 /// What may end a span early.
@@ -32,7 +36,7 @@ pub enum End {
 
 impl Silences {
     pub fn new(lease: Duration) -> Self {
-        Self { recovery: lease * 3 + ms(500), spans: Vec::new() }
+        Self { recovery: lease * 3 + ms(500), spans: Vec::new(), changed_at: None }
     }
 
     /// The death of an instance silences nobody.
@@ -45,22 +49,33 @@ impl Silences {
                 Harm::Narrow(_) => (now + *lasts, End::Nothing),
                 _ => (now + *lasts, End::Healing),
             };
-            self.spans.push(Span { from: now, to, backlog_until: now, ends });
+            let is_of_control = victims.iter().all(|&victim| victim.is_coordinator() || victim == Site::Log);
+            self.spans.push(Span { from: now, to, backlog_until: now, ends, is_of_control });
         }
         victims.iter().filter(|victim| is_crash && victim.is_switch()).for_each(|&it| self.lose(now, it));
     }
 
     pub fn lose(&mut self, now: Time, site: Site) {
-        self.spans.push(Span { from: now, to: Time::NEVER, backlog_until: now, ends: End::Return(site) });
+        self.spans.push(Span {
+            from: now,
+            to: Time::NEVER,
+            backlog_until: now,
+            ends: End::Return(site),
+            is_of_control: false,
+        });
     }
 
     pub fn record(&mut self, now: Time, record: &Record) {
-        let site = match *record {
+        let site: Site = match *record {
+            Record::Granted { .. } => return self.changed_at = Some(now),
             Record::Joined { node, .. } => node.into(),
             Record::Stopped { switch } | Record::SwitchLeft { switch } => NodeId::Switch(switch).into(),
             Record::Inherited { .. } => Site::Log,
             _ => return,
         };
+        if site.is_switch() {
+            self.changed_at = Some(now);
+        }
         self.end(now, End::Return(site));
     }
 
@@ -84,6 +99,8 @@ impl Silences {
             true => time.max(span.to.max(span.backlog_until) + self.recovery),
             false => time,
         };
-        self.spans.iter().fold(time, prolong)
+        let is_news = |at: Time| self.spans.first().is_some_and(|first| at + ms(500) > first.from);
+        let needs_leader = self.changed_at.is_some_and(is_news);
+        self.spans.iter().filter(|span| needs_leader || !span.is_of_control).fold(time, prolong)
     }
 }

@@ -203,10 +203,10 @@ fn a_flow_is_kept_for_a_reply_that_waits_at_a_switch_which_its_owners_table_does
     end_with_no_refusal(script.wait(s(6)));
 }
 
-/// A and switches 0 to 2 are on one side. The coordinators and switch 3, which joins meanwhile, are on the other.
-/// The flow times out after 2 s, and its reply arrives after 1 s.
+/// The workers and switches 0 to 2 are on one side. The coordinators and switch 3, which starts meanwhile, are on the
+/// other. The flow times out after 2 s, so a reply that switch 3 took after 1 s would not find it.
 #[test]
-fn a_flow_is_kept_for_a_reply_that_waits_at_a_switch_which_nobody_on_its_owners_side_knows_of() {
+fn a_switch_which_nobody_on_the_owners_side_knows_of_takes_no_packet_until_one_does() {
     for cut_for in [s(0), s(40)] {
         let mut script = Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
         let (side, others) =
@@ -215,10 +215,61 @@ fn a_flow_is_kept_for_a_reply_that_waits_at_a_switch_which_nobody_on_its_owners_
         let flow = script.world.traffic.open(SlotId(0), true, false);
         script.wait(ms(10)).world.add_switch(SwitchId(3));
         script.wait(s(1)).world.traffic.talk_through(flow, SERVER, SwitchId(3));
-        script.wait(s(6));
-        let accepted_and_refused =
-            (script.counter(switch(3), "packets_total"), script.counter(A, "refused_total"));
-        assert_eq!(accepted_and_refused, (1, 0));
-        script.end();
+        assert_eq!(script.wait(s(6)).counter(switch(3), "packets_total"), 0);
+        assert!(opens_through(&mut script, 3));
+        end_with_no_refusal(&mut script);
     }
+}
+
+fn opens_through(script: &mut Script, switch: u16) -> bool {
+    script.world.traffic.switches = vec![SwitchId(switch)];
+    let flow = script.world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(100)).world.traffic.is_answered(flow)
+}
+
+#[test]
+fn a_new_switch_takes_packets_though_all_the_others_are_dead() {
+    let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+    script.wait(s(1)).now(&SWITCHES, Harm::Crash, s(600)).wait(s(3)).world.add_switch(SwitchId(3));
+    assert!(opens_through(script.wait(ms(500)), 3));
+}
+
+/// So is a spare, which cannot be fenced without them.
+#[test]
+fn or_once_they_are_forgotten_if_an_instance_is_dead_too() {
+    let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+    script.wait(s(1)).now(&[&SWITCHES[..], &[C]].concat(), Harm::Crash, s(600));
+    script.wait(s(3)).world.add_switch(SwitchId(3));
+    for switch in (0..3).map(SwitchId) {
+        script.wait(ms(100)).request(Request::Forget { switch, key: None });
+    }
+    assert!(opens_through(script.wait(s(2)), 3));
+}
+
+#[test]
+fn flows_go_on_ending_with_no_leader() {
+    let script = &mut quiet();
+    let before = refused(script.wait(s(1)));
+    script.now(&COORDINATORS, Harm::Crash, s(600));
+    assert_eq!([before, refused(script), refused(script)], [0; 3], "of 60 new flows");
+}
+
+// Known issue: journal/bug-kept-udp.md
+#[test]
+#[should_panic(expected = "of 60 new flows")]
+fn udp_flows_go_on_opening_beside_a_dead_switch() {
+    let script = &mut quiet();
+    script.wait(s(1)).now(&SWITCHES[..1], Harm::Crash, s(600)).wait(s(31));
+    script.world.traffic.switches = vec![SwitchId(1)];
+    assert_eq!(refused(script), 0, "of 60 new flows");
+}
+
+// Known issue: journal/bug-kept-udp.md
+#[test]
+#[should_panic(expected = "of 60 new flows")]
+fn and_in_a_worker_that_has_heard_no_leader_since_a_switch_joined() {
+    let script =
+        &mut Script::silent(Setup { busy_slots: vec![SLOT], idle_switches: 3..4, ..Setup::plain(2048) }, 0);
+    script.wait(s(1)).now(&[A, B, C], cut(&COORDINATORS), s(600)).world.add_switch(SwitchId(3));
+    assert_eq!(refused(script.wait(s(1))), 0, "of 60 new flows");
 }
