@@ -79,19 +79,21 @@ fn a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing() {
     assert_eq!(crowd_a_source_for_good().0, 0, "shed for a rescale that crowded its source's core");
 }
 
-/// The same crowding keeps the bound if there is no move.
+/// The same crowding keeps the bound if there is no move. With one, the delay depends on the moment at which it begins.
 // Known issue: journal/bug-crowded-rescale.md
 #[test]
 #[should_panic(expected = "a core was crowded during a move")]
 fn a_core_that_is_crowded_during_a_move_delays_no_packet_by_over_250_ms() {
-    let [without, with] = [false, true].map(|has_move| {
+    let longest = |has_move, after| {
         let mut script = Script::with(setup());
         script.open_quiet_flows(22_000).offer(0.8, EVEN).wait(s(1)).world.checker.allow_any_delay();
         if has_move {
             script.grow();
         }
-        script.wait(ms(20)).share_core(A, 50).wait(s(3)).world.checker.longest_delay
-    });
+        script.wait(ms(after)).share_core(A, 50).wait(s(3)).world.checker.longest_delay
+    };
+    let [without, with] = [false, true]
+        .map(|has_move| [10, 20, 30].map(|after| longest(has_move, after)).into_iter().max().unwrap());
     assert!(without < ms(250), "{without:?} with no move");
     assert!(with < ms(250), "a core was crowded during a move: {with:?}, not {without:?}");
 }
