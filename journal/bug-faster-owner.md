@@ -22,4 +22,5 @@ In a worker that has just been given a slot, idle flows and quarantines may end 
 `a_flow_lives_on_though_it_moves_to_a_slower_clock_while_its_packet_waits` in `crates/sim/tests/races/drift.rs`, and its mutant.
 
 ## Review
-The fix has not been reviewed. The age of a packet has [the same flaw](bug-drifting-ages.md).
+An independent review read the fix, saw its test fail without it, and found no fault. A slot's moving in is never dated too early, so the tenth covers any number of earlier owners. The patience for a TCP flow whose port is wanted gets no tenth.
+The age of a packet has [the same flaw](bug-drifting-ages.md).

@@ -57,4 +57,4 @@ An independent review drained slots of 1,000 to 12,000 busy flows in the simulat
 
 A second review drained and terminated workers that were 77 to 94% busy, with 3,000 to 150,000 flows, with the three later rules and without. Most of the moves that used to fail now complete, and no drain shed more or took a packet past 50 ms that had not before.
 But a hurry of 8 s can stand in the way of luck: two drains at 93 and 94% that used to get through in under 5 s had not in 9 s. The review found the larger cost of a rescue, and the slots that get none.
-It also found that a source which stalled for 35 ms after its markers had left still exported, for a hold that was bound to abort, and so delayed packets by 62 ms and not 45. That is mended, and the mend has had no second reader.
+It also found that a source which stalled for 35 ms after its markers had left still exported, for a hold that was bound to abort, and so delayed packets by 62 ms and not 45. That is mended. A second reader found no fault in the mend, by reading: a hold begins only if its export would take half the deadline at most, so the new rule ends none that has just begun.

@@ -26,4 +26,4 @@ On real processes, three switches were frozen for 80 ms in every 100 for 5 s, in
 ## Review
 The first fix broke in two ways. A switch that woke from a freeze of 2 s shed by a word of that age, if the worker had been 250 ms behind before it.
 And on rings a switch accepted a whole turn of its backlog before it read the word. With three switches frozen for 45 ms in every 50, in front of a worker that had a tenth of its core, the queue grew for as long as the freezes went on, to 2.8 to 5.3 s in five runs.
-With both mended it stood at 0.5 to 1.5 s in two runs, about what the step had left before the freezes began. The machine was busy. The mends have had no second reader.
+With both mended it stood at 0.5 to 1.5 s in two runs, about what the step had left before the freezes began. The machine was busy. A second reader found no fault in the mends, by reading, and did not repeat those runs.

@@ -45,7 +45,7 @@ A move can reorder packets at a next hop whose path stalls for over half a secon
 The operation then says that the move went unconfirmed, and names the next hop. Let every next hop answer ICMP echoes promptly: the packets for one that is late wait for it, by up to half a second in each move.
 
 ## Review
-An independent review found two new bugs, and mended them. Those mends have had no second reader.
+An independent review found two new bugs, and mended them. A second reader found no fault in those mends, by reading. A flow that fails over now waits as long as its old next hop's packets do, and the index of what is kept is not counted in the 64 MiB.
 - A flow whose route changed or failed over left the tier out of order: its new packets went at once, and those that were kept back followed by the same path. Now they line up behind.
 - Workers that were 25 to 30 ms apart, there and back, could not move a slot at all if its next hop did not answer, since the agreement came too late.
 

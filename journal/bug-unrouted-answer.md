@@ -18,4 +18,4 @@ One address for each such worker.
 `a_source_that_the_switches_do_not_know_of_hears_its_next_hops` in `crates/sim/tests/races/next_hops.rs`, and its mutant.
 
 ## Review
-The fix has not been reviewed.
+An independent review read the fix, saw its test fail without it, and found no fault. The address is kept by worker and not by life, so an old life that still asks from elsewhere can cost the new one an answer, and so the old delay (reasoned).

@@ -39,6 +39,7 @@ ROWS_OF = {
     "long-quarantine": "D49",
     "long-turn": "B14",
     "many-switches": "D41",
+    "mute-leader": "B12 D43",
     "old-backups": "D78",
     "order-across-switches": "B9",
     "overloaded-hold": "D41",

@@ -90,6 +90,23 @@ fn heirs_serve_within_five_seconds_though_nobody_hears_the_leader_after_the_fenc
     script.end();
 }
 
+/// Either follower may be the successor. The third coordinator would be heard.
+// Known issue: journal/bug-mute-leader.md
+#[test]
+#[should_panic(expected = "there is no reset")]
+fn heirs_serve_within_five_seconds_though_nobody_hears_the_leader_or_its_successor_after_the_fence() {
+    for other in [COORDINATORS[1], COORDINATORS[2]] {
+        let (mut script, _, flow) = two_serving();
+        let died_at = script.now(&[A], Harm::Crash, FOR_GOOD).world.now;
+        while script.world.ledger().fenced.is_empty() {
+            script.wait(ms(1));
+        }
+        script.wait(ms(10)).now(&[LEADER, other], mute(&[&SWITCHES[..], &[B, C]].concat(), BREAKS), FOR_GOOD);
+        expect_reset(script.wait(died_at + ms(4950) - script.world.now), flow, 0);
+        script.end();
+    }
+}
+
 /// It is one of three, it reaches every instance, and it goes on taking packets.
 #[test]
 fn heirs_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators() {
