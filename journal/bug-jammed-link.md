@@ -6,45 +6,45 @@
 On UDP, with 100 Mbit/s and a queue of 150 KB on the way to an instance, 60% used. After a plain drain, 23,929 of 30,073 accepted packets were stuck, and the switch resent 200,000 a second.
 
 ## Cause
-There was no congestion control. The window was a fixed 1 to 4 MB, and a whole one was resent at once. The queue dropped most of it, and the rest came out of turn and was sent again.
+There was no congestion control. A window that losses halve left a third of the modelled links jammed. Counting what those links carried showed four more causes:
+
+1. Bundles that had arrived, and waited at the worker for a lost one, were sent again.
+2. The worker dropped what had waited for 500 ms. So a link that was that far behind had to send everything twice, and stayed as far behind.
+3. Each resend had the path's MTU probed, outside the window. A full queue drops large probes first, so the path then passed for narrow, and a search began. With 200 switches, probes took up to 87% of the link.
+4. A window left in one burst, and was never less than one datagram in each round trip.
 
 ## Fix
-The worker tells of every gap in the marks. The switch halves its window, once a round trip, while it loses over a sixteenth of what it sends and four datagrams more. It grows it by a sixteenth of what arrives.
+The switch halves its window, once a round trip, while it loses over a sixteenth of what it sends and four datagrams more. The least windows of all switches add up to 48 KiB. And:
 
-At first no window fell below 16 KiB. With 200 switches that is 3.2 MB, and a gigabit link that was half used stayed jammed after a cut of 500 ms: some 33,000 packets still waited 2 s later.
-So the least windows of all switches now add up to 48 KiB, and that link is clear after 1.5 s, with a queue of 1.5 MB or of 150 KB.
+1. What is behind a known loss is left alone until that is made good (`switch/link/resend.rs`).
+2. The worker keeps a waiting packet for as long as its switch is sending.
+3. A resend that arrives vouches for its size for a second, and slows any search (`fabric/discovery.rs`).
+4. A window that has been cut is paced (`switch/link/window.rs`).
 
-At first, too, every loss halved the window. Three switches with 500 Mbit/s between them, a round trip of 2 ms and a loss of 1% then fell behind by 22,000 packets a second, for as long as that lasted. Now under 100 wait, as with no halving at all.
-To take from the window only what is lost was tried as well, and left the link of 200 switches jammed.
+The model ran 144 mixes, each after a cut: 3, 30 and 200 switches; `mtu` 1500 and 8900; six links from 20 Mbit/s to 1 Gbit/s, with queues of 6 to 150 KB; and four loads.
 
-The jam is left where a link is slow, busy or shallow. In the model, after a cut of 500 ms, the backlog still grew 4 s later in each of these. It does so too if every loss halves the window, but for the first, which then barely gains.
+| load | mixes | gain on their backlog at the end | of the others |
+| --- | --- | --- | --- |
+| 50%, packets of 1,328 bytes | 36 | 36 | |
+| 70%, packets of 1,450 bytes | 36 | 32 | all have 200 switches, and 20 Mbit/s or a queue of 6 KB |
+| 85%, which is 92% with headers | 36 | 23 | all have 20 Mbit/s, a queue of 6 KB, or 200 switches at `mtu` 8900 |
+| 50%, packets of 64,000 bytes | 36 | 33 | a queue of 32 KB on a gigabit link, or 200 switches on 20 Mbit/s |
 
-| switches | `mtu` | link | queue | use |
-| --- | --- | --- | --- | --- |
-| 3 | 1500 | 100 Mbit/s | 150 KB | 85% |
-| 3, 30 or 200 | 8900 | 100 Mbit/s | 150 KB | 60% |
-| 30 or 200 | 1500 | 20 Mbit/s | 64 KB | 50% |
-| 200 | 1500 | 100 Mbit/s | 32 KB | 50% |
-
-So did that of three switches on a half-used gigabit link with a queue of 32 KB and a round trip of 2 ms, after a cut of 200 ms. With a queue of 150 KB or more such a link always recovered.
-Part of the cause may be that each switch can always send one datagram, and that nothing paces a window. No fix for this part was tried.
+What is left has two causes. A switch whose only datagram is lost waits for a probe, 72 ms with 200 switches, so a link with a very short queue stands idle for up to a quarter of the time.
+And a path can still pass for narrow before any resend has arrived: the search and the smaller pieces then take a tenth of the link or more. No fix was tried for those.
 
 ## Cost
-A link that loses several percent, or many datagrams at once, for another reason than congestion now carries less: down to 16 KiB a round trip, or one datagram with 200 switches.
-In the model, those three switches get through three quarters of their traffic at a loss of 5%, and catch up once it ends. A burst into a shallow queue is still late:
-the drain above delayed packets by up to 98 ms in one run, and 154 in another.
+A link that loses several percent for another reason than congestion carries less: down to 16 KiB a round trip, or 245 bytes with 200 switches, where that was one datagram.
+A black hole that opens within a second of an ordinary loss is found up to a second later. With 200 switches a search takes 64 to 128 ms a round. Speed was not measured.
 
 ## Tests
-- `a_gigabit_link_with_a_queue_of_a_thousand_packets_recovers_from_a_short_cut`, `so_does_one_with_jumbo_frames` and `so_does_one_that_two_hundred_switches_share` in `crates/protocol/tests/rules/bottleneck.rs`. The 200 switches were tried only in this model.
-- `a_link_that_loses_one_datagram_in_a_hundred_still_carries_its_traffic`, beside them.
-- Expected to fail: `so_does_a_busy_one` and `so_does_a_slow_one_that_many_switches_share` in `crates/protocol/tests/rules/bottleneck.rs`.
-- In `make links`: `a_move_does_not_jam_the_link_to_its_destination_for_good` and `nor_does_a_switch_that_stalls_for_a_moment` in `crates/ferry/tests/links.rs`.
+In `crates/protocol/tests/rules/bottleneck.rs`: `a_gigabit_link_with_a_queue_of_a_thousand_packets_recovers_from_a_short_cut` and the tests after it that begin with `so_does`, and `a_link_that_loses_one_datagram_in_a_hundred_still_carries_its_traffic`.
+The 200 switches were tried only in this model. Expected to fail: `so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share`.
 
-The two in `make links` are the first reproductions. Run again, they lost none of 26,061 and 22,235 packets.
+In `make links`: `a_move_does_not_jam_the_link_to_its_destination_for_good` and `nor_does_a_switch_that_stalls_for_a_moment` in `crates/ferry/tests/links.rs`, which are the first reproductions.
 
 ## Known issue
-After a cut or a stall, the link from the switches to an instance can stay full of resent packets although it has room for the traffic, so that the instance's packets come later and later until the switches' stores are full and they shed. A model shows it on links of 100 Mbit/s or less that are 85% used, carry jumbo frames or serve many switches, and on a gigabit link with a queue of 32 KB; a half-used gigabit link with a queue of 150 KB or more always recovered. Give those links that much room and queue, and if one jams, lower the traffic to that instance.
+After a cut or a stall, a link from the switches to an instance that is 70% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it on links of 20 Mbit/s, with a queue of 6 KB, and with 200 switches on jumbo frames at 85%; and at 50% if all packets are of 64 KB. With ordinary packets a half-used link always recovered. Give those links that much room, and if one falls behind, lower the traffic to that instance.
 
 ## Review
-An independent review gave the model random loss of 1% and 5%, and round trips of up to 20 ms, with 3 switches and with 200. A stray loss starved a busy link, which is mended above. Without the halving, all three tests of recovery fail.
-A second review tried 66 mixes of switches, rates, queues and cuts, with and without the tolerance for stray losses. Many stay jammed either way, so the bug is open again.
+Two independent reviews of the window alone found that a stray loss starved a busy link, which is mended, and that many mixes stayed jammed. The four fixes since have not been reviewed.

@@ -10,7 +10,7 @@ use ferry_wire::{Peer, Time};
 const MAX_BYTES: usize = 8 << 20;
 /// About what it takes to keep track of one.
 const OVERHEAD_BYTES: usize = 256;
-/// Pieces are sent together, so one that is this much later is not worth waiting for.
+/// A piece that is lost is sent again at once or never, so one that is this much later than the last is not worth waiting for.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -26,6 +26,7 @@ pub struct Reassembly {
 struct Partial {
     from: Peer,
     number: u64,
+    /// When its latest piece came.
     since: Time,
     bytes: Vec<u8>,
     count: u8,
@@ -49,6 +50,7 @@ impl Reassembly {
         if (partial.bytes.len(), partial.count) != (piece.whole_bytes.into(), piece.count) {
             return Err(Malformed::OutOfRange);
         }
+        partial.since = now;
         partial.bytes[piece.range()].copy_from_slice(bytes);
         partial.has[usize::from(piece.index / 128)] |= 1 << (piece.index % 128);
         if partial.has.map(u128::count_ones).iter().sum::<u32>() < piece.count.into() {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferry_protocol::{Machine, Outbox, Switch, Worker};
+use ferry_wire::datagram::MAX_PACKET_BYTES;
 use ferry_wire::log::Record;
 use ferry_wire::message::{Message, Order};
 use ferry_wire::packet::build::{Packet, Transport};
@@ -37,6 +38,7 @@ pub struct Bench {
     /// All of the round trip is spent on the way back.
     way_back: VecDeque<(Time, SwitchId, Vec<u8>)>,
     round_trip: Duration,
+    packet_bytes: usize,
 }
 
 impl Bench {
@@ -72,6 +74,7 @@ impl Bench {
             random: fastrand::Rng::with_seed(0),
             way_back: VecDeque::new(),
             round_trip: Duration::ZERO,
+            packet_bytes: PACKET_BYTES,
         };
         bench.run(ms(1000), 0, true);
         bench
@@ -107,9 +110,9 @@ impl Bench {
             self.tier.now = self.tier.now + TURN;
             let now = self.tier.now;
             self.owed_bytes += self.bytes_per_turn * percent / 100;
-            while self.owed_bytes >= PACKET_BYTES {
-                self.owed_bytes -= PACKET_BYTES;
-                self.offer(PACKET_BYTES);
+            while self.owed_bytes >= self.packet_bytes {
+                self.owed_bytes -= self.packet_bytes;
+                self.offer(self.packet_bytes);
             }
             for (id, (switch, due)) in (0..).map(SwitchId).zip(&mut self.switches) {
                 if now < *due {
@@ -225,21 +228,58 @@ fn gains_on_its_backlog(mut bench: Bench, percent: usize) {
     );
 }
 
-// Known issue: journal/bug-jammed-link.md
 #[test]
-#[should_panic(expected = "the link stays jammed")]
 fn so_does_a_busy_one() {
     gains_on_its_backlog(Bench::new(3, 1500, 100, 150 << 10), 85);
 }
 
-// Known issue: journal/bug-jammed-link.md
 #[test]
-#[should_panic(expected = "the link stays jammed")]
 fn so_does_a_slow_one_that_many_switches_share() {
     gains_on_its_backlog(Bench::new(200, 1500, 20, 64 << 10), 50);
 }
 
-/// The pieces of a packet leave in one burst, of which this link takes 32 KiB.
+/// A probe of the path is then six times as large as a packet.
+#[test]
+fn so_does_a_slow_one_with_jumbo_frames() {
+    for switches in [3, 30, 200] {
+        gains_on_its_backlog(Bench::new(switches, 8900, 100, 150 << 10), 50);
+    }
+}
+
+#[test]
+fn so_does_one_whose_queue_is_an_eighth_of_its_round_trip() {
+    let mut bench = Bench::new(3, 1500, 1000, 32 << 10);
+    bench.round_trip = ms(2);
+    recovers(bench, ms(200));
+}
+
+/// Each packet takes two pieces, and waits at the worker for a long time.
+#[test]
+fn so_does_a_far_one_with_packets_that_are_split() {
+    let mut bench = Bench::new(3, 1500, 100, 150 << 10);
+    (bench.round_trip, bench.packet_bytes) = (ms(20), 1450);
+    gains_on_its_backlog(bench, 70);
+}
+
+/// Each switch has a window of one datagram, and waits for a probe whenever that is lost.
+// Known issue: journal/bug-jammed-link.md
+#[test]
+#[should_panic(expected = "the link stays jammed")]
+fn so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share() {
+    gains_on_its_backlog(Bench::new(200, 1500, 100, 6 << 10), 85);
+}
+
+#[test]
+fn the_longest_packet_gets_through_a_queue_that_takes_one_piece() {
+    for (switches, mtu) in [(3, 1500), (3, 1280), (200, 1500), (3, 8900)] {
+        let mut bench = Bench::new(switches, mtu, 100, 2 << 10);
+        bench.offer(MAX_PACKET_BYTES);
+        bench.run(ms(5000), 0, true);
+        assert_eq!(bench.left, [MAX_PACKET_BYTES], "{switches} switches at {mtu}");
+    }
+}
+
+/// This link takes a burst of 32 KiB.
 #[test]
 fn no_packet_is_accepted_that_a_shallow_queue_would_always_cut_short() {
     let mut bench = Bench::new(3, 1500, 100, 32 << 10);
@@ -249,9 +289,7 @@ fn no_packet_is_accepted_that_a_shallow_queue_would_always_cut_short() {
     assert_eq!(bench.waiting(), 0);
 }
 
-// Known issue: journal/bug-long-packet.md
 #[test]
-#[should_panic(expected = "stuck behind a jumbo packet")]
 fn nor_one_that_a_still_shallower_queue_would() {
     let mut bench = Bench::new(3, 1500, 100, 6 << 10);
     bench.offer(1000);

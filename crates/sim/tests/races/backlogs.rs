@@ -72,9 +72,7 @@ fn one_switchs_backlog_delays_no_packet_of_another_by_over_250_ms_on_rings() {
     assert!(delay < ms(250), "a healthy switch's packet waited for {delay:?}");
 }
 
-// Known issue: journal/bug-backlog-delays-others.md
 #[test]
-#[should_panic(expected = "a healthy switch's packet waited")]
 fn a_larger_backlog_delays_no_packet_of_another_switch_by_over_50_ms() {
     let delay = delay_beside_a_backlog(None, s(8));
     assert!(delay < ms(50), "a healthy switch's packet waited for {delay:?}");

@@ -49,9 +49,7 @@ fn a_packet_of_any_size_crosses_a_fabric_that_is_only_as_wide_as_configured() {
     assert_eq!(script.sum(&SWITCHES, "resent_packets_total"), 0);
 }
 
-// Known issue: journal/bug-long-packet.md
 #[test]
-#[should_panic(expected = "its switch dropped")]
 fn so_does_one_that_is_longer_than_any_jumbo_frame() {
     let mut script = Script::new();
     script.send_sizes((1380..=1450).chain([2900, 9000, 65_000])).end();

@@ -1,0 +1,69 @@
+//! A bundle that is too long for one datagram goes in pieces, each with a mark of its own.
+//!
+//! Only the pieces that are lost go again, and the worker adds them to those that it has. So a packet of any length gets
+//! through a queue that takes one piece at a time.
+
+use std::net::SocketAddr;
+
+use ferry_wire::Peer;
+use ferry_wire::datagram::{HEADER_BYTES, Header, PIECE_BYTES, Piece};
+
+use super::{Link, Turn};
+
+pub struct Pieces {
+    number: u64,
+    /// How long the payload of each may be.
+    pub bytes: usize,
+    /// The packets that they make up.
+    pending: u128,
+    /// Of each one's last sending. Zero while it is lost, or has yet to be sent.
+    marks: Vec<u64>,
+}
+
+impl Pieces {
+    pub fn has_mark(&self, mark: u64) -> bool {
+        mark != 0 && self.marks.contains(&mark)
+    }
+
+    /// Takes those with such marks for lost, and returns whether any is.
+    pub fn miss(&mut self, is_missed: impl Fn(u64) -> bool) -> bool {
+        self.marks.iter_mut().filter(|mark| is_missed(**mark)).for_each(|mark| *mark = 0);
+        self.marks.contains(&0)
+    }
+}
+
+impl Link {
+    /// Sends the run that is staged, which is that of this bundle: the pieces that are lost, or else all of them.
+    /// False if the window had no room for some.
+    pub(super) fn send_pieces(&mut self, position: usize, to: (Peer, SocketAddr), turn: &mut Turn) -> bool {
+        let all = Piece::all(turn.runs.len(), self.payload_bytes - HEADER_BYTES);
+        let (bundle, count) = (&mut self.bundles[position], all.len());
+        let (pending, bytes) =
+            (bundle.pending, (2 * HEADER_BYTES + PIECE_BYTES + turn.runs.len().div_ceil(count)));
+        let same = bundle.pieces.take().filter(|old| (old.pending, old.bytes) == (pending, bytes));
+        let mut pieces = same.unwrap_or_else(|| {
+            Box::new(Pieces { number: turn.fabric.number_split(), bytes, pending, marks: vec![0; count] })
+        });
+        if !pieces.marks.contains(&0) {
+            pieces.marks.fill(0);
+        }
+        for (piece, mark) in all.zip(&mut pieces.marks).filter(|(_, mark)| **mark == 0) {
+            if !self.may_send(turn.now, turn.pace) {
+                break;
+            }
+            self.advance_mark(PIECE_BYTES + piece.range().len(), turn);
+            *mark = self.mark;
+            let header = self.header(turn);
+            turn.out.push(to, |out| {
+                Header::BundlePiece { number: pieces.number }.write(out);
+                header.write(out);
+                piece.write_share(turn.runs, out);
+            });
+        }
+        let is_sent = !pieces.marks.contains(&0);
+        self.bundles[position].pieces = Some(pieces);
+        turn.counts.bundles += u64::from(is_sent);
+        turn.runs.clear();
+        is_sent
+    }
+}
