@@ -14,8 +14,8 @@ A worker with no time to spare serves the oldest first, in three ways. That is f
 3. Rings are read in the order in which they were written, and a link that returns to its ring writes the rest of its backlog there at once.
 
 ## Fix
-The first is eased: age counts only up to 250 ms. The race's delay on UDP is now 42 ms, but it still grows with the backlog and the load: 181 ms after a cut of 8 s, where it was 903.
-On rings that cut gives 1.25 s, and 2 s if the worker is 80% busy. Nothing was tried for the other two. A ring would need the same limit on what is on its way as a link on UDP has.
+The first is eased: age counts only up to 250 ms. Since the fixes of [jammed-link](bug-jammed-link.md) the race's delay on UDP is under 50 ms even after a cut of 8 s, where it was 903. Higher loads were not tried again.
+On rings that cut gives 1.45 s, and 2 s if the worker is 80% busy. Nothing was tried for the other two. A ring would need the same limit on what is on its way as a link on UDP has.
 
 In the simulator a fault now excuses delays and full stores only until three leases and half a second after it, and after any fault that comes in that time. A bad start or a lost log still excuses them for the rest of a run.
 So does any switch's fault, for that time, excuse every other switch's packets. That can be narrowed only once rings are mended.
@@ -26,7 +26,7 @@ None in speed. A backlog gets only the time that other traffic leaves, so by rea
 ## Tests
 In `crates/sim/tests/races/backlogs.rs`, both with the first reproduction's workload: `one_switchs_backlog_delays_no_packet_of_another_by_over_50_ms_on_udp`, which passes, and
 `one_switchs_backlog_delays_no_packet_of_another_by_over_250_ms_on_rings`, which is expected to fail.
-So is `a_larger_backlog_delays_no_packet_of_another_switch_by_over_50_ms`, on both transports. `one_switchs_backlog_makes_no_other_shed` passes.
+So is `a_larger_backlog_delays_no_packet_of_another_switch_by_over_50_ms_on_rings`, whose twin on UDP passes. `one_switchs_backlog_makes_no_other_shed` passes.
 `a_fault_excuses_no_delay_once_the_tier_has_got_over_it` in `crates/sim/tests/races/delays.rs` tests the checker.
 
 ## Known issue

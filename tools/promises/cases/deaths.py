@@ -194,7 +194,7 @@ def late_switch(death):
         expect(t.alive(new, data=b"x", switch=2) == 200, "the new flows were alive all along")
 
 
-@case("late-switch:alone", "B8 D52", 25, "late-switch-loss", SLEEPS)
+@case("late-switch:alone", "B8 D52", 25, load=SLEEPS)
 def lonely_switch():
     """Nor does one that is cut off from the heirs too."""
     with Tier(env=BY_UDP, instances=1) as t:

@@ -185,7 +185,7 @@ def drain_beside_a_full_link():
 
 @case("jam:busy", "D33 D39", 25, "jammed-link", ALONE, mbit=100, queue=150000, use=0.85, mtu=1500, switches=3)
 @case("jam:jumbo", "D33 D39", 25, load=ALONE, mbit=100, queue=150000, use=0.6, mtu=8900, switches=3)
-@case("jam:slow", "D33 D39", 25, "jammed-link", ALONE, mbit=20, queue=64000, use=0.5, mtu=1500, switches=30)
+@case("jam:slow", "D33 D39", 25, load=ALONE, mbit=20, queue=64000, use=0.5, mtu=1500, switches=30)
 def jam(mbit, queue, use, mtu, switches):
     """The link from the switches to an instance has room for its traffic. After a cut of half a second it catches up."""
 

@@ -42,7 +42,7 @@ def sizes():
         expect(all(packets[s.number].endswith(s.data) for s in t.seen), "all are whole")
 
 
-@case("sizes:long", "D34", 5, "long-packet", SLEEPS)
+@case("sizes:long", "D34", 5, load=SLEEPS)
 def long_packets():
     """So do packets that are longer than a jumbo frame."""
     lengths = [9216, 9217, 16000, 32000, 65000]

@@ -35,7 +35,6 @@ ROWS_OF = {
     "late-switch-loss": "B8 B12 D52",
     "leaderless-switch": "D32 D54",
     "long-backlog": "",
-    "long-packet": "B8 D34",
     "long-quarantine": "D49",
     "long-turn": "B14",
     "many-switches": "D41",

@@ -81,6 +81,7 @@ impl Life<'_> {
             let slots = heritage.iter().map(|legacy| legacy.slot).collect();
             self.membership
                 .note(self.now, Event::Serving { epoch: heritage[0].epoch, slots, inherited: true });
+            self.state.lease.inherited = self.state.lease.inherited.max(heritage[0].epoch);
             if heritage[0].epoch != Table::FIRST_EPOCH {
                 self.announce(heritage[0].epoch);
             }

@@ -67,11 +67,12 @@ impl Checker {
         self.process_ends(node);
     }
 
-    /// Only SIGTERM, or the end of its life, may take a switch out of service.
-    pub(super) fn judge_unreadiness(&mut self, node: &Node) {
+    /// Only SIGTERM, the end of its life, or a fault between it and the workers may take a switch out of service.
+    pub(super) fn judge_unreadiness(&mut self, now: Time, node: &Node) {
         let lives = node.process.as_ref().is_some_and(|process| process.incarnation.is_some());
         if let NodeId::Switch(id) = node.id
             && lives
+            && !self.troubles.disturbed(now)
             && self.packets.draining(id).is_none()
         {
             self.fail(Promise::NothingLost, format!("switch {id} has stopped being ready"));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferry_sim::fault::{Cue, Harm, Severs};
 use ferry_sim::traffic::SERVER;
-use ferry_sim::{Setup, Violation, ms, us};
+use ferry_sim::{Detail, Setup, Transcript, Violation, ms, us};
 use ferry_wire::api::{Goal, Outcome};
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
@@ -191,11 +191,54 @@ fn a_switch_that_was_frozen_passes_the_packets_of_the_heirs_flows_afterwards() {
     expect_a_live_flows_packet_to_pass(Harm::Freeze, ms(600));
 }
 
+#[test]
+fn a_switch_that_was_cut_off_from_everyone_passes_the_packets_of_the_heirs_flows_afterwards() {
+    expect_a_live_flows_packet_to_pass(cut(&[&COORDINATORS[..], &[B, C]].concat()), ms(600));
+}
+
+/// Switch 0 keeps a packet of the dead owner's connection from each tenth of a second, and has the table on time.
+#[test]
+fn an_heir_is_given_little_of_what_was_kept_for_the_dead_owner() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(100)).now(&[A], Harm::Crash, FOR_GOOD);
+    while script.servers(0) != [B] {
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        script.wait(ms(100));
+    }
+    let given = script.wait(s(1)).counter(B, "refused_total");
+    assert!(given <= 7 && script.counter(SWITCHES[0], "dropped_total") >= 14, "{given}");
+    script.end();
+}
+
+/// Switch 0 has missed the drain, and goes on sending to A, who might be forwarding.
 // Known issue: journal/bug-late-switch-loss.md
 #[test]
 #[should_panic(expected = "dropped a packet of the heir's live flow")]
-fn a_switch_that_was_cut_off_from_everyone_passes_the_packets_of_the_heirs_flows_afterwards() {
-    expect_a_live_flows_packet_to_pass(cut(&[&COORDINATORS[..], &[B, C]].concat()), ms(600));
+fn a_switch_that_has_missed_a_flip_and_the_heirs_word_passes_the_packets_of_the_heirs_flows() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    script.now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD).begin(Goal::Drain(InstanceId(0))).wait(s(2));
+    script.now(&[B], Harm::Crash, FOR_GOOD).wait(ms(1800));
+    script.now(&[A, C], mute(&SWITCHES[..1], BREAKS), ms(700));
+    while script.servers(0).iter().all(|&server| server == B) {
+        script.wait(ms(1));
+    }
+    let flow = script.wait(ms(5)).world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(10)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    let dropped = script.wait(s(5)).counter(SWITCHES[0], "dropped_total");
+    assert!(dropped == 0, "a late switch dropped a packet of the heir's live flow");
+}
+
+#[test]
+fn a_switch_that_hears_no_worker_is_not_ready() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).world.transcript = Transcript::new(Detail::Causes);
+    script.now(&[SWITCHES[0]], cut(&[A, B, C]), s(4)).wait(s(5));
+    let lines =
+        script.world.transcript.lines.iter().filter_map(|(_, line)| line.strip_prefix("switch 0 Ready"));
+    assert!(Vec::from_iter(lines).ends_with(&["(false)", "(true)"]), "{}", script.world.transcript);
+    script.end();
 }
 
 /// A dies as this strikes. Switch 0 is spared, and must reset its connection within five seconds.
