@@ -16,7 +16,7 @@ The first fix refused packets of over 9,216 bytes, and only moved the edge. It i
 A packet that one worker forwards to another still leaves in one burst. If that is cut short, the switch sends it to the new owner itself, once it has the flip or a redirect (reasoned).
 
 ## Cost
-A new kind of datagram. Each piece is 22 bytes longer, and a bundle that is split takes two more allocations at its switch. At `mtu = 1500` that is each packet of over 1,380 bytes or so. Speed was not measured.
+Two new kinds of datagram: a piece, and word that one which seemed lost was only late. Each piece is 22 bytes longer, and a bundle that is split takes two more allocations at its switch. At `mtu = 1500` that is each packet of over 1,380 bytes or so. Speed was not measured.
 
 ## Tests
 - `the_longest_packet_gets_through_a_queue_that_takes_one_piece`, `no_packet_is_accepted_that_a_shallow_queue_would_always_cut_short` and `nor_one_that_a_still_shallower_queue_would` in `crates/protocol/tests/rules/bottleneck.rs`.

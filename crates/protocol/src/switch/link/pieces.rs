@@ -33,6 +33,13 @@ impl Pieces {
 }
 
 impl Link {
+    /// The worker has put these pieces together, so it has none left to add to.
+    pub fn handle_whole(&mut self, number: u64) {
+        for bundle in self.bundles.iter_mut().take(self.sent) {
+            bundle.pieces.take_if(|pieces| pieces.number == number);
+        }
+    }
+
     /// Sends the run that is staged, which is that of this bundle: the pieces that are lost, or else all of them.
     /// False if the window had no room for some.
     pub(super) fn send_pieces(&mut self, position: usize, to: (Peer, SocketAddr), turn: &mut Turn) -> bool {
