@@ -75,7 +75,7 @@ impl Checker {
                 usurped = Some((slot, right.owner));
                 continue;
             }
-            self.packets.served(now, slot, me);
+            self.packets.served(now, self.histories.position(self.ledger.table.identity), slot, me);
             self.quarantines.served(now, slot, right.awaited.is_some());
             if let (Some(_), Some(proof)) = (right.awaited.take(), proof) {
                 self.branches.reach(proof);
