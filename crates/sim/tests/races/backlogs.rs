@@ -64,12 +64,12 @@ fn one_switchs_backlog_delays_no_packet_of_another_by_over_50_ms_on_udp() {
     }
 }
 
-// Known issue: journal/bug-backlog-delays-others.md
 #[test]
-#[should_panic(expected = "a healthy switch's packet waited")]
 fn one_switchs_backlog_delays_no_packet_of_another_by_over_250_ms_on_rings() {
-    let delay = delay_beside_a_backlog(Some(Rings::PLAIN), s(3));
-    assert!(delay < ms(250), "a healthy switch's packet waited for {delay:?}");
+    for cut_for in [s(3), s(8)] {
+        let delay = delay_beside_a_backlog(Some(Rings::PLAIN), cut_for);
+        assert!(delay < ms(250), "a healthy switch's packet waited for {delay:?}");
+    }
 }
 
 #[test]
