@@ -270,6 +270,15 @@ fn so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share() {
 }
 
 #[test]
+fn a_full_link_is_not_sent_much_more_than_it_carries() {
+    let mut bench = Bench::new(3, 1500, 100, 150 << 10);
+    bench.run(ms(500), 85, false);
+    bench.run(ms(2000), 85, true);
+    let (resent, accepted) = (bench.sum("resent_packets_total"), bench.sum("packets_total"));
+    assert!(resent < accepted, "{resent} resent of {accepted} accepted");
+}
+
+#[test]
 fn the_longest_packet_gets_through_a_queue_that_takes_one_piece() {
     for (switches, mtu) in [(3, 1500), (3, 1280), (200, 1500), (3, 8900)] {
         let mut bench = Bench::new(switches, mtu, 100, 2 << 10);
