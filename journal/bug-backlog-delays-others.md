@@ -37,4 +37,5 @@ When a switch comes back from a freeze or a cut of some seconds, its backlog can
 ## Review
 An independent review tried cuts of 1 to 8 s, loads of 60 to 90% and up to 200 switches. UDP keeps to 50 ms only in the mildest of them. From 70% load the healthy switches also shed packets, until
 shedding was changed for other reasons. That change lengthened the delay on rings, from 0.8 s to 1.25 s after a cut of 8 s.
-The limit on what goes into a ring has not been reviewed.
+Another read the limit on what goes into a ring, and tried a cut of 8 s at 80% load on both transports. The spare fifth of the worker takes 13 s over that backlog, which is longer than the checker's excuse,
+so it reports the delay, up to 2.1 s by then, of the packets that the same switch accepted later.

@@ -48,4 +48,6 @@ Run again, they lost none of 28,672 and 23,803 packets. The cases `jam:busy`, `j
 After a cut or a stall, a link from the switches to an instance that is 70% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it on links of 20 Mbit/s, with a queue of 6 KB, and with 200 switches on jumbo frames at 85%; and at 50% if all packets are of 64 KB. With ordinary packets a half-used link always recovered. Give those links that much room, and if one falls behind, lower the traffic to that instance.
 
 ## Review
-Two independent reviews of the window alone found that a stray loss starved a busy link, which is mended, and that many mixes stayed jammed. The four fixes since have not been reviewed.
+Two independent reviews of the window alone found that a stray loss starved a busy link, which is mended, and that many mixes stayed jammed. A third read the four fixes since. What waits at a worker is still bounded by `move_buffer`, and only a window that losses have cut is paced.
+On the release build, by UDP, 300,000 packets a second went through three rescales with no violation. A link near its worker's capacity was not tried.
+Reasoned, and not shown: a split bundle's last piece is a little shorter than the rest, and vouches for their size. A path whose MTU lies between the two may be found narrow late.

@@ -25,4 +25,4 @@ Two new kinds of datagram: a piece, and word that one which seemed lost was only
   Run again, all 9,461 accepted packets arrived. The case `sizes:long` of `tools/promises` holds.
 
 ## Review
-An independent review stopped a slot under the first fix, with a packet of 9,000 bytes and a queue of 6 KB. The new fix has not been reviewed.
+An independent review stopped a slot under the first fix, with a packet of 9,000 bytes and a queue of 6 KB. Another read the new fix and ran its races, and found nothing: a worker that has given up its pieces is sent them all again, and still keeps 8 MiB at most.
