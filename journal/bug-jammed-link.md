@@ -49,5 +49,5 @@ After a cut or a stall, a link from the switches to an instance that is 70% used
 
 ## Review
 Two independent reviews of the window alone found that a stray loss starved a busy link, which is mended, and that many mixes stayed jammed. A third read the four fixes since. What waits at a worker is still bounded by `move_buffer`, and only a window that losses have cut is paced.
-On the release build, by UDP, 300,000 packets a second went through three rescales with no violation. A link near its worker's capacity was not tried.
+On the release build, by UDP, 800,000 packets a second on four cores went through three rescales with no violation, three times, with the delays of the code before. One more run, on a swamped host, shed 0.4%. A worker near its capacity was not tried.
 Reasoned, and not shown: a split bundle's last piece is a little shorter than the rest, and vouches for their size. A path whose MTU lies between the two may be found narrow late.

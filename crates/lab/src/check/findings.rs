@@ -42,6 +42,7 @@ pub struct Finding {
     /// Where the packets went in. For a reset or a refusal, where those of the end that was told do.
     pub switch: SwitchId,
     /// When the packets went in. Only losses and refusals come in runs; other findings are one moment.
+    /// But a conflict with another flow's port lasts until its packet came out.
     pub sent: Span,
     pub count: u64,
     /// When the flow sent its first packet: it is not live if its owner has died since.
