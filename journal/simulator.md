@@ -258,7 +258,7 @@ All sweeps are on UDP unless they say otherwise.
 | `f93251d`, with all three mends | 1 + 2 | 3,000 | 3 | refused replies, not traced; one of these seeds had shown drifting-ages |
 | the same | 128 | 100 | 24 | 23 delays, as before, and one full store that was not traced |
 | the same | 64 | 1,500 | 0 | |
-| `db142b0`, with all three mends | 1 + 2 + 4 + 256; the same on rings | 6,000; 4,000 | 1; 1 | one tier, 2630000000000013046. One of its two switches restarted with no leader, and so [could not join](bug-leaderless-switch.md). No worker had a lease, as in last-voters. |
+| `b06c0f9d`, with all three mends | 1 + 2 + 4 + 256; the same on rings | 6,000; 4,000 | 1; 1 | one tier, 2630000000000013046. One of its two switches restarted with no leader, and so [could not join](bug-leaderless-switch.md). No worker had a lease, as in last-voters. |
 | the same | 2 + 4; 16 | 8,000; 4,000 | 0 | |
 
 No seed had two owners, or an accepted packet that was lost, doubled, reordered or given to the wrong client. That is about 60,000 seeds, and not the 100,000 on each transport that were wanted.
