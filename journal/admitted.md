@@ -8,7 +8,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 
 | what was admitted | its end |
 | --- | --- |
-| After a death, a late DNS answer can reach another client once three quarters of the ports are used | Mended for DNS, and open for other UDP with a short timeout: [late-dns](bug-late-dns.md) |
+| After a death, a late DNS answer can reach another client once three quarters of the ports are used | Mended: [late-dns](bug-late-dns.md) |
 | An heir notes 8,192 streams a slot, and anyone can fill that | Mended: [crowded-stream](bug-crowded-stream.md). Open beside it: [forged-strays](bug-forged-strays.md) |
 | A frozen worker sends its last batch on waking, after its heir serves | Open: [woken-owner](bug-woken-owner.md) |
 | One stray SYN-ACK in 255 passes an heir's check | Mended: [stray-syn-ack](bug-stray-syn-ack.md) |
@@ -18,8 +18,8 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | A partition with a switch that the owner never heard of ends a flow | Mended: [unknown-switch](bug-unknown-switch.md) |
 | A reply that waited over four leases is refused | Mended: [late-reply](bug-late-reply.md). Open for TCP when ports or room are short: [silent-switch](bug-silent-switch.md) |
 | A true restart is missed within 16 MB of sequence | Mended: [reused-port](bug-reused-port.md) |
-| A guessed reset cuts an idle connection to four minutes | Mended: [blind-reset](bug-blind-reset.md) |
-| Only its client keeps a UDP flow alive | Mended, but open for DNS, NTP and pings: [listener-remap](bug-listener-remap.md) |
+| A guessed reset cuts an idle connection to four minutes | Partly mended: [blind-reset](bug-blind-reset.md) |
+| Only its client keeps a UDP flow alive | Mended: [listener-remap](bug-listener-remap.md) |
 | A packet's arrival is too late if the wall clock is set back | Mended: [clock-set-back](bug-clock-set-back.md) |
 | The log's count of unconfirmed moves is not exact | Mended: [uncounted-release](bug-uncounted-release.md) |
 | A scale at 0 s is admitted with no room, or ends out of balance; `switch-smoke` once did too | Partly mended: [stale-plan](bug-stale-plan.md) |
@@ -48,7 +48,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 
 | what was admitted | its end |
 | --- | --- |
-| Nothing is shed for a worker that shares its core; `rescue` fails on eight cores | Mended: [shared-core](bug-shared-core.md) |
+| Nothing is shed for a worker that shares its core; `rescue` fails on eight cores | Partly mended: [shared-core](bug-shared-core.md) |
 | Heirs came after 5.2 and 8.1 s while the leader heard no instance | Mended: [late-heirs](bug-late-heirs.md) |
 | Heirs are late if most switches or old voters are dead, switches are late, the log is slow or down, or the heirs lack a configuration | Open: [late-heirs](bug-late-heirs.md) |
 | Holds and delays of 50 to 61 ms in the simulator: a long turn, or a step in traffic during a hold | Open: [long-turn](bug-long-turn.md), [large-hand-over](bug-large-hand-over.md). A seed that passes again proves nothing, so races stand for them |
@@ -73,7 +73,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | After a death, a share of new UDP is refused for one timeout | Open: [udp-after-death](bug-udp-after-death.md) |
 | The survivors of a full pool refuse | Open: [full-slot](bug-full-slot.md) |
 | The default `slots` left one address 1,000 ports a slot | Mended: [default-slots](bug-default-slots.md) |
-| A ping to the tier, a tenant's echo reply and GRE get no answer | Open: [unanswered-strays](bug-unanswered-strays.md) |
+| A ping to the tier, a tenant's echo reply and GRE get no answer | Mended: [unanswered-strays](bug-unanswered-strays.md) |
 | There is no quota: one host that scans can use up the pool | Open: [port-scan](bug-port-scan.md) |
 | A flood of refused DNS takes 60% of a core | Open, for what it does to other tenants: [worn-out-server](bug-worn-out-server.md) |
 | Half-open flows are never evicted | Open: [syn-flood](bug-syn-flood.md) |
@@ -99,6 +99,6 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | It excuses a swamped store, a reply to a port's next client, and 250 ms behind any past party that was busy | Not narrowed. Of 47,600 fresh seeds at 2514181, none used the first two, nor the third below capacity |
 | The judge bounds no packet's delay unless a scenario has `max_pause`, and one dropped datagram covers about 190 lost packets | Not narrowed. A slot's pause is always bounded, and such a loss makes a run invalid, never passed |
 | The judge accepts resets by an owner that was fenced with no fault to explain it | Not narrowed. The packets that such a death loses are not excused |
-| Seeds draw no more than 8 switches, no load between 41 and 119%, no shared core and no deadline of 40 ms, and do not time heirs | Not widened. Races stand for each: [many-switches](bug-many-switches.md), [stall-sheds](bug-stall-sheds.md), [shared-core](bug-shared-core.md), [deadline-40](bug-deadline-40.md), [late-heirs](bug-late-heirs.md) |
+| Seeds draw no more than 8 switches, no load between 41 and 119%, no shared core and no deadline of 40 ms, and do not time heirs | The [wider seeds](simulator.md) draw all of these but the deadline, though few are clean enough to be sampled. Races stand for each: [many-switches](bug-many-switches.md), [stall-sheds](bug-stall-sheds.md), [shared-core](bug-shared-core.md), [deadline-40](bug-deadline-40.md), [late-heirs](bug-late-heirs.md) |
 | Every simulated operation is forced, one test of heirs opens 8,000 flows where it had 16,000, and one of stalled links skips rings | Not put back. None is known to hide a bug |
 | Tests of real processes lean on the wall clock | Not changed. New ones that need idle cores go to `make links` and `make promises` |
