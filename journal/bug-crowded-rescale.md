@@ -28,3 +28,6 @@ If workers share cores that are already nearly full, growing the tier on that ma
 ## Review
 The fix trades one promise for another, and the broken 250 ms now has its marked test. It was kept, since a packet that a move causes to be shed is lost, and that ranks above time. For a crowding that lasts it only does harm.
 The test that such a move gets no fixed share has a longer queue, so that it still sheds. It asserts what it did, and its mutant fails it.
+
+The marked test of the 250 ms now takes the worst of three moments, 10, 20 and 30 ms into the move, because at 20 ms alone the bound had come to hold by luck: 215 ms, against 372 at 25 and 599 at 30.
+A second reader found it stricter than before. It keeps the old moment and the limit, and the run with no move must keep the bound at all three.

@@ -18,18 +18,22 @@ For a silent switch no fix can exist that keeps flows from being remapped: see [
 A worker that has missed a change of the switches could be sent the table by one of them. That was not tried.
 
 ## Cost
-A new switch is ready one broadcast of the table later. One that only the coordinators can hear is not ready at all. Nor is it while every other switch is dead and an instance is too, until those switches are forgotten.
+A new switch is ready one broadcast of the table later. It is not ready at all while the leader is out of touch with every other switch and with any one worker, even a spare. If those switches are dead, the tier carries nothing
+until they are forgotten or one of them starts again, where before the new switch took over at once.
 A switch's renewal has a new field.
 
 ## Tests
 - `flows_go_on_ending_with_no_leader`, `a_switch_which_nobody_on_the_owners_side_knows_of_takes_no_packet_until_one_does`, `a_new_switch_takes_packets_though_all_the_others_are_dead` and
   `or_once_they_are_forgotten_if_an_instance_is_dead_too` in `crates/sim/tests/races/watermark.rs`.
-- Expected to fail: `udp_flows_go_on_opening_beside_a_dead_switch` and `and_in_a_worker_that_has_heard_no_leader_since_a_switch_joined` in `crates/sim/tests/races/watermark.rs`.
+- `a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_only_one_other_knows` and `a_new_switch_gets_its_table_though_the_leader_or_all_the_others_or_it_itself_starts_again` in `crates/sim/tests/races/watermark.rs`.
+- Expected to fail: `a_new_switch_takes_packets_though_the_others_and_a_spare_are_dead_and_not_forgotten`, `udp_flows_go_on_opening_beside_a_dead_switch` and `and_in_a_worker_that_has_heard_no_leader_since_a_switch_joined` in `crates/sim/tests/races/watermark.rs`.
 
 On the shipped program the case `leaderless-udp` opened 1,800 of 3,600 flows, and now opens all. `kept-udp` shows what is left.
 
 ## Known issue
-While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Start the switch again, or `ferry forget` it. The same happens in an instance that has heard no leader since a switch last started or stopped, until it hears one.
+While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Start the switch again, or `ferry forget` it. The same happens in an instance that has heard no leader since a switch last started or stopped, until it hears one. And if every switch is dead, and any instance is dead or frozen too, a switch with a new id does not become ready: start it with an old one's id and address, or `ferry forget` the old ones.
 
 ## Review
-The review of silent-switch found it, and made the fix, which has had no second reader.
+The review of silent-switch found it, and made the fix. A second reader found no way to end a flow whose packet is in a switch that its worker does not know of. Races tried a newcomer that only one switch knows of,
+with that one then cut off or restarted, and a restart of the leader, of all the other switches or of the newcomer while it waits. Founding, a restore and a voter's restart wait for nobody: that was only read.
+The one lasting wait that was found is under Cost. It is new with the fix and now has a marked test. The fix stays, since that wait takes the loss of every switch and an operator can end it. The shipped program was not run again.

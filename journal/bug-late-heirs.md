@@ -60,6 +60,9 @@ On the shipped program, a death while the leader hears no instance lost 31,964 p
 - `heirs_serve_within_five_seconds_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
 - `heirs_serve_within_five_seconds_though_the_only_former_voter_dies_with_the_owner` in `crates/sim/tests/races/switches.rs`
 
+Seed 700789, which is not in the sample, breaks `BoundedPause` by the first case that is left. One of two instances dies, and the other stops hearing the coordinators for 4 s, just before a new configuration. It is named heir after 0.6 s,
+and serves only when the cut heals, 3.4 s later. Packets wait until then, and the checker objects to the first that came after its allowance for the death, which waited 1.05 s.
+
 ## Known issue
 
 A dead instance's connections stay silent for over five seconds, and its slots take no new ones, while most switches are dead or late, the log is slow or down, `ferry status` lists a `foreign` node, or the instances that would inherit are cut off

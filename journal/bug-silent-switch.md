@@ -42,7 +42,7 @@ If ports or room are short while a switch is frozen or cut off, a TCP connection
 ## Review
 No remap and no packet to a wrong client was found, by reading; `answered_ns` only keeps a watermark that was true. The fix brought [kept-udp](bug-kept-udp.md), which only refuses, so it stays.
 
-The three checkers excused a long quarantine after any fault of the coordinators or the log. Now they do so only if a switch has come or gone too, or in the simulator if a move has begun. That change has had no second reader.
+The three checkers excused a long quarantine after any fault of the coordinators or the log. Now they do so only if a switch has come or gone too, or in the simulator if a move has begun. A second reader found, by reading, that each now excuses only what it did before, or less.
 They are still wider than the rule. The simulator allows three leases and half a second after every other fault but an instance's crash, and all three allow for faults on paths other than the heir's.
 So there they could hide a late end with no silent switch, and only runs with no such fault, like `a_quarantine_ends_soon_after_its_timeout`, would show it. The simulated operator forgets only a switch that is dead for good.
 

@@ -20,4 +20,7 @@ A worker that has heard no leader since the switches changed keeps idle flows as
 `a_switch_which_nobody_on_the_owners_side_knows_of_takes_no_packet_until_one_does` in `crates/sim/tests/races/watermark.rs`. That is the first reproduction, in which the new switch now waits.
 
 ## Review
-Only read. The audit now excuses a flow that outlives its timeout while any instance is out of touch as a switch comes or goes, which is wider than the rule: only its owner counts.
+The first reproduction used to assert that the new switch took the reply, and that it passed. It now asserts that the switch takes nothing, which is as strict about a wrong answer, but accepts that the reply is lost at a switch that is not ready.
+It fails without the wait. `a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_only_one_other_knows` keeps the old assertions for a switch that is ready, and fails if switches keep quiet about a newcomer.
+
+The audit now excuses a flow that outlives its timeout while any instance is out of touch as a switch comes or goes, which is wider than the rule: only its owner counts.

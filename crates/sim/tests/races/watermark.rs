@@ -246,6 +246,47 @@ fn or_once_they_are_forgotten_if_an_instance_is_dead_too() {
     assert!(opens_through(script.wait(s(2)), 3));
 }
 
+/// Each time, the new switch joins while the others cannot hear of it.
+#[test]
+fn a_new_switch_gets_its_table_though_the_leader_or_all_the_others_or_it_itself_starts_again() {
+    for victims in [&[LEADER][..], &SWITCHES, &[switch(3)]] {
+        let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+        script.wait(s(1)).now(&[&SWITCHES[..], &[C]].concat(), cut(&COORDINATORS), s(2));
+        script.world.add_switch(SwitchId(3));
+        assert!(!opens_through(script.wait(ms(500)), 3));
+        assert!(opens_through(script.now(victims, Harm::Crash, s(1)).wait(s(6)), 3), "after {victims:?}");
+    }
+}
+
+/// The one switch that knows of the newcomer is cut off from A, or starts again. The reply waits for two leases.
+#[test]
+fn a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_only_one_other_knows() {
+    for harm in [None, Some(cut(&[A])), Some(Harm::Crash)] {
+        let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+        let side = [A, B, C, SWITCHES[1], SWITCHES[2]];
+        script.wait(s(1)).now(&side, cut(&[&COORDINATORS[..], &[switch(3)]].concat()), s(5));
+        let flow = script.world.traffic.open(SlotId(0), true, false);
+        script.wait(ms(10)).world.add_switch(SwitchId(3));
+        script.wait(ms(500));
+        if let Some(harm) = harm {
+            script.now(&SWITCHES[..1], harm, s(1));
+        }
+        script.wait(ms(500)).world.traffic.talk_through(flow, SERVER, SwitchId(3));
+        assert_eq!(script.wait(s(6)).counter(switch(3), "packets_total"), 1);
+        end_with_no_refusal(script);
+    }
+}
+
+// Known issue: journal/bug-kept-udp.md
+#[test]
+#[should_panic(expected = "the only switch that runs takes no packet")]
+fn a_new_switch_takes_packets_though_the_others_and_a_spare_are_dead_and_not_forgotten() {
+    let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+    script.wait(s(1)).now(&[&SWITCHES[..], &[C]].concat(), Harm::Crash, s(600));
+    script.wait(s(3)).world.add_switch(SwitchId(3));
+    assert!(opens_through(script.wait(s(30)), 3), "the only switch that runs takes no packet");
+}
+
 #[test]
 fn flows_go_on_ending_with_no_leader() {
     let script = &mut quiet();
