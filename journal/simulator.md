@@ -267,5 +267,7 @@ No seed had two owners, or an accepted packet that was lost, doubled, reordered 
 **Where the checker was wrong.** It kept a closed connection's public port for it, though the client had begun its next connection from the same port, and had been given another since that address was retired.
 The old one is over then. Its hold-down is still checked.
 
-**Review.** That excuse began as soon as a switch had accepted the next SYN. A review narrowed it to when the tier has opened the next connection, which has had no second reader. With that, 3,000 seeds of 1 + 2 + 4 + 256 passed, in which a stranger got such a port twice, and so did 1,700 of kind 4.
+**Review.** That excuse began as soon as a switch had accepted the next SYN. A review narrowed it to when the tier has opened the next connection. With that, 3,000 seeds of 1 + 2 + 4 + 256 passed, in which a stranger got such a port twice, and so did 1,700 of kind 4.
 No ordinary seed can use the excuse, since each flow there has a client of its own. And 636 ordinary seeds, from nine ranges, gave the same verdicts, and the same sums of steps and of branches, just before the wider draws were added and just after.
+A second reader found, by reading, that the narrowing only takes an excuse away, and that what is left cannot hide a port handed out twice. A client's port is used again only after both ends have closed and no packet is left anywhere.
+If the next connection keeps the public port, a stranger is judged against that one. If it gets another, the old one's hold-down is judged first, and is not excused.
