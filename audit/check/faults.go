@@ -74,6 +74,8 @@ type timeline struct {
 	silent [plan.Switches]spans
 	// For each switch: when it had SIGTERM, and may have finished draining.
 	drained [plan.Switches]spans
+	// stillWatermark is when the watermark may have stood still.
+	stillWatermark spans
 }
 
 // newTimeline takes `passed`: when the packets that came through each switch were sent.
@@ -106,6 +108,7 @@ func newTimeline(faults []record.Fault, doubt time.Duration, notes []record.Note
 	for instance := range plan.Instances {
 		t.tracePaths(instance)
 	}
+	t.traceWatermark()
 	return t
 }
 
@@ -334,12 +337,12 @@ func (t *timeline) arrival(now instant) span {
 // mayKeepFlows says that the watermark may have stood still for the whole span. For want of a leader it does so only if a
 // switch has come or gone meanwhile.
 func (t *timeline) mayKeepFlows(during span) bool {
-	return t.stillWatermark().within(during) >= during.length()
+	return t.stillWatermark.within(during) >= during.length()
 }
 
 // watermarkPasses is by when the watermark must have passed an instant, apart from its usual lag.
 func (t *timeline) watermarkPasses(mark instant) instant {
-	for _, s := range t.stillWatermark() {
+	for _, s := range t.stillWatermark {
 		if s.begin <= mark+usualLag {
 			mark = max(mark, s.end)
 		}
@@ -347,7 +350,7 @@ func (t *timeline) watermarkPasses(mark instant) instant {
 	return mark
 }
 
-func (t *timeline) stillWatermark() spans {
+func (t *timeline) traceWatermark() {
 	lists := append([]spans{t.stalls}, t.silent[:]...)
 	silent := union(t.silent[:]...)
 	for instance, unheard := range t.unheard {
@@ -357,7 +360,7 @@ func (t *timeline) stillWatermark() spans {
 	for id := range t.slow {
 		lists = append(lists, t.slow[id][:]...)
 	}
-	return union(lists...)
+	t.stillWatermark = union(lists...)
 }
 
 // passedOver is when a switch may be sending to an instance that has left: "A switch is passed over only if neither the
