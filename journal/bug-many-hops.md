@@ -35,3 +35,5 @@ those failures, so they may be [waits for a core](bug-core-wait.md). That was no
 
 With the keeping back it failed twice in eight runs beside builds, with 50 and 84 ms. Then it passed 31 times with probes for kept packets and for waits for a core, so the failures are still not traced.
 None of those 31 kept a packet back.
+
+At 6604b81c it **failed on 16 cores that nothing else used**, with 55 ms, where the longest hold was 6.3 ms and no move aborted. So builds do not explain it, and it is [not yet traced](admitted.md#time).

@@ -49,6 +49,7 @@ ROWS_OF = {
     "shared-destination": "D41",
     "silent-switch": "D5 D52",
     "slow-link": "",
+    "slow-search": "B14 D34",
     "slow-to-drop": "D36",
     "stale-plan": "D57 D61",
     "stall-sheds": "D39 D41",

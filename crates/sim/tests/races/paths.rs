@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferry_sim::fault::{Harm, Site};
-use ferry_sim::{Setup, ms};
+use ferry_sim::{Rings, Setup, ms};
 use ferry_wire::api::{NarrowPaths, Request, Response, Status};
 use ferry_wire::datagram::MAX_PACKET_BYTES;
 use ferry_wire::{InstanceId, SlotId, SwitchId};
@@ -64,6 +64,25 @@ fn a_path_that_turns_into_a_black_hole_keeps_no_packet_waiting_for_long() {
         let waited = script.world.checker.longest_delay;
         assert!(waited < ms(50), "{waited:?} at {mtu}");
     }
+}
+
+// Known issue: journal/bug-slow-search.md
+#[test]
+#[should_panic(expected = "behind a path that had narrowed")]
+fn nor_does_one_that_has_just_lost_a_small_packet() {
+    let [wide, narrow] = [8900, 1500].map(|mtu| {
+        let mut setup = Setup::plain(2);
+        setup.rings = Some(Rings { is_mixed: true, ..Rings::PLAIN });
+        setup.config.mtu = 8900;
+        let mut script = Script::with(setup);
+        // This one shares no host with A.
+        script.world.traffic.switches = vec![SwitchId(1)];
+        script.wait(s(1)).now(&[A], cut(&[switch(1)]), ms(2)).send_sizes([100; 3]).wait(ms(200));
+        script.now(&[A], Harm::Narrow(mtu), FOR_GOOD).send_sizes([8500, 100, 1450]).wait(s(5));
+        script.world.checker.longest_delay
+    });
+    assert!(wide < ms(50), "the loss alone took {wide:?}");
+    assert!(narrow < ms(50), "a packet waited {narrow:?} behind a path that had narrowed");
 }
 
 #[test]
