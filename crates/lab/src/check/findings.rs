@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use ferry_wire::{SlotId, SwitchId, Time};
+use ferry_wire::{SlotId, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use super::{Protocol, Span};
@@ -45,9 +45,9 @@ pub struct Finding {
     /// But a conflict with another flow's port lasts until its packet came out.
     pub sent: Span,
     pub count: u64,
-    /// When the flow sent its first packet: it is not live if its owner has died since.
+    /// From when the first packet to show the flow's mapping went in until it came out. That tells whose flow it is.
     /// For a port conflict, the flow that held the port. Meaningless for a run or a duplicate.
-    pub opened: Time,
+    pub mapped: Span,
     /// Of the flow. A run of losses may be of both.
     pub protocol: Protocol,
     /// For refusals: within a timeout before each, the tier had refused a server's UDP that could have been of that flow.

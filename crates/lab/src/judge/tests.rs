@@ -360,6 +360,51 @@ fn a_death_excuses_the_resets_of_its_flows_and_nothing_that_is_wrong() {
     assert_fails(&stage, "none may be");
 }
 
+/// How many of a reset of that flow, and a second grant of its port, are violations.
+fn counted_against_a_flow(stage: &Stage, mapped: std::ops::RangeInclusive<u64>) -> (u64, u64) {
+    let mut stage = stage.clone();
+    for (kind, sent) in [(Kind::Reset, 9500..=9500), (Kind::PortConflict, 6900..=9500)] {
+        stage.finds(kind, 0, sent, 1);
+        stage.mapped(mapped.clone());
+    }
+    let violations = stage.judge().violations;
+    (violations.wrongly_reset, violations.port_conflicts)
+}
+
+#[test]
+fn a_flow_whose_first_packet_waited_for_the_heir_did_not_die_with_the_owner() {
+    let mut stage = Stage::new("");
+    stage.harm(KILL_A, 3000, None);
+    stage.inherit(A, B, 5000, 7000);
+    assert_eq!(counted_against_a_flow(&stage, 2990..=3001), (0, 0));
+    for waited in [2990..=7001, 6500..=7001] {
+        assert_eq!(counted_against_a_flow(&stage, waited), (1, 1));
+    }
+}
+
+#[test]
+fn a_dead_flows_port_is_free_for_a_packet_that_waited_for_the_heir_and_for_none_that_came_out_before() {
+    let mut stage = Stage::new("");
+    stage.harm(KILL_A, 3000, None);
+    stage.inherit(A, B, 5000, 7000);
+    stage.finds(Kind::PortConflict, 0, 6500..=7001, 1);
+    assert_passes(&stage);
+    stage.finds(Kind::PortConflict, 0, 2990..=3001, 1);
+    assert_fails(&stage, "1 flows were given a port that was not free");
+}
+
+#[test]
+fn a_flow_whose_first_packet_a_frozen_owner_sent_on_waking_died_with_it() {
+    let mut stage = Stage::new("");
+    stage.harm(FREEZE_A, 3000, Some(9000));
+    stage.says(A, 2900, Event::Leased { until: ms(4900) });
+    stage.inherit(A, B, 5000, 7000);
+    assert_eq!(counted_against_a_flow(&stage, 2990..=9001), (0, 0));
+    for heirs in [2990..=7001, 3001..=9001, 2000..=9001] {
+        assert_eq!(counted_against_a_flow(&stage, heirs), (1, 1));
+    }
+}
+
 #[test]
 fn only_what_a_frozen_owner_had_processed_is_set_apart() {
     let mut stage = Stage::new("");

@@ -179,11 +179,17 @@ impl Stage {
             switch: SwitchId(0),
             sent,
             count,
-            opened: ms(2),
+            mapped: Span::at(ms(2)),
             protocol: crate::check::Protocol::Udp,
             follows_stray: false,
         };
         self.recording.traffic.findings.listed.push(finding);
+    }
+
+    /// The flow of the last finding got its mapping by a packet that went in and came out at these times.
+    pub fn mapped(&mut self, within: RangeInclusive<u64>) {
+        let finding = self.recording.traffic.findings.listed.last_mut().unwrap();
+        finding.mapped = Span::between(ms(*within.start()), ms(*within.end()));
     }
 
     /// At switch 0.

@@ -10,6 +10,7 @@ use super::bench::{Bench, Transit, sound};
 use super::fake_tier::{Parts, Record};
 use super::{found, kinds};
 use crate::check::Kind::*;
+use crate::check::Span;
 use crate::traffic::shard::Phase;
 use crate::traffic::{Command, Outcome, addresses};
 
@@ -184,6 +185,36 @@ fn a_port_conflicts_with_an_open_flow_of_either_protocol_and_with_one_that_rests
     assert!(found(&reuse_port(|flow| flow.tuple.protocol == Udp)).contains(&(PortConflict, 1)));
     let resting = reuse_port(|flow| flow.tuple.protocol == Tcp && flow.expires < never);
     assert!(found(&resting).contains(&(PortConflict, 1)));
+}
+
+/// The judge tells by these times whether a flow is a dead owner's or its heir's.
+#[test]
+fn a_conflict_and_a_reset_say_when_the_packets_that_got_the_port_went_in_and_came_out() {
+    let mut bench = Bench::new(|scenario| scenario.traffic.new_per_second = 1000).start();
+    bench.run_ms(10);
+    bench.frozen = (0..3).map(SwitchId).collect();
+    bench.run_ms(200);
+    let (thawed, mut port) = (bench.now, None);
+    bench.frozen.clear();
+    bench.defect = Box::new(move |mut transit| {
+        if is_nat_syn(&transit) && transit.slot == SlotId(1) {
+            let first = *port.get_or_insert(transit.output.ends()[0]);
+            set_source(&mut transit.output, first);
+        }
+        sound(transit)
+    });
+    bench.run_ms(1);
+    let came_out = bench.now;
+    bench.defect = Box::new(sound);
+    bench.tier.flows.retain(|_, flow| flow.slot != SlotId(2) || flow.opened < came_out);
+    bench.run_ms(100);
+
+    let findings = bench.finish().findings.listed;
+    let waited = |span: Span| span.first <= thawed && span.last == came_out;
+    let first = |kind, slot| findings.iter().find(|it| (it.kind, it.slot) == (kind, SlotId(slot))).unwrap();
+    let (conflict, reset) = (first(PortConflict, 1), first(Reset, 2));
+    assert!(waited(conflict.sent), "{conflict:?}");
+    assert!(waited(conflict.mapped) && waited(reset.mapped), "{conflict:?}, {reset:?}");
 }
 
 #[test]

@@ -185,7 +185,7 @@ fn flows_that_die_with_their_owner_are_reset_once_and_replaced() {
     let outcome = bench.finish();
     assert_eq!(kinds(&outcome), [Reset, Refused]);
     let resets = outcome.findings.listed.iter().filter(|finding| finding.kind == Reset);
-    assert_eq!(resets.filter(|reset| reset.opened < death && death < reset.sent.first).count(), 1000);
+    assert_eq!(resets.filter(|reset| reset.mapped.last < death && death < reset.sent.first).count(), 1000);
     assert_near(outcome.totals.offered_packets, 31_000, 1);
     assert!(outcome.totals.flows_at_end > 450);
 }
