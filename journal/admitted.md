@@ -98,8 +98,9 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | The simulator excuses a TCP flow for good once it was reopened | Not narrowed. The four seeds that were traced were harmless |
 | It excuses a swamped store, a reply to a port's next client, and 250 ms behind any past party that was busy | Not narrowed. Of 47,600 fresh seeds at 2514181, none used the first two, nor the third below capacity |
 | The judge bounds no packet's delay unless a scenario has `max_pause`, and one dropped datagram covers about 190 lost packets | Not narrowed. A slot's pause is always bounded, and such a loss makes a run invalid, never passed |
-| The judge takes a flow whose SYN waited for an heir for the dead owner's, and so excuses a second grant of its port, or its reset | Not narrowed, and not known to hide a bug: [late-switch-loss](bug-late-switch-loss.md#review) |
+| The judge takes a flow whose SYN waited for an heir for the dead owner's, and so excuses a second grant of its port, or its reset | Mended: it dates a flow by when its mapping came out. See [late-switch-loss](bug-late-switch-loss.md#review) |
 | The judge accepts resets by an owner that was fenced with no fault to explain it | Not narrowed. The packets that such a death loses are not excused |
 | Seeds draw no more than 8 switches, no load between 41 and 119%, no shared core and no deadline of 40 ms, and do not time heirs | The [wider seeds](simulator.md) draw all of these but the deadline, though few are clean enough to be sampled. Races stand for each: [many-switches](bug-many-switches.md), [stall-sheds](bug-stall-sheds.md), [shared-core](bug-shared-core.md), [deadline-40](bug-deadline-40.md), [late-heirs](bug-late-heirs.md) |
 | Every simulated operation is forced, one test of heirs opens 8,000 flows where it had 16,000, and one of stalled links skips rings | Not put back. None is known to hide a bug |
+| The autoscaler's test on real processes asked for causes that depend on the machine's speed | Mended: [a cause that load can hide](sharing-a-machine.md#a-cause-that-load-can-hide) |
 | Tests of real processes lean on the wall clock | Not changed. New ones that need idle cores go to `make links` and `make promises` |

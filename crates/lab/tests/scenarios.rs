@@ -119,15 +119,26 @@ fn every_kind_of_step_works() {
     assert!(report["excused"]["flows"].as_u64() > Some(0));
 }
 
-/// Which sizes it takes depends on the machine. The simulator's races have those.
-#[test]
-fn a_tier_that_sizes_itself_keeps_every_promise() {
-    let report = Bench::new().run("faults/autoscaler.toml", &[], 0);
+/// Runs a tier that sizes itself, which must keep every promise, and act for each of these causes.
+fn assert_acts_for(scenario: &str, expected: &[&str]) {
+    let report = Bench::new().run(scenario, &[], 0);
     let operations = report["operations"].as_array().unwrap();
     let causes: Vec<_> = operations.iter().map(|it| it["why"].as_str().unwrap_or("a step")).collect();
-    for cause in ["slot", "instance 0 died", "a step", "fewer would have done"] {
+    for cause in expected {
         assert!(causes.iter().any(|it| it.contains(cause)), "{causes:?}");
     }
+}
+
+/// Which sizes it takes, and when, depends on the machine. So the death may be made good by a growth or a shrink that
+/// load set off, and then no operation names it. The next test has the causes that load can hide.
+#[test]
+fn a_tier_that_sizes_itself_keeps_every_promise() {
+    assert_acts_for("faults/autoscaler.toml", &["slot", "a step"]);
+}
+
+#[test]
+fn a_tier_that_sizes_itself_replaces_the_dead_and_shrinks_after_an_operator() {
+    assert_acts_for("faults/autoscaler-idle.toml", &["instance 0 died", "a step", "fewer would have done"]);
 }
 
 /// One cell for each party and each moment, with every fault among them. `make matrix` runs all hundred.
