@@ -152,7 +152,7 @@ the shield against other work. Real-time priority is safe only for threads that 
 
 The test of `faults/autoscaler.toml` asked for an operation whose cause is "instance 0 died", and once found none. Twelve runs at idle priority, under a load average of 110 to 190, lacked it five times.
 All twelve failed by the clock too, so they show only how it can happen. The tier was right in the three that we traced. A death is noticed after 2 s, and load may change the wanted size meanwhile.
-A growth that began 0.5 s after the kill took a spare in the dead instance's place, and so did a shrink that began after 0.3 s. In the third, the heirs were followed by a growth, whose reason was the later one.
+A growth that began 0.5 s after the kill took a spare in the dead instance's place, and a shrink that began after 0.3 s needed none. In the third, the heirs were followed by a growth, whose reason was the later one.
 "Fewer would have done" was as frail: it comes over 4 s after the operator's scale has settled, which leaves that scale under 2 s of the 4 that it is allowed.
 
 That scenario is unchanged, and is still held to every promise, but no longer to those two causes. `faults/autoscaler-idle.toml` is held to them. Its tier is nearly idle and at its minimum, and its steps are as far apart as the judge's own limits.
