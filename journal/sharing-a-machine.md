@@ -157,3 +157,8 @@ A growth that began 0.5 s after the kill took a spare in the dead instance's pla
 
 That scenario is unchanged, and is still held to every promise, but no longer to those two causes. `faults/autoscaler-idle.toml` is held to them. Its tier is nearly idle and at its minimum, and its steps are as far apart as the judge's own limits.
 In six runs under a load average of 170 it named the death every time, and the shrink whenever the scale kept `rescale_within`. Both scenarios are still held to 50 ms, which a swamped machine cannot keep.
+
+**Review.** A second reader found the two tests less strict than the one: neither asked for those two causes under load, and the simulator's races had them only apart.
+`under_load_it_acts_for_a_hot_slot_a_rise_with_no_leader_a_death_and_a_fall_after_an_operator` in `crates/sim/tests/races/autoscaling.rs` now tells the scenario's whole story, and asks for every operation, with its size and its cause.
+Real processes are still judged on whatever they do under load, but only the simulator must name those causes there.
+The reader found no way for the idle scenario to miss a cause in a run that keeps the judge's limits: its workers are 2% busy, growth needs 77%, and the shrink is due about 2.3 s after a scale that must settle 4 s before the end.

@@ -130,7 +130,8 @@ fn assert_acts_for(scenario: &str, expected: &[&str]) {
 }
 
 /// Which sizes it takes, and when, depends on the machine. So the death may be made good by a growth or a shrink that
-/// load set off, and then no operation names it. The next test has the causes that load can hide.
+/// load set off, and then no operation names it. The next test has the causes that load can hide, and
+/// the simulator's races have them under load.
 #[test]
 fn a_tier_that_sizes_itself_keeps_every_promise() {
     assert_acts_for("faults/autoscaler.toml", &["slot", "a step"]);
