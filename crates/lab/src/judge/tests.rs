@@ -400,7 +400,9 @@ fn a_flow_whose_first_packet_a_frozen_owner_sent_on_waking_died_with_it() {
     stage.says(A, 2900, Event::Leased { until: ms(4900) });
     stage.inherit(A, B, 5000, 7000);
     assert_eq!(counted_against_a_flow(&stage, 2990..=9001), (0, 0));
-    for heirs in [2990..=7001, 3001..=9001, 2000..=9001] {
+    // A freeze is recorded before its signal is sent, so the owner works on for a moment.
+    assert_eq!(counted_against_a_flow(&stage, 3001..=9001), (0, 0));
+    for heirs in [2990..=7001, 3001..=7001, 3051..=9001, 2000..=9001] {
         assert_eq!(counted_against_a_flow(&stage, heirs), (1, 1));
     }
 }

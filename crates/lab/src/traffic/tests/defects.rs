@@ -243,6 +243,27 @@ fn a_port_of_another_shard_is_a_conflict() {
     assert!(found(&outcome).contains(&(PortConflict, 1)));
 }
 
+/// The judge excuses a conflict if the slot's owner has died since `mapped`. That does not free another slot's port.
+#[test]
+fn a_live_port_of_another_slot_is_not_dated_by_its_holder() {
+    let mut bench = Bench::new(|scenario| scenario.traffic.new_per_second = 1000).start();
+    bench.run_ms(100);
+    let is_open_nat = |flow: &&Record| {
+        flow.mapping.ip() == &addresses::public(0).address && flow.expires == ferry_wire::Time::NEVER
+    };
+    let holder = bench.tier.flows.values().filter(is_open_nat).max_by_key(|flow| flow.mapping).unwrap();
+    let (slot, mut port, before) = (holder.slot, Some(holder.mapping), bench.now);
+    bench.defect = Box::new(move |mut transit| {
+        let port = port.take_if(|_| is_nat_syn(&transit) && transit.slot != slot);
+        port.inspect(|&port| set_source(&mut transit.output, port));
+        sound(transit)
+    });
+    bench.run_ms(200);
+    let findings = bench.finish().findings.listed;
+    let conflict = findings.iter().find(|it| it.kind == PortConflict).unwrap();
+    assert!(conflict.slot != slot && conflict.mapped.last >= before, "{conflict:?}");
+}
+
 #[test]
 fn a_reset_of_an_open_flow_is_found_whichever_end_is_told() {
     for side in Side::ALL {
