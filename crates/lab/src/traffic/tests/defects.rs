@@ -10,6 +10,7 @@ use super::bench::{Bench, Transit, sound};
 use super::fake_tier::{Parts, Record};
 use super::{found, kinds};
 use crate::check::Kind::*;
+use crate::check::Span;
 use crate::traffic::shard::Phase;
 use crate::traffic::{Command, Outcome, addresses};
 
@@ -186,6 +187,36 @@ fn a_port_conflicts_with_an_open_flow_of_either_protocol_and_with_one_that_rests
     assert!(found(&resting).contains(&(PortConflict, 1)));
 }
 
+/// The judge tells by these times whether a flow is a dead owner's or its heir's.
+#[test]
+fn a_conflict_and_a_reset_say_when_the_packets_that_got_the_port_went_in_and_came_out() {
+    let mut bench = Bench::new(|scenario| scenario.traffic.new_per_second = 1000).start();
+    bench.run_ms(10);
+    bench.frozen = (0..3).map(SwitchId).collect();
+    bench.run_ms(200);
+    let (thawed, mut port) = (bench.now, None);
+    bench.frozen.clear();
+    bench.defect = Box::new(move |mut transit| {
+        if is_nat_syn(&transit) && transit.slot == SlotId(1) {
+            let first = *port.get_or_insert(transit.output.ends()[0]);
+            set_source(&mut transit.output, first);
+        }
+        sound(transit)
+    });
+    bench.run_ms(1);
+    let came_out = bench.now;
+    bench.defect = Box::new(sound);
+    bench.tier.flows.retain(|_, flow| flow.slot != SlotId(2) || flow.opened < came_out);
+    bench.run_ms(100);
+
+    let findings = bench.finish().findings.listed;
+    let waited = |span: Span| span.first <= thawed && span.last == came_out;
+    let first = |kind, slot| findings.iter().find(|it| (it.kind, it.slot) == (kind, SlotId(slot))).unwrap();
+    let (conflict, reset) = (first(PortConflict, 1), first(Reset, 2));
+    assert!(waited(conflict.sent), "{conflict:?}");
+    assert!(waited(conflict.mapped) && waited(reset.mapped), "{conflict:?}, {reset:?}");
+}
+
 #[test]
 fn after_two_seconds_a_closed_flows_port_is_barred_only_towards_its_remote_end() {
     let run = |servers, hold_down_s| {
@@ -210,6 +241,27 @@ fn a_port_of_another_shard_is_a_conflict() {
         set_source(packet, SocketAddrV4::new(*source.ip(), source.port() + 16 * 1000 + 1));
     });
     assert!(found(&outcome).contains(&(PortConflict, 1)));
+}
+
+/// The judge excuses a conflict if the slot's owner has died since `mapped`. That does not free another slot's port.
+#[test]
+fn a_live_port_of_another_slot_is_not_dated_by_its_holder() {
+    let mut bench = Bench::new(|scenario| scenario.traffic.new_per_second = 1000).start();
+    bench.run_ms(100);
+    let is_open_nat = |flow: &&Record| {
+        flow.mapping.ip() == &addresses::public(0).address && flow.expires == ferry_wire::Time::NEVER
+    };
+    let holder = bench.tier.flows.values().filter(is_open_nat).max_by_key(|flow| flow.mapping).unwrap();
+    let (slot, mut port, before) = (holder.slot, Some(holder.mapping), bench.now);
+    bench.defect = Box::new(move |mut transit| {
+        let port = port.take_if(|_| is_nat_syn(&transit) && transit.slot != slot);
+        port.inspect(|&port| set_source(&mut transit.output, port));
+        sound(transit)
+    });
+    bench.run_ms(200);
+    let findings = bench.finish().findings.listed;
+    let conflict = findings.iter().find(|it| it.kind == PortConflict).unwrap();
+    assert!(conflict.slot != slot && conflict.mapped.last >= before, "{conflict:?}");
 }
 
 #[test]
