@@ -39,10 +39,19 @@ pub struct Bench {
     way_back: VecDeque<(Time, SwitchId, Vec<u8>)>,
     round_trip: Duration,
     packet_bytes: usize,
+    /// A longer datagram is dropped. But a virtual link passes a run whole: some of one size, and one that is shorter.
+    path_mtu: usize,
+    passes_runs: bool,
 }
 
 impl Bench {
     pub fn new(switches: u16, mtu: u16, megabits: usize, queue_bytes: usize) -> Self {
+        let mut bench = Self::just_started(switches, mtu, megabits, queue_bytes);
+        bench.run(ms(1000), 0, true);
+        bench
+    }
+
+    fn just_started(switches: u16, mtu: u16, megabits: usize, queue_bytes: usize) -> Self {
         let mut tier = Tier::new(&format!("mtu = {mtu}\n{ROUTE}"));
         let ids = Vec::from_iter((0..switches).map(SwitchId));
         for &id in &ids[SWITCHES.len()..] {
@@ -58,7 +67,7 @@ impl Bench {
         tier.order(&mut worker, tier.table());
         let (bytes_per_turn, queue) = (megabits * 100 / 8, VecDeque::new());
         let [queued_bytes, credit, offered, owed_bytes] = [0; 4];
-        let mut bench = Self {
+        Self {
             tier,
             switches,
             worker,
@@ -75,9 +84,9 @@ impl Bench {
             way_back: VecDeque::new(),
             round_trip: Duration::ZERO,
             packet_bytes: PACKET_BYTES,
-        };
-        bench.run(ms(1000), 0, true);
-        bench
+            path_mtu: usize::MAX,
+            passes_runs: false,
+        }
     }
 
     /// The switches take turns, and there are 60 flows.
@@ -119,11 +128,16 @@ impl Bench {
                     continue;
                 }
                 *due = switch.poll(now, &mut out);
+                let sizes = out.datagrams.iter().filter(|((to, _), _)| to.node == NodeId::Worker(A));
+                let mut in_run = in_runs(sizes.map(|(_, payload)| payload.len())).into_iter();
                 for ((to, _), payload) in out.datagrams.iter() {
                     let bytes = OVERHEAD_BYTES + payload.len();
                     let is_up = is_up && self.random.f64() >= self.loss;
-                    if is_up && to.node == NodeId::Worker(A) && self.queued_bytes + bytes <= self.queue_bytes
-                    {
+                    if to.node != NodeId::Worker(A) {
+                        continue;
+                    }
+                    let fits = in_run.next().unwrap() && self.passes_runs || bytes - 14 <= self.path_mtu;
+                    if is_up && fits && self.queued_bytes + bytes <= self.queue_bytes {
                         self.queued_bytes += bytes;
                         self.queue.push_back((self.tier.life(NodeId::Switch(id)), payload.to_vec()));
                     }
@@ -174,6 +188,20 @@ impl Bench {
     fn waiting(&self) -> u64 {
         self.sum("packets_total") - self.worker.processed_packets()
     }
+}
+
+/// Which of a turn's datagrams a node would leave to the kernel as part of a run.
+fn in_runs(sizes: impl Iterator<Item = usize>) -> Vec<bool> {
+    let (mut in_run, mut open) = (Vec::new(), 0);
+    for bytes in sizes {
+        let joins = bytes <= open;
+        if let (true, Some(last)) = (joins, in_run.last_mut()) {
+            *last = true;
+        }
+        in_run.push(joins);
+        open = if bytes < open { 0 } else { bytes };
+    }
+    in_run
 }
 
 /// The link is half idle, so it could make up for a cut in as long again.
@@ -316,4 +344,62 @@ fn a_link_that_loses_one_datagram_in_a_hundred_still_carries_its_traffic() {
     bench.run(ms(1000), 50, true);
     assert!(bench.sum("resent_packets_total") > 100);
     assert!(bench.waiting() < 500, "{} packets wait", bench.waiting());
+}
+
+/// Offers some 3,000 packets a second to one switch, in bursts and of mixed sizes. Returns how long they waited, at least.
+fn longest_wait(bench: &mut Bench, span: Duration, is_up: bool) -> Duration {
+    let (until, mut longest) = (bench.tier.now + span, Duration::ZERO);
+    let mut accepted = VecDeque::from(vec![bench.tier.now; bench.waiting() as usize]);
+    while bench.tier.now < until {
+        let (count, bytes) =
+            if bench.random.u8(..10) == 0 { (bench.random.u8(2..12), bench.packet_bytes) } else { (2, 100) };
+        for _ in 0..count {
+            let (flow, less) = (bench.random.u16(..60), bench.random.usize(..40));
+            bench.offer_at(0, flow, bytes - less);
+            accepted.push_back(bench.tier.now);
+        }
+        bench.run(ms(1), 0, is_up);
+        accepted.drain(..accepted.len() - bench.waiting() as usize);
+        longest = longest.max(accepted.front().map_or(Duration::ZERO, |&at| bench.tier.now - at));
+    }
+    longest
+}
+
+/// Traffic meets a path of 1,500 bytes as a cut ends, and from then on no packet waits as long as `bound`.
+fn finds_the_black_hole(new: impl Fn() -> Bench, passes_runs: bool, cut: Duration, bound: Duration) {
+    for seed in 0..12 {
+        let mut bench = new();
+        (bench.path_mtu, bench.passes_runs) = (1500, passes_runs);
+        (bench.random, bench.round_trip) = (fastrand::Rng::with_seed(seed), 3 * TURN);
+        longest_wait(&mut bench, cut, false);
+        let waited = longest_wait(&mut bench, ms(6000), true);
+        assert!(waited < bound, "a packet waited {waited:?}, with seed {seed}");
+    }
+}
+
+fn wide(packet_bytes: usize) -> Bench {
+    Bench { packet_bytes, ..Bench::new(3, 8900, 10_000, 1500 << 10) }
+}
+
+#[test]
+fn a_black_hole_is_soon_found_though_runs_of_large_datagrams_cross_it() {
+    finds_the_black_hole(|| wide(1400), true, ms(0), ms(50));
+}
+
+#[test]
+fn so_is_one_that_runs_of_pieces_cross() {
+    finds_the_black_hole(|| wide(9000), true, ms(0), ms(50));
+}
+
+/// Its first round of probes is lost, so the search begins 100 ms late.
+#[test]
+fn so_is_one_that_a_switch_meets_as_it_starts() {
+    let new = || Bench { packet_bytes: 1400, ..Bench::just_started(3, 8900, 10_000, 1500 << 10) };
+    finds_the_black_hole(new, true, ms(30), ms(150));
+}
+
+/// A bundle that waits at the worker is sent again in a large datagram, and acknowledged although that is lost.
+#[test]
+fn so_is_one_that_swallows_the_copy_of_a_bundle_that_had_arrived() {
+    finds_the_black_hole(|| wide(1400), false, ms(30), ms(50));
 }

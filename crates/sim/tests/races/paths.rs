@@ -66,10 +66,7 @@ fn a_path_that_turns_into_a_black_hole_keeps_no_packet_waiting_for_long() {
     }
 }
 
-// Known issue: journal/bug-slow-search.md
-#[test]
-#[should_panic(expected = "behind a path that had narrowed")]
-fn nor_does_one_that_has_just_lost_a_small_packet() {
+fn narrows_after_losing(bytes: usize) {
     let [wide, narrow] = [8900, 1500].map(|mtu| {
         let mut setup = Setup::plain(2);
         setup.rings = Some(Rings { is_mixed: true, ..Rings::PLAIN });
@@ -77,12 +74,24 @@ fn nor_does_one_that_has_just_lost_a_small_packet() {
         let mut script = Script::with(setup);
         // This one shares no host with A.
         script.world.traffic.switches = vec![SwitchId(1)];
-        script.wait(s(1)).now(&[A], cut(&[switch(1)]), ms(2)).send_sizes([100; 3]).wait(ms(200));
+        script.wait(s(1)).now(&[A], cut(&[switch(1)]), ms(2)).send_sizes([bytes; 3]).wait(ms(200));
         script.now(&[A], Harm::Narrow(mtu), FOR_GOOD).send_sizes([8500, 100, 1450]).wait(s(5));
         script.world.checker.longest_delay
     });
     assert!(wide < ms(50), "the loss alone took {wide:?}");
     assert!(narrow < ms(50), "a packet waited {narrow:?} behind a path that had narrowed");
+}
+
+#[test]
+fn nor_does_one_that_has_just_lost_a_small_packet() {
+    narrows_after_losing(100);
+}
+
+// Known issue: journal/bug-slow-search.md
+#[test]
+#[should_panic(expected = "behind a path that had narrowed")]
+fn nor_does_one_that_has_just_lost_a_large_packet() {
+    narrows_after_losing(8500);
 }
 
 #[test]

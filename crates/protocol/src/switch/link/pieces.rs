@@ -5,8 +5,8 @@
 
 use std::net::SocketAddr;
 
-use ferry_wire::Peer;
 use ferry_wire::datagram::{HEADER_BYTES, Header, PIECE_BYTES, Piece};
+use ferry_wire::{Peer, Time};
 
 use super::{Link, Turn};
 
@@ -18,11 +18,13 @@ pub struct Pieces {
     pending: u128,
     /// Of each one's last sending. Zero while it is lost, or has yet to be sent.
     marks: Vec<u64>,
+    times: Vec<Time>,
 }
 
 impl Pieces {
-    pub fn has_mark(&self, mark: u64) -> bool {
-        mark != 0 && self.marks.contains(&mark)
+    /// When the piece with this mark was sent, if there is one.
+    pub fn sent_at(&self, mark: u64) -> Option<Time> {
+        self.marks.iter().position(|&it| mark != 0 && it == mark).map(|at| self.times[at])
     }
 
     /// Takes those with such marks for lost, and returns whether any is.
@@ -49,17 +51,19 @@ impl Link {
             (bundle.pending, (2 * HEADER_BYTES + PIECE_BYTES + turn.runs.len().div_ceil(count)));
         let same = bundle.pieces.take().filter(|old| (old.pending, old.bytes) == (pending, bytes));
         let mut pieces = same.unwrap_or_else(|| {
-            Box::new(Pieces { number: turn.fabric.number_split(), bytes, pending, marks: vec![0; count] })
+            let (marks, times) = (vec![0; count], vec![Time::ZERO; count]);
+            Box::new(Pieces { number: turn.fabric.number_split(), bytes, pending, marks, times })
         });
         if !pieces.marks.contains(&0) {
             pieces.marks.fill(0);
         }
-        for (piece, mark) in all.zip(&mut pieces.marks).filter(|(_, mark)| **mark == 0) {
+        let sendings = pieces.marks.iter_mut().zip(&mut pieces.times);
+        for (piece, (mark, time)) in all.zip(sendings).filter(|(_, (mark, _))| **mark == 0) {
             if !self.may_send(turn.now, turn.pace) {
                 break;
             }
             self.advance_mark(PIECE_BYTES + piece.range().len(), turn);
-            *mark = self.mark;
+            (*mark, *time) = (self.mark, turn.now);
             let header = self.header(turn);
             turn.out.push(to, |out| {
                 Header::BundlePiece { number: pieces.number }.write(out);
