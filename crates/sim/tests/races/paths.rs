@@ -87,9 +87,7 @@ fn nor_does_one_that_has_just_lost_a_small_packet() {
     narrows_after_losing(100);
 }
 
-// Known issue: journal/bug-slow-search.md
 #[test]
-#[should_panic(expected = "behind a path that had narrowed")]
 fn nor_does_one_that_has_just_lost_a_large_packet() {
     narrows_after_losing(8500);
 }
