@@ -367,7 +367,7 @@ fn longest_wait(bench: &mut Bench, span: Duration, is_up: bool) -> Duration {
 
 /// Traffic meets a path of 1,500 bytes as a cut ends, and from then on no packet waits as long as `bound`.
 fn finds_the_black_hole(new: impl Fn() -> Bench, passes_runs: bool, cut: Duration, bound: Duration) {
-    for seed in 0..12 {
+    for seed in 0..40 {
         let mut bench = new();
         (bench.path_mtu, bench.passes_runs) = (1500, passes_runs);
         (bench.random, bench.round_trip) = (fastrand::Rng::with_seed(seed), 3 * TURN);
@@ -398,8 +398,8 @@ fn so_is_one_that_a_switch_meets_as_it_starts() {
     finds_the_black_hole(new, true, ms(30), ms(150));
 }
 
-/// A bundle that waits at the worker is sent again in a large datagram, and acknowledged although that is lost.
+/// A resend is put together in the turn in which its size is given up, and so arrives in pieces.
 #[test]
-fn so_is_one_that_swallows_the_copy_of_a_bundle_that_had_arrived() {
+fn so_is_one_that_a_large_resend_crosses_in_pieces() {
     finds_the_black_hole(|| wide(1400), false, ms(30), ms(50));
 }
