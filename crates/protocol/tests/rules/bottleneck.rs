@@ -403,3 +403,10 @@ fn so_is_one_that_a_switch_meets_as_it_starts() {
 fn so_is_one_that_a_large_resend_crosses_in_pieces() {
     finds_the_black_hole(|| wide(1400), false, ms(30), ms(50));
 }
+
+// Known issue: journal/bug-slow-search.md
+#[test]
+#[should_panic(expected = "a packet waited")]
+fn so_is_one_in_a_tier_of_two_hundred_switches() {
+    finds_the_black_hole(|| Bench::new(200, 8900, 10_000, 1500 << 10), false, ms(0), ms(50));
+}
