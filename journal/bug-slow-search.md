@@ -1,30 +1,57 @@
 # slow-search: after one loss, a switch is slow to find that a path is narrow, and packets wait for seconds
 
-**Open.** By reading, it came with the fix of [jammed-link](bug-jammed-link.md).
+**Partly mended.** The seconds are gone. It came with the fix of [jammed-link](bug-jammed-link.md).
 
 ## How it showed
 In the audit at 6604b81c, with seed 938839 and `--shared-hosts 2 --narrow`. A switch was killed and started again. It found its paths to one instance narrow within 0.3 s, but had not ended its search of those to another 7 s later.
 Its packets for that one came through in bursts, after up to 4.4 s, with no fault on their path. 3,587 were late. 1,260 more count as lost: they were refused late, or were still waiting when the instance was frozen for long enough to be fenced.
 
-In a race, a path turns into a black hole. Its packets wait about 20 ms. If a small packet was lost and sent again 200 ms earlier, they wait 212 ms.
-
 ## Cause
-By reading `crates/protocol/src/fabric/discovery.rs`: a repair of *any* size slows the search to one round a second, or one in 100 ms while larger datagrams are being sent again. But a small repair says nothing against a black hole.
-It takes three rounds to give up the size in use, which accounts for the race's 212 ms, and sixteen more to end the search. The black hole's own losses can bring further repairs.
+A *repair*, which is a resend that arrives, vouched for its size for a second. Meanwhile that size was not given up however many probes were lost, and no resend of that size had the path probed. Four things were wrong.
 
-**The seconds are not reproduced.** One guess: the audit's virtual links pass a run of large datagrams whole, whatever their MTU. A repair in such a run would vouch for a size that a lone datagram cannot have, and keep the search from going below it.
+1. **A repair may have left in a run.** A node hands the kernel a large datagram and the shorter one after it in one piece, and a virtual link passes that whole, whatever its MTU. So most large datagrams were lost, and the few that got through kept the black hole in use, a second at a time.
+2. **It may have been split.** A resend that was put together in the turn in which its size was given up arrived in pieces, and brought that size back. This needs no virtual link.
+3. **A small repair slowed the search,** to one round in 100 ms, although it says nothing against a black hole.
+4. **A true repair counted for its whole second,** though the path had narrowed since.
+
+| | longest wait before | now |
+| --- | --- | --- |
+| model: a switch starts, and the path passes runs | 3.9 s | 86 ms |
+| model: a path narrows, and passes runs | 5.3 s | 6 ms |
+| the same with packets of 9,000 bytes | 6.5 s | 7 ms |
+| model: a path narrows during a cut, and passes no runs | 911 ms | 15 ms |
+| simulator: a path narrows after a small loss | 212 ms | under 50 ms |
+| simulator: a path narrows after a large loss | 816 ms | under 50 ms |
+
+The audit records no datagrams between nodes, so it is inferred that the first was its cause. The model's first row is its case, and only runs gave seconds there. On a veth pair with one end at 1,500 bytes, a lone datagram of 7,000 was dropped, and one of 8,000 in a run arrived.
 
 ## Fix
-None was tried. A repair could slow the search only if it is about as large as the probes that are lost.
+All in `fabric/discovery.rs`. The link only says when a repair was sent, and when one has failed.
+
+1. A repair does not count if any of its path's resends or pieces may have left in a run, then or since.
+2. It vouches for no more than the size in use.
+3. Once a probe of the size in use is lost, a resend that no repair vouches for brings the next round at the search's full pace.
+4. A repair stops counting when five tries at another have failed, one after the other.
+
+Tried and left out, on the 144 full links below: with no repairs at all, 39 stay jammed. To trust a repair only up to what a probe has once shown mends the switch that starts, and leaves 2 s for a path that narrows. To give up after two or three failed tries jams three or four links more than five do.
+
+What is left is the three rounds that it takes to give up a size. With 200 switches they are 64 to 128 ms apart, so that all the switches' probes do not jam the link. No fix was tried for that.
 
 ## Cost
-None.
+Fewer repairs count, so a full link passes for narrow more often. Of 144 modelled links, each 3 s after a cut of 300 ms, 17 had not gained on their backlog, where 13 had not before. All are 70% used or more. These mixes are like those of [jammed-link](bug-jammed-link.md), and not the same.
+A turn that resends or splits looks up the path of each of its datagrams, and a split bundle takes one more allocation. Speed was not measured.
 
 ## Tests
-Expected to fail: `nor_does_one_that_has_just_lost_a_small_packet` in `crates/sim/tests/races/paths.rs`. It shows the 212 ms, and not the seconds, so a fix also needs audits with `--narrow`.
+- In `crates/protocol/tests/rules/bottleneck.rs`: `a_black_hole_is_soon_found_though_runs_of_large_datagrams_cross_it`, `so_is_one_that_runs_of_pieces_cross`, `so_is_one_that_a_switch_meets_as_it_starts` and `so_is_one_that_a_large_resend_crosses_in_pieces`.
+- In `crates/sim/tests/races/paths.rs`: `nor_does_one_that_has_just_lost_a_small_packet` and `nor_does_one_that_has_just_lost_a_large_packet`.
+- Expected to fail: `so_is_one_in_a_tier_of_two_hundred_switches` in `crates/protocol/tests/rules/bottleneck.rs`.
+
+Each of the four parts has a test that fails without it. In 1,200 more runs of the model with three switches, no packet waited 40 ms.
+
+The audit ran twice more with the same seed and options, first without the second part of the fix and then with all of it. Both passed, and their longest delays with no fault in the way were 27 and 29 ms. A seed does not repeat an audit's timing, so that is weaker evidence than the model's.
 
 ## Known issue
-If the path from a switch to an instance is narrower than `mtu`, and the switch has yet to find that out, as when it has just started, one lost packet can make it slow to. That instance's packets then wait: about 200 ms in the simulator, and over 4 s in one audit, during which `ferry status` need not name the path. They are lost only if the instance dies meanwhile. Set `mtu` no higher than the narrowest path between nodes.
+If the path from a switch to an instance is narrower than `mtu`, that instance's packets wait until the switch has found that out. With 200 switches that takes up to 380 ms in a model. With three it takes under 40 ms, or 110 if the first probes are lost. They are lost only if the instance dies meanwhile. Set `mtu` no higher than the narrowest path between nodes.
 
 ## Review
-Not reviewed.
+The fix has not been reviewed.
