@@ -248,6 +248,19 @@ fn a_worker_repeats_4000_markers_a_second_at_most_beyond_a_burst() {
     assert!((200..320).contains(&repeats), "{repeats}");
 }
 
+#[test]
+fn a_markers_copies_count_among_those() {
+    let mut workers = with_next_hops(30);
+    workers.offer();
+    let turn = |_| {
+        workers.tier.now = workers.tier.now + Duration::from_micros(50);
+        workers.poll(A).marked.len()
+    };
+    // Each is due five times in these 50 ms, which would be 1,200 with all the copies.
+    let markers: usize = (0..1000).map(turn).sum();
+    assert!((200..360).contains(&markers), "{markers}");
+}
+
 /// From the offer.
 fn time_to_install(next_hops: u8) -> Duration {
     let mut workers = with_next_hops(next_hops);

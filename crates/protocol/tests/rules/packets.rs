@@ -109,7 +109,8 @@ fn a_bundle_that_waits_for_its_gap_goes_ahead_of_a_marker() {
     let out = workers.order(A, Order::Install(workers.of.clone()));
     let first_bytes = |(_, datagram)| edge::packets(datagram).next().unwrap().unwrap().1.len();
     let is_marker: Vec<_> = out.egress.iter().map(|it| first_bytes(it) != packet().len()).collect();
-    assert_eq!(is_marker, [false, true]);
+    // This next hop has yet to answer, so the marker goes from eight addresses.
+    assert_eq!(is_marker, [&[false][..], &[true; 8]].concat());
 }
 
 #[test]
