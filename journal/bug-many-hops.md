@@ -37,3 +37,6 @@ With the keeping back it failed twice in eight runs beside builds, with 50 and 8
 None of those 31 kept a packet back.
 
 At 6604b81c it **failed on 16 cores that nothing else used**, with 55 ms, where the longest hold was 6.3 ms and no move aborted. So builds do not explain it, and it is [not yet traced](admitted.md#time).
+
+After the fix of [late-answer](bug-late-answer.md) it was run at idle priority on a crowded machine, and failed twice in five, with 78 and 119 ms. Twelve more runs had probes, on a machine that was more crowded still.
+Those that were read took 412 to 709 ms, and their workers often waited 15 to 68 ms for a core. So they say nothing of the failure on idle cores.
