@@ -1,14 +1,15 @@
 //! What a worker tells its driver about its packets for next hops, and what it makes of the driver's word.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferry_protocol::{EgressPath, Machine};
-use ferry_wire::Time;
+use ferry_wire::config::PublicAddress;
 use ferry_wire::datagram::{Header, Label, Strain};
 use ferry_wire::log::{Abort, Hold, Record};
 use ferry_wire::message::{Message, News, Order, Progress, Report};
 use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::{Time, edge};
 
 use crate::tier::*;
 use crate::workers::*;
@@ -259,6 +260,28 @@ fn a_markers_copies_count_among_those() {
     // Each is due five times in these 50 ms, which would be 1,200 with all the copies.
     let markers: usize = (0..1000).map(turn).sum();
     assert!((200..360).contains(&markers), "{markers}");
+}
+
+/// A next hop that rations its echoes may answer only the first of each, and that answer's switch may have stopped.
+#[test]
+fn each_repeat_begins_at_another_address() {
+    let mut workers = with_a_mute_next_hop();
+    let mut config = workers.tier.ledger.table.config.clone();
+    let public = |host| PublicAddress { address: [203, 0, 113, host].into(), retired: false };
+    config.public = [1, 2, 3, 4, 5].map(public).into();
+    workers.tier.log(Record::Configured { config: config.into() });
+    workers.send_table(A);
+    assert!(workers.processes(A, workers.origin(), label(SLOT, 0)));
+    workers.offer();
+    let mut firsts = BTreeSet::new();
+    for _ in 0..100 {
+        workers.tier.now = workers.tier.now + ms(1);
+        let host = |(_, datagram)| edge::packets(datagram).next().unwrap().unwrap().1[15];
+        let hosts = Vec::from_iter(workers.poll(A).egress.iter().map(host));
+        assert!(hosts.is_empty() || BTreeSet::from_iter(&hosts).len() == 5, "{hosts:?}");
+        firsts.extend(hosts.first().copied());
+    }
+    assert_eq!(firsts.len(), 5, "{firsts:?}");
 }
 
 /// From the offer.
