@@ -4,6 +4,7 @@ use ferry_flows::{Policy, Slot, Start};
 use ferry_wire::NodeId;
 use ferry_wire::event::Event;
 use ferry_wire::message::Cursor;
+use ferry_wire::roster::Roster;
 use ferry_wire::table::{Legacy, Placement, Table};
 
 use super::{Life, State};
@@ -51,6 +52,14 @@ impl Life<'_> {
             }
         }
         self.inherit(legacies);
+    }
+
+    /// Another node's table may list a switch that this worker has yet to hear, and then the watermark falls back at once.
+    pub fn handle_roster(&mut self, roster: &Roster) {
+        let State { watermark, directory, pace, .. } = &mut *self.state;
+        if watermark.take_roster(roster) {
+            watermark.review(self.now, pace, directory);
+        }
     }
 
     /// Starts these slots empty. The table and any switch may each tell of one, so only the first counts.

@@ -305,12 +305,43 @@ fn udp_flows_go_on_opening_beside_a_dead_switch() {
     assert_eq!(refused(script), 0, "of 60 new flows");
 }
 
-// Known issue: journal/bug-kept-udp.md
 #[test]
-#[should_panic(expected = "of 60 new flows")]
-fn and_in_a_worker_that_has_heard_no_leader_since_a_switch_joined() {
+fn flows_go_on_ending_in_a_worker_that_has_heard_no_leader_since_a_switch_joined() {
     let script =
         &mut Script::silent(Setup { busy_slots: vec![SLOT], idle_switches: 3..4, ..Setup::plain(2048) }, 0);
     script.wait(s(1)).now(&[A, B, C], cut(&COORDINATORS), s(600)).world.add_switch(SwitchId(3));
     assert_eq!(refused(script.wait(s(1))), 0, "of 60 new flows");
+}
+
+#[test]
+fn or_since_one_left_or_was_forgotten() {
+    for is_dead in [false, true] {
+        let script = &mut quiet();
+        script.wait(s(1)).now(&[A, B, C], cut(&COORDINATORS), s(600));
+        script.world.traffic.switches = vec![SwitchId(1)];
+        if is_dead {
+            script.now(&SWITCHES[..1], Harm::Crash, s(600)).wait(s(3));
+            script.request(Request::Forget { switch: SwitchId(0), key: None });
+        } else {
+            script
+                .world
+                .terminate_switch(SwitchId(0), Stop { routed_around_after: ms(10), restart_after: None });
+        }
+        assert_eq!(refused(script.wait(s(1))), 0, "of 60 new flows");
+    }
+}
+
+/// A hears no leader. Switches 0 and 1 have heard of C's restart and not of the join, so their rosters are newer than A's
+/// table and older than switch 2's. The reply waits for three leases.
+#[test]
+fn a_flow_is_kept_for_a_reply_at_a_new_switch_though_older_rosters_keep_coming() {
+    let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+    script.wait(s(1)).now(&[A], cut(&[&COORDINATORS[..], &[switch(3)]].concat()), s(11));
+    script.now(&[C], Harm::Crash, ms(10)).wait(s(4));
+    script.now(&SWITCHES[..2], cut(&COORDINATORS), s(7)).world.add_switch(SwitchId(3));
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(10)).world.traffic.talk_through(flow, SERVER, SwitchId(3));
+    assert_eq!(script.wait(s(8)).counter(switch(3), "packets_total"), 1);
+    end_with_no_refusal(script);
 }

@@ -1,0 +1,35 @@
+//! Which switches a table lists, in few enough bytes to go with a lease.
+
+use serde::{Deserialize, Serialize};
+
+use crate::table::{Table, Version};
+use crate::{MAX_SWITCHES, SwitchId};
+
+/// A worker's flows end by the word of every switch, so it must know them all, even if it hears no leader.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// Of the table that it was taken from.
+    pub version: Version,
+    /// That table has a voter that it does not list. That one may come back before any other switch knows.
+    pub lacks_a_voter: bool,
+    /// One bit for each id.
+    listed: Vec<u8>,
+}
+
+impl Roster {
+    pub fn of(table: &Table) -> Self {
+        let mut listed = Vec::new();
+        for (SwitchId(id), _) in table.switches() {
+            let byte = usize::from(id / 8);
+            listed.resize(listed.len().max(byte + 1), 0);
+            listed[byte] |= 1 << (id % 8);
+        }
+        let mut voters = table.voter_sets().flat_map(|set| &set.switches);
+        Self { version: table.version, lacks_a_voter: voters.any(|&id| table.switch(id).is_none()), listed }
+    }
+
+    pub fn switches(&self) -> impl Iterator<Item = SwitchId> {
+        let bits = self.listed.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1));
+        (0..MAX_SWITCHES).zip(bits).filter_map(|(id, is_listed)| is_listed.then_some(SwitchId(id)))
+    }
+}
