@@ -1,6 +1,6 @@
 # kept-udp: one dead switch stops new DNS within minutes
 
-**Partly mended.** The lack of a leader no longer does so by itself. A silent switch still does.
+**Partly mended.** The lack of a leader no longer does so, even if the switches change meanwhile. A silent switch still does.
 
 ## How it showed
 On the shipped program at its defaults, with one public address, tenants asked one resolver 200 queries a second. One switch of three was killed. The first query was refused after 184 s, and all were by 218 s.
@@ -11,29 +11,56 @@ It came with the fix of [silent-switch](bug-silent-switch.md): UDP flows end onl
 [no other switch had joined](bug-unknown-switch.md).
 
 ## Fix
-The switches now say that too. A new switch gets its first table only once another switch, or every worker, has a table that lists it. So if every switch that a worker lists knows of no newer one, none is taking packets.
+The switches now say that too. A new switch gets its first table only once another switch, or every worker but the spares, has a table that lists it. So if every switch that a worker lists knows of no newer one, none is taking packets.
 The request that hurried the leader at the end of a quarantine is deleted.
 
-For a silent switch no fix can exist that keeps flows from being remapped: see [silent-switch](bug-silent-switch.md). `ferry status` and `FerrySwitchUnreachable`, which now pages after 30 s, say what will happen and what to do.
-A worker that has missed a change of the switches could be sent the table by one of them. That was not tried.
+A switch whose table is newer than the asker's sends its **roster** with the lease: one bit for each switch that it lists. The worker goes by the newest roster that it has had, so it needs no leader to learn that one has come or gone.
+A spare need not know of a new switch, since whoever gives it a slot tells it. For a move, the source's roster is in the offer.
+
+`ferry status` and `FerrySwitchUnreachable`, which now pages after 30 s, say what a silent switch will cause and what to do.
+
+### Why a silent switch has no fix
+Take two runs. In one a switch dies. In the other it freezes, the router sends it every later packet of each open flow, and it wakes after the ports have run out. Until then every other node sees the same in both, so it does the same.
+If it gives a new flow a port in the first run, then in the second it has either ended a live flow or given one port to two. [The promises](../docs/promises.md) forbid both (D52, B7), and allow a refusal when ports are short. The same goes for room.
+For an heir the dead owner's flows take the place of the open ones, and it cannot tell which new packet is one of theirs. So a fix needs a fact that differs between the two runs.
+
+| idea | why not |
+| --- | --- |
+| A switch drops what has waited for too long. | The client has sent all along, and its flow ends with nobody dead. That is [long-wait-remap](bug-long-wait-remap.md) with a longer bound, and D52 promises those packets. |
+| A flow ends, and leaves a note by which its packets are refused. | The refusal is honest, but a live flow has ended to let a new one in. The notes can end no sooner than the flows could, so they fill up in their turn. And the port cannot serve the same server again, whose stream may turn to another switch. That is just the port that DNS wants. |
+| Keep only the flows that the silent switch has carried, or that are older than its silence. | The router chooses a switch for each direction, and may choose again. A query's answer may be the first packet of its flow to go there. |
+| A DNS flow ends with its answer. | Its client may ask again from that port, and D5 promises it the timeout. |
+| Take a closed connection, or ICMP's "port unreachable", as word of the death. | Neither is sealed, and a firewall that rejects sends both for a switch that lives. A host that has died sends neither. |
+| A second process on the switch's host says that the first has gone. | That is sound, and the shipped unit does as much: it starts the switch again after a second, and the join ends the wait. It cannot speak for a dead host. |
+
+So what is left is a switch whose host is dead, or that nothing starts again. Only what can see that host, or cut its power, knows. It says so with `ferry forget`, or by that command's request to the API.
+
+A new switch has the same trouble if all the others and a worker that serves are silent. They may be running beyond a partition, where that worker ends flows whose packets the new switch would be keeping.
 
 ## Cost
-A new switch is ready one broadcast of the table later. It is not ready at all while the leader is out of touch with every other switch and with any one worker, even a spare. If those switches are dead, the tier carries nothing
+A new switch is ready one broadcast of the table later. It is not ready at all while the leader is out of touch with every other switch and with any one worker that serves. If those switches are dead, the tier carries nothing
 until they are forgotten or one of them starts again, where before the new switch took over at once.
-A switch's renewal has a new field.
+A switch's renewal has two new fields, and an offer one. A roster takes a bit for each id up to the highest, and goes with a lease only while the asker's table is behind.
 
 ## Tests
 - `flows_go_on_ending_with_no_leader`, `a_switch_which_nobody_on_the_owners_side_knows_of_takes_no_packet_until_one_does`, `a_new_switch_takes_packets_though_all_the_others_are_dead` and
   `or_once_they_are_forgotten_if_an_instance_is_dead_too` in `crates/sim/tests/races/watermark.rs`.
 - `a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_only_one_other_knows` and `a_new_switch_gets_its_table_though_the_leader_or_all_the_others_or_it_itself_starts_again` in `crates/sim/tests/races/watermark.rs`.
-- Expected to fail: `a_new_switch_takes_packets_though_the_others_and_a_spare_are_dead_and_not_forgotten`, `udp_flows_go_on_opening_beside_a_dead_switch` and `and_in_a_worker_that_has_heard_no_leader_since_a_switch_joined` in `crates/sim/tests/races/watermark.rs`.
+- Rosters: `flows_go_on_ending_in_a_worker_that_has_heard_no_leader_since_a_switch_joined`, `or_since_one_left_or_was_forgotten` and
+  `a_flow_is_kept_for_a_reply_at_a_new_switch_though_older_rosters_keep_coming` in `crates/sim/tests/races/watermark.rs`.
+- Spares: `a_new_switch_takes_packets_though_the_others_and_a_spare_are_dead_and_not_forgotten`, `a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_its_new_owner_knew_nothing_as_a_spare` and
+  `a_new_switch_waits_for_a_spare_to_which_a_slot_is_already_moving` in `crates/sim/tests/races/watermark.rs`.
+- The two runs: `but_beside_a_frozen_one_the_same_flows_are_all_live` in `crates/sim/tests/races/watermark.rs`.
+- Expected to fail: `udp_flows_go_on_opening_beside_a_dead_switch` and `or_the_others_and_an_instance_that_serves` in `crates/sim/tests/races/watermark.rs`.
 
 On the shipped program the case `leaderless-udp` opened 1,800 of 3,600 flows, and now opens all. `kept-udp` shows what is left.
 
 ## Known issue
-While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Start the switch again, or `ferry forget` it. The same happens in an instance that has heard no leader since a switch last started or stopped, until it hears one. And if every switch is dead, and any instance is dead or frozen too, a switch with a new id does not become ready: start it with an old one's id and address, or `ferry forget` the old ones.
+While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Start the switch again, or `ferry forget` it. And if every switch is dead, and an instance that serves is dead or frozen too, a switch with a new id does not become ready: start it with an old one's id and address, or `ferry forget` the old ones.
 
 ## Review
 The review of silent-switch found it, and made the fix. A second reader found no way to end a flow whose packet is in a switch that its worker does not know of. Races tried a newcomer that only one switch knows of,
 with that one then cut off or restarted, and a restart of the leader, of all the other switches or of the newcomer while it waits. Founding, a restore and a voter's restart wait for nobody: that was only read.
 The one lasting wait that was found is under Cost. It is new with the fix and now has a marked test. The fix stays, since that wait takes the loss of every switch and an operator can end it. The shipped program was not run again.
+
+The rosters, the rule for spares and the table of ideas came later, and have had no second reader. Two races that made a new switch wait by cutting off or killing a spare now do that to a worker that serves, and assert the same.

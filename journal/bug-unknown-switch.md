@@ -14,7 +14,7 @@ The watermark stays behind the last renewal at which a leader showed the worker'
 Since [kept-udp](bug-kept-udp.md) the switches can show that too, because a switch that none of them knows of takes no packet.
 
 ## Cost
-A worker that has heard no leader since the switches changed keeps idle flows as it does [for a silent switch](bug-kept-udp.md). The leader's renewal has a new field.
+A worker that had heard no leader since the switches changed kept idle flows, until [the switches sent their rosters](bug-kept-udp.md). The leader's renewal has a new field.
 
 ## Tests
 `a_switch_which_nobody_on_the_owners_side_knows_of_takes_no_packet_until_one_does` in `crates/sim/tests/races/watermark.rs`. That is the first reproduction, in which the new switch now waits.

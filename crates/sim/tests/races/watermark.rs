@@ -234,11 +234,11 @@ fn a_new_switch_takes_packets_though_all_the_others_are_dead() {
     assert!(opens_through(script.wait(ms(500)), 3));
 }
 
-/// So is a spare, which cannot be fenced without them.
+/// So is one that serves, which cannot be fenced without them.
 #[test]
 fn or_once_they_are_forgotten_if_an_instance_is_dead_too() {
-    let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
-    script.wait(s(1)).now(&[&SWITCHES[..], &[C]].concat(), Harm::Crash, s(600));
+    let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(2) }, 0);
+    script.grow().wait(s(1)).now(&[&SWITCHES[..], &[B]].concat(), Harm::Crash, s(600));
     script.wait(s(3)).world.add_switch(SwitchId(3));
     for switch in (0..3).map(SwitchId) {
         script.wait(ms(100)).request(Request::Forget { switch, key: None });
@@ -251,7 +251,7 @@ fn or_once_they_are_forgotten_if_an_instance_is_dead_too() {
 fn a_new_switch_gets_its_table_though_the_leader_or_all_the_others_or_it_itself_starts_again() {
     for victims in [&[LEADER][..], &SWITCHES, &[switch(3)]] {
         let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
-        script.wait(s(1)).now(&[&SWITCHES[..], &[C]].concat(), cut(&COORDINATORS), s(2));
+        script.wait(s(1)).now(&[&SWITCHES[..], &[A]].concat(), cut(&COORDINATORS), s(2));
         script.world.add_switch(SwitchId(3));
         assert!(!opens_through(script.wait(ms(500)), 3));
         assert!(opens_through(script.now(victims, Harm::Crash, s(1)).wait(s(6)), 3), "after {victims:?}");
@@ -277,14 +277,58 @@ fn a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_only_one_other_knows() {
     }
 }
 
-// Known issue: journal/bug-kept-udp.md
 #[test]
-#[should_panic(expected = "the only switch that runs takes no packet")]
 fn a_new_switch_takes_packets_though_the_others_and_a_spare_are_dead_and_not_forgotten() {
     let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
     script.wait(s(1)).now(&[&SWITCHES[..], &[C]].concat(), Harm::Crash, s(600));
     script.wait(s(3)).world.add_switch(SwitchId(3));
     assert!(opens_through(script.wait(s(30)), 3), "the only switch that runs takes no packet");
+}
+
+// Known issue: journal/bug-kept-udp.md
+#[test]
+#[should_panic(expected = "the only switch that runs takes no packet")]
+fn or_the_others_and_an_instance_that_serves() {
+    let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(2) }, 0);
+    script.grow().wait(s(1));
+    assert_eq!(script.serving(), [0, 1]);
+    script.now(&[&SWITCHES[..], &[B]].concat(), Harm::Crash, s(600)).wait(s(3)).world.add_switch(SwitchId(3));
+    assert!(opens_through(script.wait(s(30)), 3), "the only switch that runs takes no packet");
+}
+
+/// Only A hears of the new switch. B has its lease from the old ones, which say that there is no other, and is heard by
+/// the leader, which gives it the slot. The reply waits for three leases.
+#[test]
+fn a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_its_new_owner_knew_nothing_as_a_spare() {
+    let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+    let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
+    script.wait(s(1)).now(&[&SWITCHES[..], &[B, C]].concat(), unheard, s(8)).now(
+        &[B],
+        cut(&[switch(3)]),
+        s(8),
+    );
+    script.world.add_switch(SwitchId(3));
+    script.wait(ms(500)).begin(Goal::Drain(InstanceId(0))).wait(s(1));
+    assert_eq!(script.servers(0), [B]);
+    script.world.traffic.switches = vec![SwitchId(1)];
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(100)).world.traffic.talk_through(flow, SERVER, SwitchId(3));
+    assert_eq!(script.wait(s(9)).counter(switch(3), "packets_total"), 1);
+    end_with_no_refusal(script);
+}
+
+/// The offer came before the join, and so did not tell B of it.
+#[test]
+fn a_new_switch_waits_for_a_spare_to_which_a_slot_is_already_moving() {
+    let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+    let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
+    script.wait(s(1)).now(&[&SWITCHES[..], &[B]].concat(), unheard, s(2));
+    script.now(&[B], mute(&[A], STALLS), ms(300)).begin(Goal::Drain(InstanceId(0))).wait(ms(150));
+    assert_eq!(script.counter(B, "open_moves"), 1);
+    script.world.add_switch(SwitchId(3));
+    assert_eq!(script.wait(s(1)).servers(0), [B]);
+    assert_eq!(script.counter(switch(3), "table_version"), 0);
+    assert!(opens_through(script.wait(s(3)), 3));
 }
 
 #[test]
@@ -303,6 +347,36 @@ fn udp_flows_go_on_opening_beside_a_dead_switch() {
     script.wait(s(1)).now(&SWITCHES[..1], Harm::Crash, s(600)).wait(s(31));
     script.world.traffic.switches = vec![SwitchId(1)];
     assert_eq!(refused(script), 0, "of 60 new flows");
+}
+
+/// That run again, as any other node sees it. But the switch is only frozen, and every flow that opened, though through
+/// another switch and long after that one fell silent, is sent to it without a break. So none had a port to spare.
+#[test]
+fn but_beside_a_frozen_one_the_same_flows_are_all_live() {
+    let run = |harm: Harm| {
+        let setup = Setup { busy_slots: vec![SLOT], socket_datagrams: 1000, ..Setup::plain(2048) };
+        let mut script = Script::silent(setup, 0);
+        script.wait(s(1)).now(&SWITCHES[..1], harm, s(44)).wait(s(31)).world.traffic.switches =
+            vec![SwitchId(1)];
+        let mut open = Vec::new();
+        for step in 0..60 {
+            let flow = script.world.traffic.open(SLOT, true, false);
+            open.extend(script.wait(ms(200)).world.traffic.is_answered(flow).then_some(flow));
+            for &flow in open.iter().filter(|_| step % 5 == 0) {
+                script.world.traffic.talk_through(flow, CLIENT, SwitchId(0));
+            }
+        }
+        (script, open)
+    };
+    let ((_, beside_dead), (mut script, open)) = (run(Harm::Crash), run(Harm::Freeze));
+    assert!(open == beside_dead && (13..60).contains(&open.len()));
+    let refusals = script.counter(A, "refused_total");
+    assert!(script.wait(ms(1500)).counter(switch(0), "packets_total") >= 5 * open.len() as u64);
+    assert_eq!(
+        [script.counter(A, "refused_total"), script.counter(A, "flows")],
+        [refusals, open.len() as u64]
+    );
+    script.end();
 }
 
 #[test]
