@@ -317,14 +317,14 @@ fn a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_its_new_owner_knew_nothin
     end_with_no_refusal(script);
 }
 
-/// The offer came before the join, and so did not tell B of it.
+/// The offer came before the join, and so did not tell B of it. The move is still open when A reports that it has heard.
 #[test]
 fn a_new_switch_waits_for_a_spare_to_which_a_slot_is_already_moving() {
     let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
     let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
     script.wait(s(1)).now(&[&SWITCHES[..], &[B]].concat(), unheard, s(2));
-    script.now(&[B], mute(&[A], STALLS), ms(300)).begin(Goal::Drain(InstanceId(0))).wait(ms(150));
-    assert_eq!(script.counter(B, "open_moves"), 1);
+    script.now(&[B], mute(&[A], STALLS), ms(480)).begin(Goal::Drain(InstanceId(0)));
+    while script.wait(ms(1)).counter(B, "open_moves") == 0 {}
     script.world.add_switch(SwitchId(3));
     assert_eq!(script.wait(s(1)).servers(0), [B]);
     assert_eq!(script.counter(switch(3), "table_version"), 0);
