@@ -15,9 +15,8 @@ impl Life<'_> {
     pub fn follow(&mut self, changed: &Changed) {
         self.state.pace = Pace::new(self.membership.table());
         if changed.members {
-            let State { directory, clocks, lease, rings, watermark, .. } = &mut *self.state;
+            let State { directory, clocks, lease, rings, .. } = &mut *self.state;
             directory.follow(self.membership.table());
-            watermark.follow(self.membership.table());
             rings.follow(directory);
             // Otherwise a switch's first packets here would wait a round trip for its clock.
             for (id, member) in self.membership.table().switches() {
@@ -25,6 +24,7 @@ impl Life<'_> {
                     lease.ask_out_of_turn(id, member.incarnation);
                 }
             }
+            self.handle_roster(&Roster::of(self.membership.table()));
         }
         if changed.config {
             let (state, config) = (&mut *self.state, &self.membership.table().config);
@@ -54,7 +54,8 @@ impl Life<'_> {
         self.inherit(legacies);
     }
 
-    /// Another node's table may list a switch that this worker has yet to hear, and then the watermark falls back at once.
+    /// It may list a switch that this worker has yet to hear, and then the watermark falls back at once. That cannot wait
+    /// for a tick: a spare's may have passed the packets of a switch that it did not know of, and a move takes less.
     pub fn handle_roster(&mut self, roster: &Roster) {
         let State { watermark, directory, pace, .. } = &mut *self.state;
         if watermark.take_roster(roster) {

@@ -4,7 +4,8 @@ use ferry_sim::fault::{Cue, Harm, Site, Way};
 use ferry_sim::traffic::{CLIENT, SERVER};
 use ferry_sim::{Branch, Setup, Stop, ms};
 use ferry_wire::api::{Goal, Request};
-use ferry_wire::{InstanceId, SlotId, SwitchId};
+use ferry_wire::datagram::BASE_MTU;
+use ferry_wire::{InstanceId, MAX_SWITCHES, SlotId, SwitchId};
 
 use crate::script::*;
 
@@ -234,16 +235,18 @@ fn a_new_switch_takes_packets_though_all_the_others_are_dead() {
     assert!(opens_through(script.wait(ms(500)), 3));
 }
 
-/// So is one that serves, which cannot be fenced without them.
+/// So is one that serves, or a spare, which cannot be fenced without them.
 #[test]
 fn or_once_they_are_forgotten_if_an_instance_is_dead_too() {
-    let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(2) }, 0);
-    script.grow().wait(s(1)).now(&[&SWITCHES[..], &[B]].concat(), Harm::Crash, s(600));
-    script.wait(s(3)).world.add_switch(SwitchId(3));
-    for switch in (0..3).map(SwitchId) {
-        script.wait(ms(100)).request(Request::Forget { switch, key: None });
+    for dead in [B, C] {
+        let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(2) }, 0);
+        script.grow().wait(s(1)).now(&[&SWITCHES[..], &[dead]].concat(), Harm::Crash, s(600));
+        script.wait(s(3)).world.add_switch(SwitchId(3));
+        for switch in (0..3).map(SwitchId) {
+            script.wait(ms(100)).request(Request::Forget { switch, key: None });
+        }
+        assert!(opens_through(script.wait(s(2)), 3), "without {dead:?}");
     }
-    assert!(opens_through(script.wait(s(2)), 3));
 }
 
 /// Each time, the new switch joins while the others cannot hear of it.
@@ -254,6 +257,18 @@ fn a_new_switch_gets_its_table_though_the_leader_or_all_the_others_or_it_itself_
         script.wait(s(1)).now(&[&SWITCHES[..], &[A]].concat(), cut(&COORDINATORS), s(2));
         script.world.add_switch(SwitchId(3));
         assert!(!opens_through(script.wait(ms(500)), 3));
+        assert!(opens_through(script.now(victims, Harm::Crash, s(1)).wait(s(6)), 3), "after {victims:?}");
+    }
+}
+
+/// The same, but the worker that cannot hear of it is a spare. So it need not wait, and the restarts find it at work.
+#[test]
+fn and_keeps_it_if_it_did_not_wait_for_a_spare() {
+    for victims in [&[LEADER][..], &SWITCHES, &[switch(3)]] {
+        let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+        script.wait(s(1)).now(&[&SWITCHES[..], &[C]].concat(), cut(&COORDINATORS), s(2));
+        script.world.add_switch(SwitchId(3));
+        assert!(opens_through(script.wait(ms(500)), 3));
         assert!(opens_through(script.now(victims, Harm::Crash, s(1)).wait(s(6)), 3), "after {victims:?}");
     }
 }
@@ -315,6 +330,68 @@ fn a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_its_new_owner_knew_nothin
     script.wait(ms(100)).world.traffic.talk_through(flow, SERVER, SwitchId(3));
     assert_eq!(script.wait(s(9)).counter(switch(3), "packets_total"), 1);
     end_with_no_refusal(script);
+}
+
+/// Likewise, but A has kept the flow past its timeout. B's table comes just before the offer, which is then no news, and
+/// the client's next packet just after the release. All that may fall between two of B's ticks.
+#[test]
+fn or_knew_nothing_until_a_moment_before_the_offer() {
+    for phase in (0..20).step_by(4).map(ms) {
+        let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+        let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
+        script.wait(s(1)).now(&[&SWITCHES[..], &[C]].concat(), unheard.clone(), s(4));
+        script.now(&[B], unheard, ms(3600) + phase).now(&[A, B], cut(&[switch(3)]), s(6));
+        script.world.add_switch(SwitchId(3));
+        script.wait(ms(500)).world.traffic.switches = vec![SwitchId(1)];
+        let flow = script.world.traffic.open(SlotId(0), true, false);
+        script.wait(ms(100)).world.traffic.talk_through(flow, SERVER, SwitchId(3));
+        let version = script.counter(B, "table_version");
+        while script.wait(ms(1)).counter(B, "table_version") == version {}
+        script.begin(Goal::Drain(InstanceId(0)));
+        while script.wait(ms(1)).servers(0) != [B] {}
+        script.world.traffic.talk_through(flow, CLIENT, SwitchId(1));
+        assert_eq!(script.wait(s(5)).counter(switch(3), "packets_total"), 1);
+        end_with_no_refusal(script);
+    }
+}
+
+/// The old switches hear nothing of switch 3, which becomes the only voter, dies and is forgotten. As a voter it waits for
+/// nobody when it comes back, and that is while the offer is on its way. The flow times out before the offer arrives.
+#[test]
+fn or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent() {
+    let mut setup = Setup { idle_switches: 3..4, ..Setup::plain(1) };
+    // A round of the switches must be shorter than the time for which an offer may be on its way.
+    setup.config.timing.lease = s(1);
+    let script = &mut Script::silent(setup, 0);
+    let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
+    script.wait(s(1)).now(&[&SWITCHES[..], &[B, C]].concat(), unheard, s(16));
+    script.now(&[A, B], cut(&[switch(3)]), s(16)).world.add_switch(SwitchId(3));
+    script.wait(s(7)).now(&[switch(3)], Harm::Crash, ms(4120)).wait(s(2));
+    script.request(Request::Forget { switch: SwitchId(3), key: None });
+    script.wait(ms(200)).world.traffic.switches = vec![SwitchId(1)];
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    let table = &script.wait(ms(1900)).world.ledger().table;
+    assert!(table.has_voter(SwitchId(3)) && table.switch(SwitchId(3)).is_none());
+    script.now(&[A], mute(&[B], STALLS), ms(480)).begin(Goal::Drain(InstanceId(0)));
+    script.wait(ms(50)).world.traffic.talk_through(flow, SERVER, SwitchId(3));
+    assert_eq!(script.wait(s(1)).servers(0), [B]);
+    assert_eq!(script.wait(s(8)).counter(switch(3), "packets_total"), 1);
+    end_with_no_refusal(script);
+}
+
+/// Every worker has died and been fenced. B starts again, and like the old switches hears no leader. It may be named heir
+/// with no further fence, and so with none of them the wiser.
+#[test]
+fn a_new_switch_waits_for_a_spare_while_a_slot_needs_an_heir() {
+    let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+    let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
+    script.wait(s(1)).now(&[A, C], Harm::Crash, FOR_GOOD).now(&[B], Harm::Crash, ms(8100)).wait(s(8));
+    script.now(&[&SWITCHES[..], &[B]].concat(), unheard, s(2));
+    script.wait(ms(400)).world.add_switch(SwitchId(3));
+    let ledger = script.wait(ms(500)).world.ledger();
+    assert!(ledger.has_orphans() && ledger.fenced.is_empty() && ledger.table.workers().count() == 1);
+    assert_eq!(script.counter(switch(3), "table_version"), 0);
+    assert!(opens_through(script.wait(s(15)), 3));
 }
 
 /// The offer came before the join, and so did not tell B of it. The move is still open when A reports that it has heard.
@@ -418,4 +495,14 @@ fn a_flow_is_kept_for_a_reply_at_a_new_switch_though_older_rosters_keep_coming()
     script.wait(ms(10)).world.traffic.talk_through(flow, SERVER, SwitchId(3));
     assert_eq!(script.wait(s(8)).counter(switch(3), "packets_total"), 1);
     end_with_no_refusal(script);
+}
+
+/// Its roster is too long for one datagram on the narrowest path.
+#[test]
+fn flows_go_on_ending_with_no_leader_though_the_new_switch_has_the_highest_id() {
+    let setup = Setup { busy_slots: vec![SLOT], idle_switches: 3..MAX_SWITCHES, ..Setup::plain(2048) };
+    let script = &mut Script::silent(setup, 0);
+    script.now(&[A], Harm::Narrow(BASE_MTU), FOR_GOOD).wait(s(11));
+    script.now(&[A, B, C], cut(&COORDINATORS), s(600)).world.add_switch(SwitchId(MAX_SWITCHES - 1));
+    assert_eq!(refused(script.wait(s(1))), 0, "of 60 new flows");
 }
