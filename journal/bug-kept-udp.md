@@ -16,6 +16,7 @@ The request that hurried the leader at the end of a quarantine is deleted.
 
 A switch whose table is newer than the asker's sends its **roster** with the lease: one bit for each switch that it lists. The worker goes by the newest roster that it has had, so it needs no leader to learn that one has come or gone.
 A spare need not know of a new switch, since whoever gives it a slot tells it. For a move, the source's roster is in the offer.
+Until then the spare may have been told, wrongly, that there is no other switch. So a newer roster takes effect at once, and one that lacks a voter cancels all that the switches have said of that.
 
 `ferry status` and `FerrySwitchUnreachable`, which now pages after 30 s, say what a silent switch will cause and what to do.
 
@@ -41,6 +42,8 @@ A new switch has the same trouble if all the others and a worker that serves are
 A new switch is ready one broadcast of the table later. It is not ready at all while the leader is out of touch with every other switch and with any one worker that serves. If those switches are dead, the tier carries nothing
 until they are forgotten or one of them starts again, where before the new switch took over at once.
 A switch's renewal has two new fields, and an offer one. A roster takes a bit for each id up to the highest, and goes with a lease only while the asker's table is behind.
+With ids above about 3,000 that lease no longer fits the narrowest path. It goes in pieces once the path is known to be narrow, and is lost until then.
+While a voter is not listed, the watermark of a worker that hears no leader falls back to the last time that it did, where before it stood still.
 
 ## Tests
 - `flows_go_on_ending_with_no_leader`, `a_switch_which_nobody_on_the_owners_side_knows_of_takes_no_packet_until_one_does`, `a_new_switch_takes_packets_though_all_the_others_are_dead` and
@@ -50,6 +53,8 @@ A switch's renewal has two new fields, and an offer one. A roster takes a bit fo
   `a_flow_is_kept_for_a_reply_at_a_new_switch_though_older_rosters_keep_coming` in `crates/sim/tests/races/watermark.rs`.
 - Spares: `a_new_switch_takes_packets_though_the_others_and_a_spare_are_dead_and_not_forgotten`, `a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_its_new_owner_knew_nothing_as_a_spare` and
   `a_new_switch_waits_for_a_spare_to_which_a_slot_is_already_moving` in `crates/sim/tests/races/watermark.rs`.
+- From the review: `or_knew_nothing_until_a_moment_before_the_offer`, `or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent`, `a_new_switch_waits_for_a_spare_while_a_slot_needs_an_heir`,
+  `and_keeps_it_if_it_did_not_wait_for_a_spare` and `flows_go_on_ending_with_no_leader_though_the_new_switch_has_the_highest_id` in `crates/sim/tests/races/watermark.rs`.
 - The two runs: `but_beside_a_frozen_one_the_same_flows_are_all_live` in `crates/sim/tests/races/watermark.rs`.
 - Expected to fail: `udp_flows_go_on_opening_beside_a_dead_switch` and `or_the_others_and_an_instance_that_serves` in `crates/sim/tests/races/watermark.rs`.
 
@@ -63,4 +68,15 @@ The review of silent-switch found it, and made the fix. A second reader found no
 with that one then cut off or restarted, and a restart of the leader, of all the other switches or of the newcomer while it waits. Founding, a restore and a voter's restart wait for nobody: that was only read.
 The one lasting wait that was found is under Cost. It is new with the fix and now has a marked test. The fix stays, since that wait takes the loss of every switch and an operator can end it. The shipped program was not run again.
 
-The rosters, the rule for spares and the table of ideas came later, and have had no second reader. Two races that made a new switch wait by cutting off or killing a spare now do that to a worker that serves, and assert the same.
+The rosters and the rule for spares came later, and had a second reader of their own. Two races ended a live flow whose reply waited in a new switch. Both came with the rule for spares, and both are mended.
+Those two mends, and the table of ideas, have had no second reader.
+
+- A spare got its table just before the offer. The offer's roster was then no news, and the table's took effect only at the next tick, up to 20 ms later. The move was over by then, and the client's next packet found its flow due.
+- A switch that the spare had never heard of became a voter, was forgotten, and came back while the offer was on its way. The offer's roster did not list it. That stopped the watermark, but where the old switches' word had already put it.
+
+Two races that made a new switch wait by cutting off or killing a spare now do that to a worker that serves. Their runs with a spare are kept too. In one of those the switch no longer waits, which is the fix, and the test says so.
+Heirs, and a roster from a log that was put back to an earlier copy, were only read. A worker trusts a roster's version as it trusts the rest of a sealed renewal: if a switch is ahead of such a log and no coordinator hears it,
+its roster hides a switch that joins, until the table's version has caught up. The golden backups hold no renewal and no offer, and are unchanged. The shipped program was not run again.
+
+Eight mutants survived, and each did so before the rosters too. "A spare inherits only once it has a table" was hidden by the later preference for a spare that the switches have answered, and now has a race with no other spare.
+The other seven, in `tools/mutants/ages.toml`, still survive: two on slow answers, two on a move's packets, one on a slower clock and two on the start of a quarantine.

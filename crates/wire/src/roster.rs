@@ -33,3 +33,14 @@ impl Roster {
         (0..MAX_SWITCHES).zip(bits).filter_map(|(id, is_listed)| is_listed.then_some(SwitchId(id)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn however_long_it_is_it_lists_no_switch_that_cannot_be() {
+        let roster = Roster { listed: vec![u8::MAX; 1 << 16], ..Roster::default() };
+        assert!(roster.switches().eq((0..MAX_SWITCHES).map(SwitchId)));
+    }
+}
