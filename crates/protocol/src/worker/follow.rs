@@ -4,6 +4,7 @@ use ferry_flows::{Policy, Slot, Start};
 use ferry_wire::NodeId;
 use ferry_wire::event::Event;
 use ferry_wire::message::Cursor;
+use ferry_wire::roster::Roster;
 use ferry_wire::table::{Legacy, Placement, Table};
 
 use super::{Life, State};
@@ -14,9 +15,8 @@ impl Life<'_> {
     pub fn follow(&mut self, changed: &Changed) {
         self.state.pace = Pace::new(self.membership.table());
         if changed.members {
-            let State { directory, clocks, lease, rings, watermark, .. } = &mut *self.state;
+            let State { directory, clocks, lease, rings, .. } = &mut *self.state;
             directory.follow(self.membership.table());
-            watermark.follow(self.membership.table());
             rings.follow(directory);
             // Otherwise a switch's first packets here would wait a round trip for its clock.
             for (id, member) in self.membership.table().switches() {
@@ -24,6 +24,7 @@ impl Life<'_> {
                     lease.ask_out_of_turn(id, member.incarnation);
                 }
             }
+            self.handle_roster(&Roster::of(self.membership.table()));
         }
         if changed.config {
             let (state, config) = (&mut *self.state, &self.membership.table().config);
@@ -51,6 +52,15 @@ impl Life<'_> {
             }
         }
         self.inherit(legacies);
+    }
+
+    /// It may list a switch that this worker has yet to hear, and then the watermark falls back at once. That cannot wait
+    /// for a tick: a spare's may have passed the packets of a switch that it did not know of, and a move takes less.
+    pub fn handle_roster(&mut self, roster: &Roster) {
+        let State { watermark, directory, pace, .. } = &mut *self.state;
+        if watermark.take_roster(roster) {
+            watermark.review(self.now, pace, directory);
+        }
     }
 
     /// Starts these slots empty. The table and any switch may each tell of one, so only the first counts.
