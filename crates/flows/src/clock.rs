@@ -22,6 +22,11 @@ impl Clock {
     }
 
     #[inline]
+    pub fn set_at(&self) -> Time {
+        self.set_at
+    }
+
+    #[inline]
     pub fn read_ns(&self, now: Time) -> u64 {
         self.set_to_ns.saturating_add(now.as_nanos().saturating_sub(self.set_at.as_nanos()))
     }

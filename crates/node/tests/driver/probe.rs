@@ -33,7 +33,12 @@ pub fn order(epoch: u32) -> Message {
 }
 
 pub fn part(number: u32, bytes: usize) -> Message {
-    let patches = vec![Patch { slot: SlotId(0), bytes: vec![number as u8; bytes], cursors: Vec::new() }];
+    let patches = vec![Patch {
+        slot: SlotId(0),
+        bytes: vec![number as u8; bytes],
+        cursors: Vec::new(),
+        tenures: Vec::new(),
+    }];
     Message::Transfer {
         identity: TIER,
         epoch: Epoch(1),

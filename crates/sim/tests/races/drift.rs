@@ -1,6 +1,8 @@
 //! A packet waits in a frozen switch, and meanwhile its slot moves between workers whose clocks differ.
 
-use ferry_sim::fault::Harm;
+use std::time::Duration;
+
+use ferry_sim::fault::{Harm, Site};
 use ferry_sim::traffic::{CLIENT, Class, SERVER};
 use ferry_sim::{Setup, ms};
 use ferry_wire::api::Goal;
@@ -10,9 +12,13 @@ use crate::script::*;
 
 /// A serves one slot. Its clock runs at this rate, and those of the others as far on the other side of true.
 fn with_a_clock_at(percent: u64) -> Script {
-    let mut script = Script::silent(Setup { threads: vec![1; 2], ..Setup::plain(1) }, 0);
+    with_clocks(Setup { threads: vec![1; 2], ..Setup::plain(1) }, A, percent)
+}
+
+fn with_clocks(setup: Setup, odd: Site, percent: u64) -> Script {
+    let mut script = Script::silent(setup, 0);
     for node in &mut script.world.nodes {
-        let percent = if A == node.id.into() { percent } else { 200 - percent };
+        let percent = if odd == node.id.into() { percent } else { 200 - percent };
         node.process.as_mut().unwrap().clock.set_rate(script.world.now, percent);
     }
     script.wait(s(1));
@@ -38,12 +44,91 @@ fn a_flow_lives_on_though_it_moves_to_a_slower_clock_while_its_packet_waits() {
     script.end();
 }
 
-// Known issue: journal/bug-drifting-ages.md
 #[test]
-#[should_panic(expected = "an answer that came at once was refused")]
 fn an_answer_passes_though_its_flow_moves_to_a_faster_clock_while_it_waits() {
     let mut script = with_a_clock_at(96);
     let flow = script.world.traffic.ask(SlotId(0), Class::Query);
-    script.wait(ms(10)).move_while_a_packet_waits(flow, SERVER).run_on(s(2));
+    script.wait(ms(10)).move_while_a_packet_waits(flow, SERVER).wait(s(2));
     assert!(script.counter(B, "refused_total") == 0, "an answer that came at once was refused");
+    script.end();
+}
+
+/// Queries take every port that the slot has for one resolver. Each is answered again just before its hold-down ends,
+/// and by the time that those answers are read, other tenants have the ports.
+#[test]
+fn a_late_answer_reaches_no_other_client_though_its_slot_moves_to_a_slower_clock() {
+    const SLOT: SlotId = SlotId(2047);
+    let mut setup = Setup { threads: vec![1; 2], busy_slots: vec![SLOT], ..Setup::plain(2048) };
+    setup.config.timeouts.port_hold_down = s(10);
+    let script = &mut with_clocks(setup, A, 104);
+    let ask = |script: &mut Script| {
+        let flows: Vec<_> = (0..15).map(|_| script.world.traffic.ask(SLOT, Class::Query)).collect();
+        script.wait(ms(10));
+        assert!(flows.iter().all(|&flow| script.world.traffic.is_answered(flow)));
+        flows
+    };
+    let old = ask(script);
+    script.wait(s(9)).now(&SWITCHES[..1], Harm::Freeze, s(60)).world.traffic.switches = vec![SwitchId(1)];
+    old.iter().for_each(|&flow| script.world.traffic.talk_through(flow, SERVER, SwitchId(0)));
+    ask(script.wait(s(3)));
+    script.wait(s(50)).begin(Goal::Drain(InstanceId(0))).wait(s(6));
+    assert_eq!(script.serving(), [1]);
+    assert_eq!(script.wait(s(2)).counter(B, "refused_total"), 15);
+}
+
+/// A dies with one flow. Its heir is B, whose clock runs at this rate.
+fn with_an_heir_at(percent: u64, timeout: Duration) -> (Script, usize) {
+    let mut setup = Setup::plain(1);
+    setup.config.timeouts.udp = timeout;
+    let mut script = with_clocks(setup, B, percent);
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(10)).now(&[A], Harm::Crash, FOR_GOOD);
+    (script, flow)
+}
+
+impl Script {
+    fn wait_for_the_heir(&mut self) -> &mut Self {
+        while self.wait(ms(10)).servers(0) != [B] {}
+        self.wait(ms(100))
+    }
+
+    #[track_caller]
+    fn assert_refused_by_c(&mut self, flow: usize) {
+        assert_eq!(self.servers(0), [C]);
+        let before = self.counter(C, "refused_total");
+        self.world.traffic.talk_through(flow, CLIENT, SwitchId(1));
+        assert_eq!(self.wait(ms(10)).counter(C, "refused_total"), before + 1, "silently remapped");
+    }
+}
+
+#[test]
+fn a_packet_that_came_in_a_quarantine_is_refused_though_its_slot_moves_to_a_slower_clock() {
+    let (script, flow) = &mut with_an_heir_at(104, s(2));
+    script.wait_for_the_heir().now(&SWITCHES[..1], Harm::Freeze, s(40));
+    script.wait(s(1)).world.traffic.talk_through(*flow, CLIENT, SwitchId(0));
+    script.wait(s(35)).begin(Goal::Drain(InstanceId(1))).wait(s(6));
+    assert_eq!(script.counter(C, "refused_total"), 1);
+}
+
+/// The server sends every second, from the quarantine on, and all by the frozen switch. Its client only listens.
+#[test]
+fn a_stream_that_began_in_a_quarantine_is_an_orphan_though_its_slot_moves_to_a_slower_clock() {
+    let (script, flow) = &mut with_an_heir_at(104, s(2));
+    script.wait_for_the_heir().now(&SWITCHES[..1], Harm::Freeze, s(40));
+    for second in 0..41 {
+        if second == 35 {
+            script.begin(Goal::Drain(InstanceId(1)));
+        }
+        script.wait(s(1)).world.traffic.talk_through(*flow, SERVER, SwitchId(0));
+    }
+    script.wait(ms(500)).assert_refused_by_c(*flow);
+}
+
+/// The switch hears of no heir for 50 s, and then drops the client's packet. Its next comes just within the timeout.
+#[test]
+fn a_quarantine_runs_from_a_lost_packet_though_its_slot_moves_to_a_faster_clock() {
+    let (script, flow) = &mut with_an_heir_at(96, s(60));
+    script.now(&SWITCHES[..1], cut(&[&COORDINATORS[..], &[B, C]].concat()), s(50));
+    script.wait(s(10)).world.traffic.talk_through(*flow, CLIENT, SwitchId(0));
+    script.wait(s(38)).begin(Goal::Drain(InstanceId(1))).wait(ms(19_000)).assert_refused_by_c(*flow);
 }
