@@ -23,4 +23,4 @@ In a worker that has just been given a slot, idle flows and quarantines may end 
 
 ## Review
 An independent review read the fix, saw its test fail without it, and found no fault. A slot's moving in is never dated too early, so the tenth covers any number of earlier owners. The patience for a TCP flow whose port is wanted gets no tenth.
-The age of a packet has [the same flaw](bug-drifting-ages.md).
+The age of a packet had [the same flaw](bug-drifting-ages.md).

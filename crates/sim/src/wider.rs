@@ -34,7 +34,7 @@ pub enum Wider {
     MiddlingLoads,
     /// Workers get only a part of a core.
     SharedCores,
-    /// No clock drifts. That is narrower, and keeps long faults clear of an open bug, `drifting-ages`.
+    /// No clock drifts. That is narrower, and shows whether a failure needs drift.
     TrueClocks,
 }
 

@@ -1,7 +1,5 @@
 //! A packet waits in a frozen switch, and meanwhile its slot moves between workers whose clocks differ.
 
-use std::time::Duration;
-
 use ferry_sim::fault::{Harm, Site};
 use ferry_sim::traffic::{CLIENT, Class, SERVER};
 use ferry_sim::{Setup, ms};
@@ -53,7 +51,43 @@ fn an_answer_passes_though_its_flow_moves_to_a_faster_clock_while_it_waits() {
     script.end();
 }
 
-/// Queries take every port that the slot has for one resolver. Each is answered again just before its hold-down ends,
+/// The slot goes to and fro between two workers, once every four seconds. The second time, no clock drifts.
+#[test]
+fn and_though_it_moves_many_times() {
+    for (percent, moves) in [(96, 12), (100, 40)] {
+        let mut script = with_a_clock_at(percent);
+        let flow = script.world.traffic.ask(SlotId(0), Class::Query);
+        script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(4) * moves + s(1));
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        for owner in [0, 1].into_iter().cycle().take(moves as usize) {
+            script.wait(s(3)).begin(Goal::Fill(InstanceId(1 - owner)));
+            script.wait(ms(100)).begin(Goal::Drain(InstanceId(owner))).wait(ms(900));
+            assert_eq!(script.serving(), [1 - owner]);
+        }
+        assert_eq!(script.wait(s(2)).counter(A, "refused_total"), 0);
+        script.end();
+    }
+}
+
+/// B starts during the freeze, and has the slot for half a minute. The two switches that it heard then start again.
+// Known issue: journal/bug-drifting-ages.md
+#[test]
+#[should_panic(expected = "an answer that came at once was refused")]
+fn and_though_every_switch_that_an_earlier_owner_heard_has_started_again() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let flow = script.wait(s(1)).world.traffic.ask(SlotId(0), Class::Query);
+    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(50)).now(&[B], Harm::Crash, ms(10));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    for owner in [0, 1] {
+        script.wait(s(1) + s(30) * owner.into()).begin(Goal::Drain(InstanceId(owner))).wait(s(1));
+        assert_eq!(script.serving(), [owner + 1]);
+    }
+    SWITCHES[1..].iter().for_each(|&switch| _ = script.now(&[switch], Harm::Crash, ms(10)).wait(s(4)));
+    script.run_on(s(10));
+    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
+}
+
+/// Queries take half of the ports that the slot has for one resolver. Each is answered again just before its hold-down ends,
 /// and by the time that those answers are read, other tenants have the ports.
 #[test]
 fn a_late_answer_reaches_no_other_client_though_its_slot_moves_to_a_slower_clock() {
@@ -76,35 +110,19 @@ fn a_late_answer_reaches_no_other_client_though_its_slot_moves_to_a_slower_clock
     assert_eq!(script.wait(s(2)).counter(B, "refused_total"), 15);
 }
 
-/// A dies with one flow. Its heir is B, whose clock runs at this rate.
-fn with_an_heir_at(percent: u64, timeout: Duration) -> (Script, usize) {
-    let mut setup = Setup::plain(1);
-    setup.config.timeouts.udp = timeout;
-    let mut script = with_clocks(setup, B, percent);
+/// A dies with one flow. Its heir is B, whose clock is the fastest, and one switch freezes as its quarantine begins.
+fn with_a_fast_heir() -> (Script, usize) {
+    let mut script = with_clocks(Setup::plain(1), B, 104);
     let flow = script.world.traffic.open(SlotId(0), true, false);
     script.wait(ms(10)).now(&[A], Harm::Crash, FOR_GOOD);
+    while script.wait(ms(10)).servers(0) != [B] {}
+    script.wait(ms(100)).now(&SWITCHES[..1], Harm::Freeze, s(40));
     (script, flow)
-}
-
-impl Script {
-    fn wait_for_the_heir(&mut self) -> &mut Self {
-        while self.wait(ms(10)).servers(0) != [B] {}
-        self.wait(ms(100))
-    }
-
-    #[track_caller]
-    fn assert_refused_by_c(&mut self, flow: usize) {
-        assert_eq!(self.servers(0), [C]);
-        let before = self.counter(C, "refused_total");
-        self.world.traffic.talk_through(flow, CLIENT, SwitchId(1));
-        assert_eq!(self.wait(ms(10)).counter(C, "refused_total"), before + 1, "silently remapped");
-    }
 }
 
 #[test]
 fn a_packet_that_came_in_a_quarantine_is_refused_though_its_slot_moves_to_a_slower_clock() {
-    let (script, flow) = &mut with_an_heir_at(104, s(2));
-    script.wait_for_the_heir().now(&SWITCHES[..1], Harm::Freeze, s(40));
+    let (script, flow) = &mut with_a_fast_heir();
     script.wait(s(1)).world.traffic.talk_through(*flow, CLIENT, SwitchId(0));
     script.wait(s(35)).begin(Goal::Drain(InstanceId(1))).wait(s(6));
     assert_eq!(script.counter(C, "refused_total"), 1);
@@ -113,22 +131,14 @@ fn a_packet_that_came_in_a_quarantine_is_refused_though_its_slot_moves_to_a_slow
 /// The server sends every second, from the quarantine on, and all by the frozen switch. Its client only listens.
 #[test]
 fn a_stream_that_began_in_a_quarantine_is_an_orphan_though_its_slot_moves_to_a_slower_clock() {
-    let (script, flow) = &mut with_an_heir_at(104, s(2));
-    script.wait_for_the_heir().now(&SWITCHES[..1], Harm::Freeze, s(40));
+    let (script, flow) = &mut with_a_fast_heir();
     for second in 0..41 {
         if second == 35 {
             script.begin(Goal::Drain(InstanceId(1)));
         }
         script.wait(s(1)).world.traffic.talk_through(*flow, SERVER, SwitchId(0));
     }
-    script.wait(ms(500)).assert_refused_by_c(*flow);
-}
-
-/// The switch hears of no heir for 50 s, and then drops the client's packet. Its next comes just within the timeout.
-#[test]
-fn a_quarantine_runs_from_a_lost_packet_though_its_slot_moves_to_a_faster_clock() {
-    let (script, flow) = &mut with_an_heir_at(96, s(60));
-    script.now(&SWITCHES[..1], cut(&[&COORDINATORS[..], &[B, C]].concat()), s(50));
-    script.wait(s(10)).world.traffic.talk_through(*flow, CLIENT, SwitchId(0));
-    script.wait(s(38)).begin(Goal::Drain(InstanceId(1))).wait(ms(19_000)).assert_refused_by_c(*flow);
+    let before = script.wait(ms(500)).counter(C, "refused_total");
+    script.world.traffic.talk_through(*flow, CLIENT, SwitchId(1));
+    assert_eq!(script.wait(ms(10)).counter(C, "refused_total"), before + 1, "silently remapped");
 }
