@@ -51,22 +51,20 @@ fn an_answer_passes_though_its_flow_moves_to_a_faster_clock_while_it_waits() {
     script.end();
 }
 
-/// The slot goes to and fro between two workers, once every four seconds. The second time, no clock drifts.
+/// The slot goes to and fro between two workers, once every four seconds.
 #[test]
 fn and_though_it_moves_many_times() {
-    for (percent, moves) in [(96, 12), (100, 40)] {
-        let mut script = with_a_clock_at(percent);
-        let flow = script.world.traffic.ask(SlotId(0), Class::Query);
-        script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(4) * moves + s(1));
-        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-        for owner in [0, 1].into_iter().cycle().take(moves as usize) {
-            script.wait(s(3)).begin(Goal::Fill(InstanceId(1 - owner)));
-            script.wait(ms(100)).begin(Goal::Drain(InstanceId(owner))).wait(ms(900));
-            assert_eq!(script.serving(), [1 - owner]);
-        }
-        assert_eq!(script.wait(s(2)).counter(A, "refused_total"), 0);
-        script.end();
+    let (mut script, moves) = (with_a_clock_at(96), 40);
+    let flow = script.world.traffic.ask(SlotId(0), Class::Query);
+    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(4) * moves + s(1));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    for owner in [0, 1].into_iter().cycle().take(moves as usize) {
+        script.wait(s(3)).begin(Goal::Fill(InstanceId(1 - owner)));
+        script.wait(ms(100)).begin(Goal::Drain(InstanceId(owner))).wait(ms(900));
+        assert_eq!(script.serving(), [1 - owner]);
     }
+    assert_eq!(script.wait(s(2)).counter(A, "refused_total"), 0);
+    script.end();
 }
 
 /// B starts during the freeze, and has the slot for half a minute. The two switches that it heard then start again.
