@@ -1,5 +1,7 @@
 //! A packet waits in a frozen switch, and meanwhile its slot moves between workers whose clocks differ.
 
+use std::time::Duration;
+
 use ferry_sim::fault::{Harm, Site};
 use ferry_sim::traffic::{CLIENT, Class, SERVER};
 use ferry_sim::{Setup, ms};
@@ -68,21 +70,42 @@ fn and_though_it_moves_many_times() {
 }
 
 /// B starts during the freeze, and has the slot for half a minute. The two switches that it heard then start again.
-// Known issue: journal/bug-drifting-ages.md
-#[test]
-#[should_panic(expected = "an answer that came at once was refused")]
-fn and_though_every_switch_that_an_earlier_owner_heard_has_started_again() {
+/// The query is made so long after A has handed over to B, or else before the freeze.
+fn ask_before_every_other_switch_starts_again(after: Option<Duration>) {
     let mut script = Script::silent(Setup::plain(1), 0);
-    let flow = script.wait(s(1)).world.traffic.ask(SlotId(0), Class::Query);
-    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(50)).now(&[B], Harm::Crash, ms(10));
-    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    for owner in [0, 1] {
-        script.wait(s(1) + s(30) * owner.into()).begin(Goal::Drain(InstanceId(owner))).wait(s(1));
-        assert_eq!(script.serving(), [owner + 1]);
+    let ask = |script: &mut Script| {
+        let flow = script.world.traffic.ask(SlotId(0), Class::Query);
+        assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
+        flow
+    };
+    let flow = ask(script.wait(s(1)));
+    script.now(&SWITCHES[..1], Harm::Freeze, s(50)).now(&[B], Harm::Crash, ms(10));
+    script.world.traffic.switches = vec![SwitchId(1)];
+    if after.is_none() {
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
     }
+    assert_eq!(script.wait(s(2)).begin(Goal::Drain(InstanceId(0))).wait(s(1)).serving(), [1]);
+    if let Some(after) = after {
+        let flow = ask(script.wait(after));
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    }
+    script.wait(s(30) - after.unwrap_or_default()).begin(Goal::Drain(InstanceId(1))).wait(s(1));
+    assert_eq!(script.serving(), [2]);
     SWITCHES[1..].iter().for_each(|&switch| _ = script.now(&[switch], Harm::Crash, ms(10)).wait(s(4)));
     script.run_on(s(10));
     assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
+}
+
+#[test]
+fn and_though_every_switch_that_an_earlier_owner_heard_has_started_again() {
+    ask_before_every_other_switch_starts_again(None);
+}
+
+// Known issue: journal/bug-drifting-ages.md
+#[test]
+#[should_panic(expected = "an answer that came at once was refused")]
+fn and_though_it_came_halfway_through_the_tenure_of_that_owner() {
+    ask_before_every_other_switch_starts_again(Some(s(15)));
 }
 
 /// Queries take half of the ports that the slot has for one resolver. Each is answered again just before its hold-down ends,
