@@ -1,8 +1,10 @@
-//! When an heir translates queries again, after its slot's earlier deaths.
+//! When an heir translates queries again, after its slot's earlier deaths and its last owner's lost packets.
 
 use std::time::Duration;
 
 use ferry_flows::{Context, Policy, Verdict};
+use ferry_protocol::Machine;
+use ferry_wire::datagram::{Header, Label, Strain};
 use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::table::PORT_ORDERS;
@@ -51,4 +53,32 @@ fn the_first_owner_after_a_restore_takes_every_order_of_ports_to_be_in_use() {
     tier.log(Record::Joined { node: NodeId::Worker(B), applicant: applicant(1) });
     tier.inherit(B, Epoch(9), &[SLOT]);
     assert!(tier.ledger.table.deaths[SLOT.index()] > PORT_ORDERS);
+}
+
+/// A stamp is the start of a tick of 134 ms, so the packet seems to have come up to that much sooner than it did.
+#[test]
+fn a_quarantine_lasts_a_whole_timeout_from_a_lost_packet_wherever_in_a_tick_that_came() {
+    for after in (500..640).step_by(20).map(ms) {
+        let mut workers = Workers::new("");
+        let left = |workers: &mut Workers| {
+            let now = workers.tier.now;
+            workers.machine(B).serving(now, SLOT).unwrap().quarantine_runs_out(now).unwrap() - now
+        };
+        workers.tier.inherit(B, Epoch(9), &[SLOT]);
+        workers.send_table(B);
+        let timeout = left(&mut workers);
+        workers.wait(after);
+
+        let (origin, now, from) = (workers.origin(), workers.tier.now, workers.tier.owner(C).into());
+        let mut datagram = Vec::new();
+        Header::Forwarded { strain: Strain::None }.write(&mut datagram);
+        origin.write_run(&mut datagram, |out| {
+            Label { epoch: Epoch(9), ..label(SLOT, 0) }.write_entry(out, &[])
+        });
+        workers.tell_clock(B, origin);
+        workers.machine(B).handle_datagram(now, from, &datagram);
+        workers.poll(B);
+        let left = left(&mut workers);
+        assert!(left >= timeout, "{left:?} of {timeout:?}");
+    }
 }
