@@ -1,6 +1,8 @@
 //! A packet waits in a frozen switch, and meanwhile its slot moves between workers whose clocks differ.
 
-use ferry_sim::fault::Harm;
+use std::time::Duration;
+
+use ferry_sim::fault::{Harm, Site};
 use ferry_sim::traffic::{CLIENT, Class, SERVER};
 use ferry_sim::{Setup, ms};
 use ferry_wire::api::Goal;
@@ -10,9 +12,13 @@ use crate::script::*;
 
 /// A serves one slot. Its clock runs at this rate, and those of the others as far on the other side of true.
 fn with_a_clock_at(percent: u64) -> Script {
-    let mut script = Script::silent(Setup { threads: vec![1; 2], ..Setup::plain(1) }, 0);
+    with_clocks(Setup { threads: vec![1; 2], ..Setup::plain(1) }, A, percent)
+}
+
+fn with_clocks(setup: Setup, odd: Site, percent: u64) -> Script {
+    let mut script = Script::silent(setup, 0);
     for node in &mut script.world.nodes {
-        let percent = if A == node.id.into() { percent } else { 200 - percent };
+        let percent = if odd == node.id.into() { percent } else { 200 - percent };
         node.process.as_mut().unwrap().clock.set_rate(script.world.now, percent);
     }
     script.wait(s(1));
@@ -38,12 +44,122 @@ fn a_flow_lives_on_though_it_moves_to_a_slower_clock_while_its_packet_waits() {
     script.end();
 }
 
-// Known issue: journal/bug-drifting-ages.md
 #[test]
-#[should_panic(expected = "an answer that came at once was refused")]
 fn an_answer_passes_though_its_flow_moves_to_a_faster_clock_while_it_waits() {
     let mut script = with_a_clock_at(96);
     let flow = script.world.traffic.ask(SlotId(0), Class::Query);
-    script.wait(ms(10)).move_while_a_packet_waits(flow, SERVER).run_on(s(2));
+    script.wait(ms(10)).move_while_a_packet_waits(flow, SERVER).wait(s(2));
     assert!(script.counter(B, "refused_total") == 0, "an answer that came at once was refused");
+    script.end();
+}
+
+/// The slot goes to and fro between two workers, once every four seconds.
+#[test]
+fn and_though_it_moves_many_times() {
+    let (mut script, moves) = (with_a_clock_at(96), 40);
+    let flow = script.world.traffic.ask(SlotId(0), Class::Query);
+    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(4) * moves + s(1));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    for owner in [0, 1].into_iter().cycle().take(moves as usize) {
+        script.wait(s(3)).begin(Goal::Fill(InstanceId(1 - owner)));
+        script.wait(ms(100)).begin(Goal::Drain(InstanceId(owner))).wait(ms(900));
+        assert_eq!(script.serving(), [1 - owner]);
+    }
+    assert_eq!(script.wait(s(2)).counter(A, "refused_total"), 0);
+    script.end();
+}
+
+/// B starts during the freeze, and has the slot for half a minute. The two switches that it heard then start again.
+/// The query is made so long after A has handed over to B, or else before the freeze.
+fn ask_before_every_other_switch_starts_again(after: Option<Duration>) {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let ask = |script: &mut Script| {
+        let flow = script.world.traffic.ask(SlotId(0), Class::Query);
+        assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
+        flow
+    };
+    let flow = ask(script.wait(s(1)));
+    script.now(&SWITCHES[..1], Harm::Freeze, s(50)).now(&[B], Harm::Crash, ms(10));
+    script.world.traffic.switches = vec![SwitchId(1)];
+    if after.is_none() {
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    }
+    assert_eq!(script.wait(s(2)).begin(Goal::Drain(InstanceId(0))).wait(s(1)).serving(), [1]);
+    if let Some(after) = after {
+        let flow = ask(script.wait(after));
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    }
+    script.wait(s(30) - after.unwrap_or_default()).begin(Goal::Drain(InstanceId(1))).wait(s(1));
+    assert_eq!(script.serving(), [2]);
+    SWITCHES[1..].iter().for_each(|&switch| _ = script.now(&[switch], Harm::Crash, ms(10)).wait(s(4)));
+    script.run_on(s(10));
+    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
+}
+
+#[test]
+fn and_though_every_switch_that_an_earlier_owner_heard_has_started_again() {
+    ask_before_every_other_switch_starts_again(None);
+}
+
+// Known issue: journal/bug-drifting-ages.md
+#[test]
+#[should_panic(expected = "an answer that came at once was refused")]
+fn and_though_it_came_halfway_through_the_tenure_of_that_owner() {
+    ask_before_every_other_switch_starts_again(Some(s(15)));
+}
+
+/// Queries take half of the ports that the slot has for one resolver. Each is answered again just before its hold-down ends,
+/// and by the time that those answers are read, other tenants have the ports.
+#[test]
+fn a_late_answer_reaches_no_other_client_though_its_slot_moves_to_a_slower_clock() {
+    const SLOT: SlotId = SlotId(2047);
+    let mut setup = Setup { threads: vec![1; 2], busy_slots: vec![SLOT], ..Setup::plain(2048) };
+    setup.config.timeouts.port_hold_down = s(10);
+    let script = &mut with_clocks(setup, A, 104);
+    let ask = |script: &mut Script| {
+        let flows: Vec<_> = (0..15).map(|_| script.world.traffic.ask(SLOT, Class::Query)).collect();
+        script.wait(ms(10));
+        assert!(flows.iter().all(|&flow| script.world.traffic.is_answered(flow)));
+        flows
+    };
+    let old = ask(script);
+    script.wait(s(9)).now(&SWITCHES[..1], Harm::Freeze, s(60)).world.traffic.switches = vec![SwitchId(1)];
+    old.iter().for_each(|&flow| script.world.traffic.talk_through(flow, SERVER, SwitchId(0)));
+    ask(script.wait(s(3)));
+    script.wait(s(50)).begin(Goal::Drain(InstanceId(0))).wait(s(6));
+    assert_eq!(script.serving(), [1]);
+    assert_eq!(script.wait(s(2)).counter(B, "refused_total"), 15);
+}
+
+/// A dies with one flow. Its heir is B, whose clock is the fastest, and one switch freezes as its quarantine begins.
+fn with_a_fast_heir() -> (Script, usize) {
+    let mut script = with_clocks(Setup::plain(1), B, 104);
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(10)).now(&[A], Harm::Crash, FOR_GOOD);
+    while script.wait(ms(10)).servers(0) != [B] {}
+    script.wait(ms(100)).now(&SWITCHES[..1], Harm::Freeze, s(40));
+    (script, flow)
+}
+
+#[test]
+fn a_packet_that_came_in_a_quarantine_is_refused_though_its_slot_moves_to_a_slower_clock() {
+    let (script, flow) = &mut with_a_fast_heir();
+    script.wait(s(1)).world.traffic.talk_through(*flow, CLIENT, SwitchId(0));
+    script.wait(s(35)).begin(Goal::Drain(InstanceId(1))).wait(s(6));
+    assert_eq!(script.counter(C, "refused_total"), 1);
+}
+
+/// The server sends every second, from the quarantine on, and all by the frozen switch. Its client only listens.
+#[test]
+fn a_stream_that_began_in_a_quarantine_is_an_orphan_though_its_slot_moves_to_a_slower_clock() {
+    let (script, flow) = &mut with_a_fast_heir();
+    for second in 0..41 {
+        if second == 35 {
+            script.begin(Goal::Drain(InstanceId(1)));
+        }
+        script.wait(s(1)).world.traffic.talk_through(*flow, SERVER, SwitchId(0));
+    }
+    let before = script.wait(ms(500)).counter(C, "refused_total");
+    script.world.traffic.talk_through(*flow, CLIENT, SwitchId(1));
+    assert_eq!(script.wait(ms(10)).counter(C, "refused_total"), before + 1, "silently remapped");
 }
