@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferry_protocol::{Drain, Ledger, Machine, Outbox, Switch};
-use ferry_wire::datagram::{HEADER_BYTES, Header, Renewal, read_value};
+use ferry_wire::datagram::{HEADER_BYTES, Header, Renewal, Standing, read_value};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Fence, Landmark, Message, News, Order, Report};
 use ferry_wire::table::Applicant;
@@ -56,8 +56,13 @@ impl Bench {
     /// Whether the request that the worker made in this second is granted.
     fn ask(&mut self, second: u32) -> bool {
         let (at, worker, mut ask) = (Time::ZERO + SECOND * second, self.worker.into(), Vec::new());
-        let asker =
-            (self.ledger.table.version, self.applicant.address, Vec::<Landmark>::new(), ferry_wire::Epoch(0));
+        let asker = (
+            self.ledger.table.version,
+            self.applicant.address,
+            Vec::<Landmark>::new(),
+            ferry_wire::Epoch(0),
+            Standing::default(),
+        );
         Header::Ask { at, leased: true }.write_with(&asker, &mut ask);
         let out = self.turn(|switch, now| switch.handle_datagram(now, worker, &ask));
         out.datagrams.iter().any(|(to, answer)| {

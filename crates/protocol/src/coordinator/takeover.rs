@@ -221,6 +221,7 @@ mod tests {
                 version: ledger.table.version,
                 digest: ledger.table.digest,
                 landmarks: vec![],
+                doubted: Vec::new(),
                 silent: vec![],
                 fences: vec![],
                 departure: None,

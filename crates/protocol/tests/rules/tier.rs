@@ -121,6 +121,7 @@ impl Tier {
             version,
             digest,
             landmarks: Vec::new(),
+            doubted: Vec::new(),
             silent: silent.into(),
             fences: Vec::new(),
             departure: None,

@@ -166,10 +166,8 @@ fn a_rewound_log_does_not_revive_an_owner_before_it_has_missed_the_switches() {
     assert_never_two_owners(script);
 }
 
-/// Switch 0 starts again and joins the rewound log, so it forgets A's fence. It makes a majority for both A and B.
-// Known issue: journal/bug-rewound-log.md
+/// Switch 0 starts again and joins the rewound log, so it forgets A's fence. It could make a majority for both A and B.
 #[test]
-#[should_panic(expected = "serve one slot of a rewound log")]
 fn a_switch_that_joins_a_rewound_log_does_not_revive_an_owner_that_missed_its_fence() {
     let mut script = Script::silent(Setup::plain(1), 0);
     let disks = script.wait(s(1)).world.copy_the_disks();
@@ -181,6 +179,167 @@ fn a_switch_that_joins_a_rewound_log_does_not_revive_an_owner_that_missed_its_fe
     script.now(&[&COORDINATORS[..], &SWITCHES[..1]].concat(), Harm::Crash, ms(100));
     script.world.rewind_the_disks(disks);
     assert_never_two_owners(script);
+}
+
+/// A and switch 2 miss A's fence, and B inherits. The disks are put back, and for `quiet` only those two reach them.
+/// Then switch 0 starts again, and can join. `meanwhile` comes just before that.
+fn forget_a_fence(seed: u64, quiet: Duration, meanwhile: impl FnOnce(&mut Script)) -> Script {
+    let mut script = Script::silent(Setup::plain(1), seed);
+    let disks = script.wait(s(1)).world.copy_the_disks();
+    let stale = [A, SWITCHES[2]];
+    script.now(&[A], cut(&[B, C, SWITCHES[1]]), FOR_GOOD).now(&[SWITCHES[2]], cut(&[B, C]), s(6) + quiet);
+    script.now(&stale, cut(&COORDINATORS), s(6)).now(&[A], cut(&SWITCHES[..1]), s(6)).run_on(s(6));
+    assert_eq!(script.servers(0), [B]);
+    script.now(&[B, C, SWITCHES[1]], cut(&COORDINATORS), FOR_GOOD);
+    script.now(&SWITCHES[..1], cut(&COORDINATORS), quiet).now(&COORDINATORS, Harm::Crash, ms(100));
+    script.world.rewind_the_disks(disks);
+    script.run_on(quiet);
+    meanwhile(&mut script);
+    script.now(&SWITCHES[..1], Harm::Crash, ms(100));
+    script
+}
+
+fn part_switch_2_from_the_heir(script: &mut Script) {
+    script.now(&[SWITCHES[2]], cut(&[B, C]), FOR_GOOD);
+}
+
+/// Looks more often than [`assert_never_two_owners`].
+#[track_caller]
+fn watch_the_owners(script: &mut Script, span: Duration, case: &str) {
+    for _ in 0..span.as_millis() / 10 {
+        script.run_on(ms(10));
+        let (servers, transcript) = (script.servers(0), &script.world.transcript);
+        assert!(servers.len() < 2, "{servers:?} serve one slot of a rewound log, {case}:\n{transcript}");
+    }
+}
+
+/// The heir is heard first, or while the lease that the earlier life gave it lasts, or after A's revival, or never.
+#[test]
+fn a_switch_that_forgot_a_fence_gives_no_second_owner_whenever_it_hears_the_heir() {
+    for (seed, late_ms) in (0..).zip((0..4500).step_by(250).chain([60_000])) {
+        for harm in [cut(&SWITCHES[..1]), mute(&SWITCHES[..1], BREAKS), Harm::Freeze] {
+            let case = format!("with {harm:?} for {late_ms} ms");
+            let mut script = forget_a_fence(seed, s(3) + ms(seed * 30), |script| {
+                part_switch_2_from_the_heir(script);
+                script.now(&[B], harm, ms(late_ms));
+            });
+            watch_the_owners(&mut script, s(8), &case);
+        }
+    }
+}
+
+/// A is heard only once the heir has been, and has lost its lease or not.
+#[test]
+fn a_switch_that_forgot_a_fence_gives_no_second_owner_whenever_it_hears_the_old_one() {
+    for (seed, late_ms) in (0..).zip((0..5000).step_by(500)) {
+        for others in [&SWITCHES[..1], &SWITCHES[2..], &COORDINATORS] {
+            let mut script = forget_a_fence(seed, s(3), |script| {
+                part_switch_2_from_the_heir(script);
+                script.now(&[A], cut(others), ms(late_ms));
+            });
+            watch_the_owners(&mut script, s(8), &format!("with A cut from {others:?} for {late_ms} ms"));
+        }
+    }
+}
+
+/// The coordinators start again too, so they forget what they have noticed.
+#[test]
+fn a_switch_that_forgets_a_fence_again_and_again_gives_no_second_owner() {
+    for (seed, gap_ms) in (0..).zip((300..3500).step_by(400)) {
+        for also in [&[][..], &SWITCHES[1..2], &SWITCHES[2..]] {
+            let mut script = forget_a_fence(seed, s(3), part_switch_2_from_the_heir);
+            for _ in 0..5 {
+                watch_the_owners(&mut script, ms(gap_ms), &format!("with {also:?} every {gap_ms} ms"));
+                script.now(&[&COORDINATORS, &SWITCHES[..1], also].concat(), Harm::Crash, ms(100));
+            }
+            watch_the_owners(&mut script, s(5), &format!("after {also:?} every {gap_ms} ms"));
+        }
+    }
+}
+
+/// Switch 0 never hears B, which has its lease from the other two. So switch 2 is the one in both majorities.
+#[test]
+fn a_switch_that_missed_a_fence_does_not_revive_an_owner_whose_heir_it_has_heard() {
+    for seed in 0..8 {
+        let mut script = forget_a_fence(seed, s(3) + ms(seed * 70), |script| {
+            script.now(&[B, C], cut(&SWITCHES[..1]), FOR_GOOD);
+            script.now(&[SWITCHES[2]], cut(&COORDINATORS), FOR_GOOD);
+        });
+        watch_the_owners(&mut script, s(8), &format!("seed {seed}"));
+        assert_eq!(script.servers(0), [B]);
+    }
+}
+
+/// Switch 2 hears B, but the first report of it that reaches the leader may have none of B's landmarks.
+#[test]
+fn a_leader_revives_no_owner_on_the_word_of_a_switch_that_has_heard_its_heir() {
+    for seed in 0..16 {
+        let mut script = forget_a_fence(seed, s(3), |script| {
+            script.now(&[B, C], cut(&SWITCHES[..1]), FOR_GOOD);
+            script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(3) + ms(seed * 70));
+        });
+        watch_the_owners(&mut script, s(8), &format!("seed {seed}"));
+    }
+}
+
+/// B is frozen until A has been revived. Switch 2 knows no better than to vote for either, but it hears both.
+#[test]
+fn a_switch_that_missed_a_fence_does_not_revive_an_heir_beside_an_owner_that_it_hears() {
+    for seed in 0..8 {
+        let mut script = forget_a_fence(seed, s(3), |script| {
+            script.now(&[B, C], Harm::Freeze, s(4) + ms(seed * 70));
+            script.now(&[SWITCHES[2]], cut(&COORDINATORS), FOR_GOOD);
+        });
+        watch_the_owners(&mut script, s(10), &format!("seed {seed}"));
+    }
+}
+
+/// B is frozen until A has been revived. Then B and switches 1 and 2 hear only each other, as if the coordinators
+/// were down, and the others hear only each other, as if those three had died.
+// Known issue: journal/bug-rewound-log.md
+#[test]
+#[should_panic(expected = "serve one slot of a rewound log")]
+fn a_rewound_log_gives_no_second_owner_if_the_heir_wakes_among_switches_that_it_has_lost() {
+    let mut script = forget_a_fence(0, s(3), |script| {
+        script.now(&[B, C], Harm::Freeze, s(4)).now(&[SWITCHES[2]], cut(&COORDINATORS), FOR_GOOD);
+    });
+    script.run_on(ms(3900));
+    assert_eq!(script.servers(0), [A]);
+    let rest = [&COORDINATORS[..], &[A, SWITCHES[0]]].concat();
+    script.now(&[B, C, SWITCHES[1], SWITCHES[2]], cut(&rest), FOR_GOOD);
+    watch_the_owners(&mut script, s(5), "in two parts");
+}
+
+/// The heir is a life that the copy does not list, so switch 0 neither greets it nor waits for it. Returns once that
+/// has started again.
+fn forget_a_fence_and_its_heir() -> Script {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).now(&[C], Harm::Crash, FOR_GOOD).now(&[B], Harm::Crash, s(8));
+    let disks = script.wait(s(6)).world.copy_the_disks();
+    let stale = [A, SWITCHES[2]];
+    script.now(&stale, cut(&[B, SWITCHES[1]]), FOR_GOOD);
+    script.now(&stale, cut(&[&COORDINATORS[..], &SWITCHES[..1]].concat()), s(6)).run_on(s(6));
+    assert_eq!(script.servers(0), [B]);
+    script.now(&[B, SWITCHES[1]], cut(&COORDINATORS), FOR_GOOD);
+    script.now(&SWITCHES[..1], cut(&COORDINATORS), s(3)).now(&COORDINATORS, Harm::Crash, ms(100));
+    script.world.rewind_the_disks(disks);
+    script.run_on(s(3));
+    script.now(&SWITCHES[..1], Harm::Crash, ms(100));
+    script
+}
+
+// Known issue: journal/bug-rewound-log.md
+#[test]
+#[should_panic(expected = "serve one slot of a rewound log")]
+fn a_switch_that_forgot_a_fence_waits_out_an_heir_that_the_copy_does_not_list() {
+    watch_the_owners(&mut forget_a_fence_and_its_heir(), s(8), "with an heir that is not listed");
+}
+
+#[test]
+fn an_heir_that_the_copy_does_not_list_is_a_second_owner_for_no_more_than_a_lease() {
+    let mut script = forget_a_fence_and_its_heir();
+    script.run_on(s(2));
+    watch_the_owners(&mut script, s(8), "a lease after the restart");
 }
 
 /// A, B and C serve a slot each. The disks lose a move from A to C that was released, and those two are cut off from

@@ -1,0 +1,90 @@
+//! How a switch avoids voting both for an owner and for its heir, though its table shows no fence.
+//!
+//! Most switches have a fence before there is an heir. But one of them forgets it if it starts again and joins a log
+//! that was rewound, and can then make a majority with those that never had it. Only the heir can tell them so.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ferry_wire::datagram::{Holding, Standing};
+use ferry_wire::table::{Placement, Table};
+use ferry_wire::{Incarnation, Owner, Time};
+
+use crate::pace::with_drift;
+
+#[derive(Default)]
+pub struct Revivals {
+    /// The workers whose fence an earlier life may have had. A lease that holds has no heir, so to show one clears a worker.
+    strangers: BTreeSet<Owner>,
+    /// Those of them that have yet to ask. Any may be an heir that the earlier life has left leased.
+    unheard: BTreeSet<Owner>,
+    /// By then all the earlier life's renewals are over.
+    earlier_life_ends: Time,
+    /// Each worker that has a slot which the table has not given it, and until when a vote for it may count.
+    unexplained: BTreeMap<Owner, (Holding, Time)>,
+}
+
+impl Revivals {
+    /// For a life that is a voter from its start. No earlier one has renewed anything since `lifeless_since`.
+    pub fn after_restart(lifeless_since: Time, own: Incarnation, table: &Table) -> Self {
+        let older = table.workers().map(|(owner, _)| owner).filter(|owner| owner.incarnation < own);
+        let strangers: BTreeSet<_> = older.collect();
+        let earlier_life_ends = lifeless_since + with_drift(table.config.timing.lease);
+        Self { unheard: strangers.clone(), strangers, earlier_life_ends, ..Self::default() }
+    }
+
+    /// `has_slots` is by this switch's routes.
+    pub fn handle_ask(&mut self, now: Time, from: Owner, standing: Standing, has_slots: bool, table: &Table) {
+        self.unheard.remove(&from);
+        if !standing.lapsed || (standing.newest.is_none() && !has_slots) {
+            self.strangers.remove(&from);
+        }
+        let until = now + with_drift(table.config.timing.lease);
+        match standing.newest.filter(|&newest| !gives(table, from, newest)) {
+            Some(newest) => self.unexplained.insert(from, (newest, until)),
+            None => self.unexplained.remove(&from),
+        };
+    }
+
+    /// Drops each doubt that the table, or time, has settled.
+    pub fn review(&mut self, now: Time, table: &Table) {
+        self.strangers.retain(|&owner| !table.has_fenced(owner));
+        self.unheard.retain(|&owner| now < self.earlier_life_ends && !table.has_fenced(owner));
+        self.unexplained.retain(|&owner, &mut (newest, until)| {
+            !gives(table, owner, newest) && (now < until || !table.has_fenced(owner))
+        });
+    }
+
+    /// Whether some stranger may have an heir.
+    pub fn is_wary(&self) -> bool {
+        !(self.strangers.is_empty() || (self.unheard.is_empty() && self.unexplained.is_empty()))
+    }
+
+    pub fn strangers(&self) -> &BTreeSet<Owner> {
+        &self.strangers
+    }
+
+    /// Whether this worker gets no vote.
+    pub fn doubts(&self, owner: Owner) -> bool {
+        self.is_wary() && self.strangers.contains(&owner)
+    }
+
+    /// Whether that is until others have been heard, so that it must not be called silent for want of a lease.
+    pub fn keeps_waiting(&self, owner: Owner) -> bool {
+        !self.unheard.is_empty() && self.strangers.contains(&owner)
+    }
+
+    /// What an heir has shown of a slot that the table gives to this worker. That may have passed it on, and be alive.
+    pub fn heir_of(&self, owner: Owner, table: &Table) -> Option<Holding> {
+        let mut shown = self.unexplained.values().map(|&(newest, _)| newest);
+        shown.find(|&newest| predecessor(table, newest) == Some(owner))
+    }
+}
+
+/// The table's owner of a slot that has since been inherited.
+pub fn predecessor(table: &Table, held: Holding) -> Option<Owner> {
+    table.slots.get(held.slot.index()).filter(|it| it.lineage < held.lineage).map(|it| it.owner)
+}
+
+fn gives(table: &Table, owner: Owner, Holding { slot, epoch, lineage }: Holding) -> bool {
+    table.slots.get(slot.index()) == Some(&Placement { owner, epoch, lineage })
+}
