@@ -257,6 +257,27 @@ fn a_switch_that_forgets_a_fence_again_and_again_gives_no_second_owner() {
     }
 }
 
+/// The heir has inherited again since, so the slot that it names is not A's.
+#[test]
+fn a_switch_that_forgot_two_fences_does_not_revive_the_owner_of_the_first() {
+    let mut script = Script::silent(Setup::plain(3), 0);
+    let disks = script.begin(Goal::Scale(3)).wait(s(1)).world.copy_the_disks();
+    let slot = (0..3).find(|&slot| script.servers(slot) == [A]).unwrap();
+    let (stale, island) = ([A, SWITCHES[2]], [B, C, SWITCHES[1]]);
+    script.now(&stale, cut(&island), FOR_GOOD);
+    script.now(&stale, cut(&[&COORDINATORS[..], &SWITCHES[..1]].concat()), s(12)).run_on(s(6));
+    let heir = script.servers(slot)[0];
+    script.now(&[if heir == B { C } else { B }], Harm::Crash, FOR_GOOD).run_on(s(6));
+    assert_eq!([0, 1, 2].map(|slot| script.servers(slot)), [[heir]; 3]);
+    script.now(&island, cut(&COORDINATORS), FOR_GOOD);
+    script.now(&[&COORDINATORS[..], &SWITCHES[..1]].concat(), Harm::Crash, ms(100));
+    script.world.rewind_the_disks(disks);
+    for _ in 0..1000 {
+        script.run_on(ms(10));
+        assert!(!script.servers(slot).contains(&A), "A was revived:\n{}", script.world.transcript);
+    }
+}
+
 /// Switch 0 never hears B, which has its lease from the other two. So switch 2 is the one in both majorities.
 #[test]
 fn a_switch_that_missed_a_fence_does_not_revive_an_owner_whose_heir_it_has_heard() {
