@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferry_wire::datagram::{Holding, Standing};
-use ferry_wire::table::{Placement, Table};
+use ferry_wire::table::Table;
 use ferry_wire::{Incarnation, Owner, Time};
 
 use crate::pace::with_drift;
@@ -19,8 +19,10 @@ pub struct Revivals {
     unheard: BTreeSet<Owner>,
     /// By then all the earlier life's renewals are over.
     earlier_life_ends: Time,
-    /// Each worker that has a slot which the table has not given it, and until when a vote for it may count.
+    /// Each worker that has a slot in a later lineage than the table's, and until when a vote for it may count.
     unexplained: BTreeMap<Owner, (Holding, Time)>,
+    /// Until when each worker may count a vote that was given before any heir of it had been heard.
+    backed_until: BTreeMap<Owner, Time>,
 }
 
 impl Revivals {
@@ -39,18 +41,30 @@ impl Revivals {
             self.strangers.remove(&from);
         }
         let until = now + with_drift(table.config.timing.lease);
-        match standing.newest.filter(|&newest| !gives(table, from, newest)) {
+        match standing.newest.filter(|&newest| predecessor(table, newest).is_some()) {
             Some(newest) => self.unexplained.insert(from, (newest, until)),
             None => self.unexplained.remove(&from),
         };
     }
 
+    pub fn note_vote(&mut self, now: Time, owner: Owner, table: &Table) {
+        self.backed_until.insert(owner, now + with_drift(table.config.timing.lease));
+    }
+
+    /// Whether a request gets no vote, since the asker and another may be an owner and its heir.
+    pub fn withholds_vote(&self, now: Time, from: Owner, standing: Standing, table: &Table) -> bool {
+        let is_backed = |owner| self.backed_until.get(&owner).is_some_and(|&until| now < until);
+        let rival = standing.newest.and_then(|newest| predecessor(table, newest)).filter(|&it| it != from);
+        self.doubts(from) || (standing.lapsed && rival.is_some_and(is_backed))
+    }
+
     /// Drops each doubt that the table, or time, has settled.
     pub fn review(&mut self, now: Time, table: &Table) {
+        self.backed_until.retain(|_, until| now < *until);
         self.strangers.retain(|&owner| !table.has_fenced(owner));
         self.unheard.retain(|&owner| now < self.earlier_life_ends && !table.has_fenced(owner));
         self.unexplained.retain(|&owner, &mut (newest, until)| {
-            !gives(table, owner, newest) && (now < until || !table.has_fenced(owner))
+            predecessor(table, newest).is_some() && (now < until || !table.has_fenced(owner))
         });
     }
 
@@ -63,7 +77,7 @@ impl Revivals {
         &self.strangers
     }
 
-    /// Whether this worker gets no vote.
+    /// Whether this is a stranger that may have an heir.
     pub fn doubts(&self, owner: Owner) -> bool {
         self.is_wary() && self.strangers.contains(&owner)
     }
@@ -81,10 +95,6 @@ impl Revivals {
 }
 
 /// The table's owner of a slot that has since been inherited.
-pub fn predecessor(table: &Table, held: Holding) -> Option<Owner> {
+fn predecessor(table: &Table, held: Holding) -> Option<Owner> {
     table.slots.get(held.slot.index()).filter(|it| it.lineage < held.lineage).map(|it| it.owner)
-}
-
-fn gives(table: &Table, owner: Owner, Holding { slot, epoch, lineage }: Holding) -> bool {
-    table.slots.get(slot.index()) == Some(&Placement { owner, epoch, lineage })
 }

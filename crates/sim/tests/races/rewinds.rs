@@ -291,6 +291,35 @@ fn a_switch_that_missed_a_fence_does_not_revive_an_owner_whose_heir_it_has_heard
     }
 }
 
+/// Switch 2 votes for A until it hears B, `late` after switch 0 has started again. That never hears B.
+fn hear_the_heir_late(seed: u64, late: Duration) -> Script {
+    forget_a_fence(seed, s(3) + ms(seed * 37 % 500), |script| {
+        script.now(&[B, C], cut(&SWITCHES[..1]), FOR_GOOD).now(&[B, C], cut(&SWITCHES[2..]), late);
+        script.now(&[SWITCHES[2]], cut(&COORDINATORS), FOR_GOOD);
+    })
+}
+
+/// B's lease has lapsed by then or not, and A has been revived or not.
+#[test]
+fn a_switch_that_has_just_voted_for_an_owner_gives_no_second_one_when_it_hears_the_heir() {
+    for (seed, late_ms) in (0..).zip((0..4000).step_by(40)) {
+        let mut script = hear_the_heir_late(seed, ms(late_ms));
+        watch_the_owners(&mut script, s(8), &format!("with the heir heard after {late_ms} ms"));
+        assert_eq!(script.servers(0).len(), 1, "after {late_ms} ms");
+    }
+}
+
+/// Switch 2 loses A just as it hears B, so A is never told. Its last vote revives A, and the leader keeps that lease going.
+// Known issue: journal/bug-rewound-log.md
+#[test]
+#[should_panic(expected = "serve one slot of a rewound log")]
+fn a_switch_that_has_just_voted_for_an_owner_and_loses_it_gives_no_second_one() {
+    let mut script = hear_the_heir_late(0, s(2));
+    script.run_on(s(2));
+    script.now(&[A], cut(&SWITCHES[2..]), FOR_GOOD);
+    watch_the_owners(&mut script, s(6), "with A out of its reach");
+}
+
 /// Switch 2 hears B, but the first report of it that reaches the leader may have none of B's landmarks.
 #[test]
 fn a_leader_revives_no_owner_on_the_word_of_a_switch_that_has_heard_its_heir() {
