@@ -263,6 +263,8 @@ All sweeps are on UDP unless they say otherwise.
 | `6604b81c` with the fix of [drifting-ages](bug-drifting-ages.md) | 1 + 2 | 4,000 | 0 | |
 | the same | 1 + 2, lopsided, with switches that come and go | 1,500 | 6 | five delays, which are the same without the fix and were not traced; one refusal, from what is left of drifting-ages |
 | the same | 1 + 2, with few ports | 500 | 2 | what is left of drifting-ages |
+| that, with the last readings of silent switches | 1 + 2; the same with few ports | 2,000; 500 | 0 | |
+| the same | 1 + 2, lopsided, with switches that come and go | 1,500 | 5 | delays, as many as before, and not traced |
 
 No seed had two owners, or an accepted packet that was lost, doubled, reordered or given to the wrong client. That is about 60,000 seeds, and not the 100,000 on each transport that were wanted.
 `--test seeds` samples two mixes that thousands of seeds have passed: 2 + 4, and 16. Long faults, slow links, many switches and shared cores meet open bugs, whose marked tests stand for them. Kind 64 has had too few, and is slow.
