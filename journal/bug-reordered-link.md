@@ -1,25 +1,37 @@
-# reordered-link: in a large tier, a network that reorders chokes a busy link
+# reordered-link: a network that reorders choked a busy link
 
-**Open.** By reading, it came with the fix of [jammed-link](bug-jammed-link.md).
+**Mended.** It came with the fix of [jammed-link](bug-jammed-link.md).
 
 ## How it showed
 In 1 of 1,000 [wider seeds](simulator.md#wider-seeds) with many switches, a small store filled with no fault on the packets' path. In a race, one switch carried 100 Mbit/s for half a second, on a path whose datagrams take 125 to 500 µs and overtake each other.
-Packets waited up to 1.0 s in a tier of 40 switches, and 1.6 s in one of 200. With 3 switches, or with nothing overtaken, they waited under 2 ms.
+Packets waited up to 1.0 s in a tier of 40 switches, and 1.6 s in one of 200. With nothing overtaken, they waited under 2 ms.
+A small tier only needed more traffic: at 250 Mbit/s, one switch of 3 got a third of its packets through.
 
 ## Cause
-By reading: a worker reports every gap in the marks at once, though the datagram may only be late. The switch takes that for loss and halves its window, down to its part of 48 KiB, which in a large tier is one datagram for each round trip.
+A worker reported every gap in the marks at once, though the datagram might only be late. The switch took that for loss and halved its window, down to its part of 48 KiB, which in a large tier is one datagram for each round trip.
+
+With that mended, a full link with 2 ms of jitter still did not catch up, unless its way back kept order. An ack that overtook another echoed the marks of bundles that it did not name, and the switch sent those again.
 
 ## Fix
-None was tried. The worker could take a report back when the datagram comes, or wait a moment before it makes one.
+One rule at both ends (`gaps.rs`): a gap is taken for a loss once it has been open for twice as long as gaps have lately taken to fill. The wait is 25 ms at most, and halves every second.
+Until then a worker neither reports the gap nor echoes a mark beyond it, and a switch does not resend what an overtaken ack may name. On a path that keeps order no gap ever fills, so nothing waits. The format is unchanged.
+
+The model of jammed-link was written anew, since its six links were not recorded: 20 Mbit/s with a queue of 64 KB, 100 with 6, 32 and 150, and 1,000 with 32 and 150. Of its 144 mixes, so many gain on their backlog:
+
+| path | before | after |
+| --- | --- | --- |
+| keeps order | 127 | 127, with the same backlogs and resends in every mix |
+| up to 0.4 ms of jitter each way | 107 | 128 |
 
 ## Cost
-None.
+For some seconds after a path has reordered, a real loss on it is made good up to 25 ms later, and a full queue is noticed as much later. A datagram that is over 25 ms late still counts as lost.
+A late datagram draws an ack at once. A switch remembers the echoes of each link's last 25 ms. Speed was not measured.
 
 ## Tests
-Expected to fail: `a_link_whose_datagrams_overtake_each_other_carries_its_traffic` in `crates/sim/tests/races/packets.rs`.
+`a_link_whose_datagrams_overtake_each_other_carries_its_traffic` in `crates/sim/tests/races/packets.rs` is the first reproduction.
 
-## Known issue
-If the network between a switch and an instance often reorders datagrams, as one that spreads single packets over several paths does, a busy link in a tier of dozens of switches carries far less than it could. Its packets then wait for seconds, and are dropped once the switch's store is full. Have that network choose paths by flow.
+In `crates/protocol/tests/rules/bottleneck.rs`, with 3, 40 and 200 switches and up to 10 ms of jitter: `so_does_one_that_reorders_whether_or_not_it_loses_any` and `a_full_link_that_reorders_gains_on_its_backlog`.
+The rule itself is scripted in `once_a_datagram_has_been_late_a_gap_is_given_twice_as_long_before_it_is_reported_or_passed` in `crates/protocol/tests/rules/packets.rs`. No real processes were run on a path that reorders.
 
 ## Review
 Not reviewed.

@@ -38,7 +38,12 @@ pub struct Bench {
     /// All of the round trip is spent on the way back.
     way_back: VecDeque<(Time, SwitchId, Vec<u8>)>,
     round_trip: Duration,
+    /// Past the queue, and on the way back, each datagram takes up to this much longer. So they overtake each other.
+    jitter: Duration,
+    way_there: VecDeque<(Time, Peer, Vec<u8>)>,
     packet_bytes: usize,
+    /// How many of the switches have traffic.
+    busy_switches: usize,
 }
 
 impl Bench {
@@ -60,6 +65,7 @@ impl Bench {
         let [queued_bytes, credit, offered, owed_bytes] = [0; 4];
         let mut bench = Self {
             tier,
+            busy_switches: switches.len(),
             switches,
             worker,
             left: Vec::new(),
@@ -74,6 +80,8 @@ impl Bench {
             random: fastrand::Rng::with_seed(0),
             way_back: VecDeque::new(),
             round_trip: Duration::ZERO,
+            jitter: Duration::ZERO,
+            way_there: VecDeque::new(),
             packet_bytes: PACKET_BYTES,
         };
         bench.run(ms(1000), 0, true);
@@ -83,7 +91,7 @@ impl Bench {
     /// The switches take turns, and there are 60 flows.
     fn offer(&mut self, bytes: usize) {
         self.offered += 1;
-        self.offer_at(self.offered % self.switches.len(), (self.offered % 60) as u16, bytes);
+        self.offer_at(self.offered % self.busy_switches, (self.offered % 60) as u16, bytes);
     }
 
     pub fn offer_at(&mut self, switch: usize, flow: u16, bytes: usize) {
@@ -136,6 +144,10 @@ impl Bench {
             {
                 self.credit -= OVERHEAD_BYTES + payload.len();
                 self.queued_bytes -= OVERHEAD_BYTES + payload.len();
+                let at = now + self.draw_jitter();
+                self.way_there.insert(self.way_there.partition_point(|it| it.0 <= at), (at, from, payload));
+            }
+            while let Some((_, from, payload)) = self.way_there.pop_front_if(|(at, ..)| *at <= now) {
                 self.worker.handle_datagram(now, from, &payload);
             }
             // The leader's renewals come by another way, so the lease has no part in this.
@@ -155,7 +167,9 @@ impl Bench {
             self.left.extend(packets.map(|(_, datagram)| datagram.len() - edge::VXLAN_OVERHEAD));
             for ((to, _), payload) in out.datagrams.iter() {
                 if let NodeId::Switch(id) = to.node {
-                    self.way_back.push_back((now + self.round_trip, id, payload.to_vec()));
+                    let at = now + self.round_trip + self.draw_jitter();
+                    let position = self.way_back.partition_point(|it| it.0 <= at);
+                    self.way_back.insert(position, (at, id, payload.to_vec()));
                 }
             }
             while let Some((_, id, payload)) = self.way_back.pop_front_if(|(at, ..)| *at <= now) {
@@ -164,6 +178,10 @@ impl Bench {
             }
             out = Outbox::default();
         }
+    }
+
+    fn draw_jitter(&mut self) -> Duration {
+        if self.jitter.is_zero() { self.jitter } else { self.jitter.mul_f64(self.random.f64()) }
     }
 
     fn sum(&self, name: &str) -> u64 {
@@ -316,4 +334,46 @@ fn a_link_that_loses_one_datagram_in_a_hundred_still_carries_its_traffic() {
     bench.run(ms(1000), 50, true);
     assert!(bench.sum("resent_packets_total") > 100);
     assert!(bench.waiting() < 500, "{} packets wait", bench.waiting());
+}
+
+/// One switch has all the traffic, so that its datagrams are close enough to overtake each other.
+fn disorderly(switches: u16, megabits: usize, queue_bytes: usize, jitter: Duration) -> Bench {
+    let mut bench = Bench::new(switches, 1500, megabits, queue_bytes);
+    (bench.busy_switches, bench.round_trip, bench.jitter) = (1, ms(1), jitter);
+    bench
+}
+
+#[test]
+fn so_does_one_that_reorders_whether_or_not_it_loses_any() {
+    for switches in [3, 40, 200] {
+        for (jitter, loss) in [(TURN * 4, 0.0), (ms(2), 0.0), (ms(10), 0.0), (TURN * 4, 0.01), (ms(2), 0.01)]
+        {
+            let mut bench = Bench { loss, ..disorderly(switches, 1000, 1500 << 10, jitter) };
+            bench.run(ms(1000), 25, true);
+            // With 200 switches, each loss holds traffic up for 20 ms on any path.
+            let (waiting, in_50_ms) = (bench.waiting(), bench.sum("packets_total") / 20);
+            assert!(
+                waiting < in_50_ms,
+                "{waiting} wait with {switches} switches, {jitter:?} and a loss of {loss}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_full_link_that_reorders_gains_on_its_backlog() {
+    for switches in [3, 40, 200] {
+        for jitter in [TURN * 4, ms(2), ms(10)] {
+            let mut bench = disorderly(switches, 100, 150 << 10, jitter);
+            bench.run(ms(100), 70, true);
+            bench.run(ms(500), 70, false);
+            let backlog = bench.waiting();
+            bench.run(ms(4000), 70, true);
+            let waiting = bench.waiting();
+            assert!(
+                waiting < backlog,
+                "{backlog} waited, and now {waiting}: {switches} switches, {jitter:?}"
+            );
+        }
+    }
 }

@@ -265,3 +265,37 @@ fn a_worker_that_is_behind_queues_bundles_and_at_once_reports_one_that_is_missin
     workers.machine(A).work_off(began);
     assert_eq!(workers.count(A, "packets_total"), 2);
 }
+
+/// So much later, a bundle with this mark reaches A, if one is given. Returns the gaps that A then reports, and the mark that it echoes.
+fn after(workers: &mut Workers, millis: u64, mark: Option<u64>) -> (usize, Option<u64>) {
+    workers.tier.now = workers.tier.now + ms(millis);
+    if let Some(mark) = mark {
+        let bundle = Header::Bundle { mark, strain: Strain::Filling, demand: Default::default(), sent_us: 0 };
+        let origin = workers.origin();
+        workers.receive_under(bundle, A, origin, label(SLOT, 0));
+    }
+    let (mut gaps, mut echo) = (0, None);
+    for (_, datagram) in workers.poll(A).datagrams.iter() {
+        match Header::read(datagram) {
+            Ok((Header::Missed { .. }, _)) => gaps += 1,
+            Ok((Header::Acks { mark, .. }, _)) => echo = Some(mark),
+            _ => {}
+        }
+    }
+    (gaps, echo)
+}
+
+#[test]
+fn once_a_datagram_has_been_late_a_gap_is_given_twice_as_long_before_it_is_reported_or_passed() {
+    let workers = &mut Workers::new("");
+    workers.tell_clock(A, workers.origin());
+    assert_eq!(after(workers, 0, Some(1000)), (0, Some(1000)));
+    assert_eq!(after(workers, 0, Some(3000)), (1, Some(3000)));
+    assert_eq!(after(workers, 2, Some(2000)), (0, Some(3000)));
+    assert_eq!(after(workers, 0, Some(4000)), (0, Some(3000)));
+    assert_eq!(after(workers, 3, None), (0, None));
+    assert_eq!(after(workers, 1, None), (1, Some(4000)));
+    // A second later the wait has halved.
+    assert_eq!(after(workers, 1000, Some(5000)), (0, Some(4000)));
+    assert_eq!(after(workers, 2, None), (1, Some(5000)));
+}

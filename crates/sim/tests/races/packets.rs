@@ -193,9 +193,7 @@ fn a_move_to_a_link_with_a_short_queue_delays_no_packet_by_over_50_ms() {
 }
 
 /// There is no fault and no move, and nothing is lost. One switch of 40 carries 100 Mbit/s.
-// Known issue: journal/bug-reordered-link.md
 #[test]
-#[should_panic(expected = "datagrams that were only overtaken choked a link")]
 fn a_link_whose_datagrams_overtake_each_other_carries_its_traffic() {
     let [orderly, disorderly] = [false, true].map(|reorders| {
         let rings = Some(Rings { is_mixed: true, ..Rings::PLAIN });
