@@ -21,7 +21,9 @@ The model of jammed-link was written anew, since its six links were not recorded
 | path | before | after |
 | --- | --- | --- |
 | keeps order | 127 | 127, with the same backlogs and resends in every mix |
-| up to 0.4 ms of jitter each way | 107 | 128 |
+| up to 0.4 ms of jitter each way | 107 | 122 |
+
+With that jitter, five mixes gained before and do not now. Each has packets of 64 KB or a queue of 6 KB, and so is of a kind that jammed-link leaves open. The worst has 3 switches, 100 Mbit/s and both: its backlog of 53 packets fell to 4, and now grows to 125.
 
 ## Cost
 For some seconds after a path has reordered, a real loss on it is made good up to 25 ms later, and a full queue is noticed as much later. A datagram that is over 25 ms late still counts as lost.
