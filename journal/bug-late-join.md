@@ -18,4 +18,5 @@ Eight bytes and an entry for each id. It is not in snapshots, so the format is u
 `a_late_request_to_join_does_not_list_a_switch_again_that_has_left` in `crates/protocol/tests/rules/coordinator.rs`.
 
 ## Review
-Not reviewed.
+An independent review, by reading, found no way for the rule to keep a live switch out. A process draws a random nonce as it starts, and takes another when it learns that it is no longer listed. The test admits the next life.
+Only the last life is remembered, so a request that outlasts a whole further life of the same switch, which also leaves, would still list it. Neither that nor the case of the snapshot has been shown.

@@ -35,7 +35,10 @@ A late datagram draws an ack at once. A switch remembers the echoes of each link
 In `crates/protocol/tests/rules/bottleneck.rs`, with 3, 40 and 200 switches and up to 10 ms of jitter: `so_does_one_that_reorders_whether_or_not_it_loses_any` and `a_full_link_that_reorders_gains_on_its_backlog`.
 The rule itself is scripted in `once_a_datagram_has_been_late_a_gap_is_given_twice_as_long_before_it_is_reported_or_passed` in `crates/protocol/tests/rules/packets.rs`. No real processes were run on a path that reorders.
 
-With the fix, seed 1900000804 of `every_overloads_queue_is_short` takes another course and loses an accepted packet. A server's ACK waits 1.36 s in one switch while later ones pass through the others, and the flow's owner then drops it as `tcp_window`. The link delivers it. That is not mended, and has no race of its own yet.
-
 ## Review
-Not reviewed.
+An independent review broke the fix once. Soon after a link had reordered, a switch's wait for overtaken acks kept it from the resend of [lost-forward](bug-lost-forward.md), and a packet took up to 55 ms.
+That resend now waits for no such ack: `so_is_one_that_is_lost_soon_after_its_link_has_reordered` in `crates/sim/tests/races/delays.rs`. A second loss, on the link itself, still holds the worker's echo back for up to 25 ms.
+
+By reading, the wait cannot stick: only a datagram that really is late renews it, and a resend has a new mark.
+
+With the fix, seed 1900000804 took another course and lost a packet. That was an older bug, [heir-straggler](bug-heir-straggler.md).

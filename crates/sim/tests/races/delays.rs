@@ -6,7 +6,7 @@ use ferry_sim::fault::{Ailment, Cue, Harm, Medium, Severs, Storm};
 use ferry_sim::traffic::CLIENT;
 use ferry_sim::{Promise, Setup, ms, us};
 use ferry_wire::api::Goal;
-use ferry_wire::{InstanceId, SlotId};
+use ferry_wire::{InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
 
@@ -226,6 +226,35 @@ fn a_lost_forward_is_made_good_within_the_bound_in_a_large_tier() {
         script.flood(20).wait(ms(300)).world.checker.longest_delay
     });
     assert!(delays.iter().all(|&it| it < ms(50)), "a lost forward came again after {delays:?}");
+}
+
+/// The path has only just stopped reordering, so the switch still waits for acks that may have been overtaken.
+#[test]
+fn so_is_one_that_is_lost_soon_after_its_link_has_reordered() {
+    for switches in [3, 50, 200] {
+        for lateness in [10, 12, 14, 20].map(ms) {
+            let mut setup = Setup::plain(2);
+            setup.config.switches = switches;
+            let mut script = Script::with(setup);
+            script.world.checker.allow_any_delay();
+            script.world.traffic.switches = vec![SwitchId(1)];
+            script.world.traffic.open(SlotId(1), true, false);
+            let storm = Storm { late_percent: 30, lateness, ..Storm::default() };
+            script.silence_the_next_hop().now(&[A], Harm::Storm(Medium::Datagrams, storm), ms(100));
+            (0..100).for_each(|_| _ = script.flood(4).wait(ms(1)));
+            script.wait(ms(100)).world.checker.longest_delay = Duration::ZERO;
+            for coordinator in COORDINATORS {
+                script.at(Cue::Released, coordinator, Harm::Freeze, ms(200));
+            }
+            script.at(Cue::Released, A, mute(&[B], Severs::Datagrams), ms(1)).grow();
+            while script.world.ledger().moves.values().all(|open| !open.granted) {
+                script.wait(us(100));
+            }
+            (0..40).for_each(|_| _ = script.flood(1).wait(ms(1)));
+            let delay = script.wait(ms(300)).world.checker.longest_delay;
+            assert!((ms(30)..ms(45)).contains(&delay), "{delay:?} with {switches} switches and {lateness:?}");
+        }
+    }
 }
 
 /// Runs until A holds one of its two slots for B. The next hop is mute, so the hold lasts for its whole deadline.
