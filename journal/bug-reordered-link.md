@@ -42,3 +42,6 @@ That resend now waits for no such ack: `so_is_one_that_is_lost_soon_after_its_li
 By reading, the wait cannot stick: only a datagram that really is late renews it, and a resend has a new mark.
 
 With the fix, seed 1900000804 took another course and lost a packet. That was an older bug, [heir-straggler](bug-heir-straggler.md).
+
+The review accepted two changes to tests. The bound in `so_does_one_that_reorders_whether_or_not_it_loses_any` is 50 ms of traffic, which is the promise, and not 500 packets: one mix of 15 has 519 waiting, which is 22 ms, and the rest 315 or fewer.
+The three seeds of `seeds_whose_faults_leave_a_long_backlog_pass` now pass, and have gone to `failed-seeds.txt`. The two that replace them passed before this fix. Whether such seeds fail more often with it was not measured.
