@@ -1,24 +1,28 @@
-# heir-straggler: an heir dropped a live connection's own late segment
+# heir-straggler: an heir drops a live connection's own late segment
 
-**Mended.**
+**Open.**
 
 ## How it showed
-Seed 1900000804 lost an accepted packet. Faults had left 7,600 packets in one switch for a worker that was overloaded, and a server's ACK waited behind them for 1.36 s. That wait is [stall-sheds](bug-stall-sheds.md).
+At 5cbec3bb, seed 1900000804 lost an accepted packet. Faults had left 7,600 packets in one switch for a worker that was overloaded, and a server's ACK waited behind them for 1.36 s. That wait is [stall-sheds](bug-stall-sheds.md).
 Meanwhile the connection went on through the other switches. Its owner then dropped the ACK as `tcp_window`.
 
 ## Cause
-A segment may be 16 MiB late, as a rule. But the slot had been inherited, and for `timeouts.inherited_ports` an heir dropped any from outside that was more than a window late, lest it be of the dead owner's connection on the same port.
+A segment may be 16 MiB late, as a rule. But the slot had been inherited, and for `timeouts.inherited_ports` an heir drops any from outside that is more than a window late, lest it be of the dead owner's connection on the same port.
 
 ## Fix
-Such a segment passes if it acknowledges something that this client has sent, from its SYN on. An old connection whose numbers lie just behind the new one's still does not pass.
+**Tried and undone** (2af4d5b3): to pass such a segment if it acknowledges something that this client has sent. That passed the test and the seed. But by arithmetic an old connection's segment then reached the port's new client more often:
+one in 10 million once that client has sent 100 KB, and one in 65,000 at 16 MiB, where with windows of 64 KB it is one in 2 billion. A packet for the wrong client is worse than the loss of one that TCP no longer needs.
+
+To keep the server's first number in the record would narrow that for short connections, but not for long ones. The segment's age might tell it from an old connection's too. Neither was tried.
 
 ## Cost
-By arithmetic, an old connection with the same port and remote end and with random numbers now passes more often in that time: at worst one in 65,000, once the new client has sent 16 MiB, and one in 10 million at 100 KB.
-It was one in 2 billion with windows of 64 KB, and one in 130,000 with 8 MB. After that time it has always been one in 65,000. Only the server's first number could narrow this, and a record has no room for it.
-A late reset is still dropped, and so is a late segment whose acknowledgement lies just before the point where the client's numbers come round to its SYN again, each 4 GiB.
+None.
 
 ## Tests
-`a_new_connections_own_late_segments_do_reach_its_client` in `crates/flows/tests/slot/heirs.rs`, and the seed.
+Expected to fail: `a_new_connections_own_late_segments_do_reach_its_client` in `crates/flows/tests/slot/heirs.rs`.
+
+## Known issue
+For `timeouts.inherited_ports` after an instance dies, its heir drops a server's segment of a new connection if the segment was so late that more than a window has passed since, through other switches. TCP has gone on without it, and the connection is not harmed. Have the router choose a switch by each flow's addresses and ports, as ECMP does.
 
 ## Review
-Not reviewed.
+A second reader undid the fix, for the reason above.

@@ -26,6 +26,7 @@ ROWS_OF = {
     "full-slot": "B16",
     "heavy-slot": "D65",
     "heir-reflects": "",
+    "heir-straggler": "B8",
     "jammed-link": "D33 D39",
     "kept-udp": "B16 D5 D32 D49",
     "large-hand-over": "B14 D42 D65",
