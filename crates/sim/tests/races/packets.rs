@@ -176,10 +176,11 @@ fn a_packet_that_has_waited_for_a_far_worker_does_not_wait_for_ever() {
 #[test]
 #[should_panic(expected = "a move's burst overflowed a queue")]
 fn a_move_to_a_link_with_a_short_queue_delays_no_packet_by_over_50_ms() {
-    let [long, short] = [1_000_000, 32_000].map(|queue_bytes| {
+    let longest_delay = |queue_bytes, seed| {
         let link = Some(Link { megabits_per_s: 200, queue_bytes });
-        let mut script = Script::with(Setup { link, ..Setup::plain(2) });
-        script.world.afflict(0, Ailment::Mute, Duration::MAX);
+        let mut script = Script::silent(Setup { link, ..Setup::plain(2) }, seed);
+        script.world.talking = true;
+        script.skip(s(1)).world.afflict(0, Ailment::Mute, Duration::MAX);
         script.wait(s(3)).world.checker.allow_any_delay();
         script.grow();
         for _ in 0..1000 {
@@ -187,7 +188,10 @@ fn a_move_to_a_link_with_a_short_queue_delays_no_packet_by_over_50_ms() {
         }
         assert!(script.wait(s(1)).reached(Branch::Flipped));
         script.world.checker.longest_delay
-    });
+    };
+    // About half of the seeds show it, and which they are changes with the protocol.
+    let [long, short] =
+        [1_000_000, 32_000].map(|bytes| (0..16).map(|seed| longest_delay(bytes, seed)).max().unwrap());
     assert!(long < ms(50), "{long:?} with a long queue");
     assert!(short < ms(50), "a move's burst overflowed a queue: {short:?}, not {long:?}");
 }
