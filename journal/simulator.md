@@ -65,6 +65,8 @@ Packets' numbers now start 32 short of wrapping, so nearly every run, real or si
   buffer of 1 or 16 KiB (87). Promise 5 demands the abort. After healing, only a tier with the default buffer gets that burst.
 - Sending a turn's packets after its messages was planted as a defect, and did no harm in 3,000 seeds: the release
   comes a turn later anyway. It was taken out.
+- It took a switch's joining for its return, though the process had given up and exited while its request was held up (3000000732).
+  Such a switch is listed and dead, and like any dead one it prolongs a quarantine.
 
 ## Can it fail?
 
