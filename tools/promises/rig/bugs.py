@@ -8,7 +8,6 @@ from .tier import ROOT
 ROWS_OF = {
     "backlog-burst": "D53",
     "backlog-delays-others": "D53",
-    "backlog-silences-hop": "D19",
     "blind-reset": "D9",
     "changed-core": "B9 D29",
     "core-wait": "B14",

@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ferry_protocol::{EgressPath, Machine};
-use ferry_wire::Time;
+use ferry_protocol::{EgressPath, Machine, SCOUT_PORT};
 use ferry_wire::datagram::{Header, Label, Strain};
 use ferry_wire::log::{Abort, Hold, Record};
+use ferry_wire::marker::Marker;
 use ferry_wire::message::{Message, News, Order, Progress, Report};
 use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::{NodeId, Time, edge};
 
 use crate::tier::*;
 use crate::workers::*;
@@ -49,6 +50,10 @@ fn with_a_mute_next_hop() -> Workers {
 
 fn path() -> EgressPath {
     EgressPath { via: address(4790), port: 0 }
+}
+
+fn scouts_path() -> EgressPath {
+    EgressPath { port: SCOUT_PORT as u8, ..path() }
 }
 
 /// Takes a move as far as the confirmed hand-over. Its marker is still in the kernel of the source's host, or is not.
@@ -141,10 +146,10 @@ fn both_parties_remember_that_a_move_went_unconfirmed() {
     }
 }
 
-/// Whether A's next hop does within 1.8 s, if A's own queue has had a marker for it since then.
+/// Whether A's next hop does within 1.8 s, if A's own queue has had a marker for it since then, and no scout has left the host.
 fn falls_silent(workers: &mut Workers, queued_since: Time) -> bool {
-    let path = EgressPath { via: address(4790), port: 0 };
-    workers.machine(A).handle_unsent_markers(path, queued_since, queued_since);
+    workers.machine(A).handle_unsent_markers(path(), queued_since, queued_since);
+    workers.machine(A).handle_unsent_markers(scouts_path(), Time::NEVER, queued_since);
     (0..1800).any(|_| {
         workers.wait(ms(1));
         workers.count(A, "silent_next_hops") > 0
@@ -183,11 +188,67 @@ fn but_it_is_once_they_have_left_that_backlog_and_get_no_answer() {
     assert!(falls_silent_behind(ms(250)), "a backlog hides a dead next hop");
 }
 
-// Known issue: journal/bug-backlog-silences-hop.md
 #[test]
-#[should_panic(expected = "a long burst hides a dead next hop")]
 fn a_dead_next_hop_is_found_in_time_though_a_burst_is_ahead_of_its_first_marker() {
     assert!(falls_silent_behind(ms(2000)), "a long burst hides a dead next hop");
+}
+
+fn marker_in(datagram: &[u8], key: [u64; 2]) -> Marker {
+    let mut echo = edge::packets(datagram).next().unwrap().unwrap().1.to_vec();
+    // After the IP header comes the type, and 0 is a reply.
+    echo[20] = 0;
+    Marker::answered_by(key, &echo).unwrap()
+}
+
+/// A's next hop has just been probed for the first time, and the marker stays in A's own queue. Scouts
+/// stay in the kernel for so long, and are then answered, but no more often than this. Returns after how many milliseconds
+/// it is silent, if that is within five seconds, and how many markers there were.
+fn scout(in_kernel: Duration, answers_every: Duration) -> (Option<usize>, usize) {
+    let (mut workers, last) = (with_a_mute_next_hop(), scouts_path());
+    while workers.poll(A).marked.is_empty() {
+        workers.tier.now = workers.tier.now + ms(1);
+    }
+    let (began, switch) = (workers.tier.now, workers.tier.life(NodeId::Switch(SWITCHES[0])));
+    workers.machine(A).handle_unsent_markers(path(), began, began);
+    let (mut on_host, mut answer_at, mut markers) = (VecDeque::<Marker>::new(), began, 0);
+    let is_silent = |_| {
+        workers.tier.now = workers.tier.now + ms(1);
+        let (now, out) = (workers.tier.now, workers.renew(A));
+        markers += out.marked.len();
+        let key = workers.tier.ledger.table.config.hash_key;
+        let scouts = out.egress.iter().filter(|(exit, _)| exit.path == last);
+        on_host.extend(scouts.map(|(_, datagram)| marker_in(datagram, key)));
+        while let Some(marker) = on_host.pop_front_if(|it| now - it.sent_at >= in_kernel) {
+            if now - answer_at >= answers_every || answer_at == began && answers_every < Duration::MAX {
+                let mut answer = Vec::new();
+                Header::Marker.write_with(&marker, &mut answer);
+                workers.machine(A).handle_datagram(now, switch, &answer);
+                answer_at = now;
+            }
+        }
+        let since = on_host.front().map_or(Time::NEVER, |it| it.sent_at);
+        workers.machine(A).handle_unsent_markers(last, Time::NEVER, since);
+        workers.count(A, "silent_next_hops") > 0
+    };
+    ((0..5000).position(is_silent), markers)
+}
+
+/// As soon as with no burst.
+#[test]
+fn a_scout_that_passes_the_burst_finds_a_dead_next_hop() {
+    let (after_ms, _) = scout(Duration::ZERO, Duration::MAX);
+    assert!(after_ms.is_some_and(|it| (500..=540).contains(&it)), "{after_ms:?}");
+}
+
+#[test]
+fn a_next_hop_that_answers_one_scout_a_second_is_not_silent_behind_a_burst() {
+    let (after_ms, markers) = scout(Duration::ZERO, ms(900));
+    assert!(after_ms.is_none() && markers < 150, "{after_ms:?}, {markers}");
+}
+
+#[test]
+fn nor_is_one_whose_scouts_wait_in_the_kernel() {
+    assert_eq!(scout(ms(800), Duration::ZERO).0, None);
 }
 
 #[test]

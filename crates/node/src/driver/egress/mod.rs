@@ -98,7 +98,7 @@ impl<S: Socket> Egress<S> {
                 self.dropped += dropped as u64;
                 machine.handle_full_link(now, id.via);
             }
-            let socket = path.socket.as_mut().unwrap_or(&mut self.ports[usize::from(id.port)]);
+            let socket = path.socket.as_mut().unwrap_or(&mut self.ports[id.source_port()]);
             let fresh = path.fresh.iter().map(|&at| out.egress.get(at));
             path.queue.send(now, self.link_time, fresh, |datagrams: &mut dyn Iterator<Item = Datagram>| {
                 let outgoing = datagrams.map(|(flow, bytes)| Outgoing::of_flow(id.via, flow, bytes));
@@ -140,7 +140,7 @@ impl<S: Socket> Egress<S> {
     /// A path that is about to be used.
     fn path(&mut self, id: EgressPath) -> &mut Path<S> {
         let path = self.paths.entry(id).or_insert_with(|| Path {
-            socket: self.ports[usize::from(id.port)].open_another(),
+            socket: self.ports[id.source_port()].open_another(),
             fresh: Vec::new(),
             is_marked: false,
             queue: Queue::default(),
