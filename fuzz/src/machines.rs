@@ -148,7 +148,10 @@ fn stranded(worker: usize) -> [Sent<Vec<u8>>; 5] {
     Header::Inherit.write_with(&legacies, &mut inherit);
     let address = ledger().table.members[&PEERS[worker].node].applicant.address;
     let slots = a_move().slots.into_iter().map(|slot| (slot, Epoch(1))).collect();
-    Header::Redirect.write_with(&Redirect { address, epoch: a_move().epoch, slots }, &mut redirect);
+    Header::Redirect.write_with(
+        &Redirect { owner: PEERS[worker].owner().unwrap(), address, epoch: a_move().epoch, slots },
+        &mut redirect,
+    );
     let told = |what| Sent { from: SWITCH, to: worker, what };
     let said = |what| Sent { from: worker, to: SWITCH, what };
     [told(greeting), told(question), said(word), told(inherit), said(redirect)]

@@ -34,6 +34,7 @@ impl Life<'_> {
         if changed.config || changed.members {
             self.state.fabric.follow(self.now, NodeId::Worker(self.state.me.worker), self.membership.table());
         }
+        self.state.slots.releases.follow(self.membership.table());
         let mut legacies = Vec::new();
         for &slot in &changed.slots {
             let placement = self.membership.table().slots[slot.index()];

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::{Cue, Harm, Severs};
+use ferry_sim::fault::{Cue, Harm, Medium, Severs, Storm};
 use ferry_sim::traffic::SERVER;
 use ferry_sim::{Detail, Setup, Transcript, Violation, ms, us};
 use ferry_wire::api::{Goal, Outcome};
@@ -211,10 +211,8 @@ fn an_heir_is_given_little_of_what_was_kept_for_the_dead_owner() {
     script.end();
 }
 
-/// Switch 0 has missed the drain, and goes on sending to A, who might be forwarding.
-// Known issue: journal/bug-late-switch-loss.md
+/// Switch 0 has missed the drain, and must not go on sending to A, who might be forwarding.
 #[test]
-#[should_panic(expected = "dropped a packet of the heir's live flow")]
 fn a_switch_that_has_missed_a_flip_and_the_heirs_word_passes_the_packets_of_the_heirs_flows() {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
@@ -228,6 +226,82 @@ fn a_switch_that_has_missed_a_flip_and_the_heirs_word_passes_the_packets_of_the_
     script.wait(ms(10)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
     let dropped = script.wait(s(5)).counter(SWITCHES[0], "dropped_total");
     assert!(dropped == 0, "a late switch dropped a packet of the heir's live flow");
+}
+
+/// A's slot goes to B while switch 0 suffers this, and B dies at once. The server of a connection that the heir has opened
+/// writes by way of switch 0, whose trouble then ends.
+fn expect_a_packet_to_pass_after_a_move_and_a_death(harm: Harm, phase: Duration, lost_percent: u8) {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1) + phase).world.traffic.switches = vec![SwitchId(1)];
+    script.now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD).now(&[SWITCHES[0]], harm, s(4));
+    script.begin(Goal::Drain(InstanceId(0)));
+    while script.servers(0) != [B] {
+        script.wait(ms(1));
+    }
+    script.wait(ms(5)).now(&[B], Harm::Crash, FOR_GOOD);
+    while script.servers(0).iter().all(|&server| server == B) {
+        script.wait(ms(1));
+    }
+    let (heir, flow) = (script.servers(0)[0], script.wait(ms(5)).world.traffic.open(SlotId(0), true, true));
+    let before = script.wait(ms(10)).counter(heir, "packets_total");
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.now(
+        &[SWITCHES[0]],
+        Harm::Storm(Medium::Datagrams, Storm { lost_percent, ..Storm::default() }),
+        s(3),
+    );
+    let dropped = script.wait(s(5)).counter(SWITCHES[0], "dropped_total");
+    assert!(dropped == 0, "a late switch dropped a packet of the heir's live flow");
+    assert_eq!(script.counter(heir, "packets_total"), before + 1);
+    script.end();
+}
+
+/// It hears A all along, or else first by the answer to a probe.
+#[test]
+fn a_switch_that_has_missed_a_move_sends_its_source_nothing_that_is_owed_to_an_heir() {
+    for (others, phase) in [&[B, C][..], &[A, B, C]].into_iter().flat_map(|it| (0..5).map(move |at| (it, at)))
+    {
+        expect_a_packet_to_pass_after_a_move_and_a_death(cut(others), ms(100) * phase, 0);
+    }
+}
+
+/// As the cut ends, A's word of the move is lost, and its answer to the probe is not.
+// Known issue: journal/bug-late-switch-loss.md
+#[test]
+#[should_panic(expected = "dropped a packet of the heir's live flow")]
+fn a_switch_that_has_missed_the_sources_word_too_passes_the_packets_of_the_heirs_flows() {
+    (0..20).for_each(|at| expect_a_packet_to_pass_after_a_move_and_a_death(cut(&[A, B, C]), ms(25) * at, 50));
+}
+
+/// Half of what A and switch 0 say to each other in A's last second is up to three seconds late. The switch hears nobody
+/// else. In one round it is idle, and in the other it has acks to wait for.
+#[test]
+fn the_late_words_of_a_dead_owner_draw_no_packet_that_is_owed_to_its_heir() {
+    for (seed, is_busy) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut script = Script::silent(Setup::plain(1), seed);
+        let old = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
+        script.wait(ms(100)).world.traffic.switches = vec![SwitchId(1)];
+        let late = Storm { late_percent: 50, lateness: s(3), ..Storm::default() };
+        script.now(&[SWITCHES[0]], cut(&[&COORDINATORS[..], &[B, C]].concat()), s(5));
+        script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, late), s(1));
+        for _ in 0..100 {
+            is_busy.then(|| script.world.traffic.talk_through(old, SERVER, SwitchId(0)));
+            script.wait(ms(10));
+        }
+        script.now(&[A], Harm::Crash, FOR_GOOD);
+        while script.servers(0) != [B] {
+            script.wait(ms(1));
+        }
+        // A late word may have made switch 0 ready again.
+        script.wait(ms(5)).world.traffic.switches = vec![SwitchId(1)];
+        let flow = script.world.traffic.open(SlotId(0), true, true);
+        let passed =
+            |script: &Script| script.counter(B, "packets_total") - script.counter(B, "refused_total");
+        let before = passed(script.wait(ms(10)));
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        assert_eq!(passed(script.wait(s(5))), before + 1, "seed {seed}, {is_busy}");
+        script.end();
+    }
 }
 
 #[test]
@@ -310,7 +384,7 @@ fn a_switch_that_is_cut_off_from_the_coordinators_asks_the_heirs_for_their_slots
     script.end();
 }
 
-/// Switch 0 goes on sending to A, which lives, and knows that the slot's flows have died with B.
+/// Switch 0 has only A's word of the move. It keeps the first packet for the heir, which resets both.
 #[test]
 fn a_switch_that_has_missed_a_flip_and_a_death_and_the_heirs_word_asks_too() {
     let mut script = Script::silent(Setup::plain(1), 0);
@@ -323,7 +397,7 @@ fn a_switch_that_has_missed_a_flip_and_a_death_and_the_heirs_word_asks_too() {
     );
     script.wait(ms(100)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
     script.wait(ms(3050)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    assert_eq!(script.wait(ms(50)).counter(A, "refused_total"), 1);
+    assert_eq!(script.wait(ms(50)).counter(A, "refused_total"), 2);
     script.end();
 }
 
