@@ -73,9 +73,16 @@ fn bundles_that_were_stored_before_a_path_narrowed_get_through() {
     script.wait(s(1)).end();
 }
 
+/// A source forwards for a round of leases, and then redirects the switches. Here that is ten seconds.
+fn with_long_forwarding(mtu: u16) -> Script {
+    let mut setup = Setup::plain(2);
+    (setup.config.mtu, setup.config.timing.lease) = (mtu, s(40));
+    Script::with(setup)
+}
+
 #[test]
 fn forwarded_packets_get_through_a_narrow_path_between_workers() {
-    let mut script = jumbo();
+    let mut script = with_long_forwarding(8900);
     script.now(&SWITCHES, cut(&COORDINATORS), s(60)).grow().wait(s(1));
     script.now(&[B], Harm::Narrow(1300), FOR_GOOD).send_sizes([1450, 8000, 100]).flood(100).wait(ms(200));
     assert!(script.sum(&[A], "forwarded_packets_total") > 100);
@@ -85,7 +92,7 @@ fn forwarded_packets_get_through_a_narrow_path_between_workers() {
 
 #[test]
 fn the_packets_behind_one_that_is_stuck_are_not_resent_in_a_storm() {
-    let mut script = Script::new();
+    let mut script = with_long_forwarding(Setup::plain(2).config.mtu);
     script.now(&SWITCHES, cut(&COORDINATORS), s(60)).grow().wait(s(1));
     script.now(&[A], cut(&[B]), s(8)).flood(1000).wait(s(4));
     let before = script.sum(&SWITCHES, "resent_packets_total");
