@@ -33,4 +33,7 @@ The first test now keeps the scouts on the host too, since a next hop that leave
 
 ## Review
 An independent review kept markers waiting 250 ms each for a dead next hop, in a scripted test, and it went unnoticed. A second one read the mend of that and ran its tests, and found nothing. Neither saw the scouts.
+A third read the scouts and ran the scripted tests, with no real link. It found no way for a scout's answer to release a move, or for one that is still on the host to count against a next hop.
+It agrees with the change to the first test. Scouts had made the second pass whatever became of its markers, so that now runs with the scouts held too.
+A worker that has no descriptor left for a scout sends it by its first port's shared socket, where it may wait behind the packets of other paths that have none (reasoned). The death is then found later, and no live next hop is taken for dead.
 The [limit on repeats](bug-late-answer.md) also puts off finding a next hop silent, while a move has over 400 paths that do not answer (reasoned).

@@ -66,7 +66,7 @@ Packets' numbers now start 32 short of wrapping, so nearly every run, real or si
 - Sending a turn's packets after its messages was planted as a defect, and did no harm in 3,000 seeds: the release
   comes a turn later anyway. It was taken out.
 - It took a switch's joining for its return, though the process had given up and exited while its request was held up (3000000732).
-  Such a switch is listed and dead, and like any dead one it prolongs a quarantine.
+  Such a switch is listed and dead, and like any dead one it prolongs a quarantine. A review replayed the seed and agrees: the tier cannot tell this from a crash just after joining, which was always excused, and only the quarantine's end is put off.
 
 ## Can it fail?
 

@@ -56,8 +56,13 @@ impl Bench {
     /// Whether the request that the worker made in this second is granted.
     fn ask(&mut self, second: u32) -> bool {
         let (at, worker, mut ask) = (Time::ZERO + SECOND * second, self.worker.into(), Vec::new());
-        let asker =
-            (self.ledger.table.version, self.applicant.address, Vec::<Landmark>::new(), ferry_wire::Epoch(0));
+        let asker = (
+            self.ledger.table.version,
+            self.applicant.address,
+            Vec::<Landmark>::new(),
+            ferry_wire::Epoch(0),
+            Duration::MAX,
+        );
         Header::Ask { at, leased: true }.write_with(&asker, &mut ask);
         let out = self.turn(|switch, now| switch.handle_datagram(now, worker, &ask));
         out.datagrams.iter().any(|(to, answer)| {

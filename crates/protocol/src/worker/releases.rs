@@ -3,6 +3,9 @@
 //! A switch [sends nothing](crate::switch) to an owner that may have an heir, since it could not give the heir what
 //! it had sent. A source that forwards would hide its destination's death. So ahead of each word by which it shows that it lives,
 //! a request for a lease or the answer to a probe, it says where the slots have gone.
+//!
+//! It waits for the flip. A release that is not logged may yet roll back, if the source dies. The switch would then
+//! be left sending to a destination that lives and will never serve, which would hide the source's death.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -71,13 +74,16 @@ impl Releases {
         if has >= self.all_listed_in {
             return;
         }
-        let is_missed =
-            |it: &Release| it.listed_in > has && now - it.at >= pace.flip_takes + pace.lease_round();
+        let is_missed = |it: &Release| {
+            it.listed_in != UNLISTED
+                && it.listed_in > has
+                && now - it.at >= pace.flip_takes + pace.lease_round()
+        };
         let mut news = BTreeMap::<_, Vec<_>>::new();
         for (&slot, release) in self.of.iter().filter(|(_, release)| is_missed(release)) {
             // The slot may have gone further. A fenced owner has no address.
-            let listed = Some(table.slots[slot.index()]).filter(|listed| listed.epoch >= release.to.epoch);
-            let latest = listed.and_then(|listed| Some((listed, address_of(listed, table)?)));
+            let listed = table.slots[slot.index()];
+            let latest = address_of(listed, table).map(|address| (listed, address));
             if let Some((now_at, address)) = latest.or(release.address.map(|address| (release.to, address))) {
                 news.entry((now_at.epoch, now_at.owner, address)).or_default().push((slot, now_at.lineage));
             }

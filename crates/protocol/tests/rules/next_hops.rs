@@ -166,8 +166,10 @@ fn a_next_hop_is_not_silent_while_its_markers_wait_behind_the_workers_own_backlo
 }
 
 /// Whether A's next hop is silent after 1.8 s, if each marker leaves A's own queue after so long.
-fn falls_silent_behind(backlog: Duration) -> bool {
-    let (mut workers, path) = (with_a_mute_next_hop(), EgressPath { via: address(4790), port: 0 });
+fn falls_silent_behind(backlog: Duration, scouts_leave: bool) -> bool {
+    let (mut workers, path) = (with_a_mute_next_hop(), path());
+    let scouts_since = if scouts_leave { Time::NEVER } else { workers.tier.now };
+    workers.machine(A).handle_unsent_markers(scouts_path(), Time::NEVER, scouts_since);
     let mut queued = VecDeque::new();
     for _ in 0..1800 {
         workers.tier.now = workers.tier.now + ms(1);
@@ -184,13 +186,15 @@ fn falls_silent_behind(backlog: Duration) -> bool {
 
 #[test]
 fn but_it_is_once_they_have_left_that_backlog_and_get_no_answer() {
-    assert!(falls_silent_behind(ms(50)));
-    assert!(falls_silent_behind(ms(250)), "a backlog hides a dead next hop");
+    for scouts_leave in [false, true] {
+        assert!(falls_silent_behind(ms(50), scouts_leave));
+        assert!(falls_silent_behind(ms(250), scouts_leave), "a backlog hides a dead next hop");
+    }
 }
 
 #[test]
 fn a_dead_next_hop_is_found_in_time_though_a_burst_is_ahead_of_its_first_marker() {
-    assert!(falls_silent_behind(ms(2000)), "a long burst hides a dead next hop");
+    assert!(falls_silent_behind(ms(2000), true), "a long burst hides a dead next hop");
 }
 
 fn marker_in(datagram: &[u8], key: [u64; 2]) -> Marker {

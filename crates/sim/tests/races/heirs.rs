@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferry_sim::fault::{Cue, Harm, Medium, Severs, Storm};
 use ferry_sim::traffic::SERVER;
-use ferry_sim::{Detail, Setup, Transcript, Violation, ms, us};
+use ferry_sim::{Detail, Dice, Setup, Transcript, Violation, ms, us};
 use ferry_wire::api::{Goal, Outcome};
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
@@ -231,7 +231,10 @@ fn a_switch_that_has_missed_a_flip_and_the_heirs_word_passes_the_packets_of_the_
 /// A's slot goes to B while switch 0 suffers this, and B dies at once. The server of a connection that the heir has opened
 /// writes by way of switch 0, whose trouble then ends.
 fn expect_a_packet_to_pass_after_a_move_and_a_death(harm: Harm, phase: Duration, lost_percent: u8) {
-    let mut script = Script::silent(Setup::plain(1), 0);
+    pass_a_packet_after_a_move_and_a_death(Script::silent(Setup::plain(1), 0), harm, phase, lost_percent);
+}
+
+fn pass_a_packet_after_a_move_and_a_death(mut script: Script, harm: Harm, phase: Duration, lost_percent: u8) {
     script.wait(s(1) + phase).world.traffic.switches = vec![SwitchId(1)];
     script.now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD).now(&[SWITCHES[0]], harm, s(4));
     script.begin(Goal::Drain(InstanceId(0)));
@@ -271,6 +274,100 @@ fn a_switch_that_has_missed_a_move_sends_its_source_nothing_that_is_owed_to_an_h
 #[should_panic(expected = "dropped a packet of the heir's live flow")]
 fn a_switch_that_has_missed_the_sources_word_too_passes_the_packets_of_the_heirs_flows() {
     (0..20).for_each(|at| expect_a_packet_to_pass_after_a_move_and_a_death(cut(&[A, B, C]), ms(25) * at, 50));
+}
+
+/// A loses the coordinators as it releases, so it never sees the flip, and says nothing of it.
+// Known issue: journal/bug-late-switch-loss.md
+#[test]
+#[should_panic(expected = "dropped a packet of the heir's live flow")]
+fn a_switch_whose_source_has_missed_the_flip_too_passes_the_packets_of_the_heirs_flows() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.at(Cue::Released, A, cut(&COORDINATORS), FOR_GOOD);
+    pass_a_packet_after_a_move_and_a_death(script, cut(&[B, C]), Duration::ZERO, 0);
+}
+
+/// A and switch 0 hear only each other. That one switch renews A's lease to the last, which is not enough.
+#[test]
+fn an_owner_that_one_switch_renews_draws_no_packet_that_is_owed_to_its_heir() {
+    for phase in 0..5 {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        script.wait(s(1) + ms(100) * phase).world.traffic.switches = vec![SwitchId(1)];
+        script.now(&[A, SWITCHES[0]], cut(&[&COORDINATORS[..], &SWITCHES[1..], &[B, C]].concat()), s(4));
+        while script.servers(0) != [B] {
+            script.wait(ms(1));
+        }
+        script.wait(ms(5)).world.traffic.switches = vec![SwitchId(1)];
+        let flow = script.world.traffic.open(SlotId(0), true, true);
+        let before = script.wait(ms(10)).counter(B, "packets_total");
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        let dropped = script.wait(s(5)).counter(SWITCHES[0], "dropped_total");
+        assert!(dropped == 0, "a late switch dropped a packet of the heir's live flow");
+        assert_eq!(script.counter(B, "packets_total"), before + 1);
+        script.end();
+    }
+}
+
+/// Only switch 0 hears A after its release, and it has no packet by which B could learn of that. So the move rolls back once A is dead.
+/// Switch 0 then misses the table and the heir's word.
+#[test]
+fn a_release_that_rolls_back_draws_no_packet_that_is_owed_to_the_sources_heir() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    let others = [&COORDINATORS[..], &SWITCHES[1..], &[B, C]].concat();
+    script.at(Cue::Confirming, A, mute(&others, STALLS), FOR_GOOD);
+    script.now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD).begin(Goal::Drain(InstanceId(0)));
+    script.wait(ms(1500)).now(&[A], Harm::Crash, FOR_GOOD);
+    assert_eq!(script.servers(0), []);
+    script.now(&[B, C], mute(&SWITCHES[..1], BREAKS), FOR_GOOD);
+    while script.servers(0).is_empty() {
+        script.wait(ms(1));
+    }
+    let (heir, flow) = (script.servers(0)[0], script.wait(ms(5)).world.traffic.open(SlotId(0), true, true));
+    let before = script.wait(ms(10)).counter(heir, "packets_total");
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(ms(50)).world.heal(None);
+    let dropped = script.wait(s(5)).counter(SWITCHES[0], "dropped_total");
+    assert!(dropped == 0, "a late switch dropped a packet of the heir's live flow");
+    assert_eq!(script.counter(heir, "packets_total"), before + 1);
+    script.end();
+}
+
+/// Switch 0 has no table while slots go to and fro under traffic, so it follows redirects that are lost, doubled and stale.
+#[test]
+fn stale_redirects_in_a_chain_of_moves_double_and_reorder_nothing() {
+    for seed in 0..20 {
+        let (mut script, mut dice) = (Script::silent(Setup::plain(4), seed), Dice::new(seed));
+        script.world.talking = true;
+        let storm = Storm {
+            lost_percent: dice.pick(&[0, 20]),
+            doubled_percent: 20,
+            late_percent: 20,
+            lateness: s(3),
+        };
+        script.wait(s(1)).now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD);
+        script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, storm), s(12));
+        for _ in 0..6 {
+            let (worker, lasts) = (dice.pick(&[A, B, C]), ms(dice.pick(&[300, 900, 1500])));
+            match dice.pick(&[0, 1, 2, 3, 4, 5]) {
+                0 => script.now(&[SWITCHES[0]], Harm::Freeze, lasts),
+                1 => script.at(
+                    Cue::Released,
+                    worker,
+                    cut(&[&COORDINATORS[..], &[A, B, C]].concat()),
+                    lasts * 3,
+                ),
+                2 => script.at(Cue::Confirming, worker, Harm::Freeze, lasts),
+                3 => script.now(&CONTROL_PLANE[3..], Harm::Freeze, lasts),
+                4 => script.at(Cue::TakenOver, worker, Harm::Crash, lasts),
+                _ => &mut script,
+            };
+            let goal = [Goal::Scale(dice.pick(&[1, 2, 3])), Goal::Drain(InstanceId(dice.pick(&[0, 1, 2])))];
+            script
+                .begin(goal.into_iter().nth(dice.pick(&[0, 0, 1])).unwrap())
+                .wait(ms(dice.pick(&[700, 1300, 2500])));
+        }
+        script.end();
+    }
 }
 
 /// Half of what A and switch 0 say to each other in A's last second is up to three seconds late. The switch hears nobody

@@ -25,16 +25,20 @@ fn a_switch_may_miss_a_slot_going_there_and_back() {
     assert!(script.reached(Branch::ThereAndBack));
 }
 
-/// It misses the heir's word as well, and copies of what it sent to A come once A has inherited.
+/// It misses the heir's word as well. A is sent nothing of the old lineage, unless copies come once it has inherited.
 #[test]
 fn a_switch_may_miss_a_flip_and_the_new_owners_death() {
-    let mut script = Script::new();
-    let copies = Storm { doubled_percent: 100, lateness: s(6), ..Storm::default() };
-    script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, copies), ms(500));
-    script.now(&[SWITCHES[0]], cut(&COORDINATORS), s(60)).grow().wait(s(2));
-    script.now(&[B], Harm::Crash, s(60)).wait(ms(1800)).now(&[A], mute(&SWITCHES[..1], BREAKS), ms(700));
-    script.wait(ms(4200)).end();
-    assert!(script.reached(Branch::OldLineagePacket));
+    for has_copies in [false, true] {
+        let mut script = Script::new();
+        if has_copies {
+            let copies = Storm { doubled_percent: 100, lateness: s(6), ..Storm::default() };
+            script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, copies), ms(500));
+        }
+        script.now(&[SWITCHES[0]], cut(&COORDINATORS), s(60)).grow().wait(s(2));
+        script.now(&[B], Harm::Crash, s(60)).wait(ms(1800)).now(&[A], mute(&SWITCHES[..1], BREAKS), ms(700));
+        script.wait(ms(4200)).end();
+        assert_eq!(script.reached(Branch::OldLineagePacket), has_copies);
+    }
 }
 
 #[test]

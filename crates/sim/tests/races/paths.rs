@@ -90,9 +90,26 @@ fn forwarded_packets_get_through_a_narrow_path_between_workers() {
     script.end();
 }
 
+/// With the usual lease, and while the source is still forwarding or just after it has stopped.
+#[test]
+fn packets_get_through_a_path_that_narrows_around_a_sources_redirect() {
+    for after_ms in [100, 500, 1000] {
+        let mut script = jumbo();
+        script.now(&SWITCHES, cut(&COORDINATORS), s(60)).grow().wait(ms(after_ms));
+        script.now(&[B], Harm::Narrow(1300), FOR_GOOD).send_sizes([1450, 8000, 100]).flood(100).wait(ms(200));
+        assert!(after_ms > 100 || script.sum(&[A], "forwarded_packets_total") > 100);
+        assert!(script.sum(&SWITCHES, "stored_bytes") < 1000, "after {after_ms} ms");
+        script.end();
+    }
+}
+
 #[test]
 fn the_packets_behind_one_that_is_stuck_are_not_resent_in_a_storm() {
-    let mut script = with_long_forwarding(Setup::plain(2).config.mtu);
+    expect_no_storm(Script::new());
+    expect_no_storm(with_long_forwarding(Setup::plain(2).config.mtu));
+}
+
+fn expect_no_storm(mut script: Script) {
     script.now(&SWITCHES, cut(&COORDINATORS), s(60)).grow().wait(s(1));
     script.now(&[A], cut(&[B]), s(8)).flood(1000).wait(s(4));
     let before = script.sum(&SWITCHES, "resent_packets_total");
