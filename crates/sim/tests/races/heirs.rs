@@ -318,7 +318,7 @@ fn a_release_that_rolls_back_draws_no_packet_that_is_owed_to_the_sources_heir() 
     script.now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD).begin(Goal::Drain(InstanceId(0)));
     script.wait(ms(1500)).now(&[A], Harm::Crash, FOR_GOOD);
     assert_eq!(script.servers(0), []);
-    script.now(&[B, C], mute(&SWITCHES[..1], BREAKS), FOR_GOOD);
+    script.wait(ms(600)).now(&[B, C], mute(&SWITCHES[..1], BREAKS), FOR_GOOD);
     while script.servers(0).is_empty() {
         script.wait(ms(1));
     }
