@@ -62,6 +62,7 @@ impl Bench {
             Vec::<Landmark>::new(),
             ferry_wire::Epoch(0),
             Standing::default(),
+            Duration::MAX,
         );
         Header::Ask { at, leased: true }.write_with(&asker, &mut ask);
         let out = self.turn(|switch, now| switch.handle_datagram(now, worker, &ask));
