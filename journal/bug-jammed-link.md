@@ -39,13 +39,13 @@ It made a switch slow to find a black hole, which is [slow-search](bug-slow-sear
 
 ## Tests
 In `crates/protocol/tests/rules/bottleneck.rs`: `a_gigabit_link_with_a_queue_of_a_thousand_packets_recovers_from_a_short_cut` and the tests after it that begin with `so_does`, and `a_link_that_loses_one_datagram_in_a_hundred_still_carries_its_traffic`.
-The 200 switches were tried only in this model. Expected to fail: `so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share`.
+The 200 switches were tried only in this model. Expected to fail: `so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share` and `so_does_a_slow_one_that_many_switches_fill_to_two_thirds`.
 
 In `make links`: `a_move_does_not_jam_the_link_to_its_destination_for_good` and `nor_does_a_switch_that_stalls_for_a_moment` in `crates/ferry/tests/links.rs`, which are the first reproductions.
 Run again, they lost none of 28,672 and 23,803 packets. The cases `jam:busy`, `jam:jumbo` and `jam:slow` of `tools/promises` hold. All these ran on a debug build.
 
 ## Known issue
-After a cut or a stall, a link from the switches to an instance that is 70% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it on links of 20 Mbit/s, with a queue of 6 KB, and on jumbo frames at 85% with 200 switches or a queue of 32 KB; and at 50% if all packets are of 64 KB. With ordinary packets a half-used link always recovered. Give those links that much room, and if one falls behind, lower the traffic to that instance.
+After a cut or a stall, a link from the switches to an instance that is 65% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it on links of 20 Mbit/s, with a queue of 6 KB, and on jumbo frames at 85% with 200 switches or a queue of 32 KB; and at 50% if all packets are of 64 KB, or of 8 KB with 200 switches on 20 Mbit/s. With ordinary packets a half-used link always recovered. Give those links that much room, and if one falls behind, lower the traffic to that instance.
 
 ## Review
 Two independent reviews of the window alone found that a stray loss starved a busy link, which is mended, and that many mixes stayed jammed. A third read the four fixes since. What waits at a worker is still bounded by `move_buffer`, and only a window that losses have cut is paced.

@@ -297,6 +297,14 @@ fn so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share() {
     gains_on_its_backlog(Bench::new(200, 1500, 100, 6 << 10), 85);
 }
 
+/// Its full queue passes for a narrow path, and the switches' searches take what room there was.
+// Known issue: journal/bug-jammed-link.md
+#[test]
+#[should_panic(expected = "the link stays jammed")]
+fn so_does_a_slow_one_that_many_switches_fill_to_two_thirds() {
+    gains_on_its_backlog(Bench::new(200, 1500, 20, 64 << 10), 65);
+}
+
 #[test]
 fn a_full_link_is_not_sent_much_more_than_it_carries() {
     let mut bench = Bench::new(3, 1500, 100, 150 << 10);
@@ -409,4 +417,14 @@ fn so_is_one_that_a_large_resend_crosses_in_pieces() {
 #[should_panic(expected = "a packet waited")]
 fn so_is_one_in_a_tier_of_two_hundred_switches() {
     finds_the_black_hole(|| Bench::new(200, 8900, 10_000, 1500 << 10), false, ms(0), ms(50));
+}
+
+// Known issue: journal/bug-slow-search.md
+#[test]
+#[should_panic(expected = "a packet waited")]
+fn so_is_one_on_a_far_path_with_a_short_queue() {
+    let mut bench = Bench::new(3, 8900, 1000, 32 << 10);
+    (bench.packet_bytes, bench.path_mtu, bench.passes_runs, bench.round_trip) = (9000, 1499, true, ms(10));
+    let waited = longest_wait(&mut bench, ms(3000), true);
+    assert!(waited < ms(50), "a packet waited {waited:?}");
 }
