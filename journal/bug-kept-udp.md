@@ -61,7 +61,7 @@ While a voter is not listed, the watermark of a worker that hears no leader fall
 On the shipped program the case `leaderless-udp` opened 1,800 of 3,600 flows, and now opens all. `kept-udp` shows what is left.
 
 ## Known issue
-While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Start the switch again, or `ferry forget` it. And if every switch is dead, and an instance that serves is dead or frozen too, a switch with a new id does not become ready: start it with an old one's id and address, or `ferry forget` the old ones.
+While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Start the switch again, or `ferry forget` it. An instance that hears no leader keeps its flows likewise, if it last heard that a switch which has left or been forgotten is still a voter. And if every switch is dead or cut off from the leader, and so is an instance that serves, or that one is frozen, a switch with a new id does not become ready: start it with an old one's id and address, or `ferry forget` the old ones if they are dead. With switch ids above about 3,000, an instance whose table is behind loses its leases on a narrow path until that is known to be narrow: keep ids low. If the log's disks are put back to old copies, a switch that remembers more and that no coordinator hears can hide a new switch from an instance, which may then end and remap a UDP flow whose packets wait there: use `ferry restore`.
 
 ## Review
 The review of silent-switch found it, and made the fix. A second reader found no way to end a flow whose packet is in a switch that its worker does not know of. Races tried a newcomer that only one switch knows of,
@@ -69,7 +69,8 @@ with that one then cut off or restarted, and a restart of the leader, of all the
 The one lasting wait that was found is under Cost. It is new with the fix and now has a marked test. The fix stays, since that wait takes the loss of every switch and an operator can end it. The shipped program was not run again.
 
 The rosters and the rule for spares came later, and had a second reader of their own. Two races ended a live flow whose reply waited in a new switch. Both came with the rule for spares, and both are mended.
-Those two mends, and the table of ideas, have had no second reader.
+A third reader found no fault in those two mends, by reading, and wrote no race for them. Each only lowers the watermark. The edits to tests add cases and take none away.
+What the Known issue says of high ids and of old copies is reasoned, and no test shows it. The table of ideas has had no second reader.
 
 - A spare got its table just before the offer. The offer's roster was then no news, and the table's took effect only at the next tick, up to 20 ms later. The move was over by then, and the client's next packet found its flow due.
 - A switch that the spare had never heard of became a voter, was forgotten, and came back while the offer was on its way. The offer's roster did not list it. That stopped the watermark, but where the old switches' word had already put it.

@@ -1,6 +1,6 @@
 # reordered-link: a network that reorders choked a busy link
 
-**Mended.** It came with the fix of [jammed-link](bug-jammed-link.md).
+**Partly mended.** A datagram that is over 25 ms late still counts as lost. The bug came with the fix of [jammed-link](bug-jammed-link.md).
 
 ## How it showed
 In 1 of 1,000 [wider seeds](simulator.md#wider-seeds) with many switches, a small store filled with no fault on the packets' path. In a race, one switch carried 100 Mbit/s for half a second, on a path whose datagrams take 125 to 500 µs and overtake each other.
@@ -35,6 +35,11 @@ A late datagram draws an ack at once. A switch remembers the echoes of each link
 In `crates/protocol/tests/rules/bottleneck.rs`, with 3, 40 and 200 switches and up to 10 ms of jitter: `so_does_one_that_reorders_whether_or_not_it_loses_any` and `a_full_link_that_reorders_gains_on_its_backlog`.
 The rule itself is scripted in `once_a_datagram_has_been_late_a_gap_is_given_twice_as_long_before_it_is_reported_or_passed` in `crates/protocol/tests/rules/packets.rs`. No real processes were run on a path that reorders.
 
+Expected to fail: `so_does_one_whose_datagrams_are_overtaken_by_over_25_ms` in `crates/sim/tests/races/packets.rs`.
+
+## Known issue
+If the network between a switch and an instance often lets datagrams be overtaken by over 25 ms, a busy link in a tier of dozens of switches carries far less than it could. Its packets then wait for seconds, and are dropped once the switch's store is full. For some seconds after any reordering, a real loss on that link is also made good up to 25 ms later, which can take a move's pause past 50 ms. Have that network choose paths by flow.
+
 ## Review
 An independent review broke the fix once. Soon after a link had reordered, a switch's wait for overtaken acks kept it from the resend of [lost-forward](bug-lost-forward.md), and a packet took up to 55 ms.
 That resend now waits for no such ack: `so_is_one_that_is_lost_soon_after_its_link_has_reordered` in `crates/sim/tests/races/delays.rs`. A second loss, on the link itself, still holds the worker's echo back for up to 25 ms.
@@ -45,3 +50,7 @@ With the fix, seed 1900000804 took another course and lost a packet. That was an
 
 The review accepted two changes to tests. The bound in `so_does_one_that_reorders_whether_or_not_it_loses_any` is 50 ms of traffic, which is the promise, and not 500 packets: one mix of 15 has 519 waiting, which is 22 ms, and the rest 315 or fewer.
 The three seeds of `seeds_whose_faults_leave_a_long_backlog_pass` now pass, and have gone to `failed-seeds.txt`. The two that replace them passed before this fix. Whether such seeds fail more often with it was not measured.
+
+Another review read the change to the resend, and found no fault: it touches only a bundle whose mark has been echoed, sends it once more at most, and sets no wake-up in the past. To move three seeds among those that must pass loses no strictness.
+It also tried the limit of 25 ms, with one switch of 40 at 100 Mbit/s and three datagrams in ten late. With up to 10, 20, 30 and 40 ms of lateness, the slowest packet took 10 ms, 71 ms, 569 ms and 4.9 s, which was until the reordering ended.
+So the bug is only partly mended. A longer wait was not tried: it would put off the repair of every real loss by as much. The pause of over 50 ms after a second loss is reasoned.

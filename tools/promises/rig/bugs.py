@@ -43,6 +43,7 @@ ROWS_OF = {
     "order-across-switches": "B9",
     "overloaded-hold": "D41",
     "port-scan": "B16 D28",
+    "reordered-link": "D33",
     "rewound-log": "B4 B7",
     "shared-core": "D41",
     "shared-destination": "D41",
