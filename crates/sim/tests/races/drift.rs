@@ -101,6 +101,22 @@ fn and_though_every_switch_that_an_earlier_owner_heard_has_started_again() {
     ask_before_every_other_switch_starts_again(None);
 }
 
+/// A hands over when the switch has been silent for only a second.
+#[test]
+fn and_though_the_first_move_came_sooner() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let flow = script.wait(s(1)).world.traffic.ask(SlotId(0), Class::Query);
+    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(50)).now(&[B], Harm::Crash, ms(10));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    for owner in [0, 1] {
+        script.wait(s(1) + s(30) * owner.into()).begin(Goal::Drain(InstanceId(owner))).wait(s(1));
+        assert_eq!(script.serving(), [owner + 1]);
+    }
+    SWITCHES[1..].iter().for_each(|&switch| _ = script.now(&[switch], Harm::Crash, ms(10)).wait(s(4)));
+    script.run_on(s(10));
+    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
+}
+
 // Known issue: journal/bug-drifting-ages.md
 #[test]
 #[should_panic(expected = "an answer that came at once was refused")]
