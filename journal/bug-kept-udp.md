@@ -6,6 +6,10 @@
 On the shipped program at its defaults, with one public address, tenants asked one resolver 200 queries a second. One switch of three was killed. The first query was refused after 184 s, and all were by 218 s.
 Two seconds after `ferry forget`, all passed again. With every coordinator killed instead, the first was refused after 182 s.
 
+A switch need not crash for this. In seed 7200001954, at c72b5e2b, one got SIGTERM as it joined, while the coordinators and the log were failing. It asked for its 3 s and exited, 0.45 s after the log had listed it and with no answer.
+By the transcript it stayed listed, and an heir's slot still refused UDP over six seconds into a quarantine of one. The checker allows for that only if the switch has exited *before* it is listed, and has not been widened. That seed now takes another course, and passes.
+A fix to try for this case: a switch that gives up says so in a last request, which names its nonce, and the leader logs that it has left. It has never had a table, so it has no packet. If that word is lost too, it is a dead switch like any other.
+
 ## Cause
 It came with the fix of [silent-switch](bug-silent-switch.md): UDP flows end only by the watermark. That stood still for a silent switch, and also for want of a leader, since only a leader could say that
 [no other switch had joined](bug-unknown-switch.md).
@@ -56,7 +60,8 @@ While a voter is not listed, the watermark of a worker that hears no leader fall
 - From the review: `or_knew_nothing_until_a_moment_before_the_offer`, `or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent`, `a_new_switch_waits_for_a_spare_while_a_slot_needs_an_heir`,
   `and_keeps_it_if_it_did_not_wait_for_a_spare` and `flows_go_on_ending_with_no_leader_though_the_new_switch_has_the_highest_id` in `crates/sim/tests/races/watermark.rs`.
 - The two runs: `but_beside_a_frozen_one_the_same_flows_are_all_live` in `crates/sim/tests/races/watermark.rs`.
-- Expected to fail: `udp_flows_go_on_opening_beside_a_dead_switch` and `or_the_others_and_an_instance_that_serves` in `crates/sim/tests/races/watermark.rs`.
+- Expected to fail: `udp_flows_go_on_opening_beside_a_dead_switch` and `or_the_others_and_an_instance_that_serves` in `crates/sim/tests/races/watermark.rs`, and
+  `a_switch_that_is_terminated_as_it_joins_and_is_never_answered_keeps_no_udp_out` in `crates/sim/tests/races/switches.rs`.
 
 On the shipped program the case `leaderless-udp` opened 1,800 of 3,600 flows, and now opens all. `kept-udp` shows what is left.
 

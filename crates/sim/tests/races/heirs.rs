@@ -186,6 +186,20 @@ fn a_switch_that_is_cut_off_from_the_coordinators_passes_the_packets_of_the_heir
         .for_each(|after| expect_a_live_flows_packet_to_pass(cut(&COORDINATORS), after));
 }
 
+/// Its next request for a lease would bring it word too, but up to half a second later.
+#[test]
+fn a_switch_that_is_cut_off_from_the_coordinators_does_not_delay_an_heirs_first_flow() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(0)];
+    script.now(&[SWITCHES[0]], cut(&COORDINATORS), s(4)).now(&[A], Harm::Crash, FOR_GOOD);
+    while script.servers(0) != [B] {
+        script.wait(ms(1));
+    }
+    let flow = script.wait(ms(1)).world.traffic.open(SlotId(0), true, true);
+    assert!(script.wait(ms(10)).world.traffic.is_answered(flow), "it waits\n{}", script.world.transcript);
+    script.end();
+}
+
 #[test]
 fn a_switch_that_was_frozen_passes_the_packets_of_the_heirs_flows_afterwards() {
     expect_a_live_flows_packet_to_pass(Harm::Freeze, ms(600));

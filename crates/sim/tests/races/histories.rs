@@ -4,7 +4,7 @@ use ferry_sim::fault::{Connections, Harm, Severs, Site, Way};
 use ferry_sim::{Backup, Branch, Setup, ms};
 use ferry_wire::api::{Goal, OldTier, Request, Response, Status};
 use ferry_wire::config::Connectionless;
-use ferry_wire::{NodeId, SwitchId};
+use ferry_wire::{NodeId, SlotId, SwitchId};
 
 use crate::script::{A, B, C, COORDINATORS, FOR_GOOD, STALLS, SWITCHES, Script, cut, mute, s, switch};
 
@@ -343,6 +343,35 @@ fn a_switch_that_has_joined_is_not_waited_for_again_once_it_is_forgotten() {
     script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(6)).lose_the_log().restore(&backup).wait(s(2));
     script.now(&[SWITCHES[1]], Harm::Crash, s(60)).wait(s(2));
     script.request(Request::Forget { switch: SwitchId(1), key: None }).takes_over(s(8));
+}
+
+/// The new history lists the switch, which dies before it has heard so. The operator forgets it so many times.
+fn expect_udp_after_forgetting_a_listed_switch(times: usize) {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let backup = script.wait(s(1)).world.back_up();
+    script.now(&COORDINATORS, mute(&[SWITCHES[2]], STALLS), FOR_GOOD).lose_the_log().restore(&backup);
+    script.restart(&[SWITCHES[2]]).wait(s(4)).now(&[SWITCHES[2]], Harm::Crash, FOR_GOOD).wait(s(4));
+    assert!(script.deals_nothing(s(1), "have joined: 2;").world.ledger().table.switch(SwitchId(2)).is_some());
+    for _ in 0..times {
+        let answer = script.answer_to(Request::Forget { switch: SwitchId(2), key: None });
+        assert!(matches!(answer, Response::Status(_)), "{answer:?}");
+    }
+    script.takes_over(s(8)).wait(s(130)).world.traffic.switches = vec![SwitchId(0)];
+    let flow = script.world.traffic.open(SlotId(0), false, false);
+    script.run_on(ms(100));
+    assert!(script.world.traffic.is_answered(flow), "a forgotten switch still keeps UDP out");
+}
+
+// Known issue: journal/bug-half-forgotten.md
+#[test]
+#[should_panic(expected = "a forgotten switch still keeps UDP out")]
+fn nothing_waits_for_a_forgotten_switch_that_a_restored_history_has_listed_and_never_heard() {
+    expect_udp_after_forgetting_a_listed_switch(1);
+}
+
+#[test]
+fn nothing_waits_for_such_a_switch_once_it_is_forgotten_twice() {
+    expect_udp_after_forgetting_a_listed_switch(2);
 }
 
 /// Its table comes from the lost log only after the new one has listed it.
