@@ -348,7 +348,7 @@ fn a_switch_that_has_joined_is_not_waited_for_again_once_it_is_forgotten() {
 /// The new history lists the switch, which dies before it has heard so. The operator forgets it so many times.
 fn expect_udp_after_forgetting_a_listed_switch(times: usize) {
     let mut script = Script::silent(Setup::plain(1), 0);
-    let backup = script.wait(s(1)).world.back_up();
+    let backup = script.skip(s(1)).world.back_up();
     script.now(&COORDINATORS, mute(&[SWITCHES[2]], STALLS), FOR_GOOD).lose_the_log().restore(&backup);
     script.restart(&[SWITCHES[2]]).wait(s(4)).now(&[SWITCHES[2]], Harm::Crash, FOR_GOOD).wait(s(4));
     assert!(script.deals_nothing(s(1), "have joined: 2;").world.ledger().table.switch(SwitchId(2)).is_some());
