@@ -103,3 +103,15 @@ fn a_link_that_spills_does_not_starve_the_rings_of_an_overloaded_worker() {
     script.wait(s(2)).world.surge(None, &[1, 1, 1]);
     script.wait(ms(300)).end();
 }
+
+/// The same, where the busiest switch is on another host and has no ring at all.
+#[test]
+fn a_switch_with_no_ring_does_not_starve_the_rings_of_an_overloaded_worker() {
+    let rings = Some(Rings { is_mixed: true, ..Rings::PLAIN });
+    let mut setup = Setup { packet_cost: us(150), rings, ..Setup::plain(16) };
+    (setup.config.mtu, setup.config.timing.linger) = (9000, Some(ms(5)));
+    let mut script = Script::with(setup);
+    script.world.surge(Some(us(75)), &[1, 10, 1]);
+    script.wait(s(2)).world.surge(None, &[1, 1, 1]);
+    script.wait(ms(300)).end();
+}
