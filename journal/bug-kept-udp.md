@@ -84,4 +84,4 @@ Heirs, and a roster from a log that was put back to an earlier copy, were only r
 its roster hides a switch that joins, until the table's version has caught up. The golden backups hold no renewal and no offer, and are unchanged. The shipped program was not run again.
 
 Eight mutants survived, and each did so before the rosters too. "A spare inherits only once it has a table" was hidden by the later preference for a spare that the switches have answered, and now has a race with no other spare.
-The other seven, in `tools/mutants/ages.toml`, still survive: two on slow answers, two on a move's packets, one on a slower clock and two on the start of a quarantine.
+The other seven, in `tools/mutants/ages.toml`, were two on slow answers, two on a move's packets, one on a slower clock and two on the start of a quarantine. Each is now killed.
