@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::{Cue, Harm, Site};
+use ferry_sim::fault::{Cue, Harm, Medium, Site, Storm};
 use ferry_sim::{Setup, ms};
 use ferry_wire::api::Goal;
 use ferry_wire::{InstanceId, SlotId, SwitchId};
@@ -306,6 +306,20 @@ fn a_switch_that_has_just_voted_for_an_owner_gives_no_second_one_when_it_hears_t
         let mut script = hear_the_heir_late(seed, ms(late_ms));
         watch_the_owners(&mut script, s(8), &format!("with the heir heard after {late_ms} ms"));
         assert_eq!(script.servers(0).len(), 1, "after {late_ms} ms");
+    }
+}
+
+/// A has been revived, and the leader's answers are slow. So one is on its way whenever A is told of its heir.
+#[test]
+fn an_owner_that_has_given_up_its_lease_takes_no_renewal_that_it_asked_for_earlier() {
+    for (seed, lateness_ms) in (0..).zip((200..1000).step_by(20)) {
+        let mut script = hear_the_heir_late(seed, s(4));
+        script.run_on(s(3));
+        assert_eq!(script.servers(0), [A]);
+        let slow = Storm { late_percent: 100, lateness: ms(lateness_ms), ..Storm::default() };
+        script.now(&[A], Harm::Storm(Medium::Messages, slow), FOR_GOOD);
+        watch_the_owners(&mut script, s(8), &format!("with messages up to {lateness_ms} ms late"));
+        assert_eq!(script.servers(0), [B]);
     }
 }
 
