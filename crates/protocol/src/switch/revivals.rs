@@ -3,6 +3,7 @@
 //! Most switches have a fence before there is an heir. But one of them forgets it if it starts again and joins a log
 //! that was rewound, and can then make a majority with those that never had it. Only the heir can tell them so.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferry_wire::datagram::{Holding, Standing};
@@ -10,6 +11,9 @@ use ferry_wire::table::Table;
 use ferry_wire::{Incarnation, Owner, Time};
 
 use crate::pace::with_drift;
+
+/// So many fit in a renewal.
+const MOST_HEIRS: usize = 32;
 
 #[derive(Default)]
 pub struct Revivals {
@@ -87,10 +91,13 @@ impl Revivals {
         !self.unheard.is_empty() && self.strangers.contains(&owner)
     }
 
-    /// What an heir has shown of a slot that the table gives to this worker. That may have passed it on, and be alive.
-    pub fn heir_of(&self, owner: Owner, table: &Table) -> Option<Holding> {
-        let mut shown = self.unexplained.values().map(|&(newest, _)| newest);
-        shown.find(|&newest| predecessor(table, newest) == Some(owner))
+    /// What heirs have shown of slots that the table gives to this worker, latest first. Only it knows which it has passed on.
+    pub fn heirs_of(&self, owner: Owner, table: &Table) -> Vec<Holding> {
+        let shown = self.unexplained.values().map(|&(newest, _)| newest);
+        let mut heirs: Vec<_> = shown.filter(|&newest| predecessor(table, newest) == Some(owner)).collect();
+        heirs.sort_by_key(|it| Reverse(it.lineage));
+        heirs.truncate(MOST_HEIRS);
+        heirs
     }
 }
 

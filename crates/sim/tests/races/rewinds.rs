@@ -323,6 +323,26 @@ fn an_owner_that_has_given_up_its_lease_takes_no_renewal_that_it_asked_for_earli
     }
 }
 
+/// Switch 2 has also missed a move from A, and the death of its destination, which gave the slot back to A.
+/// So A is itself the first heir that this switch hears of a slot that it takes for A's.
+#[test]
+fn a_switch_that_hears_two_heirs_tells_an_owner_of_both() {
+    let mut script = Script::silent(Setup::plain(2), 0);
+    script.wait(s(1)).now(&SWITCHES[2..], cut(&COORDINATORS), FOR_GOOD).grow().wait(s(6));
+    assert_eq!(script.servers(1), [B]);
+    let disks = script.now(&[B, C], Harm::Crash, s(7)).wait(s(10)).world.copy_the_disks();
+    assert_eq!(script.servers(1), [A]);
+    script.now(&[A], cut(&[B, C, SWITCHES[1]]), FOR_GOOD);
+    script.now(&[A], cut(&[&COORDINATORS[..], &SWITCHES[..1]].concat()), s(6)).run_on(s(6));
+    assert_eq!(script.servers(0), [B]);
+    script.now(&[B, C, SWITCHES[1]], cut(&COORDINATORS), FOR_GOOD);
+    script.now(&[B, C], cut(&SWITCHES[..1]), FOR_GOOD);
+    script.now(&[&COORDINATORS[..], &SWITCHES[..1]].concat(), Harm::Crash, ms(100));
+    script.world.rewind_the_disks(disks);
+    watch_the_owners(&mut script, s(8), "with two heirs");
+    assert_eq!(script.servers(0), [B]);
+}
+
 /// Switch 2 loses A just as it hears B, so A is never told. Its last vote revives A, and the leader keeps that lease going.
 // Known issue: journal/bug-rewound-log.md
 #[test]
