@@ -8,6 +8,8 @@ With more busy threads than cores, and no fault, slots paused for 51 to 71 ms in
 Two audits at 069545a, on two cores each, failed with nine packets "lost" (seeds 87704 and 625989). Each of the nine was refused, but after 99 to 413 ms, while a switch's backlog was leaving. For all but 8 ms of that, the machine was stalled or
 its path waited for a core. The audit takes a node's waits off the delay of a packet that passes, and not off that of a refusal.
 
+At 950b9b53 one audit "lost" six more in that way (seed 627933). They were refused after 54 to 179 ms, of which under 1 ms was neither a stall nor a wait for a core.
+
 ## Cause
 A hold may last 35 ms. Its source's timer then fires a round of the scheduler late, and the destination needs another round before it serves. The marker's answer waits for the switch's core too.
 

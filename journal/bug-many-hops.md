@@ -40,3 +40,5 @@ At 6604b81c it **failed on 16 cores that nothing else used**, with 55 ms, where 
 
 After the fix of [late-answer](bug-late-answer.md) it was run at idle priority on a crowded machine, and failed twice in five, with 78 and 119 ms. Twelve more runs had probes, on a machine that was more crowded still.
 Those that were read took 412 to 709 ms, and their workers often waited 15 to 68 ms for a core. So they say nothing of the failure on idle cores.
+
+At 950b9b53 it **failed again on 16 cores that nothing else used**, with 64.5 ms, where the longest hold was 3.8 ms and no move aborted. It sent 7,301 markers.

@@ -30,6 +30,7 @@ ROWS_OF = {
     "kept-udp": "B16 D5 D32 D49",
     "large-hand-over": "B14 D42 D65",
     "last-voters": "D54",
+    "late-agreement": "D30",
     "late-answer": "B14 D30",
     "late-heirs": "B12 D43",
     "late-switch-loss": "B8 B12 D52",
