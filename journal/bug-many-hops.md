@@ -1,9 +1,11 @@
 # many-hops: with 1,000 next hops, a move delays packets by 70 to 211 ms, and sheds on an idle tier
 
-**Mended.**
+**Partly mended.**
 
 ## How it showed
 Each of 1,000 tenant hosts had its route, and the tier carried 10,000 packets a second. In each of eight runs of rescales the slowest packet took 70 to 102 ms, and three runs shed packets.
+
+After the fix, its test in `make links` still failed twice on idle cores, with 55 and 64.5 ms. That is [what is left](#what-is-left).
 
 ## Cause
 - The offer marked all 4,000 paths in one turn, and their timeouts were over before an answer was read: 30,468 markers for one move.
@@ -16,31 +18,59 @@ With the first two alone, five runs gave 77, 17, 25, 12 and 76 ms.
 
 Since a destination [keeps back](bug-unanswered-release.md) for late answers, a move also thins out its markers before its hold. An answer that is late all the same now delays that next hop's packets: that page has the runs.
 
+## What is left
+The source starves its own packets while it sends the offer's 4,000 markers. It sends 32 in every turn, so it has no time to spare and counts as behind. It then reads from its rings only as many packets a turn
+as have lately taken 300 µs (`Overload::packets_per_turn`). But the markers' time is not counted as a move's, so it passes for the cost of those packets. The fewer it reads the dearer they seem, until it reads one or two a turn.
+The rest wait in the ring until the markers have all gone.
+
+Three runs of the test in `make links` had their loopback captured, on crowded cores. They took 25, 40 and 89 ms, and were alike:
+- The delay grew while the offer's markers left, before any hold, and the source itself sent the slowest packet.
+- In the slowest run the source sent 38 to 50 packets in each of three spans of 20 ms, where 400 came. It sent 596 to 748 markers in each, so that is two packets a turn.
+- Meanwhile every marker was answered, within 2.5 ms.
+
+So [late answers](bug-late-answer.md) were not the cause there. Nor do they fit the failures on idle cores, whose holds took 6.3 and 3.8 ms: one thread answers all the echoes in order, so those from before a hold had been answered by its end, unless they were lost.
+A slow run has more markers because more paths are used while its first round lasts (reasoned).
+
+The marked test has the real one's routes, flows and rate, a real switch and ring, and no fault. It charges the source 20 µs for each datagram, where the captures had 14 to 34 for each marker. A packet then takes 66 ms, with 6,841 markers.
+The real failures had 7,013 and 7,301. If the markers' time is reported as the move's, and nothing else changes, it takes 21 ms.
+
+**That the test has the cause of the two failures on idle cores is thought, and not known.** Those runs were not captured, and no real worker's allowance was read: the captures show only its effect.
+
+No fix has been tried. The driver could count the markers' time as the move's, or the worker could space them out. The test reports that time itself, so a fix in the driver must change it to match.
+Links by datagram were not tried. The simulator cannot show this, since it has two next hops and its markers take no time.
+
 ## Cost
 The table takes 512 KB of the kernel's memory for each process. A turn that has markers due still looks at every path. Nothing was measured beyond 1,000 next hops, though 16,384 are allowed.
 
 ## Tests
 - `the_markers_of_many_paths_go_a_few_in_each_turn` in `crates/protocol/tests/rules/next_hops.rs`.
 - `the_table_of_descriptors_is_grown_before_any_packet_could_wait_for_that` in `crates/node/src/sys/descriptors.rs`.
-- In `make links`: `a_move_with_many_next_hops_keeps_its_bound` in `crates/ferry/tests/links.rs`. Only this shows the third cause, which is one of time alone.
+- In `make links`: `a_move_with_many_next_hops_keeps_its_bound` in `crates/ferry/tests/links.rs`. Only this shows the third cause, which is one of time alone. It still fails now and then.
+- `they_keep_the_bound_if_their_time_is_not_taken_for_the_packets` in `crates/protocol/tests/rules/many_hops.rs` is the control for the marked test.
 
-Run again five times, that one gave 22, 11, 11, 8 and 13 ms, with about 5,500 markers. The rescales of the shipped program, checked from outside, lost nothing, and their slowest packets took 34, 33 and 37 ms,
+Run again five times, the one in `make links` gave 22, 11, 11, 8 and 13 ms, with about 5,500 markers. The rescales of the shipped program, checked from outside, lost nothing, and their slowest packets took 34, 33 and 37 ms,
 and 46 with next hops that answer no echo. That was on four cores and unpinned, beside builds. The old program there took 106 ms and shed 36 packets.
+
+Expected to fail:
+- `the_markers_of_a_thousand_next_hops_delay_no_packet_by_over_50_ms` in `crates/protocol/tests/rules/many_hops.rs`.
+
+## Known issue
+With about a thousand next hops in use, the markers that begin a move can crowd out the packets of the instance that gives up the slots, and delay them by over 50 ms though nothing has failed: 65 ms has been seen on idle cores, and more on busy ones. The reported hold does not show it. More next hops are likely to make it longer. Route through fewer next hops, such as a few gateways.
 
 ## Review
 An independent review read the fix, and ran the test in `make links` again. `make test` shows the first two causes, and not the third.
 
 The test in `make links` passed at 069545a with 40 ms, and failed at fea032f with 56. At 6ce746f it failed three times in nine, with 59, 84 and 86 ms, and the other six took 9 to 26. Builds shared the cores in all
-those failures, so they may be [waits for a core](bug-core-wait.md). That was not traced, and it has yet to be repeated on idle cores.
+those failures, so they may be [waits for a core](bug-core-wait.md). Those were not traced.
 
-With the keeping back it failed twice in eight runs beside builds, with 50 and 84 ms. Then it passed 31 times with probes for kept packets and for waits for a core, so the failures are still not traced.
+With the keeping back it failed twice in eight runs beside builds, with 50 and 84 ms. Then it passed 31 times with probes for kept packets and for waits for a core, so those failures were not traced either.
 None of those 31 kept a packet back.
 
-At 6604b81c it **failed on 16 cores that nothing else used**, with 55 ms, where the longest hold was 6.3 ms and no move aborted. So builds do not explain it, and it is [not yet traced](admitted.md#time).
+At 6604b81c it **failed on 16 cores that nothing else used**, with 55 ms, where the longest hold was 6.3 ms and no move aborted. So builds do not explain it.
 
 After the fix of [late-answer](bug-late-answer.md) it was run at idle priority on a crowded machine, and failed twice in five, with 78 and 119 ms. Twelve more runs had probes, on a machine that was more crowded still.
 Those that were read took 412 to 709 ms, and their workers often waited 15 to 68 ms for a core. So they say nothing of the failure on idle cores.
 
 At 950b9b53 it **failed again on 16 cores that nothing else used**, with 64.5 ms, where the longest hold was 3.8 ms and no move aborted. It sent 7,301 markers.
 Six more runs, on eight cores each, sampled every thread's wait for a core each 20 ms. They took 7, 10, 21, 38, 47 and 61 ms. In the last no worker waited over 2 ms between two samples, and no thread over 8, so **such waits do not explain it**.
-The two slowest sent over 7,000 markers, and the two quickest under 5,200. So late answers, and [the packets kept back for them](bug-late-answer.md), are the likelier cause. That has not been shown.
+The two slowest sent over 7,000 markers, and the two quickest under 5,200. That pointed to late answers, but the captures [show another cause](#what-is-left).

@@ -39,6 +39,7 @@ ROWS_OF = {
     "long-backlog": "",
     "long-quarantine": "D49",
     "long-turn": "B14",
+    "many-hops": "B14",
     "many-switches": "D41",
     "move-burst": "B14 B15",
     "mute-leader": "B12 D43",

@@ -1,0 +1,183 @@
+//! A drain with the routes and traffic of `a_move_with_many_next_hops_keeps_its_bound` in `make links`, but no wall clock.
+//!
+//! A switch feeds A through a ring. Every echo is answered at once, nothing is lost, and nobody stalls. All that takes
+//! time is the sending of A's datagrams.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use ferry_protocol::ring::{Memory, Offer, Ring};
+use ferry_protocol::{Machine, Outbox, Switch, Work};
+use ferry_wire::datagram::Header;
+use ferry_wire::log::Record;
+use ferry_wire::marker::Marker;
+use ferry_wire::message::{Message, Order, Progress};
+use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::{NodeId, Side, Time, WorkerId, edge};
+
+use crate::tier::*;
+use crate::workers::*;
+
+const NEXT_HOPS: u32 = 1000;
+const FLOWS: u32 = 16_000;
+const PACKET_GAP: Duration = Duration::from_micros(50);
+/// A real worker sent a marker every 14 to 34 µs.
+const DATAGRAM_TAKES: Duration = Duration::from_micros(20);
+const NAP: Duration = Duration::from_micros(250);
+const RING_BYTES: usize = 1 << 20;
+
+struct Bench {
+    workers: Workers,
+    switch: Switch,
+    /// Whether A is told that its markers' time went on the move. The real driver does not tell it so.
+    are_markers_for_move: bool,
+    began: Time,
+    /// How many packets have gone in, and come out.
+    sent: u32,
+    arrived: u32,
+    longest_delay: Duration,
+    is_installed: bool,
+}
+
+fn server(number: u32) -> Ipv4Addr {
+    Ipv4Addr::from_bits(Ipv4Addr::new(198, 18, 0, 0).to_bits() + number % NEXT_HOPS)
+}
+
+impl Bench {
+    fn new(are_markers_for_move: bool) -> Self {
+        let route = |number: u32| {
+            let (prefix, port) = (format!("{}/32", server(number)), (5000 + number).to_string());
+            ROUTE.replace("4789", &port).replace("0.0.0.0/0", &prefix)
+        };
+        let (mut workers, mut switch) = (Workers::new(ROUTE), Switch::new(SWITCHES[0], applicant(0), 1));
+        let routes = config(&Vec::from_iter((0..NEXT_HOPS).map(route)).join("\n"));
+        workers.tier.log(Record::Configured { config: routes.into() });
+        [A, B].into_iter().for_each(|who| _ = workers.send_table(who));
+        workers.of.slots = SLOTS.into();
+        workers.tell_clock(A, workers.origin());
+
+        let (tier, began) = (&workers.tier, workers.tier.now);
+        tier.order(&mut switch, tier.table());
+        let offer = Offer {
+            identity: tier.ledger.table.identity,
+            switch: tier.life(NodeId::Switch(SWITCHES[0])),
+            worker: tier.owner(A).into(),
+            address: address(1),
+            link: 0,
+            bytes: RING_BYTES,
+        };
+        let [packets, receipts] = [(); 2].map(|()| Memory::zeroed(Ring::words(RING_BYTES)));
+        let ring = Ring { packets, receipts };
+        switch.handle_ring(began, offer, ring.clone());
+        workers.machine(A).handle_ring(began, offer, ring);
+        workers.machine(A).read_rings(began);
+        let (sent, arrived, longest_delay, is_installed) = Default::default();
+        Self { workers, switch, are_markers_for_move, began, sent, arrived, longest_delay, is_installed }
+    }
+
+    fn due_at(&self, packet: u32) -> Time {
+        self.began + PACKET_GAP * packet
+    }
+
+    /// Each packet carries its number. The switch has time to spare, so it passes each on by itself.
+    fn send_what_is_due(&mut self) {
+        let tier = &self.workers.tier;
+        while self.due_at(self.sent) <= tier.now {
+            let (flow, payload, mut datagram) = (self.sent % FLOWS, &self.sent.to_be_bytes(), Vec::new());
+            let source = SocketAddrV4::new([10, 0, 0, 2].into(), 2000 + flow as u16);
+            let destination = SocketAddrV4::new(server(flow), 9);
+            let packet = Packet { source, destination, transport: Transport::Udp, payload }.to_vec();
+            edge::write_vxlan(
+                &mut datagram,
+                tier.ledger.table.config.edge.vni(Side::Tenants),
+                [2; 6],
+                &packet,
+            );
+            self.switch.handle_edge(tier.now, tier.now, address(1), &datagram);
+            tier.poll(&mut self.switch);
+            self.sent += 1;
+        }
+    }
+
+    /// As the driver takes one: read the ring, poll, send, and say how long that took.
+    fn turn(&mut self) {
+        self.send_what_is_due();
+        let began = self.workers.tier.now;
+        self.workers.tell_clock(A, self.workers.origin());
+        self.workers.machine(A).read_rings(began);
+        self.workers.machine(A).work_off(began);
+        let out = self.workers.renew(A);
+        let on_core = DATAGRAM_TAKES * out.egress.iter().count() as u32;
+        let on_moves = DATAGRAM_TAKES * if self.are_markers_for_move { out.marked.len() as u32 } else { 0 };
+        let ended = began + on_core;
+        self.workers.tier.now = ended;
+        self.workers.machine(A).handle_work(Work { began, ended, on_core, on_moves, neighbours: ms(0) });
+        self.deliver(A, out);
+        let out = self.workers.renew(B);
+        self.deliver(B, out);
+        if self.arrived == self.sent {
+            self.workers.tier.now = ended.max(began + NAP);
+        }
+        self.workers.tier.now = self.workers.tier.now.max(began + DATAGRAM_TAKES);
+    }
+
+    fn deliver(&mut self, who: WorkerId, out: Outbox) {
+        let (now, other) = (self.workers.tier.now, if who == A { B } else { A });
+        let switch = self.workers.tier.life(NodeId::Switch(SWITCHES[0]));
+        for (exit, datagram) in out.egress.iter() {
+            let mut packet = edge::packets(datagram).next().unwrap().unwrap().1.to_vec();
+            if exit.flow.is_some() {
+                let number = u32::from_be_bytes(*packet.last_chunk().unwrap());
+                self.longest_delay = self.longest_delay.max(now - self.due_at(number));
+                self.arrived += 1;
+                continue;
+            }
+            // After the IP header comes the type, and 0 is a reply.
+            packet[20] = 0;
+            let (key, mut answer) = (self.workers.tier.ledger.table.config.hash_key, Vec::new());
+            Header::Marker.write_with(&Marker::answered_by(key, &packet).unwrap(), &mut answer);
+            self.workers.machine(who).handle_datagram(now, switch, &answer);
+        }
+        for (.., message) in out.messages.iter().filter(|it| matches!(it.2, Message::Transfer { .. })) {
+            self.workers.machine(other).handle_message(now, NodeId::Worker(who), message.clone());
+        }
+        for progress in Said::from(out).progress {
+            assert!(matches!(progress, Progress::Installed { .. }), "{progress:?}");
+            self.is_installed = true;
+        }
+    }
+
+    fn run_for(&mut self, span: Duration) {
+        let end = self.workers.tier.now + span;
+        while self.workers.tier.now < end {
+            self.turn();
+        }
+    }
+}
+
+/// The longest that a packet takes after the offer. The move is never granted, so nothing is held or kept back.
+fn delay_after_an_offer(are_markers_for_move: bool) -> Duration {
+    let mut bench = Bench::new(are_markers_for_move);
+    bench.run_for(ms(1000));
+    assert!(bench.arrived == bench.sent && bench.longest_delay < ms(1), "it is behind at rest");
+    let offer = bench.workers.order(A, Order::Install(bench.workers.of.clone()));
+    bench.deliver(A, offer);
+    bench.run_for(ms(1000));
+    assert!(bench.is_installed && bench.arrived == bench.sent, "it has not caught up");
+    bench.longest_delay
+}
+
+// Known issue: journal/bug-many-hops.md
+#[test]
+#[should_panic(expected = "a packet waited behind the offer's markers")]
+fn the_markers_of_a_thousand_next_hops_delay_no_packet_by_over_50_ms() {
+    let delay = delay_after_an_offer(false);
+    assert!(delay < ms(50), "a packet waited behind the offer's markers for {delay:?}");
+}
+
+/// The same markers take just as long. So the delay comes of how the source counts their time.
+#[test]
+fn they_keep_the_bound_if_their_time_is_not_taken_for_the_packets() {
+    let delay = delay_after_an_offer(true);
+    assert!(delay < ms(50), "{delay:?}");
+}
