@@ -44,3 +44,5 @@ Those that were read took 412 to 709 ms, and their workers often waited 15 to 68
 At 950b9b53 it **failed again on 16 cores that nothing else used**, with 64.5 ms, where the longest hold was 3.8 ms and no move aborted. It sent 7,301 markers.
 Six more runs, on eight cores each, sampled every thread's wait for a core each 20 ms. They took 7, 10, 21, 38, 47 and 61 ms. In the last no worker waited over 2 ms between two samples, and no thread over 8, so **such waits do not explain it**.
 The two slowest sent over 7,000 markers, and the two quickest under 5,200. So late answers, and [the packets kept back for them](bug-late-answer.md), are the likelier cause. That has not been shown.
+
+At 3545aa52 it **failed a third time on such cores**, with 65.9 ms, where the longest hold was 2.2 ms and no move aborted. It sent 7,878 markers.
