@@ -91,6 +91,10 @@ a second on eight cores. The runs that failed there had a runner 18 to 51 ms lat
 otherwise idle machine, 159 runs of 160 passed. The other had a delay of 137 ms. We did not catch its cause, but a later probe saw
 one core of that machine stop for 132 ms.
 
+At c55e6d06 `switch-smoke` failed in `make test`, on an otherwise idle virtual machine, with a delay of 67 ms. Its stolen time was not measured, so the cause is inferred. In the next minutes the host took
+1 to 5 core-seconds from a run of that scenario, and 14 to 30 from four at once. Four at once had longest delays of 12 to 42 ms and passed all 34 runs, while 2514181 beside them failed two of six, one with 58 ms.
+To keep the cores awake with loops at idle priority did not help: two of 16 such runs had 51 ms. The test is unchanged, so **the scenarios of `make test` can still fail on a host that takes cores away.**
+
 ## Three delays that looked like the back-off
 
 Beside that 137 ms, `source-cut-from-destination` once showed 196 ms, and `port-split`, three at a time, 70 ms. A packet that is
