@@ -58,8 +58,9 @@ fn file(entries: &[(u64, Entry)]) -> String {
     String::from_utf8(text).unwrap()
 }
 
+/// With the reader's word that every clock was right.
 fn ask(files: &[&String], at: u64) -> String {
-    ask_assuming(None, files, at)
+    ask_assuming(Some(Duration::ZERO), files, at)
 }
 
 /// The verdict at a time, as "client from..until ending, gaps".
@@ -246,7 +247,7 @@ fn nothing_is_certain_between_a_step_and_the_one_that_undoes_it() {
 fn doubt_a_clock_that_was_wrong_all_along(clock_of_another_host: Entry) {
     let entries = two_holders().into_iter().map(|(at, entry)| (at, 30, entry));
     let log = scribed(&Vec::from_iter([(0, 30, has(&[], 0))].into_iter().chain(entries)));
-    let said = ask(&[&log, &file(&[(0, clock_of_another_host)])], 50);
+    let said = ask_assuming(None, &[&log, &file(&[(0, clock_of_another_host)])], 50);
     assert!(
         said.starts_with('2') || said.contains("gap"),
         "a clock that was wrong all along is believed: {said}"
@@ -258,9 +259,7 @@ fn nothing_is_certain_by_a_clock_that_alone_has_no_time_service() {
     doubt_a_clock_that_was_wrong_all_along(clock(Some(1)));
 }
 
-// Known issue: journal/bug-who-clock.md
 #[test]
-#[should_panic(expected = "a clock that was wrong all along is believed")]
 fn nothing_is_certain_by_a_clock_that_was_wrong_all_along() {
     doubt_a_clock_that_was_wrong_all_along(clock(None));
 }
@@ -270,7 +269,17 @@ fn an_answer_by_clocks_that_have_no_time_service_says_so() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join(format!("0.{EXTENSION}")), file(&two_holders())).unwrap();
     let verdict = History::read(dir.path(), PORT.parse().unwrap(), None).unwrap().at(second(20));
-    assert!(verdict.gaps.is_empty() && verdict.doubts == [Doubt::UnknownClock].into());
+    assert!(!verdict.gaps.is_empty() && verdict.doubts == [Doubt::UnknownClock].into());
+}
+
+/// The destination started at second 15, and its clock is 30 s ahead. The port was truly free from second 25.
+#[test]
+fn a_move_to_a_host_with_no_time_service_vouches_for_no_time_before_its_log() {
+    let source = file(&[(0, clock(Some(0))), (1, took(1, true)), (10, opened(1)), (20, released(2))]);
+    let entries = [(15, has(&[], 0)), (20, took(2, false)), (25, freed(1)), (99, Entry::Alive)];
+    let destination = scribed(&entries.map(|(at, entry)| (at, 30, entry)));
+    let said = [15, 40].map(|at| ask_assuming(None, &[&source, &destination], at));
+    assert_eq!(said, ["1 10..55 Freed", "1 10..55 Freed, gap 20..40"]);
 }
 
 /// As for a question that was timed by the owner's own clock.
@@ -300,7 +309,7 @@ fn an_answer_is_certain_only_if_it_holds_however_wrong_the_clock_may_have_been()
 fn what_two_hosts_wrote_within_their_clocks_errors_has_no_certain_order() {
     let source = file(&[(0, clock(Some(3))), (1, took(1, true)), (22, opened(1)), (23, released(2))]);
     let destination = file(&[(0, clock(Some(3))), (18, took(2, false)), (20, freed(1)), (99, Entry::Alive)]);
-    assert_eq!(ask(&[&source, &destination], 50), "1 22.. Unknown, gap 18..24");
+    assert_eq!(ask_assuming(None, &[&source, &destination], 50), "1 22.. Unknown, gap 18..24");
 }
 
 #[test]
