@@ -1,6 +1,6 @@
 # far-worker: an instance whose every renewal came too late served nothing, and got no heir
 
-**Partly mended.** The fix of [slow-log-fence](bug-slow-log-fence.md) brought it.
+**Mended.** The fix of [slow-log-fence](bug-slow-log-fence.md) brought it.
 
 ## How it showed
 
@@ -16,12 +16,17 @@ A worker tells the leader that its renewals arrive, however stale they are, sinc
 A renewal says how long it waited for the log, and the worker reports the rest of its round trip, and whether its lease has lapsed. The rest also has the wait at a leader that is behind with its reading, which must fence nobody.
 But that is the same for every worker. So a renewal counts as late only if the lease has lapsed and another worker's round trip is half a lease shorter. Seven running are as good as seven that were lost, and the switches must still have lost the worker too.
 
-If no worker is that much nearer to the leader, none is fenced, even if the switches renew one that could be the heir. The leader cannot tell that from its own slowness beside a worker that has only lost the switches.
-No fix was tried for that. A smaller margin would only narrow it.
+The leader may be far from every worker, while the switches renew one that could be the heir. So a renewal also counts as late if the lease has lapsed, the round trip alone leaves none (seven eighths of a lease or more),
+and another worker holds a lease and is heard by both the leader and the switches. If none does, nobody could serve the slots, and a fence would only end flows.
+
+Both rules only decide when to fence. An heir waits out the lease as after any other fence.
 
 ## Cost
 
 A few bytes in each renewal and each request for one. A slow log can again help to fence a worker, but only one that the switches have lost and that is a second further from the leader than another.
+
+The leader cannot tell its own distance from a worker's. So a worker that has lost the switches is now fenced if the leader is 1.75 s behind for seven renewals running, just as if it had lost the leader too.
+It was serving nothing, but its flows would have lived if either fault had ended. The leader's stalls did not do that in the race below.
 
 ## Tests
 
@@ -32,18 +37,15 @@ In `crates/sim/tests/races/leases.rs`, where those of slow-log-fence pass as the
 - `a_far_worker_whose_lease_holds_is_not_fenced`
 - `a_leader_that_is_far_from_every_worker_fences_none`
 - `a_leader_that_keeps_stalling_or_changing_takes_no_worker_for_a_far_one`
-- `a_far_worker_gets_an_heir_though_the_leader_is_far_from_that_too`, expected to fail
+- `a_far_worker_gets_an_heir_though_the_leader_is_far_from_that_too`
+- `a_far_worker_gets_an_heir_that_is_no_nearer_to_the_leader`
+- `a_leader_that_keeps_stalling_does_not_fence_a_worker_that_has_only_lost_the_switches`
 
 In `crates/protocol/tests/rules/coordinator.rs`:
 
 - `a_worker_is_far_only_by_anothers_round_trips_and_not_by_its_own`
 
-The case `far-worker` holds on the shipped program.
-
-## Known issue
-
-If an instance's round trips to the switches and to the coordinators grow gradually to a lease (2 s by default), and no other instance is at least half a lease nearer to the leader, it stops serving but is not replaced.
-Its connections, and new ones in its slots, are silent until the delay ends. Kill the instance, and another takes over its slots.
+The case `far-worker` held on the shipped program with the first rule. The second was run only in the simulator.
 
 ## Review
 

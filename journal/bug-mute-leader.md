@@ -1,6 +1,6 @@
 # mute-leader: a leader that nobody hears names heirs, and they never serve
 
-**Partly mended.** A successor that nobody hears either stays in office.
+**Mended.**
 
 ## How it showed
 In 4 of 1,500 [wider seeds](simulator.md#wider-seeds) that time the heirs. Just after the switches had a dead owner's fence, the leader's messages stopped arriving, though it still heard everyone and reached the log.
@@ -10,21 +10,23 @@ It logged the heirs. Five seconds after the death the slots had no server, with 
 A leader gave way only if it heard too few switches, or if a fence did not reach them. Nothing checked that word of the heirs got out.
 
 ## Fix
-A leader also calls itself deaf if no switch knows of its heirs half a lease after it named them. One switch is enough, since a switch tells an heir, and an heir tells the switches.
+A leader also calls itself deaf if no switch knows of the latest heirs half a lease after it saw them in the log. One switch is enough, since a switch tells an heir, and an heir tells the switches.
+
+Every coordinator reads the latest heirs from its table, so the rule holds for a successor too. That has 250 ms of its own term, as for a stuck fence, so the third has its turn before the first has another.
 
 ## Cost
 The leader changes if every switch is a second late just after an inheritance (reasoned).
+While no switch can hear any coordinator and none knows of the heirs, the lead goes round, as it does for a stuck fence, and a command may have to ask again. It stops once one switch knows.
 
 ## Tests
 `heirs_serve_within_five_seconds_though_nobody_hears_the_leader_after_the_fence` in `crates/sim/tests/races/heirs.rs`, and its mutant.
 
-Expected to fail: `heirs_serve_within_five_seconds_though_nobody_hears_the_leader_or_its_successor_after_the_fence` in `crates/sim/tests/races/heirs.rs`.
+In the same file:
 
-## Known issue
-If two coordinators can receive but reach no switch or instance, from just after a dead instance is fenced, its slots may get no heir until that ends, though the third coordinator is healthy. Stop the one that leads.
+- `heirs_serve_within_five_seconds_though_nobody_hears_the_leader_or_its_successor_after_the_fence`
+- `heirs_serve_soon_after_any_one_of_three_mute_coordinators_is_heard_again`
+- `coordinators_that_take_turns_at_deaf_switches_fence_nobody_and_then_settle`
 
 ## Review
 An independent review looked for leaders that depose each other, in races of a minute. With every switch dead or frozen the leader stayed, and with every coordinator mute it changed once. Thirty restarts of all switches after an inheritance changed none.
-Only a coordinator that named heirs itself applies the rule. So two could take turns only if each had named some that no switch knows of, and only until one does (reasoned).
-
-For the same reason a mute successor stays, and no heir served in that minute. The review opened the bug again for that. To have every coordinator apply the rule was not tried.
+Only a coordinator that had named heirs itself then applied the rule, so a mute successor stayed, and no heir served in that minute. The review opened the bug again for that. Every coordinator now applies it.

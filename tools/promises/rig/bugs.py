@@ -17,7 +17,6 @@ ROWS_OF = {
     "drifting-ages": "D52",
     "endless-orphan": "B16 D49",
     "false-demand": "D35 D39",
-    "far-worker": "B12 B16 D43",
     "forged-source": "",
     "forged-strays": "B16 D49",
     "format-upgrade": "D69",
@@ -42,7 +41,6 @@ ROWS_OF = {
     "many-hops": "B14",
     "many-switches": "D41",
     "move-burst": "B14 B15",
-    "mute-leader": "B12 D43",
     "order-across-switches": "B9",
     "overloaded-hold": "D41",
     "port-scan": "B16 D28",
@@ -61,7 +59,6 @@ ROWS_OF = {
     "unanswered-release": "B9",
     "uneven-shedding": "",
     "unheard-challenge": "B16 D48",
-    "who-clock": "D86",
     "woken-owner": "B4",
     "worn-out-server": "B16",
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ferry_wire::message::Fence;
 use ferry_wire::table::Version;
 use ferry_wire::voters::Voters;
-use ferry_wire::{Owner, SwitchId, Time};
+use ferry_wire::{Epoch, Owner, SwitchId, Time};
 
 use super::ledger::Ledger;
 use crate::pace::with_drift;
@@ -21,8 +21,10 @@ pub struct Expiry {
     /// When this coordinator last renewed each lease.
     renewed_at: BTreeMap<Owner, Time>,
     waits: BTreeMap<Owner, Wait>,
-    /// The version in which this coordinator last named heirs, and when.
+    /// A version that has the latest heirs, whoever named them, and when this coordinator first saw them.
     heirs_named: Option<(Version, Time)>,
+    /// The newest lineage of any slot, as of this placement.
+    newest: (Version, Epoch),
 }
 
 /// By when the renewals of one fenced worker are over.
@@ -43,18 +45,32 @@ impl Expiry {
         self.renewed_at.insert(of, now);
     }
 
-    pub fn note_heirs(&mut self, now: Time, version: Version) {
-        self.heirs_named = Some((version, now));
+    /// It goes by the table and not by the records, since a coordinator that starts from a snapshot has not seen those.
+    fn follow_heirs(&mut self, now: Time, ledger: &Ledger) {
+        if self.newest.0 != ledger.placed {
+            let lineage = ledger.table.slots.iter().map(|slot| slot.lineage).max().unwrap_or_default();
+            if lineage > self.newest.1 {
+                self.heirs_named = Some((ledger.placed, now));
+            }
+            self.newest = (ledger.placed, lineage);
+        }
     }
 
-    /// That version, once this leader has had half a lease to bring it to the switches.
+    /// The version with the latest heirs, once it is half a lease old and this leader has had its turn.
     pub fn heirs_to_be_known(&self, now: Time, ledger: &Ledger) -> Option<Version> {
         let (version, at) = self.heirs_named?;
-        (now - at.max(self.elected_at) >= ledger.pace().silence()).then_some(version)
+        (now - at >= ledger.pace().silence() && self.has_had_turn(now, ledger)).then_some(version)
+    }
+
+    /// A successor gets little time to reach the switches, so that the third coordinator has its turn in time, and
+    /// before the first has another.
+    fn has_had_turn(&self, now: Time, ledger: &Ledger) -> bool {
+        now - self.elected_at >= ledger.pace().report()
     }
 
     /// Begins a wait for each new fence in the log.
     pub fn follow(&mut self, now: Time, ledger: &Ledger) {
+        self.follow_heirs(now, ledger);
         self.renewed_at.retain(|&owner, _| !ledger.is_expired(owner));
         self.waits.retain(|owner, _| ledger.fenced.contains_key(owner));
         for &owner in ledger.fenced.keys() {
@@ -89,12 +105,11 @@ impl Expiry {
     }
 
     /// Whether a fence has been short of switches for a whole lease, and this leader has had time to bring it to them.
-    /// A successor gets little, so that the third coordinator has its turn in time, and before the first has another.
     pub fn is_stuck(&self, now: Time, ledger: &Ledger) -> bool {
         let pace = ledger.pace();
         let mut short =
             self.waits.iter().filter(|&(&owner, wait)| !wait.is_blocked(Time::NEVER, owner, ledger));
-        short.any(|(_, wait)| now - wait.since >= pace.lease) && now - self.elected_at >= pace.report()
+        short.any(|(_, wait)| now - wait.since >= pace.lease) && self.has_had_turn(now, ledger)
     }
 
     /// Only for the leader to ask: to a follower, the last election and renewal are not the last that there were.

@@ -91,9 +91,7 @@ fn heirs_serve_within_five_seconds_though_nobody_hears_the_leader_after_the_fenc
 }
 
 /// Either follower may be the successor. The third coordinator would be heard.
-// Known issue: journal/bug-mute-leader.md
 #[test]
-#[should_panic(expected = "there is no reset")]
 fn heirs_serve_within_five_seconds_though_nobody_hears_the_leader_or_its_successor_after_the_fence() {
     for other in [COORDINATORS[1], COORDINATORS[2]] {
         let (mut script, _, flow) = two_serving();
@@ -105,6 +103,41 @@ fn heirs_serve_within_five_seconds_though_nobody_hears_the_leader_or_its_success
         expect_reset(script.wait(died_at + ms(4950) - script.world.now), flow, 0);
         script.end();
     }
+}
+
+/// They take turns for half a minute, since none can know that the others are mute too.
+#[test]
+fn heirs_serve_soon_after_any_one_of_three_mute_coordinators_is_heard_again() {
+    for heard in COORDINATORS {
+        let (mut script, _, flow) = two_serving();
+        script.now(&[A], Harm::Crash, FOR_GOOD);
+        while script.world.ledger().fenced.is_empty() {
+            script.wait(ms(1));
+        }
+        script.wait(ms(10));
+        for coordinator in COORDINATORS {
+            let span = if coordinator == heard { s(30) } else { FOR_GOOD };
+            script.now(&[coordinator], mute(&[&SWITCHES[..], &[B, C]].concat(), BREAKS), span);
+        }
+        expect_reset(script.wait(s(35)), flow, 0);
+        script.end();
+    }
+}
+
+/// No coordinator can bring the switches the heirs, so the lead goes round. The heirs tell the switches themselves.
+#[test]
+fn coordinators_that_take_turns_at_deaf_switches_fence_nobody_and_then_settle() {
+    let (mut script, _, flow) = two_serving();
+    script.now(&[A], Harm::Crash, FOR_GOOD);
+    while script.world.ledger().fenced.is_empty() {
+        script.wait(ms(1));
+    }
+    script.skip(ms(10)).now(&COORDINATORS, mute(&SWITCHES, BREAKS), s(30));
+    expect_reset(script.wait(ms(2900)), flow, 0);
+    script.expect_of(&["fenced"], s(35), &[]);
+    let term = script.counter(LEADER, "term");
+    assert_eq!(script.wait(s(10)).counter(LEADER, "term"), term);
+    script.end();
 }
 
 /// It is one of three, it reaches every instance, and it goes on taking packets.
