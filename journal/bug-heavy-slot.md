@@ -15,6 +15,10 @@ until 10 s after the last such abort. The limit then comes down as the store emp
 A slot that fills a quarter of the total in one hold still cannot move. Its packets must be kept somewhere for a round trip to the next hop, or be dropped, or overtake those before them, and the switch has no more memory.
 A worker could keep them instead, but then the switch's copy would no longer make good a lost forward.
 
+So where one hold's traffic exceeds the total, as in the test that is expected to fail, one of four things must give way: the operator's limit on memory, a packet, the order, or the move. Promise 5 says which:
+at the buffer limit a move aborts and drops nothing. Between a quarter of the total and all of it a fix is possible, by lending the room that is kept for other workers and for what arrives during an abort.
+That would risk their packets for the sake of a move, and was not tried.
+
 ## Cost
 For those seconds any worker's share, a dead one's too, can exceed `switch_store`. The total holds as before. By default `switch_store` is already half of it, so nothing changes.
 
