@@ -16,7 +16,7 @@ Every coordinator reads the latest heirs from its table, so the rule holds for a
 
 ## Cost
 The leader changes if every switch is a second late just after an inheritance (reasoned).
-While no switch can hear any coordinator and none knows of the heirs, the lead goes round, as it does for a stuck fence, and a command may have to ask again. It stops once one switch knows.
+While no switch can hear any coordinator and none has a table with the heirs, the lead goes round, as it does for a stuck fence, and a command may have to ask again. It stops once one switch has that table, and not when the heirs have told the switches themselves.
 
 ## Tests
 `heirs_serve_within_five_seconds_though_nobody_hears_the_leader_after_the_fence` in `crates/sim/tests/races/heirs.rs`, and its mutant.
@@ -30,3 +30,7 @@ In the same file:
 ## Review
 An independent review looked for leaders that depose each other, in races of a minute. With every switch dead or frozen the leader stayed, and with every coordinator mute it changed once. Thirty restarts of all switches after an inheritance changed none.
 Only a coordinator that had named heirs itself then applied the rule, so a mute successor stayed, and no heir served in that minute. The review opened the bug again for that. Every coordinator now applies it.
+
+A second review ran two mute coordinators with leases of 1 to 8 s, far switches and a slow log. Heirs served in all 48 runs, and the lead then stayed. With writes of up to 0.8 s that took up to 12 s from the fence.
+With every switch deaf to every coordinator, the lead changed twice a second for as long as that lasted, though the heirs served. A scale still completed at the first asking.
+A worker that only the leader renews was then without a lease for up to 7% of the time, if writes took up to 0.6 s, and was not fenced. Restarts of all switches, with no death, changed no leader.

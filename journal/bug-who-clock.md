@@ -45,3 +45,4 @@ Both are mended. A second reader added a test that such an answer says what it g
 That reader doubts the first mend: it gives back a certain and wrong answer in exchange for any answer at all, and a script that reads only the exit code sees no warning. So that mend was taken out.
 By reading, the units in `deploy/` do not filter `adjtimex`; `ProtectClock=yes` would.
 chrony tells the kernel that it is in step only with `rtcsync`, and systemd-timesyncd reports no error at each poll, whatever its path. Neither was run.
+With that, the function `ask` in the unit tests began to give a bound of zero, so that the tests of other matters expect the same answers as before.
