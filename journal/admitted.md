@@ -62,6 +62,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | The case `evening` took 17.3 s to scale at 3545aa52, where it had taken 1.5, and lost 176 of 52,800 packets | Not yet traced. The switches shed and their sockets overflowed, which fits [crowded-rescale](bug-crowded-rescale.md). See [the run](../docs/promises.md#the-last-run) |
 | Four audits had refusals after 63 to 105 ms | Not yet traced. In the two cases that were looked into, the nodes were waiting for a core |
 | `autoscaler` paused for 157 ms, `unattended-steady` for 53 and `rescue-destination-killed` for 53.7; `rescue-leader-killed` settled in 5.07 s | Not yet traced. [core-wait](bug-core-wait.md) would explain the pauses |
+| At c11fecbb `flood` delayed a packet by 52 ms, with seed 1875630951 on UDP | Not yet traced. The cores were nearly full, which fits [core-wait](bug-core-wait.md) |
 | Seeds 1900009102 and 1000001971000221 failed in trees that were never committed | Not yet traced. Both passed at 2514181 |
 | A slot that fills half a store within one hold never moves | Open: [heavy-slot](bug-heavy-slot.md) |
 | A restarted switch waits for a leader | Open: [leaderless-switch](bug-leaderless-switch.md) |

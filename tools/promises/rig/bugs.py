@@ -25,6 +25,7 @@ ROWS_OF = {
     "full-slot": "B16",
     "half-forgotten": "D55",
     "heavy-slot": "D65",
+    "heir-backlog": "B14",
     "heir-reflects": "",
     "heir-straggler": "B8",
     "jammed-link": "D33 D39",

@@ -119,3 +119,37 @@ fn a_backlog_of_twenty_seconds_leaves_no_faster_than_one_of_four() {
         "the long backlog left {long} times as fast as it came, and the short one {short} times"
     );
 }
+
+/// Two workers are each so busy, and one is killed. Returns the longest delay in the slots that the other already had:
+/// in the second in which it inherits, and in the two after that, when it has the same load and no backlog.
+fn delays_at_an_heir(busy_percent: u64) -> [Duration; 2] {
+    let mut script = Script::with(Setup { packet_cost: us(100), threads: vec![1; 2], ..Setup::plain(16) });
+    script.grow().wait(s(1)).world.surge(Some(us(5000 / busy_percent)), &[1, 1, 1]);
+    let its_own = (0..16).filter(|&slot| script.servers(slot) == [B]);
+    let its_own: Vec<_> = its_own.map(|slot| format!("{:?}", SlotId(slot))).collect();
+    script.wait(ms(1500)).now(&[A], Harm::Crash, FOR_GOOD).wait(ms(1800));
+    [s(1), s(2)].map(|span| {
+        script.world.transcript = Transcript::new(Detail::Packets);
+        let (mut read_at, mut longest) = (BTreeMap::new(), None);
+        for (at, line) in &script.wait(span).world.transcript.lines {
+            let Some(stamp) = line.split("stamp: ").nth(1).and_then(|rest| rest.split(',').next()) else {
+                continue;
+            };
+            if line.contains(" reads ") && its_own.iter().any(|slot| line.contains(slot)) {
+                read_at.insert(stamp, *at);
+            } else if line.contains("sent Passed") {
+                longest = longest.max(read_at.get(stamp).map(|&since| *at - since));
+            }
+        }
+        longest.expect("none of its packets passed")
+    })
+}
+
+// Known issue: journal/bug-heir-backlog.md
+#[test]
+#[should_panic(expected = "the heir's own packet waited")]
+fn what_an_heir_is_owed_delays_none_of_its_own_flows_by_over_50_ms() {
+    let [as_it_inherits, afterwards] = delays_at_an_heir(40);
+    assert!(afterwards < ms(25), "it cannot carry the load: {afterwards:?}");
+    assert!(as_it_inherits < ms(50), "the heir's own packet waited for {as_it_inherits:?}");
+}
