@@ -362,9 +362,7 @@ fn expect_udp_after_forgetting_a_listed_switch(times: usize) {
     assert!(script.world.traffic.is_answered(flow), "a forgotten switch still keeps UDP out");
 }
 
-// Known issue: journal/bug-half-forgotten.md
 #[test]
-#[should_panic(expected = "a forgotten switch still keeps UDP out")]
 fn nothing_waits_for_a_forgotten_switch_that_a_restored_history_has_listed_and_never_heard() {
     expect_udp_after_forgetting_a_listed_switch(1);
 }
@@ -372,6 +370,24 @@ fn nothing_waits_for_a_forgotten_switch_that_a_restored_history_has_listed_and_n
 #[test]
 fn nothing_waits_for_such_a_switch_once_it_is_forgotten_twice() {
     expect_udp_after_forgetting_a_listed_switch(2);
+}
+
+/// It has only just been listed, so it may be running. To end the wait alone would leave it listed, and say that all is done.
+#[test]
+fn such_a_switch_is_not_forgotten_by_half_a_moment_after_it_was_listed() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let (backup, id) = (script.skip(s(1)).world.back_up(), SwitchId(2));
+    script.now(&[SWITCHES[2]], Harm::Crash, s(5)).lose_the_log().restore(&backup);
+    script.now(&COORDINATORS, mute(&[SWITCHES[2]], STALLS), FOR_GOOD).wait(s(4));
+    assert!(script.world.ledger().table.switch(id).is_none());
+    while script.wait(ms(10)).world.ledger().table.switch(id).is_none() {}
+    let forget = || Request::Forget { switch: id, key: None };
+    assert!(
+        refusal(script.now(&[SWITCHES[2]], Harm::Crash, FOR_GOOD).answer_to(forget()))
+            .contains("a moment ago")
+    );
+    script.wait(s(2)).request(forget()).takes_over(s(8));
+    assert!(script.world.ledger().table.switch(id).is_none());
 }
 
 /// Its table comes from the lost log only after the new one has listed it.
