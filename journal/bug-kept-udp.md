@@ -1,6 +1,6 @@
 # kept-udp: one dead switch stops new DNS within minutes
 
-**Partly mended.** The lack of a leader no longer does so, even if the switches change meanwhile. A silent switch still does.
+**Partly mended.** The lack of a leader no longer does so, even if the switches change meanwhile, and nor does a switch that gives up joining. A silent switch still does.
 
 ## How it showed
 On the shipped program at its defaults, with one public address, tenants asked one resolver 200 queries a second. One switch of three was killed. The first query was refused after 184 s, and all were by 218 s.
@@ -8,7 +8,6 @@ Two seconds after `ferry forget`, all passed again. With every coordinator kille
 
 A switch need not crash for this. In seed 7200001954, at c72b5e2b, one got SIGTERM as it joined, while the coordinators and the log were failing. It asked for its 3 s and exited, 0.45 s after the log had listed it and with no answer.
 By the transcript it stayed listed, and an heir's slot still refused UDP over six seconds into a quarantine of one. The checker allows for that only if the switch has exited *before* it is listed, and has not been widened. That seed now takes another course, and passes.
-A fix to try for this case: a switch that gives up says so in a last request, which names its nonce, and the leader logs that it has left. It has never had a table, so it has no packet. If that word is lost too, it is a dead switch like any other.
 
 ## Cause
 It came with the fix of [silent-switch](bug-silent-switch.md): UDP flows end only by the watermark. That stood still for a silent switch, and also for want of a leader, since only a leader could say that
@@ -21,6 +20,10 @@ The request that hurried the leader at the end of a quarantine is deleted.
 A switch whose table is newer than the asker's sends its **roster** with the lease: one bit for each switch that it lists. The worker goes by the newest roster that it has had, so it needs no leader to learn that one has come or gone.
 A spare need not know of a new switch, since whoever gives it a slot tells it. For a move, the source's roster is in the offer.
 Until then the spare may have been told, wrongly, that there is no other switch. So a newer roster takes effect at once, and one that lacks a voter cancels all that the switches have said of that.
+
+A switch that is told to exit as it joins, and gets no answer, **withdraws** its request for the last 0.3 s of its 3 s, and takes no table from then on. It has had no life with that nonce, so it has no packet.
+Every coordinator remembers the nonce. If the log lists it, then or later, that life counts as done, and leaves the voters and the table as any other does.
+If the word is lost, or only coordinators that then start again have heard it, it is a dead switch like any other. So is an earlier life of it that had crashed, and was never replaced.
 
 `ferry status` and `FerrySwitchUnreachable`, which now pages after 30 s, say what a silent switch will cause and what to do.
 
@@ -40,9 +43,23 @@ For an heir the dead owner's flows take the place of the open ones, and it canno
 
 So what is left is a switch whose host is dead, or that nothing starts again. Only what can see that host, or cut its power, knows. It says so with `ferry forget`, or by that command's request to the API.
 
+A second reader went through the table, and found no sound way either. The first row is the nearest: it misdelivers nothing, and is `ferry forget` on a timer. But it ends open flows, to spare
+neighbours and new connections, and both of those rank lower. Three more ideas fail too:
+
+| idea | why not |
+| --- | --- |
+| The host's watchdog kills a switch that has frozen. | That is the first row again, and a switch that is only cut off runs on. |
+| Keep only the flows from before the router stopped sending to that switch. | That fact would do, but only the router has it, and it tells Ferry nothing. A switch that one worker cannot hear is still ready, and still gets packets. |
+| A kept flow lends its port to a flow towards another server. | No port may belong to two live flows, whatever their remote ends. And DNS wants the same server. |
+
 A new switch has the same trouble if all the others and a worker that serves are silent. They may be running beyond a partition, where that worker ends flows whose packets the new switch would be keeping.
 
+The wait for a voter that is not listed stays too. It needs the leader to be lost, to the worker and to all its switches, between a `ferry forget` and the adoption of the next voters. Two ways out were weighed, and neither was built.
+If a voter that comes back waited as a newcomer does, an old id would no longer start a tier whose other switches are dead. If the new voters were adopted in the batch that forgets, a leader that died
+as it told the switches could leave no majority in either set, and so stop all traffic.
+
 ## Cost
+A switch that is told to exit as it joins waits 2.7 s for its table, and not 3. A withdrawal is a request to join with no threads, so no layout changes. A leader of an earlier build takes it for one more request, which replaces no life, and may leave the switch listed as before.
 A new switch is ready one broadcast of the table later. It is not ready at all while the leader is out of touch with every other switch and with any one worker that serves. If those switches are dead, the tier carries nothing
 until they are forgotten or one of them starts again, where before the new switch took over at once.
 A switch's renewal has two new fields, and an offer one. A roster takes a bit for each id up to the highest, and goes with a lease only while the asker's table is behind.
@@ -59,9 +76,11 @@ While a voter is not listed, the watermark of a worker that hears no leader fall
   `a_new_switch_waits_for_a_spare_to_which_a_slot_is_already_moving` in `crates/sim/tests/races/watermark.rs`.
 - From the review: `or_knew_nothing_until_a_moment_before_the_offer`, `or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent`, `a_new_switch_waits_for_a_spare_while_a_slot_needs_an_heir`,
   `and_keeps_it_if_it_did_not_wait_for_a_spare` and `flows_go_on_ending_with_no_leader_though_the_new_switch_has_the_highest_id` in `crates/sim/tests/races/watermark.rs`.
+- Withdrawals: `a_switch_that_is_terminated_as_it_joins_and_is_never_answered_keeps_no_udp_out`, `a_switch_that_gives_up_joining_is_taken_out_whenever_its_table_comes` and
+  `or_if_it_is_listed_only_after_it_has_exited` in `crates/sim/tests/races/switches.rs`, and
+  `a_withdrawal_takes_out_only_the_life_that_it_names_though_it_overtakes_the_request` in `crates/protocol/tests/rules/coordinator.rs`.
 - The two runs: `but_beside_a_frozen_one_the_same_flows_are_all_live` in `crates/sim/tests/races/watermark.rs`.
-- Expected to fail: `udp_flows_go_on_opening_beside_a_dead_switch` and `or_the_others_and_an_instance_that_serves` in `crates/sim/tests/races/watermark.rs`, and
-  `a_switch_that_is_terminated_as_it_joins_and_is_never_answered_keeps_no_udp_out` in `crates/sim/tests/races/switches.rs`.
+- Expected to fail: `udp_flows_go_on_opening_beside_a_dead_switch` and `or_the_others_and_an_instance_that_serves` in `crates/sim/tests/races/watermark.rs`.
 
 On the shipped program the case `leaderless-udp` opened 1,800 of 3,600 flows, and now opens all. `kept-udp` shows what is left.
 
@@ -75,7 +94,7 @@ The one lasting wait that was found is under Cost. It is new with the fix and no
 
 The rosters and the rule for spares came later, and had a second reader of their own. Two races ended a live flow whose reply waited in a new switch. Both came with the rule for spares, and both are mended.
 A third reader found no fault in those two mends, by reading, and wrote no race for them. Each only lowers the watermark. The edits to tests add cases and take none away.
-What the Known issue says of high ids and of old copies is reasoned, and no test shows it. The table of ideas has had no second reader.
+What the Known issue says of high ids and of old copies is reasoned, and no test shows it. Withdrawals have had no second reader, and have not been run on the shipped program.
 
 - A spare got its table just before the offer. The offer's roster was then no news, and the table's took effect only at the next tick, up to 20 ms later. The move was over by then, and the client's next packet found its flow due.
 - A switch that the spare had never heard of became a voter, was forgotten, and came back while the offer was on its way. The offer's roster did not list it. That stopped the watermark, but where the old switches' word had already put it.

@@ -108,7 +108,7 @@ impl Membership {
 
     /// Orders need no check of the leader's term: each states something that the log has committed.
     pub fn handle_order(&mut self, now: Time, from: CoordinatorId, of: Identity, order: Order) -> Heard {
-        if self.outlasted.contains(&of) {
+        if self.outlasted.contains(&of) || self.applicant.is_withdrawn() {
             return Heard::Nothing;
         }
         if self.incarnation.is_some() && of != self.identity() {
@@ -222,6 +222,16 @@ impl Membership {
         self.applicant.nonce = self.applicant.nonce.wrapping_add(1);
         self.note(now, Event::Fenced);
         Heard::Fenced
+    }
+
+    /// For a node that has no life. From now on its requests to join say that it will begin none. Returns whether that is new.
+    pub fn withdraw(&mut self, now: Time) -> bool {
+        let is_new = !self.applicant.is_withdrawn();
+        if is_new {
+            // With no table it claims no version, so a leader that takes this for a request replaces no life by it.
+            (self.applicant, self.table, self.join_at) = (self.applicant.withdrawn(), None, now);
+        }
+        is_new
     }
 
     /// This life, or the one that it has already asked for, is its last.

@@ -15,6 +15,8 @@ const GRACE_LEASES: u32 = 5;
 /// A request to join may be on its way into the log. If the switch did not wait for the answer, it would be
 /// listed as a dead one is.
 const JOIN_PATIENCE: Duration = Duration::from_secs(3);
+/// It spends the last of that wait on withdrawing its request, so that a log which has listed it can take it out again.
+const WITHDRAWAL: Duration = Duration::from_millis(300);
 
 /// How a switch tells that its traffic has gone elsewhere.
 #[derive(Clone, Copy, Debug)]
@@ -70,7 +72,16 @@ impl Switch {
     pub(super) fn poll_leaving(&mut self, now: Time) -> Time {
         self.advance_departure(now);
         let Some(leaving) = &mut self.leaving else { return Time::NEVER };
-        leaving.joins_by.take_if(|&mut by| now >= by || self.life.is_some());
+        leaving.joins_by.take_if(|_| self.life.is_some());
+        if let Some(by) = &mut leaving.joins_by {
+            if now + WITHDRAWAL < *by {
+                return now + (*by - now - WITHDRAWAL);
+            }
+            if self.membership.withdraw(now) {
+                *by = now + WITHDRAWAL;
+            }
+        }
+        leaving.joins_by.take_if(|&mut by| now >= by);
         if leaving.joins_by.is_none() {
             self.membership.join_no_more();
         }
