@@ -22,7 +22,7 @@ A spare need not know of a new switch, since whoever gives it a slot tells it. F
 Until then the spare may have been told, wrongly, that there is no other switch. So a newer roster takes effect at once, and one that lacks a voter cancels all that the switches have said of that.
 
 A switch that is told to exit as it joins, and gets no answer, **withdraws** its request for the last 0.3 s of its 3 s, and takes no table from then on. It has had no life with that nonce, so it has no packet.
-Every coordinator remembers the nonce. If the log lists it, then or later, that life counts as done, and leaves the voters and the table as any other does.
+Every coordinator remembers the nonce, until 17 later processes of that switch have withdrawn too, and beyond that while it is listed. If the log lists it, then or later, that life counts as done, and leaves the voters and the table as any other does.
 If the word is lost, or only coordinators that then start again have heard it, it is a dead switch like any other. So is an earlier life of it that had crashed, and was never replaced.
 
 `ferry status` and `FerrySwitchUnreachable`, which now pages after 30 s, say what a silent switch will cause and what to do.
@@ -60,6 +60,7 @@ as it told the switches could leave no majority in either set, and so stop all t
 
 ## Cost
 A switch that is told to exit as it joins waits 2.7 s for its table, and not 3. A withdrawal is a request to join with no threads, so no layout changes. A leader of an earlier build takes it for one more request, which replaces no life, and may leave the switch listed as before.
+Under such a leader, a switch that would have got its table in the last 0.3 s now stays listed too, until it starts again or is forgotten.
 A new switch is ready one broadcast of the table later. It is not ready at all while the leader is out of touch with every other switch and with any one worker that serves. If those switches are dead, the tier carries nothing
 until they are forgotten or one of them starts again, where before the new switch took over at once.
 A switch's renewal has two new fields, and an offer one. A roster takes a bit for each id up to the highest, and goes with a lease only while the asker's table is behind.
@@ -78,7 +79,7 @@ While a voter is not listed, the watermark of a worker that hears no leader fall
   `and_keeps_it_if_it_did_not_wait_for_a_spare` and `flows_go_on_ending_with_no_leader_though_the_new_switch_has_the_highest_id` in `crates/sim/tests/races/watermark.rs`.
 - Withdrawals: `a_switch_that_is_terminated_as_it_joins_and_is_never_answered_keeps_no_udp_out`, `a_switch_that_gives_up_joining_is_taken_out_whenever_its_table_comes` and
   `or_if_it_is_listed_only_after_it_has_exited` in `crates/sim/tests/races/switches.rs`, and
-  `a_withdrawal_takes_out_only_the_life_that_it_names_though_it_overtakes_the_request` in `crates/protocol/tests/rules/coordinator.rs`.
+  `a_withdrawal_takes_out_only_the_life_that_it_names_though_it_overtakes_the_request` and `a_withdrawal_is_not_undone_by_those_of_other_processes` in `crates/protocol/tests/rules/coordinator.rs`.
 - The two runs: `but_beside_a_frozen_one_the_same_flows_are_all_live` in `crates/sim/tests/races/watermark.rs`.
 - Expected to fail: `udp_flows_go_on_opening_beside_a_dead_switch` and `or_the_others_and_an_instance_that_serves` in `crates/sim/tests/races/watermark.rs`.
 
@@ -94,7 +95,7 @@ The one lasting wait that was found is under Cost. It is new with the fix and no
 
 The rosters and the rule for spares came later, and had a second reader of their own. Two races ended a live flow whose reply waited in a new switch. Both came with the rule for spares, and both are mended.
 A third reader found no fault in those two mends, by reading, and wrote no race for them. Each only lowers the watermark. The edits to tests add cases and take none away.
-What the Known issue says of high ids and of old copies is reasoned, and no test shows it. Withdrawals have had no second reader, and have not been run on the shipped program.
+What the Known issue says of high ids and of old copies is reasoned, and no test shows it.
 
 - A spare got its table just before the offer. The offer's roster was then no news, and the table's took effect only at the next tick, up to 20 ms later. The move was over by then, and the client's next packet found its flow due.
 - A switch that the spare had never heard of became a voter, was forgotten, and came back while the offer was on its way. The offer's roster did not list it. That stopped the watermark, but where the old switches' word had already put it.
@@ -105,3 +106,10 @@ its roster hides a switch that joins, until the table's version has caught up. T
 
 Eight mutants survived, and each did so before the rosters too. "A spare inherits only once it has a table" was hidden by the later preference for a spare that the switches have answered, and now has a race with no other spare.
 The other seven, in `tools/mutants/ages.toml`, were two on slow answers, two on a move's packets, one on a slower clock and two on the start of a quarantine. Each is now killed.
+
+Withdrawals had a second reader, who found one fault, now mended. A coordinator kept only a switch's last withdrawal. So if the switch was started and terminated twice while the log stood still, the second
+hid the first, whose life then stayed listed. That showed on real processes too. No way was found to take out a switch that runs: each process draws its own nonce, and takes no table once it has withdrawn it.
+
+A debug build was run as real processes, with no traffic. A switch got SIGTERM while it was listed and held back as a newcomer, while its answers were dropped, and while the log was frozen.
+At c11fecbb it stayed listed each time. Now it is taken out. With either build's switch under the other's coordinators it stayed listed, as before. A leader of c11fecbb that heard nothing but
+a withdrawal listed it, with no threads, and coordinators of this build took over that table. In every case the switch could start again with its id and address, become a voter, and leave.
