@@ -1,5 +1,6 @@
 //! A switch that has been asked to exit. It serves until its traffic has gone elsewhere, gives up its vote,
-//! and exits once it is out of the table with an empty store.
+//! and exits once it is out of the table with an empty store. If it cannot resign, it [stays](super::last_votes) while
+//! some lease needs its vote.
 
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use ferry_wire::event::Event;
 use ferry_wire::message::Departure;
 
 use super::Switch;
+use super::last_votes::LastVotes;
 
 /// How long past [`Drain::timeout`] a switch waits for its store to empty and for a leader: twice what it
 /// takes to find a dead owner an heir, and an election.
@@ -78,7 +80,7 @@ impl Switch {
     }
 
     fn advance_departure(&mut self, now: Time) {
-        let (Some(leaving), Some(life)) = (&mut self.leaving, &self.life) else { return };
+        let (Some(leaving), Some(life)) = (&mut self.leaving, &mut self.life) else { return };
         let has_had_packets = std::mem::replace(&mut leaving.steered, self.counts.steered) != leaving.steered;
         // A lull counts only while the switch would have taken packets.
         let awaits_voters = leaving.departure == Departure::Draining && !self.membership.table().has_voters();
@@ -86,8 +88,15 @@ impl Switch {
             leaving.busy_at = now;
         }
         let is_drained = now - leaving.busy_at >= leaving.quiet || leaving.is_closed(now);
-        let gives_up = now >= leaving.closes_at + life.pace.lease * GRACE_LEASES;
-        let is_needed = || self.membership.table().has_voter(self.id) || life.stored_bytes() > 0;
+        let (table, grace) = (self.membership.table(), life.pace.lease * GRACE_LEASES);
+        // A lease is time enough for every worker to show that it can do without.
+        let sparing_from = leaving.closes_at + (grace - life.pace.lease);
+        let last_votes = life.last_votes.get_or_insert_with(|| LastVotes::new(sparing_from));
+        // One that has not needed it for so long is dead, or out of reach, or has a leader.
+        let relies = |(worker, at): (_, Time)| now - at < grace && !table.has_fenced(worker);
+        let gives_up = now >= leaving.closes_at + grace
+            && !(table.has_voter(self.id) && last_votes.reliant().any(relies));
+        let is_needed = || table.has_voter(self.id) || life.stored_bytes() > 0;
         // Packets need a lease for as long as they come, so the vote is the last thing to go.
         let departure = match is_drained {
             false => Departure::Draining,

@@ -1,0 +1,62 @@
+//! Whether a switch that could not resign through the log may exit all the same.
+//!
+//! With no leader, traffic needs a majority of the voters, and a switch cannot tell which others run or are about to
+//! exit. So it tries: it votes only for a lease that is running low, and each request says what is left of one. A lease
+//! that stays high, and outlasts this switch's last vote, has a majority without it. Of several switches that exit so,
+//! the one that voted last has seen a majority that includes none of them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ferry_wire::{Owner, Time};
+
+use crate::pace::Pace;
+
+#[derive(Default)]
+pub struct LastVotes {
+    /// From then on it votes only for a lease that is running low.
+    sparing_from: Time,
+    workers: BTreeMap<Owner, Reliance>,
+}
+
+#[derive(Default)]
+struct Reliance {
+    /// When this switch's last vote ends, by the worker's clock.
+    vote_ends: Time,
+    /// When the worker last asked with no leader's renewal, unless it has since done with other switches' votes.
+    needed_at: Option<Time>,
+}
+
+/// What a request says of the asker's lease.
+pub struct Asked {
+    pub at: Time,
+    pub left: Duration,
+    /// No leader has renewed it lately.
+    pub is_unled: bool,
+}
+
+impl LastVotes {
+    pub fn new(sparing_from: Time) -> Self {
+        Self { sparing_from, ..Self::default() }
+    }
+
+    /// Returns whether the request is to get this switch's vote.
+    pub fn handle_ask(&mut self, now: Time, from: Owner, asked: Asked, pace: &Pace) -> bool {
+        let worker = self.workers.entry(from).or_default();
+        let votes = now < self.sparing_from || asked.left <= pace.fresh_lease();
+        if votes {
+            worker.vote_ends = worker.vote_ends.max(asked.at + pace.lease);
+        }
+        // A leader's renewal settles nothing: that leader may be gone again before this switch has resigned.
+        if asked.is_unled {
+            let is_spared = !votes && asked.at + asked.left > worker.vote_ends;
+            worker.needed_at = (!is_spared).then_some(now);
+        }
+        votes
+    }
+
+    /// The workers that may need its vote, each with when it last showed that.
+    pub fn reliant(&self) -> impl Iterator<Item = (Owner, Time)> {
+        self.workers.iter().filter_map(|(&owner, worker)| Some((owner, worker.needed_at?)))
+    }
+}
