@@ -23,7 +23,9 @@ pub struct LastVotes {
 struct Reliance {
     /// When this switch's last vote ends, by the worker's clock.
     vote_ends: Time,
-    /// When the worker last asked with no leader's renewal, unless it has since done with other switches' votes.
+    /// Since when each of its requests has said that no leader renews it.
+    unled_since: Option<Time>,
+    /// When it last had a lease and no leader, unless it has since done with other switches' votes.
     needed_at: Option<Time>,
 }
 
@@ -47,8 +49,12 @@ impl LastVotes {
         if votes {
             worker.vote_ends = worker.vote_ends.max(asked.at + pace.lease);
         }
-        // A leader's renewal settles nothing: that leader may be gone again before this switch has resigned.
-        if asked.is_unled {
+        // One request is not enough: a short lease runs low between two writes of a sound leader.
+        worker.unled_since = worker.unled_since.or(Some(now)).filter(|_| asked.is_unled);
+        let has_no_leader = worker.unled_since.is_some_and(|since| now - since >= pace.lease_round());
+        // A leader's renewal settles nothing: that leader may be gone again before this switch has resigned. Nor does
+        // a lapsed lease, which this vote may be unable to bring back.
+        if has_no_leader && !asked.left.is_zero() {
             let is_spared = !votes && asked.at + asked.left > worker.vote_ends;
             worker.needed_at = (!is_spared).then_some(now);
         }

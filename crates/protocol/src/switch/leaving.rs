@@ -92,7 +92,7 @@ impl Switch {
         // A lease is time enough for every worker to show that it can do without.
         let sparing_from = leaving.closes_at + (grace - life.pace.lease);
         let last_votes = life.last_votes.get_or_insert_with(|| LastVotes::new(sparing_from));
-        // One that has not needed it for so long is dead, or out of reach, or has a leader.
+        // One that has not needed it for so long is dead, out of reach or past helping, or has a leader.
         let relies = |(worker, at): (_, Time)| now - at < grace && !table.has_fenced(worker);
         let gives_up = now >= leaving.closes_at + grace
             && !(table.has_voter(self.id) && last_votes.reliant().any(relies));
