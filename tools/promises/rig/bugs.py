@@ -30,7 +30,7 @@ ROWS_OF = {
     "jammed-link": "D33 D39",
     "kept-udp": "B16 D5 D32 D49",
     "large-hand-over": "B14 D42 D65",
-    "last-voters": "D54",
+    "last-voters": "D54 D66",
     "late-agreement": "D30",
     "late-answer": "B14 D30",
     "late-heirs": "B12 D43",
