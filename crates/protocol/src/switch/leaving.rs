@@ -37,6 +37,8 @@ pub struct Leaving {
     closes_at: Time,
     /// Until when it waits to hear that it has joined.
     joins_by: Option<Time>,
+    /// When a leader last showed that the log no longer holds this switch's history.
+    pub foreign_at: Option<Time>,
 }
 
 impl Leaving {
@@ -52,8 +54,9 @@ impl Switch {
         if self.leaving.is_none() {
             let (departure, steered) = (Departure::Draining, self.counts.steered);
             let joins_by = self.life.is_none().then_some(now + JOIN_PATIENCE);
+            let (busy_at, closes_at, foreign_at) = (now, now + timeout, None);
             self.leaving =
-                Some(Leaving { departure, quiet, steered, busy_at: now, closes_at: now + timeout, joins_by });
+                Some(Leaving { departure, quiet, steered, busy_at, closes_at, joins_by, foreign_at });
             self.membership.note(now, Event::Departing(departure));
             self.life.iter_mut().for_each(|life| life.report_at = now);
         }
@@ -94,8 +97,10 @@ impl Switch {
         let last_votes = life.last_votes.get_or_insert_with(|| LastVotes::new(sparing_from));
         // One that has not needed it for so long is dead, out of reach or past helping, or has a leader.
         let relies = |(worker, at): (_, Time)| now - at < grace && !table.has_fenced(worker);
-        let gives_up = now >= leaving.closes_at + grace
-            && !(table.has_voter(self.id) && last_votes.reliant().any(relies));
+        // It stays in order to resign later, and a lost log has no later.
+        let is_foreign = leaving.foreign_at.is_some_and(|at| now - at < grace);
+        let stays = !is_foreign && table.has_voter(self.id) && last_votes.reliant().any(relies);
+        let gives_up = now >= leaving.closes_at + grace && !stays;
         let is_needed = || table.has_voter(self.id) || life.stored_bytes() > 0;
         // Packets need a lease for as long as they come, so the vote is the last thing to go.
         let departure = match is_drained {
