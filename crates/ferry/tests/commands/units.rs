@@ -52,3 +52,13 @@ fn no_role_can_read_the_keys_of_another_on_its_host() {
     // They share memory only if they have one user.
     assert_eq!(unit("instance"), unit("switch"));
 }
+
+/// A switch may stay until there is a leader, and there may be none until its host has rebooted.
+#[test]
+fn a_switch_holds_up_its_host_for_a_limited_time_and_never_the_log() {
+    let text = fs::read_to_string(format!("{ROOT}/deploy/systemd/ferry-switch@.service")).unwrap();
+    let values = |key| text.lines().filter_map(move |line| line.strip_prefix(key));
+    assert!(values("TimeoutStopSec=").all(|limit| !["infinity", "0"].contains(&limit)));
+    // systemd holds back the start of a unit that is ordered either way against one that is stopping.
+    assert!(values("After=").chain(values("Before=")).all(|units| !units.contains("ferry-")));
+}
