@@ -10,7 +10,7 @@ A switch resigns its vote through the log. If it could not, it exited all the sa
 
 ## Fix
 A switch that cannot resign now stays for as long as some lease needs its vote (`switch/last_votes.rs`), as an instance stays for its flows. It finds that out by holding its vote back while a lease has plenty left, so one
-that can be spared still exits on time, and two cannot each count on the other. [The protocol](../docs/protocol.md#a-switch) has the rule, and why it gives no second owner. No format changed. The systemd unit no longer limits the stop.
+that can be spared still exits on time, and two cannot each count on the other. [The protocol](../docs/protocol.md#a-switch) has the rule, and why it gives no second owner. No format changed. The systemd unit allows the stop five minutes, as an instance's does, and not one.
 
 The first form of this kept a switch for ever in 4 of 1,200 seeds. In one, no lease could be revived even with its vote. In the others a lease of 500 ms ran low between two writes of a sound leader, and so seemed to have none. Neither now counts.
 
@@ -21,12 +21,15 @@ are cut off. The leader hears just what it would if those two had crashed, and t
 **What is left:**
 
 - A switch that is killed has crashed, and nothing tells that from a partition with a leader behind it.
+- The unit kills it after five minutes, so under systemd a longer outage is only put off. The review says why there is a limit.
+- A switch whose log is lost exits as before, since it could never resign.
 - A switch that has heard no worker with a lease for five leases exits, or else one whose tier has been shut down, or that is cut off from all of it, never would.
 - A switch that has failed to resign though there was a leader exits as before, even if that leader was lost within the last lease (reasoned).
 
 ## Cost
 With no leader, a switch whose vote is needed outstays `--drain-timeout` and five leases, for as long as the outage lasts. Time gives way to open flows there, so D66 of [the promises](../docs/promises.md) is not kept for it.
-It takes no packets meanwhile, and its restart waits too. More may stay than are needed, if different workers lean on different ones. `systemctl stop` no longer ends a switch that hangs.
+It takes no packets meanwhile, and its restart waits too. More may stay than are needed, if different workers lean on different ones. `systemctl stop` takes five minutes to end a switch that hangs.
+If most of the log's hosts are rebooted at once, their switches hold the reboot up for those five minutes, and not 40 s, and there is no leader meanwhile (reasoned).
 A lease that needs such a switch is renewed with about half of it left, and not three quarters, so it lapses after one lost request fewer (reasoned).
 
 ## Tests
@@ -41,13 +44,36 @@ A lease that needs such a switch is renewed with about half of it left, and not 
 - `a_fence_that_races_the_stop_of_most_switches_gives_no_second_owner` in `crates/sim/tests/races/switches.rs`
 - `a_switch_that_has_stayed_for_its_vote_is_waited_for_behind_a_partition` in `crates/sim/tests/races/switches.rs`
 - `switches_that_are_stopped_before_a_log_is_rewound_give_no_second_owner` in `crates/sim/tests/races/switches.rs`
+- `switches_that_are_all_stopped_with_no_leader_exit_once_there_is_one` in `crates/sim/tests/races/switches.rs`
+- `switches_that_are_all_stopped_with_no_leader_exit_once_the_workers_are_gone` in `crates/sim/tests/races/switches.rs`
+- `a_switch_does_not_stay_to_resign_through_a_log_that_is_lost` in `crates/sim/tests/races/switches.rs`
+- `a_switch_holds_up_its_host_for_a_limited_time_and_never_the_log` in `crates/ferry/tests/commands/units.rs`
 
-All are in the simulator. It was not tried on real processes, or under systemd. Expected to fail:
+Expected to fail:
 
+- `traffic_goes_on_if_most_switches_are_stopped_while_the_log_is_lost` in `crates/sim/tests/races/switches.rs`
 - `traffic_returns_after_a_long_cut_from_switches_that_were_stopped_with_no_leader` in `crates/sim/tests/races/switches.rs`
 
 ## Known issue
-While no coordinator leads, a switch that has had SIGTERM stays if its vote is needed. If half of the switches or more end all the same, all traffic stops until one leads again, also through the switches that still run. That happens if a supervisor kills them, or if for five leases they hear no instance that has a lease. Set no limit on a switch's stop, and stop no switch during an outage of the log.
+While no coordinator leads, a switch that has had SIGTERM stays if its vote is needed. If half of the switches or more end all the same, all traffic stops until one leads again, also through the switches that still run. That happens if a supervisor kills them, as the systemd unit does after five minutes, if the log is lost, or if for five leases they hear no instance that has a lease. Stop no switch during an outage of the log.
 
 ## Review
-Not reviewed.
+Two ways were found in which a switch did not exit.
+
+- **A lost log.** In seed 1000002000000253 the log was lost amid a change of voters, and a switch that had had SIGTERM stayed for ever, to resign through it. A switch that a leader takes for foreign now does not stay.
+  That gives up this fix for a lost log, from which every way on ends all connections anyway.
+- **A reboot** (reasoned). The unit at first set no limit on the stop. The runbook puts a switch beside a member of the log, which a reboot stops at once. So the switch could wait for a leader that waited for the reboot.
+  The limit is now five minutes. To stop the switch first, with `After=`, would be worse: systemd would then not start the log's member while the switch was stopping.
+
+No second owner was found. By reading, the change only takes votes out of answers, and a request that gets none is still reported as renewed and counted as backed, which can only make an heir wait longer.
+1,500 fresh seeds in which switches come and go passed, a third of them on rings and a third with long faults.
+
+It was tried once each on real processes, with three switches, 50 connections and the log killed, but not under systemd:
+
+| SIGTERM to | and then | what happened |
+| --- | --- | --- |
+| two | the log returns | One stayed, and all 50 passed meanwhile. It exited 1.5 s after the log had started. `ferry audit` found nothing. |
+| all | the log returns | All three stayed, and exited 1.4 s after. Once they had started again all 50 passed, and the audit found nothing. |
+| all | the instances end | Two had stayed, and exited 10 s later. |
+| all | SIGINT, or `ferry down` | Two had stayed, and ended at once. |
+| two, with the log lost instead | | Both exited. |
