@@ -32,7 +32,7 @@ The first two are worse than the bug: today such a switch is not ready and accep
 What a fix still needs, by reasoning: numbers for lives that the log has not given, which changes the seal, the bundles and the cursors, and so the formats of the wire and of the state; a way for the log to adopt such a life with its store;
 and proof that the switch is still listed, which no worker's table gives, since it may be old. To vote, it would have to write each fence to a disk before it reported it, and know that the disk had not been put back.
 
-A switch that is restarted with SIGTERM in an outage now [does not exit](bug-last-voters.md) while its vote is needed, so that no longer stops the other switches' traffic.
+A switch that is restarted with SIGTERM in an outage now stays while its vote is needed, [within limits](bug-last-voters.md), so the other switches' traffic goes on.
 
 ## Cost
 
