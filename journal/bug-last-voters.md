@@ -9,7 +9,7 @@ In about one in 500 [wider seeds](simulator.md#wider-seeds) with long faults in 
 A switch resigns its vote through the log. If it cannot, it exits all the same, five leases after its drain. With neither a leader nor most of the voters, no worker has a lease.
 
 ## Fix
-None was tried. A switch could stay for as long as it has a vote, but its supervisor would kill it, so that only puts the outage off. The rest cannot be mended: the third switch cannot tell two that have
+One was tried: a switch that cannot resign stays while a lease needs its vote. It passed the test below, but the sample of seeds on rings then failed, and that was not traced, so it is not in yet. A supervisor may also kill such a switch. The rest cannot be mended: the third switch cannot tell two that have
 exited from two that are behind a partition, with a leader that is naming heirs.
 
 ## Cost

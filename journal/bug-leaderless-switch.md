@@ -12,8 +12,25 @@ A switch keeps nothing on disk. It needs the log for its table, and for the numb
 
 ## Fix
 
-None was tried. Workers could hand it their table, but it must also not renew a worker whose fence its last life had reported, and only the log knows of those.
-So it would need a second kind of life, which carries packets and has no vote.
+One was tried in the simulator, and failed. It has not been shown that none is possible.
+
+The switch was given its last table, as if from a disk. After half a second with no leader it began a life of its own on that, and went on asking to join. That life had no vote: it must not renew a worker whose fence
+its last life had reported, and a table from a worker or an old disk may lack that. It took the number after its last life's, provided that this was no higher than its table's version, since the log's next is higher than that.
+To keep the last life's number is no way out: that number chooses the seal's key, so nonces would be used twice, and workers would take its packets for ones that they had processed (reasoned).
+
+That passed the test below, and the leader's return to a quiet switch. It failed four other races:
+
+| race | what happened |
+| --- | --- |
+| The leader returns while the switch keeps packets for a worker that is cut off. | The logged life replaced the other, and accepted packets were lost. |
+| The switch had been forgotten while it was down. | It took packets though the log no longer listed it, and accepted packets were lost. |
+| The switch was the last node to join, as after an earlier restart. | There was no number to take, and it passed nothing. |
+| It is one of two switches. | With no vote there was no majority, so nothing passed. |
+
+The first two are worse than the bug: today such a switch is not ready and accepts nothing, so a router goes round it. So the attempt was not kept.
+
+What a fix still needs, by reasoning: numbers for lives that the log has not given, which changes the seal, the bundles and the cursors, and so the formats of the wire and of the state; a way for the log to adopt such a life with its store;
+and proof that the switch is still listed, which no worker's table gives, since it may be old. To vote, it would have to write each fence to a disk before it reported it, and know that the disk had not been put back.
 
 ## Cost
 
@@ -31,4 +48,4 @@ A switch that starts while no coordinator leads carries no traffic until one doe
 
 ## Review
 
-Only read. Its race fails as this says.
+Its race fails as this says. The attempt was not reviewed.
