@@ -1,5 +1,6 @@
 //! A switch that has been asked to exit. It serves until its traffic has gone elsewhere, gives up its vote,
-//! and exits once it is out of the table with an empty store.
+//! and exits once it is out of the table with an empty store. If it cannot resign, it [stays](super::last_votes) while
+//! some lease needs its vote.
 
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use ferry_wire::event::Event;
 use ferry_wire::message::Departure;
 
 use super::Switch;
+use super::last_votes::LastVotes;
 
 /// How long past [`Drain::timeout`] a switch waits for its store to empty and for a leader: twice what it
 /// takes to find a dead owner an heir, and an election.
@@ -37,6 +39,8 @@ pub struct Leaving {
     closes_at: Time,
     /// Until when it waits to hear that it has joined.
     joins_by: Option<Time>,
+    /// When a leader last showed that the log no longer holds this switch's history.
+    pub foreign_at: Option<Time>,
 }
 
 impl Leaving {
@@ -52,8 +56,9 @@ impl Switch {
         if self.leaving.is_none() {
             let (departure, steered) = (Departure::Draining, self.counts.steered);
             let joins_by = self.life.is_none().then_some(now + JOIN_PATIENCE);
+            let (busy_at, closes_at, foreign_at) = (now, now + timeout, None);
             self.leaving =
-                Some(Leaving { departure, quiet, steered, busy_at: now, closes_at: now + timeout, joins_by });
+                Some(Leaving { departure, quiet, steered, busy_at, closes_at, joins_by, foreign_at });
             self.membership.note(now, Event::Departing(departure));
             self.life.iter_mut().for_each(|life| life.report_at = now);
         }
@@ -89,7 +94,7 @@ impl Switch {
     }
 
     fn advance_departure(&mut self, now: Time) {
-        let (Some(leaving), Some(life)) = (&mut self.leaving, &self.life) else { return };
+        let (Some(leaving), Some(life)) = (&mut self.leaving, &mut self.life) else { return };
         let has_had_packets = std::mem::replace(&mut leaving.steered, self.counts.steered) != leaving.steered;
         // A lull counts only while the switch would have taken packets.
         let awaits_voters = leaving.departure == Departure::Draining && !self.membership.table().has_voters();
@@ -97,8 +102,17 @@ impl Switch {
             leaving.busy_at = now;
         }
         let is_drained = now - leaving.busy_at >= leaving.quiet || leaving.is_closed(now);
-        let gives_up = now >= leaving.closes_at + life.pace.lease * GRACE_LEASES;
-        let is_needed = || self.membership.table().has_voter(self.id) || life.stored_bytes() > 0;
+        let (table, grace) = (self.membership.table(), life.pace.lease * GRACE_LEASES);
+        // A lease is time enough for every worker to show that it can do without.
+        let sparing_from = leaving.closes_at + (grace - life.pace.lease);
+        let last_votes = life.last_votes.get_or_insert_with(|| LastVotes::new(sparing_from));
+        // One that has not needed it for so long is dead, out of reach or past helping, or has a leader.
+        let relies = |(worker, at): (_, Time)| now - at < grace && !table.has_fenced(worker);
+        // It stays in order to resign later, and a lost log has no later.
+        let is_foreign = leaving.foreign_at.is_some_and(|at| now - at < grace);
+        let stays = !is_foreign && table.has_voter(self.id) && last_votes.reliant().any(relies);
+        let gives_up = now >= leaving.closes_at + grace && !stays;
+        let is_needed = || table.has_voter(self.id) || life.stored_bytes() > 0;
         // Packets need a lease for as long as they come, so the vote is the last thing to go.
         let departure = match is_drained {
             false => Departure::Draining,
