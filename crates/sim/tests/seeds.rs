@@ -57,12 +57,14 @@ fn every_seed_that_ever_failed_passes() {
 #[test]
 #[should_panic(expected = "a fault's backlog outlasted its recovery")]
 fn seeds_whose_faults_leave_a_long_backlog_pass() {
+    let mut late = Vec::new();
     for seed in [1955000179, 1910004360, ON_RINGS + 1920000092, 1910001291, 1910001689] {
         if let Err(violation) = run(seed, None, Detail::Nothing).verdict {
             assert_eq!(violation.promise, Promise::BoundedPause, "seed {seed}");
-            panic!("a fault's backlog outlasted its recovery in seed {seed}: {violation}");
+            late.push(format!("{seed}: {violation}"));
         }
     }
+    assert!(late.is_empty(), "a fault's backlog outlasted its recovery: {late:#?}");
 }
 
 #[test]
