@@ -41,6 +41,30 @@ fn a_packet_that_waits_is_acknowledged_only_once_it_has_had_its_turn() {
 }
 
 #[test]
+fn a_packet_waits_for_its_turn_for_as_long_as_its_switch_is_heard() {
+    let is_kept = |is_heard: bool| {
+        let mut workers = Workers::new("");
+        let origin = workers.origin();
+        assert!(workers.processes(A, origin, label(SLOT, 0)));
+        workers.receive(A, Origin { bundle: 2, ..origin }, label(SLOT, 2));
+        for mark in 1..20 {
+            if is_heard {
+                let probe =
+                    Header::Bundle { mark, strain: Strain::None, demand: Default::default(), sent_us: 0 };
+                let (now, from) = (workers.tier.now, workers.tier.life(NodeId::Switch(origin.switch)));
+                let mut datagram = Vec::new();
+                probe.write(&mut datagram);
+                workers.machine(A).handle_datagram(now, from, &datagram);
+            }
+            workers.renew(A);
+            workers.wait(ms(100));
+        }
+        workers.count(A, "held_bytes") > 0
+    };
+    assert_eq!([false, true].map(is_kept), [false, true]);
+}
+
+#[test]
 fn the_far_end_of_a_backlog_gives_up_its_room_to_a_packet_that_is_nearer_its_turn() {
     let mut workers = Workers::new("[limits]\nmove_buffer = '1KiB'");
     let beyond_the_room = 2 + (256 << 10) / packet().len() as u32;

@@ -86,3 +86,28 @@ impl Window {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::ConfigFile;
+    use ferry_wire::table::Table;
+
+    use super::*;
+
+    const DATAGRAM: u64 = 1400;
+
+    #[test]
+    fn heavy_loss_halves_the_window_once_for_all_that_was_on_its_way() {
+        let pace = Pace::new(&Table::new(0, ConfigFile::default().resolve([1, 2]).unwrap()));
+        let mut window = Window::new();
+        let mut after_losing = |datagrams: Range<u64>, sent: u64| {
+            let marks = datagrams.start * DATAGRAM..datagrams.end * DATAGRAM;
+            window.handle_missed(marks, sent * DATAGRAM, DATAGRAM as usize, &pace);
+            pace.window_bytes / window.bytes(&pace)
+        };
+        assert_eq!(after_losing(0..2, 100), 1);
+        assert_eq!(after_losing(10..20, 100), 2);
+        assert_eq!(after_losing(30..40, 150), 2);
+        assert_eq!(after_losing(110..120, 200), 4);
+    }
+}
