@@ -50,6 +50,27 @@ fn heirs_serve_within_five_seconds_though_one_has_missed_a_configuration() {
     script.end();
 }
 
+/// B is heard, and hears no coordinator. The change comes so late that C has it, but has not said so.
+#[test]
+fn heirs_serve_within_five_seconds_though_one_misses_a_configuration_just_before_they_are_named() {
+    let death = || {
+        let (mut script, _, flow) = two_serving();
+        script.now(&COORDINATORS, mute(&[B], BREAKS), FOR_GOOD).now(&[A], Harm::Crash, FOR_GOOD);
+        (script.world.now, script, flow)
+    };
+    let (died_at, mut script, _) = death();
+    while script.serving().contains(&0) {
+        script.wait(ms(1));
+    }
+    let named_after = script.world.now - died_at;
+    for earlier in [10, 30, 100, 300].map(ms) {
+        let (died_at, mut script, flow) = death();
+        script.wait(named_after - earlier).configure(|config| config.timeouts.udp *= 2);
+        expect_reset(script.wait(died_at + ms(4950) - script.world.now), flow, 0);
+        script.end();
+    }
+}
+
 /// The dead owner cannot have had this configuration.
 #[test]
 fn an_heir_that_is_cut_off_is_told_though_the_configuration_changes_just_after_it_is_named() {
