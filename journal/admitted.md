@@ -94,7 +94,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | One fault excused every delay for the rest of a run | Narrowed in time, but not to the fault's path: [backlog-delays-others](bug-backlog-delays-others.md) |
 | The judge excused any loss during a freeze or a cut, and let "invalid" outrank two owners | Mended: [lenient-judge](bug-lenient-judge.md) |
 | A race of a frozen worker was given an easier workload, and others a shorter deadline | Put back: see [backlog-burst](bug-backlog-burst.md). The others now run with the default deadline too |
-| `make mutants` fails | Partly mended. Three rules got their tests at e39dd56, and more have since. The last run was unoptimised, on a busy machine, and was cut short: of 695 mutants, 419 were killed. These 8 were not, though for some the test may only have run out of time: "A hot slot gets a worker to itself only if the others can carry the rest" (autoscale); "A loss halves a link's window" (links); "A loss that a resend has made good is not blamed on the path's MTU" (links); "A packet keeps waiting for its turn while its switch is still sending" (links); "An old packet's age is counted from the nearer reading" (links); "A source waits for its markers before it releases" (next-hops); "Moves that would together swamp their destination are granted in turn" (overload); "An acknowledgement for a link's last owner frees nothing of its next" (packets). The other 268 were not rerun, or got no verdict: 3 in ages, 1 in histories, 18 in links, 18 in log, 6 in moves, 4 in next-hops, 10 in overload, 10 in packets, 23 in paths, 11 in readiness, 39 in rings, 14 in seeds, 28 in slots, 14 in takeover, 27 in tcp, 20 in upkeep, 22 in voters |
+| `make mutants` fails | Partly mended. Of the eight that a run on a busy machine had left, four are killed by their old tests, given time. The other four, and two more, were hidden by a later rule or a loose assertion, and are now killed. A run at c11fecbb left out the sections autoscale, flows and leases, and the 45 mutants elsewhere whose tests are in `node` or `ferry`; it killed all the rest |
 | The fuzzers were not run on rings | Mended: one now writes any word of a ring (558b46e) |
 | The audit lets a quarantine last up to 8 s longer after a fault at any switch or instance | Not narrowed. It is not known to hide a bug |
 | The simulator excuses a TCP flow for good once it was reopened | Not narrowed. The four seeds that were traced were harmless |

@@ -14,6 +14,7 @@ Each case had its own:
 | --- | --- | --- |
 | The leader hears no instance | It named only those that it heard | It falls back on those that the switches hear, which tell them |
 | An heir has missed a configuration | It was named all the same | Those that have it come first |
+| The configuration changes just before heirs are named, and one of them hears no coordinator (seed 1000008140001603) | Nobody had reported it yet, so all ranked alike, and that one's slots waited for its cut to heal | Of those that have not reported it, those that have told of a leader's renewal within half a lease come first |
 | A switch is cut off from the coordinators, or stops hearing the leader after the fence | Only the table told it | [The heir tells it](bug-late-switch-loss.md) |
 | The switches hear one coordinator of three: 6.3 s | Each of the others led for a lease | The second gives way after 250 ms, which is too soon for the first to come back |
 
@@ -24,6 +25,7 @@ The table has what was mended. Giving way after half a lease was tried, and chan
 - **Every possible heir is cut off from the coordinators, and has missed a configuration.** It could lack an address or a longer timeout that the dead flows had. It was tried to have such an heir serve TCP, and refuse all UDP until
   the configuration came. The simulator's check of a quarantine's length had to excuse that wait. Its races passed, but in seed 1000000510 a server's packet got no refusal, where today it waits and gets one. The heir seems to have lacked its address. So the heir must leave waiting what it cannot answer,
   or the switches must carry the configuration. Neither was tried.
+- **An heir is cut off within half a lease of being named, and the configuration changes meanwhile.** The leader cannot yet tell it from the others, and it waits likewise (reasoned).
 - **Most switches are dead, out of reach or very late. No fix can exist** while traffic needs no coordinator. The rest of the tier sees just what it would if the owner and those switches were alive behind a
   partition. There an heir is a second owner, and even a reset ends a live flow. If every switch had to renew a lease, one dead switch and an outage of the log would stop all traffic.
 - **Most of a recent set of voters are dead. None can exist,** by the same argument: switches that never heard of the change may still be renewing in the old set.
@@ -39,11 +41,13 @@ stop the leader renewing it, which it may do alone so that traffic outlives most
 ## Cost
 
 An heir may be one that the leader cannot reach, which cannot be emptied until the cut heals. While no coordinator can get a fence to the switches, they change leaders a few times a lease (reasoned).
+Just after both a change of configuration and an election, fewer instances may share a dead one's slots (reasoned).
 
 ## Tests
 
 - `heirs_serve_within_five_seconds_though_the_leader_hears_no_instance` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_one_has_missed_a_configuration` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_one_misses_a_configuration_just_before_they_are_named` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_the_switches_stop_hearing_the_leader_after_the_fence` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_the_switches_hear_only_one_coordinator` in `crates/sim/tests/races/heirs.rs`
@@ -72,3 +76,4 @@ from the coordinators and lack the latest configuration. Heirs follow when that 
 
 A race showed that an heir which does not wait for a foreign node becomes a second owner, so it waits again. Another found [a cordoned instance passed over](bug-cordon.md) for an heir that nobody could tell.
 The rest was read, and its races run. A second review showed the same of an heir that passes a foreign worker with no lease, and undid that.
+The rule for a change that nobody has reported yet has had no second reader.

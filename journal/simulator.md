@@ -278,3 +278,25 @@ The old one is over then. Its hold-down is still checked.
 No ordinary seed can use the excuse, since each flow there has a client of its own. And 636 ordinary seeds, from nine ranges, gave the same verdicts, and the same sums of steps and of branches, just before the wider draws were added and just after.
 A second reader found, by reading, that the narrowing only takes an excuse away, and that what is left cannot hide a port handed out twice. A client's port is used again only after both ends have closed and no packet is left anywhere.
 If the next connection keeps the public port, a stranger is judged against that one. If it gets another, the old one's hold-down is judged first, and is not excused.
+
+## Fresh seeds at c11fecbb
+
+27,850 on UDP and 24,650 on rings, of which 19 failed. That is still not the 100,000 on each. A core runs about 21 ordinary seeds a second, 10 wider ones, 5 with few ports and 3 that overload.
+
+| seeds | on UDP | on rings | failed |
+| --- | --- | --- | --- |
+| from 8.1 × 10⁹, with chores, switches that come and go, and the autoscaler | 20,000 | 20,000 | 3 |
+| with few ports; that overload | 300; 150 | 300; 150 | 0 |
+| kinds 2 + 4 + 16, lopsided | 4,200 | 2,200 | 7 |
+| kinds 1 + 2 + 4, with chores, and most with 256 | 3,200 | 1,500 | 6 |
+| kinds 1 + 2 + 4, with switches that come and go | 0 | 500 | 4 |
+
+None had two owners, or a packet that was doubled, reordered, remapped or given to the wrong client.
+
+| cause | seeds |
+| --- | --- |
+| An heir that heard no coordinator, named just after a change of configuration: a new case of [late-heirs](bug-late-heirs.md), and mended | 1000008140001603 |
+| A switch that was listed and exited before it had a table: [kept-udp](bug-kept-udp.md) | 8110001141, 8110001933, 220000508300000584, 220000508300000963 |
+| What is left of [drifting-ages](bug-drifting-ages.md) | 221000508400000117, 70000001840000586, 70000001840000611, 2630000001820000298, 2630000001820000517, 2631000001830000401, 2631000001830001396 |
+| [last-voters](bug-last-voters.md). The leases stayed lapsed under a new leader, until the switches were back or forgotten. | 71000008300000047, 71000008300000167, 71000008300000173, 71000008300000485 |
+| A switch that could not finish resigning had not exited 12 s after the healing. With a lease of 2 s that is just its own bound, which the simulator's wait gives no allowance for drift (by arithmetic). The wait was left as it is. | 220000508300000558, 220000508300000704, 220000508300000710 |
