@@ -124,6 +124,35 @@ fn and_though_it_came_halfway_through_the_tenure_of_that_owner() {
     ask_before_every_other_switch_starts_again(Some(s(15)));
 }
 
+/// B never hears the frozen switch, and has the slot for 35 s. C starts so long before that switch wakes, and takes it over.
+fn ask_before_the_last_owner_starts(head_start: Duration) {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let wakes_at = script.wait(s(1)).world.now + s(40);
+    script.now(&SWITCHES[..1], Harm::Freeze, s(40)).now(&[B], Harm::Crash, ms(10));
+    script.now(&[C], Harm::Crash, s(40) - head_start).world.traffic.switches = vec![SwitchId(1)];
+    assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(1)).serving(), [1]);
+    let flow = script.wait(s(15)).world.traffic.ask(SlotId(0), Class::Query);
+    assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(wakes_at - script.world.now - head_start + ms(20)).begin(Goal::Drain(InstanceId(1)));
+    assert_eq!(script.wait(head_start - ms(25)).serving(), [2]);
+    script.run_on(s(2));
+    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
+}
+
+#[test]
+fn an_answer_passes_though_its_slots_last_owner_started_while_it_waited() {
+    ask_before_the_last_owner_starts(s(3));
+}
+
+/// It has one reading of each switch's clock, which gives no rate.
+// Known issue: journal/bug-drifting-ages.md
+#[test]
+#[should_panic(expected = "an answer that came at once was refused")]
+fn and_though_that_owner_has_only_just_started() {
+    ask_before_the_last_owner_starts(ms(100));
+}
+
 /// Queries take half of the ports that the slot has for one resolver. Each is answered again just before its hold-down ends,
 /// and by the time that those answers are read, other tenants have the ports.
 #[test]
