@@ -12,6 +12,8 @@ use super::Switch;
 /// How long past [`Drain::timeout`] a switch waits for its store to empty and for a leader: twice what it
 /// takes to find a dead owner an heir, and an election.
 const GRACE_LEASES: u32 = 5;
+/// The process is to have ended by then, and it takes a moment to wake and to exit.
+const TIME_TO_EXIT: Duration = Duration::from_millis(5);
 /// A request to join may be on its way into the log. If the switch did not wait for the answer, it would be
 /// listed as a dead one is.
 const JOIN_PATIENCE: Duration = Duration::from_secs(3);
@@ -42,6 +44,10 @@ impl Leaving {
     pub fn is_closed(&self, now: Time) -> bool {
         self.departure == Departure::Done || now >= self.closes_at
     }
+
+    fn gives_up_at(&self, lease: Duration) -> Time {
+        self.closes_at + (lease * GRACE_LEASES).saturating_sub(TIME_TO_EXIT)
+    }
 }
 
 impl Switch {
@@ -66,7 +72,7 @@ impl Switch {
         self.leaving.as_ref().map(|leaving| leaving.departure)
     }
 
-    /// Returns when to poll again. For a switch that has joined, its own reports come often enough.
+    /// Returns when to poll again. For a switch that has joined, its own reports come often enough for all but the last step.
     pub(super) fn poll_leaving(&mut self, now: Time) -> Time {
         self.advance_departure(now);
         let Some(leaving) = &mut self.leaving else { return Time::NEVER };
@@ -74,7 +80,8 @@ impl Switch {
         if leaving.joins_by.is_none() {
             self.membership.join_no_more();
         }
-        leaving.joins_by.unwrap_or(Time::NEVER)
+        let gives_up_at = self.life.as_ref().map(|life| leaving.gives_up_at(life.pace.lease));
+        gives_up_at.or(leaving.joins_by).unwrap_or(Time::NEVER)
     }
 
     fn advance_departure(&mut self, now: Time) {
@@ -86,7 +93,7 @@ impl Switch {
             leaving.busy_at = now;
         }
         let is_drained = now - leaving.busy_at >= leaving.quiet || leaving.is_closed(now);
-        let gives_up = now >= leaving.closes_at + life.pace.lease * GRACE_LEASES;
+        let gives_up = now >= leaving.gives_up_at(life.pace.lease);
         let is_needed = || self.membership.table().has_voter(self.id) || life.stored_bytes() > 0;
         // Packets need a lease for as long as they come, so the vote is the last thing to go.
         let departure = match is_drained {

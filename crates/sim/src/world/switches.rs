@@ -37,9 +37,11 @@ impl World {
         if let Some(process) = &mut self.nodes[at].process
             && let Role::Switch(switch) = &mut process.role
         {
-            switch.leave(process.clock.read(self.now), DRAIN);
+            let reading = process.clock.read(self.now);
+            switch.leave(reading, DRAIN);
+            let exits_by = process.clock.when(reading + DRAIN.timeout + self.setup.config.timing.lease * 5);
             self.checker.switch_terminated(self.now, id);
-            self.stopping_switches.entry(id).or_insert(stop);
+            self.stopping_switches.entry(id).or_insert((stop, exits_by));
             self.schedule(self.now + stop.routed_around_after, Happening::RouteAround(id));
         }
     }
@@ -65,7 +67,7 @@ impl World {
         if !matches!(&process.role, Role::Switch(switch) if switch.has_left()) {
             return;
         }
-        let Stop { restart_after, .. } = self.stopping_switches.remove(&id).expect("it had SIGTERM");
+        let (Stop { restart_after, .. }, _) = self.stopping_switches.remove(&id).expect("it had SIGTERM");
         self.checker.switch_exits(self.now, id, &self.nodes);
         let node = &mut self.nodes[at];
         (node.process, node.due) = (None, restart_after.map_or(Time::NEVER, |after| self.now + after));
