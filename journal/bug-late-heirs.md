@@ -76,4 +76,5 @@ from the coordinators and lack the latest configuration. Heirs follow when that 
 
 A race showed that an heir which does not wait for a foreign node becomes a second owner, so it waits again. Another found [a cordoned instance passed over](bug-cordon.md) for an heir that nobody could tell.
 The rest was read, and its races run. A second review showed the same of an heir that passes a foreign worker with no lease, and undid that.
-The rule for a change that nobody has reported yet has had no second reader.
+A second reader found that the race for a change that nobody has reported yet fails without its rule, and that seed 1000008140001603 fails before it and passes after.
+By reading, the rule only orders instances that all lack the configuration, and never leaves a slot with no heir. An instance that is heard, hears no coordinator and lacks the configuration still comes before a cordoned one that has it, as it did before.

@@ -299,4 +299,4 @@ None had two owners, or a packet that was doubled, reordered, remapped or given 
 | A switch that was listed and exited before it had a table: [kept-udp](bug-kept-udp.md) | 8110001141, 8110001933, 220000508300000584, 220000508300000963 |
 | What is left of [drifting-ages](bug-drifting-ages.md) | 221000508400000117, 70000001840000586, 70000001840000611, 2630000001820000298, 2630000001820000517, 2631000001830000401, 2631000001830001396 |
 | [last-voters](bug-last-voters.md). The leases stayed lapsed under a new leader, until the switches were back or forgotten. | 71000008300000047, 71000008300000167, 71000008300000173, 71000008300000485 |
-| A switch that could not finish resigning had not exited 12 s after the healing. With a lease of 2 s that is just its own bound, which the simulator's wait gives no allowance for drift (by arithmetic). The wait was left as it is. | 220000508300000558, 220000508300000704, 220000508300000710 |
+| A switch that could not finish resigning had not exited 12 s after the healing. It overstayed its own bound, and the simulator timed that by the wrong clock: [late-exit](bug-late-exit.md), and mended | 220000508300000558, 220000508300000704, 220000508300000710 |

@@ -1,0 +1,27 @@
+# late-exit: a switch that cannot finish resigning exits later than its drain timeout and five leases
+
+**Mended.**
+
+## How it showed
+In seeds 220000508300000558, 220000508300000704 and 220000508300000710 a switch had not exited 12 s after the faults had healed. That was its drain timeout and five leases, which D66 [promises](../docs/promises.md). The first seed has true clocks.
+
+## Cause
+The switch set no timer for giving up. It noticed at its next turn, which for an idle switch is up to an eighth of a lease later.
+
+The simulator's check was wrong too. It waited 12 s of true time from the healing, whatever the lease and whenever the signal had come. With short leases that let a switch overstay by seconds.
+With the default lease it could fail a switch that was on time by a clock 4% slow.
+
+## Fix
+The switch wakes to give up 5 ms before its time is over.
+
+The check gives each switch its drain timeout and five leases from its signal, by its host's clock, and looks every 20 ms. One that was frozen until the healing has 20 ms to wake.
+That is the clock by which a service manager times it. To allow for a clock a tenth slow, the switch would have to give up nearly 4 s sooner at the defaults, and lose packets that it could have delivered.
+
+## Cost
+A switch that gives up does so 5 ms to an eighth of a lease sooner. A host that takes over 5 ms to wake it and end the process is late by the rest. The shipped program was not timed.
+
+## Tests
+`and_exits_within_its_drain_timeout_and_five_leases` in `crates/sim/tests/races/switches.rs` fails without the fix. The three seeds are in `failed-seeds.txt`.
+
+## Review
+Neither the fix nor the new check has had a second reader. The check is looser than the old one only for a slow clock, a lease of 2 s, and a signal within half a second of the healing.
