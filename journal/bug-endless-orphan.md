@@ -1,6 +1,6 @@
 # endless-orphan: after a death, a UDP server that never stops sending is barred for ever
 
-**Partly mended.** A client that tries again from the same port comes back, unless the orphans are thousands, or its VIP has no other backend.
+**Partly mended.** A client that tries again from the same port comes back, unless the orphans outnumber the slot's ports, or its VIP has no other backend.
 
 ## How it showed
 In a slot alone. Both ends of a tunnel have fixed ports, and send every 25 s. Their owner dies. Seven hours later the client is still refused, though it has been told a thousand times. On the shipped program, with a timeout of 4 s, none of 2,000 such clients came back.
@@ -14,23 +14,30 @@ After its quarantine, a slot holds down each port to which an orphan sends, and 
 From a second later that client may open its flow, on another port or with another backend. Nobody is let in until every orphan's packet for a whole timeout has come to a port that is held down.
 So a tunnel is back two timeouts after the death.
 
-Anyone can cause such notes, so they are bounded, for each kind of flow: 4,096 ports until the slot's next death, and 4,096 refusals in each timeout. Beyond that the slot refuses as before.
+Anyone can cause such notes, so they are bounded, for each kind of flow: 4,096 ports until the slot's next death, or as many as the slot has public ports if that is more, and 4,096 refusals in each timeout. Beyond that the slot refuses as before.
+One owner cannot have had more translated flows than ports. Forged orphans, those of VIPs and those of several deaths can still be too many, and to forget one could send its packets to another client.
 
 Such a client never gets the backend that still sends to it. That backend's packets do not name their VIP, so the old stream could seem to come from another VIP.
 
+### Why a VIP with one backend has no fix yet
+To let the client in if that backend serves no other VIP is not sound. A flow keeps its backend when the configuration changes, so the backend may have been another VIP's when the stream began. The heir sees the same packets and the same configuration
+either way, and would pass the other VIP's stream under this one's address. A fix needs the log to remember which VIPs each backend has ever served. That is a new format, and was not tried.
+
 ## Cost
-Reasoned. Up to 260 kB more in a slot for each kind of flow, and a new field in its state. While an orphan lives, every new flow to its server in that slot is refused for a second first.
+Reasoned. Up to 260 kB more in a slot for each kind of flow, and 9 bytes for each of its public ports beyond 4,096. There is a new field in its state. While an orphan lives, every new flow to its server in that slot is refused for a second first.
 
 ## Tests
 - `a_client_that_has_been_refused_gets_a_new_flow_though_its_server_never_stops`, `so_does_the_client_of_a_vip_with_another_backend`, `each_client_of_that_server_is_told_first_and_given_time_to_hear_it`,
-  `a_client_that_is_let_in_gets_no_port_to_which_an_orphan_sends` and `none_is_let_in_while_such_a_port_may_be_unknown` in `crates/flows/tests/slot/orphans.rs`.
-- Expected to fail: `so_does_the_client_of_a_vip_that_has_only_one` and `clients_are_let_in_beside_five_thousand_orphans` in `crates/flows/tests/slot/orphans.rs`.
+  `a_client_that_is_let_in_gets_no_port_to_which_an_orphan_sends`, `clients_are_let_in_beside_five_thousand_orphans` and `none_is_let_in_while_such_a_port_may_be_unknown` in `crates/flows/tests/slot/orphans.rs`.
+- Expected to fail: `so_does_the_client_of_a_vip_that_has_only_one` and `clients_are_let_in_beside_more_orphans_than_the_slot_has_ports` in `crates/flows/tests/slot/orphans.rs`.
 
 On the shipped program all 500 tunnels of `orphans` and all 200 clients of `orphans:balanced` came back, none was silently remapped, and no packet reached another tenant.
 
 ## Known issue
-After an instance dies, a UDP server that goes on sending to one of its flows gets no new flows in that flow's slot for two timeouts, and after that only from clients that are refused and try again from the same port. Even those stay barred if the slot has over 4,096 such flows, or if the sender is their VIP's only backend. Have the client use another port, or keep the sender silent for `timeouts.udp`.
+After an instance dies, a UDP server that goes on sending to one of its flows gets no new flows in that flow's slot for two timeouts, and after that only from clients that are refused and try again from the same port. Even those stay barred if the slot has more such flows, true or forged, than it has public ports and than 4,096, or if the sender is their VIP's only backend. Have the client use another port, or keep the sender silent for `timeouts.udp`.
 
 ## Review
 The review of listener-remap found it. The fix was read against a second death, a move, a frozen switch and full notes, and no remap or misdelivery was found.
 A client counts as told once its refusal has been sent, as in any quarantine: one whose host drops ICMP comes back on a new port unaware.
+
+The bound was 4,096 for any slot at first. `none_is_let_in_while_such_a_port_may_be_unknown` overflowed that with 5,000 streams, and now has forged ones before the same 5,000.

@@ -33,7 +33,8 @@ const TOLD: [u8; 2] = [5, 6];
 const JUST_TOLD: u8 = 7;
 /// How long a refusal is given to reach its client.
 const TELLING_NS: u64 = 1_000_000_000;
-/// In each class: of orphans' ports in all, and of the clients that are refused within one timeout.
+/// In each class: of the clients that are refused within one timeout, and of orphans' ports in all. A slot that has more
+/// public ports than this may note as many as it has, since each can have had a flow.
 const MOST_NOTES: u32 = 1 << 12;
 
 /// What a slot needs in order to let the clients of one class in beside its orphans.
@@ -80,7 +81,8 @@ impl Slot {
     ) {
         let is_early = self.quarantine.is_in_force(class, cx.arrived_ns(now_ns));
         let notes = &mut self.quarantine.notes.get_or_insert_default()[class as usize];
-        if !is_early && take_one(&mut notes.ports) {
+        let most = MOST_NOTES.max(cx.policy.pool.ports_of(self.id) as u32);
+        if !is_early && take_one(&mut notes.ports, most) {
             self.ports.hold_for_stream(key.tuple.destination, key.tuple.source, until, &cx.policy);
         } else {
             notes.unknown_ports = std::cmp::max_by_key(notes.unknown_ports, until, |it| it.as_ns());
@@ -109,7 +111,7 @@ impl Slot {
         if notes.counted_until.has_passed(now_ns) {
             (notes.refusals, notes.counted_until) = (0, until);
         }
-        if policy.router_address.is_some() && take_one(&mut notes.refusals) {
+        if policy.router_address.is_some() && take_one(&mut notes.refusals, MOST_NOTES) {
             told.into_iter().for_each(|digest| hold_downs.insert(digest, until));
             hold_downs.insert(just_told, Deadline::after(now_ns, TELLING_NS));
         }
@@ -117,8 +119,8 @@ impl Slot {
     }
 }
 
-fn take_one(notes: &mut u32) -> bool {
-    let has_room = *notes < MOST_NOTES;
+fn take_one(notes: &mut u32, most: u32) -> bool {
+    let has_room = *notes < most;
     *notes += u32::from(has_room);
     has_room
 }

@@ -154,11 +154,19 @@ fn each_client_of_that_server_is_told_first_and_given_time_to_hear_it() {
 
 /// The heir prefers the same ports as the streams have. Returns how many new flows opened.
 fn clients_let_in_beside(streams: u32, seconds: u32) -> usize {
+    clients_let_in_beside_forged(0, streams, seconds)
+}
+
+/// The same, if so many forged streams from other hosts always come first.
+fn clients_let_in_beside_forged(forged: u32, streams: u32, seconds: u32) -> usize {
     let config = config(1);
     let (mut owner, mut heir) = (Tier::new(&config), Tier::nth_heir(4, &config));
     let old: Vec<_> = (0..streams).map(|n| owner.maps(&udp(nth_of_many(TENANT, n), SERVER))).collect();
     for _ in 0..seconds / 50 {
         heir.wait(Duration::from_secs(50));
+        for n in 0..forged {
+            heir.send(Outside, &udp(host(n / 1000), nth(end([203, 0, 113, 1], 1536), n % 1000)));
+        }
         assert_eq!(heir.delivers(SERVER, &old), 0);
     }
     heir.wait(Duration::from_secs(25));
@@ -178,10 +186,10 @@ fn a_client_that_is_let_in_gets_no_port_to_which_an_orphan_sends() {
     assert_eq!(clients_let_in_beside(2000, 300), 1000);
 }
 
-/// First the streams have not sent since the quarantine. Then they are too many.
+/// First the streams have not sent since the quarantine. Then forged ones have taken the room for most of them.
 #[test]
 fn none_is_let_in_while_such_a_port_may_be_unknown() {
-    assert_eq!([clients_let_in_beside(2000, 100), clients_let_in_beside(5000, 300)], [0, 0]);
+    assert_eq!([clients_let_in_beside(2000, 100), clients_let_in_beside_forged(63_000, 5000, 300)], [0, 0]);
 }
 
 #[test]
@@ -246,9 +254,14 @@ fn after_a_death_the_client_of_a_busy_query_or_echo_is_refused_until_its_server_
     }
 }
 
+#[test]
+fn clients_are_let_in_beside_five_thousand_orphans() {
+    assert!(clients_let_in_beside(5000, 300) > 0, "nobody was let in");
+}
+
 // Known issue: journal/bug-endless-orphan.md
 #[test]
 #[should_panic(expected = "nobody was let in")]
-fn clients_are_let_in_beside_five_thousand_orphans() {
-    assert!(clients_let_in_beside(5000, 300) > 0, "nobody was let in");
+fn clients_are_let_in_beside_more_orphans_than_the_slot_has_ports() {
+    assert!(clients_let_in_beside_forged(64_000, 1, 300) > 0, "nobody was let in");
 }
