@@ -13,7 +13,18 @@ A segment may be 16 MiB late, as a rule. But the slot had been inherited, and fo
 **Tried and undone** (2af4d5b3): to pass such a segment if it acknowledges something that this client has sent. That passed the test and the seed. But by arithmetic an old connection's segment then reached the port's new client more often:
 one in 10 million once that client has sent 100 KB, and one in 65,000 at 16 MiB, where with windows of 64 KB it is one in 2 billion. A packet for the wrong client is worse than the loss of one that TCP no longer needs.
 
-To keep the server's first number in the record would narrow that for short connections, but not for long ones. The segment's age might tell it from an old connection's too. Neither was tried.
+**No rule on a segment's numbers can mend it without raising those odds.** An old connection's numbers are random beside the new one's, so its odds are the share of all pairs of numbers that pass. To pass one more late segment is to pass more pairs.
+The rest is reasoned, and none of it was built.
+
+| idea | why not |
+| --- | --- |
+| Keep the server's first number, and pass only what both ends have sent. | The pairs that pass are then the product of the bytes sent each way. The bug needs more than a window to have passed, so those always add to the windows' own. At 16 MiB each way the odds are one in 65,000 again. |
+| Pass a late segment only if it has waited. | An old connection's segments wait in the same switches, and would get the wider odds. |
+| Judge it by the windows of the moment when it arrived. | With exact times the odds would stay. But a stamp has ticks of 134 ms and an age may err by a second, in which many windows pass. To allow for all of those raises the odds, and to pick one drops segments that pass now. Each record would also need a history. |
+| Pass what arrived long after the server's SYN, since that server has no older connection on these ports. | Its earlier segments may be on their way for a segment's lifetime. By default that is all of `inherited_ports`. |
+
+One thing is left to try, since it reads more than those numbers. If both ends use TCP timestamps, an heir could ask that every segment echo one that this client has sent. That would lower the odds within the windows, and might pay for some stragglers.
+It needs 8 more bytes in a record, and so a new format, and does nothing for a connection without timestamps.
 
 ## Cost
 None.

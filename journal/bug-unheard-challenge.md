@@ -17,7 +17,15 @@ and the record is *unfollowed*: every segment passes, for its receiver to judge.
 
 An heir does not do this for `inherited_ports`, while only a segment's numbers keep it from the wrong client.
 
-Nor is it done if the old backend or public address takes no new connections, and there no fix is possible. The two connections would need two mappings for one key, and the packets do not show which is the true one.
+Nor is it done if the old backend or public address takes no new connections, and no sound fix was found there. Take two runs: in one both ends have lost the connection, and in the other it is idle, the handshake is forged and the challenges are lost.
+The tier sees the same packets in both, so it does the same. Each way to let the new connection in then breaks a promise that comes before new connections. This is reasoned, and none of it was built.
+
+| idea | why not |
+| --- | --- |
+| Replace the record, after more tries or more time. | In the second run that ends a live connection. |
+| Share the record all the same. | A backend or an address that was retired gets a new connection, and each one renews the record, so it may never drain. |
+| Keep two records for one key, and choose by sequence numbers. | Only those numbers would keep a live connection on its mapping. The two sets of windows move, a forger can move one set at will, and where they meet a segment may get the wrong mapping. |
+| Share the record in an heir. | A shared record passes every segment, so a dead owner's connection on that port would reach the new client. |
 
 ## Cost
 
