@@ -1,6 +1,6 @@
 # silent-switch: the tier has to guess what a silent switch has been sent
 
-**Partly mended.** No flow is remapped any more, and no packet reaches another client. A TCP flow may still be reset, and the fix [refuses new UDP](bug-kept-udp.md).
+**Partly mended.** No flow is remapped any more, and no packet reaches another client. No established connection is ended either. A handshake at a VIP may still be reset, and the fix [refuses new UDP](bug-kept-udp.md).
 
 ## How it showed
 All of a UDP flow's packets went to a switch that was frozen or cut off, for longer than the flow's timeout and 9 s, and the flow's port or room was wanted. The flow gave way. Its client's next packet, by *another* switch,
@@ -16,11 +16,18 @@ The rule that refused the waiting packets of a flow that had given way is gone.
 The wait ends when the switch speaks, joins again, leaves or is forgotten. No timer can end it: up to any moment, a switch that has died looks the same as
 one that will wake just afterwards, with packets of any flow that seems idle. `ferry forget` is the operator's word that it will not. Packets that were sent to a switch that does die keep no flow alive.
 
-TCP still gives way, since otherwise one dead switch would stop every new connection. Such a flow is reset, and never remapped.
+At first all TCP still gave way, and was reset, lest one dead switch stop every new connection. That ended an open flow for a new one's sake, and was not needed: nearly all connections close, and a closed one can give way without harm.
+So now only two kinds of record do: a closed connection, and a handshake at a VIP.
+
+The handshake is what is left. Its last step may be in the silent switch, and a forged one looks the same until that wakes. If such handshakes were kept, any trickle of forged SYNs would fill the VIP's share of the room for as long as a switch is dead.
+That would stop the VIP and block a drain, which is [syn-flood](bug-syn-flood.md) again, and `a_flood_of_syns_holds_little_room` forbids it. No backend has accepted such a connection, so its reset is a late refusal.
 
 ## Cost
 One dead switch that nobody forgets stops new UDP and pings once they have used up their share. That is a bug of its own, [kept-udp](bug-kept-udp.md).
 An heir takes none at all meanwhile. Kept flows count against a drain, up to three quarters of the room.
+
+TCP that falls idle, is never answered, or ends by a reset that cannot be checked, keeps its port and its room meanwhile too. Those can take the last quarter, and new TCP is then refused. A host that scans is held to its [share](bug-port-scan.md), as before.
+Each packet that leaves the fast path reads its record's phase once more, which was not timed.
 
 When a quarantine runs out, its worker asks every switch once more. A slot's state has a new field and a new list.
 
@@ -28,16 +35,17 @@ When a quarantine runs out, its worker asks every switch once more. A slot's sta
 - `such_a_flow_is_not_remapped_when_its_packets_turn_to_another_switch`, `nor_is_a_dead_owners_flow_whose_packets_waited_in_a_frozen_switch_all_through_the_quarantine` and
   `an_heir_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_that_is_forgotten` in `crates/sim/tests/races/remaps.rs`.
 - `a_stream_that_only_a_silent_switch_has_seen_reaches_no_other_tenant_though_ports_are_short` and `udp_that_cannot_end_leaves_tcp_the_last_quarter_of_the_ports_and_of_the_room` in `crates/flows/tests/slot/overdue.rs`.
-- Expected to fail: `a_connection_whose_packet_has_waited_for_longer_is_not_ended` in `crates/flows/tests/slot/overdue.rs`.
+- `a_connection_whose_packet_has_waited_for_longer_is_not_ended`, `an_established_connection_keeps_its_port_and_its_room_and_a_new_one_is_refused` and `one_at_a_vip_keeps_its_backend_too` in `crates/flows/tests/slot/overdue.rs`.
+- Expected to fail: `a_handshake_at_a_vip_whose_last_step_has_waited_is_not_ended` in `crates/flows/tests/slot/overdue.rs`.
 
 The simulator's checker has lost its excuses for UDP that gave way. It judges each remap again at the end of the run, across a death too, when frozen switches have read their packets:
 `the_checker_accepts_what_comes_out_after_a_death_beside_a_frozen_switch` and its mutant keep that so. It, the runner's judge and the audit now let a quarantine outlast a fault that may silence a switch, and the simulated operator
 forgets a dead switch if new UDP is refused.
 
-On the shipped program the three `silent-switch` cases hold, and an heir still refuses DNS for under 5.2 s.
+On the shipped program the three `silent-switch` cases hold, and an heir still refuses DNS for under 5.2 s. They carry only UDP, so the rule for TCP has not been shown there.
 
 ## Known issue
-If ports or room are short while a switch is frozen or cut off, a TCP connection whose packets all wait in that switch for its timeout and 9 s more is reset. Have the router leave a silent switch within seconds.
+While a switch is frozen or cut off, a connection to a VIP whose handshake's last step waits in that switch may be reset before its backend has accepted it. That takes a worker with over a quarter of its `max_flows`, a flood of SYNs, or the same client's port at another VIP with that backend, and a wait of the handshake's timeout and up to 9 s more. The timeout is 4 s in a flood or a crowded worker. Have the router leave a silent switch within seconds.
 
 ## Review
 No remap and no packet to a wrong client was found, by reading; `answered_ns` only keeps a watermark that was true. The fix brought [kept-udp](bug-kept-udp.md), which only refuses, so it stays.
@@ -45,5 +53,7 @@ No remap and no packet to a wrong client was found, by reading; `answered_ns` on
 The three checkers excused a long quarantine after any fault of the coordinators or the log. Now they do so only if a switch has come or gone too, or in the simulator if a move has begun. A second reader found, by reading, that each now excuses only what it did before, or less.
 They are still wider than the rule. The simulator allows three leases and half a second after every other fault but an instance's crash, and all three allow for faults on paths other than the heir's.
 So there they could hide a late end with no silent switch, and only runs with no such fault, like `a_quarantine_ends_soon_after_its_timeout`, would show it. The simulated operator forgets only a switch that is dead for good.
+
+Two tests had an unanswered connection give up its port and its room. They now ask that of a closed one, at the same moments.
 
 The tests that were inverted asserted the old rule, and the two mutants that were deleted went with their code. In the three races of a waiting reply, that reply now arrives long after its flow has ended, so its refusal is not [late-reply](bug-late-reply.md).

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferry_flows::{Discard, Verdict};
-use ferry_wire::Side::{Outside, Tenants};
+use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::Timeouts;
 
 use crate::streams::{PORT, first_of_slot};
@@ -40,19 +40,41 @@ fn udp_is_kept_even_if_they_are_wanted() {
     assert_eq!(tier.maps(&request), PORT);
 }
 
-/// Slot 0's only port is a connection's, and a switch has been silent for this long since that timed out.
-fn with_tcp_overdue_by(time: Duration) -> Tier {
-    let (mut tier, silence) = (Tier::new(&config(64_000)), Timeouts::default().tcp_transitory + time);
-    tier.maps(&first_of_slot(&tier, |client| tcp(client, SERVER, SYN, 0, 0)));
+fn with_a_switch_silent_for(silence: Duration, mut tier: Tier) -> Tier {
     tier.wait(silence);
     (tier.cx.lag, tier.cx.patience) = (silence, PATIENCE);
     tier.expire();
     tier
 }
 
+/// Slot 0's only port is a connection's. Its server has sent these, and its client has answered any SYN.
+fn with_tcp(answers: &[Vec<u8>]) -> Tier {
+    let mut tier = Tier::new(&config(64_000));
+    let syn = first_of_slot(&tier, |client| tcp(client, SERVER, SYN, 0, 0));
+    tier.maps(&syn);
+    for answer in answers {
+        tier.forwards(Outside, answer, Tenants);
+        if *answer == tcp(SERVER, PORT, SYN_ACK, 0, 1) {
+            tier.maps(&tcp(Seen::read(&syn).source, SERVER, ACK, 1, 1));
+        }
+    }
+    tier
+}
+
+/// A switch has been silent for this long since that connection timed out.
+fn with_tcp_overdue_by(time: Duration) -> Tier {
+    with_a_switch_silent_for(Timeouts::default().tcp_transitory + time, with_tcp(&[]))
+}
+
+/// The same, but the connection had been reset. Here its record lasts only as long as a hold-down.
+fn with_closed_tcp_overdue_by(time: Duration) -> Tier {
+    let tier = with_tcp(&[tcp(SERVER, PORT, SYN_ACK, 0, 1), tcp(SERVER, PORT, RST, 1, 0)]);
+    with_a_switch_silent_for(HOLD_DOWN + time, tier)
+}
+
 #[test]
-fn tcp_gives_its_port_to_a_new_flow_once_the_workers_patience_is_over() {
-    let mut tier = with_tcp_overdue_by(PATIENCE - MILLISECOND);
+fn closed_tcp_gives_its_port_to_a_new_flow_once_the_workers_patience_is_over() {
+    let mut tier = with_closed_tcp_overdue_by(PATIENCE - MILLISECOND);
     let syn = first_of_slot(&tier, |client| tcp(client, CLIENT, SYN, 0, 0));
     tier.answers(Tenants, &syn, Discard::PortsFull);
     tier.wait(MILLISECOND);
@@ -61,22 +83,68 @@ fn tcp_gives_its_port_to_a_new_flow_once_the_workers_patience_is_over() {
 
 #[test]
 fn and_its_room_if_that_is_wanted() {
-    let mut tier = with_tcp_overdue_by(PATIENCE);
-    assert_eq!(tier.counts(), (1, 1));
+    let mut tier = with_closed_tcp_overdue_by(PATIENCE);
+    assert_eq!(tier.counts(), (0, 1));
     tier.cx.wants_room = true;
     tier.expire();
     assert_eq!(tier.counts(), (0, 0));
 }
 
 /// The server's answer came in time, and has waited in the silent switch.
-// Known issue: journal/bug-silent-switch.md
 #[test]
-#[should_panic(expected = "a live connection gave way")]
 fn a_connection_whose_packet_has_waited_for_longer_is_not_ended() {
     let mut tier = with_tcp_overdue_by(PATIENCE);
     (tier.cx.wants_room, tier.cx.age) = (true, tier.cx.lag);
     let verdict = tier.send(Outside, &tcp(SERVER, PORT, SYN_ACK, 0, 1)).0;
     assert_eq!(verdict, Verdict::Forward(Tenants), "a live connection gave way");
+}
+
+#[test]
+fn an_established_connection_keeps_its_port_and_its_room_and_a_new_one_is_refused() {
+    for flags in [ACK, FIN_ACK] {
+        let tier = with_tcp(&[tcp(SERVER, PORT, SYN_ACK, 0, 1), tcp(SERVER, PORT, flags, 1, 1)]);
+        let mut tier = with_a_switch_silent_for(HOUR * 24, tier);
+        tier.cx.wants_room = true;
+        tier.expire();
+        let syn = first_of_slot(&tier, |client| tcp(client, CLIENT, SYN, 0, 0));
+        tier.answers(Tenants, &syn, Discard::PortsFull);
+        tier.cx.age = tier.cx.lag;
+        tier.forwards(Outside, &tcp(SERVER, PORT, flags, 1, 1), Tenants);
+    }
+}
+
+/// Its backend has answered the client's SYN.
+fn with_a_handshake_at_a_vip() -> Tier {
+    let mut tier = Tier::new(&config(1));
+    tier.balances(&tcp(CLIENT, VIP, SYN, 0, 0));
+    tier.forwards(Backends, &tcp(BACKEND, CLIENT, SYN_ACK, 0, 1), Outside);
+    tier
+}
+
+/// The other VIP has no other backend, and the worker is crowded.
+#[test]
+fn one_at_a_vip_keeps_its_backend_too() {
+    let mut tier = with_a_handshake_at_a_vip();
+    tier.balances(&tcp(CLIENT, VIP, ACK, 1, 1));
+    let mut tier = with_a_switch_silent_for(HOUR * 24, tier);
+    (tier.cx.wants_room, tier.cx.is_crowded) = (true, true);
+    tier.balances(&tcp(SERVER, VIP, SYN, 0, 0));
+    tier.expire();
+    tier.answers(Outside, &tcp(CLIENT, OTHER_VIP, SYN, 0, 0), Discard::BackendClash);
+    tier.cx.age = tier.cx.lag;
+    assert_eq!(tier.balances(&tcp(CLIENT, VIP, ACK, 1, 1)), BACKEND);
+}
+
+/// The client's ACK came in time, and has waited in the silent switch.
+// Known issue: journal/bug-silent-switch.md
+#[test]
+#[should_panic(expected = "a handshake gave way")]
+fn a_handshake_at_a_vip_whose_last_step_has_waited_is_not_ended() {
+    let silence = Timeouts::default().tcp_transitory + PATIENCE;
+    let mut tier = with_a_switch_silent_for(silence, with_a_handshake_at_a_vip());
+    (tier.cx.wants_room, tier.cx.age) = (true, silence);
+    let verdict = tier.send(Outside, &tcp(CLIENT, VIP, ACK, 1, 1)).0;
+    assert_eq!(verdict, Verdict::Forward(Backends), "a handshake gave way");
 }
 
 #[test]
