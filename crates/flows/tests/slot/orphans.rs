@@ -165,7 +165,7 @@ fn clients_let_in_beside_forged(forged: u32, streams: u32, seconds: u32) -> usiz
     for _ in 0..seconds / 50 {
         heir.wait(Duration::from_secs(50));
         for n in 0..forged {
-            heir.send(Outside, &udp(host(n / 1000), nth(end([203, 0, 113, 1], 1536), n % 1000)));
+            heir.send(Outside, &udp(host(n / 1000), end([203, 0, 113, 1], 1536 + (n % 1000) as u16)));
         }
         assert_eq!(heir.delivers(SERVER, &old), 0);
     }
@@ -263,5 +263,5 @@ fn clients_are_let_in_beside_five_thousand_orphans() {
 #[test]
 #[should_panic(expected = "nobody was let in")]
 fn clients_are_let_in_beside_more_orphans_than_the_slot_has_ports() {
-    assert!(clients_let_in_beside_forged(64_000, 1, 300) > 0, "nobody was let in");
+    assert!(clients_let_in_beside_forged(70_000, 1, 300) > 0, "nobody was let in");
 }
