@@ -138,6 +138,20 @@ fn an_overdue_connection_gives_up_its_room() {
     assert!(script.wait(s(12)).counter(A, "flows") <= 4);
 }
 
+/// The server's SYN waits for the timeout and far more than the worker's patience. Only the checker judges.
+#[test]
+fn a_tenants_handshake_is_kept_for_an_answer_that_waits_though_its_room_is_wanted() {
+    let mut setup = Setup::plain(1);
+    setup.config.limits.max_flows_per_instance = 16;
+    let script = &mut Script::silent(setup, 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    (0..8).for_each(|_| _ = script.world.traffic.open(SlotId(0), true, true));
+    script.wait(ms(100)).now(&SWITCHES[..1], Harm::Freeze, s(20)).wait(ms(10));
+    script.world.traffic.open(SlotId(0), true, true);
+    script.world.traffic.switches = vec![SwitchId(0)];
+    script.wait(s(21)).end();
+}
+
 #[test]
 fn udp_flows_end_again_once_a_dead_switch_is_forgotten() {
     let script = &mut quiet();
