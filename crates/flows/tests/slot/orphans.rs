@@ -259,6 +259,12 @@ fn clients_are_let_in_beside_five_thousand_orphans() {
     assert!(clients_let_in_beside(5000, 300) > 0, "nobody was let in");
 }
 
+/// So it is the bound that keeps them out beside a few more, and not the forging.
+#[test]
+fn and_beside_forged_ones_too_while_all_have_room() {
+    assert_eq!(clients_let_in_beside_forged(58_000, 5000, 300), 1000);
+}
+
 // Known issue: journal/bug-endless-orphan.md
 #[test]
 #[should_panic(expected = "nobody was let in")]
