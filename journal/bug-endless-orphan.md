@@ -24,7 +24,8 @@ To let the client in if that backend serves no other VIP is not sound. A flow ke
 either way, and would pass the other VIP's stream under this one's address. A fix needs the log to remember which VIPs each backend has ever served. That is a new format, and was not tried.
 
 ## Cost
-Reasoned. Up to 260 kB more in a slot for each kind of flow, and 9 bytes for each of its public ports beyond 4,096. There is a new field in its state. While an orphan lives, every new flow to its server in that slot is refused for a second first.
+Reasoned. For each of the three kinds of flow, up to 260 kB more in a slot, and 9 bytes for each of its public ports beyond 4,096. A forger can cause all that after a death, and `max_flows` does not count it.
+It is 27 bytes a port, where a flow's record has 59: at Harborline, with 1,024 slots, the ports' notes can take 650 kB in a slot, or 17 MB for one dead instance. There is a new field in its state. While an orphan lives, every new flow to its server in that slot is refused for a second first.
 
 ## Tests
 - `a_client_that_has_been_refused_gets_a_new_flow_though_its_server_never_stops`, `so_does_the_client_of_a_vip_with_another_backend`, `each_client_of_that_server_is_told_first_and_given_time_to_hear_it`,
@@ -41,3 +42,5 @@ The review of listener-remap found it. The fix was read against a second death, 
 A client counts as told once its refusal has been sent, as in any quarantine: one whose host drops ICMP comes back on a new port unaware.
 
 The bound was 4,096 for any slot at first. `none_is_let_in_while_such_a_port_may_be_unknown` overflowed that with 5,000 streams, and now has forged ones before the same 5,000.
+A second reader found that as strict: with 58,000 forged ones in place of 63,000 every client is let in, so it is the bound that keeps them out. That is `and_beside_forged_ones_too_while_all_have_room` in `crates/flows/tests/slot/orphans.rs`.
+It and the test of five thousand fail with the old bound. `orphans` and `orphans:balanced` held again.

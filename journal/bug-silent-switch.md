@@ -1,6 +1,6 @@
 # silent-switch: the tier has to guess what a silent switch has been sent
 
-**Partly mended.** No flow is remapped any more, and no packet reaches another client. No established connection is ended either. A handshake at a VIP may still be reset, and the fix [refuses new UDP](bug-kept-udp.md).
+**Partly mended.** No flow is remapped any more, and no packet reaches another client. No established connection is ended either. A handshake at a VIP may still be reset, and the fix [refuses new UDP, and in the end new TCP](bug-kept-udp.md).
 
 ## How it showed
 All of a UDP flow's packets went to a switch that was frozen or cut off, for longer than the flow's timeout and 9 s, and the flow's port or room was wanted. The flow gave way. Its client's next packet, by *another* switch,
@@ -16,7 +16,7 @@ The rule that refused the waiting packets of a flow that had given way is gone.
 The wait ends when the switch speaks, joins again, leaves or is forgotten. No timer can end it: up to any moment, a switch that has died looks the same as
 one that will wake just afterwards, with packets of any flow that seems idle. `ferry forget` is the operator's word that it will not. Packets that were sent to a switch that does die keep no flow alive.
 
-At first all TCP still gave way, and was reset, lest one dead switch stop every new connection. That ended an open flow for a new one's sake, and was not needed: nearly all connections close, and a closed one can give way without harm.
+At first all TCP still gave way, and was reset, lest one dead switch stop every new connection. That ended an open flow for a new one's sake, which the promises put the other way round. Most connections close, and a closed one can give way without harm. The others have their [cost](#cost).
 So now only two kinds of record do: a closed connection, and a handshake at a VIP.
 
 The handshake is what is left. Its last step may be in the silent switch, and a forged one looks the same until that wakes. If such handshakes were kept, any trickle of forged SYNs would fill the VIP's share of the room for as long as a switch is dead.
@@ -26,8 +26,23 @@ That would stop the VIP and block a drain, which is [syn-flood](bug-syn-flood.md
 One dead switch that nobody forgets stops new UDP and pings once they have used up their share. That is a bug of its own, [kept-udp](bug-kept-udp.md).
 An heir takes none at all meanwhile. Kept flows count against a drain, up to three quarters of the room.
 
-TCP that falls idle, is never answered, or ends by a reset that cannot be checked, keeps its port and its room meanwhile too. Those can take the last quarter, and new TCP is then refused. A host that scans is held to its [share](bug-port-scan.md), as before.
+TCP that falls idle, is never answered, or ends by a reset that cannot be checked, keeps its port and its room meanwhile too. Those can take the last quarter, and new TCP is then refused. A host that scans is held to its [share](bug-port-scan.md), as before, but even a slow one now reaches it.
 Each packet that leaves the fast path reads its record's phase once more, which was not timed.
+
+How soon was measured in one slot with one address and a 384th of Harborline's translated traffic: 469 connections of 30 s and 52 UDP flows each second, from many hosts alike, for up to two hours after the death.
+The scan is one host's, and stands for 5,000 SYNs a second in the whole tier. Harborline's scenario has no unanswered SYNs, so those shares are guesses.
+
+| SYNs never answered | scan | first UDP refused | first TCP refused | half of new TCP refused |
+| --- | --- | --- | --- | --- |
+| none, or 0.1% | no | 7 min | not in 2 h | |
+| none | yes | 5 min | not in 2 h | |
+| 1% | no | 6 min | 62 min | 106 min |
+| 1% | yes | 4 min | 26 min | 71 min |
+| 5% | no | 4 min | 15 min | 23 min |
+| 5%, while all TCP gave way | either | 5 to 6 min | not in 50 min | |
+
+With no switch silent, 5% and the scan had nothing refused. The rest is arithmetic. Memory is still bounded by `max_flows`. Harborline's translated flows cannot fill that, since it has 25 million ports and room for 320 million.
+A tier with more ports than room can fill it, and kept TCP then counts against a drain up to all of the room.
 
 When a quarantine runs out, its worker asks every switch once more. A slot's state has a new field and a new list.
 
@@ -36,6 +51,7 @@ When a quarantine runs out, its worker asks every switch once more. A slot's sta
   `an_heir_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_that_is_forgotten` in `crates/sim/tests/races/remaps.rs`.
 - `a_stream_that_only_a_silent_switch_has_seen_reaches_no_other_tenant_though_ports_are_short` and `udp_that_cannot_end_leaves_tcp_the_last_quarter_of_the_ports_and_of_the_room` in `crates/flows/tests/slot/overdue.rs`.
 - `a_connection_whose_packet_has_waited_for_longer_is_not_ended`, `an_established_connection_keeps_its_port_and_its_room_and_a_new_one_is_refused` and `one_at_a_vip_keeps_its_backend_too` in `crates/flows/tests/slot/overdue.rs`.
+- `a_tenants_handshake_is_kept_for_an_answer_that_waits_though_its_room_is_wanted` in `crates/sim/tests/races/watermark.rs`.
 - Expected to fail: `a_handshake_at_a_vip_whose_last_step_has_waited_is_not_ended` in `crates/flows/tests/slot/overdue.rs`.
 
 The simulator's checker has lost its excuses for UDP that gave way. It judges each remap again at the end of the run, across a death too, when frozen switches have read their packets:
@@ -55,5 +71,12 @@ They are still wider than the rule. The simulator allows three leases and half a
 So there they could hide a late end with no silent switch, and only runs with no such fault, like `a_quarantine_ends_soon_after_its_timeout`, would show it. The simulated operator forgets only a switch that is dead for good.
 
 Two tests had an unanswered connection give up its port and its room. They now ask that of a closed one, at the same moments.
+
+A second reader put the old rule back, and the three new tests of TCP failed. The two edited tests still pin the moment of giving way. The rule makes one dead switch refuse new TCP, which it did not before, and the Cost has the times.
+It stays: a refusal comes after an open flow, the alert pages after 30 s, and UDP has been refused for over ten minutes by then in each run. To let a tenant's unanswered SYN give way, as a VIP's does, would take away the cause in all those runs,
+but would reset a connection whose answer has waited for over four minutes.
+
+The simulator's checker judged a reset of TCP by when it came out, and so excused one whose packet had come in time and waited. It no longer does for a tenant's connection that has not begun to close, if each packet that the reset could answer came in time.
+With the old rule that fails the new race. It still excuses a handshake at a VIP, a connection that its client has begun to close, and a reset that could be for a late packet. 2,400 fresh seeds passed with it.
 
 The tests that were inverted asserted the old rule, and the two mutants that were deleted went with their code. In the three races of a waiting reply, that reply now arrives long after its flow has ended, so its refusal is not [late-reply](bug-late-reply.md).

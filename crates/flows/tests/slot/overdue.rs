@@ -113,6 +113,16 @@ fn an_established_connection_keeps_its_port_and_its_room_and_a_new_one_is_refuse
     }
 }
 
+/// Its client gave up a day ago. But nothing tells that from an answer which waits in a frozen switch.
+// Known issue: journal/bug-kept-udp.md
+#[test]
+#[should_panic(expected = "an unanswered SYN kept its port")]
+fn tcp_goes_on_opening_beside_a_dead_switch() {
+    let mut tier = with_tcp_overdue_by(HOUR * 24);
+    let syn = first_of_slot(&tier, |client| tcp(client, CLIENT, SYN, 0, 0));
+    assert_eq!(tier.send(Tenants, &syn).0, Verdict::Forward(Outside), "an unanswered SYN kept its port");
+}
+
 /// Its backend has answered the client's SYN.
 fn with_a_handshake_at_a_vip() -> Tier {
     let mut tier = Tier::new(&config(1));
