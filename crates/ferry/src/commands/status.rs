@@ -131,7 +131,7 @@ fn print_switches(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     if status.switches.iter().any(|switch| !switch.reachable) {
         writeln!(
             out,
-            "\tWARNING: while a switch is silent no UDP flow ends, so new UDP and DNS will be refused"
+            "\tWARNING: while a switch is silent no UDP flow ends, so new UDP and DNS will be refused, and in time TCP"
         )?;
         writeln!(out, "\tstart it, or `ferry forget` it if it is surely not running")?;
     }
