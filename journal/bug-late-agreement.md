@@ -1,32 +1,35 @@
 # late-agreement: a late next hop and a short wait for a core abort a move
 
-**Open.** The fix of [unanswered-release](bug-unanswered-release.md) brought it.
+**Mended.** The fix of [unanswered-release](bug-unanswered-release.md) brought it.
 
 ## How it showed
 From outside at 950b9b53, in the case `slow-hop:uneven`, whose next hop answers each marker after 0 to 100 ms. One move in 22 rescales was aborted as `deadline`, and the longest hold was 33.6 ms.
 Row D30 of [the promises](../docs/promises.md) says that a late next hop cannot abort a move. The tier and the next hop had two cores between them, and 0.1% of their time was stolen.
 
 ## Cause
-A source that has no answer may release only once its destination has agreed to keep packets back. It asks 10 ms before `hold_deadline`, and aborts if it has no agreement by then. So either party may stand still for less than 10 ms there, where a move whose next hop answers has 30.
-A source that is woken over 5 ms after the deadline aborts too.
+A source that has no answer may release only once its destination has agreed to keep packets back. It asked 10 ms before `hold_deadline`, and aborts if it has no agreement by then. So either party could stand still for less than 10 ms there, where a move whose next hop answers has 30.
+And a source that stalled for over 5 ms as its hold began aborted at 35 ms, since the wait for its marker had begun too late to fit.
 
-The simulator shows the first of these. The case does not measure waits for a core, so that one caused its abort is inferred.
+The simulator shows both. The case does not measure waits for a core, so that one caused its abort is inferred.
 
 For diagnosis the case was run 16 more times, and failed once, with a hold of 35.4 ms. At 6604b81c it held in 16 of 16, which is too few to tell the two apart. These rules are the same in both.
 But [copies of markers](bug-late-answer.md) give the case's next hop more to do on those two cores, and may have made it likelier.
 
 ## Fix
-None was tried. To ask as the hold begins would leave the whole deadline, at the cost of two more messages in every move.
+- The source asks 5 ms into any hold that lasts so long, as it already did for a silent next hop or a slow destination. That leaves 25 ms, and one rule where there were two.
+- A source that stalled before it sent releases 5 ms after the deadline, if it has the agreement. The destination keeps back for the rest of the wait, which counts from when the marker left.
+
+A party that stands still from the first 5 ms of a hold until its deadline still aborts the move, as does one that misses the hand-over by as much.
+To ask as the hold begins would gain those 5 ms, but then every release would have a wait to end.
 
 ## Cost
-None, as nothing has changed.
+A hold of 5 to 20 ms now has up to four more messages. If its source dies, or loses its connection, between the answer and its word of that, the destination keeps back [for the whole wait](bug-late-answer.md). Only longer holds risked that before. No format has changed.
 
 ## Tests
-`a_short_wait_for_a_core_aborts_no_move_whose_next_hop_answers` in `crates/sim/tests/races/next_hops.rs` passes.
-Expected to fail: `nor_one_whose_next_hop_is_late` in `crates/sim/tests/races/next_hops.rs`.
+In `crates/sim/tests/races/next_hops.rs`: `nor_one_whose_next_hop_is_late` and `whenever_in_the_hold_that_wait_comes` fail without the first change.
+`a_source_that_stalls_before_it_sends_keeps_order` fails without the second. It expected an abort after stalls of 10 and 28 ms, and now expects a release at the same 35 ms, in order. It has a new stall of 32 ms, which still aborts.
 
-## Known issue
-If a next hop is late to answer a move's marker, and either instance waits for a core for over about 5 ms near the end of the pause, the move is aborted and tried again. No packet is lost, but its flows are paused twice. Let every next hop answer ICMP echoes promptly, and give each instance cores of its own.
+`slow-hop:uneven` has not been run again.
 
 ## Review
-Found by the check from outside. Nobody else has looked at it.
+Found by the check from outside. Nobody else has looked at the fix.

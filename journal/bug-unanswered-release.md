@@ -25,7 +25,7 @@ The rest is open. A path that stalls for longer cannot be told from a next hop t
 - A hold that gets no answer is aborted unless the destination agrees in time. One that is far is therefore asked as the hold begins.
 - A host that plays many next hops can still be late. `many-hops:two` of `tools/promises`, where one thread plays 1,000, held in eight runs of nine on a busy machine. In the ninth a hold got no answer in time, and 41 packets
   took up to 136 ms. Before the repeats were limited to 4,000 a second it failed in about half. `many-hops`, with three instances, was not run.
-- Two new messages between workers, which a hold that ends within 20 ms does not send as a rule, and a new field in a worker's request to leave.
+- Two new messages between workers, which a hold that ends within 5 ms does not send as a rule, and a new field in a worker's request to leave.
 - A test for each packet that leaves, which was not measured. Up to 64 MiB at a destination, shown in `ferry_worker_kept_back_bytes`.
 
 ## Tests

@@ -8,6 +8,7 @@ use std::{env, thread};
 use ferry_node::keys::FabricSecret;
 use ferry_node::seal::Seal;
 use ferry_node::sys::Udp;
+use ferry_protocol::EgressPath;
 use ferry_wire::event::Event;
 use ferry_wire::{Incarnation, Peer};
 
@@ -108,6 +109,19 @@ fn the_machine_is_told_its_time_on_packets_and_on_moves_and_not_its_waits() {
     a.await_count("on_moves_ms", "", 20);
     let [occupied, busy] = ["occupied_ms", "busy_ms"].map(|name| a.count(name, None));
     assert!(occupied >= 140 && busy < 80, "it slept in its turns, and was busy for {busy} ms of {occupied}");
+}
+
+#[test]
+fn the_time_of_a_moves_markers_is_the_moves() {
+    let tier = Tier::new();
+    let (a, socket) = (tier.start(A), UdpSocket::bind(ANY_PORT).unwrap());
+    let path = EgressPath { via: socket.local_addr().unwrap(), port: 0 };
+    a.remote.call(|probe, _| probe.cost = Duration::from_millis(20));
+    a.remote.call(move |probe, _| probe.marks = Some(path));
+    // Only a turn that has had input is measured.
+    a.join(1);
+    socket.send_to(b"packet", a.edge).unwrap();
+    a.await_count("on_moves_ms", "", 10);
 }
 
 #[test]

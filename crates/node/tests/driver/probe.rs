@@ -69,6 +69,8 @@ pub struct Probe {
     pub sleep: Duration,
     /// How long each datagram from the edge had been in its socket.
     pub waits: Vec<Duration>,
+    /// It says at each poll that this path has a move's marker, and works on that too.
+    pub marks: Option<ferry_protocol::EgressPath>,
     occupied: Duration,
     busy: Duration,
     on_moves: Duration,
@@ -106,6 +108,11 @@ impl Machine for Probe {
 
     fn poll(&mut self, _: Time, out: &mut Outbox) -> Time {
         self.outputs.drain(..).for_each(|output| output(out));
+        if let Some(path) = self.marks {
+            out.marked.push(path);
+            out.marks_for_move = true;
+            self.take_time();
+        }
         Time::NEVER
     }
 
@@ -185,6 +192,7 @@ impl Tier {
             occupied,
             busy,
             on_moves,
+            marks: None,
         };
         let driver = Driver::new(probe, setup, hooks).unwrap();
         let remote = driver.remote();

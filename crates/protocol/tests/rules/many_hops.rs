@@ -29,8 +29,6 @@ const RING_BYTES: usize = 1 << 20;
 struct Bench {
     workers: Workers,
     switch: Switch,
-    /// Whether A is told that its markers' time went on the move. The real driver does not tell it so.
-    are_markers_for_move: bool,
     began: Time,
     /// How many packets have gone in, and come out.
     sent: u32,
@@ -44,7 +42,7 @@ fn server(number: u32) -> Ipv4Addr {
 }
 
 impl Bench {
-    fn new(are_markers_for_move: bool) -> Self {
+    fn new() -> Self {
         let route = |number: u32| {
             let (prefix, port) = (format!("{}/32", server(number)), (5000 + number).to_string());
             ROUTE.replace("4789", &port).replace("0.0.0.0/0", &prefix)
@@ -72,7 +70,7 @@ impl Bench {
         workers.machine(A).handle_ring(began, offer, ring);
         workers.machine(A).read_rings(began);
         let (sent, arrived, longest_delay, is_installed) = Default::default();
-        Self { workers, switch, are_markers_for_move, began, sent, arrived, longest_delay, is_installed }
+        Self { workers, switch, began, sent, arrived, longest_delay, is_installed }
     }
 
     fn due_at(&self, packet: u32) -> Time {
@@ -108,7 +106,7 @@ impl Bench {
         self.workers.machine(A).work_off(began);
         let out = self.workers.renew(A);
         let on_core = DATAGRAM_TAKES * out.egress.iter().count() as u32;
-        let on_moves = DATAGRAM_TAKES * if self.are_markers_for_move { out.marked.len() as u32 } else { 0 };
+        let on_moves = DATAGRAM_TAKES * if out.marks_for_move { out.marked.len() as u32 } else { 0 };
         let ended = began + on_core;
         self.workers.tier.now = ended;
         self.workers.machine(A).handle_work(Work { began, ended, on_core, on_moves, neighbours: ms(0) });
@@ -156,8 +154,8 @@ impl Bench {
 }
 
 /// The longest that a packet takes after the offer. The move is never granted, so nothing is held or kept back.
-fn delay_after_an_offer(are_markers_for_move: bool) -> Duration {
-    let mut bench = Bench::new(are_markers_for_move);
+fn delay_after_an_offer() -> Duration {
+    let mut bench = Bench::new();
     bench.run_for(ms(1000));
     assert!(bench.arrived == bench.sent && bench.longest_delay < ms(1), "it is behind at rest");
     let offer = bench.workers.order(A, Order::Install(bench.workers.of.clone()));
@@ -167,17 +165,21 @@ fn delay_after_an_offer(are_markers_for_move: bool) -> Duration {
     bench.longest_delay
 }
 
-// Known issue: journal/bug-many-hops.md
 #[test]
-#[should_panic(expected = "a packet waited behind the offer's markers")]
 fn the_markers_of_a_thousand_next_hops_delay_no_packet_by_over_50_ms() {
-    let delay = delay_after_an_offer(false);
+    let delay = delay_after_an_offer();
     assert!(delay < ms(50), "a packet waited behind the offer's markers for {delay:?}");
 }
 
-/// The same markers take just as long. So the delay comes of how the source counts their time.
+/// A worker that seemed always to be moving something would be slow to shed, and would rest from copying for nothing.
 #[test]
-fn they_keep_the_bound_if_their_time_is_not_taken_for_the_packets() {
-    let delay = delay_after_an_offer(true);
-    assert!(delay < ms(50), "{delay:?}");
+fn probes_are_no_work_of_a_moves() {
+    let mut workers = Bench::new().workers;
+    let turn = |_| {
+        workers.tier.now = workers.tier.now + ms(1);
+        let out = workers.renew(A);
+        assert!(!out.marks_for_move);
+        out.marked.len()
+    };
+    assert!((0..1100).map(turn).sum::<usize>() > 0);
 }

@@ -338,15 +338,16 @@ fn each_repeat_begins_at_another_address() {
     workers.send_table(A);
     assert!(workers.processes(A, workers.origin(), label(SLOT, 0)));
     workers.offer();
-    let mut firsts = BTreeSet::new();
+    let (mut firsts, mut sizes) = (BTreeSet::new(), Vec::new());
     for _ in 0..100 {
         workers.tier.now = workers.tier.now + ms(1);
         let host = |(_, datagram)| edge::packets(datagram).next().unwrap().unwrap().1[15];
         let hosts = Vec::from_iter(workers.poll(A).egress.iter().map(host));
-        assert!(hosts.is_empty() || BTreeSet::from_iter(&hosts).len() == 5, "{hosts:?}");
+        sizes.extend(hosts.first().map(|_| BTreeSet::from_iter(&hosts).len()));
         firsts.extend(hosts.first().copied());
     }
     assert_eq!(firsts.len(), 5, "{firsts:?}");
+    assert!(sizes[0] == 5 && sizes[1..].iter().all(|&it| it == 1), "only the first has copies: {sizes:?}");
 }
 
 /// From the offer.

@@ -41,6 +41,8 @@ pub struct Egress<S = PathSocket> {
     judge_at: Time,
     counts: UdpCounts,
     dropped: u64,
+    /// How much of the last [`Self::send`] went on markers.
+    on_markers: Duration,
 }
 
 struct Path<S> {
@@ -48,7 +50,8 @@ struct Path<S> {
     socket: Option<S>,
     /// The positions of its datagrams in this turn's output.
     fresh: Vec<usize>,
-    is_marked: bool,
+    /// How many of those are markers.
+    markers: u32,
     queue: Queue,
     is_used: bool,
     is_busy: bool,
@@ -80,6 +83,7 @@ impl<S: Socket> Egress<S> {
             judge_at: Time::ZERO,
             counts: UdpCounts::default(),
             dropped: 0,
+            on_markers: Duration::ZERO,
         }
     }
 
@@ -90,6 +94,7 @@ impl<S: Socket> Egress<S> {
         self.sort(out);
         self.advance_link_time(clock(), is_leased());
         self.judge();
+        self.on_markers = Duration::ZERO;
         let (mut wake, mut queued_bytes) = (Time::NEVER, 0);
         self.busy.retain(|&id| {
             let (Some(path), now) = (self.paths.get_mut(&id), clock()) else { return false };
@@ -104,8 +109,9 @@ impl<S: Socket> Egress<S> {
                 let outgoing = datagrams.map(|(flow, bytes)| Outgoing::of_flow(id.via, flow, bytes));
                 socket.offer(outgoing, &is_leased, &mut self.counts)
             });
+            let (datagrams, markers) = (path.fresh.len() as u32, std::mem::take(&mut path.markers));
             path.fresh.clear();
-            if std::mem::take(&mut path.is_marked) {
+            if markers > 0 {
                 path.queue.mark(now);
             }
             // A worker with no lease is called again when it has one.
@@ -114,6 +120,9 @@ impl<S: Socket> Egress<S> {
             }
             if let Some([queued, on_host]) = path.queue.find_markers(now, || socket.queued_bytes()) {
                 machine.handle_unsent_markers(id, queued, on_host);
+            }
+            if markers > 0 {
+                self.on_markers += (clock() - now) * markers / datagrams.max(markers);
             }
             queued_bytes += path.queue.bytes();
             path.is_busy = path.queue.is_busy();
@@ -133,7 +142,7 @@ impl<S: Socket> Egress<S> {
             self.path(exit.path).fresh.push(position);
         }
         for &id in &out.marked {
-            self.path(id).is_marked = true;
+            self.path(id).markers += 1;
         }
     }
 
@@ -142,7 +151,7 @@ impl<S: Socket> Egress<S> {
         let path = self.paths.entry(id).or_insert_with(|| Path {
             socket: self.ports[id.source_port()].open_another(),
             fresh: Vec::new(),
-            is_marked: false,
+            markers: 0,
             queue: Queue::default(),
             is_used: false,
             is_busy: false,
@@ -185,6 +194,10 @@ impl<S: Socket> Egress<S> {
             path.queue.shrink();
             std::mem::take(&mut path.is_used) || path.is_busy
         });
+    }
+
+    pub fn on_markers(&self) -> Duration {
+        self.on_markers
     }
 
     pub fn counts(&self) -> UdpCounts {

@@ -233,6 +233,55 @@ fn a_link_that_has_just_become_full_keeps_a_short_queue_too() {
     assert!(delay < ms(25), "a full link's packets waited for {delay:?}");
 }
 
+/// It gets a fifth too much, but for 50 ms in each second.
+// Known issue: journal/bug-slow-to-drop.md
+#[test]
+#[should_panic(expected = "a full link's packets waited")]
+fn and_so_does_one_whose_traffic_pauses_now_and_then() {
+    let mut bench = Bench::new(&[0]);
+    for _ in 0..3 {
+        bench.run(ms(800), 120).run(ms(50), 0).run(ms(150), 120);
+    }
+    assert!(bench.last_delay < ms(25), "a full link's packets waited for {:?}", bench.last_delay);
+}
+
+/// This worker needs half of the link, and another's backlog takes three quarters for half a second. All that this one
+/// sees meanwhile is what it would if the link had just become full, at twice its rate.
+#[test]
+fn fresh_packets_are_not_dropped_behind_another_workers_backlog() {
+    let mut bench = Bench::new(&[0]);
+    bench.link_packets = LINK_PACKETS / 4;
+    bench.run(ms(500), 50).link_packets = LINK_PACKETS;
+    bench.run(ms(2000), 50).loses_nothing();
+}
+
+#[test]
+fn nor_is_a_backlog_that_comes_soon_after_another() {
+    for phase in [0, 100, 200].map(ms) {
+        let mut bench = Bench::new(&[0]);
+        bench.run(phase, 30);
+        for _ in 0..2 {
+            bench.run(ms(400), 300).run(ms(500), 30);
+        }
+        bench.loses_nothing();
+    }
+}
+
+/// Each call takes a millisecond here.
+#[test]
+fn the_time_of_markers_is_told_from_that_of_packets() {
+    let time_on_markers = |packets: usize, markers: usize| {
+        let mut bench = Bench::new(&[0]);
+        bench.host.freeze.set(ms(1));
+        (0..markers).for_each(|_| _ = bench.mark());
+        bench.run(TURN, packets + markers).egress.on_markers()
+    };
+    assert_eq!(
+        [time_on_markers(4, 0), time_on_markers(0, 1), time_on_markers(3, 1)],
+        [ms(0), ms(1), ms(1) / 4]
+    );
+}
+
 #[test]
 fn a_queue_is_bounded_in_time_and_in_size() {
     let mut bench = Bench::new(&[0]);
