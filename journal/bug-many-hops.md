@@ -39,7 +39,7 @@ The real failures had 7,013 and 7,301. If the markers' time is reported as the m
 **That the test has the cause of the two failures on idle cores is thought, and not known.** Those runs were not captured, and no real worker's allowance was read: the captures show only its effect.
 
 **Now** the worker says when a turn's markers are for a move (`Outbox::marks_for_move`). The driver then counts as the move's time that poll, and the markers' share of the time that their paths took to send.
-Probes at rest do not count. The scripted test goes by the same word, and takes 21 ms. **The test in `make links` has not been run on idle cores since.**
+Probes at rest do not count. The scripted test goes by the same word, and takes 21 ms. **The test in `make links` has not been run on idle cores since.** It failed in both runs on a host with twenty threads to a core. The one that was read had delays of 250 ms at rest, and so says nothing.
 Links by datagram were not tried. The simulator cannot show this, since it has two next hops and its markers take no time.
 
 ## Cost
