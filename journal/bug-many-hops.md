@@ -50,7 +50,7 @@ The table takes 512 KB of the kernel's memory for each process. A copy rests for
 - `the_table_of_descriptors_is_grown_before_any_packet_could_wait_for_that` in `crates/node/src/sys/descriptors.rs`.
 - In `make links`: `a_move_with_many_next_hops_keeps_its_bound` in `crates/ferry/tests/links.rs`. Only this shows the third cause, which is one of time alone.
 - For the fourth cause: `the_markers_of_a_thousand_next_hops_delay_no_packet_by_over_50_ms` and `probes_are_no_work_of_a_moves` in `crates/protocol/tests/rules/many_hops.rs`,
-  `the_time_of_a_moves_markers_is_the_moves` in `crates/node/tests/driver/datagrams.rs`, and `the_time_of_markers_is_told_from_that_of_packets` in `crates/node/src/driver/egress/tests.rs`.
+  `the_time_of_a_moves_markers_is_the_moves` and `and_so_is_the_time_that_they_take_to_send` in `crates/node/tests/driver/datagrams.rs`, and `the_time_of_markers_is_told_from_that_of_packets` in `crates/node/src/driver/egress/tests.rs`.
   The first plays the driver itself, so it shows only the worker's half. Its control, which took every marker for the move's, is now the same test and has gone.
 
 Run again five times, the one in `make links` gave 22, 11, 11, 8 and 13 ms, with about 5,500 markers. The rescales of the shipped program, checked from outside, lost nothing, and their slowest packets took 34, 33 and 37 ms,

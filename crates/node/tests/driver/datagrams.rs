@@ -124,6 +124,22 @@ fn the_time_of_a_moves_markers_is_the_moves() {
     a.await_count("on_moves_ms", "", 10);
 }
 
+/// Here the system calls are nearly all that there is to do.
+#[test]
+fn and_so_is_the_time_that_they_take_to_send() {
+    let tier = Tier::new();
+    let (a, socket) = (tier.start(A), UdpSocket::bind(ANY_PORT).unwrap());
+    let path = EgressPath { via: socket.local_addr().unwrap(), port: 0 };
+    a.join(1);
+    a.remote.call(move |probe, _| (probe.marks, probe.markers) = (Some(path), 1000));
+    while a.count("busy_ms", None) < 200 {
+        socket.send_to(b"packet", a.edge).unwrap();
+        a.hear();
+    }
+    let [busy, on_moves] = ["busy_ms", "on_moves_ms"].map(|name| a.count(name, None));
+    assert!(on_moves > busy / 2, "{on_moves} ms of {busy} were the move's");
+}
+
 #[test]
 fn the_machine_is_told_when_each_datagram_from_the_edge_reached_the_host() {
     const GAP: Duration = Duration::from_millis(200);

@@ -71,6 +71,8 @@ pub struct Probe {
     pub waits: Vec<Duration>,
     /// It says at each poll that this path has a move's marker, and works on that too.
     pub marks: Option<ferry_protocol::EgressPath>,
+    /// And sends this many down it, each longer than the last, so that the kernel takes them one by one.
+    pub markers: usize,
     occupied: Duration,
     busy: Duration,
     on_moves: Duration,
@@ -110,7 +112,12 @@ impl Machine for Probe {
         self.outputs.drain(..).for_each(|output| output(out));
         if let Some(path) = self.marks {
             out.marked.push(path);
-            out.marks_for_move = true;
+            for bytes in 1..=self.markers {
+                out.egress
+                    .push(ferry_protocol::Exit { path, flow: None }, |out| out.extend(&[0; 1000][..bytes]));
+                out.marked.push(path);
+            }
+            (out.marks_for_move, out.leased_until) = (true, Time::NEVER);
             self.take_time();
         }
         Time::NEVER
@@ -193,6 +200,7 @@ impl Tier {
             busy,
             on_moves,
             marks: None,
+            markers: 0,
         };
         let driver = Driver::new(probe, setup, hooks).unwrap();
         let remote = driver.remote();
