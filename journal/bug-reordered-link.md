@@ -49,7 +49,7 @@ By reading, the wait cannot stick: only a datagram that really is late renews it
 With the fix, seed 1900000804 took another course and lost a packet. That was an older bug, [heir-straggler](bug-heir-straggler.md).
 
 The review accepted two changes to tests. The bound in `so_does_one_that_reorders_whether_or_not_it_loses_any` is 50 ms of traffic, which is the promise, and not 500 packets: one mix of 15 has 519 waiting, which is 22 ms, and the rest 315 or fewer.
-With this fix alone, the three seeds of `seeds_whose_faults_leave_a_long_backlog_pass` passed, and two others failed that had passed before. With the fixes that were made beside it, those two pass and 1955000179 fails again. The test has all five. Whether such seeds fail more often with it was not measured.
+With this fix alone, the three seeds of `seeds_whose_faults_leave_a_long_backlog_break_nothing_but_time` passed, and two others failed that had passed before. With the fixes that were made beside it, those two pass and 1955000179 fails again. The test has all five. Whether such seeds fail more often with it was not measured.
 
 Another review read the change to the resend, and found no fault: it touches only a bundle whose mark has been echoed, sends it once more at most, and sets no wake-up in the past. To move three seeds among those that must pass loses no strictness.
 It also tried the limit of 25 ms, with one switch of 40 at 100 Mbit/s and three datagrams in ten late. With up to 10, 20, 30 and 40 ms of lateness, the slowest packet took 10 ms, 71 ms, 569 ms and 4.9 s, which was until the reordering ended.

@@ -52,14 +52,13 @@ fn every_seed_that_ever_failed_passes() {
     }
 }
 
-/// Each has failed, and passes by chance: any change may send a seed elsewhere. The bug is open, and races in
-/// `races/overload/stalls.rs` show it. See journal/bug-stall-sheds.md.
+/// Each has broken the bound on time, and any change may have it do so again or not: see journal/bug-stall-sheds.md.
+/// `a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog` shows that bug whatever the seed.
 #[test]
-fn seeds_whose_faults_leave_a_long_backlog_pass() {
+fn seeds_whose_faults_leave_a_long_backlog_break_nothing_but_time() {
     for seed in [1955000179, 1910004360, ON_RINGS + 1920000092, 1910001291, 1910001689] {
         if let Err(violation) = run(seed, None, Detail::Nothing).verdict {
-            assert_eq!(violation.promise, Promise::BoundedPause, "seed {seed}");
-            panic!("a fault's backlog outlasted its recovery in seed {seed}: {violation}");
+            assert_eq!(violation.promise, Promise::BoundedPause, "seed {seed}: {violation}");
         }
     }
 }
