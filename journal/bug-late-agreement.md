@@ -23,7 +23,11 @@ A party that stands still from the first 5 ms of a hold until its deadline still
 To ask as the hold begins would gain those 5 ms, but then every release would have a wait to end.
 
 ## Cost
-A hold of 5 to 20 ms now has up to four more messages. If its source dies, or loses its connection, between the answer and its word of that, the destination keeps back [for the whole wait](bug-late-answer.md). Only longer holds risked that before. No format has changed.
+A hold of 5 to 20 ms now has up to four more messages. If its source dies, or loses its connection, between the answer and its word of that, the destination keeps back [for the whole wait](bug-late-answer.md). Only longer holds risked that before:
+with a next hop 7 ms away, a cut of 200 ms between the workers now delays packets by 530 ms. To send the word again would shorten that only to the length of the cut, and was not tried.
+
+A source that stalls for 20 to 30 ms before its marker now has a silent next hop's packets wait 50 to 60 ms, where it used to resume at 35 and abort. No rule keeps order, the move and the time there, and time is the one that gives way.
+Both are among the known issues of late-answer, with tests. No format has changed.
 
 ## Tests
 In `crates/sim/tests/races/next_hops.rs`: `nor_one_whose_next_hop_is_late` and `whenever_in_the_hold_that_wait_comes` fail without the first change.
@@ -32,4 +36,6 @@ In `crates/sim/tests/races/next_hops.rs`: `nor_one_whose_next_hop_is_late` and `
 `slow-hop:uneven` has not been run again.
 
 ## Review
-Found by the check from outside. Nobody else has looked at the fix.
+Found by the check from outside. A review then tried to break the fix.
+- Each test fails with its rule taken out. `a_source_that_stalls_before_it_sends_keeps_order` still judges order: it finds an overtaken packet if the destination's wait is halved. It never judged the delay, so `a_short_stall_before_the_marker_to_a_silent_next_hop_delays_no_packet_by_over_50_ms` now does.
+- Either worker was frozen, cut off from the other or killed at eight moments of a hold, with the next hop 7, 25 and 45 ms away. Those 144 races lost and reordered nothing that the checker forbids, and nor did 72 with a stall before the marker. They showed the two delays under Cost.

@@ -347,7 +347,7 @@ fn each_repeat_begins_at_another_address() {
         firsts.extend(hosts.first().copied());
     }
     assert_eq!(firsts.len(), 5, "{firsts:?}");
-    assert!(sizes[0] == 5 && sizes[1..].iter().all(|&it| it == 1), "only the first has copies: {sizes:?}");
+    assert_eq!(sizes, [5, 1, 1, 1, 5, 1], "only the first has copies, and the last within 50 ms");
 }
 
 /// From the offer.
