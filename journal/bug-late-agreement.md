@@ -33,7 +33,7 @@ Both are among the known issues of late-answer, with tests. No format has change
 In `crates/sim/tests/races/next_hops.rs`: `nor_one_whose_next_hop_is_late` and `whenever_in_the_hold_that_wait_comes` fail without the first change.
 `a_source_that_stalls_before_it_sends_keeps_order` fails without the second. It expected an abort after stalls of 10 and 28 ms, and now expects a release at the same 35 ms, in order. It has a new stall of 32 ms, which still aborts.
 
-`slow-hop:uneven` has not been run again.
+`slow-hop:uneven` was run again once, and held: none of 24 rescales aborted a move, and the longest hold was 31.3 ms. It used to fail about once in 16 runs, so that shows little.
 
 ## Review
 Found by the check from outside. A review then tried to break the fix.

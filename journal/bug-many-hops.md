@@ -39,7 +39,7 @@ The real failures had 7,013 and 7,301. If the markers' time is reported as the m
 **That the test has the cause of the two failures on idle cores is thought, and not known.** Those runs were not captured, and no real worker's allowance was read: the captures show only its effect.
 
 **Now** the worker says when a turn's markers are for a move (`Outbox::marks_for_move`). The driver then counts as the move's time that poll, and the markers' share of the time that their paths took to send.
-Probes at rest do not count. The scripted test goes by the same word, and takes 21 ms. **The test in `make links` has not been run on idle cores since.** It failed in both runs on a host with twenty threads to a core. The one that was read had delays of 250 ms at rest, and so says nothing.
+Probes at rest do not count. The scripted test goes by the same word, and takes 21 ms. The test in `make links` has since [passed on idle cores](#review). It failed in both runs on a host with twenty threads to a core. The one that was read had delays of 250 ms at rest, and so says nothing.
 Links by datagram were not tried. The simulator cannot show this, since it has two next hops and its markers take no time.
 
 ## Cost
@@ -75,3 +75,7 @@ Six more runs, on eight cores each, sampled every thread's wait for a core each 
 The two slowest sent over 7,000 markers, and the two quickest under 5,200. That pointed to late answers, but the captures [show another cause](#the-fourth-cause).
 
 At 3545aa52 it **failed a third time on such cores**, with 65.9 ms, where the longest hold was 2.2 ms and no move aborted. It sent 7,878 markers.
+
+A review of the fourth fix ran `make links` three times on eight idle cores, and all 16 tests passed each time. This one took 15.6, 12.3 and 17.7 ms, with 10,167, 9,046 and 10,016 markers. That is more markers than the failures had, which was not traced.
+It passed in some runs before the fix too, so three runs are no proof. The case `many-hops` of `tools/promises` was run once, and held: 33 ms in seven rescales, with nothing lost or shed.
+No test saw whether the driver counts the time to send the markers, since the scripted one plays the driver itself. `and_so_is_the_time_that_they_take_to_send` now does, and fails without that.
