@@ -52,10 +52,9 @@ fn every_seed_that_ever_failed_passes() {
     }
 }
 
-/// Any change may send a seed elsewhere, so one that still fails is enough. Races in `races/overload/stalls.rs` have the cause.
-// Known issue: journal/bug-stall-sheds.md
+/// Each has broken the bound on time, and any change may have it do so again or not: see journal/bug-stall-sheds.md.
+/// `a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog` shows that bug whatever the seed.
 #[test]
-#[should_panic(expected = "a fault's backlog outlasted its recovery")]
 fn seeds_whose_faults_leave_a_long_backlog_pass() {
     let mut late = Vec::new();
     for seed in [1955000179, 1910004360, ON_RINGS + 1920000092, 1910001291, 1910001689] {
