@@ -59,6 +59,11 @@ impl Gaps {
         wait / (1 << (now - since).as_secs().min(31))
     }
 
+    /// Whether any gap that holds this mark has been taken for a loss.
+    pub fn has_given_up(&self, mark: u64) -> bool {
+        mark <= self.lost_before
+    }
+
     /// The first gap that may yet fill, and when it will be taken for a loss.
     pub fn in_doubt(&self, now: Time) -> Option<(Range<u64>, Time)> {
         let position = self.open.partition_point(|(gap, _)| gap.start < self.lost_before);

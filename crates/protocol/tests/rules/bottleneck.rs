@@ -315,12 +315,21 @@ fn so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share() {
     gains_on_its_backlog(Bench::new(200, 1500, 100, 6 << 10), 85);
 }
 
-/// Its full queue passes for a narrow path, and the switches' searches take what room there was.
-// Known issue: journal/bug-jammed-link.md
+/// Its full queue passes for a narrow path, and the switches' searches must not take what room there was.
 #[test]
-#[should_panic(expected = "the link stays jammed")]
 fn so_does_a_slow_one_that_many_switches_fill_to_two_thirds() {
     gains_on_its_backlog(Bench::new(200, 1500, 20, 64 << 10), 65);
+}
+
+/// It stands idle while the switches wait to probe.
+#[test]
+fn so_does_one_with_a_queue_of_four_packets_that_many_switches_fill_to_two_thirds() {
+    gains_on_its_backlog(Bench::new(200, 1500, 100, 6 << 10), 65);
+}
+
+#[test]
+fn so_does_a_busy_one_with_jumbo_frames_that_many_switches_share() {
+    gains_on_its_backlog(Bench::new(200, 8900, 100, 150 << 10), 85);
 }
 
 #[test]

@@ -224,9 +224,7 @@ fn a_link_whose_datagrams_overtake_each_other_carries_its_traffic() {
 }
 
 /// The same traffic, but for five seconds three datagrams in ten are up to 40 ms late.
-// Known issue: journal/bug-reordered-link.md
 #[test]
-#[should_panic(expected = "datagrams that were over 25 ms late choked a link")]
 fn so_does_one_whose_datagrams_are_overtaken_by_over_25_ms() {
     let mut setup = Setup::plain(2);
     setup.config.switches = 40;

@@ -4,6 +4,7 @@
 //! spread over a round trip, since a queue may be far shorter than its path. One that is smaller than a datagram
 //! thus sends one every few round trips, which is how hundreds of switches can share a slow link.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ const GROWTH: u64 = 16;
 /// A path may lose this part of what it is sent, and so many datagrams more, before that is taken for a full queue.
 const TOLERATED_LOSS: u64 = 16;
 const TOLERATED_DATAGRAMS: u64 = 4;
+/// How many reported gaps are remembered, in case they fill.
+const KEPT_GAPS: usize = 128;
 /// A turn that comes this late may still send all that fell due.
 const SLACK: Duration = Duration::from_micros(100);
 
@@ -25,11 +28,24 @@ pub struct Window {
     halved_at: u64,
     /// What has lately been lost, beyond the part that is tolerated.
     missed_bytes: u64,
+    /// The latest first.
+    gaps: VecDeque<Gap>,
+    /// What has come after it was reported missing, and has yet to be set against a loss.
+    late_bytes: u64,
     round_trip: Duration,
     /// The mark by which that is being measured, and when it was sent.
     timed: Option<(u64, Time)>,
     /// When the next datagram may go.
     pub next_at: Time,
+}
+
+/// Marks that were reported missing.
+struct Gap {
+    marks: Range<u64>,
+    /// How much of it has not come since.
+    bytes: u64,
+    /// The window that it halved, or zero.
+    halved_bytes: u64,
 }
 
 impl Window {
@@ -38,6 +54,8 @@ impl Window {
             bytes: u64::MAX,
             halved_at: 0,
             missed_bytes: 0,
+            gaps: VecDeque::new(),
+            late_bytes: 0,
             round_trip: Duration::ZERO,
             timed: None,
             next_at: Time::ZERO,
@@ -46,6 +64,17 @@ impl Window {
 
     pub fn bytes(&self, pace: &Pace) -> u64 {
         self.bytes.min(pace.window_bytes)
+    }
+
+    /// How long it takes to carry so much.
+    pub fn time_for(&self, bytes: u64) -> Duration {
+        self.round_trip.mul_f64(bytes as f64 / self.bytes.max(1) as f64)
+    }
+
+    /// A worker echoes a full window at once. But the probes of many switches must not fill the link.
+    pub fn echo_overdue_after(&self, pace: &Pace) -> Duration {
+        let usual = pace.probe_after();
+        if self.bytes < pace.window_bytes { usual.min(self.round_trip * 2 + usual / 3) } else { usual }
     }
 
     /// So many bytes are sent. The mark is given if the worker is asked to echo it at once.
@@ -80,9 +109,30 @@ impl Window {
     pub fn handle_missed(&mut self, marks: Range<u64>, last_mark: u64, datagram_bytes: usize, pace: &Pace) {
         self.timed.take_if(|(mark, _)| *mark <= marks.end);
         let tolerated_bytes = TOLERATED_DATAGRAMS * datagram_bytes as u64;
-        self.missed_bytes = (self.missed_bytes + (marks.end - marks.start)).min(2 * tolerated_bytes);
-        if self.missed_bytes > tolerated_bytes && marks.end > self.halved_at {
-            (self.bytes, self.halved_at) = (pace.least_window_bytes.max(self.bytes(pace) / 2), last_mark);
+        let mut gap = Gap { bytes: marks.end - marks.start, marks, halved_bytes: 0 };
+        let excused_bytes = self.late_bytes.min(gap.bytes);
+        self.late_bytes -= excused_bytes;
+        self.missed_bytes = (self.missed_bytes + gap.bytes - excused_bytes).min(2 * tolerated_bytes);
+        if self.missed_bytes > tolerated_bytes && gap.marks.end > self.halved_at {
+            gap.halved_bytes = self.bytes(pace);
+            // A window far above what was on its way would take many losses to have any effect.
+            let bytes = (gap.halved_bytes / 2).min(last_mark.saturating_sub(gap.marks.start));
+            (self.bytes, self.halved_at) = (pace.least_window_bytes.max(bytes), last_mark);
+        }
+        self.gaps.truncate(KEPT_GAPS - 1);
+        self.gaps.push_front(gap);
+    }
+
+    /// If this mark was reported missing, it was only late, and no sign of a full queue. What its gap cost the window is
+    /// given back, and later losses are set against it, so that only those count that never come.
+    pub fn handle_late(&mut self, mark: u64, datagram_bytes: usize, pace: &Pace) {
+        if let Some(gap) = self.gaps.iter_mut().find(|gap| gap.marks.start < mark && mark <= gap.marks.end) {
+            let bytes = gap.bytes.min(datagram_bytes as u64);
+            gap.bytes -= bytes;
+            self.late_bytes = (self.late_bytes + bytes).min(pace.window_bytes / 4);
+            if gap.bytes == 0 {
+                self.bytes = self.bytes.max(std::mem::take(&mut gap.halved_bytes));
+            }
         }
     }
 }
