@@ -30,24 +30,48 @@ The model ran 144 mixes, each after a cut: 3, 30 and 200 switches; `mtu` 1500 an
 | 85%, which is 92% with headers | 36 | 23 | all have 20 Mbit/s, a queue of 6 KB, or 200 switches at `mtu` 8900 |
 | 50%, packets of 64,000 bytes | 36 | 33 | a queue of 32 KB on a gigabit link, or 200 switches on 20 Mbit/s |
 
-What is left has two causes. A switch whose only datagram is lost waits for a probe, 72 ms with 200 switches, so a link with a very short queue stands idle for up to a quarter of the time.
-And a path can still pass for narrow before any resend has arrived: the search and the smaller pieces then take a tenth of the link or more. No fix was tried for those.
+That left two causes. A switch whose only datagram is lost waits for a probe, 72 ms with 200 switches, so a link with a very short queue stands idle for up to a quarter of the time.
+And a path can still pass for narrow before any resend has arrived: the search and the smaller pieces then take a tenth of the link or more.
+
+The fix of [slow-search](bug-slow-search.md) made the second worse, so that 200 switches jammed at 65%. Four more changes ease both:
+
+5. A loss cuts the window to what was on its way, if that is less than half. From 1 MiB it took a dozen losses to bind, and meanwhile paths passed for narrow.
+6. A link whose window has been cut, and is full, sends its first probe after two round trips and a third of the usual wait.
+7. A repair vouches, and slows a search, for as long as the window takes to carry 128 KiB: 1 to 8 s. Five failed repairs still end that.
+8. A slowed search also tries the old size alone, since a full queue drops the last probe of a round first.
+
+The model ran 240 mixes, for 4 s after a cut of 500 ms: 3, 30 and 200 switches, both `mtu`s, and the six links of [reordered-link](bug-reordered-link.md).
+
+| load | mixes | jammed before | now |
+| --- | --- | --- | --- |
+| 50%, packets of 1,328, 8,000 or 64,000 bytes | 108 | 2 | 0 |
+| 60%, packets of 300 bytes, up to 100 Mbit/s | 24 | 1 | 0 |
+| 65%, packets of 1,328 bytes | 36 | 3 | 0 |
+| 70%, packets of 1,450 bytes | 36 | 3 | 1 |
+| 85%, packets of 1,328 bytes | 36 | 16 | 11 |
+
+One mix at 85% is newly jammed: 200 switches on a gigabit with a queue of 32 KB, whose 40,000 packets fell to 34,300 and now stay as many. Three that were jammed with a queue of 6 KB fall behind faster, by 6,400 packets and not 4,100 with three switches.
+In most that stay jammed, a full queue still passes for a narrow path, and pieces take the room.
+
+Tried and left out: to spread a round's probes over time jammed links with a queue of 6 KB at 50%, and an unpadded small probe made more paths pass for narrow. To let any bundle vouch changed little.
+To space all rounds by the window's pace left 10 jammed, but could put off finding a black hole by seconds. To cut the window to half of what was on its way starved a full link that reorders.
 
 ## Cost
 A link that loses several percent for another reason than congestion carries less: down to 16 KiB a round trip, or 245 bytes with 200 switches, where that was one datagram.
-It made a switch slow to find a black hole, which is [slow-search](bug-slow-search.md), and the fix of that jams a few more links. With 200 switches a search takes 64 to 128 ms a round. Speed was not measured.
+It made a switch slow to find a black hole, which is [slow-search](bug-slow-search.md), and a repair that lasts longer leaves more black holes to be found by five failed ones. A slow link that has widened is found later, with rounds up to 8 s apart. With 200 switches a search takes 64 to 128 ms a round. Speed was not measured.
 
 ## Tests
 In `crates/protocol/tests/rules/bottleneck.rs`: `a_gigabit_link_with_a_queue_of_a_thousand_packets_recovers_from_a_short_cut` and the tests after it that begin with `so_does`, and `a_link_that_loses_one_datagram_in_a_hundred_still_carries_its_traffic`.
-The 200 switches were tried only in this model. Expected to fail: `so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share` and `so_does_a_slow_one_that_many_switches_fill_to_two_thirds`.
+The 200 switches were tried only in this model. Expected to fail: `so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share`.
 
 In `make links`: `a_move_does_not_jam_the_link_to_its_destination_for_good` and `nor_does_a_switch_that_stalls_for_a_moment` in `crates/ferry/tests/links.rs`, which are the first reproductions.
 Run again, they lost none of 28,672 and 23,803 packets. The cases `jam:busy`, `jam:jumbo` and `jam:slow` of `tools/promises` hold. All these ran on a debug build.
 
 ## Known issue
-After a cut or a stall, a link from the switches to an instance that is 65% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it on links of 20 Mbit/s, with a queue of 6 KB, and on jumbo frames at 85% with 200 switches or a queue of 32 KB; and at 50% if all packets are of 64 KB, or of 8 KB with 200 switches on 20 Mbit/s. With ordinary packets a half-used link always recovered. Give those links that much room, and if one falls behind, lower the traffic to that instance.
+After a cut or a stall, a link from the switches to an instance that is 70% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it at 70% with 200 switches and jumbo frames on 20 Mbit/s, and at 85% on links of 20 Mbit/s, with a queue of 32 KB or less, or with 200 switches and jumbo frames. At 65% every link in the model gained on its backlog, if its path kept order. Give those links that much room, and if one falls behind, lower the traffic to that instance.
 
 ## Review
+Changes 5 to 8 have not been reviewed, nor run on real processes.
 Two independent reviews of the window alone found that a stray loss starved a busy link, which is mended, and that many mixes stayed jammed. A third read the four fixes since. What waits at a worker is still bounded by `move_buffer`, and only a window that losses have cut is paced.
 On the release build, by UDP, 800,000 packets a second on four cores went through three rescales with no violation, three times, with the delays of the code before. One more run, on a swamped host, shed 0.4%. A worker near its capacity was not tried.
 Reasoned, and not shown: a split bundle's last piece is a little shorter than the rest, and vouches for their size. A path whose MTU lies between the two may be found narrow late.

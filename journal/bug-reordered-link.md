@@ -1,6 +1,6 @@
 # reordered-link: a network that reorders choked a busy link
 
-**Partly mended.** A datagram that is over 25 ms late still counts as lost. The bug came with the fix of [jammed-link](bug-jammed-link.md).
+**Partly mended.** A datagram that is over 25 ms late is still sent again, and far later ones still slow a link. The bug came with the fix of [jammed-link](bug-jammed-link.md).
 
 ## How it showed
 In 1 of 1,000 [wider seeds](simulator.md#wider-seeds) with many switches, a small store filled with no fault on the packets' path. In a race, one switch carried 100 Mbit/s for half a second, on a path whose datagrams take 125 to 500 µs and overtake each other.
@@ -25,8 +25,21 @@ The model of jammed-link was written anew, since its six links were not recorded
 
 With that jitter, five mixes gained before and do not now. Each has packets of 64 KB or a queue of 6 KB, and so is of a kind that jammed-link leaves open. The worst has 3 switches, 100 Mbit/s and both: its backlog of 53 packets fell to 4, and now grows to 125.
 
+A datagram that comes after it was reported missing is now echoed by its own mark, in an ack that names nothing. The switch gives back what that gap cost its window, and sets later losses against it, up to a quarter of the largest window. The format is unchanged.
+With one switch of 40 at 100 Mbit/s and three datagrams in ten late, the slowest packet of each of six seeds took:
+
+| up to so late | before, first seed | now |
+| --- | --- | --- |
+| 20 ms | 71 ms | 21 to 35 ms, and once 845 |
+| 30 ms | 569 ms | 39 to 70 ms |
+| 40 ms | 4.9 s | 45 to 110 ms, and once 1.6 s |
+| 60 ms | | 83 to 145 ms |
+| 100 ms | | 295 to 668 ms |
+
+The two slow runs have one seed. They were not traced, and that seed was not run before the change.
+
 ## Cost
-For some seconds after a path has reordered, a real loss on it is made good up to 25 ms later, and a full queue is noticed as much later. A datagram that is over 25 ms late still counts as lost.
+For some seconds after a path has reordered, a real loss on it is made good up to 25 ms later, and a full queue is noticed as much later. One that is over 25 ms late is sent again, draws one more ack, and may excuse a real loss. A switch remembers each link's last 128 reported gaps.
 A late datagram draws an ack at once. A switch remembers the echoes of each link's last 25 ms. Speed was not measured.
 
 ## Tests
@@ -35,12 +48,15 @@ A late datagram draws an ack at once. A switch remembers the echoes of each link
 In `crates/protocol/tests/rules/bottleneck.rs`, with 3, 40 and 200 switches and up to 10 ms of jitter: `so_does_one_that_reorders_whether_or_not_it_loses_any` and `a_full_link_that_reorders_gains_on_its_backlog`.
 The rule itself is scripted in `once_a_datagram_has_been_late_a_gap_is_given_twice_as_long_before_it_is_reported_or_passed` in `crates/protocol/tests/rules/packets.rs`. No real processes were run on a path that reorders.
 
-Expected to fail: `so_does_one_whose_datagrams_are_overtaken_by_over_25_ms` in `crates/sim/tests/races/packets.rs`.
+The echo of a late datagram has `so_does_one_whose_datagrams_are_overtaken_by_over_25_ms` in `crates/sim/tests/races/packets.rs`.
+Expected to fail: `so_does_one_whose_datagrams_are_overtaken_by_up_to_150_ms` in `crates/sim/tests/races/packets.rs`.
 
 ## Known issue
-If the network between a switch and an instance often lets datagrams be overtaken by over 25 ms, a busy link in a tier of dozens of switches carries far less than it could. Its packets then wait for seconds, and are dropped once the switch's store is full. For some seconds after any reordering, a real loss on that link is also made good up to 25 ms later, which can take a move's pause past 50 ms. Have that network choose paths by flow.
+If the network between a switch and an instance often lets datagrams be overtaken by 100 ms or more, and now and then at 20 to 40 ms, a busy link in a tier of dozens of switches carries far less than it could. Its packets then wait for half a second or more, and are dropped if the switch's store fills. For some seconds after any reordering, a real loss on that link is also made good up to 25 ms later, which can take a move's pause past 50 ms. Have that network choose paths by flow.
 
 ## Review
+The echo of a late datagram came after these reviews, and has had none.
+
 An independent review broke the fix once. Soon after a link had reordered, a switch's wait for overtaken acks kept it from the resend of [lost-forward](bug-lost-forward.md), and a packet took up to 55 ms.
 That resend now waits for no such ack: `so_is_one_that_is_lost_soon_after_its_link_has_reordered` in `crates/sim/tests/races/delays.rs`. A second loss, on the link itself, still holds the worker's echo back for up to 25 ms.
 

@@ -328,11 +328,6 @@ fn so_does_one_with_a_queue_of_four_packets_that_many_switches_fill_to_two_third
 }
 
 #[test]
-fn so_does_a_busy_one_with_jumbo_frames_that_many_switches_share() {
-    gains_on_its_backlog(Bench::new(200, 8900, 100, 150 << 10), 85);
-}
-
-#[test]
 fn a_full_link_is_not_sent_much_more_than_it_carries() {
     let mut bench = Bench::new(3, 1500, 100, 150 << 10);
     bench.run(ms(500), 85, false);

@@ -223,20 +223,32 @@ fn a_link_whose_datagrams_overtake_each_other_carries_its_traffic() {
     assert!(disorderly < ms(50), "datagrams that were only overtaken choked a link: {disorderly:?}");
 }
 
-/// The same traffic, but for five seconds three datagrams in ten are up to 40 ms late.
-#[test]
-fn so_does_one_whose_datagrams_are_overtaken_by_over_25_ms() {
+/// The same traffic, but for five seconds three datagrams in ten are up to so late.
+fn longest_delay_among_late_datagrams(lateness: Duration) -> Duration {
     let mut setup = Setup::plain(2);
     setup.config.switches = 40;
     let mut script = Script::silent(setup, 0);
     script.wait(s(2)).world.checker.allow_any_delay();
     script.world.traffic.switches = vec![SwitchId(1)];
     script.world.traffic.open(SlotId(1), true, false);
-    let storm = Storm { late_percent: 30, lateness: ms(40), ..Storm::default() };
+    let storm = Storm { late_percent: 30, lateness, ..Storm::default() };
     script.wait(ms(100)).now(&[SWITCHES[1]], Harm::Storm(Medium::Datagrams, storm), s(5));
     for _ in 0..5000 {
         script.flood(1).wait(us(80));
     }
-    let delay = script.wait(s(8)).world.checker.longest_delay;
+    script.wait(s(8)).world.checker.longest_delay
+}
+
+#[test]
+fn so_does_one_whose_datagrams_are_overtaken_by_over_25_ms() {
+    let delay = longest_delay_among_late_datagrams(ms(40));
     assert!(delay < ms(250), "datagrams that were over 25 ms late choked a link: {delay:?}");
+}
+
+// Known issue: journal/bug-reordered-link.md
+#[test]
+#[should_panic(expected = "datagrams that were far later choked a link")]
+fn so_does_one_whose_datagrams_are_overtaken_by_up_to_150_ms() {
+    let delay = longest_delay_among_late_datagrams(ms(150));
+    assert!(delay < ms(500), "datagrams that were far later choked a link: {delay:?}");
 }
