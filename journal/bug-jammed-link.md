@@ -51,6 +51,7 @@ The model ran 240 mixes, for 4 s after a cut of 500 ms: 3, 30 and 200 switches, 
 | 85%, packets of 1,328 bytes | 36 | 16 | 11 |
 
 One mix at 85% is newly jammed: 200 switches on a gigabit with a queue of 32 KB, whose 40,000 packets fell to 34,300 and now stay as many. Three that were jammed with a queue of 6 KB fall behind faster, by 6,400 packets and not 4,100 with three switches.
+With up to 0.4 ms of jitter each way, 33 were jammed before and 20 are now. One is new: 3 switches at `mtu` 8900 on 100 Mbit/s with a queue of 6 KB, half used by packets of 8,000 bytes.
 In most that stay jammed, a full queue still passes for a narrow path, and pieces take the room.
 
 Tried and left out: to spread a round's probes over time jammed links with a queue of 6 KB at 50%, and an unpadded small probe made more paths pass for narrow. To let any bundle vouch changed little.
@@ -68,7 +69,7 @@ In `make links`: `a_move_does_not_jam_the_link_to_its_destination_for_good` and 
 Run again, they lost none of 28,672 and 23,803 packets. The cases `jam:busy`, `jam:jumbo` and `jam:slow` of `tools/promises` hold. All these ran on a debug build.
 
 ## Known issue
-After a cut or a stall, a link from the switches to an instance that is 70% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it at 70% with 200 switches and jumbo frames on 20 Mbit/s, and at 85% on links of 20 Mbit/s, with a queue of 32 KB or less, or with 200 switches and jumbo frames. At 65% every link in the model gained on its backlog, if its path kept order. Give those links that much room, and if one falls behind, lower the traffic to that instance.
+After a cut or a stall, a link from the switches to an instance that is 70% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it at 70% with 200 switches and jumbo frames on 20 Mbit/s, and at 85% on links of 20 Mbit/s, with a queue of 32 KB or less, or with 200 switches and jumbo frames. At 65% every link in the model gained on its backlog, if its path kept order. If it reorders, packets of 8 KB or more can jam a slow link or a short queue at 50%, and 200 switches with jumbo frames a slow link at 65%. Give those links that much room, and if one falls behind, lower the traffic to that instance.
 
 ## Review
 Changes 5 to 8 have not been reviewed, nor run on real processes.
