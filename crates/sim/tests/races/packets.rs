@@ -224,10 +224,10 @@ fn a_link_whose_datagrams_overtake_each_other_carries_its_traffic() {
 }
 
 /// The same traffic, but for five seconds three datagrams in ten are up to so late.
-fn longest_delay_among_late_datagrams(lateness: Duration) -> Duration {
+fn longest_delay_among_late_datagrams(lateness: Duration, seed: u64) -> Duration {
     let mut setup = Setup::plain(2);
     setup.config.switches = 40;
-    let mut script = Script::silent(setup, 0);
+    let mut script = Script::silent(setup, seed);
     script.wait(s(2)).world.checker.allow_any_delay();
     script.world.traffic.switches = vec![SwitchId(1)];
     script.world.traffic.open(SlotId(1), true, false);
@@ -241,14 +241,25 @@ fn longest_delay_among_late_datagrams(lateness: Duration) -> Duration {
 
 #[test]
 fn so_does_one_whose_datagrams_are_overtaken_by_over_25_ms() {
-    let delay = longest_delay_among_late_datagrams(ms(40));
-    assert!(delay < ms(250), "datagrams that were over 25 ms late choked a link: {delay:?}");
+    for seed in 0..8 {
+        let delay = longest_delay_among_late_datagrams(ms(40), seed);
+        assert!(delay < ms(250), "datagrams that were over 25 ms late choked a link: {delay:?}");
+    }
+}
+
+/// Little is on its way when the first is taken for lost, and a window that was cut to that would take long to grow.
+#[test]
+fn so_does_one_that_begins_to_reorder_while_it_is_nearly_idle() {
+    for (lateness, seed) in [ms(10), ms(20)].into_iter().flat_map(|it| (0..8).map(move |seed| (it, seed))) {
+        let delay = longest_delay_among_late_datagrams(lateness, seed);
+        assert!(delay < ms(50), "the first late datagrams choked a link: {delay:?}");
+    }
 }
 
 // Known issue: journal/bug-reordered-link.md
 #[test]
 #[should_panic(expected = "datagrams that were far later choked a link")]
 fn so_does_one_whose_datagrams_are_overtaken_by_up_to_150_ms() {
-    let delay = longest_delay_among_late_datagrams(ms(150));
+    let delay = longest_delay_among_late_datagrams(ms(150), 0);
     assert!(delay < ms(500), "datagrams that were far later choked a link: {delay:?}");
 }

@@ -115,9 +115,7 @@ impl Window {
         self.missed_bytes = (self.missed_bytes + gap.bytes - excused_bytes).min(2 * tolerated_bytes);
         if self.missed_bytes > tolerated_bytes && gap.marks.end > self.halved_at {
             gap.halved_bytes = self.bytes(pace);
-            // A window far above what was on its way would take many losses to have any effect.
-            let bytes = (gap.halved_bytes / 2).min(last_mark.saturating_sub(gap.marks.start));
-            (self.bytes, self.halved_at) = (pace.least_window_bytes.max(bytes), last_mark);
+            (self.bytes, self.halved_at) = (pace.least_window_bytes.max(self.bytes(pace) / 2), last_mark);
         }
         self.gaps.truncate(KEPT_GAPS - 1);
         self.gaps.push_front(gap);
