@@ -327,6 +327,12 @@ fn so_does_one_with_a_queue_of_four_packets_that_many_switches_fill_to_two_third
     gains_on_its_backlog(Bench::new(200, 1500, 100, 6 << 10), 65);
 }
 
+/// With early probes its full queue passed for a narrow path.
+#[test]
+fn so_does_a_busy_gigabit_one_with_a_short_queue_that_few_switches_share() {
+    gains_on_its_backlog(Bench::new(3, 1500, 1000, 32 << 10), 85);
+}
+
 #[test]
 fn a_full_link_is_not_sent_much_more_than_it_carries() {
     let mut bench = Bench::new(3, 1500, 100, 150 << 10);

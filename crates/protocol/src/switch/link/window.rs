@@ -19,6 +19,8 @@ const TOLERATED_LOSS: u64 = 16;
 const TOLERATED_DATAGRAMS: u64 = 4;
 /// How many reported gaps are remembered, in case they fill.
 const KEPT_GAPS: usize = 128;
+/// A small tier waits less than this for a probe anyway, and any sooner its full links jam more often.
+const EARLIEST_PROBE: Duration = Duration::from_millis(10);
 /// A turn that comes this late may still send all that fell due.
 const SLACK: Duration = Duration::from_micros(100);
 
@@ -74,7 +76,8 @@ impl Window {
     /// A worker echoes a full window at once. But the probes of many switches must not fill the link.
     pub fn echo_overdue_after(&self, pace: &Pace) -> Duration {
         let usual = pace.probe_after();
-        if self.bytes < pace.window_bytes { usual.min(self.round_trip * 2 + usual / 3) } else { usual }
+        let early = (self.round_trip * 2 + usual / 3).max(EARLIEST_PROBE);
+        if self.bytes < pace.window_bytes { usual.min(early) } else { usual }
     }
 
     /// So many bytes are sent. The mark is given if the worker is asked to echo it at once.
