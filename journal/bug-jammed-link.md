@@ -33,29 +33,28 @@ The model ran 144 mixes, each after a cut: 3, 30 and 200 switches; `mtu` 1500 an
 That left two causes. A switch whose only datagram is lost waits for a probe, 72 ms with 200 switches, so a link with a very short queue stands idle for up to a quarter of the time.
 And a path can still pass for narrow before any resend has arrived: the search and the smaller pieces then take a tenth of the link or more.
 
-The fix of [slow-search](bug-slow-search.md) made the second worse, so that 200 switches jammed at 65%. Four more changes ease both:
+The fix of [slow-search](bug-slow-search.md) made the second worse, so that 200 switches jammed at 65%. Three more changes ease both:
 
-5. A loss cuts the window to what was on its way, if that is less than half. From 1 MiB it took a dozen losses to bind, and meanwhile paths passed for narrow.
-6. A link whose window has been cut, and is full, sends its first probe after two round trips and a third of the usual wait.
-7. A repair vouches, and slows a search, for as long as the window takes to carry 128 KiB: 1 to 8 s. Five failed repairs still end that.
-8. A slowed search also tries the old size alone, since a full queue drops the last probe of a round first.
+5. A link whose window has been cut, and is full, sends its first probe after two round trips and a third of the usual wait, or 10 ms if that is longer. Small tiers wait less anyway.
+6. A repair vouches, and slows a search, for as long as the window takes to carry 128 KiB: 1 to 8 s. Five failed repairs still end that.
+7. A slowed search also tries the old size alone, since a full queue drops the last probe of a round first.
 
 The model ran 240 mixes, for 4 s after a cut of 500 ms: 3, 30 and 200 switches, both `mtu`s, and the six links of [reordered-link](bug-reordered-link.md).
 
 | load | mixes | jammed before | now |
 | --- | --- | --- | --- |
-| 50%, packets of 1,328, 8,000 or 64,000 bytes | 108 | 2 | 0 |
+| 50%, packets of 1,328, 8,000 or 64,000 bytes | 108 | 2 | 1 |
 | 60%, packets of 300 bytes, up to 100 Mbit/s | 24 | 1 | 0 |
 | 65%, packets of 1,328 bytes | 36 | 3 | 0 |
-| 70%, packets of 1,450 bytes | 36 | 3 | 1 |
-| 85%, packets of 1,328 bytes | 36 | 16 | 11 |
+| 70%, packets of 1,450 bytes | 36 | 3 | 2 |
+| 85%, packets of 1,328 bytes | 36 | 16 | 14 |
 
-One mix at 85% is newly jammed: 200 switches on a gigabit with a queue of 32 KB, whose 40,000 packets fell to 34,300 and now stay as many. Three that were jammed with a queue of 6 KB fall behind faster, by 6,400 packets and not 4,100 with three switches.
-With up to 0.4 ms of jitter each way, 33 were jammed before and 20 are now. One is new: 3 switches at `mtu` 8900 on 100 Mbit/s with a queue of 6 KB, half used by packets of 8,000 bytes.
+With up to 0.4 ms of jitter each way, 33 were jammed before and 23 are now. Near the edge one run says little: see the review.
 In most that stay jammed, a full queue still passes for a narrow path, and pieces take the room.
 
 Tried and left out: to spread a round's probes over time jammed links with a queue of 6 KB at 50%, and an unpadded small probe made more paths pass for narrow. To let any bundle vouch changed little.
 To space all rounds by the window's pace left 10 jammed, but could put off finding a black hole by seconds. To cut the window to half of what was on its way starved a full link that reorders.
+To cut it to all that was on its way left 12 jammed and not 17, but choked fast links that [reorder](bug-reordered-link.md#review).
 
 ## Cost
 A link that loses several percent for another reason than congestion carries less: down to 16 KiB a round trip, or 245 bytes with 200 switches, where that was one datagram.
@@ -69,10 +68,21 @@ In `make links`: `a_move_does_not_jam_the_link_to_its_destination_for_good` and 
 Run again, they lost none of 28,672 and 23,803 packets. The cases `jam:busy`, `jam:jumbo` and `jam:slow` of `tools/promises` hold. All these ran on a debug build.
 
 ## Known issue
-After a cut or a stall, a link from the switches to an instance that is 70% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it at 70% with 200 switches and jumbo frames on 20 Mbit/s, and at 85% on links of 20 Mbit/s, with a queue of 32 KB or less, or with 200 switches and jumbo frames. At 65% every link in the model gained on its backlog, if its path kept order. If it reorders, packets of 8 KB or more can jam a slow link or a short queue at 50%, and 200 switches with jumbo frames a slow link at 65%. Give those links that much room, and if one falls behind, lower the traffic to that instance.
+After a cut or a stall, a link from the switches to an instance that is 65% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it with 200 switches on 20 Mbit/s: at 70%, at 65% with jumbo frames, and at 50% with those and packets of 8 KB or more. At 85% it also shows with fewer switches on 20 Mbit/s, with a queue of 32 KB or less, or with 200 switches and jumbo frames. If the path reorders, a queue of 6 KB can jam at 70%, and packets of 8 KB or more can jam a slow link or a queue of 32 KB or less at 50%. With ordinary packets a half-used link always recovered, unless they were overtaken by tens of milliseconds. Give those links that much room, and if one falls behind, lower the traffic to that instance.
 
 ## Review
-Changes 5 to 8 have not been reviewed, nor run on real processes.
+An independent review of changes 5 to 7 ran the model with each on and off, and the doubtful mixes with cuts of 8 to 40 lengths. It undid the deeper cut, and gave the early probe its floor of 10 ms.
+Without that floor, 3 switches on a gigabit with a queue of 32 KB at 85% stayed jammed after 19 cuts of 40. They did after 6 before, and after 7 with no early probe: `so_does_a_busy_gigabit_one_with_a_short_queue_that_few_switches_share`.
+The two mixes that the sweeps show as newly jammed, and one that the deeper cut had jammed, were on the edge already:
+
+| mix | cuts | jammed before | now |
+| --- | --- | --- | --- |
+| 3 switches, `mtu` 8900, 100 Mbit/s, 32 KB, 85% | 16 | 7 | 8 |
+| the same with jitter, 6 KB, and packets of 8,000 bytes at 50% | 16 | 8 | 7 |
+| 200 switches, `mtu` 1500, a gigabit, 32 KB, 85% | 8 | 1 | 2 |
+
+So is one that they show as mended: 200 switches with jumbo frames on 20 Mbit/s at 65% stayed jammed after 3 cuts of 16, and not all 16. With jitter and a queue of 6 KB, packets of 64,000 bytes jammed 3 switches at `mtu` 8900 after 11 cuts of 16, and 9 before.
+
 Two independent reviews of the window alone found that a stray loss starved a busy link, which is mended, and that many mixes stayed jammed. A third read the four fixes since. What waits at a worker is still bounded by `move_buffer`, and only a window that losses have cut is paced.
 On the release build, by UDP, 800,000 packets a second on four cores went through three rescales with no violation, three times, with the delays of the code before. One more run, on a swamped host, shed 0.4%. A worker near its capacity was not tried.
 Reasoned, and not shown: a split bundle's last piece is a little shorter than the rest, and vouches for their size. A path whose MTU lies between the two may be found narrow late.

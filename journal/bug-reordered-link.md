@@ -26,17 +26,16 @@ The model of jammed-link was written anew, since its six links were not recorded
 With that jitter, five mixes gained before and do not now. Each has packets of 64 KB or a queue of 6 KB, and so is of a kind that jammed-link leaves open. The worst has 3 switches, 100 Mbit/s and both: its backlog of 53 packets fell to 4, and now grows to 125.
 
 A datagram that comes after it was reported missing is now echoed by its own mark, in an ack that names nothing. The switch gives back what that gap cost its window, and sets later losses against it, up to a quarter of the largest window. The format is unchanged.
-With one switch of 40 at 100 Mbit/s and three datagrams in ten late, the slowest packet of each of six seeds took:
+With one switch of 40 at 100 Mbit/s and three datagrams in ten late, the slowest packet of each of 24 seeds took:
 
-| up to so late | before, first seed | now |
+| up to so late | before | now |
 | --- | --- | --- |
-| 20 ms | 71 ms | 21 to 35 ms, and once 845 |
-| 30 ms | 569 ms | 39 to 70 ms |
-| 40 ms | 4.9 s | 45 to 110 ms, and once 1.6 s |
-| 60 ms | | 83 to 145 ms |
-| 100 ms | | 295 to 668 ms |
-
-The two slow runs have one seed. They were not traced, and that seed was not run before the change.
+| 10 ms | 10 to 88 ms | 10 ms |
+| 20 ms | 20 to 603 ms | 20 to 24 ms |
+| 30 ms | 0.3 to 3.9 s | 30 to 43 ms |
+| 40 ms | 4.9 s | 40 to 98 ms |
+| 60 ms | | 62 to 114 ms |
+| 100 ms, 12 seeds | | 334 to 703 ms |
 
 ## Cost
 For some seconds after a path has reordered, a real loss on it is made good up to 25 ms later, and a full queue is noticed as much later. One that is over 25 ms late is sent again, draws one more ack, and may excuse a real loss. A switch remembers each link's last 128 reported gaps.
@@ -52,10 +51,13 @@ The echo of a late datagram has `so_does_one_whose_datagrams_are_overtaken_by_ov
 Expected to fail: `so_does_one_whose_datagrams_are_overtaken_by_up_to_150_ms` in `crates/sim/tests/races/packets.rs`.
 
 ## Known issue
-If the network between a switch and an instance often lets datagrams be overtaken by 100 ms or more, and now and then at 20 to 40 ms, a busy link in a tier of dozens of switches carries far less than it could. Its packets then wait for half a second or more, and are dropped if the switch's store fills. For some seconds after any reordering, a real loss on that link is also made good up to 25 ms later, which can take a move's pause past 50 ms. Have that network choose paths by flow.
+If the network between a switch and an instance often lets datagrams be overtaken by 100 ms or more, a busy link in a tier of dozens of switches carries far less than it could. Its packets then wait for a third of a second or more, and are dropped if the switch's store fills. If every datagram is up to 40 ms late, even a half-used link with three switches may not catch up after a cut. For some seconds after any reordering, a real loss on that link is also made good up to 25 ms later, which can take a move's pause past 50 ms. Have that network choose paths by flow.
 
 ## Review
-The echo of a late datagram came after these reviews, and has had none.
+A review of the echo of a late datagram found that a change made with it did harm. A loss then cut the window to what was on its way, which on a nearly idle link took it from 1 MiB to 2.7 KB.
+Datagrams up to 10 ms late then delayed a packet by 309 ms, and those up to 20 ms late by 845, in a seed that had taken 10 and 20. That cut is undone: `so_does_one_that_begins_to_reorder_while_it_is_nearly_idle`.
+In the model of jammed-link with up to 40 ms of jitter each way, 3 switches on 100 Mbit/s at 50% do not catch up after a cut: in 4 s the backlog grows two to four times, where it grew seven times. With 10 ms they do.
+Reasoned, and not shown: if the report of a gap is itself overtaken by the echo of its late datagram, the window is not given back.
 
 An independent review broke the fix once. Soon after a link had reordered, a switch's wait for overtaken acks kept it from the resend of [lost-forward](bug-lost-forward.md), and a packet took up to 55 ms.
 That resend now waits for no such ack: `so_is_one_that_is_lost_soon_after_its_link_has_reordered` in `crates/sim/tests/races/delays.rs`. A second loss, on the link itself, still holds the worker's echo back for up to 25 ms.
