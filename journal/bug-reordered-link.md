@@ -35,7 +35,7 @@ With one switch of 40 at 100 Mbit/s and three datagrams in ten late, the slowest
 | 30 ms | 0.3 to 3.9 s | 30 to 43 ms |
 | 40 ms | 4.9 s | 40 to 98 ms |
 | 60 ms | | 62 to 114 ms |
-| 100 ms, 12 seeds | | 334 to 703 ms |
+| 100 ms | | 188 to 703 ms |
 
 ## Cost
 For some seconds after a path has reordered, a real loss on it is made good up to 25 ms later, and a full queue is noticed as much later. One that is over 25 ms late is sent again, draws one more ack, and may excuse a real loss. A switch remembers each link's last 128 reported gaps.
@@ -51,7 +51,7 @@ The echo of a late datagram has `so_does_one_whose_datagrams_are_overtaken_by_ov
 Expected to fail: `so_does_one_whose_datagrams_are_overtaken_by_up_to_150_ms` in `crates/sim/tests/races/packets.rs`.
 
 ## Known issue
-If the network between a switch and an instance often lets datagrams be overtaken by 100 ms or more, a busy link in a tier of dozens of switches carries far less than it could. Its packets then wait for a third of a second or more, and are dropped if the switch's store fills. If every datagram is up to 40 ms late, even a half-used link with three switches may not catch up after a cut. For some seconds after any reordering, a real loss on that link is also made good up to 25 ms later, which can take a move's pause past 50 ms. Have that network choose paths by flow.
+If the network between a switch and an instance often lets datagrams be overtaken by 100 ms or more, a busy link in a tier of dozens of switches carries far less than it could. Its packets then wait for hundreds of milliseconds or more, and are dropped if the switch's store fills. If every datagram is up to 40 ms late, even a half-used link with three switches may not catch up after a cut. For some seconds after any reordering, a real loss on that link is also made good up to 25 ms later, which can take a move's pause past 50 ms. Have that network choose paths by flow.
 
 ## Review
 A review of the echo of a late datagram found that a change made with it did harm. A loss then cut the window to what was on its way, which on a nearly idle link took it from 1 MiB to 2.7 KB.

@@ -56,11 +56,11 @@ If the path from a switch to an instance is narrower than `mtu`, that instance's
 ## Review
 An independent review found that **the fix should land: the old bug was worse.** It ran the model with the four parts on and off, on 263 full links and 48 narrow paths, once each. It ran no real processes, and changed no product code.
 
-- **A full link passes for narrow more often,** often two to four times as often. With 3 or 30 switches every link still caught up. With 200, some on 20 Mbit/s or with a queue of 6 KB now stay jammed that did not, from 65% used. At 60% on 20 Mbit/s they catch up, but more slowly. Two with a queue of 6 KB now catch up that did not. That has since been mended: see [jammed-link](bug-jammed-link.md).
+- **A full link passes for narrow more often,** often two to four times as often. With 3 or 30 switches every link still caught up. With 200, some on 20 Mbit/s or with a queue of 6 KB now stay jammed that did not, from 65% used. At 60% on 20 Mbit/s they catch up, but more slowly. Two with a queue of 6 KB now catch up that did not. That has since been eased: see [jammed-link](bug-jammed-link.md).
 - **No narrow path held packets for long.** Paths of 1,280 to 8,899 bytes narrowed, widened and narrowed again, with and without runs, with 2% loss, and with a round trip of 10 ms and a queue of 32 KB. The longest wait fell from 2.9 s to 352 ms. That, and 56 ms with 2% loss, are more than the Known issue said, so it is corrected and has another test. With loss, a search has often not ended after 3 s, as before, and `ferry status` does not name the path until it has.
 - **A path that widens** was back at its full size within 10 s, but for some with the queue of 32 KB, which were still searching, as they were before. No packet waited over 10 ms meanwhile.
 - **The tests hold.** All six fail with the four parts off, and each part has one that fails without it alone. No old test is less strict: one lost its mark, and the model's new options are off for the old ones.
 
-The old bug held packets for seconds on a fast, idle link, with three switches, and most likely failed an audit. The new jams were seen only with 200 switches on a link that is very slow or queues four packets, where slightly more traffic jammed it already. But they last as long as the traffic does, and those at 85% stay open.
+The old bug held packets for seconds on a fast, idle link, with three switches, and most likely failed an audit. The new jams were seen only with 200 switches on a link that is very slow or queues four packets, where slightly more traffic jammed it already. But they last as long as the traffic does, and some stay open.
 
 Both before and after, two links of 10 Gbit/s with a queue of 32 KB jammed at 20%. The model empties a queue once in 100 µs, so for it they were 80% used, and they are not counted as a finding.
