@@ -23,7 +23,12 @@ Since the fix of [late-switch-loss](bug-late-switch-loss.md#cost), a switch give
 In a trial build whose switches give an heir nothing, the race on UDP takes 2 ms where it took 74.
 
 ## Fix
-None was tried. A switch that learns of the heir promptly, from the heir or from the table, might go back less far. Or it might let the link's other slots pass what is owed, since order holds only within a flow.
+One was built, and left out. While a slot awaited an heir, workers sent each near switch a **reminder** every 20 ms: a request for a lease, which showed that they had yet to inherit. The switch then went back about 0.2 s, and not 0.7.
+The race fell from 74 to 37 ms on UDP, and from 77 to 52 on rings. Of 50 runs at other loads and moments, 5 took over 50 ms where 19 had.
+But [the shipped program showed no gain](#review), and with 200 switches and 64 workers the requests rose from 26,000 a second to 223,000, for as long as no heir could be named.
+
+Two more have not been built. A switch rounds the time down to a stamp, which is up to 134 ms more. That also saves a far switch's packets, so it may go only for a request that says that it is prompt, which needs a new format.
+Or a link might let its other slots pass what is owed, since order holds only within a flow. That needs a second queue.
 
 ## Cost
 None, as nothing has changed.
@@ -36,4 +41,46 @@ The seeds do not show it, since a fault [excuses every delay for a while](bug-ba
 As an heir takes over from a dead instance, it is given up to 0.7 s of that instance's traffic at once. The flows that it already had can then be delayed by over 50 ms, for a moment: 116 ms has been seen, and 77 in the simulator at a worker that was 40% busy. They lose nothing. The more time the heirs have to spare, the shorter the delay.
 
 ## Review
-None yet.
+A second reader ran `autoscaler` with reminders and without. It failed in 2 runs of 18 with them, and in 1 of 18 without, each time as the heirs began. The median of the longest delays was 34 ms against 38.
+So the five failures in ten at c11fecbb probably owed much to a crowded host. Reminders lost no more packets in 7,200 simulated runs, but those runs showed that [a far switch loses some](bug-late-switch-loss.md#tests) either way.
+
+Every run is below, in order, on fresh seeds, four at a time on 16 cores. The other 16 ran builds and tests. The first twenty were planned, and the rest were added to compare the builds.
+
+| reminders | transport | seed | verdict | longest delay |
+| --- | --- | --- | --- | --- |
+| yes | rings | 4054140082 | pass | 26.5 ms |
+| yes | rings | 1629064359 | pass | 40.1 ms |
+| yes | rings | 2631546841 | pass | 30.4 ms |
+| yes | rings | 2514660832 | pass | 32.6 ms |
+| yes | rings | 1740718316 | pass | 34.0 ms |
+| yes | UDP | 1876523898 | pass | 38.2 ms |
+| yes | UDP | 3789506529 | pass | 31.8 ms |
+| yes | UDP | 1012339348 | pass | 29.7 ms |
+| yes | UDP | 2327931067 | pass | 25.2 ms |
+| yes | UDP | 2535861765 | pass | 31.3 ms |
+| no | rings | 1940278815 | pass | 34.6 ms |
+| no | rings | 548471154 | pass | 37.8 ms |
+| no | rings | 1376900911 | pass | 36.0 ms |
+| no | rings | 1262159168 | pass | 28.5 ms |
+| no | rings | 2419058455 | pass | 33.2 ms |
+| no | UDP | 3124901333 | pass | 45.1 ms |
+| no | UDP | 3004313817 | **fail** | 54.6 ms |
+| no | UDP | 1418793760 | pass | 37.4 ms |
+| no | UDP | 3169330718 | pass | 39.6 ms |
+| no | UDP | 3544917077 | pass | 38.2 ms |
+| yes | rings | 2019524529 | **fail** | 63.5 ms |
+| yes | rings | 2796370306 | pass | 22.9 ms |
+| yes | rings | 2440771471 | pass | 43.0 ms |
+| yes | rings | 2266869911 | pass | 34.2 ms |
+| no | rings | 2473340619 | pass | 29.6 ms |
+| no | rings | 396217166 | pass | 30.2 ms |
+| no | rings | 3206946187 | pass | 44.2 ms |
+| no | rings | 3443373883 | pass | 43.1 ms |
+| yes | UDP | 2216859593 | pass | 42.2 ms |
+| yes | UDP | 2703813594 | pass | 34.6 ms |
+| yes | UDP | 2408968822 | **fail** | 60.3 ms |
+| yes | UDP | 3962872146 | pass | 35.9 ms |
+| no | UDP | 2521987672 | pass | 43.8 ms |
+| no | UDP | 3260018000 | pass | 28.8 ms |
+| no | UDP | 2178215634 | pass | 45.6 ms |
+| no | UDP | 263987073 | pass | 38.2 ms |

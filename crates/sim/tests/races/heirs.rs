@@ -279,6 +279,93 @@ fn an_heir_is_given_little_of_what_was_kept_for_the_dead_owner() {
     script.end();
 }
 
+fn move_switch_0_away(script: &mut Script, far: Duration) {
+    script.world.nodes.iter_mut().find(|node| SWITCHES[0] == node.id.into()).unwrap().fabric_delay = far;
+}
+
+/// A dies beside B, who has slots of its own. Switch 0 is cut off from the coordinators, and is so `far` away from so long
+/// `after` the death. Returns whether it passes a packet of B's first new flow, which comes as B begins.
+fn a_far_switch_passes_an_heirs_first_packet(far: Duration, after: Duration, phase: Duration) -> bool {
+    let mut script = Script::silent(Setup { threads: vec![1; 2], ..Setup::plain(2) }, 0);
+    script.grow().wait(s(1) + phase).world.traffic.switches = vec![SwitchId(1)];
+    let slot = (0..2).find(|&slot| script.servers(slot) == [A]).unwrap();
+    // A storm that does nothing tells the checker that packets may be late.
+    script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, Storm::default()), s(10));
+    script.now(&[SWITCHES[0]], cut(&COORDINATORS), s(4)).now(&[A], Harm::Crash, FOR_GOOD).wait(after);
+    move_switch_0_away(&mut script, far);
+    while script.servers(slot) != [B] {
+        script.wait(ms(1));
+    }
+    let flow = script.wait(ms(2)).world.traffic.open(SlotId(slot as _), true, true);
+    let before = script.wait(ms(3)).counter(B, "packets_total");
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(s(3)).counter(SWITCHES[0], "dropped_total") == 0
+        && script.counter(B, "packets_total") == before + 1
+}
+
+/// Whether it has long been far, or has only just become so.
+#[test]
+fn a_switch_that_is_80_ms_away_passes_the_packets_of_the_heirs_flows() {
+    for (after, phase) in (0..40).flat_map(|step| [ms(0), ms(1700)].map(|after| (after, ms(step * 125)))) {
+        assert!(a_far_switch_passes_an_heirs_first_packet(ms(80), after, phase), "{after:?}, {phase:?}");
+    }
+}
+
+// Known issue: journal/bug-late-switch-loss.md
+#[test]
+#[should_panic(expected = "dropped a packet of the heir's live flow")]
+fn a_switch_that_is_400_ms_away_passes_the_packets_of_the_heirs_flows() {
+    for phase in (0..40).map(|step| ms(step * 125)) {
+        let passes = a_far_switch_passes_an_heirs_first_packet(ms(400), ms(0), phase);
+        assert!(passes, "a far switch dropped a packet of the heir's live flow");
+    }
+}
+
+/// The same with clocks that drift, and any trouble that begins so long `before` B does.
+fn an_heir_gets_its_first_packet(trouble: fn(&mut Script), before: Duration, seed: u64) -> bool {
+    let kill = || {
+        let mut script =
+            Script::silent(Setup { threads: vec![1; 2], drift_percent: 4, ..Setup::plain(2) }, seed);
+        script.grow().wait(s(1) + ms(seed * 37 % 500)).world.traffic.switches = vec![SwitchId(1)];
+        let slot = (0..2).find(|&slot| script.servers(slot) == [A]).unwrap();
+        script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, Storm::default()), s(10));
+        script.now(&[SWITCHES[0]], cut(&COORDINATORS), s(4)).now(&[A], Harm::Crash, FOR_GOOD);
+        (script, slot)
+    };
+    let await_heir =
+        |script: &mut Script, slot| ms((1..5000).find(|_| script.wait(ms(1)).servers(slot) == [B]).unwrap());
+    let ((mut rehearsal, slot), (mut script, _)) = (kill(), kill());
+    trouble(script.wait(await_heir(&mut rehearsal, slot) - before));
+    await_heir(&mut script, slot);
+    let flow = script.wait(ms(2)).world.traffic.open(SlotId(slot as _), true, true);
+    let passed = script.wait(ms(3)).counter(B, "packets_total");
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(s(3)).counter(B, "packets_total") == passed + 1
+}
+
+#[test]
+fn a_switch_that_slows_or_freezes_just_before_an_heir_begins_passes_its_first_packet() {
+    let troubles: [fn(&mut Script); 2] = [
+        |script| move_switch_0_away(script, ms(400)),
+        |script| _ = script.now(&[SWITCHES[0]], Harm::Freeze, ms(700)),
+    ];
+    for (number, trouble) in troubles.into_iter().enumerate() {
+        for (seed, before) in (0..20).flat_map(|seed| [30, 150, 400].map(|before| (seed, ms(before)))) {
+            assert!(an_heir_gets_its_first_packet(trouble, before, seed), "{number}, {before:?}, {seed}");
+        }
+    }
+}
+
+// Known issue: journal/bug-late-switch-loss.md
+#[test]
+#[should_panic(expected = "dropped a packet of the heir's live flow")]
+fn a_switch_that_is_100_ms_away_passes_the_packets_of_the_heirs_flows_though_clocks_drift() {
+    for seed in 0..100 {
+        let passes = an_heir_gets_its_first_packet(|script| move_switch_0_away(script, ms(100)), s(1), seed);
+        assert!(passes, "a far switch dropped a packet of the heir's live flow");
+    }
+}
+
 /// Switch 0 has missed the drain, and must not go on sending to A, who might be forwarding.
 #[test]
 fn a_switch_that_has_missed_a_flip_and_the_heirs_word_passes_the_packets_of_the_heirs_flows() {
