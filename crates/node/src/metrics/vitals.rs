@@ -110,7 +110,9 @@ impl Vitals {
             NodeId::Switch(_) | NodeId::Worker(_) if !self.joined.load(Relaxed) => {
                 Err(format!("{} has not joined the tier", self.node))
             }
-            NodeId::Switch(_) if !self.ready.load(Relaxed) => Err("the tier has no voters yet".into()),
+            NodeId::Switch(_) if !self.ready.load(Relaxed) => {
+                Err("the tier has no voters yet, or this switch hears no worker".into())
+            }
             NodeId::Worker(_) if is("leaving") => Err(format!("{} is leaving", self.node)),
             NodeId::Worker(_) if !is("leased") => Err(format!("{} has no lease", self.node)),
             _ => Ok(()),
