@@ -6,6 +6,9 @@
 At 5cbec3bb, seed 1900000804 lost an accepted packet. Faults had left 7,600 packets in one switch for a worker that was overloaded, and a server's ACK waited behind them for 1.36 s. That wait is [stall-sheds](bug-stall-sheds.md).
 Meanwhile the connection went on through the other switches. Its owner then dropped the ACK as `tcp_window`.
 
+Seed 1000001900005096 came to show it too, once changes to links and markers were joined. A backlog of some seconds had built up in two switches, and an heir dropped about 2,000 segments of one connection.
+In a trial build that lets such segments through, 2,184 took that way and the seed passed every check.
+
 ## Cause
 A segment may be 16 MiB late, as a rule. But the slot had been inherited, and for `timeouts.inherited_ports` an heir drops any from outside that is more than a window late, lest it be of the dead owner's connection on the same port.
 
@@ -30,7 +33,8 @@ It needs 8 more bytes in a record, and so a new format, and does nothing for a c
 None.
 
 ## Tests
-Expected to fail: `a_new_connections_own_late_segments_do_reach_its_client` in `crates/flows/tests/slot/heirs.rs`.
+Expected to fail: `a_new_connections_own_late_segments_do_reach_its_client` in `crates/flows/tests/slot/heirs.rs`, and `the_seed_in_which_an_heirs_connection_passes_a_backlog_passes` in `crates/sim/tests/seeds.rs`.
+That seed had been among those that must pass, for [late-word](bug-late-word.md). It now must fail in just this way, so the checks that follow that of losses no longer judge it.
 
 ## Known issue
 For `timeouts.inherited_ports` after an instance dies, its heir drops a server's segment of a new connection if the segment was so late that more than a window has passed since, through other switches. TCP has gone on without it, and the connection is not harmed. Have the router choose a switch by each flow's addresses and ports, as ECMP does.
