@@ -1,5 +1,6 @@
 //! A switch that has been asked to exit. It serves until its traffic has gone elsewhere, gives up its vote,
-//! and exits once it is out of the table with an empty store.
+//! and exits once it is out of the table with an empty store. If it cannot resign, it [stays](super::last_votes) while
+//! some lease needs its vote.
 
 use std::time::Duration;
 
@@ -8,10 +9,13 @@ use ferry_wire::event::Event;
 use ferry_wire::message::Departure;
 
 use super::Switch;
+use super::last_votes::LastVotes;
 
 /// How long past [`Drain::timeout`] a switch waits for its store to empty and for a leader: twice what it
 /// takes to find a dead owner an heir, and an election.
 const GRACE_LEASES: u32 = 5;
+/// The process is to have ended by then, and it takes a moment to wake and to exit.
+const TIME_TO_EXIT: Duration = Duration::from_millis(5);
 /// A request to join may be on its way into the log. If the switch did not wait for the answer, it would be
 /// listed as a dead one is.
 const JOIN_PATIENCE: Duration = Duration::from_secs(3);
@@ -37,12 +41,20 @@ pub struct Leaving {
     closes_at: Time,
     /// Until when it waits to hear that it has joined.
     joins_by: Option<Time>,
+    /// When a leader last showed that the log no longer holds this switch's history.
+    pub foreign_at: Option<Time>,
+    /// Whether some lease may need its vote.
+    stays: bool,
 }
 
 impl Leaving {
     /// Whether the switch takes no more packets.
     pub fn is_closed(&self, now: Time) -> bool {
         self.departure == Departure::Done || now >= self.closes_at
+    }
+
+    fn gives_up_at(&self, lease: Duration) -> Time {
+        self.closes_at + (lease * GRACE_LEASES).saturating_sub(TIME_TO_EXIT)
     }
 }
 
@@ -52,8 +64,17 @@ impl Switch {
         if self.leaving.is_none() {
             let (departure, steered) = (Departure::Draining, self.counts.steered);
             let joins_by = self.life.is_none().then_some(now + JOIN_PATIENCE);
-            self.leaving =
-                Some(Leaving { departure, quiet, steered, busy_at: now, closes_at: now + timeout, joins_by });
+            let (busy_at, closes_at, foreign_at) = (now, now + timeout, None);
+            self.leaving = Some(Leaving {
+                departure,
+                quiet,
+                steered,
+                busy_at,
+                closes_at,
+                joins_by,
+                foreign_at,
+                stays: false,
+            });
             self.membership.note(now, Event::Departing(departure));
             self.life.iter_mut().for_each(|life| life.report_at = now);
         }
@@ -64,11 +85,16 @@ impl Switch {
         self.life.is_none() && self.leaving.as_ref().is_some_and(|leaving| leaving.joins_by.is_none())
     }
 
+    /// Whether it would not exit though its time were over.
+    pub fn stays_for_its_vote(&self) -> bool {
+        self.leaving.as_ref().is_some_and(|leaving| leaving.stays)
+    }
+
     pub(super) fn departure(&self) -> Option<Departure> {
         self.leaving.as_ref().map(|leaving| leaving.departure)
     }
 
-    /// Returns when to poll again. For a switch that has joined, its own reports come often enough.
+    /// Returns when to poll again. For a switch that has joined, its own reports come often enough for all but the last step.
     pub(super) fn poll_leaving(&mut self, now: Time) -> Time {
         self.advance_departure(now);
         let Some(leaving) = &mut self.leaving else { return Time::NEVER };
@@ -85,11 +111,13 @@ impl Switch {
         if leaving.joins_by.is_none() {
             self.membership.join_no_more();
         }
-        leaving.joins_by.unwrap_or(Time::NEVER)
+        let gives_up_at = self.life.as_ref().map(|life| leaving.gives_up_at(life.pace.lease));
+        // One that stays for its vote is past that time.
+        gives_up_at.filter(|&at| at > now).or(leaving.joins_by).unwrap_or(Time::NEVER)
     }
 
     fn advance_departure(&mut self, now: Time) {
-        let (Some(leaving), Some(life)) = (&mut self.leaving, &self.life) else { return };
+        let (Some(leaving), Some(life)) = (&mut self.leaving, &mut self.life) else { return };
         let has_had_packets = std::mem::replace(&mut leaving.steered, self.counts.steered) != leaving.steered;
         // A lull counts only while the switch would have taken packets.
         let awaits_voters = leaving.departure == Departure::Draining && !self.membership.table().has_voters();
@@ -97,8 +125,17 @@ impl Switch {
             leaving.busy_at = now;
         }
         let is_drained = now - leaving.busy_at >= leaving.quiet || leaving.is_closed(now);
-        let gives_up = now >= leaving.closes_at + life.pace.lease * GRACE_LEASES;
-        let is_needed = || self.membership.table().has_voter(self.id) || life.stored_bytes() > 0;
+        let (table, grace) = (self.membership.table(), life.pace.lease * GRACE_LEASES);
+        // A lease is time enough for every worker to show that it can do without.
+        let sparing_from = leaving.closes_at + (grace - life.pace.lease);
+        let last_votes = life.last_votes.get_or_insert_with(|| LastVotes::new(sparing_from));
+        // One that has not needed it for so long is dead, out of reach or past helping, or has a leader.
+        let relies = |(worker, at): (_, Time)| now - at < grace && !table.has_fenced(worker);
+        // It stays in order to resign later, and a lost log has no later.
+        let is_foreign = leaving.foreign_at.is_some_and(|at| now - at < grace);
+        leaving.stays = !is_foreign && table.has_voter(self.id) && last_votes.reliant().any(relies);
+        let gives_up = now >= leaving.gives_up_at(life.pace.lease) && !leaving.stays;
+        let is_needed = || table.has_voter(self.id) || life.stored_bytes() > 0;
         // Packets need a lease for as long as they come, so the vote is the last thing to go.
         let departure = match is_drained {
             false => Departure::Draining,

@@ -223,22 +223,43 @@ fn a_link_whose_datagrams_overtake_each_other_carries_its_traffic() {
     assert!(disorderly < ms(50), "datagrams that were only overtaken choked a link: {disorderly:?}");
 }
 
-/// The same traffic, but for five seconds three datagrams in ten are up to 40 ms late.
-// Known issue: journal/bug-reordered-link.md
-#[test]
-#[should_panic(expected = "datagrams that were over 25 ms late choked a link")]
-fn so_does_one_whose_datagrams_are_overtaken_by_over_25_ms() {
+/// The same traffic, but for five seconds three datagrams in ten are up to so late.
+fn longest_delay_among_late_datagrams(lateness: Duration, seed: u64) -> Duration {
     let mut setup = Setup::plain(2);
     setup.config.switches = 40;
-    let mut script = Script::silent(setup, 0);
+    let mut script = Script::silent(setup, seed);
     script.wait(s(2)).world.checker.allow_any_delay();
     script.world.traffic.switches = vec![SwitchId(1)];
     script.world.traffic.open(SlotId(1), true, false);
-    let storm = Storm { late_percent: 30, lateness: ms(40), ..Storm::default() };
+    let storm = Storm { late_percent: 30, lateness, ..Storm::default() };
     script.wait(ms(100)).now(&[SWITCHES[1]], Harm::Storm(Medium::Datagrams, storm), s(5));
     for _ in 0..5000 {
         script.flood(1).wait(us(80));
     }
-    let delay = script.wait(s(8)).world.checker.longest_delay;
-    assert!(delay < ms(250), "datagrams that were over 25 ms late choked a link: {delay:?}");
+    script.wait(s(8)).world.checker.longest_delay
+}
+
+#[test]
+fn so_does_one_whose_datagrams_are_overtaken_by_over_25_ms() {
+    for seed in 0..8 {
+        let delay = longest_delay_among_late_datagrams(ms(40), seed);
+        assert!(delay < ms(250), "datagrams that were over 25 ms late choked a link: {delay:?}");
+    }
+}
+
+/// Little is on its way when the first is taken for lost, and a window that was cut to that would take long to grow.
+#[test]
+fn so_does_one_that_begins_to_reorder_while_it_is_nearly_idle() {
+    for (lateness, seed) in [ms(10), ms(20)].into_iter().flat_map(|it| (0..8).map(move |seed| (it, seed))) {
+        let delay = longest_delay_among_late_datagrams(lateness, seed);
+        assert!(delay < ms(50), "the first late datagrams choked a link: {delay:?}");
+    }
+}
+
+// Known issue: journal/bug-reordered-link.md
+#[test]
+#[should_panic(expected = "datagrams that were far later choked a link")]
+fn so_does_one_whose_datagrams_are_overtaken_by_up_to_150_ms() {
+    let delay = longest_delay_among_late_datagrams(ms(150), 0);
+    assert!(delay < ms(500), "datagrams that were far later choked a link: {delay:?}");
 }
