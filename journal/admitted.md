@@ -96,7 +96,8 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | The judge excused any loss during a freeze or a cut, and let "invalid" outrank two owners | Mended: [lenient-judge](bug-lenient-judge.md) |
 | A race of a frozen worker was given an easier workload, and others a shorter deadline | Put back: see [backlog-burst](bug-backlog-burst.md). The others now run with the default deadline too |
 | `make mutants` fails | Partly mended. Of the eight that a run on a busy machine had left, four are killed by their old tests, given time. The other four, and two more, were hidden by a later rule or a loose assertion, and are now killed. A run at c11fecbb left out the sections autoscale, flows and leases, and the 45 mutants elsewhere whose tests are in `node` or `ferry`; it killed all the rest. One of the two was killed by making it larger: that for dealing out a new tier now takes away two conditions, and no test shows the need for `can_own` there alone |
-| The fuzzers were not run on rings | Mended: one now writes any word of a ring (558b46e) |
+| `FAR` in `tools/real-clients` delayed nothing, since workers no longer send from the port that it matched | Mended: it matches all of an instance's ports. The longest holds of the scale-up went from 2 ms to between 13 and 31, and the test passed four times of four |
+| The fuzzers were not run on rings | Mended: one now writes any word of a ring (558b46e). At c11fecbb all 13 targets took a million inputs each, and none failed |
 | The audit lets a quarantine last up to 8 s longer after a fault at any switch or instance | Not narrowed. It is not known to hide a bug |
 | The simulator excuses a TCP flow for good once it was reopened | Not narrowed. The four seeds that were traced were harmless |
 | It excuses a swamped store, a reply to a port's next client, and 250 ms behind any past party that was busy | Not narrowed. Of 47,600 fresh seeds at 2514181, none used the first two, nor the third below capacity |
