@@ -91,13 +91,14 @@ func runLocal() error {
 	atLeader := flag.Bool("at-leader", false, "aim every fault at the leader, to catch stale answers")
 	atRings := flag.Bool("at-rings", false, "let every fault kill or freeze a switch, a party of a move, or both; meant for --shared-hosts")
 	narrow := flag.Bool("narrow", false, "let switches and instances take their links of 1,500 bytes for jumbo ones")
+	long := flag.Bool("long-faults", false, "let some faults outlast a UDP flow's timeout and four leases")
 	shared := flag.Uint("shared-hosts", 0, "deal the switches and instances out over this many hosts, within which they use rings")
 	parse()
 	if os.Getpid() != 1 {
 		return isolate()
 	}
 	log.Printf("seed %d, for %s, recording in %s", *seed, *duration, *dir)
-	options := local.Options{Seed: *seed, Duration: *duration, AtRelease: *atRelease, AtLeader: *atLeader, AtRings: *atRings, Narrow: *narrow, Sparing: *duration*2/3 > check.JudgedLife}
+	options := local.Options{Seed: *seed, Duration: *duration, AtRelease: *atRelease, AtLeader: *atLeader, AtRings: *atRings, Narrow: *narrow, LongFaults: *long, Sparing: *duration*2/3 > check.JudgedLife}
 	if options.SharedHosts = int(*shared); options.SharedHosts > 0 {
 		// A cut of a host may fence every instance on it, so no life can be spared.
 		options.Sparing = false

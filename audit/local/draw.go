@@ -71,6 +71,15 @@ func drawEpisode(random *rand.Rand, s scene) (blows []blow) {
 	return blows
 }
 
+// prolong has the blows of one episode in six outlast a UDP flow's timeout and four leases, which are both 8 s.
+func prolong(random *rand.Rand, blows []blow) {
+	if random.IntN(6) == 0 {
+		for i := range blows {
+			blows[i].lasts = between(random, 9000, 16000)
+		}
+	}
+}
+
 // drawLeaver adds a SIGTERM to one episode in three. It excuses nothing, so it can take nothing from the other blows.
 func drawLeaver(random *rand.Rand, s scene, others []blow) []blow {
 	b := blow{

@@ -22,7 +22,7 @@ import (
 const (
 	// No episode begins this near the end, so the tier has time to recover from the last.
 	calmEnding = 22 * time.Second
-	// The other faults of an episode are over in 10 s, and an operation that is stuck gives up after 30.
+	// The other faults of an episode are over in 19 s, and an operation that is stuck gives up after 30.
 	leavesWithin = time.Minute
 )
 
@@ -44,6 +44,8 @@ type Options struct {
 	AtRelease, AtLeader, AtRings bool
 	// Narrow makes black holes of the links of switches and instances, for the whole run. That excuses nothing.
 	Narrow bool
+	// LongFaults makes some episodes outlast a UDP flow's timeout and four leases.
+	LongFaults bool
 	// Sparing lets the first node of each kind live through the last two thirds.
 	Sparing bool
 	// SharedHosts is how many hosts the switches and instances are dealt out over. With 0, each has its own.
@@ -74,6 +76,7 @@ func Run(dir, ferry string, options Options, clientArguments []string) (err erro
 		time.Sleep(100 * time.Millisecond)
 	}
 	begin, random, leavers, leavingSwitches := time.Now(), p.Random("faults"), p.Random("leavers"), p.Random("leaving switches")
+	lengths := p.Random("long faults")
 	time.Sleep(5 * time.Second)
 	if err := d.checkTransport(); err != nil {
 		return err
@@ -98,6 +101,9 @@ func Run(dir, ferry string, options Options, clientArguments []string) (err erro
 		}
 		scene := d.awaitMove(wanted)
 		blows := draw(random, scene)
+		if options.LongFaults && time.Since(begin) < options.Duration-2*calmEnding {
+			prolong(lengths, blows)
+		}
 		blows = append(blows, drawLeaver(leavers, scene, blows)...)
 		blows = append(blows, drawLeavingSwitch(leavingSwitches, scene, blows)...)
 		if sparing {
