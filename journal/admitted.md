@@ -58,7 +58,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | A switch waits whole for one slow link | Open: [slow-link](bug-slow-link.md) |
 | A lost wake-up on a ring costs 20 ms | Not a bug, by reasoning: it takes a datagram that is lost within one host, loses no packet, and is under the 50 ms |
 | Under faults packets may wait over 50 ms, and a rescale may be rolled back | Not a bug on the fault's own path: promise 4 allows it. Open for other paths: [backlog-delays-others](bug-backlog-delays-others.md) |
-| `a_move_with_many_next_hops_keeps_its_bound` of `make links` fails now and then, with 50 to 86 ms, three times on idle cores | Mended, and passed three times in three on idle cores: [many-hops](bug-many-hops.md#the-fourth-cause). The cause was found in other runs, and is thought to be that of these |
+| `a_move_with_many_next_hops_keeps_its_bound` of `make links` fails now and then, with 50 to 86 ms, three times on idle cores | Not yet traced in full. [A fourth cause](bug-many-hops.md#the-fourth-cause) was mended, and it then passed three times in three. But at 6c20f9a1 it [failed twice in nine](bug-many-hops.md#review), with 55 and 50 ms |
 | The case `evening` took 17.3 s to scale at 3545aa52, where it had taken 1.5, and lost 176 of 52,800 packets | Not yet traced. The switches shed and their sockets overflowed, which fits [crowded-rescale](bug-crowded-rescale.md). See [the run](../docs/promises.md#the-last-run) |
 | Four audits had refusals after 63 to 105 ms | Not yet traced. In the two cases that were looked into, the nodes were waiting for a core |
 | `autoscaler` paused for 157 ms, `unattended-steady` for 53 and `rescue-destination-killed` for 53.7; `rescue-leader-killed` settled in 5.07 s | Not yet traced. [core-wait](bug-core-wait.md) would explain the pauses |

@@ -27,3 +27,9 @@ A switch that gives up does so 5 ms to an eighth of a lease sooner. A host that 
 ## Review
 A second reader joined the fix with that of last-voters. Together they would have left a switch that stays with a timer in the past, so that it never slept: it now sets none.
 The check is looser than the old one only for a slow clock, a lease of 2 s, and a signal within half a second of the healing.
+
+A third reader compared the joined check with that of c11fecbb, by reading only, and agrees. It is **not as strict in that one corner**: a clock 4% slow gets up to 12.5 s, where it had 12. That is the promise as the host's clock measures it.
+Elsewhere it is as strict or stricter, by seconds with a short lease or an early signal. Three gaps remain, and none lets a switch pass the old 12 s:
+- It takes the switch's own word that it stays for its vote. One that stayed with no need would have those 12 s, and only the races in `crates/sim/tests/races/switches.rs` would show it.
+- While it waits for one that stays, it does not look at the others' deadlines.
+- It begins after the healing, so it does not see a switch that overstayed and exited before then.

@@ -79,3 +79,6 @@ At 3545aa52 it **failed a third time on such cores**, with 65.9 ms, where the lo
 A review of the fourth fix ran `make links` three times on eight idle cores, and all 16 tests passed each time. This one took 15.6, 12.3 and 17.7 ms, with 10,167, 9,046 and 10,016 markers. That is more markers than the failures had, which was not traced.
 It passed in some runs before the fix too, so three runs are no proof. The case `many-hops` of `tools/promises` was run once, and held: 33 ms in seven rescales, with nothing lost or shed.
 No test saw whether the driver counts the time to send the markers, since the scripted one plays the driver itself. `and_so_is_the_time_that_they_take_to_send` now does, and fails without that.
+
+At 6c20f9a1, with the fourth fix, it **failed again on 16 cores that nothing else used**, with 55.5 ms. The longest hold was 1.9 ms, no move aborted, and it sent 9,417 markers. Eight more runs, on eight cores each, took 3, 7, 9, 12, 12, 17, 25 and **50.1** ms.
+The machine's other cores were busy, and neither waits for a core nor stolen time were measured. So the four causes are mended, but the delay has not gone, and what is left is **not traced**.
