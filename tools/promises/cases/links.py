@@ -71,6 +71,9 @@ def busy_link(echo_delay):
             lost == 0 and not any(gap for _, gap in gaps),
             f"{lost} are lost, and just after each move {by_move}; {t.full_link_drops()}",
         )
+        # That reordering is over in microseconds, so it does not reach across a move's pause.
+        crossed = sum(a.via != b.via and a.at > b.at for a, b in zip(in_turn, in_turn[1:]))
+        expect(crossed == 0, f"in {crossed} moves the new owner's first packet overtook the old one's last")
 
 
 @case("busy-link:short-stall", "B8 D45", 30, "egress-drops", ALONE, 3, stall=0.3)
@@ -174,6 +177,7 @@ def drain_beside_a_full_link():
         narrow(20, *(f"sport {port}" for port in t.source_ports("instance-0")), burst="32k", shared=True)
         with paced(t, 24e6 / 8 / 1464, 16, 1400, 40):
             sleep(3)
+            signalled = now()
             t.signal("TERM", "instance-0")
             left = eventually(lambda: not t.is_alive("instance-0"), 12)
             aborted = sum(operation["aborted_moves"] for operation in t.json("history")["operations"])
@@ -182,7 +186,9 @@ def drain_beside_a_full_link():
         sleep(2)
         out = passed(t.seen, OUTSIDE, UDP)
         # A full link's packets queue for seconds before any is dropped: see journal/bug-slow-to-drop.md.
-        longest_wait = max(s.at - struct.unpack("!d", s.data[4:12])[0] for s in out)
+        # Only those sent before the signal count, since a move can delay the others as much.
+        trips = [(*struct.unpack("!d", s.data[4:12]), s.at) for s in out]
+        longest_wait = max(at - sent for sent, at in trips if sent < signalled)
         require(len(out) < 32500 or longest_wait > 0.25, "the link was never full")
         expect_in_order([s.number for s in out], 40, "B9")
         expect(t.alive(connections) == 200, "no connection has ended", "D65")
