@@ -1,6 +1,6 @@
 # many-hops: with 1,000 next hops, a move delays packets by 70 to 211 ms, and sheds on an idle tier
 
-**Mended.**
+**Partly mended.**
 
 ## How it showed
 Each of 1,000 tenant hosts had its route, and the tier carried 10,000 packets a second. In each of eight runs of rescales the slowest packet took 70 to 102 ms, and three runs shed packets.
@@ -55,6 +55,9 @@ The table takes 512 KB of the kernel's memory for each process. A copy rests for
 
 Run again five times, the one in `make links` gave 22, 11, 11, 8 and 13 ms, with about 5,500 markers. The rescales of the shipped program, checked from outside, lost nothing, and their slowest packets took 34, 33 and 37 ms,
 and 46 with next hops that answer no echo. That was on four cores and unpinned, beside builds. The old program there took 106 ms and shed 36 packets.
+
+## Known issue
+With about a thousand next hops in use, a move now and then delays packets by a little over 50 ms though nothing has failed: 55 ms has been seen, in a debug build on idle cores. The reported hold does not show it. Route through fewer next hops, such as a few gateways. No test in `make test` shows it: `make links` does, in about one run of five.
 
 ## Review
 An independent review read the fix, and ran the test in `make links` again. `make test` shows the first two causes, and not the third.

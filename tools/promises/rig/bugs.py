@@ -37,6 +37,7 @@ ROWS_OF = {
     "long-backlog": "",
     "long-quarantine": "D49",
     "long-turn": "B14",
+    "many-hops": "B14",
     "many-switches": "D41",
     "move-burst": "B14 B15",
     "order-across-switches": "B9",
