@@ -1,6 +1,6 @@
 # many-hops: with 1,000 next hops, a move delays packets by 70 to 211 ms, and sheds on an idle tier
 
-**Mended.**
+**Partly mended.**
 
 ## How it showed
 Each of 1,000 tenant hosts had its route, and the tier carried 10,000 packets a second. In each of eight runs of rescales the slowest packet took 70 to 102 ms, and three runs shed packets.
@@ -56,6 +56,9 @@ The table takes 512 KB of the kernel's memory for each process. A copy rests for
 Run again five times, the one in `make links` gave 22, 11, 11, 8 and 13 ms, with about 5,500 markers. The rescales of the shipped program, checked from outside, lost nothing, and their slowest packets took 34, 33 and 37 ms,
 and 46 with next hops that answer no echo. That was on four cores and unpinned, beside builds. The old program there took 106 ms and shed 36 packets.
 
+## Known issue
+With about a thousand next hops in use, a move now and then delays packets by a little over 50 ms though nothing has failed: 55 ms has been seen, in a debug build on idle cores. The reported hold does not show it. Route through fewer next hops, such as a few gateways. No test in `make test` shows it: `make links` does, in about one run of five.
+
 ## Review
 An independent review read the fix, and ran the test in `make links` again. `make test` shows the first two causes, and not the third.
 
@@ -79,3 +82,6 @@ At 3545aa52 it **failed a third time on such cores**, with 65.9 ms, where the lo
 A review of the fourth fix ran `make links` three times on eight idle cores, and all 16 tests passed each time. This one took 15.6, 12.3 and 17.7 ms, with 10,167, 9,046 and 10,016 markers. That is more markers than the failures had, which was not traced.
 It passed in some runs before the fix too, so three runs are no proof. The case `many-hops` of `tools/promises` was run once, and held: 33 ms in seven rescales, with nothing lost or shed.
 No test saw whether the driver counts the time to send the markers, since the scripted one plays the driver itself. `and_so_is_the_time_that_they_take_to_send` now does, and fails without that.
+
+At 6c20f9a1, with the fourth fix, it **failed again on 16 cores that nothing else used**, with 55.5 ms. The longest hold was 1.9 ms, no move aborted, and it sent 9,417 markers. Eight more runs, on eight cores each, took 3, 7, 9, 12, 12, 17, 25 and **50.1** ms.
+The machine's other cores were busy, and neither waits for a core nor stolen time were measured. So the four causes are mended, but the delay has not gone, and what is left is **not traced**.
