@@ -50,7 +50,7 @@ fn each_mistake_names_its_field() {
     for (right, wrong, named) in [
         ("switches = 3", "switches = 0", "switches: is 0; set it between 1 and"),
         ("switches = 3", "swiches = 3", "unknown field `swiches`"),
-        ("# slots = 1024", "slots = 0", "slots: "),
+        ("# slots = 512", "slots = 0", "slots: "),
         ("# hash_key = \"00", "hash_key = \"", "hash_key: "),
         ("mtu = 8900", "mtu = 68", "mtu: "),
         ("113.0/28\"]", "113.1/28\"]", "public[0]: "),
