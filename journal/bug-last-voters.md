@@ -49,13 +49,16 @@ A lease that needs such a switch is renewed with about half of it left, and not 
 - `a_switch_does_not_stay_to_resign_through_a_log_that_is_lost` in `crates/sim/tests/races/switches.rs`
 - `a_switch_holds_up_its_host_for_a_limited_time_and_never_the_log` in `crates/ferry/tests/commands/units.rs`
 
+In seed 1000008500025500 a switch stayed under a leader, and had not exited 12 s after the healing. Two of the four voters were gone, so it could not resign. Why a worker still seemed to need its vote was not traced, and no fix has been tried.
+`the_seed_in_which_a_switch_cannot_resign_under_a_leader_passes` in `crates/sim/tests/seeds.rs` is expected to fail.
+
 Expected to fail:
 
 - `traffic_goes_on_if_most_switches_are_stopped_while_the_log_is_lost` in `crates/sim/tests/races/switches.rs`
 - `traffic_returns_after_a_long_cut_from_switches_that_were_stopped_with_no_leader` in `crates/sim/tests/races/switches.rs`
 
 ## Known issue
-While no coordinator leads, a switch that has had SIGTERM stays if its vote is needed. If half of the switches or more end all the same, all traffic stops until one leads again, also through the switches that still run. That happens if a supervisor kills them, as the systemd unit does after five minutes, if the log is lost, or if for five leases they hear no instance that has a lease. Stop no switch during an outage of the log.
+While no coordinator leads, a switch that has had SIGTERM stays if its vote is needed. If half of the switches or more end all the same, all traffic stops, also through the switches that still run, until one leads again, and it can stay stopped until they are back or forgotten. That happens if a supervisor kills them, as the systemd unit does after five minutes, if the log is lost, or if for five leases they hear no instance that has a lease. A switch can also stay under a leader, while half of the voters are dead: `ferry forget` those. Stop no switch during an outage of the log.
 
 ## Review
 Two ways were found in which a switch did not exit.
