@@ -300,3 +300,15 @@ None had two owners, or a packet that was doubled, reordered, remapped or given 
 | What is left of [drifting-ages](bug-drifting-ages.md) | 221000508400000117, 70000001840000586, 70000001840000611, 2630000001820000298, 2630000001820000517, 2631000001830000401, 2631000001830001396 |
 | [last-voters](bug-last-voters.md). The leases stayed lapsed under a new leader, until the switches were back or forgotten. | 71000008300000047, 71000008300000167, 71000008300000173, 71000008300000485 |
 | A switch that could not finish resigning had not exited 12 s after the healing. It overstayed its own bound, and the simulator timed that by the wrong clock: [late-exit](bug-late-exit.md), and mended | 220000508300000558, 220000508300000704, 220000508300000710 |
+
+## Fresh seeds at 6a037dc9
+
+100,000 on UDP and the same 100,000 on rings, from 8.5 × 10⁹: with chores, switches that come and go, and the autoscaler. None was of the wider kinds, had few ports or overloaded a worker.
+**Eleven failed**, so they are not clean. None lost a packet, had two owners, or doubled, reordered, remapped or misdelivered one.
+
+| cause | seeds |
+| --- | --- |
+| A switch that was stopped as it joined stayed listed: [kept-udp](bug-kept-udp.md). Only the first was traced in full | 1000008500003286, 1000008500030922, 8500048541 |
+| A switch stayed for its vote under a leader: [last-voters](bug-last-voters.md) | 1000008500025500 |
+| A switch that was stopped as it joined, and frozen, exited late: [late-exit](bug-late-exit.md). By their transcripts, which were only skimmed | 8500076455, 1000008500076455, 1000008500038191, 1000008500068592, 8500095786, 1000008500095786 |
+| A new bug, [stale-join](bug-stale-join.md) | 1000008500052672 |
