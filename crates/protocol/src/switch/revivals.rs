@@ -19,10 +19,8 @@ const MOST_HEIRS: usize = 32;
 pub struct Revivals {
     /// The workers whose fence an earlier life may have had. A lease that holds has no heir, so to show one clears a worker.
     strangers: BTreeSet<Owner>,
-    /// Those of them that have yet to ask. Any may be an heir that the earlier life has left leased.
-    unheard: BTreeSet<Owner>,
-    /// By then all the earlier life's renewals are over.
-    earlier_life_ends: Time,
+    /// Until the earlier life's renewals are over. They may keep an heir leased, even one that the table does not list.
+    waits_until: Option<Time>,
     /// Each worker that has a slot in a later lineage than the table's, and until when a vote for it may count.
     unexplained: BTreeMap<Owner, (Holding, Time)>,
     /// Until when each worker may count a vote that was given before any heir of it had been heard.
@@ -33,14 +31,12 @@ impl Revivals {
     /// For a life that is a voter from its start. No earlier one has renewed anything since `lifeless_since`.
     pub fn after_restart(lifeless_since: Time, own: Incarnation, table: &Table) -> Self {
         let older = table.workers().map(|(owner, _)| owner).filter(|owner| owner.incarnation < own);
-        let strangers: BTreeSet<_> = older.collect();
-        let earlier_life_ends = lifeless_since + with_drift(table.config.timing.lease);
-        Self { unheard: strangers.clone(), strangers, earlier_life_ends, ..Self::default() }
+        let waits_until = Some(lifeless_since + with_drift(table.config.timing.lease));
+        Self { strangers: older.collect(), waits_until, ..Self::default() }
     }
 
     /// `has_slots` is by this switch's routes.
     pub fn handle_ask(&mut self, now: Time, from: Owner, standing: Standing, has_slots: bool, table: &Table) {
-        self.unheard.remove(&from);
         if !standing.lapsed || (standing.newest.is_none() && !has_slots) {
             self.strangers.remove(&from);
         }
@@ -66,7 +62,7 @@ impl Revivals {
     pub fn review(&mut self, now: Time, table: &Table) {
         self.backed_until.retain(|_, until| now < *until);
         self.strangers.retain(|&owner| !table.has_fenced(owner));
-        self.unheard.retain(|&owner| now < self.earlier_life_ends && !table.has_fenced(owner));
+        self.waits_until = self.waits_until.filter(|&until| now < until);
         self.unexplained.retain(|&owner, &mut (newest, until)| {
             predecessor(table, newest).is_some() && (now < until || !table.has_fenced(owner))
         });
@@ -74,7 +70,7 @@ impl Revivals {
 
     /// Whether some stranger may have an heir.
     pub fn is_wary(&self) -> bool {
-        !(self.strangers.is_empty() || (self.unheard.is_empty() && self.unexplained.is_empty()))
+        !(self.strangers.is_empty() || (self.waits_until.is_none() && self.unexplained.is_empty()))
     }
 
     pub fn strangers(&self) -> &BTreeSet<Owner> {
@@ -86,9 +82,9 @@ impl Revivals {
         self.is_wary() && self.strangers.contains(&owner)
     }
 
-    /// Whether that is until others have been heard, so that it must not be called silent for want of a lease.
+    /// Whether that is only until the earlier life's renewals are over, so that it must not be called silent for want of a lease.
     pub fn keeps_waiting(&self, owner: Owner) -> bool {
-        !self.unheard.is_empty() && self.strangers.contains(&owner)
+        self.waits_until.is_some() && self.strangers.contains(&owner)
     }
 
     /// What heirs have shown of slots that the table gives to this worker, latest first. Only it knows which it has passed on.

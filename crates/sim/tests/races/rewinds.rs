@@ -394,8 +394,7 @@ fn a_rewound_log_gives_no_second_owner_if_the_heir_wakes_among_switches_that_it_
     watch_the_owners(&mut script, s(5), "in two parts");
 }
 
-/// The heir is a life that the copy does not list, so switch 0 neither greets it nor waits for it. Returns once that
-/// has started again.
+/// The heir is a life that the copy does not list, so switch 0 never hears it. Returns once that has started again.
 fn forget_a_fence_and_its_heir() -> Script {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.wait(s(1)).now(&[C], Harm::Crash, FOR_GOOD).now(&[B], Harm::Crash, s(8));
@@ -412,18 +411,9 @@ fn forget_a_fence_and_its_heir() -> Script {
     script
 }
 
-// Known issue: journal/bug-rewound-log.md
 #[test]
-#[should_panic(expected = "serve one slot of a rewound log")]
 fn a_switch_that_forgot_a_fence_waits_out_an_heir_that_the_copy_does_not_list() {
-    watch_the_owners(&mut forget_a_fence_and_its_heir(), s(8), "with an heir that is not listed");
-}
-
-#[test]
-fn an_heir_that_the_copy_does_not_list_is_a_second_owner_for_no_more_than_a_lease() {
-    let mut script = forget_a_fence_and_its_heir();
-    script.run_on(s(2));
-    watch_the_owners(&mut script, s(8), "a lease after the restart");
+    watch_the_owners(&mut forget_a_fence_and_its_heir(), s(10), "with an heir that is not listed");
 }
 
 /// A, B and C serve a slot each. The disks lose a move from A to C that was released, and those two are cut off from
