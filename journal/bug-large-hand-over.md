@@ -16,7 +16,7 @@ since the destination needs as long again.
 That left a move that failed again and again, so that an instance which was sent SIGTERM served on until it was killed. Three more rules deal with that.
 
 - If the first pass leaves too many changes, the source makes more, for up to 8 s, and both parties copy whenever no packets wait. A fixed share of all the spare time was tried first: the queue drifted up to 57 ms, and shedding began. A hurried worker is never idle, so only a standing queue now lets it count the copy towards saturation.
-- If the source is to exit, both take half of their time after 2 s of that. Packets then wait, or are shed, since open flows count for more than time.
+- If the source is to exit, both take half of their time after 2 s of that, or 10 s after the offer, in mid-pass if need be. Packets then wait, or are shed, since open flows count for more than time.
 - The markers of a large hand-over leave a turn ahead of its export. They used to leave after it, so the wait for a mute next hop did not fit the hold, which aborted after 35 ms, again and again. If a stall in between leaves the export no time, the hold ends without it.
 
 Three things are left.
@@ -24,11 +24,11 @@ Three things are left.
 - A plain drain of a worker whose spare time is no more than its changes need. In the first race the two are equal, at 9%. No flow is at stake there, so the move gives way and the packets do not.
   From about 93% busy, even a first pass can make the worker count as saturated. It then sheds a little, and the slot moves.
 - A rescue breaks the bound on a pause, and the promise that SIGTERM costs no packet.
-- A rescue begins only between two passes, so none does if one hurried pass takes the whole 8 s. In the simulator a slot of 100,000 busy flows moved only after 89 s, and one of 150,000 not in 110 s.
-  To begin it by the clock was not tried.
+- The leader gives up an operation in which no slot has moved for 30 s, so a rescue has 20. In the simulator a slot of 400,000 busy flows moves after 18 s, and by arithmetic one of a million would not.
+  While a rescue began only between two passes, one of 150,000 never moved.
 
 ## Cost
-A hurried copy keeps the other slots for its destination waiting. The rescue of a worker that is to exit delayed packets in the simulator by 55 to 70 ms with 12,000 flows in the slot, by 264 ms with 50,000, and by 632 ms with 100,000. With 70,000 it shed 3,603.
+A hurried copy keeps the other slots for its destination waiting. The rescue of a worker that is to exit delayed packets in the simulator by 55 to 70 ms with 12,000 flows in the slot, by 0.6 s with 100,000, by 1.4 s with 150,000, when it also shed 840, and by 3.9 s with 400,000.
 The destination gives half of its time too, so its other slots pay as well, by reasoning.
 
 The holds that are no longer begun would have aborted in the shipped program, by reasoning: a record costs [over twice as much to import](flow-table.md) as to export.
@@ -40,6 +40,7 @@ In `crates/sim/tests/races/delays.rs`. None of it was run on the shipped program
 - `a_hand_over_is_not_begun_with_more_changes_than_a_mute_next_hop_leaves_time_for`
 - `a_copy_that_cannot_keep_up_takes_all_the_time_that_packets_leave`
 - `a_worker_that_is_to_exit_hands_over_a_slot_though_packets_leave_too_little_time_to_copy_it`
+- `a_worker_that_is_to_exit_hands_over_a_slot_however_long_a_pass_takes`
 - `no_hold_begins_after_a_hurry_that_was_in_vain`, since the first of these now passes without the first rule
 - `a_hold_that_has_no_time_left_for_its_export_ends_without_it`
 
@@ -47,10 +48,9 @@ Expected to fail:
 
 - `a_slot_moves_though_it_changes_faster_than_it_is_copied`
 - `the_rescue_of_a_worker_that_is_to_exit_delays_no_packet_by_over_50_ms`
-- `a_worker_that_is_to_exit_hands_over_a_slot_however_long_a_pass_takes`
 
 ## Known issue
-A drain cannot move a slot that has hundreds of thousands of busy flows off a worker that has too little time to spare to copy their changes. It gives up, and harms no flow. Send the instance SIGTERM, and it takes the time from its packets, which for a few seconds are shed, or delayed by up to about 0.6 s. With a far larger slot even that can fail, and the instance serves on until it is killed, which ends those flows. Found a tier with enough `slots` that each stays far smaller.
+A drain cannot move a slot that has hundreds of thousands of busy flows off a worker that has too little time to spare to copy their changes. It gives up, and harms no flow. Send the instance SIGTERM, and it takes the time from its packets, which for some seconds are shed, or delayed by seconds. If the slot is so large that half of the worker's time cannot copy it in 20 s, even that fails, and the instance serves on until it is killed, which ends those flows. Found a tier with enough `slots` that each stays far smaller.
 
 ## Review
 An independent review drained slots of 1,000 to 12,000 busy flows in the simulator, with the rule and without. It kept the rule, since by reading the shipped program aborted those moves before too. That was not run.

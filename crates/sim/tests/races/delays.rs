@@ -178,13 +178,14 @@ fn the_rescue_of_a_worker_that_is_to_exit_delays_no_packet_by_over_50_ms() {
     assert!(delay <= ms(50), "the rescue delayed a packet by {delay:?}");
 }
 
-/// A rescue begins only between two passes, and here a pass takes longer than a copy is hurried for.
-// Known issue: journal/bug-large-hand-over.md
+/// One pass would take longer than a copy is hurried for, or in the second case than the leader waits.
 #[test]
-#[should_panic(expected = "the worker has not been rescued")]
 fn a_worker_that_is_to_exit_hands_over_a_slot_however_long_a_pass_takes() {
-    let serving = empty_a_busy_worker(100_000, us(110), s(40), terminate).serving();
-    assert_eq!(serving, [1], "the worker has not been rescued");
+    for flows in [100_000, 150_000] {
+        let mut script = empty_a_busy_worker(flows, us(110), s(20), terminate);
+        assert_eq!((script.serving(), script.counter(B, "flows")), (vec![1], flows as u64));
+        script.end();
+    }
 }
 
 /// The source stalls just after its markers have left, with two parts of changes still to export.
