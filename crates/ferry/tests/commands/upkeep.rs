@@ -60,11 +60,12 @@ fn a_roll_stops_at_the_first_failure_and_resumes_there() {
 }
 
 /// A stand-in answers for a tier of another format, with what a real one said. `act` gets the flags that reach it.
-fn with_a_tier_of_format_3(act: impl FnOnce(&Shell, &str)) {
+fn with_a_tier_of_the_last_format(act: impl FnOnce(&Shell, &str)) {
     let (_turn, shell) = (take_turn(), Shell::new());
     let tier = start(&shell, 2, 0);
     let listener = TcpListener::bind((tier.layout().host, 0)).unwrap();
-    let (address, status) = (listener.local_addr().unwrap(), Status { format: 3, ..status(&shell) });
+    let (address, status) =
+        (listener.local_addr().unwrap(), Status { format: VERSION - 1, ..status(&shell) });
     let answer = move |Question { request, answer }| {
         _ = answer.send(match request {
             Request::Status => Response::Status(status.clone().into()),
@@ -77,8 +78,11 @@ fn with_a_tier_of_format_3(act: impl FnOnce(&Shell, &str)) {
 
 #[test]
 fn a_roll_to_another_format_is_refused_before_anything_is_drained() {
-    let saying = format!("the tier has format 3, and this build {VERSION}; no upgrade keeps connections");
-    with_a_tier_of_format_3(|shell, flags| {
+    let saying = format!(
+        "the tier has format {}, and this build {VERSION}; no upgrade keeps connections",
+        VERSION - 1
+    );
+    with_a_tier_of_the_last_format(|shell, flags| {
         for how in ["--restart true", "--dry-run", "--resume"] {
             shell.fails(&format!("roll {how} {flags}"), 2, &saying);
         }
@@ -89,7 +93,7 @@ fn a_roll_to_another_format_is_refused_before_anything_is_drained() {
 #[test]
 #[should_panic(expected = "no upgrade keeps connections")]
 fn a_tier_of_the_last_format_can_be_rolled() {
-    with_a_tier_of_format_3(|shell, flags| _ = shell.ok(&format!("roll --dry-run {flags}")));
+    with_a_tier_of_the_last_format(|shell, flags| _ = shell.ok(&format!("roll --dry-run {flags}")));
 }
 
 #[test]

@@ -38,8 +38,18 @@ impl Backup {
             [1, ..] => old::read::<1>(bytes),
             [2, ..] => old::read::<2>(bytes),
             [3, ..] => old::read::<3>(bytes),
+            [4, ..] => Self::read_alike(4, bytes),
             _ => decode_whole(VERSION, bytes),
         }
+    }
+
+    /// Reads a format whose log is laid out as today's. The golden backups fail once that is no longer so.
+    fn read_alike(format: u8, bytes: &[u8]) -> Result<Self, Unreadable> {
+        let mut backup: Self = decode_whole(format, bytes)?;
+        if let Some((_, bytes)) = &mut backup.snapshot {
+            *bytes = ferry_wire::encode(&decode_whole::<Ledger>(format, bytes)?);
+        }
+        Ok(backup)
     }
 
     /// What it adds up to, after the checks that a coordinator makes. None if the log had no tier.
