@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 
 use ferry_protocol::{Ledger, Machine, Switch};
-use ferry_wire::config::Route;
+use ferry_wire::config::{Edge, Route};
 use ferry_wire::edge_peer::EdgePeer;
 use ferry_wire::log::Record;
 use ferry_wire::message::{Message, Order};
@@ -21,12 +21,15 @@ fn udp(source: &str, destination: &str) -> Vec<u8> {
 }
 
 fn switch(peers: &[(&str, Option<Side>)], routes: Vec<Route>) -> Switch {
+    following(ledger(peers, routes))
+}
+
+fn ledger(peers: &[(&str, Option<Side>)], routes: Vec<Route>) -> Ledger {
     let mut config = ConfigFile::default().resolve([1, 2]).unwrap();
     config.edge.routes = routes;
     config.edge.peers =
         peers.iter().map(|&(at, side)| EdgePeer { prefix: at.parse().unwrap(), side }).collect();
-    let (address, slots) = ("127.0.0.1:1".parse().unwrap(), (0..config.slots).map(SlotId).collect());
-    let applicant = Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS };
+    let (applicant, slots) = (applicant(), (0..config.slots).map(SlotId).collect());
     let mut ledger = Ledger::new(0, config);
     for node in [NodeId::Switch(SwitchId(0)), NodeId::Worker(WorkerId(0))] {
         ledger.apply(&Record::Joined { node, applicant }, 0);
@@ -35,7 +38,16 @@ fn switch(peers: &[(&str, Option<Side>)], routes: Vec<Route>) -> Switch {
     ledger.apply(&Record::VotersAdopted, 0);
     let (heir, _) = ledger.table.workers().next().unwrap();
     ledger.apply(&Record::Inherited { epoch: Epoch(1), heir, slots }, 0);
-    let mut switch = Switch::new(SwitchId(0), applicant, 1);
+    ledger
+}
+
+fn applicant() -> Applicant {
+    let address = "127.0.0.1:1".parse().unwrap();
+    Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS }
+}
+
+fn following(ledger: Ledger) -> Switch {
+    let mut switch = Switch::new(SwitchId(0), applicant(), 1);
     let order = Message::Order(ledger.table.identity, Order::Table(Box::new(ledger.table)));
     switch.handle_message(Time::ZERO, NodeId::Coordinator(CoordinatorId(0)), order);
     switch
@@ -81,8 +93,12 @@ fn a_peer_speaks_only_for_the_sides_that_it_is_listed_on() {
     assert_eq!(fates(switch, "192.0.2.3"), ["unknown_peer"; 3]);
 }
 
-/// Two peers have hosts of their own, and a third is a gateway to all the tenants.
 fn routed_switch() -> Switch {
+    following(routed())
+}
+
+/// Two peers have hosts of their own, and a third is a gateway to all the tenants.
+fn routed() -> Ledger {
     let routes = [
         (Side::Tenants, "10.1.0.0/16", "192.0.2.1"),
         (Side::Tenants, "10.2.0.0/16", "192.0.2.2"),
@@ -100,7 +116,7 @@ fn routed_switch() -> Switch {
         gateway: None,
         health_check: false,
     });
-    switch(&[("192.0.2.0/24", None)], routes.into())
+    ledger(&[("192.0.2.0/24", None)], routes.into())
 }
 
 #[test]
@@ -119,6 +135,61 @@ fn a_shared_gateway_speaks_for_all_behind_it_and_a_peer_that_is_no_next_hop_for_
     for (host, source) in [("192.0.2.3", "10.1.0.1"), ("192.0.2.3", "10.9.0.1"), ("192.0.2.4", "11.0.0.1")] {
         assert_eq!(fates_of(&mut routed_switch(), host, &udp(&format!("{source}:1000"), SERVER))[0], TAKEN);
     }
+}
+
+const SECOND: &str = "192.0.2.2";
+
+/// Takes the first step of a change, and the second if there is one and it may `spread`.
+fn change(ledger: &mut Ledger, spread: bool, change: impl FnOnce(&mut Edge)) {
+    let mut config = ledger.config().clone();
+    change(&mut config.edge);
+    ledger.apply(&Record::Configured { config: config.into() }, 0);
+    if spread {
+        ledger.apply(&Record::Spread, 0);
+    }
+}
+
+/// What becomes of the second peer's packets for the first one's host, for its own, and for one that has no route.
+fn fates_of_second(ledger: &Ledger) -> [&'static str; 3] {
+    let switch = &mut following(ledger.clone());
+    ["10.1.0.1:1000", "10.2.0.1:1000", "11.0.0.1:1000"]
+        .map(|host| fates_of(switch, SECOND, &udp(host, SERVER))[0])
+}
+
+#[test]
+fn a_gateway_whose_last_route_is_removed_speaks_for_nobody() {
+    let ledger = &mut routed();
+    change(ledger, true, |edge| _ = edge.routes.drain(1..4));
+    assert_eq!(fates_of_second(ledger), [FORGED; 3]);
+    let reused = Route { prefix: "10.2.0.0/16".parse().unwrap(), ..ledger.config().edge.routes[0].clone() };
+    change(ledger, true, |edge| edge.routes.push(reused));
+    assert_eq!(fates_of_second(ledger), [FORGED; 3]);
+}
+
+#[test]
+fn one_whose_routes_go_to_a_floating_address_keeps_its_hosts_and_gains_none_until_it_is_listed_anew() {
+    let ledger = &mut routed();
+    let (floating, peers) = ("192.0.2.9:4789".parse().unwrap(), ledger.config().edge.peers.clone());
+    change(ledger, true, |edge| edge.routes[1..3].iter_mut().for_each(|route| route.via = vec![floating]));
+    assert_eq!(fates_of_second(ledger), [FORGED, TAKEN, FORGED]);
+    change(ledger, true, |edge| edge.peers[0].prefix = "192.0.2.0/31".parse().unwrap());
+    change(ledger, true, |edge| edge.peers = peers);
+    assert_eq!(fates_of_second(ledger), [TAKEN; 3]);
+}
+
+#[test]
+fn a_former_gateways_new_route_waits_for_every_switch() {
+    let ledger = &mut routed();
+    let route = ledger.config().edge.routes[1].clone();
+    change(ledger, true, |edge| _ = edge.routes.drain(1..4));
+    for (spread, is_used) in [(false, false), (false, false), (true, true)] {
+        let mut routes = ledger.table.config.edge.routes.clone();
+        routes.push(route.clone());
+        change(ledger, spread, |edge| edge.routes = routes);
+        assert_eq!(ledger.table.config.edge.routes.contains(&route), is_used);
+        assert_eq!(fates_of_second(ledger), [FORGED, TAKEN, FORGED]);
+    }
+    assert_eq!(ledger.table.announced.len(), 1, "only the third peer is without a route");
 }
 
 /// A tenant's gateway has taken another address that `edge.peers` lists.

@@ -102,6 +102,18 @@ def peers():
         expect([s.number for s in t.seen] == [800] * 3, "a tenant's bundle passes, and leaves as plain VXLAN", "D24")
 
 
+@case("peers:former", "D21", 10, "forged-source")
+def former_peer():
+    """A gateway that stays listed gains nothing by losing its last route."""
+    peers = f'edge.peers = [{SIDES}, {{ side = "tenants", prefix = "127.251.0.1/32" }}]'
+    with Tier(peers, routes=ROUTES + route("tenants", "11.0.0.0/8", host="127.251.0.1"), vips="") as t:
+        gateway = udp_socket(("127.251.0.1", 0))
+        code, said = t.configure(f"public = ['{PUBLIC}']\n{peers}\n{ROUTES}")
+        require(code == 0, said)
+        forged, honest = len(t.ask(range(1, 201), through=gateway, wait=0.6)), len(t.ask(range(201, 401), wait=0.6))
+        expect((forged, honest) == (0, 200), f"of 200 each, {forged} forged packets pass, and {honest} honest ones")
+
+
 @case("routes", "D18", 6)
 def routes():
     """The longest prefix wins, and a flow keeps to one of its next hops through moves."""
