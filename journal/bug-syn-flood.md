@@ -19,14 +19,17 @@ Any other flood looks honest, and is held back as a [scanning host](bug-port-sca
 To refuse *all* UDP at VIPs from three quarters full was tried first. It refused honest clients, and failed six of `make corners`. Unanswered UDP was then stopped at three quarters,
 and later at a third, which left room for a drain. But an honest one-way service looks the same, and both limits are below the 77% at which the autoscaler acts by default. So it was refused for good, with room to spare.
 
-What is left has no fix that was found. Forged UDP looks just like honest UDP, whose second packet can be forged too. To keep room for a drain from that would keep half of every table from any tier
-that has one VIP. It needs a limit that the operator sets for each VIP.
+One witness can tell the two apart: a backend that does not listen for UDP says *port unreachable*. For a second after that, it gets no new UDP from a flooded VIP in a slot where unanswered UDP has a quarter of the room.
+
+No fix can exist for the rest. A forger can send, packet for packet, what the clients of a service would that fills 89% of the tables, and repeat each source within its timeout at no higher rate. The backends then act alike too.
+To refuse those flows is to refuse that service with room to spare, and to end them is to end live flows. So they stay, and the drain does not fit. It needs a limit that the operator sets for each VIP.
 
 ## Cost
 
 The price of filling an instance with SYNs was 33,000 packets a second. By arithmetic it is now about 1.9 million. No rate of unanswered UDP fills one.
 In a flood, or a worker that is three quarters full, an honest handshake at a VIP is reset if both its ends are silent for 4 s. A one-way UDP service can fill 90% of a worker, and so can a flood, for which the autoscaler
 then adds instances. Any other VIP can fill 94%.
+A firewall that rejects some clients says *port unreachable* too. Forged packets in their names can then keep new UDP from that VIP once they hold a quarter of the room, where it took a worker that was 90% full.
 Each new flow at a VIP costs two steps in a small map, which was not timed.
 
 ## Tests
@@ -40,6 +43,8 @@ Each new flow at a VIP costs two steps in a small map, which was not timed.
 - `a_one_way_service_can_fill_a_worker_until_the_autoscaler_acts` in `crates/protocol/tests/rules/floods.rs`
 - `a_flood_of_udp_is_refused_before_it_takes_of_the_reserve` in `crates/protocol/tests/rules/floods.rs`
 - `a_flood_of_udp_leaves_room_to_drain_one_instance_of_two` in `crates/protocol/tests/rules/floods.rs`, expected to fail
+- `but_one_at_a_port_that_the_backend_calls_closed_does` in `crates/protocol/tests/rules/floods.rs`
+- `a_backend_whose_port_is_closed_is_spared_a_flood_for_a_second_and_keeps_its_flows` in `crates/flows/tests/slot/shares.rs`
 - `a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out` in `crates/protocol/tests/rules/floods.rs`
 - `a_flood_of_whole_handshakes_keeps_out_only_that_vips_tcp` in `crates/protocol/tests/rules/floods.rs`
 - `it_leaves_room_for_a_drain_too` in `crates/protocol/tests/rules/floods.rs`, expected to fail
@@ -62,7 +67,7 @@ Nearly all the shedding came at 9, 15, 23 and 34 s, each time with two to four t
 
 ## Known issue
 
-A flood of UDP at a VIP can hold 90% of every table, so that a drain is refused. If the VIP's backends answer it, it can hold 94%, and so can TCP that finishes its handshakes from real addresses. Open flows go on, and so do other services, unless one has more flows than the flood: filter the flood upstream, or scale up.
+A flood of UDP at a VIP whose backends take it in silence can hold 90% of every table, so that a drain is refused. If they answer it, it can hold 94%, and so can TCP that finishes its handshakes from real addresses. Open flows go on, and so do other services, unless one has more flows than the flood. Let backends that serve no UDP say *port unreachable*, which holds a flood to about a quarter; or filter it upstream, or scale up.
 
 ## Review
 

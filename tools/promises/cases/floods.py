@@ -58,6 +58,20 @@ def flood(flood, length=330, is_pool_full=False):
         expect(kept == 200, f"at worst, {kept} of 200 open connections pass", "D28")
 
 
+@case("flood:closed-port", "B16", 30, "syn-flood")
+def closed_port():
+    """A flood of UDP at a backend that says that its port is closed leaves room to drain one instance of two."""
+    with Tier("limits = { max_flows_per_instance = 20000 }", spares=0) as t:
+        for lot in range(200):
+            out = t.burst(OUTSIDE, (udp((f"11.0.{lot}.{n}", 9), VIP) for n in range(250)), wait=0.02)
+            for s in passed(out, BACKENDS, UDP)[::10]:
+                t.send(BACKENDS, icmp(s.dst[0], s.src[0], 3, 3, bytes(4) + udp(s.src, s.dst)))
+        sleep(2)
+        flows = sum(instance["flows"] for instance in t.json("status")["instances"])
+        code, said = t.ferry("drain 0")
+        expect(code == 0, f"50,000 forged datagrams hold {flows} of 40,000 flows, and a drain says: {said[-150:]}")
+
+
 def mangled(dice, packet):
     """Changes its bytes and its size, and as a rule mends its checksums."""
     p = bytearray(packet)

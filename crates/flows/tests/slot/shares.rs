@@ -7,6 +7,7 @@ use ferry_flows::{Discard, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::{PublicAddress, Timeouts};
+use ferry_wire::packet::build::Transport::IcmpError;
 
 use crate::moving::moved;
 use crate::tier::*;
@@ -147,6 +148,23 @@ fn a_crowded_worker_takes_udp_at_a_vip_for_as_long_as_its_backends_answer() {
     tier.balances(&udp(CLIENT, VIP));
     tier.answers(Outside, &udp(SERVER, OTHER_VIP), Discard::TableFull);
     tier.balances(&udp(nth(SERVER, 0), OTHER_VIP));
+}
+
+#[test]
+fn a_backend_whose_port_is_closed_is_spared_a_flood_for_a_second_and_keeps_its_flows() {
+    let mut tier = Tier::new(&config(1));
+    tier.cx.flows_per_slot = 4000;
+    let error = |code| packet(BACKEND, CLIENT, IcmpError { kind: 3, code }, &udp(CLIENT, BACKEND));
+    tier.balances(&udp(CLIENT, VIP));
+    tier.forwards(Backends, &error(3), Outside);
+    (0..1000).for_each(|n| _ = tier.balances(&udp(nth(SERVER, n), VIP)));
+    tier.answers(Outside, &udp(nth(SERVER, 1000), VIP), Discard::TableFull);
+    for packet in [udp(CLIENT, VIP), tcp(CLIENT, VIP, SYN, 0, 0), udp(nth(CLIENT, 1), OTHER_VIP)] {
+        tier.balances(&packet);
+    }
+    tier.wait(Duration::from_secs(1));
+    tier.forwards(Backends, &error(1), Outside);
+    tier.balances(&udp(nth(SERVER, 1000), VIP));
 }
 
 #[test]

@@ -164,6 +164,24 @@ fn a_flood_of_udp_leaves_room_to_drain_one_instance_of_two() {
     assert!(flows <= u64::from(MAX_FLOWS) / 2, "the flood holds {flows} flows");
 }
 
+/// A web server, say. Its host answers only one datagram in twenty, since it limits its errors.
+#[test]
+fn but_one_at_a_port_that_the_backend_calls_closed_does() {
+    let mut bench = Bench::new(MAX_FLOWS);
+    for clients in (0..MAX_FLOWS).step_by(20).map(|first| (first..first + 20).map(far)) {
+        let opened =
+            bench.step(Side::Outside, clients.clone().map(|client| build(client, VIP, Transport::Udp)));
+        let errors = clients.take(opened.len() / 20).map(|client| {
+            let (transport, payload) =
+                (Transport::IcmpError { kind: 3, code: 3 }, &build(client, BACKEND, Transport::Udp));
+            Packet { source: BACKEND, destination: client, transport, payload }.to_vec()
+        });
+        bench.step(Side::Backends, errors);
+    }
+    let flows = bench.flows();
+    assert!(flows <= u64::from(MAX_FLOWS) / 2, "the flood holds {flows} flows");
+}
+
 fn flooded_and_answered() -> Bench {
     let mut bench = Bench::new(MAX_FLOWS);
     for clients in (0..MAX_FLOWS).step_by(20).map(|first| (first..first + 20).map(far)) {
