@@ -1,6 +1,6 @@
 # heir-reflects: an heir answers forged TCP segments with no limit
 
-**Open.**
+**Partly mended.** Public ports have a limit. VIPs can have none.
 
 ## How it showed
 
@@ -12,24 +12,28 @@ Each of a dead owner's connections is owed its reset, and may be silent for two 
 
 ## Fix
 
-None was made, since the harm is small: TCP is not amplified, and a forger gets as much from any host with a closed port. A budget as large as the dead owner's table would bound it, but a forger could spend that first,
-and true connections would then wait for their resets. So would they under any other limit, since a forged segment can be the same, bit for bit, as one that is owed its reset. To answer only a segment that comes twice
-would just have the forger send it twice. So no bound keeps promise 4, which comes first.
+Only servers send to a public port, and each port had one flow at most. So a slot sends from its ports as many free resets as it has ports, and as many ICMP errors. After that they take tokens like any stray's.
+A tenant is told on its own side, with no limit, so a forger who spends them delays no client's reset.
+
+At a VIP the sender is the client, and no fix can exist. Take any segment that a limit leaves unanswered. The heir knows none of the dead owner's flows, so there is a run that looks the same in which just that one is true, and the rest are forged.
+A forger can spend a budget first, or a victim's own, or send each segment twice. Promise 4 comes first. He gains little: a forged SYN at any VIP draws its backend's answer, whoever has died.
 
 ## Cost
 
-Nothing.
+Once a slot's free answers are spent, by a forger or by streams that heed no error, a dead flow's *server* gets its reset only within `limits.stray_replies_per_s`. The count does not move with a slot, so each move renews them.
 
 ## Tests
 
 - `an_heir_limits_its_errors_about_a_ttl_like_any_owner` in `crates/flows/tests/slot/replies.rs`
-- `an_heir_sends_no_more_resets_at_once_than_a_dead_owner_could_be_owed` in `crates/flows/tests/slot/replies.rs`, expected to fail
+- `an_heir_sends_no_more_resets_at_once_than_a_dead_owner_could_be_owed` in `crates/flows/tests/slot/replies.rs`
+- `a_forger_that_has_spent_those_draws_what_any_owner_sends_and_keeps_no_client_from_being_told` in `crates/flows/tests/slot/replies.rs`
+- `nor_does_it_send_more_from_a_vip_than_a_dead_owner_had_room_for` in `crates/flows/tests/slot/replies.rs`, expected to fail
 
-The run above is of the shipped program as it is now.
+The run above, at a VIP, is of the shipped program as it is now.
 
 ## Known issue
 
-For `timeouts.tcp_established` after an instance dies, its slots answer every stray TCP segment with a reset of no greater size, whatever `limits.stray_replies_per_s` says. Until the dead instance's UDP flows would have timed out, they likewise answer UDP, with an ICMP error that is up to 28 bytes longer. A forger can aim those at a third party. Limit resets at the outside router if that matters.
+For `timeouts.tcp_established` after an instance dies, its slots answer every stray TCP segment at a VIP's address with a reset of no greater size, whatever `limits.stray_replies_per_s` says. Until the dead instance's UDP flows would have timed out, they likewise answer UDP there, with an ICMP error that is up to 28 bytes longer. A forger can aim those at a third party. Limit resets at the outside router if that matters.
 
 ## Review
 

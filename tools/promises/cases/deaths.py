@@ -34,6 +34,21 @@ def empty_tier_refuses():
         expect(not refusals, f"after a death, a tier with no flows refused {len(refusals)} of 2,000 new ones")
 
 
+@case("heir-reflects", "D23", 20, "heir-reflects")
+def heir_reflects():
+    """A forger draws from an heir's public ports no more than a dead owner was owed, and its clients are still reset."""
+    with Tier(instances=1) as t:
+        connections = t.connect(range(1, 201))
+        t.signal("KILL", "instance-0")
+        sleep(6)
+        began, flood = now(), [tcp(("198.18.1.1", n), (PUBLIC, 2000), ACK, 1, 1) for n in range(1000, 21000)]
+        resets = len(t.burst(OUTSIDE, flood))
+        took = now() - began
+        expect(resets <= 1000 + 200 * (took + 1), f"20,000 forged segments drew {resets} resets in {took:.1f} s")
+        told = len(t.burst(TENANTS, (tcp(tenant(n), SERVER, ACK, 1000, 5000) for n in connections), wait=0.7))
+        expect(told == 200, f"{told} of 200 clients are reset")
+
+
 @case("heir-classes", "B13 D49", 18)
 def heir_classes():
     """An heir refuses each kind of flow for as long as that kind lives."""

@@ -93,12 +93,35 @@ fn an_heir_answers_everything_for_as_long_as_a_dead_owners_flow_could_have_lived
 }
 
 /// The dead owner had no more flows than its slot has ports.
-// Known issue: journal/bug-heir-reflects.md
 #[test]
-#[should_panic(expected = "forged segments were answered")]
 fn an_heir_sends_no_more_resets_at_once_than_a_dead_owner_could_be_owed() {
     let (tier, port) = (&mut Tier::heir(&config(64)), end(public(1).address.octets(), 2000));
     let resets = answered(tier, Outside, |n| tcp(nth(SERVER, n), port, ACK, 0, 0));
+    assert!(resets <= 1000 + 200, "{resets} forged segments were answered");
+}
+
+#[test]
+fn a_forger_that_has_spent_those_draws_what_any_owner_sends_and_keeps_no_client_from_being_told() {
+    let (tier, port) = (&mut Tier::heir(&config(64)), end(public(1).address.octets(), 2000));
+    let floods = |tier: &mut Tier| {
+        let errors = answered(tier, Outside, |n| udp(nth(SERVER, n), port));
+        [errors, answered(tier, Outside, |n| tcp(nth(SERVER, n), port, ACK, 0, 0))]
+    };
+    assert_eq!(floods(tier), [1200, 1000]);
+    tier.wait(Duration::from_secs(1));
+    assert_eq!(floods(tier), [200, 0]);
+    assert_eq!(answered(tier, Tenants, |n| tcp(nth(TENANT, n), SERVER, ACK, 0, 0)), FLOOD);
+    assert_eq!(answered(tier, Tenants, |n| udp(nth(TENANT, n), SERVER)), FLOOD);
+    assert_eq!(answered(tier, Outside, |n| tcp(nth(CLIENT, n), VIP, ACK, 0, 0)), FLOOD);
+}
+
+// Known issue: journal/bug-heir-reflects.md
+#[test]
+#[should_panic(expected = "forged segments were answered")]
+fn nor_does_it_send_more_from_a_vip_than_a_dead_owner_had_room_for() {
+    let tier = &mut Tier::heir(&config(1));
+    tier.cx.flows_per_slot = 1000;
+    let resets = answered(tier, Outside, |n| tcp(nth(CLIENT, n), VIP, ACK, 0, 0));
     assert!(resets <= 1000 + 200, "{resets} forged segments were answered");
 }
 
