@@ -13,7 +13,7 @@ A port went to whoever asked.
 ## Fix
 
 The last sixteenth of a slot's ports is a [reserve](../docs/protocol.md#shares), and so is that of a worker's room. Each tenth of it that is used halves what a host may have and still take more.
-Retired addresses do not count. A slot counts each host's ports exactly, from when it is first nearly full.
+Retired addresses do not count. A slot counts each host's ports exactly, once it is nearly full: from three quarters of its ports, or seven eighths of the room. Each new flow takes that count 64 records further, and nobody is refused by it until it is done.
 
 Two things were tried first. Counting in 128 hashed groups refused up to 4 of 200 honest connections, whose hosts shared the scanner's group. To keep the last *quarter* from a host that had an eighth refused an honest
 gateway with a quarter of the pool free, and three addresses got round it.
@@ -26,7 +26,8 @@ so many honest hosts. That takes a quota for each tenant, which does not exist.
 One host alone can have 94% of each slot, and so can a gateway that hides many behind one address. That is after `FerryPoolFilling`. A scan leaves the others 6% of the pool, where the first fix left 25%.
 In a pool of 32 slots, after a scan from 1, 3, 16, 64, 128 and 256 addresses, an honest host opened 200, 200, 200, 199, 186 and 20 connections of 200.
 
-A slot's first count reads all its records: 0.4 to 4.3 ms for 30,000, the more the more hosts there are. All of a worker's slots count when its room first passes 94%. By arithmetic that holds up one with 8 million flows for 0.1 to 1.1 s, once.
+A count costs 0.4 to 4.3 ms for 30,000 records, the more the more hosts there are. All of a worker's slots used to do it at once, which by arithmetic held up one with 8 million flows for 0.1 to 1.1 s. Now it costs a new flow 1 to 9 µs.
+If a move fills a worker at a stroke, a scanner can take a 64th more before it is known. A slot that is short of ports is counted while it is installed.
 
 ## Tests
 
@@ -38,6 +39,8 @@ A slot's first count reads all its records: 0.4 to 4.3 ms for 30,000, the more t
 - `an_honest_host_gets_what_a_scan_from_up_to_sixteen_addresses_leaves` in `crates/flows/tests/slot/shares.rs`
 - `a_gateway_that_is_the_only_host_may_use_the_last_quarter_of_the_ports` in `crates/flows/tests/slot/shares.rs`
 - `the_ports_of_a_retired_address_do_not_make_the_others_scarce` in `crates/flows/tests/slot/shares.rs`
+- `a_slot_that_is_suddenly_short_of_room_reads_only_64_records_for_each_new_flow` in `crates/flows/tests/slot/shares.rs`
+- `flows_that_come_and_go_during_a_count_are_counted_once` in `crates/flows/tests/slot/shares.rs`
 - `a_scan_from_a_thousand_addresses_leaves_ports_too` in `crates/flows/tests/slot/shares.rs`, expected to fail
 
 Eight old tests filled a slot from a few hosts, which is just what the rule forbids. They now fill it from a thousand, and assert what they did. The test of the last ports has the new rule's numbers: 60,401 for the scanner, in place of 48,001.
@@ -45,7 +48,7 @@ On the shipped program `flood:scan` and `gateway` hold: the same scan, for 330 s
 
 ## Known issue
 
-A tenant that scans from some dozens of addresses of its own gets a few of the other tenants' new connections refused, and from a few hundred it can take every public port. `ferry who` names its hosts; block them upstream, or add public addresses. When an instance's table first passes 94%, its packets can be delayed or shed for up to a second.
+A tenant that scans from some dozens of addresses of its own gets a few of the other tenants' new connections refused, and from a few hundred it can take every public port. `ferry who` names its hosts; block them upstream, or add public addresses.
 
 ## Review
 

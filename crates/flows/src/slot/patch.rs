@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
+use super::shares::is_short_of_ports;
 use super::{Quarantine, Slot, free_port, take_port};
 use crate::Policy;
 use crate::clock::{Clock, Deadline};
@@ -115,6 +116,10 @@ impl Slot {
         (self.quarantine, self.answered_ns, self.deaths) =
             (header.quarantine, header.answered_ns, header.deaths);
         self.table.reserve(header.whole_records, header.whole_ports);
+        // While the table is empty one step is the whole count, and records are then counted as they come.
+        if is_short_of_ports(header.whole_ports.into(), &policy.pool) {
+            self.table.count_on();
+        }
         for flow in read::<Flow>(removed) {
             if let Some(place) = self.table.find(&flow?.client_key()) {
                 free_port(&mut self.ports, &self.table.remove(place).flow, &policy.pool);

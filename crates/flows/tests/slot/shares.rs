@@ -67,6 +67,30 @@ fn a_scan_from_a_thousand_addresses_leaves_ports_too() {
     assert_eq!(open_after_scan_from(1000), 200, "one tenant keeps the others out");
 }
 
+/// It shows by how late the scanner is known. A worker gets so full at once if a drain reserves its room.
+#[test]
+fn a_slot_that_is_suddenly_short_of_room_reads_only_64_records_for_each_new_flow() {
+    let mut tier = Tier::new(&config(1));
+    let syn = |n| tcp(SCANNER, nth(SERVER, n), SYN, 0, 0);
+    (0..32_000).for_each(|n| _ = tier.maps(&syn(n)));
+    (tier.cx.free_room, tier.cx.flows_per_slot) = (0.05, 34_000);
+    let passes = |&n: &u32| tier.send(Tenants, &syn(n)).0 == Verdict::Forward(Outside);
+    assert_eq!((32_000..34_000).take_while(passes).count(), 32_000 / 63);
+}
+
+#[test]
+fn flows_that_come_and_go_during_a_count_are_counted_once() {
+    let mut tier = Tier::new(&config(1));
+    let syn = |host, n| tcp(host, nth(SERVER, n), SYN, 0, 0);
+    (0..6400).for_each(|n| _ = tier.maps(&syn(SCANNER, n)));
+    (tier.cx.free_room, tier.cx.flows_per_slot) = (0.1, 2000);
+    (0..50).for_each(|n| _ = tier.maps(&syn(TENANT, n)));
+    tier.wait(Timeouts::default().tcp_transitory);
+    tier.expire();
+    tier.cx.free_room = 0.055;
+    assert_eq!(scan(&mut tier, |_| SCANNER), 1001);
+}
+
 #[test]
 fn the_ports_of_a_retired_address_do_not_make_the_others_scarce() {
     let mut config = config(1);
