@@ -18,13 +18,16 @@ Retired addresses do not count. A slot counts each host's ports exactly, once it
 Two things were tried first. Counting in 128 hashed groups refused up to 4 of 200 honest connections, whose hosts shared the scanner's group. To keep the last *quarter* from a host that had an eighth refused an honest
 gateway with a quarter of the pool free, and three addresses got round it.
 
-[forged-source](bug-forged-source.md) keeps a scanner from passing for other hosts. But the tier knows hosts and not tenants, and a scanner that is spread so thin that each address has no more than an honest host looks like
-so many honest hosts. That takes a quota for each tenant, which does not exist.
+[forged-source](bug-forged-source.md) keeps a scanner from passing for other hosts. The routes say which hosts belong together. So the hosts of one route are a party to the last half of the reserve, and so are those behind one gateway. To leave a gateway all but the last quarter was tried, and let only 186 of 200 honest connections open.
+The only route to tenants is no party, and nor is the only gateway.
+
+Within one route no fix can exist. A scanner that is spread so thin that each address has no more than an honest host sends just what so many honest hosts would, and nothing else tells whose they are.
 
 ## Cost
 
 One host alone can have 94% of each slot, and so can a gateway that hides many behind one address. That is after `FerryPoolFilling`. A scan leaves the others 6% of the pool, where the first fix left 25%.
-In a pool of 32 slots, after a scan from 1, 3, 16, 64, 128 and 256 addresses, an honest host opened 200, 200, 200, 199, 186 and 20 connections of 200.
+Where there are several routes to tenants, the largest route or gateway is refused from 97%, even if its hosts are honest. A change of those routes begins the count again.
+In a pool of 32 slots and with one route, after a scan from 1, 3, 16, 64, 128 and 256 addresses, an honest host opened 200, 200, 200, 199, 186 and 20 connections of 200.
 
 A count costs 0.4 to 4.3 ms for 30,000 records, the more the more hosts there are. All of a worker's slots used to do it at once, which by arithmetic held up one with 8 million flows for 0.1 to 1.1 s. Now it costs a new flow 1 to 9 µs.
 If a move fills a worker at a stroke, a scanner can take a 64th more before it is known. A slot that is short of ports is counted while it is installed.
@@ -41,6 +44,10 @@ If a move fills a worker at a stroke, a scanner can take a 64th more before it i
 - `the_ports_of_a_retired_address_do_not_make_the_others_scarce` in `crates/flows/tests/slot/shares.rs`
 - `a_slot_that_is_suddenly_short_of_room_reads_only_64_records_for_each_new_flow` in `crates/flows/tests/slot/shares.rs`
 - `flows_that_come_and_go_during_a_count_are_counted_once` in `crates/flows/tests/slot/shares.rs`
+- `a_scan_from_a_thousand_addresses_of_one_route_leaves_ports_for_the_others` in `crates/flows/tests/slot/shares.rs`
+- `so_does_one_from_a_thousand_routes_through_one_gateway` in `crates/flows/tests/slot/shares.rs`
+- `a_host_that_scans_leaves_ports_for_those_that_share_its_route` in `crates/flows/tests/slot/shares.rs`
+- `the_only_route_may_have_every_port_and_is_counted_anew_when_it_is_not_the_only_one` in `crates/flows/tests/slot/shares.rs`
 - `a_scan_from_a_thousand_addresses_leaves_ports_too` in `crates/flows/tests/slot/shares.rs`, expected to fail
 
 Eight old tests filled a slot from a few hosts, which is just what the rule forbids. They now fill it from a thousand, and assert what they did. The test of the last ports has the new rule's numbers: 60,401 for the scanner, in place of 48,001.
@@ -48,7 +55,7 @@ On the shipped program `flood:scan` and `gateway` hold: the same scan, for 330 s
 
 ## Known issue
 
-A tenant that scans from some dozens of addresses of its own gets a few of the other tenants' new connections refused, and from a few hundred it can take every public port. `ferry who` names its hosts; block them upstream, or add public addresses.
+A tenant that shares its route with others, and scans from some dozens of addresses, gets a few of their new connections refused. From a few hundred it can take every public port that they could have. `ferry who` names its hosts; give it a route of its own, block them upstream, or add public addresses.
 
 ## Review
 

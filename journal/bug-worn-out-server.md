@@ -16,7 +16,10 @@ A port is held down towards a server for two minutes after its flow, whoever had
 Ports towards a server are handed out an eighth at a time, and the last eighth that a flow may have is now rationed. Each host may take a sixteenth of it in each hold-down, or four ports if that is more.
 A hold-down does not name its host, so the host holds down one of its numbered rations beside it. In a slot that is over three quarters full, the [shares of ports in use](bug-port-scan.md) do instead. A slot of under 128 ports has too few to ration.
 
-The tier knows hosts and not tenants, so it cannot tell one tenant with many addresses from many tenants.
+The rations know hosts and not tenants. To ration a [route](bug-port-scan.md) too has not been tried, and would refuse many hosts with ports to spare as a lone one is now.
+
+No fix can give a lone host every port. Take two runs in which one host asks as fast as it can. In the second, another host then asks too. Until then the tier sees the same, so it hands out the same ports, and none comes back within its hold-down:
+to end a flow is forbidden, and to reuse its port could give a late answer to the wrong client. So each port that the newcomer gets in the second run was refused to the lone host in the first. Only the size of that reserve can be chosen, and neighbours come before new connections.
 
 ## Cost
 

@@ -251,6 +251,17 @@ def gateway():
         expect(opened == 53000, f"{opened} of 53,000 connections open, in a pool of 64,000 ports")
 
 
+@case("spread-scan", "B16", 25, "port-scan")
+def spread_scan():
+    """A tenant scans from a thousand addresses of its own route, and leaves ports for the others."""
+    with Tier(routes=ROUTES + route("tenants", "10.9.0.0/16")) as t:
+        scan = (tcp((f"10.9.{n % 4}.{1 + n // 4 % 250}", 1024 + n // 1000), SERVER, SYN, 1) for n in range(80000))
+        taken = len(passed(t.burst(TENANTS, scan, wait=2), OUTSIDE, TCP))
+        require(taken > 60000, f"the scan took only {taken} ports")
+        opened = len(t.syn(range(1, 201)))
+        expect(opened == 200, f"the scan took {taken} ports of 64,000, and {opened} of 200 other connections open")
+
+
 @case("weights", "D16 D17", 22, load=SLEEPS)
 def weights():
     """Weights are shares, and health checks steer new connections only."""

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ferry_flows::{Discard, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
-use ferry_wire::config::{PublicAddress, Timeouts};
+use ferry_wire::config::{PublicAddress, Route, Timeouts};
 use ferry_wire::packet::build::Transport::IcmpError;
 
 use crate::moving::moved;
@@ -49,7 +49,13 @@ fn a_tenant_that_scans_from_sixteen_addresses_leaves_ports_for_the_others() {
 
 /// How many of 200 honest connections open after a scan from so many addresses. A slot has 2,000 ports, as by default.
 fn open_after_scan_from(addresses: u32) -> usize {
-    let mut tier = Tier::new(&config(32));
+    open_after_routed_scan_from(addresses, Vec::new())
+}
+
+fn open_after_routed_scan_from(addresses: u32, routes: Vec<Route>) -> usize {
+    let mut config = config(32);
+    config.edge.routes = routes;
+    let mut tier = Tier::new(&config);
     scan(&mut tier, |n| nth_of_many(SCANNER, n % addresses));
     let syns = (0..200).map(|n| tcp(nth(TENANT, n), CLIENT, SYN, 0, 0));
     syns.filter(|syn| tier.send(Tenants, syn).0 == Verdict::Forward(Outside)).count()
@@ -60,6 +66,41 @@ fn an_honest_host_gets_what_a_scan_from_up_to_sixteen_addresses_leaves() {
     assert_eq!([1, 3, 16].map(open_after_scan_from), [200; 3]);
 }
 
+fn route(prefix: &str, gateway: u8) -> Route {
+    let (prefix, via) = (prefix.parse().unwrap(), vec![end([192, 0, 2, gateway], 4789).into()]);
+    Route { side: Tenants, prefix, via, mac: [2; 6], bundled: false, gateway: None, health_check: false }
+}
+
+#[test]
+fn a_scan_from_a_thousand_addresses_of_one_route_leaves_ports_for_the_others() {
+    let routes = vec![route("10.0.0.0/8", 1), route("10.8.0.0/13", 1)];
+    assert_eq!(open_after_routed_scan_from(1000, routes), 200);
+}
+
+#[test]
+fn so_does_one_from_a_thousand_routes_through_one_gateway() {
+    let scanners = (0..1000).map(|n| route(&format!("{}/32", nth_of_many(SCANNER, n).ip()), 2));
+    assert_eq!(open_after_routed_scan_from(1000, scanners.chain([route("10.0.0.0/8", 1)]).collect()), 200);
+}
+
+#[test]
+fn a_host_that_scans_leaves_ports_for_those_that_share_its_route() {
+    assert_eq!(open_after_routed_scan_from(1, vec![route("10.0.0.0/8", 1), route("11.0.0.0/8", 2)]), 200);
+}
+
+#[test]
+fn the_only_route_may_have_every_port_and_is_counted_anew_when_it_is_not_the_only_one() {
+    let mut config = config(1);
+    config.edge.routes = vec![route("10.0.0.0/8", 1)];
+    assert_eq!(scan(&mut Tier::new(&config), |n| nth_of_many(SCANNER, n)), 64_000);
+    let mut tier = Tier::new(&config);
+    (0..60_000).for_each(|n| _ = tier.maps(&tcp(nth_of_many(SCANNER, n), CLIENT, SYN, 0, 0)));
+    config.edge.routes.push(route("11.0.0.0/8", 1));
+    tier.configure(&config);
+    assert_eq!(scan(&mut tier, |n| nth_of_many(SCANNER, n)), 2200);
+}
+
+/// The scanner shares a route with the honest host.
 // Known issue: journal/bug-port-scan.md
 #[test]
 #[should_panic(expected = "one tenant keeps the others out")]
