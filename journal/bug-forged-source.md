@@ -45,6 +45,7 @@ To remove a peer's last route no longer undoes the adding of its first: it stays
 - `a_peer_that_is_no_next_hop_does_not_speak_for_the_hosts_of_one_that_is` in `crates/protocol/tests/peers.rs`, expected to fail
 
 The same run again: 0 of the 600 passed, and 200 of 200 both from that peer's own hosts and through the shared gateway.
+In the case `peers:former`, a gateway that had lost its last route got 200 of 200 forged packets through, and now gets 0.
 
 ## Known issue
 

@@ -29,7 +29,7 @@ Once a slot's free answers are spent, by a forger or by streams that heed no err
 - `a_forger_that_has_spent_those_draws_what_any_owner_sends_and_keeps_no_client_from_being_told` in `crates/flows/tests/slot/replies.rs`
 - `nor_does_it_send_more_from_a_vip_than_a_dead_owner_had_room_for` in `crates/flows/tests/slot/replies.rs`, expected to fail
 
-The run above, at a VIP, is of the shipped program as it is now.
+The run above, at a VIP, is of the shipped program as it is now. In the case `heir-reflects`, 20,000 forged segments at one public port drew 20,000 resets. Now they draw 1,422, and 200 of 200 clients are reset afterwards.
 
 ## Known issue
 

@@ -52,6 +52,7 @@ If a move fills a worker at a stroke, a scanner can take a 64th more before it i
 
 Eight old tests filled a slot from a few hosts, which is just what the rule forbids. They now fill it from a thousand, and assert what they did. The test of the last ports has the new rule's numbers: 60,401 for the scanner, in place of 48,001.
 On the shipped program `flood:scan` and `gateway` hold: the same scan, for 330 s at the defaults, stopped at 95% of the pool, and 200 of 200 passed at every reading.
+In `spread-scan` a thousand addresses of one route took all 64,000 ports, and 0 of 200 other connections opened. Now they take 62,208, and 200 open.
 
 ## Known issue
 

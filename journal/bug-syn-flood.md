@@ -54,6 +54,8 @@ Each new flow at a VIP costs two steps in a small map, which was not timed.
 The same floods again on the shipped program, each for 330 s at the defaults: 75,000 SYNs a second, and 150,000 of UDP. 200 of 200 passed at every reading, both by NAT and to another VIP.
 The SYNs held 0.85 million flows at most, and a drain could be planned. The UDP held 14.4 million of 16, and a drain was refused.
 
+In the case `flood:closed-port`, 50,000 forged datagrams held 36,000 flows of 40,000, and a drain was refused. Now they hold 11,055, and it completes.
+
 The scenarios `flood` and `full-pool` pass, and so do the corners with full tables, floods or the autoscaler.
 
 ## Dips on a busy machine
