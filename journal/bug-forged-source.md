@@ -29,7 +29,8 @@ So `edge.peers` must list no spare address that a tenant could take, and a share
 
 A look-up for each datagram and a search for each packet at the switch, which were not timed. The table's format changed. Two things that worked no longer do: one-way packets from a host that has no route,
 and a next hop that sends for another's hosts. A wider route that names it allows both. A route that gives a next hop more hosts now waits for every switch, reachable or not, as a new peer does.
-To remove a peer's last route no longer undoes the adding of its first: it stays bound until it has been off the list, and `ferry config` says so. Only the latest 1,024 former routes are kept.
+To remove a peer's last route no longer undoes the adding of its first: it stays bound until it has been off the list, and `ferry config` says so. Beyond 1,024 former routes the oldest peers are forgotten, and may speak for anyone again.
+The layout is the same, but one log now gives other tables and other versions. So this build must not share a format with one that lacks the rule.
 
 ## Tests
 
@@ -41,6 +42,8 @@ To remove a peer's last route no longer undoes the adding of its first: it stays
 - `a_gateway_whose_last_route_is_removed_speaks_for_nobody` in `crates/protocol/tests/peers.rs`
 - `one_whose_routes_go_to_a_floating_address_keeps_its_hosts_and_gains_none_until_it_is_listed_anew` in `crates/protocol/tests/peers.rs`
 - `a_former_gateways_new_route_waits_for_every_switch` in `crates/protocol/tests/peers.rs`
+- `a_restore_gives_a_former_gateway_nothing` in `crates/protocol/tests/peers.rs`
+- `routers_that_hand_a_thousand_routes_to_a_floating_address_lose_none_of_their_hosts` in `crates/protocol/tests/peers.rs`
 - `so_does_one_that_takes_the_last_route_from_a_peer_that_stays_listed` in `crates/wire/tests/config.rs`
 - `a_peer_that_is_no_next_hop_does_not_speak_for_the_hosts_of_one_that_is` in `crates/protocol/tests/peers.rs`, expected to fail
 
@@ -57,3 +60,6 @@ A spare address of a listed prefix gets round the rule, so this is no longer cal
 
 "No rule can do both" is true only of configurations as they are written today. The tier could trust a peer that is no next hop only if `edge.peers` names its very address. That would close the spare addresses,
 and silence every such router that is listed by a prefix until its operator had rewritten the list. So it is ruled out only by the need to keep those working.
+
+A review of the former routes found two faults, both mended. A restore forgot them. And past the bound a peer lost only some of its routes, so two routers that had handed 1,000 routes to a floating address had half of their hosts' packets dropped.
+Such a router still cannot send for hosts that are routed to the floating address later, and only the first change warns of that.

@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 use ferry_protocol::{Ledger, Machine, Switch};
 use ferry_wire::config::{Edge, Route};
 use ferry_wire::edge_peer::EdgePeer;
-use ferry_wire::log::Record;
+use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::message::{Message, Order};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::table::Applicant;
@@ -175,6 +175,31 @@ fn one_whose_routes_go_to_a_floating_address_keeps_its_hosts_and_gains_none_unti
     change(ledger, true, |edge| edge.peers[0].prefix = "192.0.2.0/31".parse().unwrap());
     change(ledger, true, |edge| edge.peers = peers);
     assert_eq!(fates_of_second(ledger), [TAKEN; 3]);
+}
+
+#[test]
+fn a_restore_gives_a_former_gateway_nothing() {
+    let mut ledger = routed();
+    change(&mut ledger, true, |edge| _ = edge.routes.drain(1..4));
+    let restored = ledger.clone().restore(2, &Predecessor::default(), 0);
+    assert_eq!(restored.table.announced, ledger.table.announced);
+}
+
+/// There are more of these routes than the table keeps.
+#[test]
+fn routers_that_hand_a_thousand_routes_to_a_floating_address_lose_none_of_their_hosts() {
+    let (ledger, hop) = (&mut routed(), |host| SocketAddrV4::new([192, 0, 2, host].into(), 4789).into());
+    let like = ledger.config().edge.routes[0].clone();
+    let prefix = |n: u32| format!("10.{}.{}.0/24", n / 100, n % 100 * 2).parse().unwrap();
+    for via in [vec![hop(5), hop(6)], vec![hop(9)]] {
+        let routes = (0..1000).map(|n| Route { prefix: prefix(n), via: via.clone(), ..like.clone() });
+        change(ledger, true, |edge| edge.routes = routes.collect());
+    }
+    assert!(ledger.table.announced.len() <= 1024);
+    let switch = &mut following(ledger.clone());
+    for (router, host) in ["192.0.2.5", "192.0.2.6"].into_iter().zip(["10.0.0.1:1000", "10.0.2.1:1000"]) {
+        assert_eq!(fates_of(switch, router, &udp(host, SERVER))[0], TAKEN);
+    }
 }
 
 #[test]
