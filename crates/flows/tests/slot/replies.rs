@@ -5,6 +5,7 @@ use std::time::Duration;
 use ferry_flows::{Discard, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{self, Backends, Outside, Tenants};
+use ferry_wire::config::FIRST_PORT;
 use ferry_wire::packet::build::Transport::{EchoReply, EchoRequest, IcmpError};
 
 use crate::tier::*;
@@ -113,6 +114,17 @@ fn a_forger_that_has_spent_those_draws_what_any_owner_sends_and_keeps_no_client_
     assert_eq!(answered(tier, Tenants, |n| tcp(nth(TENANT, n), SERVER, ACK, 0, 0)), FLOOD);
     assert_eq!(answered(tier, Tenants, |n| udp(nth(TENANT, n), SERVER)), FLOOD);
     assert_eq!(answered(tier, Outside, |n| tcp(nth(CLIENT, n), VIP, ACK, 0, 0)), FLOOD);
+}
+
+/// One server had a whole window on its way, and a forger aims at the same port. The clients of the others are only listening.
+#[test]
+fn what_comes_to_one_port_keeps_no_other_ports_server_from_being_told() {
+    let tier = &mut Tier::heir(&config(64));
+    let port = |n: u32| end(public(1).address.octets(), FIRST_PORT + n as u16 % 1000 * 64);
+    answered(tier, Outside, |_| tcp(SERVER, port(0), ACK, 0, 0));
+    answered(tier, Outside, |_| udp(SERVER, port(0)));
+    assert_eq!(answered(tier, Outside, |n| tcp(nth(SERVER, n), port(n), ACK, 0, 0)), 999);
+    assert_eq!(answered(tier, Outside, |n| udp(nth(SERVER, n), port(n))), 999);
 }
 
 // Known issue: journal/bug-heir-reflects.md
