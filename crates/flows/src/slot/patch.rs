@@ -118,7 +118,7 @@ impl Slot {
         self.table.reserve(header.whole_records, header.whole_ports);
         // While the table is empty one step is the whole count, and records are then counted as they come.
         if is_short_of_ports(header.whole_ports.into(), &policy.pool) {
-            self.table.count_on(&policy.tenants);
+            self.table.count_on(&policy.tenants, policy.pool.live_ports_per_slot());
         }
         for flow in read::<Flow>(removed) {
             if let Some(place) = self.table.find(&flow?.client_key()) {

@@ -4,10 +4,10 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use ferry_flows::{Discard, Verdict};
-use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::{PublicAddress, Route, Timeouts};
 use ferry_wire::packet::build::Transport::IcmpError;
+use ferry_wire::{Config, SlotId};
 
 use crate::moving::moved;
 use crate::tier::*;
@@ -117,6 +117,15 @@ fn a_slot_that_is_suddenly_short_of_room_reads_only_64_records_for_each_new_flow
     (tier.cx.free_room, tier.cx.flows_per_slot) = (0.05, 34_000);
     let passes = |&n: &u32| tier.send(Tenants, &syn(n)).0 == Verdict::Forward(Outside);
     assert_eq!((32_000..34_000).take_while(passes).count(), 32_000 / 63);
+}
+
+#[test]
+fn a_scanner_is_known_in_time_though_the_slot_has_far_more_flows_than_ports() {
+    let mut tier = Tier::new(&config(32));
+    let mut syns = Vec::from_iter((0..1_200_000).map(|n| tcp(nth(CLIENT, n), VIP, SYN, 0, 0)));
+    syns.retain(|syn| tier.cx.policy.steer(Outside, syn) == Ok(SlotId(0)));
+    syns.iter().for_each(|syn| _ = tier.balances(syn));
+    assert_eq!(scan(&mut tier, |_| SCANNER), scan(&mut Tier::new(&config(32)), |_| SCANNER));
 }
 
 #[test]
