@@ -16,7 +16,7 @@ since the destination needs as long again.
 That left a move that failed again and again, so that an instance which was sent SIGTERM served on until it was killed. Three more rules deal with that.
 
 - If the first pass leaves too many changes, the source makes more, for up to 8 s, and both parties copy whenever no packets wait. A fixed share of all the spare time was tried first: the queue drifted up to 57 ms, and shedding began. A hurried worker is never idle, so only a standing queue now lets it count the copy towards saturation.
-- If the source is to exit, both take half of their time after 2 s of that, or 10 s after the offer, in mid-pass if need be. Packets then wait, or are shed, since open flows count for more than time.
+- If the source is to exit, both take half of their time after 2 s of that, in mid-pass if need be. So they do once it has released no slot for 10 s, if at its pace that would become 25. Packets then wait, or are shed, since open flows count for more than time.
 - The markers of a large hand-over leave a turn ahead of its export. They used to leave after it, so the wait for a mute next hop did not fit the hold, which aborted after 35 ms, again and again. If a stall in between leaves the export no time, the hold ends without it.
 
 Three things are left.
@@ -41,6 +41,7 @@ In `crates/sim/tests/races/delays.rs`. None of it was run on the shipped program
 - `a_copy_that_cannot_keep_up_takes_all_the_time_that_packets_leave`
 - `a_worker_that_is_to_exit_hands_over_a_slot_though_packets_leave_too_little_time_to_copy_it`
 - `a_worker_that_is_to_exit_hands_over_a_slot_however_long_a_pass_takes`
+- `but_a_long_pass_that_will_end_in_time_delays_no_packet`
 - `no_hold_begins_after_a_hurry_that_was_in_vain`, since the first of these now passes without the first rule
 - `a_hold_that_has_no_time_left_for_its_export_ends_without_it`
 
@@ -58,3 +59,6 @@ An independent review drained slots of 1,000 to 12,000 busy flows in the simulat
 A second review drained and terminated workers that were 77 to 94% busy, with 3,000 to 150,000 flows, with the three later rules and without. Most of the moves that used to fail now complete, and no drain shed more or took a packet past 50 ms that had not before.
 But a hurry of 8 s can stand in the way of luck: two drains at 93 and 94% that used to get through in under 5 s had not in 9 s. The review found the larger cost of a rescue, and the slots that get none.
 It also found that a source which stalled for 35 ms after its markers had left still exported, for a hold that was bound to abort, and so delayed packets by 62 ms and not 45. That is mended. A second reader found no fault in the mend, by reading: a hold begins only if its export would take half the deadline at most, so the new rule ends none that has just begun.
+
+A third review attacked the rescue by the clock alone. A worker that was 91% busy, with 90,000 idle flows in a slot, used to exit after 20 s with no packet over 6 ms late. The rescue made that 424 ms, for nothing.
+A first pass is now rescued only if it would take 25 s. One that would have ended between 25 and 30 s still pays.

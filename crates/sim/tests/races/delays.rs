@@ -121,6 +121,17 @@ fn empty_a_busy_worker(
     span: Duration,
     empty: fn(&mut Script) -> &mut Script,
 ) -> Script {
+    empty_a_worker(flows, flows, gap, span, empty)
+}
+
+/// The same, if only some of the flows are `busy`.
+fn empty_a_worker(
+    flows: usize,
+    busy: usize,
+    gap: Duration,
+    span: Duration,
+    empty: fn(&mut Script) -> &mut Script,
+) -> Script {
     let mut script = Script::silent(Setup { packet_cost: us(100), ..Setup::plain(1) }, 0);
     script.wait(s(1)).world.checker.allow_any_delay();
     for _ in 0..flows {
@@ -131,7 +142,7 @@ fn empty_a_busy_worker(
         if turn == 5000 {
             empty(&mut script);
         }
-        script.world.traffic.talk(turn % flows, turn / flows % 2);
+        script.world.traffic.talk(turn % busy, turn / busy % 2);
         script.wait(gap);
     }
     script
@@ -186,6 +197,14 @@ fn a_worker_that_is_to_exit_hands_over_a_slot_however_long_a_pass_takes() {
         assert_eq!((script.serving(), script.counter(B, "flows")), (vec![1], flows as u64));
         script.end();
     }
+}
+
+#[test]
+fn but_a_long_pass_that_will_end_in_time_delays_no_packet() {
+    let mut script = empty_a_worker(90_000, 100, us(110), s(22), terminate);
+    assert_eq!((script.serving(), script.counter(B, "flows")), (vec![1], 90_000));
+    assert!(script.world.checker.longest_delay < ms(50), "{:?}", script.world.checker.longest_delay);
+    script.end();
 }
 
 /// The source stalls just after its markers have left, with two parts of changes still to export.
