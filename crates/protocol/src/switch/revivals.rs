@@ -10,7 +10,7 @@ use ferry_wire::datagram::{Holding, Standing};
 use ferry_wire::table::Table;
 use ferry_wire::{Incarnation, Owner, Time};
 
-use crate::pace::with_drift;
+use crate::pace::{Pace, with_drift};
 
 /// So many fit in a renewal.
 const MOST_HEIRS: usize = 32;
@@ -21,6 +21,11 @@ pub struct Revivals {
     strangers: BTreeSet<Owner>,
     /// Until the earlier life's renewals are over. They may keep an heir leased, even one that the table does not list.
     waits_until: Option<Time>,
+    /// The latest life of any switch in the table, and until when that may keep workers waiting so.
+    latest_life: (Incarnation, Time),
+    /// That time, for each worker whose lease has lapsed. It is set once in a lapse, or a switch that starts again and
+    /// again would put off a fence for good.
+    kept_until: BTreeMap<Owner, Time>,
     /// Each worker that has a slot in a later lineage than the table's, and until when a vote for it may count.
     unexplained: BTreeMap<Owner, (Holding, Time)>,
     /// Until when each worker may count a vote that was given before any heir of it had been heard.
@@ -35,10 +40,26 @@ impl Revivals {
         Self { strangers: older.collect(), waits_until, ..Self::default() }
     }
 
+    /// Another voter that has started again waits too, and this switch must not get a worker fenced for that.
+    pub fn follow_lives(&mut self, now: Time, own: Incarnation, table: &Table) {
+        let latest = table.switches().map(|(id, member)| (member.incarnation, id)).max();
+        if let Some((life, id)) = latest.filter(|&(life, _)| life > own.max(self.latest_life.0)) {
+            self.latest_life.0 = life;
+            if table.has_voter(id) {
+                self.latest_life.1 = now + with_drift(table.config.timing.lease) + Pace::new(table).report();
+            }
+        }
+    }
+
     /// `has_slots` is by this switch's routes.
     pub fn handle_ask(&mut self, now: Time, from: Owner, standing: Standing, has_slots: bool, table: &Table) {
         if !standing.lapsed || (standing.newest.is_none() && !has_slots) {
             self.strangers.remove(&from);
+        }
+        if !standing.lapsed {
+            self.kept_until.remove(&from);
+        } else if now < self.latest_life.1 {
+            self.kept_until.entry(from).or_insert(self.latest_life.1);
         }
         let until = now + with_drift(table.config.timing.lease);
         match standing.newest.filter(|&newest| predecessor(table, newest).is_some()) {
@@ -62,6 +83,7 @@ impl Revivals {
     pub fn review(&mut self, now: Time, table: &Table) {
         self.backed_until.retain(|_, until| now < *until);
         self.strangers.retain(|&owner| !table.has_fenced(owner));
+        self.kept_until.retain(|&owner, _| !table.has_fenced(owner));
         self.waits_until = self.waits_until.filter(|&until| now < until);
         self.unexplained.retain(|&owner, &mut (newest, until)| {
             predecessor(table, newest).is_some() && (now < until || !table.has_fenced(owner))
@@ -82,9 +104,11 @@ impl Revivals {
         self.is_wary() && self.strangers.contains(&owner)
     }
 
-    /// Whether that is only until the earlier life's renewals are over, so that it must not be called silent for want of a lease.
-    pub fn keeps_waiting(&self, owner: Owner) -> bool {
+    /// Whether it may lack a vote only until some earlier life's renewals are over, so that it must not be called silent for
+    /// want of a lease.
+    pub fn keeps_waiting(&self, now: Time, owner: Owner) -> bool {
         self.waits_until.is_some() && self.strangers.contains(&owner)
+            || self.kept_until.get(&owner).is_some_and(|&until| now < until)
     }
 
     /// What heirs have shown of slots that the table gives to this worker, latest first. Only it knows which it has passed on.
