@@ -4,9 +4,10 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use ferry_flows::{Discard, Verdict};
-use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
-use ferry_wire::config::{PublicAddress, Timeouts};
+use ferry_wire::config::{PublicAddress, Route, Timeouts};
+use ferry_wire::packet::build::Transport::IcmpError;
+use ferry_wire::{Config, SlotId};
 
 use crate::moving::moved;
 use crate::tier::*;
@@ -48,7 +49,13 @@ fn a_tenant_that_scans_from_sixteen_addresses_leaves_ports_for_the_others() {
 
 /// How many of 200 honest connections open after a scan from so many addresses. A slot has 2,000 ports, as by default.
 fn open_after_scan_from(addresses: u32) -> usize {
-    let mut tier = Tier::new(&config(32));
+    open_after_routed_scan_from(addresses, Vec::new())
+}
+
+fn open_after_routed_scan_from(addresses: u32, routes: Vec<Route>) -> usize {
+    let mut config = config(32);
+    config.edge.routes = routes;
+    let mut tier = Tier::new(&config);
     scan(&mut tier, |n| nth_of_many(SCANNER, n % addresses));
     let syns = (0..200).map(|n| tcp(nth(TENANT, n), CLIENT, SYN, 0, 0));
     syns.filter(|syn| tier.send(Tenants, syn).0 == Verdict::Forward(Outside)).count()
@@ -59,11 +66,79 @@ fn an_honest_host_gets_what_a_scan_from_up_to_sixteen_addresses_leaves() {
     assert_eq!([1, 3, 16].map(open_after_scan_from), [200; 3]);
 }
 
+fn route(prefix: &str, gateway: u8) -> Route {
+    let (prefix, via) = (prefix.parse().unwrap(), vec![end([192, 0, 2, gateway], 4789).into()]);
+    Route { side: Tenants, prefix, via, mac: [2; 6], bundled: false, gateway: None, health_check: false }
+}
+
+#[test]
+fn a_scan_from_a_thousand_addresses_of_one_route_leaves_ports_for_the_others() {
+    let routes = vec![route("10.0.0.0/8", 1), route("10.8.0.0/13", 1)];
+    assert_eq!(open_after_routed_scan_from(1000, routes), 200);
+}
+
+#[test]
+fn so_does_one_from_a_thousand_routes_through_one_gateway() {
+    let scanners = (0..1000).map(|n| route(&format!("{}/32", nth_of_many(SCANNER, n).ip()), 2));
+    assert_eq!(open_after_routed_scan_from(1000, scanners.chain([route("10.0.0.0/8", 1)]).collect()), 200);
+}
+
+#[test]
+fn a_host_that_scans_leaves_ports_for_those_that_share_its_route() {
+    assert_eq!(open_after_routed_scan_from(1, vec![route("10.0.0.0/8", 1), route("11.0.0.0/8", 2)]), 200);
+}
+
+#[test]
+fn the_only_route_may_have_every_port_and_is_counted_anew_when_it_is_not_the_only_one() {
+    let mut config = config(1);
+    config.edge.routes = vec![route("10.0.0.0/8", 1)];
+    assert_eq!(scan(&mut Tier::new(&config), |n| nth_of_many(SCANNER, n)), 64_000);
+    let mut tier = Tier::new(&config);
+    (0..60_000).for_each(|n| _ = tier.maps(&tcp(nth_of_many(SCANNER, n), CLIENT, SYN, 0, 0)));
+    config.edge.routes.push(route("11.0.0.0/8", 1));
+    tier.configure(&config);
+    assert_eq!(scan(&mut tier, |n| nth_of_many(SCANNER, n)), 2200);
+}
+
+/// The scanner shares a route with the honest host.
 // Known issue: journal/bug-port-scan.md
 #[test]
 #[should_panic(expected = "one tenant keeps the others out")]
 fn a_scan_from_a_thousand_addresses_leaves_ports_too() {
     assert_eq!(open_after_scan_from(1000), 200, "one tenant keeps the others out");
+}
+
+/// It shows by how late the scanner is known. A worker gets so full at once if a drain reserves its room.
+#[test]
+fn a_slot_that_is_suddenly_short_of_room_reads_only_64_records_for_each_new_flow() {
+    let mut tier = Tier::new(&config(1));
+    let syn = |n| tcp(SCANNER, nth(SERVER, n), SYN, 0, 0);
+    (0..32_000).for_each(|n| _ = tier.maps(&syn(n)));
+    (tier.cx.free_room, tier.cx.flows_per_slot) = (0.05, 34_000);
+    let passes = |&n: &u32| tier.send(Tenants, &syn(n)).0 == Verdict::Forward(Outside);
+    assert_eq!((32_000..34_000).take_while(passes).count(), 32_000 / 63);
+}
+
+#[test]
+fn a_scanner_is_known_in_time_though_the_slot_has_far_more_flows_than_ports() {
+    let mut tier = Tier::new(&config(32));
+    let mut syns = Vec::from_iter((0..1_200_000).map(|n| tcp(nth(CLIENT, n), VIP, SYN, 0, 0)));
+    syns.retain(|syn| tier.cx.policy.steer(Outside, syn) == Ok(SlotId(0)));
+    syns.iter().for_each(|syn| _ = tier.balances(syn));
+    assert_eq!(scan(&mut tier, |_| SCANNER), scan(&mut Tier::new(&config(32)), |_| SCANNER));
+}
+
+#[test]
+fn flows_that_come_and_go_during_a_count_are_counted_once() {
+    let mut tier = Tier::new(&config(1));
+    let syn = |host, n| tcp(host, nth(SERVER, n), SYN, 0, 0);
+    (0..6400).for_each(|n| _ = tier.maps(&syn(SCANNER, n)));
+    (tier.cx.free_room, tier.cx.flows_per_slot) = (0.1, 2000);
+    (0..50).for_each(|n| _ = tier.maps(&syn(TENANT, n)));
+    tier.wait(Timeouts::default().tcp_transitory);
+    tier.expire();
+    tier.cx.free_room = 0.055;
+    assert_eq!(scan(&mut tier, |_| SCANNER), 1001);
 }
 
 #[test]
@@ -147,6 +222,23 @@ fn a_crowded_worker_takes_udp_at_a_vip_for_as_long_as_its_backends_answer() {
     tier.balances(&udp(CLIENT, VIP));
     tier.answers(Outside, &udp(SERVER, OTHER_VIP), Discard::TableFull);
     tier.balances(&udp(nth(SERVER, 0), OTHER_VIP));
+}
+
+#[test]
+fn a_backend_whose_port_is_closed_is_spared_a_flood_for_a_second_and_keeps_its_flows() {
+    let mut tier = Tier::new(&config(1));
+    tier.cx.flows_per_slot = 4000;
+    let error = |code| packet(BACKEND, CLIENT, IcmpError { kind: 3, code }, &udp(CLIENT, BACKEND));
+    tier.balances(&udp(CLIENT, VIP));
+    tier.forwards(Backends, &error(3), Outside);
+    (0..1000).for_each(|n| _ = tier.balances(&udp(nth(SERVER, n), VIP)));
+    tier.answers(Outside, &udp(nth(SERVER, 1000), VIP), Discard::TableFull);
+    for packet in [udp(CLIENT, VIP), tcp(CLIENT, VIP, SYN, 0, 0), udp(nth(CLIENT, 1), OTHER_VIP)] {
+        tier.balances(&packet);
+    }
+    tier.wait(Duration::from_secs(1));
+    tier.forwards(Backends, &error(1), Outside);
+    tier.balances(&udp(nth(SERVER, 1000), VIP));
 }
 
 #[test]
