@@ -39,6 +39,7 @@ type checker struct {
 	// passed is when the packets that came out by way of each switch were sent.
 	passed [plan.Switches]spans
 	links  lateLinks
+	sheds  sheds
 	// operations is in the order in which they began, and running is when any did.
 	operations []*tier.Operation
 	running    spans
@@ -85,6 +86,8 @@ func (c *checker) checkPackets(notes []record.Note) {
 		c.passed[id] = union(c.passed[id])
 	}
 	c.time, c.links = newTimeline(c.faults, 2*c.options.Slack, notes, c.passed), findLateLinks(notes)
+	c.sheds = findSheds(notes)
+	c.report.shed = c.sheds.total()
 	c.checkHistory(notes)
 	c.findDeaths(firstMoves(notes))
 	for id := range c.slots {

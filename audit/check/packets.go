@@ -42,8 +42,8 @@ func (c *checker) checkLosses() {
 			c.report.add(LateHeir, p.sent, "packet %d of flow %d %s through switch-%d got no answer, %s after instance-%d died and %s after its heir was due",
 				number, p.flow, f, p.switchID, p.sent-d.begin-c.options.Slack, d.instance, p.sent-d.due[p.switchID])
 		} else {
-			c.report.add(Lost, p.sent, "packet %d (flags %02x) of flow %d %s through switch-%d; its path was instances %v",
-				number, p.flags, p.flow, f, p.switchID, c.path(f.slot, int(p.switchID), at(p.sent)))
+			c.report.add(Lost, p.sent, "packet %d (flags %02x) of flow %d %s through switch-%d; its path was instances %v%s",
+				number, p.flags, p.flow, f, p.switchID, c.path(f.slot, int(p.switchID), at(p.sent)), c.sheds.remark(int(p.switchID), inside))
 		}
 	}
 }

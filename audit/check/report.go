@@ -64,6 +64,8 @@ type Report struct {
 	linkStalls     []string
 	// undecided is the packets that were in time only if a link's stall was not the tier's own doing.
 	undecided int
+	// shed is the packets that the switches say they shed.
+	shed int
 
 	faults, faultsInOperations, operations, settings, flowsMoved, handOvers, slotDeaths int
 	faultKinds, outcomes, moves, excused                                                map[string]int
@@ -145,6 +147,7 @@ func (r *Report) String() string {
 	line("packets", "%d sent, %d came out (%d of them ICMP errors), and %d more from a fenced worker as it woke",
 		r.sent, r.arrived, r.errorsTranslated, r.sentOnWaking)
 	line("excused", "%s", list(r.excused, "\n"))
+	line("shed", "%d by the switches' own count, which excuses nothing", r.shed)
 	line("kernel TCP", "%d streams whole, %d excused, %d MiB hashed", r.streamsWhole, r.streamsExcused, r.streamBytes>>20)
 	line("answers", "%d reads, %d of them asked of a coordinator during its fault; %d searches for live flows; %d whole audits\n"+
 		"the NAT logs named the holder for %d of %d questions", r.readings, r.readingsInFaults, r.searches, r.audits, r.holders, r.questions)

@@ -69,6 +69,9 @@ func (h Host) Start(node plan.Node, in Namespace) (*Process, error) {
 	if node.Kind == plan.Instance {
 		go h.noteSourcePorts(node, p, born)
 	}
+	if node.Kind == plan.Switch {
+		go h.noteSheds(node, p, born)
+	}
 	if node.Kind == plan.Switch || node.Kind == plan.Instance {
 		go watchWaits(p, node.Name(), h.Notes)
 	}

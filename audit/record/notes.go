@@ -32,6 +32,8 @@ type Note struct {
 	Operation *tier.Operation `json:",omitempty"`
 	Move      *tier.PastMove  `json:",omitempty"`
 	Reading   *tier.Reading   `json:",omitempty"`
+	// Shed is what a switch counted between two readings of its metrics, the first asked at Begin and the second answered at End.
+	Shed *Shed `json:",omitempty"`
 	// SourcePorts are those of the instance's process that was started at Begin, each with its worker's number.
 	SourcePorts map[netip.AddrPort]int `json:",omitempty"`
 	// Outage is a backend that refused its health checks.
@@ -59,6 +61,11 @@ type Usage struct {
 	Born        Time
 	ResidentKiB int
 	Descriptors int
+}
+
+// Shed is the tier's own word, and so excuses nothing. It only helps to trace a loss.
+type Shed struct {
+	Switch, Packets int
 }
 
 type Command struct {
