@@ -382,6 +382,31 @@ fn a_link_that_loses_one_datagram_in_a_hundred_still_carries_its_traffic() {
     assert!(bench.waiting() < 500, "{} packets wait", bench.waiting());
 }
 
+/// Losses cut the window of a fast link, and then its acks are held up for a moment. Returns it a little later, idle.
+fn after_losses_and_late_acks(seed: u64) -> Bench {
+    let mut bench = Bench::new(3, 1500, 10_000, 1500 << 10);
+    (bench.busy_switches, bench.random) = (1, fastrand::Rng::with_seed(seed));
+    for (loss, round_trip, span) in [(0.3, 0, 100), (0.0, 0, 20), (0.0, 60, 70), (0.0, 0, 30)] {
+        (bench.loss, bench.round_trip) = (loss, ms(round_trip));
+        bench.run(ms(span), 1, true);
+    }
+    bench
+}
+
+/// The link could carry each burst in a millisecond.
+#[test]
+fn one_slow_round_trip_does_not_go_on_pacing_a_link() {
+    for seed in 0..20 {
+        let mut bench = after_losses_and_late_acks(seed);
+        (0..500).for_each(|_| bench.offer(PACKET_BYTES));
+        let took = (1..5000).find(|_| {
+            bench.run(ms(1), 0, true);
+            bench.waiting() == 0
+        });
+        assert!(took.is_some_and(|it| it < 50), "a burst took {took:?} ms, with seed {seed}");
+    }
+}
+
 /// Offers some 3,000 packets a second to one switch, in bursts and of mixed sizes. Returns how long they waited, at least.
 fn longest_wait(bench: &mut Bench, span: Duration, is_up: bool) -> Duration {
     let (until, mut longest) = (bench.tier.now + span, Duration::ZERO);

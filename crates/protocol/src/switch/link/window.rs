@@ -37,6 +37,8 @@ pub struct Window {
     round_trip: Duration,
     /// The mark by which that is being measured, and when it was sent.
     timed: Option<(u64, Time)>,
+    /// The same for any mark. Its echo may have been gathered, so it shows only that the round trip is no longer.
+    bounding: Option<(u64, Time)>,
     /// When the next datagram may go.
     pub next_at: Time,
 }
@@ -60,6 +62,7 @@ impl Window {
             late_bytes: 0,
             round_trip: Duration::ZERO,
             timed: None,
+            bounding: None,
             next_at: Time::ZERO,
         }
     }
@@ -80,10 +83,11 @@ impl Window {
         if self.bytes < pace.window_bytes { usual.min(early) } else { usual }
     }
 
-    /// So many bytes are sent. The mark is given if the worker is asked to echo it at once.
-    pub fn spend(&mut self, now: Time, bytes: usize, urgent_mark: Option<u64>, pace: &Pace) {
+    /// So many bytes are sent. The mark is urgent if the worker is asked to echo it at once.
+    pub fn spend(&mut self, now: Time, bytes: usize, mark: u64, is_urgent: bool, pace: &Pace) {
         if self.bytes < pace.window_bytes {
-            self.timed = self.timed.or(urgent_mark.map(|mark| (mark, now)));
+            self.timed = self.timed.or(is_urgent.then_some((mark, now)));
+            self.bounding.get_or_insert((mark, now));
             // Somewhat faster than a window in a round trip, or it could not be filled.
             let gap = self.round_trip.mul_f64(0.8 * bytes as f64 / self.bytes as f64);
             let since = if now - self.next_at > SLACK {
@@ -99,6 +103,13 @@ impl Window {
         let bytes = marks.end - marks.start;
         self.bytes = self.bytes(pace) + bytes.div_ceil(GROWTH);
         self.missed_bytes = self.missed_bytes.saturating_sub(bytes / TOLERATED_LOSS);
+        // A pace that is far too slow keeps the window from filling, and so no mark would be urgent enough to correct it.
+        // Twice the time leaves room for the queue that a full window makes.
+        if let Some((_, sent_at)) = self.bounding.take_if(|(mark, _)| *mark <= marks.end)
+            && self.timed.is_none()
+        {
+            self.round_trip = self.round_trip.min((now - sent_at) * 2);
+        }
         // A link that has emptied takes its marks for arrived, and that is no measure.
         if let Some((mark, sent_at)) = self.timed.take_if(|(mark, _)| *mark <= marks.end)
             && mark > marks.start
