@@ -60,8 +60,9 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | Under faults packets may wait over 50 ms, and a rescale may be rolled back | Not a bug on the fault's own path: promise 4 allows it. Open for other paths: [backlog-delays-others](bug-backlog-delays-others.md) |
 | `a_move_with_many_next_hops_keeps_its_bound` of `make links` fails now and then, with 50 to 86 ms, three times on idle cores | Not yet traced in full. [A fourth cause](bug-many-hops.md#the-fourth-cause) was mended, and it then passed three times in three. But at 6c20f9a1 it [failed twice in nine](bug-many-hops.md#review), with 55 and 50 ms |
 | The case `evening` took 17.3 s to scale at 3545aa52, where it had taken 1.5, and lost 176 of 52,800 packets | Not yet traced. The switches shed and their sockets overflowed, which fits [crowded-rescale](bug-crowded-rescale.md). See [the run](../docs/promises.md#the-last-run) |
-| In an audit of 30 minutes at 6c20f9a1, heirs came 5.5 to 5.7 s after a one-way cut of 3.5 s began | Not yet traced. It is none of the known cases of [late-heirs](bug-late-heirs.md). See [the run](../docs/audit.md#thirty-minutes-at-6c20f9a1), with seed 597890 |
-| In that run a switch's backlog took 1.75 and 0.75 s to leave by a narrow path, and a burst took 58 ms with no fault on its way. In the one on UDP, packets took 58 ms just after long freezes | Not yet traced |
+| In an audit of 30 minutes at 6c20f9a1, heirs came 5.5 to 5.7 s after a one-way cut of 3.5 s began | Open: [half-deaf](bug-half-deaf.md) |
+| In that run a switch's backlog took 1.75 and 0.75 s to leave by a narrow path, and a burst took 58 ms with no fault on its way | Mended: [stale-pace](bug-stale-pace.md) |
+| In the one on UDP, packets took 58 ms just after long freezes | Open: [backlog-delays-others](bug-backlog-delays-others.md) and [moved-backlog](bug-moved-backlog.md) |
 | Four audits had refusals after 63 to 105 ms | Not yet traced. In the two cases that were looked into, the nodes were waiting for a core |
 | `autoscaler` paused for 157 ms, `unattended-steady` for 53 and `rescue-destination-killed` for 53.7; `rescue-leader-killed` settled in 5.07 s | Not yet traced. [core-wait](bug-core-wait.md) would explain the pauses |
 | At c11fecbb `flood` delayed a packet by 52 ms, with seed 1875630951 on UDP | Not yet traced. The cores were nearly full, which fits [core-wait](bug-core-wait.md) |
@@ -75,6 +76,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | what was admitted | its end |
 | --- | --- |
 | A slow first reading of a switch's clock lengthens a quarantine | Open: [long-quarantine](bug-long-quarantine.md) |
+| In an audit of 30 minutes at 6c20f9a1, a ping was refused after the quarantine | Open: [late-orphan](bug-late-orphan.md) |
 | After a death, a share of new UDP is refused for one timeout | Open: [udp-after-death](bug-udp-after-death.md) |
 | The survivors of a full pool refuse | Open: [full-slot](bug-full-slot.md) |
 | The default `slots` left one address 1,000 ports a slot | Mended: [default-slots](bug-default-slots.md) |

@@ -60,6 +60,26 @@ fn after_a_death_the_client_of_such_a_flow_is_refused_until_its_server_has_been_
     heir.maps(&udp(TENANT, SERVER));
 }
 
+/// The server's last packet came in the quarantine, and waited in a switch that was cut off.
+// Known issue: journal/bug-late-orphan.md
+#[test]
+#[should_panic(expected = "it is still barred")]
+fn a_server_that_has_been_silent_for_a_timeout_is_not_barred_though_its_last_packet_has_waited() {
+    let config = config(1);
+    let port = Tier::new(&config).maps(&udp(TENANT, SERVER));
+    let [prompt, late] = [Duration::ZERO, config.timeouts.udp * 2].map(|waited| {
+        let mut heir = Tier::nth_heir(1, &config);
+        heir.wait(Duration::from_secs(1) + waited);
+        heir.cx.age = waited;
+        heir.send(Outside, &udp(SERVER, port));
+        heir.cx.age = Duration::ZERO;
+        heir.wait(config.timeouts.udp * 2 + Duration::from_secs(10) - waited);
+        heir.send(Tenants, &udp(TENANT, SERVER)).0
+    });
+    assert!(matches!(prompt, Verdict::Forward { .. }), "{prompt:?}");
+    assert!(matches!(late, Verdict::Forward { .. }), "it is still barred: {late:?}");
+}
+
 #[test]
 fn and_so_is_the_client_of_a_balanced_one() {
     let mut heir = Tier::heir(&with_another_backend());

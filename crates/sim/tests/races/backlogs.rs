@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use ferry_sim::fault::Harm;
 use ferry_sim::{Detail, Rings, Setup, Transcript, ms, us};
-use ferry_wire::SlotId;
+use ferry_wire::api::Goal;
+use ferry_wire::{InstanceId, SlotId};
 
 use crate::script::*;
 
@@ -152,4 +153,43 @@ fn what_an_heir_is_owed_delays_none_of_its_own_flows_by_over_50_ms() {
     let [as_it_inherits, afterwards] = delays_at_an_heir(40);
     assert!(afterwards < ms(25), "it cannot carry the load: {afterwards:?}");
     assert!(as_it_inherits < ms(50), "the heir's own packet waited for {as_it_inherits:?}");
+}
+
+/// Two workers are each 20% busy. One is cut off from the switches for so long, and is then drained into the other.
+/// Returns the longest delay in the slots that the other already had.
+fn delay_beside_a_moved_backlog(cut_for: Duration) -> Duration {
+    let mut script = Script::with(Setup { packet_cost: us(100), threads: vec![1; 2], ..Setup::plain(16) });
+    script.grow().wait(s(1)).world.surge(Some(us(250)), &[1, 1, 1]);
+    let its_own = Vec::from_iter((0..16).filter(|&slot| script.servers(slot) == [B]).map(SlotId));
+    script.wait(s(1)).now(&[A], cut(&SWITCHES), cut_for * 2).wait(cut_for).begin(Goal::Drain(InstanceId(0)));
+    let delay = longest_delay(&mut script, &its_own, s(2));
+    assert_eq!(script.serving(), [1]);
+    delay
+}
+
+// Known issue: journal/bug-moved-backlog.md
+#[test]
+#[should_panic(expected = "the destination's own packet waited")]
+fn a_backlog_that_moves_with_its_slots_delays_none_of_the_destinations_flows_by_over_50_ms() {
+    let [without, with] = [Duration::ZERO, s(3)].map(delay_beside_a_moved_backlog);
+    assert!(without < ms(25), "it cannot carry the load: {without:?}");
+    assert!(with < ms(50), "the destination's own packet waited for {with:?}, and {without:?} with no cut");
+}
+
+/// Of the packets that switches read for these slots from now on.
+fn longest_delay(script: &mut Script, slots: &[SlotId], span: Duration) -> Duration {
+    let slots = Vec::from_iter(slots.iter().map(|slot| format!("{slot:?}")));
+    script.world.transcript = Transcript::new(Detail::Packets);
+    let (mut read_at, mut longest) = (BTreeMap::new(), None);
+    for (at, line) in &script.wait(span).world.transcript.lines {
+        let Some(stamp) = line.split("stamp: ").nth(1).and_then(|rest| rest.split(',').next()) else {
+            continue;
+        };
+        if line.contains(" reads ") && slots.iter().any(|slot| line.contains(slot)) {
+            read_at.insert(stamp, *at);
+        } else if line.contains("sent Passed") {
+            longest = longest.max(read_at.get(stamp).map(|&since| *at - since));
+        }
+    }
+    longest.expect("none of its packets passed")
 }
