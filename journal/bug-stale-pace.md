@@ -20,3 +20,6 @@ None was seen. Of 144 modelled links that were 50 to 85% used, the same 18 staye
 
 ## Tests
 `one_slow_round_trip_does_not_go_on_pacing_a_link` in `crates/protocol/tests/rules/bottleneck.rs`.
+
+With the fix, the audit ran the first 17 minutes of the same seed and options, and passed with a longest delay of 29 ms. A seed does not repeat an audit's timing, so that is weaker evidence than the model's.
+The cases `jam`, `busy-link` and `sizes` of `tools/promises` held.
