@@ -69,6 +69,53 @@ func TestNoOldConnectionGoesOnBehindALateSYN(t *testing.T) {
 	}
 }
 
+func TestOnlyAnHeirOpensAResentSYNAfreshAndTheFirstHandshakeThenEnds(t *testing.T) {
+	type step struct {
+		direction, flags uint8
+		fate             fate
+		backend          int
+	}
+	type steps = []step
+	syn := func(worker, backend int) step { return step{record.Forth, record.SYN, passes(worker), backend} }
+	answer := func(f fate) step { return step{record.Back, record.SYN | record.ACK, f, 0} }
+	ack := func(f fate, backend int) step { return step{record.Forth, record.ACK, f, backend} }
+	death, remapped := []record.Fault{killed(10*second, "instance-0")}, []Kind{Remapped}
+	for _, test := range []struct {
+		name     string
+		faults   []record.Fault
+		answered bool
+		steps    steps
+		want     []Kind
+	}{
+		{"its owner knows it", nil, false, steps{syn(0, 0), answer(passes(0)), ack(passes(0), 0)}, nil},
+		{"its owner takes it for new", nil, false, steps{syn(0, 1), answer(refuses(0))}, []Kind{Remapped, WronglyReset}},
+		{"though another has died", []record.Fault{killed(10*second, "instance-1")}, false, steps{syn(0, 1)}, remapped},
+		{"an heir takes it for new, and resets the old answer", death, false, steps{syn(heir, 1), answer(refuses(heir))}, nil},
+		{"or the client that had that answer", death, true, steps{syn(heir, 1), ack(refuses(heir), 0)}, nil},
+		{"an heir lets the old answer through", death, false, steps{syn(heir, 1), answer(passes(heir))}, remapped},
+		{"or the client that had it", death, true, steps{syn(heir, 1), ack(passes(heir), 1)}, remapped},
+		{"even to its old backend", death, true, steps{syn(heir, 1), ack(passes(heir), 0)}, remapped},
+		{"or with no SYN ahead", death, true, steps{ack(passes(heir), 1)}, remapped},
+		{"an heir knows the next copy", death, false, steps{syn(heir, 1), syn(heir, 1)}, nil},
+		{"it takes that for new too", death, false, steps{syn(heir, 1), syn(heir, 2)}, remapped},
+		{"or goes back to the first backend", death, false, steps{syn(heir, 1), syn(heir, 0)}, remapped},
+		{"or leaves it", death, false, steps{syn(heir, 0), syn(heir, 1)}, remapped},
+		{"it keeps the backend, and then forgets the flow", death, false, steps{syn(heir, 0), syn(heir, 0), answer(refuses(heir))}, []Kind{WronglyReset}},
+	} {
+		s := newScript(plan.TCP, test.faults...)
+		s.send(9*second, record.Forth, record.SYN, passes(0), 0)
+		if test.answered {
+			s.send(9500*ms, record.Back, record.SYN|record.ACK, passes(0), 0)
+		}
+		for i, step := range test.steps {
+			s.send(14*second+instant(i)*second, step.direction, step.flags, step.fate, step.backend)
+		}
+		if s.checkPackets(nil); !slices.Equal(s.found(), test.want) {
+			t.Errorf("%s: found %v", test.name, s.found())
+		}
+	}
+}
+
 func TestAnIdleFlowExpires(t *testing.T) {
 	for _, test := range []struct {
 		name  string

@@ -31,8 +31,16 @@ type flow struct {
 	established bool
 	// doubted: a late SYN has come out, and nothing of the client's since. An heir may have opened a flow for it.
 	doubted bool
+	// retried is the latest copy of its SYN to come out, if that had another mapping and the handshake was not done.
+	retried retry
 	// A flow is over once it was refused or may have expired. Whatever has its addresses afterwards is another flow.
 	over bool
+}
+
+// A retry is what an heir opens for a SYN that was sent again. It is another connection, and nobody answers it.
+type retry struct {
+	mapping netip.AddrPort
+	last    instant
 }
 
 type packet struct {
@@ -43,7 +51,7 @@ type packet struct {
 	late bool
 }
 
-// An ending is a sign that the tier no longer has a flow: a refusal, or a late SYN that got another mapping.
+// An ending is a sign that the tier no longer has a flow: a refusal, or a copy of its SYN that got another mapping.
 type ending struct {
 	record.Event
 	// before is the flow as the event found it.
@@ -198,7 +206,7 @@ func (c *checker) takeArrival(e record.Event, worker int) {
 	if !f.over {
 		c.checkTranslation(f, p, e)
 		f.doubted = p.late || f.doubted && p.direction == record.Back
-		if !f.doubted {
+		if !f.doubted && f.retried.last == 0 {
 			f.refresh(p)
 		}
 	}
@@ -252,6 +260,10 @@ func (c *checker) checkTranslation(f *flow, p *packet, e record.Event) {
 	}
 	if f.first == 0 {
 		f.mapping = mapping
+	} else if p.flags == record.SYN && (!p.late || f.retried.last != 0) {
+		c.takeRetry(f, p, mapping, e)
+	} else if f.retried.last != 0 {
+		c.report.add(Remapped, e.At, "flow %d %s went on, though its SYN had gone from %s to %s: %s", p.flow, f, f.mapping, f.retried.mapping, e)
 	} else if mapping != f.mapping && p.late {
 		c.reopenings = append(c.reopenings, ending{e, *f})
 	} else if mapping != f.mapping {
@@ -259,7 +271,28 @@ func (c *checker) checkTranslation(f *flow, p *packet, e record.Event) {
 	}
 }
 
-// checkReopenings lets only an heir take a late SYN for a new connection.
+// takeRetry takes a SYN that was sent again during the handshake. Each change of its mapping needs a death of its own.
+func (c *checker) takeRetry(f *flow, p *packet, mapping netip.AddrPort, e record.Event) {
+	before := *f
+	if f.retried.last != 0 {
+		before.mapping, before.last = f.retried.mapping, f.retried.last
+	}
+	f.retried = retry{}
+	if mapping != f.mapping {
+		f.retried = retry{mapping, e.At}
+	}
+	if mapping == before.mapping {
+		return
+	}
+	// A death ends with the heir's first packet, which may have been the last copy.
+	before.last++
+	c.reopenings = append(c.reopenings, ending{e, before})
+	if mapping != f.mapping && !f.balanced {
+		c.holdings[mapping] = append(c.holdings[mapping], holding{at(e.At), p.sent + plan.TCPTransitory, fmt.Sprint("the resent SYN of flow ", p.flow)})
+	}
+}
+
+// checkReopenings lets only an heir take a copy of a SYN for a new connection.
 func (c *checker) checkReopenings() {
 	for _, r := range c.reopenings {
 		if f := &r.before; c.slots[f.slot].diedDuring(span{f.last, r.At}) {
