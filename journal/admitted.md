@@ -26,6 +26,8 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | `ferry who` trusts a damaged file | Mended: [who-damaged](bug-who-damaged.md) |
 | `dns_ntp` is silently capped by `udp` | Mended: [dns-timeout](bug-dns-timeout.md) |
 | A scale above `--max` stood for 661 s | Mended: [above-max](bug-above-max.md) |
+| The audit of seed 287418 at 9109b9fe had two flows remapped and wrongly reset | Not a bug: [the audit's error](../docs/audit.md#since-then), which is mended. An heir opened a resent SYN afresh and reset the answer to the first, and no answer had reached the client |
+| An invalid `rescue`, seed 838742231, had 10 flows remapped, a port conflict and 1,663 wrong resets. Its runner was 11 s late, and three workers were fenced | Not yet traced flow by flow, as only its summary was kept. A late runner is enough: see [below](#a-late-runner-and-a-death) |
 | Schemathesis gets 400 from three endpoints | Not a bug: the requests were invalid, and 400 is documented. The schema is looser than the server |
 
 ## Loss and order
@@ -112,3 +114,20 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | Every simulated operation is forced, one test of heirs opens 8,000 flows where it had 16,000, and one of stalled links skips rings | Not put back. None is known to hide a bug |
 | The autoscaler's test on real processes asked for causes that depend on the machine's speed | Mended: [a cause that load can hide](sharing-a-machine.md#a-cause-that-load-can-hide) |
 | Tests of real processes lean on the wall clock | Not changed. New ones that need idle cores go to `make links` and `make promises` |
+
+## A late runner and a death
+
+The judge dates a mapping by when the runner *reads* it. If a dead owner's packet is read after the log has named an heir, the flow is taken for the heir's. Its reset then counts as wrong, and the next grant of its port as a conflict.
+The runner also sends a SYN again when it has not read the first. If an heir opens that afresh, the judge calls it a remap, for which no death is an excuse. A first SYN that waited for a second in the dying worker would do the same.
+
+That fits the invalid `rescue` above. The first finding of each kind is in a slot that was first dealt to worker 0.0, 7 to 9 s after that was fenced. The remap is of a SYN, and the runner was up to 11 s late.
+
+It was tried on real processes, with three instances, one public address, 20,000 flows and 2,000 new ones a second. `impair` with `from = "edge"` made the runner read everything 5 s late, from 2 to 10 s. That delay is inside the runner. Each ran once.
+
+| run | remapped | port conflicts | wrongly reset |
+| --- | --- | --- | --- |
+| late | 0 | 0 | 0 |
+| an instance killed at 4 s | 0 | 0 | 0 |
+| both | 601 | 24 | 151 |
+
+So lateness and a death give all three, and the run shows no bug. Nor can it show that none was among them. The judge was left as it is: it errs by accusing, and a run like this is invalid.
