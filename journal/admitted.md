@@ -16,7 +16,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | Two live logs of one tier would send each other's nodes away; a foreign node that only a follower hears holds nothing back | Mended with [rewound-log](bug-rewound-log.md#fix) |
 | Each restore of a backup prefers the same eighth of the ports | Mended with [late-dns](bug-late-dns.md): it still does, but translates no query or ping for a hold-down |
 | A partition with a switch that the owner never heard of ends a flow | Mended: [unknown-switch](bug-unknown-switch.md) |
-| A reply that waited over four leases is refused | Mended: [late-reply](bug-late-reply.md). Open for a handshake at a VIP when room is short: [silent-switch](bug-silent-switch.md) |
+| A reply that waited over four leases is refused | Mended: [late-reply](bug-late-reply.md), and [silent-switch](bug-silent-switch.md) |
 | A true restart is missed within 16 MB of sequence | Mended: [reused-port](bug-reused-port.md) |
 | A guessed reset cuts an idle connection to four minutes | Partly mended: [blind-reset](bug-blind-reset.md) |
 | Only its client keeps a UDP flow alive | Mended: [listener-remap](bug-listener-remap.md) |

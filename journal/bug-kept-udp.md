@@ -84,11 +84,12 @@ While a voter is not listed, the watermark of a worker that hears no leader fall
 - Expected to fail: `udp_flows_go_on_opening_beside_a_dead_switch` and `or_the_others_and_an_instance_that_serves` in `crates/sim/tests/races/watermark.rs`.
 - Expected to fail: `nor_does_one_whose_withdrawal_is_lost` in `crates/sim/tests/races/switches.rs`. Seed 1000008500003286 showed that. There a follower had heard the withdrawal, and might have passed it on: that has not been tried. A switch that nobody hears cannot be told from one that died.
 - Expected to fail, for TCP: `tcp_goes_on_opening_beside_a_dead_switch` in `crates/flows/tests/slot/overdue.rs`. Its [times were measured](bug-silent-switch.md#cost).
+- Expected to fail, for a flooded VIP: `nor_does_it_keep_out_that` in `crates/protocol/tests/rules/floods.rs`.
 
 On the shipped program the case `leaderless-udp` opened 1,800 of 3,600 flows, and now opens all. `kept-udp` shows what is left.
 
 ## Known issue
-While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Nor does a TCP connection end that was not seen to close, or a tenant's that never opened, so new TCP is refused too once those have taken the rest: at Harborline's rates after an hour if one SYN in a hundred is never answered, and after a quarter of an hour if one in twenty is. A scan brings that nearer. A switch that is stopped as it joins counts as dead too, if the leader does not hear its last word. Start the switch again, or `ferry forget` it. An instance that hears no leader keeps its flows likewise, if it last heard that a switch which has left or been forgotten is still a voter. And if every switch is dead or cut off from the leader, and so is an instance that serves, or that one is frozen, a switch with a new id does not become ready: start it with an old one's id and address, or `ferry forget` the old ones if they are dead. With switch ids above about 3,000, an instance whose table is behind loses its leases on a narrow path until that is known to be narrow: keep ids low. If the log's disks are put back to old copies, a switch that remembers more and that no coordinator hears can hide a new switch from an instance, which may then end and remap a UDP flow whose packets wait there: use `ferry restore`.
+While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Nor does a TCP connection end that was not seen to close, or a tenant's that never opened, so new TCP is refused too once those have taken the rest: at Harborline's rates after an hour if one SYN in a hundred is never answered, and after a quarter of an hour if one in twenty is. A scan brings that nearer. Handshakes at a VIP are kept too, so one that is flooded takes no new TCP once they have a tenth of `max_flows`. A switch that is stopped as it joins counts as dead too, if the leader does not hear its last word. Start the switch again, or `ferry forget` it. An instance that hears no leader keeps its flows likewise, if it last heard that a switch which has left or been forgotten is still a voter. And if every switch is dead or cut off from the leader, and so is an instance that serves, or that one is frozen, a switch with a new id does not become ready: start it with an old one's id and address, or `ferry forget` the old ones if they are dead. With switch ids above about 3,000, an instance whose table is behind loses its leases on a narrow path until that is known to be narrow: keep ids low. If the log's disks are put back to old copies, a switch that remembers more and that no coordinator hears can hide a new switch from an instance, which may then end and remap a UDP flow whose packets wait there: use `ferry restore`.
 
 ## Review
 The review of silent-switch found it, and made the fix. A second reader found no way to end a flow whose packet is in a switch that its worker does not know of. Races tried a newcomer that only one switch knows of,

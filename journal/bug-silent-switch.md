@@ -1,6 +1,6 @@
 # silent-switch: the tier has to guess what a silent switch has been sent
 
-**Partly mended.** No flow is remapped any more, and no packet reaches another client. No established connection is ended either. A handshake at a VIP may still be reset, and the fix [refuses new UDP, and in the end new TCP](bug-kept-udp.md).
+**Mended.** No flow is remapped or ended any more, and no packet reaches another client. The fix [refuses new UDP, and in the end new TCP](bug-kept-udp.md).
 
 ## How it showed
 All of a UDP flow's packets went to a switch that was frozen or cut off, for longer than the flow's timeout and 9 s, and the flow's port or room was wanted. The flow gave way. Its client's next packet, by *another* switch,
@@ -17,12 +17,15 @@ The wait ends when the switch speaks, joins again, leaves or is forgotten. No ti
 one that will wake just afterwards, with packets of any flow that seems idle. `ferry forget` is the operator's word that it will not. Packets that were sent to a switch that does die keep no flow alive.
 
 At first all TCP still gave way, and was reset, lest one dead switch stop every new connection. That ended an open flow for a new one's sake, which the promises put the other way round. Most connections close, and a closed one can give way without harm. The others have their [cost](#cost).
-So now only two kinds of record do: a closed connection, and a handshake at a VIP.
+So now only a closed connection does.
 
-The handshake is what is left. Its last step may be in the silent switch, and a forged one looks the same until that wakes. If such handshakes were kept, any trickle of forged SYNs would fill the VIP's share of the room for as long as a switch is dead.
-That would stop the VIP and block a drain, which is [syn-flood](bug-syn-flood.md) again, and `a_flood_of_syns_holds_little_room` forbids it. No backend has accepted such a connection, so its reset is a late refusal.
+A handshake at a VIP was the last to give way. Its next step may be in the silent switch, and a forged one looks the same until that wakes. Room is bounded, so either one of them is forgotten or a new one is refused, and the promises choose the refusal.
+So all are kept. Once the watermark is out of patience and they have a tenth of a slot's room, a VIP that is flooded gets no more. A flood thus still leaves room for other services and for a drain.
 
 ## Cost
+Beside a silent switch, forged SYNs stop a VIP's new TCP once they have added up to that tenth: by arithmetic 800,000 for each instance at the defaults, however slowly they come. Before, that VIP went on.
+Each chunk of 32 records has 8 more bytes.
+
 One dead switch that nobody forgets stops new UDP and pings once they have used up their share. That is a bug of its own, [kept-udp](bug-kept-udp.md).
 An heir takes none at all meanwhile. Kept flows count against a drain, up to three quarters of the room.
 
@@ -52,16 +55,15 @@ When a quarantine runs out, its worker asks every switch once more. A slot's sta
 - `a_stream_that_only_a_silent_switch_has_seen_reaches_no_other_tenant_though_ports_are_short` and `udp_that_cannot_end_leaves_tcp_the_last_quarter_of_the_ports_and_of_the_room` in `crates/flows/tests/slot/overdue.rs`.
 - `a_connection_whose_packet_has_waited_for_longer_is_not_ended`, `an_established_connection_keeps_its_port_and_its_room_and_a_new_one_is_refused` and `one_at_a_vip_keeps_its_backend_too` in `crates/flows/tests/slot/overdue.rs`.
 - `a_tenants_handshake_is_kept_for_an_answer_that_waits_though_its_room_is_wanted` in `crates/sim/tests/races/watermark.rs`.
-- Expected to fail: `a_handshake_at_a_vip_whose_last_step_has_waited_is_not_ended` in `crates/flows/tests/slot/overdue.rs`.
+- `a_handshake_at_a_vip_whose_last_step_has_waited_is_not_ended` and `a_flooded_vip_refuses_new_handshakes_and_forgets_none_until_the_switch_has_spoken` in `crates/flows/tests/slot/overdue.rs`.
+- `a_handshake_at_a_vip_is_kept_for_an_answer_that_waits_though_its_room_is_wanted` in `crates/sim/tests/races/watermark.rs`.
+- `beside_a_silent_switch_it_keeps_out_none_but_that_vips_tcp` in `crates/protocol/tests/rules/floods.rs`.
 
 The simulator's checker has lost its excuses for UDP that gave way. It judges each remap again at the end of the run, across a death too, when frozen switches have read their packets:
 `the_checker_accepts_what_comes_out_after_a_death_beside_a_frozen_switch` and its mutant keep that so. It, the runner's judge and the audit now let a quarantine outlast a fault that may silence a switch, and the simulated operator
 forgets a dead switch if new UDP is refused.
 
 On the shipped program the three `silent-switch` cases hold, and an heir still refuses DNS for under 5.2 s. They carry only UDP, so the rule for TCP has not been shown there.
-
-## Known issue
-While a switch is frozen or cut off, a connection to a VIP whose handshake's last step waits in that switch may be reset before its backend has accepted it. That takes a worker with over a quarter of its `max_flows`, a flood of SYNs, or the same client's port at another VIP with that backend, and a wait of the handshake's timeout and up to 9 s more. The timeout is 4 s in a flood or a crowded worker. Have the router leave a silent switch within seconds.
 
 ## Review
 No remap and no packet to a wrong client was found, by reading; `answered_ns` only keeps a watermark that was true. The fix brought [kept-udp](bug-kept-udp.md), which only refuses, so it stays.
@@ -73,10 +75,13 @@ So there they could hide a late end with no silent switch, and only runs with no
 Two tests had an unanswered connection give up its port and its room. They now ask that of a closed one, at the same moments.
 
 A second reader put the old rule back, and the three new tests of TCP failed. The two edited tests still pin the moment of giving way. The rule makes one dead switch refuse new TCP, which it did not before, and the Cost has the times.
-It stays: a refusal comes after an open flow, the alert pages after 30 s, and UDP has been refused for over ten minutes by then in each run. To let a tenant's unanswered SYN give way, as a VIP's does, would take away the cause in all those runs,
+It stays: a refusal comes after an open flow, the alert pages after 30 s, and UDP has been refused for over ten minutes by then in each run. To let a tenant's unanswered SYN give way, as a VIP's then did, would take away the cause in all those runs,
 but would reset a connection whose answer has waited for over four minutes.
 
 The simulator's checker judged a reset of TCP by when it came out, and so excused one whose packet had come in time and waited. It no longer does for a tenant's connection that has not begun to close, if each packet that the reset could answer came in time.
-With the old rule that fails the new race. It still excuses a handshake at a VIP, a connection that its client has begun to close, and a reset that could be for a late packet. 2,400 fresh seeds passed with it.
+With the old rule that fails the new race. It has since lost that excuse at a VIP too. It still excuses a connection that its client has begun to close, and a reset that could be for a late packet. 2,400 fresh seeds passed with it.
 
 The tests that were inverted asserted the old rule, and the two mutants that were deleted went with their code. In the three races of a waiting reply, that reply now arrives long after its flow has ended, so its refusal is not [late-reply](bug-late-reply.md).
+
+Two old tests asked that a handshake at a VIP give way, and were edited when it no longer did. The bench of `a_slow_flood_of_forged_syns_at_a_vip_keeps_no_connection_out` lists two dead switches. That test now runs with none, and its old
+form is `nor_does_it_keep_out_that`, which is expected to fail. `an_overdue_connection_gives_up_its_room` now has closed connections, and its old workload must keep its room.

@@ -24,7 +24,7 @@ that has one VIP. It needs a limit that the operator sets for each VIP.
 
 ## Cost
 
-The price of filling an instance with SYNs was 33,000 packets a second. By arithmetic it is now about 1.9 million. No rate of unanswered UDP fills one.
+The price of filling an instance with SYNs was 33,000 packets a second. By arithmetic it is now about 1.9 million. No rate of unanswered UDP fills one. While a switch is silent, a flood [does stop its VIP](bug-silent-switch.md#cost).
 In a flood, or a worker that is three quarters full, an honest handshake at a VIP is reset if both its ends are silent for 4 s. A one-way UDP service can fill 90% of a worker, and so can a flood, for which the autoscaler
 then adds instances. Any other VIP can fill 94%.
 Each new flow at a VIP costs two steps in a small map, which was not timed.

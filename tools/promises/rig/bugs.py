@@ -48,7 +48,6 @@ ROWS_OF = {
     "rewound-log": "B4 B7",
     "shared-core": "D41",
     "shared-destination": "D41",
-    "silent-switch": "D5 D52",
     "slow-link": "",
     "slow-search": "B14 D34",
     "slow-to-drop": "D36",

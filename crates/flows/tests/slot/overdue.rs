@@ -146,15 +146,37 @@ fn one_at_a_vip_keeps_its_backend_too() {
 }
 
 /// The client's ACK came in time, and has waited in the silent switch.
-// Known issue: journal/bug-silent-switch.md
 #[test]
-#[should_panic(expected = "a handshake gave way")]
 fn a_handshake_at_a_vip_whose_last_step_has_waited_is_not_ended() {
     let silence = Timeouts::default().tcp_transitory + PATIENCE;
     let mut tier = with_a_switch_silent_for(silence, with_a_handshake_at_a_vip());
     (tier.cx.wants_room, tier.cx.age) = (true, silence);
     let verdict = tier.send(Outside, &tcp(CLIENT, VIP, ACK, 1, 1)).0;
     assert_eq!(verdict, Verdict::Forward(Backends), "a handshake gave way");
+}
+
+/// The first handshake is a true one. Its client has another VIP with the same backend, and tries that too.
+#[test]
+fn a_flooded_vip_refuses_new_handshakes_and_forgets_none_until_the_switch_has_spoken() {
+    let mut tier = Tier::new(&config(1));
+    (tier.cx.flows_per_slot, tier.cx.is_crowded, tier.cx.wants_room) = (1000, true, true);
+    tier.balances(&tcp(CLIENT, VIP, SYN, 0, 0));
+    tier.forwards(Backends, &tcp(BACKEND, CLIENT, SYN_ACK, 0, 1), Outside);
+    let mut tier = with_a_switch_silent_for(HOUR, tier);
+    let forged = |n| tcp(nth(SERVER, n), VIP, SYN, 0, 0);
+    (0..100).for_each(|n| _ = tier.balances(&forged(n)));
+    tier.answers(Outside, &forged(100), Discard::TableFull).reset();
+    tier.answers(Outside, &tcp(CLIENT, OTHER_VIP, SYN, 0, 0), Discard::BackendClash);
+    tier.balances(&tcp(nth(CLIENT, 1), OTHER_VIP, SYN, 0, 0));
+
+    tier.wait(HOUR);
+    (tier.cx.lag, tier.cx.age) = (HOUR * 2, HOUR * 2);
+    tier.expire();
+    assert_eq!(tier.balances(&tcp(CLIENT, VIP, ACK, 1, 1)), BACKEND);
+    (tier.cx.lag, tier.cx.age) = (Duration::ZERO, Duration::ZERO);
+    tier.expire();
+    tier.balances(&forged(100));
+    assert_eq!(tier.counts(), (2, 0));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use ferry_sim::fault::{Cue, Harm, Site, Way};
 use ferry_sim::traffic::{CLIENT, SERVER};
 use ferry_sim::{Branch, Setup, Stop, ms};
-use ferry_wire::api::{Goal, Request};
+use ferry_wire::api::{Goal, Request, Response};
 use ferry_wire::datagram::BASE_MTU;
 use ferry_wire::{InstanceId, MAX_SWITCHES, SlotId, SwitchId};
 
@@ -128,14 +128,46 @@ fn tcp_flows_end_on_time_again_half_a_minute_after_a_switch_has_died() {
 }
 
 #[test]
-fn an_overdue_connection_gives_up_its_room() {
+fn an_overdue_handshake_at_a_vip_keeps_its_room() {
     let mut setup = Setup::plain(1);
     setup.config.limits.max_flows_per_instance = 16;
     let script = &mut Script::silent(setup, 0);
     script.wait(s(1)).now(&SWITCHES[..1], Harm::Crash, s(600)).world.traffic.switches = vec![SwitchId(1)];
     (0..12).for_each(|_| script.world.traffic.knock(SlotId(0), true, false));
     assert_eq!(script.wait(s(1)).counter(A, "flows"), 12);
-    assert!(script.wait(s(12)).counter(A, "flows") <= 4);
+    assert_eq!(script.wait(s(12)).counter(A, "flows"), 12);
+}
+
+#[test]
+fn an_overdue_connection_gives_up_its_room() {
+    let mut setup = Setup::plain(1);
+    setup.config.limits.max_flows_per_instance = 16;
+    let script = &mut Script::silent(setup, 0);
+    script.wait(s(1)).now(&SWITCHES[..1], Harm::Crash, s(600)).world.traffic.switches = vec![SwitchId(1)];
+    let flows = [(); 12].map(|()| script.world.traffic.open(SlotId(0), true, true));
+    script.wait(ms(100));
+    flows[6..].iter().for_each(|&flow| script.world.traffic.close(flow));
+    let ports_used = [ms(1500), s(12)].map(|time| {
+        script.wait(time);
+        let token = script.world.request(script.world.leader(), Request::Status);
+        let Response::Status(status) = &script.wait(ms(100)).world.responses[&token] else { panic!() };
+        status.ports_used
+    });
+    assert_eq!(ports_used, [12, 6]);
+}
+
+/// The backend's SYN waits for far more than the worker's patience. Only the checker judges.
+#[test]
+fn a_handshake_at_a_vip_is_kept_for_an_answer_that_waits_though_its_room_is_wanted() {
+    let mut setup = Setup::plain(1);
+    setup.config.limits.max_flows_per_instance = 16;
+    let script = &mut Script::silent(setup, 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    (0..8).for_each(|_| _ = script.world.traffic.open(SlotId(0), true, true));
+    script.wait(ms(100)).now(&SWITCHES[..1], Harm::Freeze, s(20)).wait(ms(10));
+    script.world.traffic.open(SlotId(0), false, true);
+    script.world.traffic.switches = vec![SwitchId(0)];
+    script.wait(s(21)).end();
 }
 
 /// The server's SYN waits for the timeout and far more than the worker's patience. Only the checker judges.
