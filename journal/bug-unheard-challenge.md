@@ -17,20 +17,27 @@ and the record is *unfollowed*: every segment passes, for its receiver to judge.
 
 An heir does not do this for `inherited_ports`, while only a segment's numbers keep it from the wrong client.
 
-Nor is it done if the old backend or public address takes no new connections, and no sound fix was found there. Take two runs: in one both ends have lost the connection, and in the other it is idle, the handshake is forged and the challenges are lost.
-The tier sees the same packets in both, so it does the same. Each way to let the new connection in then breaks a promise that comes before new connections. This is reasoned, and none of it was built.
+Nor is it done if the old backend or public address takes no new connections. In those cases the tier gets the client's word in another way. Every firewall passes the answer to a SYN, so after two challenges in vain
+every second one is such an answer, from a number 2 GiB away from the old connection's. A client that has that connection ignores it. One that acknowledges it has not, and no forger knows the number. The tier then ends the old flow,
+and resets the connection that it has just accepted, which has no server. The next one from that port opens afresh.
+
+That one reset is what is left. Until the client has acknowledged an answer, a run in which both ends have lost the connection looks just like one in which it is idle, the handshake is forged and the challenges are lost.
+So the answer must come before the old flow may end, and these are the ways to let a true server give it:
 
 | idea | why not |
 | --- | --- |
 | Replace the record, after more tries or more time. | In the second run that ends a live connection. |
 | Share the record all the same. | A backend or an address that was retired gets a new connection, and each one renews the record, so it may never drain. |
 | Keep two records for one key, and choose by sequence numbers. | Only those numbers would keep a live connection on its mapping. The two sets of windows move, a forger can move one set at will, and where they meet a segment may get the wrong mapping. |
+| Give the tier's own answer, and join the client to a server afterwards. | The server chooses another number, so the tier would have to change the numbers of every later segment and of its options. That is a proxy. |
 | Share the record in an heir. | A shared record passes every segment, so a dead owner's connection on that port would reach the new client. |
 
 ## Cost
 
 No memory. Such a connection opens at its fifth SYN, which Linux sends after 4 s, or 15 s before version 6.5. Its close is not seen, so its record stays for `tcp_established`, and the tier no longer drops segments outside its windows. Whoever can forge both ends can do that
 to a live connection, which goes on as it would with no NAT. The bits of one byte of a record have changed, in a format of patches that has not been released.
+
+Where the tier answers itself, it does so by the sixth SYN. The client takes itself to be connected for one round trip. It is offered no window, and nothing that it sends is acknowledged.
 
 ## Tests
 
@@ -42,13 +49,16 @@ In `crates/flows/tests/slot/restarts.rs`:
 - `a_forger_who_is_only_outside_cannot_switch_off_the_checks_of_a_window`
 - `an_heir_follows_every_connection_for_as_long_as_it_wants_proof`
 - `a_record_that_two_connections_have_shared_keeps_no_retired_backend_either`
-- `a_port_is_freed_from_such_a_backend_though_neither_end_hears_its_challenge`, expected to fail
+- `a_port_is_freed_from_such_a_backend_though_neither_end_hears_its_challenge`, whose client now answers a SYN as a real one does
+- `so_it_is_in_an_heir_and_across_a_move`
+- `the_tiers_own_answer_ends_no_connection_that_its_client_still_has`
+- `the_very_first_connection_from_such_a_port_gets_another_backend`, expected to fail
 
 On the shipped program the four cases `linux:forgotten*` hold, and so do `forged-handshake`, `linux:reused-port` and `tcp-state`.
 
 ## Known issue
 
-If both ends lose a TCP connection without a FIN or a reset, both are behind firewalls that drop stray ACKs, and its backend or public address has since been retired or marked down, a new connection from the same port to the same server times out. That lasts until the old flow expires after `timeouts.tcp_established`, about two hours. `old_connection` counts the refusals. Another source port works at once. An instance that has inherited the slot refuses likewise, whatever the backend or address, until `timeouts.inherited_ports` after the death.
+If both ends lose a TCP connection without a FIN or a reset, both are behind firewalls that drop stray ACKs, and its backend or public address has since been retired or marked down, the first new connection from the same port to the same server is reset as it opens, by its sixth SYN. The next one works, and so does another source port at once. `old_connection` counts the challenges. An instance that has inherited the slot does likewise, whatever the backend or address, until `timeouts.inherited_ports` after the death.
 
 ## Review
 

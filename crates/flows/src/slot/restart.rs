@@ -3,7 +3,7 @@
 //! It takes that record over, backend and all, if the last one was seen to end. But it must not get a backend or a public
 //! address that takes no new connections. A SYN can be forged, and so can its answer. So a connection that seems live ends
 //! only on the word of one of its ends, with a number that no forger knows. If neither gives that word, the two connections
-//! share the record.
+//! share the record. Where they may not, the tier accepts the SYN itself, so as to get the client's word through its firewall.
 
 use ferry_wire::packet::Protocol;
 
@@ -32,6 +32,11 @@ impl Slot {
         cx: &mut Context,
     ) -> Result<(), Discard> {
         let Record { flow, tcp, .. } = self.table.get(place);
+        if lookup.key.way.is_from_client() && tcp.has_taken_sham_answer(segment) {
+            // That connection has no server, so it is reset. The next one has the port.
+            self.remove(place, now_ns, cx);
+            return Err(Discard::NoFlow);
+        }
         let Some(restart) = tcp.restart(lookup.key.way.is_from_client(), segment) else { return Ok(()) };
         let may_share =
             tcp.has_asked_in_vain() && cx.policy.would_choose(flow) && !self.quarantine.wants_proof(now_ns);

@@ -390,10 +390,59 @@ fn a_record_that_two_connections_have_shared_keeps_no_retired_backend_either() {
     assert_ne!(insist_at_vip(&mut tier, 3 * NEW).unwrap(), retired);
 }
 
+/// A client's firewall passes nothing but an answer to its SYN. Gives the number of the first that the tier itself sends.
+fn sham_answer(tier: &mut Tier, side: Side, syn: &[u8]) -> u32 {
+    let answer = (0..6).find_map(|_| {
+        let (verdict, out) = tier.send(side, syn);
+        let is_challenge = verdict == Verdict::Reply(side, Discard::OldConnection);
+        is_challenge.then(|| Seen::read(&out).transport.tcp().unwrap()).filter(|it| it.syn)
+    });
+    let answer = answer.expect("the client timed out");
+    assert_eq!((answer.ack, answer.acknowledgment_number), (true, NEW + 1));
+    answer.sequence_number
+}
+
+#[test]
+fn a_port_is_freed_from_such_a_backend_though_neither_end_hears_its_challenge() {
+    let (mut tier, down) = established_and_down();
+    let next = sham_answer(&mut tier, Outside, &tcp(CLIENT, VIP, SYN, NEW, 0)).wrapping_add(1);
+    let reset = tier.answers(Outside, &tcp(CLIENT, VIP, ACK, NEW + 1, next), Discard::NoFlow).reset();
+    assert_eq!(reset, (next, None));
+    assert_ne!(tier.balances(&tcp(CLIENT, VIP, SYN, 2 * NEW, 0)), down);
+}
+
+#[test]
+fn so_it_is_in_an_heir_and_across_a_move() {
+    let mut tier = Tier::heir(&config(1));
+    connect(&mut tier, 1000, 5000);
+    let next = sham_answer(&mut tier, Tenants, &tcp(TENANT, SERVER, SYN, NEW, 0)).wrapping_add(1);
+    let mut tier = moved(tier, &config(1), Duration::ZERO);
+    tier.answers(Tenants, &tcp(TENANT, SERVER, ACK, NEW + 1, next), Discard::NoFlow).reset();
+    connect(&mut tier, 2 * NEW, 1 << 29);
+}
+
+/// The SYNs are forged. The forger misses the number by one bit, and the true client answers with its old ones.
+#[test]
+fn the_tiers_own_answer_ends_no_connection_that_its_client_still_has() {
+    let (mut tier, down) = established_and_down();
+    let next = sham_answer(&mut tier, Outside, &tcp(CLIENT, VIP, SYN, NEW, 0)).wrapping_add(1);
+    assert!(
+        next.wrapping_sub(5001).cast_signed().unsigned_abs() > 1 << 30,
+        "it may be in the client's window"
+    );
+    for wrong in (0..32).map(|bit| next ^ 1 << bit) {
+        tier.discards(Outside, &tcp(CLIENT, VIP, ACK, NEW + 1, wrong), Discard::TcpWindow);
+    }
+    tier.discards(Backends, &tcp(down, CLIENT, ACK, NEW + 1, next), Discard::TcpWindow);
+    assert_eq!(tier.balances(&tcp(CLIENT, VIP, ACK, 1001, 5001)), down);
+    tier.discards(Outside, &tcp(CLIENT, VIP, ACK, NEW + 1, next), Discard::TcpWindow);
+    assert_eq!(tier.balances(&tcp(CLIENT, VIP, ACK, 1001, 5001)), down);
+}
+
 // Known issue: journal/bug-unheard-challenge.md
 #[test]
 #[should_panic(expected = "the port is still kept for a backend that takes no new connections")]
-fn a_port_is_freed_from_such_a_backend_though_neither_end_hears_its_challenge() {
+fn the_very_first_connection_from_such_a_port_gets_another_backend() {
     let (mut tier, down) = established_and_down();
     let backend = insist_at_vip(&mut tier, NEW);
     assert_ne!(backend.expect("the port is still kept for a backend that takes no new connections"), down);
