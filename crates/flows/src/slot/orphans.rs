@@ -24,6 +24,8 @@ use crate::{Context, Policy};
 const ORPHAN: u8 = 2;
 const GROUP: u8 = 3;
 const HOST: u8 = 4;
+/// A public port to which some orphan sends that there was no room to tell apart.
+const ANY_ORPHANS_PORT: u8 = 9;
 /// Until a slot has noted this many, it notes a new one by its end, and then by its host.
 const MOST_TOLD_APART: [u32; 2] = [1 << 12, 1 << 13];
 const GROUPS: u64 = 1 << 13;
@@ -34,7 +36,8 @@ const JUST_TOLD: u8 = 7;
 /// How long a refusal is given to reach its client.
 const TELLING_NS: u64 = 1_000_000_000;
 /// In each class: of the clients that are refused within one timeout, and of orphans' ports in all. A slot that has more
-/// public ports than this may note as many as it has, since each can have had a flow.
+/// public ports than this may note as many as it has, since each can have had a flow. Beyond that it holds a port down
+/// towards all servers that have orphans. Of backends' orphans it may note as many as it has room for flows.
 const MOST_NOTES: u32 = 1 << 12;
 
 /// What a slot needs in order to let the clients of one class in beside its orphans.
@@ -42,7 +45,7 @@ const MOST_NOTES: u32 = 1 << 12;
 pub struct Notes {
     /// How many ports of orphans have been held down.
     ports: u32,
-    /// Until then, an orphan may send to a port that is not.
+    /// Until then, an orphan may send to a port that is not held down.
     unknown_ports: Deadline,
     /// How many refusals have been noted in the timeout that ends then.
     refusals: u32,
@@ -81,12 +84,26 @@ impl Slot {
     ) {
         let is_early = self.quarantine.is_in_force(class, cx.arrived_ns(now_ns));
         let notes = &mut self.quarantine.notes.get_or_insert_default()[class as usize];
-        let most = MOST_NOTES.max(cx.policy.pool.ports_of(self.id) as u32);
+        let may_have_had = match key.way {
+            Way::FromBackend => cx.flows_per_slot.try_into().unwrap_or(u32::MAX),
+            _ => cx.policy.pool.ports_of(self.id) as u32,
+        };
+        let most = MOST_NOTES.max(may_have_had);
         if !is_early && take_one(&mut notes.ports, most) {
             self.ports.hold_for_stream(key.tuple.destination, key.tuple.source, until, &cx.policy);
+        } else if !is_early && key.way == Way::ToPublic {
+            // There are only so many ports, so this needs no bound.
+            self.ports.streams.insert(of_port(key.tuple.destination, class, &cx.policy), until);
         } else {
             notes.unknown_ports = std::cmp::max_by_key(notes.unknown_ports, until, |it| it.as_ns());
         }
+    }
+
+    /// Whether a new flow's server has an orphan, and may be one of those that send to this port.
+    pub(super) fn may_meet_orphan(&self, key: &Key, port: SocketAddrV4, at_ns: u64, policy: &Policy) -> bool {
+        self.quarantine.notes.is_some()
+            && self.ports.streams.contains(of_port(port, key.class(), policy), at_ns)
+            && self.may_be_orphan(key, key.class(), at_ns, policy)
     }
 
     /// Whether a new flow that could be an orphan may open all the same. If not, its client is about to be told.
@@ -137,6 +154,10 @@ fn digests(key: &Key, class: Class, policy: &Policy) -> [u64; 3] {
     let host = digest(HOST, SocketAddrV4::new(*end.ip(), 0));
     let group = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, scale(host, GROUPS) as u16);
     [digest(ORPHAN, end), host, digest(GROUP, group)]
+}
+
+fn of_port(port: SocketAddrV4, class: Class, policy: &Policy) -> u64 {
+    policy.hasher.digest(of_class(ANY_ORPHANS_PORT, class), port, port)
 }
 
 /// Each class has its own timeout, and so its own digests.

@@ -186,10 +186,40 @@ fn a_client_that_is_let_in_gets_no_port_to_which_an_orphan_sends() {
     assert_eq!(clients_let_in_beside(2000, 300), 1000);
 }
 
-/// First the streams have not sent since the quarantine. Then forged ones have taken the room for most of them.
+/// The streams have not sent since the quarantine.
 #[test]
 fn none_is_let_in_while_such_a_port_may_be_unknown() {
-    assert_eq!([clients_let_in_beside(2000, 100), clients_let_in_beside_forged(63_000, 5000, 300)], [0, 0]);
+    assert_eq!(clients_let_in_beside(2000, 100), 0);
+}
+
+/// Forged ones have taken the room for most of them.
+#[test]
+fn nor_does_it_get_one_whose_orphan_could_not_be_told_apart() {
+    assert_eq!(clients_let_in_beside_forged(63_000, 5000, 300), 1000);
+}
+
+/// Whether the client of a VIP is let in, if a backend sends to so many others first. It must not get that backend.
+fn is_let_in_beside_a_backends_orphans(orphans: u32) -> bool {
+    let mut config = config(64_000);
+    config.vips[0].backends.push(backend(2, 1));
+    let mut heir = Tier::heir(&config);
+    heir.cx.flows_per_slot = 6000;
+    // All in one slot, which has one public port.
+    let send = |heir: &mut Tier, side, packet: &[u8]| process(&mut heir.slots[0], &mut heir.cx, side, packet);
+    (0..20).any(|_| {
+        heir.wait(Duration::from_secs(25));
+        for client in (0..orphans).map(|n| nth(SERVER, n)).chain([CLIENT]) {
+            send(&mut heir, Backends, &udp(BACKEND, client));
+        }
+        let (verdict, out) = send(&mut heir, Outside, &udp(CLIENT, VIP));
+        assert!(verdict != Verdict::Forward(Backends) || Seen::read(&out).destination != BACKEND);
+        verdict == Verdict::Forward(Backends)
+    })
+}
+
+#[test]
+fn a_vips_clients_are_let_in_beside_as_many_orphans_as_the_slot_has_room_for_flows_and_no_more() {
+    assert_eq!([5999, 6000].map(is_let_in_beside_a_backends_orphans), [true, false]);
 }
 
 #[test]
@@ -259,15 +289,12 @@ fn clients_are_let_in_beside_five_thousand_orphans() {
     assert!(clients_let_in_beside(5000, 300) > 0, "nobody was let in");
 }
 
-/// So it is the bound that keeps them out beside a few more, and not the forging.
 #[test]
 fn and_beside_forged_ones_too_while_all_have_room() {
     assert_eq!(clients_let_in_beside_forged(58_000, 5000, 300), 1000);
 }
 
-// Known issue: journal/bug-endless-orphan.md
 #[test]
-#[should_panic(expected = "nobody was let in")]
 fn clients_are_let_in_beside_more_orphans_than_the_slot_has_ports() {
     assert!(clients_let_in_beside_forged(70_000, 1, 300) > 0, "nobody was let in");
 }
