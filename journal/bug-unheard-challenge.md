@@ -55,6 +55,7 @@ In `crates/flows/tests/slot/restarts.rs`:
 - `the_very_first_connection_from_such_a_port_gets_another_backend`, expected to fail
 
 On the shipped program the four cases `linux:forgotten*` hold, and so do `forged-handshake`, `linux:reused-port` and `tcp-state`.
+The fifth, `linux:forgotten-retired`, came with the tier's own answer. On a debug build its 100 deaf Linux clients all reached a live backend within two tries and 5.5 s.
 
 ## Known issue
 

@@ -179,17 +179,20 @@ def reused_port():
 @case("linux:forgotten-deaf-server", "B16", 15, load=SLEEPS, deaf=["backend"])
 @case("linux:forgotten-deaf-client", "B16", 15, load=SLEEPS, deaf=["internet"])
 @case("linux:forgotten-both-deaf", "B16", 15, "unheard-challenge", SLEEPS, deaf=["backend", "internet"])
-def forgotten(deaf):
+@case("linux:forgotten-retired", "B16 D70", 25, "unheard-challenge", SLEEPS, deaf=["backend", "internet"], retires=True)
+def forgotten(deaf, retires=False):
     """Both ends lose 100 connections without a word, and the ports are used again. The `deaf` hear no challenge."""
     tcp_repair, ports = 19, range(20000, 20100)
 
     def waits(port):
         began = now()
-        with contextlib.suppress(OSError):
-            ask(dial("internet", VIP[0], port))
-            return now() - began
+        # The first connection from a retired backend's port is reset.
+        for _ in range(2 if retires else 1):
+            with contextlib.suppress(OSError), dial("internet", VIP[0], port, 10 if retires else 5) as connection:
+                name = ask(connection)
+                return None if retires and name == RETIRED else now() - began
 
-    with network():
+    with network() as t:
         listener = socket_on("backend")
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         listener.bind(("", 80))
@@ -200,6 +203,8 @@ def forgotten(deaf):
             end.close()
         listener.close()
         serve("backend")
+        if retires:
+            t.must(f"config retire-backend 198.51.100.1:80 {RETIRED}:80")
         for host in deaf:
             rule = "type filter hook input priority 0; ct state invalid drop; tcp flags == ack ct status & assured == 0 drop;"
             shell(f"ip netns exec {host} nft 'table ip deaf {{ chain in {{ {rule} }}; }}'")
