@@ -39,16 +39,16 @@ It needs 8 more bytes in a record, and so a new format, and does nothing for a c
 ## Cost
 TCP towards any one server has 62,500 of an address's 64,000 ports. So with a single server the first refusal can come at 90% of the pool, where it was 92%.
 With 1,000 servers of which one has 61%, it came at 94.6% in the mean of 30 runs and 91.7% at worst, where it was 94.9% and 92.4%.
-A slot's state has a new field. An heir must not trust ports that an owner of an earlier build may have had, so this needs a new format.
+`heirs-of-a-full-pool` and `survivors-of-a-full-pool` still refused nothing, in one run each of a debug build. A slot's state has a new field. An heir must not trust ports that an owner of an earlier build may have had, so this needs a new format.
 
 ## Tests
 - `a_new_connections_own_late_segments_do_reach_its_client`, `an_heir_passes_late_segments_on_no_port_that_three_earlier_owners_had_though_they_had_all_they_could` and
   `a_fourth_heir_passes_none_while_the_first_owners_connections_could_have_lived` in `crates/flows/tests/slot/heirs.rs`.
-- Seed 1000001900005096 is again among those that must pass.
+- Seed 1000001900005096 is again among those that must pass. If the heir trusts no port, it fails as before.
 - Expected to fail: `so_they_do_on_a_port_that_the_dead_owner_may_have_had` in `crates/flows/tests/slot/heirs.rs`.
 
 ## Known issue
-For `timeouts.inherited_ports` after an instance dies, its heir may drop a server's segment of a new connection if the segment was so late that more than a window has passed since, through other switches. That takes a server to which new connections have had a 128th of the slot's ports, a slot whose owners have died four times or been restored in the last two hours, or a client that has just sent a multiple of 4 GiB. TCP has gone on without the segment, and the connection is not harmed. Have the router choose a switch by each flow's addresses and ports, as ECMP does.
+For `timeouts.inherited_ports` after an instance dies, its heir may drop a server's segment of a new connection if the segment was so late that more than a window has passed since, through other switches. That takes a server to which new connections have had a 128th of the slot's ports, a slot that has been restored or lost four owners in the last two hours, or ever if its heir is newer than that, or a client that has just sent a multiple of 4 GiB. TCP has gone on without the segment, and the connection is not harmed. Have the router choose a switch by each flow's addresses and ports, as ECMP does.
 
 ## Review
 A second reader undid the first fix, for the reason above.
