@@ -83,6 +83,22 @@ fn a_slot_moves_though_it_fills_half_a_store_in_every_hold() {
     script.end();
 }
 
+/// A hold takes in some 640 KiB. The middle totals are those with which it only just fits, or only just does not.
+#[test]
+fn a_slot_moves_though_it_fills_a_third_of_all_that_a_switch_may_store_and_none_drops_a_packet() {
+    for total_kib in (1024..=2048).step_by(128) {
+        let mut setup = Setup::plain(2);
+        setup.config.limits.switch_store = ByteSize::kib(128);
+        setup.config.limits.switch_store_total = ByteSize::kib(total_kib);
+        let mut script = Script::silent(setup, 0);
+        script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
+        script.distance(A, ms(10)).wait(s(1)).begin(Goal::Drain(InstanceId(0))).flood(100_000);
+        assert!(total_kib < 1536 || script.servers(1) != [A], "it has not moved with {total_kib} KiB");
+        assert_eq!(SWITCHES.map(|switch| script.counter(switch, "dropped_total")), [0; 3]);
+        script.end();
+    }
+}
+
 // Known issue: journal/bug-heavy-slot.md
 #[test]
 #[should_panic(expected = "the slot has not moved")]
