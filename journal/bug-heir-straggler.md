@@ -1,6 +1,6 @@
 # heir-straggler: an heir drops a live connection's own late segment
 
-**Partly mended.** It is left on the ports that a dead owner may have had towards the same server.
+**Open.**
 
 ## How it showed
 At 5cbec3bb, seed 1900000804 lost an accepted packet. Faults had left 7,600 packets in one switch for a worker that was overloaded, and a server's ACK waited behind them for 1.36 s. That wait is [stall-sheds](bug-stall-sheds.md).
@@ -13,13 +13,6 @@ In a trial build that lets such segments through, 2,184 took that way and the se
 A segment may be 16 MiB late, as a rule. But the slot had been inherited, and for `timeouts.inherited_ports` an heir drops any from outside that is more than a window late, lest it be of the dead owner's connection on the same port.
 
 ## Fix
-An heir needs the narrow window only if a dead owner may have had the same port towards the same server. So towards each server one port in 128 is set aside for each of the four orders, and no owner with another order gives it to TCP.
-An heir hands those out first. On them it passes a late segment that acknowledges something which this client has sent. No old connection had such a port, so the odds of a wrong client are nil there, and elsewhere they are as before.
-An heir trusts none if its own order has been in use within `tcp_established` and a hold-down, as after a restore.
-
-When they are taken it goes on to other ports. To refuse instead would end the bug, but would leave a popular server 4 new connections a second for each address, for two minutes after each death. To set more aside costs what is told below.
-
-### On the other ports
 **Tried and undone** (2af4d5b3): to pass such a segment if it acknowledges something that this client has sent. That passed the test and the seed. But by arithmetic an old connection's segment then reached the port's new client more often:
 one in 10 million once that client has sent 100 KB, and one in 65,000 at 16 MiB, where with windows of 64 KB it is one in 2 billion. A packet for the wrong client is worse than the loss of one that TCP no longer needs.
 
@@ -36,23 +29,24 @@ The rest is reasoned, and none of it was built.
 One thing is left to try, since it reads more than those numbers. If both ends use TCP timestamps, an heir could ask that every segment echo one that this client has sent. That would lower the odds within the windows, and might pay for some stragglers.
 It needs 8 more bytes in a record, and so a new format, and does nothing for a connection without timestamps.
 
+**Tried and undone:** to set one port in 128 aside, towards each server, for each of the four orders. No owner with another order gave those to TCP, so an heir could hand them out first and pass its late segments there.
+That was sound, and passed the test and the seed. But the bug stayed on every other port, and the cost was paid at all times, with or without a death:
+
+- TCP towards one server had 62,500 of an address's 64,000 ports, and was refused with the rest free. The first refusal came at 90% of the pool, not 92%. Eight old tests failed, and they are right.
+- Each such refusal walked past the free ports. It read 340 words in a slot of 2,000 ports and 1,078 in one of 32,000, which is [dear-refusal](bug-dear-refusal.md) again.
+
+To refuse a connection for which there is a port harms a customer, and to drop a segment that TCP has gone on without does not. An owner cannot use those ports as a last resort, since its heir would not know that it had.
+It would first have to say so where that outlives it, in the log or at the switches. That was not built.
+
 ## Cost
-TCP towards any one server has 62,500 of an address's 64,000 ports. So with a single server the first refusal can come at 90% of the pool, where it was 92%.
-With 1,000 servers of which one has 61%, it came at 94.6% in the mean of 30 runs and 91.7% at worst, where it was 94.9% and 92.4%.
-`heirs-of-a-full-pool` and `survivors-of-a-full-pool` still refused nothing, in one run each of a debug build. A slot's state has a new field. An heir must not trust ports that an owner of an earlier build may have had, so this needs a new format.
+None.
 
 ## Tests
-- `a_new_connections_own_late_segments_do_reach_its_client`, `an_heir_passes_late_segments_on_no_port_that_three_earlier_owners_had_though_they_had_all_they_could` and
-  `a_fourth_heir_passes_none_while_the_first_owners_connections_could_have_lived` in `crates/flows/tests/slot/heirs.rs`.
-- Seed 1000001900005096 is again among those that must pass. If the heir trusts no port, it fails as before.
-- Expected to fail: `so_they_do_on_a_port_that_the_dead_owner_may_have_had` in `crates/flows/tests/slot/heirs.rs`.
+Expected to fail: `a_new_connections_own_late_segments_do_reach_its_client` in `crates/flows/tests/slot/heirs.rs`, and `the_seed_in_which_an_heirs_connection_passes_a_backlog_passes` in `crates/sim/tests/seeds.rs`.
+That seed had been among those that must pass, for [late-word](bug-late-word.md). It now must fail in just this way, so the checks that follow that of losses no longer judge it.
 
 ## Known issue
-For `timeouts.inherited_ports` after an instance dies, its heir may drop a server's segment of a new connection if the segment was so late that more than a window has passed since, through other switches. That takes a server to which new connections have had a 128th of the slot's ports, a slot that has been restored or lost four owners in the last two hours, or ever if its heir is newer than that, or a client that has just sent a multiple of 4 GiB. TCP has gone on without the segment, and the connection is not harmed. Have the router choose a switch by each flow's addresses and ports, as ECMP does.
+For `timeouts.inherited_ports` after an instance dies, its heir drops a server's segment of a new connection if the segment was so late that more than a window has passed since, through other switches. TCP has gone on without it, and the connection is not harmed. Have the router choose a switch by each flow's addresses and ports, as ECMP does.
 
 ## Review
-A second reader undid the first fix, for the reason above.
-
-For a while the seed was expected to fail. That mark named the very loss, but it took the later checks off a seed that guards [late-word](bug-late-word.md), and so was less strict than what it replaced.
-
-Eight old tests gave TCP towards one server every port, or nearly. Two have lower numbers, which is the cost: 62,500 ports, and 90% with one server beside 92% with many. The other six take their last ports with UDP or other servers, and ask what they did.
+A second reader undid each fix, for the reasons above.

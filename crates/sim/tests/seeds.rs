@@ -52,6 +52,18 @@ fn every_seed_that_ever_failed_passes() {
     }
 }
 
+/// It once failed in another way, which is mended. It passes if heirs let late segments through, which is not safe.
+// Known issue: journal/bug-heir-straggler.md
+#[test]
+#[should_panic(expected = "an heir dropped a server's late segments")]
+fn the_seed_in_which_an_heirs_connection_passes_a_backlog_passes() {
+    if let Err(violation) = run(ON_RINGS + 1900005096, None, Detail::Nothing).verdict {
+        assert_eq!(violation.promise, Promise::NothingLost, "{violation}");
+        assert!(violation.what.contains("number: 54,") && violation.what.contains("from: 1,"), "{violation}");
+        panic!("an heir dropped a server's late segments: {violation}");
+    }
+}
+
 /// Two of its four voters are gone, and nobody forgets them.
 // Known issue: journal/bug-last-voters.md
 #[test]

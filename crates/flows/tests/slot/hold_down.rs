@@ -17,16 +17,7 @@ const CLOSED_FLOW_LASTS: Duration = Duration::from_secs(2);
 fn with_one_port_left() -> (Tier, Config) {
     let config = Config { timeouts: Timeouts::default(), ..config(1) };
     let mut tier = Tier::new(&config);
-    (1..62_500).for_each(|n| _ = tier.maps(&tcp(nth_of_many(CLIENT, n), VIP, SYN, 0, 0)));
-    let last = nth_of_many(CLIENT, 0);
-    tier.maps(&tcp(last, VIP, SYN, 0, 0));
-    // Towards that server the rest are set aside for heirs.
-    (0..3000)
-        .for_each(|n| _ = tier.send(Tenants, &tcp(nth_of_many(CLIENT, n), nth(OTHER_VIP, n), SYN, 0, 0)));
-    tier.maps(&tcp(last, VIP, RST, 1, 0));
-    tier.wait(CLOSED_FLOW_LASTS);
-    tier.expire();
-    assert_eq!(tier.counts(), (63_999, 63_999));
+    (1..64_000).for_each(|n| _ = tier.maps(&tcp(nth_of_many(CLIENT, n), VIP, SYN, 0, 0)));
     (tier, config)
 }
 

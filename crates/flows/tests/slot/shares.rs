@@ -27,7 +27,7 @@ fn the_last_of_the_ports_are_kept_from_a_scanner_and_from_no_other_host() {
     assert_eq!(scan(&mut tier, |_| SCANNER), 60_401);
     let mut tier = moved(tier, &config, Duration::ZERO);
     tier.answers(Tenants, &udp(SCANNER, CLIENT), Discard::PortsFull);
-    (0..3599).for_each(|n| _ = tier.maps(&udp(nth_of_many(TENANT, n), CLIENT)));
+    (0..3599).for_each(|n| _ = tier.maps(&tcp(nth_of_many(TENANT, n), CLIENT, SYN, 0, 0)));
 }
 
 #[test]
