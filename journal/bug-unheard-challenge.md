@@ -18,7 +18,7 @@ and the record is *unfollowed*: every segment passes, for its receiver to judge.
 An heir does not do this for `inherited_ports`, while only a segment's numbers keep it from the wrong client.
 
 Nor is it done if the old backend or public address takes no new connections. In those cases the tier gets the client's word in another way. Every firewall passes the answer to a SYN, so after two challenges in vain
-every second one is such an answer, from a number 2 GiB away from the old connection's. A client that has that connection ignores it. One that acknowledges it has not, and no forger knows the number. The tier then ends the old flow,
+every second one is such an answer, from a number 1 to 3 GiB away from the old connection's. A client that has that connection ignores it. One that acknowledges it has not, and no forger knows the number. The tier then ends the old flow,
 and resets the connection that it has just accepted, which has no server. The next one from that port opens afresh.
 
 That one reset is what is left. Until the client has acknowledged an answer, a run in which both ends have lost the connection looks just like one in which it is idle, the handshake is forged and the challenges are lost.
@@ -52,6 +52,7 @@ In `crates/flows/tests/slot/restarts.rs`:
 - `a_port_is_freed_from_such_a_backend_though_neither_end_hears_its_challenge`, whose client now answers a SYN as a real one does
 - `so_it_is_in_an_heir_and_across_a_move`
 - `the_tiers_own_answer_ends_no_connection_that_its_client_still_has`
+- `a_forged_acknowledgement_does_not_tell_the_number_of_the_tiers_own_answer`
 - `the_very_first_connection_from_such_a_port_gets_another_backend`, expected to fail
 
 On the shipped program the four cases `linux:forgotten*` hold, and so do `forged-handshake`, `linux:reused-port` and `tcp-state`.
@@ -65,3 +66,6 @@ If both ends lose a TCP connection without a FIN or a reset, both are behind fir
 
 It was not broken. A forger who is only outside does use up the challenges of a VIP's client, but a backend that has the connection accepts no SYN, so the record stays followed. The marks outlive a move at each step.
 By reading, a shared record keeps its mapping and is closed only by an old number. It is never followed again, and anyone who knows its ports can keep it alive. The mutants that were pointed at new code take out the same rules.
+
+The tier's own answer was broken once. Its number came from the client's last acknowledgement alone, which a forger outside can set if it hits the windows while data is on its way. It could then end a live connection with a few SYNs and one ACK.
+The number now also has 31 bits of the one that a reset needs, which only the server sets. `linux:forgotten-retired` was not run again. The test that was expected to fail is unchanged but for its name.

@@ -439,6 +439,24 @@ fn the_tiers_own_answer_ends_no_connection_that_its_client_still_has() {
     assert_eq!(tier.balances(&tcp(CLIENT, VIP, ACK, 1001, 5001)), down);
 }
 
+/// The forger is only outside, and has hit the windows while data is on its way to the client. So the last acknowledgement
+/// is its own. It knows what the tier answers in another connection that differs only in the number that a reset needs.
+#[test]
+fn a_forged_acknowledgement_does_not_tell_the_number_of_the_tiers_own_answer() {
+    let attacked = |client_sent: usize| {
+        let (mut tier, down) = established_and_down();
+        let next = 1001 + client_sent as u32;
+        tier.balances(&packet(CLIENT, VIP, segment(ACK, 1001, 5001), &vec![0; client_sent]));
+        tier.forwards(Backends, &packet(down, CLIENT, segment(ACK, 5001, next), &[0; 1000]), Outside);
+        tier.balances(&tcp(CLIENT, VIP, ACK, 0, 5500));
+        let number = sham_answer(&mut tier, Outside, &tcp(CLIENT, VIP, SYN, NEW, 0));
+        (tier, down, number)
+    };
+    let ((mut tier, down, _), (.., guess)) = (attacked(100), attacked(101));
+    tier.send(Outside, &tcp(CLIENT, VIP, ACK, NEW + 1, guess.wrapping_add(1)));
+    assert_eq!(tier.balances(&tcp(CLIENT, VIP, ACK, 1101, 6001)), down);
+}
+
 // Known issue: journal/bug-unheard-challenge.md
 #[test]
 #[should_panic(expected = "the port is still kept for a backend that takes no new connections")]
