@@ -18,7 +18,7 @@ use crate::expiring::Entry;
 use crate::record::{Flow, Record};
 
 /// The first byte of a patch.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// A build that brings a new format must keep the one before, or no live tier can be upgraded to it.
 pub const FORMATS: Formats = Formats { oldest: VERSION, newest: VERSION };
 

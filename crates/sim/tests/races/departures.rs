@@ -106,7 +106,7 @@ fn a_build_that_cannot_read_the_state_is_given_none_and_the_operator_is_told_why
     script.expect(s(1), &[]);
     let Response::Rejected(why) = &script.world.responses[&token] else { panic!("it was accepted") };
     assert!(
-        why.starts_with("instance 1 reads state in formats 4 to 5, and instance 0 writes format 3"),
+        why.starts_with("instance 1 reads state in formats 5 to 6, and instance 0 writes format 4"),
         "{why}"
     );
     script.end();
