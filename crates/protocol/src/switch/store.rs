@@ -50,22 +50,11 @@ impl Store {
     /// has been lowered comes down only as far as leaves every link within that quarter.
     pub fn recount(&mut self, used_bytes: usize, fullest_link_bytes: usize) {
         let [link_bytes, total_bytes] = self.configured;
-        let link_bytes = if self.lends() { link_bytes.max(total_bytes) } else { link_bytes };
+        let lends = self.pressed.as_ref().is_some_and(|pressed| pressed.end - pressed.start >= LENDS_AFTER);
+        let link_bytes = if lends { link_bytes.max(total_bytes) } else { link_bytes };
         self.used_bytes = used_bytes;
         self.link_bytes = self.link_bytes.min(fullest_link_bytes * 4).max(link_bytes);
         self.total_bytes = self.total_bytes.min(used_bytes * 8).max(total_bytes);
-    }
-
-    /// The room that a link with this limit needs for what arrives while a hold aborts. A loan brings no more traffic, so
-    /// it adds nothing to this.
-    #[inline]
-    pub fn margin(&self, limit_bytes: usize) -> usize {
-        let lent_bytes = if self.lends() { limit_bytes.saturating_sub(self.configured[0]) } else { 0 };
-        (limit_bytes - lent_bytes) / 4 * 2
-    }
-
-    fn lends(&self) -> bool {
-        self.pressed.as_ref().is_some_and(|pressed| pressed.end - pressed.start >= LENDS_AFTER)
     }
 
     /// The limit of a link that stores this much. It may take half of what the others leave, so however many

@@ -83,19 +83,32 @@ fn a_slot_moves_though_it_fills_half_a_store_in_every_hold() {
     script.end();
 }
 
-/// A hold takes in some 640 KiB. The middle totals are those with which it only just fits, or only just does not.
+/// The other worker stalls for 1 ms in a burst, as a hold nears a quarter of the total, or else half. What is stored for it
+/// lowers the limit of the hold's link.
 #[test]
-fn a_slot_moves_though_it_fills_a_third_of_all_that_a_switch_may_store_and_none_drops_a_packet() {
-    for total_kib in (1024..=2048).step_by(128) {
+fn a_hold_that_has_borrowed_leaves_room_for_a_neighbours_stall() {
+    for (latency_us, total_kib, stall_at_kib) in [(100, 1536, 338), (100, 1536, 658), (300, 1024, 402)] {
         let mut setup = Setup::plain(2);
+        (setup.latency, setup.threads) = (us(latency_us), vec![1; 4]);
         setup.config.limits.switch_store = ByteSize::kib(128);
         setup.config.limits.switch_store_total = ByteSize::kib(total_kib);
         let mut script = Script::silent(setup, 0);
-        script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
-        script.distance(A, ms(10)).wait(s(1)).begin(Goal::Drain(InstanceId(0))).flood(100_000);
-        assert!(total_kib < 1536 || script.servers(1) != [A], "it has not moved with {total_kib} KiB");
-        assert_eq!(SWITCHES.map(|switch| script.counter(switch, "dropped_total")), [0; 3]);
-        script.end();
+        script.wait(s(1)).grow().wait(s(2));
+        [1, 0].into_iter().for_each(|slot| _ = script.world.traffic.open(SlotId(slot), true, false));
+        let [other, heavy] = [0, 1].map(|slot| script.servers(slot)[0]);
+        script.distance(heavy, ms(10)).wait(s(1)).begin(Goal::Drain(InstanceId((heavy == B).into())));
+        let mut since_stall = 400;
+        for _ in 0..100_000 {
+            if since_stall >= 400 && script.counter(SWITCHES[0], "stored_bytes") > stall_at_kib * 1024 {
+                script.now(&[other], Harm::Freeze, ms(1));
+                since_stall = 0;
+            }
+            (0..if since_stall < 50 { 4 } else { 0 }).for_each(|_| script.world.traffic.flood(SlotId(0)));
+            script.flood(1);
+            since_stall += 1;
+        }
+        let dropped = SWITCHES.map(|switch| script.counter(switch, "dropped_total"));
+        assert_eq!(dropped, [0; 3], "with a stall at {stall_at_kib} of {total_kib} KiB");
     }
 }
 
