@@ -53,3 +53,5 @@ A second reader found that as strict: with 58,000 forged ones in place of 63,000
 It and the test of five thousand fail with the old bound. `orphans` and `orphans:balanced` held again.
 
 Once a port could be noted alone, that case of 63,000 let its clients in. It is now `nor_does_it_get_one_whose_orphan_could_not_be_told_apart`, and still asks that no old stream reach any of them.
+A second reader found that as strict: the ports that the old case called unknown are now noted, and the refusal for want of notes is still asked of backends' orphans. No way to a wrong client was found, by reading.
+An earlier build would ignore a port that is noted alone, so the state has format 4.

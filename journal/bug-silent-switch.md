@@ -85,3 +85,5 @@ The tests that were inverted asserted the old rule, and the two mutants that wer
 
 Two old tests asked that a handshake at a VIP give way, and were edited when it no longer did. The bench of `a_slow_flood_of_forged_syns_at_a_vip_keeps_no_connection_out` lists two dead switches. That test now runs with none, and its old
 form is `nor_does_it_keep_out_that`, which is expected to fail. `an_overdue_connection_gives_up_its_room` now has closed connections, and its old workload must keep its room.
+A second reader checked both edits. The old flood has 22,000 SYNs and room for 20,000, and any of them may have its answer in a dead switch. So no tier can keep them all and let new ones in, and the promises choose the refusal.
+The form with no silent switch asks all that the old one did, and bounds the flood's room too. By reading, handshakes can have no more than the tenth and each VIP's share, beside what came before the worker's patience ran out.
