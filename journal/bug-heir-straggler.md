@@ -29,6 +29,15 @@ The rest is reasoned, and none of it was built.
 One thing is left to try, since it reads more than those numbers. If both ends use TCP timestamps, an heir could ask that every segment echo one that this client has sent. That would lower the odds within the windows, and might pay for some stragglers.
 It needs 8 more bytes in a record, and so a new format, and does nothing for a connection without timestamps.
 
+**Tried and undone:** to set one port in 128 aside, towards each server, for each of the four orders. No owner with another order gave those to TCP, so an heir could hand them out first and pass its late segments there.
+That was sound, and passed the test and the seed. But the bug stayed on every other port, and the cost was paid at all times, with or without a death:
+
+- TCP towards one server had 62,500 of an address's 64,000 ports, and was refused with the rest free. The first refusal came at 90% of the pool, not 92%. Eight old tests failed, and they are right.
+- Each such refusal walked past the free ports. It read 340 words in a slot of 2,000 ports and 1,078 in one of 32,000, which is [dear-refusal](bug-dear-refusal.md) again.
+
+To refuse a connection for which there is a port harms a customer, and to drop a segment that TCP has gone on without does not. An owner cannot use those ports as a last resort, since its heir would not know that it had.
+It would first have to say so where that outlives it, in the log or at the switches. That was not built.
+
 ## Cost
 None.
 
@@ -40,4 +49,4 @@ That seed had been among those that must pass, for [late-word](bug-late-word.md)
 For `timeouts.inherited_ports` after an instance dies, its heir drops a server's segment of a new connection if the segment was so late that more than a window has passed since, through other switches. TCP has gone on without it, and the connection is not harmed. Have the router choose a switch by each flow's addresses and ports, as ECMP does.
 
 ## Review
-A second reader undid the fix, for the reason above.
+A second reader undid each fix, for the reasons above.
