@@ -16,7 +16,14 @@ The source goes on asking, and passes on each answer. The wait ends half a secon
 A first try at this brought back [many-hops](bug-many-hops.md): the 9,000 markers of a rescale made the answers late, and packets waited for them. So a move with many paths now thins out its markers before its hold, and repeats them less often.
 To resume and try again was tried too. It has to give up after a few tries, or a tenant could block a drain, and then it reorders all the same.
 
-The rest is open. A path that stalls for longer cannot be told from a next hop that has stopped answering and still forwards. Any bound has that edge, and with none the second one's packets would never leave.
+The source alone cannot tell a path that stalls for longer from a next hop that has stopped answering and still forwards. The destination can, since it has a path of its own. In the last 400 ms of a wait it *calls* the next hop, with a pair of echoes every 100 ms.
+If both are answered it tells the source, and the wait then lasts until the source's marker is answered, or for 6 s.
+
+The rest is open, and no way is known to close it:
+- A path that stalls for longer still cannot be told from one that loses everything. With no bound, flows could never be moved away from an instance that is cut off from their next hop.
+- A next hop that answers neither party cannot be told from one that never answers. Nor can anybody hear the answer for a source that has died.
+- At 64 MiB a destination can let the packets go, drop them, or stop their slots. To drop is no better than to reorder. A slot's packets are numbered together, so to stop it would stop other next hops' packets until the switches' stores
+  were full, and they would then be lost. A tenant could bring that about at will, with its own next hop. That was reasoned, and not built.
 
 ## Cost
 - Packets for a next hop that answers late, rations its echoes or has just fallen mute wait for up to 530 ms, where they waited 30. That breaks promise 5, and is [an open bug](bug-late-answer.md).
@@ -26,6 +33,9 @@ The rest is open. A path that stalls for longer cannot be told from a next hop t
 - A host that plays many next hops can still be late. `many-hops:two` of `tools/promises`, where one thread plays 1,000, held in eight runs of nine on a busy machine. In the ninth a hold got no answer in time, and 41 packets
   took up to 136 ms. Before the repeats were limited to 4,000 a second it failed in about half. `many-hops`, with three instances, was not run.
 - Two new messages between workers, which a hold that ends within 5 ms does not send as a rule, and a new field in a worker's request to leave.
+- A next hop that answers the destination and not the source has its packets, their slots' next move and the source's exit wait for up to 6 s. That may be one that rations its echoes, or one that the source is cut off from.
+  A call is two echoes, four times in a wait at most. The destination's question is a third new message, sent every 20 ms of a wait and answered each time.
+  The simulator's checker excuses a wait of that length only if the next hop has answered an echo since it began.
 - A test for each packet that leaves, which was not measured. Up to 64 MiB at a destination, shown in `ferry_worker_kept_back_bytes`.
 
 ## Tests
@@ -34,15 +44,16 @@ In `crates/sim/tests/races/next_hops.rs`:
 - `what_a_far_source_sent_before_the_offer_is_not_overtaken`, `a_slot_does_not_move_on_while_its_packets_are_kept_back`, `a_next_hop_that_is_late_to_answer_delays_no_other_next_hops_packets` and `what_is_kept_back_goes_in_the_end_though_the_source_dies`.
 - `a_flow_that_fails_over_does_not_overtake_what_is_kept_back_of_it`, `nor_does_one_whose_route_changes` and `a_next_hop_that_does_not_answer_aborts_no_move_between_workers_that_are_far_apart`.
 - `a_destination_that_is_told_to_exit_sends_what_it_keeps_back_first` and `what_is_kept_back_waits_for_a_lease_too`.
-- Expected to fail: `nor_does_one_that_stalls_until_its_next_hop_is_taken_for_silent`.
+- `nor_does_one_that_stalls_until_its_next_hop_is_taken_for_silent` and `nor_does_one_that_has_stalled_for_so_long_before_the_move` fail without the calls.
+- Expected to fail: `nor_does_one_that_stalls_for_over_six_seconds`.
 
 And `a_source_resumes_unless_its_destination_agrees_to_keep_back`, `a_worker_repeats_4000_markers_a_second_at_most_beyond_a_burst` and `a_move_lets_many_markers_be_answered_before_its_hold` in `crates/protocol/tests/rules/next_hops.rs`. Races that want a hold of full length used to make the next hop mute just before the move. They now wait until it is silent.
 
 `stalled-path` and `far-path:past-the-deadline` of `tools/promises` hold on the shipped program.
 
 ## Known issue
-A move can reorder packets at a next hop whose path stalls for over half a second, or when over 64 MiB have had to wait for it. So it can at one that answers no echo, if the two instances' paths to it differ by more than `timing.hold_deadline`.
-The operation then says that the move went unconfirmed, and names the next hop. Let every next hop answer ICMP echoes promptly: the packets for one that is late wait for it, by up to half a second in each move.
+A move can reorder packets at a next hop whose path from the old instance stalls for over 6 s, or when over 64 MiB have had to wait for it. Half a second is enough if that next hop does not answer the new instance meanwhile, or if the old one dies, freezes or is cut off from the new one. So it can at one that answers no echo, or had fallen silent before a quiet flow's move, if the two instances' paths to it differ by more than `timing.hold_deadline`.
+The operation then says that the move went unconfirmed, and names the next hop. Let every next hop answer ICMP echoes promptly: the packets for one that is late wait for it, by up to 6 s in each move.
 
 ## Review
 An independent review found two new bugs, and mended them. A second reader found no fault in those mends, by reading. A flow that fails over now waits as long as its old next hop's packets do, and the index of what is kept is not counted in the 64 MiB.

@@ -8,11 +8,20 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_wire::log::Move;
-use ferry_wire::{Epoch, Side, SlotId, Time};
+use ferry_wire::message::Transfer;
+use ferry_wire::{Epoch, Owner, Side, SlotId, Time};
 use foldhash::HashMap;
 
 use super::stragglers::LONGEST_WAIT;
+use crate::membership::Membership;
+use crate::worker::next_hops::NextHops;
 
+/// How often a source is asked whether its waits go on. The first time is after half of this.
+const ASK_EVERY: Duration = Duration::from_millis(20);
+/// Most waits end soon, and a next hop may ration its echoes. So it is called only in this last part of a wait,
+const CALL_WITHIN: Duration = Duration::from_millis(400);
+/// and this often.
+const CALL_EVERY: Duration = Duration::from_millis(100);
 /// With more than this in all, the wait that has the most is over.
 const MOST_BYTES: usize = 64 << 20;
 /// What a packet takes beside its own bytes.
@@ -38,9 +47,15 @@ pub struct KeptBack {
     kept_in_turn: usize,
     /// No wait is over before this.
     due_at: Time,
+    ask_at: Time,
 }
 
 struct Wait {
+    source: Owner,
+    began: Time,
+    call_at: Time,
+    /// Whether the next hop has answered this worker since. Only then may the source make the wait longer.
+    is_answering: bool,
     until: Time,
     /// Later packets line up behind these until the last has gone, though the wait is over.
     packets: VecDeque<Packet>,
@@ -50,8 +65,19 @@ struct Wait {
 impl KeptBack {
     /// For a move that is not served yet.
     pub fn begin(&mut self, now: Time, of: &Move, next_hops: impl Iterator<Item = SocketAddr>) {
+        if self.waits.is_empty() {
+            self.ask_at = now + ASK_EVERY / 2;
+        }
         for via in next_hops {
-            let wait = Wait { until: now + LONGEST_WAIT, packets: VecDeque::new(), bytes: 0 };
+            let wait = Wait {
+                source: of.source,
+                began: now,
+                call_at: now,
+                is_answering: false,
+                until: now + LONGEST_WAIT,
+                packets: VecDeque::new(),
+                bytes: 0,
+            };
             self.waits.entry((via, of.epoch)).or_insert(wait);
         }
         // A word about an earlier try may come late.
@@ -62,11 +88,44 @@ impl KeptBack {
     }
 
     /// A move's waits last no longer than these from now. Those that are not among them are over.
-    pub fn shorten(&mut self, now: Time, epoch: Epoch, waits: &BTreeMap<SocketAddr, Duration>) {
-        for ((via, _), wait) in self.waits.iter_mut().filter(|((_, of), _)| *of == epoch) {
-            wait.until = wait.until.min(now + waits.get(via).copied().unwrap_or_default());
+    pub fn revise(&mut self, now: Time, of: (Owner, Epoch), waits: &BTreeMap<SocketAddr, Duration>) {
+        for ((via, _), wait) in self.waits.iter_mut().filter(|((_, epoch), it)| (it.source, *epoch) == of) {
+            let asked = waits.get(via).map(|&left| now + left);
+            wait.is_answering &= asked.is_some();
+            let longest = if wait.is_answering { wait.began + LONGEST_WAIT } else { wait.until };
+            wait.until = asked.unwrap_or(now).min(longest);
         }
         self.due_at = Time::ZERO;
+    }
+
+    /// Finds out which of the next hops answer this worker, and asks each source whether its waits go on. Returns when to
+    /// do so again.
+    pub fn ask(&mut self, now: Time, hops: &mut NextHops, membership: &mut Membership) -> Time {
+        if self.waits.is_empty() {
+            return Time::NEVER;
+        }
+        // A word has just come, and its wait may be shorter than the time between two questions.
+        if now < self.ask_at && self.due_at > Time::ZERO {
+            return self.ask_at;
+        }
+        let mut questions = BTreeMap::<_, Vec<_>>::new();
+        for (&(via, epoch), wait) in self.waits.iter_mut().filter(|(_, wait)| now < wait.until) {
+            let answering = questions.entry((wait.source, epoch)).or_default();
+            wait.is_answering = hops.has_answered_call(via, wait.began);
+            if wait.is_answering {
+                answering.push(via);
+            } else if now >= wait.call_at && wait.until - now <= CALL_WITHIN {
+                wait.call_at = now + CALL_EVERY;
+                hops.call(via);
+            }
+        }
+        if now >= self.ask_at {
+            self.ask_at = now + ASK_EVERY;
+            for ((source, epoch), answering) in questions {
+                membership.tell_worker(source, epoch, Transfer::Waiting { answering });
+            }
+        }
+        self.ask_at
     }
 
     #[inline(always)]
@@ -98,7 +157,7 @@ impl KeptBack {
         if self.bytes > MOST_BYTES
             && let Some(longest) = self.waits.values_mut().max_by_key(|wait| wait.bytes)
         {
-            (longest.until, self.due_at) = (Time::ZERO, Time::ZERO);
+            (longest.until, longest.is_answering, self.due_at) = (Time::ZERO, false, Time::ZERO);
         }
         if now < self.due_at {
             return due;
@@ -139,8 +198,6 @@ impl KeptBack {
 
 #[cfg(test)]
 mod tests {
-    use ferry_wire::Owner;
-
     use super::*;
 
     #[test]

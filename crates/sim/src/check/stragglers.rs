@@ -16,12 +16,16 @@ use crate::ms;
 
 /// Half a second, and the time between repeats of a marker, by a slow clock.
 const LONGEST_WAIT: Duration = ms(550);
+/// For a next hop that has answered an echo since the wait began.
+const LONGEST_STALL: Duration = ms(6100);
 const LONGEST_REPEAT: Duration = ms(110);
 
 #[derive(Default)]
 pub struct Stragglers {
     /// From the release until when each next hop was waited for, in each move.
     waits: BTreeMap<(SocketAddr, Epoch), (Time, Time)>,
+    /// Those of the waits that the source still asks for, and since when.
+    asked: BTreeMap<(SocketAddr, Epoch), Time>,
     /// Until when each next hop has had a reason to be late.
     late_until: BTreeMap<SocketAddr, Time>,
 }
@@ -34,6 +38,14 @@ impl Stragglers {
     pub fn note_marker(&mut self, via: SocketAddr, sent: Time, arrives: Time) {
         if arrives - sent >= MIN_HOLD_DEADLINE {
             self.note_late(via, arrives);
+        }
+    }
+
+    pub fn note_answer(&mut self, via: SocketAddr, now: Time) {
+        for (id, &since) in self.asked.iter().filter(|((of, _), _)| *of == via) {
+            self.waits
+                .entry(*id)
+                .and_modify(|wait| wait.1 = if now < wait.1 { since + LONGEST_STALL } else { wait.1 });
         }
     }
 
@@ -56,14 +68,16 @@ impl Checker {
         for (_, wait) in waits.iter_mut().filter(|((via, of), _)| *of == epoch && !asked.contains_key(via)) {
             wait.1 = wait.1.min(now);
         }
+        self.stragglers.asked.retain(|(via, of), _| *of != epoch || asked.contains_key(via));
         for &via in asked.keys() {
+            self.stragglers.asked.entry((via, epoch)).or_insert(now);
             waits.entry((via, epoch)).or_insert((Time::NEVER, until));
         }
     }
 
     /// For how much of its time in the tier, since it was accepted, a packet of this slot had to wait for this next hop.
     pub(super) fn kept_back_for(&self, via: SocketAddr, slot: SlotId, accepted: Time, now: Time) -> Duration {
-        let Stragglers { waits, late_until } = &self.stragglers;
+        let Stragglers { waits, late_until, .. } = &self.stragglers;
         let end = late_until.get(&via).map_or(Time::ZERO, |&until| until.min(now));
         let has_slot = |epoch| self.move_of(epoch).is_some_and(|of| of.slots.contains(&slot));
         let waits = waits.iter().filter(|&(&(of, epoch), _)| of == via && has_slot(epoch));
