@@ -13,7 +13,7 @@ A path with no socket of its own sends by the one that reserves its port, throug
 An instance's paths take half of the limit at most. Its strangers take an eighth, and 16 more for each listener, so that a flood at one shuts no other. The unit sets `LimitNOFILE`.
 
 ## Cost
-The shared socket has a large buffer, or one dead next hop would stop the rest. So a full link on such a path drops in the device, where only `tc -s qdisc` counts it (reasoned). It is also open to [changed-core](bug-changed-core.md).
+The shared socket has a large buffer, or one dead next hop would stop the rest. So a full link on such a path drops in the device, where only `tc -s qdisc` counts it (reasoned). With IPv6 it is also open to [changed-core](bug-changed-core.md).
 
 ## Tests
 - `paths_that_get_no_socket_of_their_own_lose_nothing` in `crates/node/src/driver/egress/tests.rs`.

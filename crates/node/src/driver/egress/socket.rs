@@ -30,11 +30,14 @@ pub struct PathSocket {
     udp: Udp,
     pub from: SocketAddr,
     _ticket: Option<Ticket>,
+    /// Holds the port. It is not connected, so it takes the ICMP errors that tell of a path's MTU.
+    _reserved: Option<Udp>,
 }
 
 impl PathSocket {
     pub fn reserve(host: IpAddr) -> io::Result<Self> {
-        sys::reserve_port(host).map(|(udp, from)| Self { udp, from, _ticket: None })
+        let (reserved, from) = sys::reserve_port(host)?;
+        Ok(Self { udp: Udp::for_sharing(from)?, from, _ticket: None, _reserved: Some(reserved) })
     }
 }
 
@@ -42,7 +45,7 @@ impl Socket for PathSocket {
     fn open_another(&self) -> Option<Self> {
         let ticket = descriptors::PATHS.take()?;
         let udp = Udp::for_sending(self.from, SEND_BUFFER_BYTES).ok()?;
-        Some(Self { udp, from: self.from, _ticket: Some(ticket) })
+        Some(Self { udp, from: self.from, _ticket: Some(ticket), _reserved: None })
     }
 
     fn offer<'a>(
@@ -56,5 +59,18 @@ impl Socket for PathSocket {
 
     fn queued_bytes(&self) -> usize {
         self.udp.queued_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    #[test]
+    fn the_socket_that_paths_share_is_connected_and_so_keeps_to_one_transmit_queue() {
+        let shared = PathSocket::reserve([127, 0, 0, 1].into()).unwrap();
+        assert!(socket2::SockRef::from(&shared.udp.as_fd()).peer_addr().is_ok());
     }
 }
