@@ -23,7 +23,7 @@ A party that stands still from the first 5 ms of a hold until its deadline still
 To ask as the hold begins would gain those 5 ms, but then every release would have a wait to end.
 
 ## Cost
-A hold of 5 to 20 ms now has up to four more messages. If its source dies, or loses its connection, between the answer and its word of that, the destination keeps back [for the whole wait](bug-late-answer.md). Only longer holds risked that before:
+A hold of 5 to 20 ms now has up to four more messages. If its source dies between the answer and its word of that, the destination keeps back [for the whole wait](bug-late-answer.md). Only longer holds risked that before:
 with a next hop 7 ms away, a cut of 200 ms between the workers now delays packets by 530 ms. To send the word again would shorten that only to the length of the cut, and was not tried.
 
 A source that stalls for 20 to 30 ms before its marker now has a silent next hop's packets wait 50 to 60 ms, where it used to resume at 35 and abort. No rule keeps order, the move and the time there, and time is the one that gives way.

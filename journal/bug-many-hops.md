@@ -42,7 +42,15 @@ The real failures had 7,013 and 7,301. If the markers' time is reported as the m
 Probes at rest do not count. The scripted test goes by the same word, and takes 21 ms. The test in `make links` has since [passed on idle cores](#review). It failed in both runs on a host with twenty threads to a core. The one that was read had delays of 250 ms at rest, and so says nothing.
 Links by datagram were not tried. The simulator cannot show this, since it has two next hops and its markers take no time.
 
+## The fifth cause
+Each turn still had 32 markers and 300 µs of packets, whatever the packets needed. At 34 µs for a marker, which the captures had, that leaves them 22% of the worker's time where they need 40%. The queue then grows for as long as the markers last.
+The scripted test charged a marker only 20 µs. With 34 a packet takes 74 ms there. With 60 it takes 175 ms, and 2,883 packets are shed.
+
+**Now** a full turn of markers is followed by up to eight with none, while packets are left waiting and no slot is held. The three cases take 2, 4 and 6 ms, where the first took 21.
+That this is what `make links` met at 6c20f9a1 is thought, and not known: those runs were not captured.
+
 ## Cost
+A worker that has a backlog takes longer over an offer's markers, by up to 2.4 ms for each 32.
 The table takes 512 KB of the kernel's memory for each process. A copy rests for its markers' time too, as for any of a move's, so with thousands of paths it may begin up to 200 ms later. The driver reads its clock once more for each path that has a marker. A turn that has markers due still looks at every path. Nothing was measured beyond 1,000 next hops, though 16,384 are allowed.
 
 ## Tests
@@ -52,12 +60,13 @@ The table takes 512 KB of the kernel's memory for each process. A copy rests for
 - For the fourth cause: `the_markers_of_a_thousand_next_hops_delay_no_packet_by_over_50_ms` and `probes_are_no_work_of_a_moves` in `crates/protocol/tests/rules/many_hops.rs`,
   `the_time_of_a_moves_markers_is_the_moves` and `and_so_is_the_time_that_they_take_to_send` in `crates/node/tests/driver/datagrams.rs`, and `the_time_of_markers_is_told_from_that_of_packets` in `crates/node/src/driver/egress/tests.rs`.
   The first plays the driver itself, so it shows only the worker's half. Its control, which took every marker for the move's, is now the same test and has gone.
+- For the fifth: `nor_do_markers_that_take_longer_than_packets` in `crates/protocol/tests/rules/many_hops.rs`.
 
 Run again five times, the one in `make links` gave 22, 11, 11, 8 and 13 ms, with about 5,500 markers. The rescales of the shipped program, checked from outside, lost nothing, and their slowest packets took 34, 33 and 37 ms,
 and 46 with next hops that answer no echo. That was on four cores and unpinned, beside builds. The old program there took 106 ms and shed 36 packets.
 
 ## Known issue
-With about a thousand next hops in use, a move now and then delays packets by a little over 50 ms though nothing has failed: 55 ms has been seen, in a debug build on idle cores. The reported hold does not show it. Route through fewer next hops, such as a few gateways. No test in `make test` shows it: `make links` does, in about one run of five.
+With about a thousand next hops in use, a move has now and then delayed packets by a little over 50 ms though nothing had failed: 55 ms has been seen, in a debug build on idle cores, in about one run of five of `make links`. A likely cause has since been mended, but that has yet to be confirmed on idle cores. The reported hold does not show it. Route through fewer next hops, such as a few gateways.
 
 ## Review
 An independent review read the fix, and ran the test in `make links` again. `make test` shows the first two causes, and not the third.

@@ -35,6 +35,7 @@ struct Bench {
     arrived: u32,
     longest_delay: Duration,
     is_installed: bool,
+    marker_takes: Duration,
 }
 
 fn server(number: u32) -> Ipv4Addr {
@@ -70,7 +71,16 @@ impl Bench {
         workers.machine(A).handle_ring(began, offer, ring);
         workers.machine(A).read_rings(began);
         let (sent, arrived, longest_delay, is_installed) = Default::default();
-        Self { workers, switch, began, sent, arrived, longest_delay, is_installed }
+        Self {
+            workers,
+            switch,
+            began,
+            sent,
+            arrived,
+            longest_delay,
+            is_installed,
+            marker_takes: DATAGRAM_TAKES,
+        }
     }
 
     fn due_at(&self, packet: u32) -> Time {
@@ -105,8 +115,9 @@ impl Bench {
         self.workers.machine(A).read_rings(began);
         self.workers.machine(A).work_off(began);
         let out = self.workers.renew(A);
-        let on_core = DATAGRAM_TAKES * out.egress.iter().count() as u32;
-        let on_moves = DATAGRAM_TAKES * if out.marks_for_move { out.marked.len() as u32 } else { 0 };
+        let on_markers = self.marker_takes * out.marked.len() as u32;
+        let on_core = DATAGRAM_TAKES * (out.egress.iter().count() - out.marked.len()) as u32 + on_markers;
+        let on_moves = if out.marks_for_move { on_markers } else { Duration::ZERO };
         let ended = began + on_core;
         self.workers.tier.now = ended;
         self.workers.machine(A).handle_work(Work { began, ended, on_core, on_moves, neighbours: ms(0) });
@@ -154,21 +165,28 @@ impl Bench {
 }
 
 /// The longest that a packet takes after the offer. The move is never granted, so nothing is held or kept back.
-fn delay_after_an_offer() -> Duration {
-    let mut bench = Bench::new();
+fn delay_after_an_offer(marker_takes: Duration, within: Duration) -> Duration {
+    let mut bench = Bench { marker_takes, ..Bench::new() };
     bench.run_for(ms(1000));
     assert!(bench.arrived == bench.sent && bench.longest_delay < ms(1), "it is behind at rest");
     let offer = bench.workers.order(A, Order::Install(bench.workers.of.clone()));
     bench.deliver(A, offer);
-    bench.run_for(ms(1000));
+    bench.run_for(within);
     assert!(bench.is_installed && bench.arrived == bench.sent, "it has not caught up");
     bench.longest_delay
 }
 
 #[test]
 fn the_markers_of_a_thousand_next_hops_delay_no_packet_by_over_50_ms() {
-    let delay = delay_after_an_offer();
+    let delay = delay_after_an_offer(DATAGRAM_TAKES, ms(1000));
     assert!(delay < ms(50), "a packet waited behind the offer's markers for {delay:?}");
+}
+
+/// With 32 in every turn, markers that take so long leave the packets less of the worker's time than they need.
+#[test]
+fn nor_do_markers_that_take_longer_than_packets() {
+    let delays = [34, 60].map(|us| delay_after_an_offer(Duration::from_micros(us), ms(2000)));
+    assert!(delays.iter().all(|&it| it < ms(50)), "a packet waited behind the offer's markers: {delays:?}");
 }
 
 /// A worker that seemed always to be moving something would be slow to shed, and would rest from copying for nothing.
