@@ -25,7 +25,7 @@ A switch that gives up does so 5 ms to an eighth of a lease sooner. A host that 
 `and_exits_within_its_drain_timeout_and_five_leases` in `crates/sim/tests/races/switches.rs` fails without the fix. The three seeds are in `failed-seeds.txt`.
 
 Expected to fail: `the_seed_in_which_a_joining_switch_is_stopped_and_frozen_passes` in `crates/sim/tests/seeds.rs`. A switch that wakes with no table still spends 0.3 s on [withdrawing its request](bug-kept-udp.md). To skip that would leave it listed, which is worse.
-Seeds 1000008500038191 and 1000008500068592 look the same.
+Its seed was 8500076455 until a change to moves gave that another course. Seeds 1000008500038191 and 1000008500068592 look the same.
 
 ## Known issue
 A switch that has had SIGTERM while it joins, and is then frozen, can exit up to 0.3 s later than `--drain-timeout` and five leases, or than its waking. It has no packets, so a supervisor that kills it loses none, but it may stay listed: `ferry forget` it.

@@ -18,6 +18,7 @@ To resume and try again was tried too. It has to give up after a few tries, or a
 
 The source alone cannot tell a path that stalls for longer from a next hop that has stopped answering and still forwards. The destination can, since it has a path of its own. In the last 400 ms of a wait it *calls* the next hop, with a pair of echoes every 100 ms.
 If both are answered it tells the source, and the wait then lasts until the source's marker is answered, or for 6 s.
+The source asks again at once, since the next hop may only just have recovered. And if the source is fenced, nobody can hear the answer, so the wait is no longer than it would have been. Two seeds failed without these, and are in `failed-seeds.txt`.
 
 The rest is open, and no way is known to close it:
 - A path that stalls for longer still cannot be told from one that loses everything. With no bound, flows could never be moved away from an instance that is cut off from their next hop.

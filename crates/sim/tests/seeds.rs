@@ -77,7 +77,7 @@ fn the_seed_in_which_a_switch_cannot_resign_under_a_leader_passes() {
 #[test]
 #[should_panic(expected = "switch 2 has not exited")]
 fn the_seed_in_which_a_joining_switch_is_stopped_and_frozen_passes() {
-    run(8500076455, None, Detail::Nothing).verdict.unwrap();
+    run(8500095786, None, Detail::Nothing).verdict.unwrap();
 }
 
 /// The table's later changes are on their way to it for 0.4 s more.

@@ -57,6 +57,8 @@ struct Wait {
     /// Whether the next hop has answered this worker since. Only then may the source make the wait longer.
     is_answering: bool,
     until: Time,
+    /// What that would be if the source had not.
+    shortest: Time,
     /// Later packets line up behind these until the last has gone, though the wait is over.
     packets: VecDeque<Packet>,
     bytes: usize,
@@ -75,6 +77,7 @@ impl KeptBack {
                 call_at: now,
                 is_answering: false,
                 until: now + LONGEST_WAIT,
+                shortest: now + LONGEST_WAIT,
                 packets: VecDeque::new(),
                 bytes: 0,
             };
@@ -94,6 +97,7 @@ impl KeptBack {
             wait.is_answering &= asked.is_some();
             let longest = if wait.is_answering { wait.began + LONGEST_WAIT } else { wait.until };
             wait.until = asked.unwrap_or(now).min(longest);
+            wait.shortest = wait.shortest.min(wait.until);
         }
         self.due_at = Time::ZERO;
     }
@@ -110,6 +114,12 @@ impl KeptBack {
         }
         let mut questions = BTreeMap::<_, Vec<_>>::new();
         for (&(via, epoch), wait) in self.waits.iter_mut().filter(|(_, wait)| now < wait.until) {
+            // Nobody else can hear the answer.
+            if membership.table().member(wait.source).is_none() {
+                (wait.until, wait.is_answering) = (wait.until.min(wait.shortest), false);
+                self.due_at = self.due_at.min(wait.until);
+                continue;
+            }
             let answering = questions.entry((wait.source, epoch)).or_default();
             wait.is_answering = hops.has_answered_call(via, wait.began);
             if wait.is_answering {
