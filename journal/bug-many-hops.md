@@ -47,7 +47,8 @@ Each turn still had 32 markers and 300 µs of packets, whatever the packets need
 The scripted test charged a marker only 20 µs. With 34 a packet takes 74 ms there. With 60 it takes 175 ms, and 2,883 packets are shed.
 
 **Now** a full turn of markers is followed by up to eight with none, while packets are left waiting and no slot is held. The three cases take 2, 4 and 6 ms, where the first took 21.
-That this is what `make links` met at 6c20f9a1 is thought, and not known: those runs were not captured.
+That this is what `make links` met at 6c20f9a1 is thought, and not known: those runs were not captured. With the fix it was run once, at idle priority with seventeen threads to a core, and failed with 239 ms, which says nothing.
+The scripted test is never granted, so it does not show how many markers are left for the hold.
 
 ## Cost
 A worker that has a backlog takes longer over an offer's markers, by up to 2.4 ms for each 32.
@@ -93,4 +94,4 @@ It passed in some runs before the fix too, so three runs are no proof. The case 
 No test saw whether the driver counts the time to send the markers, since the scripted one plays the driver itself. `and_so_is_the_time_that_they_take_to_send` now does, and fails without that.
 
 At 6c20f9a1, with the fourth fix, it **failed again on 16 cores that nothing else used**, with 55.5 ms. The longest hold was 1.9 ms, no move aborted, and it sent 9,417 markers. Eight more runs, on eight cores each, took 3, 7, 9, 12, 12, 17, 25 and **50.1** ms.
-The machine's other cores were busy, and neither waits for a core nor stolen time were measured. So the four causes are mended, but the delay has not gone, and what is left is **not traced**.
+The machine's other cores were busy, and neither waits for a core nor stolen time were measured. A [fifth cause](#the-fifth-cause) has since been found.
