@@ -7,16 +7,18 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferry_protocol::SCOUT_PORT;
 use ferry_wire::config::MIN_HOLD_DEADLINE;
+use ferry_wire::marker::Marker;
 use ferry_wire::message::Transfer;
-use ferry_wire::{Epoch, SlotId, Time};
+use ferry_wire::{Epoch, Owner, SlotId, Time};
 
 use super::Checker;
 use crate::ms;
 
 /// Half a second, and the time between repeats of a marker, by a slow clock.
 const LONGEST_WAIT: Duration = ms(550);
-/// For a next hop that has answered an echo since the wait began.
+/// For a next hop that has answered both echoes of a call from the move's destination, sent since the wait began.
 const LONGEST_STALL: Duration = ms(6100);
 const LONGEST_REPEAT: Duration = ms(110);
 
@@ -26,6 +28,8 @@ pub struct Stragglers {
     waits: BTreeMap<(SocketAddr, Epoch), (Time, Time)>,
     /// Those of the waits that the source still asks for, and since when.
     asked: BTreeMap<(SocketAddr, Epoch), Time>,
+    /// When each worker sent the last echo of a call that each next hop has answered.
+    called_at: BTreeMap<(SocketAddr, Owner), Time>,
     /// Until when each next hop has had a reason to be late.
     late_until: BTreeMap<SocketAddr, Time>,
 }
@@ -41,20 +45,30 @@ impl Stragglers {
         }
     }
 
-    pub fn note_answer(&mut self, via: SocketAddr, now: Time) {
-        for (id, &since) in self.asked.iter().filter(|((of, _), _)| *of == via) {
-            self.waits
-                .entry(*id)
-                .and_modify(|wait| wait.1 = if now < wait.1 { since + LONGEST_STALL } else { wait.1 });
-        }
-    }
-
     fn note_late(&mut self, via: SocketAddr, until: Time) {
         self.late_until.entry(via).and_modify(|it| *it = until.max(*it)).or_insert(until);
     }
 }
 
 impl Checker {
+    /// A next hop has answered this.
+    pub fn note_answer(&mut self, now: Time, Marker { from, via, port, .. }: Marker, sent: Time) {
+        if usize::from(port) != SCOUT_PORT
+            || self.stragglers.called_at.insert((via, from), sent) != Some(sent)
+        {
+            return;
+        }
+        for (id @ (of, epoch), since) in self.stragglers.asked.clone() {
+            if (of, Some(from)) == (via, self.move_of(epoch).map(|it| it.destination))
+                && let Some((_, until)) = self.stragglers.waits.get_mut(&id)
+                && since <= sent
+                && now < *until
+            {
+                *until = since + LONGEST_STALL;
+            }
+        }
+    }
+
     pub fn follow_stragglers(&mut self, now: Time, epoch: Epoch, transfer: &Transfer) {
         if matches!(transfer, Transfer::Release(_)) {
             self.stragglers
