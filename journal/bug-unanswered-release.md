@@ -18,11 +18,11 @@ To resume and try again was tried too. It has to give up after a few tries, or a
 
 The source alone cannot tell a path that stalls for longer from a next hop that has stopped answering and still forwards. The destination can, since it has a path of its own. In the last 400 ms of a wait it *calls* the next hop, with a pair of echoes every 100 ms.
 If both are answered it tells the source, and the wait then lasts until the source's marker is answered, or for 6 s.
-The source asks again at once, since the next hop may only just have recovered. And if the source is fenced, nobody can hear the answer, so the wait is no longer than it would have been. Two seeds failed without these, and are in `failed-seeds.txt`.
+The source asks again at once, since the next hop may only just have recovered. A seed failed without that, and is in `failed-seeds.txt`.
 
-There time wins over order: what a source that has died had sent is overtaken. To sit out the 6 s would keep the order, but the checker would have to excuse that wait for a next hop that is not late.
+If the source is then fenced, nobody can hear the answer, and the wait lasts the whole 6 s. To end it there let the source's packets be overtaken. The checker excuses that wait, though the next hop may not be late.
 
-The rest is open too, and no way is known to close it:
+The rest is open, and no way is known to close it:
 - A path that stalls for longer still cannot be told from one that loses everything. With no bound, flows could never be moved away from an instance that is cut off from their next hop.
 - A next hop that answers neither party cannot be told from one that never answers.
 - At 64 MiB a destination can let the packets go, drop them, or stop their slots. To drop is no better than to reorder. A slot's packets are numbered together, so to stop it would stop other next hops' packets until the switches' stores
@@ -48,15 +48,15 @@ In `crates/sim/tests/races/next_hops.rs`:
 - `a_flow_that_fails_over_does_not_overtake_what_is_kept_back_of_it`, `nor_does_one_whose_route_changes` and `a_next_hop_that_does_not_answer_aborts_no_move_between_workers_that_are_far_apart`.
 - `a_destination_that_is_told_to_exit_sends_what_it_keeps_back_first` and `what_is_kept_back_waits_for_a_lease_too`.
 - `nor_does_one_that_stalls_until_its_next_hop_is_taken_for_silent` and `nor_does_one_that_has_stalled_for_so_long_before_the_move` fail without the calls.
-- `nor_does_it_whatever_is_asked_of_the_parties_meanwhile`.
-- Expected to fail: `nor_does_one_that_stalls_for_over_six_seconds` and `nor_does_it_if_the_source_dies_meanwhile`.
+- `nor_does_it_whatever_is_asked_of_the_parties_meanwhile` and `nor_does_it_if_the_source_dies_meanwhile`.
+- Expected to fail: `nor_does_one_that_stalls_for_over_six_seconds`.
 
 And `a_source_resumes_unless_its_destination_agrees_to_keep_back`, `a_worker_repeats_4000_markers_a_second_at_most_beyond_a_burst` and `a_move_lets_many_markers_be_answered_before_its_hold` in `crates/protocol/tests/rules/next_hops.rs`. Races that want a hold of full length used to make the next hop mute just before the move. They now wait until it is silent.
 
 `stalled-path` and `far-path:past-the-deadline` of `tools/promises` hold on the shipped program.
 
 ## Known issue
-A move can reorder packets at a next hop whose path from the old instance stalls for over 6 s, or when over 64 MiB have had to wait for it. Half a second is enough if that next hop does not answer the new instance meanwhile, or if the old one dies, freezes or is cut off from the new one. So it can at one that answers no echo, or had fallen silent before a quiet flow's move, if the two instances' paths to it differ by more than `timing.hold_deadline`.
+A move can reorder packets at a next hop whose path from the old instance stalls for over 6 s, or when over 64 MiB have had to wait for it. Half a second is enough if that next hop does not answer the new instance meanwhile, or if the old one dies, freezes or is cut off from the new one within that time. So it can at one that answers no echo, or had fallen silent before a quiet flow's move, if the two instances' paths to it differ by more than `timing.hold_deadline`.
 The operation then says that the move went unconfirmed, and names the next hop. Let every next hop answer ICMP echoes promptly: the packets for one that is late wait for it, by up to 6 s in each move.
 
 ## Review
@@ -71,6 +71,6 @@ It still excuses a wait for a next hop that has long been mute, if the source as
 A destination that got SIGTERM, lost its lease or was fenced broke no promise. The bound of 64 MiB has only a unit test, and none shows the reordering at it. Each of the fix's mutants fails its test.
 `stalled-path`, both `far-path` and one run of `many-hops:two` held on the shipped program, before these mends. Eight more of `many-hops:two` held on a debug build with them, and kept nothing back.
 
-A third review attacked the calls. During stalls of 3, 5.5 and 20 s it stopped, drained, froze, cut off and killed each party. No packet was lost while the destination lived, and every operation completed. Only the source's death reordered any.
+A third review attacked the calls. During stalls of 3, 5.5 and 20 s it stopped, drained, froze, cut off and killed each party. No packet was lost while the destination lived, and every operation completed. Only the source's death reordered any, and that is mended.
 A next hop that allows one to five echoes a second made packets wait over 540 ms in 7 drains of 1,540, and for 3.2 s at most. Without the calls none did. That is left, since a path to such a next hop may stall too.
 The checker's excuse held for any answer to any worker, and was narrowed. The 64 MiB were only read.

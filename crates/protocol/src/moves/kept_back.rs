@@ -57,8 +57,6 @@ struct Wait {
     /// Whether the next hop has answered this worker since. Only then may the source make the wait longer.
     is_answering: bool,
     until: Time,
-    /// What that would be if the source had not.
-    shortest: Time,
     /// Later packets line up behind these until the last has gone, though the wait is over.
     packets: VecDeque<Packet>,
     bytes: usize,
@@ -77,7 +75,6 @@ impl KeptBack {
                 call_at: now,
                 is_answering: false,
                 until: now + LONGEST_WAIT,
-                shortest: now + LONGEST_WAIT,
                 packets: VecDeque::new(),
                 bytes: 0,
             };
@@ -97,7 +94,6 @@ impl KeptBack {
             wait.is_answering &= asked.is_some();
             let longest = if wait.is_answering { wait.began + LONGEST_WAIT } else { wait.until };
             wait.until = asked.unwrap_or(now).min(longest);
-            wait.shortest = wait.shortest.min(wait.until);
         }
         self.due_at = Time::ZERO;
     }
@@ -114,10 +110,8 @@ impl KeptBack {
         }
         let mut questions = BTreeMap::<_, Vec<_>>::new();
         for (&(via, epoch), wait) in self.waits.iter_mut().filter(|(_, wait)| now < wait.until) {
-            // Nobody else can hear the answer.
+            // Nobody else can hear the answer, so the wait runs its course.
             if membership.table().member(wait.source).is_none() {
-                (wait.until, wait.is_answering) = (wait.until.min(wait.shortest), false);
-                self.due_at = self.due_at.min(wait.until);
                 continue;
             }
             let answering = questions.entry((wait.source, epoch)).or_default();

@@ -3,7 +3,7 @@
 //! That excuses a delay only after the release, only while the source asks for it, and only if the next hop really was
 //! far, or its answers really were lost. It is a known issue all the same: see journal/bug-late-answer.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ pub struct Stragglers {
     waits: BTreeMap<(SocketAddr, Epoch), (Time, Time)>,
     /// Those of the waits that the source still asks for, and since when.
     asked: BTreeMap<(SocketAddr, Epoch), Time>,
+    /// Those that the source has asked to last for longer than [`LONGEST_WAIT`] in its last word.
+    prolonged: BTreeSet<(SocketAddr, Epoch)>,
     /// When each worker sent the last echo of a call that each next hop has answered.
     called_at: BTreeMap<(SocketAddr, Owner), Time>,
     /// Until when each next hop has had a reason to be late.
@@ -83,7 +85,9 @@ impl Checker {
             wait.1 = wait.1.min(now);
         }
         self.stragglers.asked.retain(|(via, of), _| *of != epoch || asked.contains_key(via));
-        for &via in asked.keys() {
+        self.stragglers.prolonged.retain(|&(_, of)| of != epoch);
+        for (&via, &left) in asked {
+            self.stragglers.prolonged.extend((left > LONGEST_WAIT).then_some((via, epoch)));
             self.stragglers.asked.entry((via, epoch)).or_insert(now);
             waits.entry((via, epoch)).or_insert((Time::NEVER, until));
         }
@@ -92,9 +96,16 @@ impl Checker {
     /// For how much of its time in the tier, since it was accepted, a packet of this slot had to wait for this next hop.
     pub(super) fn kept_back_for(&self, via: SocketAddr, slot: SlotId, accepted: Time, now: Time) -> Duration {
         let Stragglers { waits, late_until, .. } = &self.stragglers;
-        let end = late_until.get(&via).map_or(Time::ZERO, |&until| until.min(now));
+        let late_until = late_until.get(&via).map_or(Time::ZERO, |&until| until.min(now));
+        // Answers to a source that is fenced are lost for good.
+        let is_fenced = |epoch| self.move_of(epoch).is_some_and(|of| !self.ledger.is_member(of.source));
+        let is_unheard = |epoch| self.stragglers.prolonged.contains(&(via, epoch)) && is_fenced(epoch);
+        let end = |epoch| if is_unheard(epoch) { now } else { late_until };
         let has_slot = |epoch| self.move_of(epoch).is_some_and(|of| of.slots.contains(&slot));
         let waits = waits.iter().filter(|&(&(of, epoch), _)| of == via && has_slot(epoch));
-        waits.map(|(_, &(since, until))| until.min(end) - since.max(accepted)).max().unwrap_or_default()
+        waits
+            .map(|(&(_, epoch), &(since, until))| until.min(end(epoch)) - since.max(accepted))
+            .max()
+            .unwrap_or_default()
     }
 }
