@@ -166,3 +166,11 @@ In six runs under a load average of 170 it named the death every time, and the s
 `under_load_it_acts_for_a_hot_slot_a_rise_with_no_leader_a_death_and_a_fall_after_an_operator` in `crates/sim/tests/races/autoscaling.rs` now tells the scenario's whole story, and asks for every operation, with its size and its cause.
 Real processes are still judged on whatever they do under load, but only the simulator must name those causes there.
 The reader found no way for the idle scenario to miss a cause in a run that keeps the judge's limits: its workers are 2% busy, growth needs 77%, and the shrink is due about 2.3 s after a scale that must settle 4 s before the end.
+
+## A kill in the middle of a commit
+
+`a_disk_with_a_wrong_bit_in_etcds_own_records_is_a_damaged_one` once said that a wrong bit in `storageVersion` went unnoticed. The test was wrong. It waited for that text anywhere in the file, and then killed etcd,
+which had written the page and not yet committed it. On the disk that was kept, the text is in page 2 alone, and the last two commits have only pages 3 and 4. So the bit was in a free page, and the disk was sound.
+
+The test now waits until the last commit has the record, and turns the same bits as before. Load alone did not bring the failure back in 24 runs.
+With each sync 250 ms late, and a pause of 150 ms before the look at the file, the old test failed so in 10 runs of 16, and the new one in none.

@@ -23,6 +23,16 @@ fn find<'a>(bytes: &'a [u8], text: &'a [u8]) -> impl Iterator<Item = usize> + 'a
     (0..bytes.len()).filter(move |&at| bytes[at..].starts_with(text))
 }
 
+/// The page that has etcd's own records, as of the last commit. A commit writes its pages, syncs them, and only then
+/// names its root in one of the file's first two pages. Until it has, what it wrote is no part of the database.
+fn committed_root(database: &[u8]) -> &[u8] {
+    let number = |at: usize| u64::from_ne_bytes(database[at..][..8].try_into().unwrap());
+    let page_bytes = u32::from_ne_bytes(database[24..28].try_into().unwrap()) as usize;
+    let (_commit, root) =
+        [0, page_bytes].map(|at| (number(at + 64), number(at + 32))).into_iter().max().unwrap();
+    &database[root as usize * page_bytes..][..page_bytes]
+}
+
 /// Changes the last byte of some text, wherever it stands in a member's database. Says whether it was found.
 fn turn_bit(members: &Members, member: u8, text: &[u8]) -> bool {
     let path = members.tier.folder().disk(member).join("member/snap/db");
@@ -201,8 +211,10 @@ async fn a_disk_with_a_wrong_bit_in_etcds_own_records_is_a_damaged_one() {
     // etcd notes its version a while after it has started.
     eventually("etcd to note its version", async || {
         members.read_from(0).await;
+        members.tier.freeze(Process::Log(0)).unwrap();
         let database = fs::read(members.tier.folder().disk(0).join("member/snap/db")).unwrap();
-        find(&database, b"storageVersion3.7.0").next().map(drop)
+        members.tier.thaw(Process::Log(0)).unwrap();
+        find(committed_root(&database), b"storageVersion3.7.0").next().map(drop)
     })
     .await;
     members.kill(&ALL);
