@@ -96,6 +96,9 @@ func TestOnlyAnHeirOpensAResentSYNAfreshAndTheFirstHandshakeThenEnds(t *testing.
 		{"or the client that had it", death, true, steps{syn(heir, 1), ack(passes(heir), 1)}, remapped},
 		{"even to its old backend", death, true, steps{syn(heir, 1), ack(passes(heir), 0)}, remapped},
 		{"or with no SYN ahead", death, true, steps{ack(passes(heir), 1)}, remapped},
+		{"or after it has reset the old answer", death, true, steps{syn(heir, 1), answer(refuses(heir)), ack(passes(heir), 1)}, remapped},
+		{"unless the flow was then opened as at first", death, true, steps{syn(heir, 1), ack(refuses(heir), 0), syn(heir, 0), answer(passes(heir))}, nil},
+		{"a new owner takes it for new, and another has died", []record.Fault{killed(10*second, "instance-1")}, true, steps{syn(heir, 1)}, []Kind{Remapped, TwoOwners}},
 		{"an heir knows the next copy", death, false, steps{syn(heir, 1), syn(heir, 1)}, nil},
 		{"it takes that for new too", death, false, steps{syn(heir, 1), syn(heir, 2)}, remapped},
 		{"or goes back to the first backend", death, false, steps{syn(heir, 1), syn(heir, 0)}, remapped},
@@ -112,6 +115,68 @@ func TestOnlyAnHeirOpensAResentSYNAfreshAndTheFirstHandshakeThenEnds(t *testing.
 		}
 		if s.checkPackets(nil); !slices.Equal(s.found(), test.want) {
 			t.Errorf("%s: found %v", test.name, s.found())
+		}
+	}
+}
+
+func TestALaterDeathExcusesNoMappingThatTheOwnerChangedItself(t *testing.T) {
+	cut := cutFromCoordinators(10*second, "instance-0")
+	cut.Others = append(cut.Others, "switch-0", "switch-1")
+	for _, first := range []uint8{record.SYN, record.ACK} {
+		s := newScript(plan.TCP, cut)
+		s.send(9*second, record.Forth, first, passes(0), 0)
+		s.send(10200*ms, record.Forth, record.SYN, passes(0), 1)
+		s.send(14*second, record.Back, record.SYN|record.ACK, refuses(heir), 0)
+		if s.checkPackets(nil); !slices.Equal(s.found(), []Kind{Remapped}) {
+			t.Errorf("after flags %d: found %v", first, s.found())
+		}
+	}
+}
+
+func TestThePortThatAnHeirGivesToACopyOfASYNMustBeFreeAndIsThenTaken(t *testing.T) {
+	// Flow 0 had port 0 from an owner that died at 10 s. Flow 1 and all the ports are of the same slot.
+	type syn struct {
+		at         instant
+		flow, port int
+	}
+	const kept = plan.TCPTransitory
+	conflict := []Kind{PortConflict}
+	for _, test := range []struct {
+		name  string
+		first uint8
+		syns  []syn
+		want  []Kind
+	}{
+		{"each has its own", record.SYN, []syn{{14 * second, 0, 1}, {15 * second, 1, 2}}, nil},
+		{"the dead owner's port is free", record.SYN, []syn{{14 * second, 0, 1}, {15 * second, 1, 0}}, nil},
+		{"the heir's first port is given again", record.SYN, []syn{{14 * second, 0, 1}, {15 * second, 1, 1}}, conflict},
+		{"or a later one", record.SYN, []syn{{14 * second, 1, 2}, {15 * second, 0, 1}, {16 * second, 2, 1}}, conflict},
+		{"the copy gets a port in use", record.SYN, []syn{{14 * second, 1, 1}, {15 * second, 0, 1}}, conflict},
+		{"so does a late copy", record.ACK, []syn{{14 * second, 1, 1}, {15 * second, 0, 1}}, conflict},
+		{"its port is free once it has expired", record.SYN, []syn{{14 * second, 0, 1}, {15*second + kept, 1, 1}}, nil},
+		{"which another copy puts off", record.SYN, []syn{{14 * second, 0, 1}, {20 * second, 0, 1}, {15*second + kept, 1, 1}}, conflict},
+	} {
+		c := newChecker(tested, []record.Fault{killed(10*second, "instance-0")}, Options{})
+		server, slot := netip.MustParseAddrPort("198.19.0.1:80"), plan.SlotOfPort(netip.AddrPortFrom(plan.Pool[0], 2000))
+		for port := uint16(1); len(c.flows) < 3; port++ {
+			if client := netip.AddrPortFrom(netip.MustParseAddr("10.1.0.1"), port); tested.Slot(plan.TCP, false, client, server) == slot {
+				c.take(record.Event{What: record.Opened, Protocol: plan.TCP, Side: plan.Tenants, Source: client, Destination: server})
+			}
+		}
+		send := func(s syn, flags uint8, worker int) {
+			e := outcome(uint32(len(c.packets)), s.at, passes(worker))
+			e.Side, e.Source, e.Destination = plan.Outside, netip.AddrPortFrom(plan.Pool[0], uint16(2000+s.port*plan.Slots)), server
+			c.take(record.Event{What: record.Sent, At: start + s.at, Flow: uint32(s.flow), Flags: flags})
+			c.take(e)
+		}
+		send(syn{9 * second, 0, 0}, test.first, 0)
+		for _, s := range test.syns {
+			send(s, record.SYN, heir)
+		}
+		c.checkPackets(nil)
+		c.checkPorts()
+		if found := slices.Sorted(maps.Keys(c.report.Broken)); !slices.Equal(found, test.want) {
+			t.Errorf("%s: found %v", test.name, found)
 		}
 	}
 }

@@ -209,6 +209,10 @@ func (c *checker) takeArrival(e record.Event, worker int) {
 		if !f.doubted && f.retried.last == 0 {
 			f.refresh(p)
 		}
+	} else if p.flags != record.SYN {
+		c.checkAbandoned(f, p, e)
+	} else if e.Source == f.mapping || e.Destination == f.mapping {
+		f.retried = retry{}
 	}
 }
 
@@ -263,11 +267,33 @@ func (c *checker) checkTranslation(f *flow, p *packet, e record.Event) {
 	} else if p.flags == record.SYN && (!p.late || f.retried.last != 0) {
 		c.takeRetry(f, p, mapping, e)
 	} else if f.retried.last != 0 {
-		c.report.add(Remapped, e.At, "flow %d %s went on, though its SYN had gone from %s to %s: %s", p.flow, f, f.mapping, f.retried.mapping, e)
+		c.checkAbandoned(f, p, e)
 	} else if mapping != f.mapping && p.late {
 		c.reopenings = append(c.reopenings, ending{e, *f})
+		// The data behind it is reset, so only the port's earlier holder is judged.
+		c.holdForCopy(f, p, mapping, e.At, e.At)
 	} else if mapping != f.mapping {
 		c.report.add(Remapped, e.At, "flow %d %s went from %s to %s", p.flow, f, f.mapping, mapping)
+	}
+}
+
+// checkAbandoned lets nothing of a handshake pass once its SYN has got another mapping, even after a refusal.
+func (c *checker) checkAbandoned(f *flow, p *packet, e record.Event) {
+	if f.retried.last != 0 {
+		c.report.add(Remapped, e.At, "flow %d %s went on, though its SYN had gone from %s to %s: %s", p.flow, f, f.mapping, f.retried.mapping, e)
+	}
+}
+
+// holdForCopy notes the new port that a copy of a SYN came out with. A further copy prolongs that holding.
+func (c *checker) holdForCopy(f *flow, p *packet, public netip.AddrPort, now, free instant) {
+	if f.balanced {
+		return
+	}
+	name, holdings := fmt.Sprint("a copy of the SYN of flow ", p.flow), c.holdings[public]
+	if last := len(holdings) - 1; last >= 0 && holdings[last].name == name {
+		holdings[last].end, holdings[last].free = now, free
+	} else {
+		c.holdings[public] = append(holdings, holding{at(now), free, name})
 	}
 }
 
@@ -280,6 +306,7 @@ func (c *checker) takeRetry(f *flow, p *packet, mapping netip.AddrPort, e record
 	f.retried = retry{}
 	if mapping != f.mapping {
 		f.retried = retry{mapping, e.At}
+		c.holdForCopy(f, p, mapping, e.At, p.sent+plan.TCPTransitory)
 	}
 	if mapping == before.mapping {
 		return
@@ -287,15 +314,17 @@ func (c *checker) takeRetry(f *flow, p *packet, mapping netip.AddrPort, e record
 	// A death ends with the heir's first packet, which may have been the last copy.
 	before.last++
 	c.reopenings = append(c.reopenings, ending{e, before})
-	if mapping != f.mapping && !f.balanced {
-		c.holdings[mapping] = append(c.holdings[mapping], holding{at(e.At), p.sent + plan.TCPTransitory, fmt.Sprint("the resent SYN of flow ", p.flow)})
-	}
 }
 
 // checkReopenings lets only an heir take a copy of a SYN for a new connection.
 func (c *checker) checkReopenings() {
 	for _, r := range c.reopenings {
-		if f := &r.before; c.slots[f.slot].diedDuring(span{f.last, r.At}) {
+		f := &r.before
+		// An owner that is cut off serves on for a while, and what it does then is no heir's doing.
+		inherited := func(d death) bool {
+			return span{f.last, r.At}.meets(span{d.begin, d.over}) && r.At >= c.time.earliestHeir(d.instance, d.begin, d.begin)
+		}
+		if slices.ContainsFunc(c.slots[f.slot].deaths, inherited) {
 			c.report.reopened++
 		} else {
 			c.report.add(Remapped, r.At, "flow %d %s had %s, its owner had not died, and a late SYN got another mapping: %s", r.Flow, f, f.mapping, r.Event)

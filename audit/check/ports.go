@@ -32,7 +32,8 @@ func (c *checker) checkPorts() {
 			c.report.portsReused++
 			if old := holdings[i]; next.begin <= old.end {
 				c.report.add(PortConflict, next.begin, "%s got %s, which %s used for %s more", next.name, public, old.name, old.end-next.begin)
-			} else if next.begin < old.free && !c.slots[plan.SlotOfPort(public)].diedDuring(span{old.end, next.begin}) {
+			} else if next.begin < old.free && !c.slots[plan.SlotOfPort(public)].diedDuring(span{old.end + 1, next.begin}) {
+				// A death ends with the heir's first packet, and does not free that packet's port.
 				c.report.add(PortConflict, next.begin, "%s got %s %s too soon after %s", next.name, public, old.free-next.begin, old.name)
 			}
 		}
