@@ -131,3 +131,6 @@ It was tried on real processes, with three instances, one public address, 20,000
 | both | 601 | 24 | 151 |
 
 So lateness and a death give all three, and the run shows no bug. Nor can it show that none was among them. The judge was left as it is: it errs by accusing, and a run like this is invalid.
+
+The audit's rule for a resent SYN does not carry over as it is. The judge knows when a packet went in and when it was read, but not who sent it. Dated by the first, a SYN that waited for the heir would count as the dead owner's,
+and the heir's own remap of that flow would be excused. A sound rule needs each mapping's sender, and a check that nothing of the first handshake passes afterwards.
