@@ -13,6 +13,37 @@ fn a_stall_sheds_nothing_for_a_worker_that_can_carry_what_it_is_offered() {
     }
 }
 
+/// The worker needs a fifth of its core, and has a twentieth for a moment while it works off a backlog. It was frozen, or
+/// cut off.
+#[test]
+fn a_short_wait_for_the_core_behind_a_stalls_backlog_sheds_nothing() {
+    let cases = [false, true].into_iter().flat_map(|is_cut| [0, 100, 200].map(|after| (is_cut, after)));
+    let shed = cases.map(|(is_cut, after)| {
+        let mut script = Script::with(setup());
+        script.offer(0.2, EVEN).wait(ms(300)).world.checker.allow_any_delay();
+        let harm = if is_cut { cut(&SWITCHES) } else { Harm::Freeze };
+        script.now(&[A], harm, ms(1800)).wait(ms(1800 + after));
+        let shed = script.share_core(A, 5).wait(ms(200)).share_core(A, 100).wait(s(2)).shed();
+        script.finish();
+        shed
+    });
+    assert_eq!(shed.collect::<Vec<_>>(), [0; 6], "shed behind a stall's backlog");
+}
+
+/// A fault's backlog puts shedding off, but not for good, however slight the overload.
+#[test]
+fn a_core_that_stays_too_small_after_a_stall_is_shed_for() {
+    for load in [0.52, 0.9] {
+        let mut script = Script::with(setup());
+        script.offer(0.4, EVEN).wait(ms(300)).world.checker.allow_any_delay();
+        script.now(&[A], Harm::Freeze, s(1)).wait(s(1)).share_core(A, 50).offer(load, EVEN).wait(s(5));
+        script.world.checker.longest_delay = Duration::ZERO;
+        let longest = script.wait(ms(500)).world.checker.longest_delay;
+        assert!(longest < ms(250), "{longest:?} at {load}");
+        script.finish();
+    }
+}
+
 /// A slight overload would take seconds to make the queue half as long again as the stall left it.
 #[test]
 fn an_overload_that_follows_a_stall_soon_has_a_short_queue() {

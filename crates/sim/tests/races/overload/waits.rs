@@ -3,7 +3,7 @@
 use super::*;
 
 impl Script {
-    fn share_core(&mut self, worker: Site, percent: u32) -> &mut Self {
+    pub(super) fn share_core(&mut self, worker: Site, percent: u32) -> &mut Self {
         self.world.nodes.iter_mut().find(|node| worker == node.id.into()).unwrap().core_percent = percent;
         self
     }
