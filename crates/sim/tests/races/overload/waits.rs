@@ -154,10 +154,10 @@ fn a_hold_that_waits_out_its_deadline_in_an_overload_delays_no_packet_by_over_25
     );
 }
 
-/// The longest delay if every worker has so much of a core, and slots go to and fro amid twice what one carries.
-fn longest_delay_in_overloaded_moves(core_percent: u32) -> Duration {
+/// The longest delay if every worker has so much of a core, and slots go to and fro amid so many times what one carries.
+fn longest_delay_in_overloaded_moves(core_percent: u32, times: f64) -> Duration {
     let mut script = Script::with(Setup { core_percent, ..setup() });
-    script.offer(0.02 * f64::from(core_percent), EVEN).run_on(s(2));
+    script.offer(0.01 * times * f64::from(core_percent), EVEN).run_on(s(2));
     script.world.checker.longest_delay = Duration::ZERO;
     for instance in [0, 1, 2, 0] {
         script.begin(Goal::Drain(InstanceId(instance))).run_on(s(1));
@@ -166,11 +166,18 @@ fn longest_delay_in_overloaded_moves(core_percent: u32) -> Duration {
     script.world.checker.longest_delay
 }
 
-// Known issue: journal/bug-shared-destination.md
 #[test]
-#[should_panic(expected = "a move handed an overload to a shared core")]
 fn an_overload_that_moves_to_a_shared_core_delays_no_packet_by_over_250_ms() {
-    let [whole, shared] = [100, 50].map(longest_delay_in_overloaded_moves);
+    let [whole, shared] = [100, 50].map(|it| longest_delay_in_overloaded_moves(it, 2.0));
     assert!(whole < ms(250), "{whole:?} on whole cores");
     assert!(shared < ms(250), "a move handed an overload to a shared core: {shared:?}, not {whole:?}");
+}
+
+/// A whole core would carry this, so it cannot be told from a rescale that crowds a machine for a while.
+// Known issue: journal/bug-shared-destination.md
+#[test]
+#[should_panic(expected = "a move handed a slighter overload to a shared core")]
+fn nor_does_one_that_a_whole_core_would_carry() {
+    let longest = longest_delay_in_overloaded_moves(50, 1.6);
+    assert!(longest < ms(250), "a move handed a slighter overload to a shared core: {longest:?}");
 }
