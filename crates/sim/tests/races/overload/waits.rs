@@ -58,6 +58,19 @@ fn a_rescale_that_crowds_its_sources_core_sheds_nothing() {
     script.finish();
 }
 
+/// It then has a backlog to work off, and a quarter for the move would overload it. And now and then its switches say that
+/// they are offered more than a whole core carries.
+#[test]
+fn nor_does_one_whose_source_is_nearly_full() {
+    let shed = [10, 20, 30].map(|after| {
+        let mut script = Script::with(setup());
+        script.open_quiet_flows(22_000).offer(0.9, EVEN).wait(s(1)).world.checker.allow_any_delay();
+        script.grow().wait(ms(after)).share_core(A, 50).wait(ms(450));
+        script.share_core(A, 100).wait(s(1)).shed()
+    });
+    assert_eq!(shed, [0; 3], "shed for a rescale that crowded its source's core");
+}
+
 /// What is shed, and the longest delay, if the source is left with a quarter of its core for good.
 fn crowd_a_source_for_good() -> (u64, Duration) {
     let mut script = Script::with(setup());
