@@ -64,9 +64,9 @@ pub struct Offered {
     pub at: Time,
     pub packets: Vec<(SlotId, u32)>,
     /// If any was shed: each packet that neither opens nor closes a connection, since a switch has no reason to treat
-    /// those unalike. A move may be far shorter than an interval, so each has its microsecond.
-    pub plain_sent: Vec<(SlotId, u16)>,
-    pub plain_shed: Vec<(SlotId, u16)>,
+    /// those unalike. A move may be far shorter than an interval, so each has its switch and its microsecond.
+    pub plain_sent: Vec<(SlotId, SwitchId, u16)>,
+    pub plain_shed: Vec<(SlotId, SwitchId, u16)>,
 }
 
 /// Gathers one shard's [`Shed`]s and [`Offered`]s.
@@ -86,12 +86,12 @@ impl Tally {
     }
 
     #[inline]
-    pub fn note_sent(&mut self, local: LocalSlot, flags: Flags, scheduled: Time) {
+    pub fn note_sent(&mut self, local: LocalSlot, flags: Flags, switch: SwitchId, scheduled: Time) {
         let (interval, offset_us) = self.interval(scheduled);
         let (slot, packets) = &mut interval.packets[usize::from(local.0)];
         *packets += 1;
         if is_plain(flags) {
-            interval.plain_sent.push((*slot, offset_us));
+            interval.plain_sent.push((*slot, switch, offset_us));
         }
     }
 
@@ -105,7 +105,7 @@ impl Tally {
     ) {
         let slot = self.shard.slot(local);
         let (interval, offset_us) = self.interval(span.first);
-        interval.plain_shed.extend(is_plain(flags).then_some((slot, offset_us)));
+        interval.plain_shed.extend(is_plain(flags).then_some((slot, switch, offset_us)));
         let at = interval.at;
         let shed =
             self.shed.entry((at, slot)).or_insert(Shed { slot, at, packets: 0, syns: 0, span, switch });

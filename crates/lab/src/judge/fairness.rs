@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ferry_wire::{SlotId, Time, WorkerId};
+use ferry_wire::{SlotId, SwitchId, Time, WorkerId};
 
 use super::{Case, ratio};
 use crate::check::{INTERVAL, Span};
@@ -12,8 +12,8 @@ use crate::report::Report;
 
 /// How much greater chance may make a moving slot's share of shed packets than the others', in standard deviations.
 const MOST_UNFAIRNESS: f64 = 4.0;
-/// A packet is compared with those that were sent within the same stretch of this length, and while the same slots of its
-/// worker were moving. A source sheds more of every slot from the moment of a plan, and only the planned would show that.
+/// A packet is compared with those that were sent to its switch within the same stretch of this length, and while the same
+/// slots of its worker were moving. A source sheds more of every slot from the moment of a plan, and only the planned would show that.
 const STRETCH_NS: u64 = 5_000_000;
 
 /// Packets sent and shed.
@@ -21,7 +21,7 @@ type Counts = [f64; 2];
 
 /// Over all of a source's moves, compares the packets of slots that were moving with its others of that time.
 pub(super) fn judge(case: &Case, report: &mut Report) {
-    let mut counts = BTreeMap::<(WorkerId, u64, usize), [Counts; 2]>::new();
+    let mut counts = BTreeMap::<(WorkerId, SwitchId, u64, usize), [Counts; 2]>::new();
     let changes = plans_and_closes(case);
     for offered in &case.recording.traffic.offered {
         let moving = moving_slots(case, Span::between(offered.at, offered.at + INTERVAL));
@@ -29,14 +29,15 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
             continue;
         }
         for (fate, packets) in [&offered.plain_sent, &offered.plain_shed].into_iter().enumerate() {
-            for &(slot, offset_us) in packets {
+            for &(slot, switch, offset_us) in packets {
                 let sent = offered.at + Duration::from_micros(offset_us.into());
                 let mut moves = moving.get(&slot).into_iter().flatten();
                 let source = moves.find(|(span, _)| span.includes(sent)).map(|&(_, source)| source);
                 let tenure = case.timeline.tenures(slot).iter().find(|it| it.span.includes(sent));
                 if let Some(worker) = source.or(tenure.map(|tenure| tenure.owner.worker)) {
                     let past = changes.get(&worker).map_or(0, |all| all.partition_point(|&at| at <= sent));
-                    let both = counts.entry((worker, sent.as_nanos() / STRETCH_NS, past)).or_default();
+                    let both =
+                        counts.entry((worker, switch, sent.as_nanos() / STRETCH_NS, past)).or_default();
                     both[usize::from(source.is_some())][fate] += 1.0;
                 }
             }
