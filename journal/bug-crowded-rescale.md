@@ -12,6 +12,8 @@ It came with the fix of [shared-core](bug-shared-core.md). A worker sheds once p
 ## Fix
 If a worker's queue began during a move, waits for a core lead to shedding only once packets have waited 450 ms, and not 110. That covers the delays that were seen at 2514181. The move has long since given way, down to 2% of the worker's time.
 
+Once the crowding was over, the source worked off its queue without a rest, and so gave the move a quarter of its time as if it were overloaded. At 90% that made it shed. Now only a worker that has been shed for gives that quarter, so moves are slower on one that catches up.
+
 A crowding that lasts longer still sheds, since without that packets waited for up to 20 s. Until it ends, a short one cannot be told from a long one, so no rule can both spare the first and keep 250 ms in the second. Time is the promise that gives way.
 
 ## Cost
@@ -19,7 +21,7 @@ If a worker loses part of its core during a move, for whatever reason, its packe
 That breaks the 250 ms where they held before this fix. A source at 80% that loses half its core for good delays packets by 531 ms and then sheds, against 190 ms with no move.
 
 ## Tests
-`a_rescale_that_crowds_its_sources_core_sheds_nothing` and `the_queue_of_a_source_that_stays_crowded_is_bounded` in `crates/sim/tests/races/overload/waits.rs`. Still failing there: `a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing` and `a_core_that_is_crowded_during_a_move_delays_no_packet_by_over_250_ms`.
+`a_rescale_that_crowds_its_sources_core_sheds_nothing`, `nor_does_one_whose_source_is_nearly_full` and `the_queue_of_a_source_that_stays_crowded_is_bounded` in `crates/sim/tests/races/overload/waits.rs`. Still failing there: `a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing` and `a_core_that_is_crowded_during_a_move_delays_no_packet_by_over_250_ms`.
 The real runs were not repeated.
 
 ## Known issue

@@ -16,17 +16,21 @@ The product has no way to treat them unalike: `Admission::offer` is not told the
 ## Fix
 The judge compares only packets that were sent while the same slots of their worker were moving. Its limit of four standard deviations is as it was.
 
-It still compares across switches, and by when a packet was due to be sent. A switch that runs late, or has another word for a moment, may shed more of a heavy flow, and the heaviest slots move first. To mend that, the runner must record each packet's switch.
+It also compared across switches, though one that has another word for a moment may shed more of a heavy flow, and the heaviest slots move first. Now the runner records each packet's switch, and the judge compares within one.
+
+It still goes by when a packet was due to be sent. One that is read after its slot has flipped is shed for the destination. In one invalid run, whose runner was seconds late, one worker's excess was 6.7% across switches and 10.4% within them, and three others' were below zero.
+To mend that, a switch must say for which worker it accepted or shed each packet.
 
 ## Cost
-None.
+Two more bytes for each packet that the runner records. A packet is left out if its switch was sent none for the worker's other slots in those 5 ms.
 
 ## Tests
-`a_share_that_changes_for_all_slots_alike_is_not_taken_for_unfairness` in `crates/lab/src/judge/tests/overload.rs`. Still failing there: `a_switch_that_sheds_more_of_all_its_slots_is_not_taken_for_unfairness`.
-The runs that showed it were not repeated, so it is not shown that either error was theirs.
+`a_share_that_changes_for_all_slots_alike_is_not_taken_for_unfairness` in `crates/lab/src/judge/tests/overload.rs`. There too: `a_switch_that_sheds_more_of_all_its_slots_is_not_taken_for_unfairness` and `the_same_excess_is_found_if_its_packets_go_through_eight_switches`.
+Still failing there: `what_a_late_switch_sheds_for_the_destination_is_not_taken_for_unfairness`.
+The runs that showed it were not repeated, so it is not shown that any of these errors was theirs.
 
 ## Known issue
-When an overloaded tier is scaled up, `ferry-lab run` may fail the run because moving slots shed a few percent more than the others. The judge can report that falsely if the switches shed different shares for a moment. No accepted packet is affected.
+When an overloaded tier is scaled up, `ferry-lab run` may fail the run because moving slots shed a few percent more than the others. The judge can report that falsely if a switch reads packets late, after their slots have moved. No accepted packet is affected.
 
 ## Review
 None of 18,000 fresh overloaded seeds shed unevenly. The change to the judge was read by someone who had not written it. The old rule failed a fair run, as the test shows.

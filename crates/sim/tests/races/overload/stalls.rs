@@ -81,6 +81,18 @@ fn a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog() {
     script.world.run_for(s(8)).unwrap_or_else(|violation| panic!("behind a fault's backlog: {violation}"));
 }
 
+/// Each gap ends the overload, so all is admitted until the worker has been busy for a tenth of a second again.
+// Known issue: journal/bug-stall-sheds.md
+#[test]
+#[should_panic(expected = "in an overload with gaps")]
+fn a_worker_that_keeps_stalling_in_a_steep_overload_has_a_bounded_queue() {
+    let mut script = Script::with(setup());
+    script.offer(4.0, EVEN).world.checker.allow_any_delay();
+    (0..15).for_each(|_| _ = script.wait(ms(200)).now(&[A], Harm::Freeze, ms(20)));
+    let longest = script.world.checker.longest_delay;
+    assert!(longest < s(1), "{longest:?} in an overload with gaps");
+}
+
 /// No ring holds its link's queue. If each got as much of the worker's time, the busiest link would bear all of the wait.
 #[test]
 fn full_rings_are_served_in_the_order_that_their_packets_came() {
