@@ -34,7 +34,7 @@ None.
 
 ## Tests
 Expected to fail: `a_new_connections_own_late_segments_do_reach_its_client` in `crates/flows/tests/slot/heirs.rs`, and `the_seed_in_which_an_heirs_connection_passes_a_backlog_passes` in `crates/sim/tests/seeds.rs`.
-That seed had been among those that must pass, for [late-word](bug-late-word.md). It now must fail in just this way, so the checks that follow that of losses no longer judge it.
+Since changes to shedding, seed 1000001900005096 takes another course from its first half second, and passes by chance. It is back among those that must pass, for [late-word](bug-late-word.md). The same changes have brought seed 1900000804 back to this bug, so the marked test now runs that. It too passes in the trial build.
 
 ## Known issue
 For `timeouts.inherited_ports` after an instance dies, its heir drops a server's segment of a new connection if the segment was so late that more than a window has passed since, through other switches. TCP has gone on without it, and the connection is not harmed. Have the router choose a switch by each flow's addresses and ports, as ECMP does.

@@ -60,11 +60,15 @@ impl Bench {
     }
 
     fn offer(&mut self, packets: usize) {
+        self.read(packets, self.now);
+    }
+
+    fn read(&mut self, packets: usize, arrived_at: Time) {
         let (source, destination) = ("10.0.0.1:1000".parse().unwrap(), "192.0.2.1:53".parse().unwrap());
         let packet = Packet { source, destination, transport: Transport::Udp, payload: &[0; 200] }.to_vec();
         let mut datagram = Vec::new();
         edge::write_vxlan(&mut datagram, self.ledger.table.config.edge.vni(Side::Tenants), [2; 6], &packet);
-        (0..packets).for_each(|_| self.switch.handle_edge(self.now, self.now, self.address, &datagram));
+        (0..packets).for_each(|_| self.switch.handle_edge(self.now, arrived_at, self.address, &datagram));
     }
 
     /// Offers some packets, and returns how many the switch sends. The worker may acknowledge them.
@@ -332,6 +336,33 @@ fn a_switch_that_was_frozen_spreads_its_backlog_out() {
     bench.now = bench.now + 2000 * MS;
     bench.offer(20_000);
     bench.spreads_out(20_000);
+}
+
+/// A packet comes in each millisecond. After a freeze of 2.4 s it reads five times as fast, and so for 600 ms.
+#[test]
+fn a_switch_that_is_slow_to_read_its_backlog_says_no_more_than_it_was_offered() {
+    let mut bench = Bench::new();
+    (0..100).for_each(|_| _ = bench.millisecond(1, true));
+    let mut arrived_at = bench.now;
+    bench.now = bench.now + MS * 2400;
+    let mut most = 0;
+    for _ in 0..3500 {
+        bench.now = bench.now + MS / 5;
+        if arrived_at + MS <= bench.now {
+            arrived_at = arrived_at + MS;
+            bench.read(1, arrived_at);
+        }
+        bench.switch.poll(bench.now, &mut bench.out);
+        for ((worker, _), datagram) in bench.out.datagrams.iter() {
+            if let Ok((Header::Bundle { demand, .. }, _)) = Header::read(datagram) {
+                most = most.max(demand.packets_per_s);
+                let (_, answer) = acknowledge(datagram, None, Duration::ZERO, u128::MAX);
+                bench.switch.handle_datagram(bench.now, worker, &answer);
+            }
+        }
+        bench.out.datagrams.clear();
+    }
+    assert!((900..1200).contains(&most), "it says that it is offered {most} packets a second");
 }
 
 #[test]
