@@ -51,7 +51,7 @@ impl Bench {
     }
 
     fn inherit(&mut self, epoch: Epoch) {
-        let (heir, _) = self.ledger.table.workers().next().unwrap();
+        let (heir, _) = self.ledger.table.workers().last().unwrap();
         let slots = (0..self.ledger.table.config.slots).map(SlotId).collect();
         self.ledger.apply(&Record::Inherited { epoch, heir, slots }, 0);
         let order =
@@ -338,16 +338,27 @@ fn a_switch_that_was_frozen_spreads_its_backlog_out() {
     bench.spreads_out(20_000);
 }
 
-/// A packet comes in each millisecond. After a freeze of 2.4 s it reads five times as fast, and so for 600 ms.
-#[test]
-fn a_switch_that_is_slow_to_read_its_backlog_says_no_more_than_it_was_offered() {
+/// The most that a switch says it is offered. A packet comes in each millisecond. After a freeze of 2.4 s it reads five
+/// times as fast, and so for 600 ms. So long into that, the slots may go to a worker that it has not heard of.
+fn most_said_after_a_freeze(heir_after_ms: Option<u32>) -> u32 {
     let mut bench = Bench::new();
     (0..100).for_each(|_| _ = bench.millisecond(1, true));
     let mut arrived_at = bench.now;
     bench.now = bench.now + MS * 2400;
     let mut most = 0;
-    for _ in 0..3500 {
+    for turn in 0..3500 {
         bench.now = bench.now + MS / 5;
+        if heir_after_ms.is_some_and(|after| turn == after * 5) {
+            let applicant = Applicant {
+                nonce: 1,
+                process: 1,
+                address: bench.address,
+                threads: 1,
+                formats: ferry_flows::FORMATS,
+            };
+            bench.ledger.apply(&Record::Joined { node: NodeId::Worker(WorkerId(1)), applicant }, 0);
+            bench.inherit(Epoch(2));
+        }
         if arrived_at + MS <= bench.now {
             arrived_at = arrived_at + MS;
             bench.read(1, arrived_at);
@@ -362,7 +373,22 @@ fn a_switch_that_is_slow_to_read_its_backlog_says_no_more_than_it_was_offered() 
         }
         bench.out.datagrams.clear();
     }
+    most
+}
+
+#[test]
+fn a_switch_that_is_slow_to_read_its_backlog_says_no_more_than_it_was_offered() {
+    let most = most_said_after_a_freeze(None);
     assert!((900..1200).contains(&most), "it says that it is offered {most} packets a second");
+}
+
+#[test]
+fn nor_does_it_to_a_worker_that_it_learns_of_meanwhile() {
+    let most = [5, 100].map(|after| most_said_after_a_freeze(Some(after)));
+    assert!(
+        most.iter().all(|most| (900..1200).contains(most)),
+        "it says that it is offered {most:?} packets a second"
+    );
 }
 
 #[test]
