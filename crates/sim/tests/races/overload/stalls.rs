@@ -44,6 +44,16 @@ fn a_core_that_stays_too_small_after_a_stall_is_shed_for() {
     }
 }
 
+/// If each fault made the whole queue a fault's, it would have to double again each time.
+#[test]
+fn so_is_one_whose_faults_keep_coming() {
+    let mut script = Script::with(setup());
+    script.share_core(A, 50).offer(0.7, EVEN).wait(ms(500)).world.checker.allow_any_delay();
+    (0..15).for_each(|_| _ = script.now(&[A], cut(&SWITCHES), ms(500)).wait(ms(1500)));
+    let longest = script.world.checker.longest_delay;
+    assert!(longest < s(4), "{longest:?} on a small core whose faults keep coming");
+}
+
 /// A slight overload would take seconds to make the queue half as long again as the stall left it.
 #[test]
 fn an_overload_that_follows_a_stall_soon_has_a_short_queue() {
