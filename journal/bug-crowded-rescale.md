@@ -33,3 +33,6 @@ The test that such a move gets no fixed share has a longer queue, so that it sti
 
 The marked test of the 250 ms now takes the worst of three moments, 10, 20 and 30 ms into the move, because at 20 ms alone the bound had come to hold by luck: 215 ms, against 372 at 25 and 599 at 30.
 A second reader found it stricter than before. It keeps the old moment and the limit, and the run with no move must keep the bound at all three.
+
+Moves do not starve without the fixed quarter, but they are slower. With 60,000 flows on a worker at 60 to 97%, some runs just after a freeze, a drain took 4 to 8 s where it had taken 3 to 5.
+SIGTERM took 4 to 12 s where it had taken 3 to 4. Two runs of ten shed, where seven had.

@@ -16,7 +16,7 @@ In the race, five such loads on a half or three quarters of a core wait 156 to 2
 For slighter overloads, a trial with no 450 ms at all gave 163 to 254 ms. It was not kept, since a rescale that crowds a machine would shed. A source could tell its destination that it was being shed for, but a destination with room that is crowded for a moment would then shed too.
 
 ## Cost
-None.
+A worker on a shared core that is offered more than a whole one carries is shed for sooner during a move.
 
 ## Tests
 `an_overload_that_moves_to_a_shared_core_delays_no_packet_by_over_250_ms` in `crates/sim/tests/races/overload/waits.rs`. Still failing there: `nor_does_one_that_a_whole_core_would_carry`, which sees about a second.
@@ -25,4 +25,5 @@ None.
 If slots move to a worker that shares its core, and bring it more than its share carries but less than a whole core would, accepted packets can wait for about a second before the switches shed enough, where 250 ms is promised. Give each worker a core of its own.
 
 ## Review
-Not reviewed. The unit test that a crowding move gets no fixed share offered twice a whole core. It now offers 90%, and expects the fixed share at twice.
+The unit test that a crowding move gets no fixed share offered twice a whole core. It now offers 90%, and expects the fixed share at twice.
+A second reader found that the old answer at twice was this very bug. The test asserts the old two answers at 90%, and now also that the worker sheds.

@@ -35,3 +35,6 @@ When an overloaded tier is scaled up, `ferry-lab run` may fail the run because m
 ## Review
 None of 18,000 fresh overloaded seeds shed unevenly. The change to the judge was read by someone who had not written it. The old rule failed a fair run, as the test shows.
 The new one only splits a stretch at a plan or a close, and leaves out no more than the parts in which all of a worker's packets were moving.
+
+Comparing within a switch was reviewed too. In a random model with 40,000 packets, an excess of 3% stood at 5.8 standard deviations across switches, 5.6 within 8, and 4.8 within 200.
+The judge no longer sees an excess of a slot that has a switch to itself. The scenarios that shed have eight switches at most.

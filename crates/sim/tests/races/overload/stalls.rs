@@ -103,6 +103,17 @@ fn a_worker_that_keeps_stalling_in_a_steep_overload_has_a_bounded_queue() {
     assert!(longest < s(1), "{longest:?} in an overload with gaps");
 }
 
+/// Nothing is shed for a queue that 15 ms of a core would clear, and this worker takes 300 ms to get those.
+// Known issue: journal/bug-stall-sheds.md
+#[test]
+#[should_panic(expected = "on a twentieth of a core")]
+fn the_queue_of_a_worker_that_has_a_sliver_of_a_core_stays_short() {
+    let mut script = Script::with(setup());
+    script.share_core(A, 5).offer(0.055, EVEN).world.checker.allow_any_delay();
+    let longest = script.wait(s(6)).world.checker.longest_delay;
+    assert!(longest < ms(250), "{longest:?} on a twentieth of a core");
+}
+
 /// No ring holds its link's queue. If each got as much of the worker's time, the busiest link would bear all of the wait.
 #[test]
 fn full_rings_are_served_in_the_order_that_their_packets_came() {
