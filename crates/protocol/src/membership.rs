@@ -114,7 +114,9 @@ impl Membership {
         if self.incarnation.is_some() && of != self.identity() {
             return self.handle_foreign(now, &order);
         }
-        self.leader = from;
+        if !matches!(order, Order::Gone(..)) {
+            self.leader = from;
+        }
         let changed = match order {
             Order::Table(table) if table.identity == of => self.replace(*table),
             Order::Changes { after, changes } if of == self.identity() => self.advance(after, &changes),
