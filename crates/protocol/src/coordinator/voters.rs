@@ -89,8 +89,7 @@ impl Reconfiguration {
         self.look_at = office.now + LOOK_EVERY;
         self.expire(office, records);
         let table = &office.ledger.table;
-        let is_done = |id| office.watch.departure(id, office.ledger) == Some(Departure::Done);
-        let left = table.switches().map(|(id, _)| id).filter(|&id| is_done(id) && !table.has_voter(id));
+        let left = table.switches().map(|(id, _)| id).filter(|&id| office.watch.has_left(id, office.ledger));
         records.extend(left.map(|switch| Record::SwitchLeft { switch }));
 
         match &table.next_voters {

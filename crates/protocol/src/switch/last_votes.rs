@@ -23,10 +23,13 @@ pub struct LastVotes {
 struct Reliance {
     /// When this switch's last vote ends, by the worker's clock.
     vote_ends: Time,
-    /// Since when each of its requests has said that no leader renews it.
+    /// Since when each of its requests has said that it has a lease, and that no leader renews it.
     unled_since: Option<Time>,
     /// When it last had a lease and no leader, unless it has since done with other switches' votes.
     needed_at: Option<Time>,
+    has_lapsed: bool,
+    /// When its lease came back by votes. It relies on them until it is clear whether a leader's renewal follows.
+    revived_at: Option<Time>,
 }
 
 /// What a request says of the asker's lease.
@@ -49,12 +52,16 @@ impl LastVotes {
         if votes {
             worker.vote_ends = worker.vote_ends.max(asked.at + pace.lease);
         }
+        // A lapsed lease shows nothing: this vote may be unable to bring it back, and a leader may be refusing to.
+        let has_lease = !asked.left.is_zero();
+        let is_revived = std::mem::replace(&mut worker.has_lapsed, !has_lease) && has_lease;
         // One request is not enough: a short lease runs low between two writes of a sound leader.
-        worker.unled_since = worker.unled_since.or(Some(now)).filter(|_| asked.is_unled);
+        worker.unled_since = worker.unled_since.or(Some(now)).filter(|_| asked.is_unled && has_lease);
         let has_no_leader = worker.unled_since.is_some_and(|since| now - since >= pace.lease_round());
-        // A leader's renewal settles nothing: that leader may be gone again before this switch has resigned. Nor does
-        // a lapsed lease, which this vote may be unable to bring back.
-        if has_no_leader && !asked.left.is_zero() {
+        let revived_at = is_revived.then_some(now).or(worker.revived_at);
+        worker.revived_at = revived_at.filter(|_| asked.is_unled && !has_no_leader);
+        // Past that, a leader's renewal settles nothing: that leader may be gone again before this switch has resigned.
+        if has_no_leader {
             let is_spared = !votes && asked.at + asked.left > worker.vote_ends;
             worker.needed_at = (!is_spared).then_some(now);
         }
@@ -63,6 +70,8 @@ impl LastVotes {
 
     /// The workers that may need its vote, each with when it last showed that.
     pub fn reliant(&self) -> impl Iterator<Item = (Owner, Time)> {
-        self.workers.iter().filter_map(|(&owner, worker)| Some((owner, worker.needed_at?)))
+        self.workers
+            .iter()
+            .filter_map(|(&owner, worker)| Some((owner, worker.needed_at.max(worker.revived_at)?)))
     }
 }
