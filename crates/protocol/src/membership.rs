@@ -231,7 +231,9 @@ impl Membership {
         let is_new = !self.applicant.is_withdrawn();
         if is_new {
             // With no table it claims no version, so a leader that takes this for a request replaces no life by it.
-            (self.applicant, self.table, self.join_at) = (self.applicant.withdrawn(), None, now);
+            (self.applicant, self.table) = (self.applicant.withdrawn(), None);
+            // This may be its last turn.
+            self.ask_to_join(now);
         }
         is_new
     }
@@ -269,6 +271,11 @@ impl Membership {
         self.messages.push((NodeId::Coordinator(to), None, Message::Answer(token, answer)));
     }
 
+    fn ask_to_join(&mut self, now: Time) {
+        self.join_at = now + JOIN_RETRY;
+        self.broadcast(Report::Join(self.applicant, self.version()));
+    }
+
     fn broadcast(&mut self, report: Report) {
         let all = (0..self.coordinators).map(|id| NodeId::Coordinator(CoordinatorId(id)));
         let message = Message::Report(self.identity(), report);
@@ -277,8 +284,7 @@ impl Membership {
 
     pub fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         if self.incarnation.is_none() && now >= self.join_at {
-            self.join_at = now + JOIN_RETRY;
-            self.broadcast(Report::Join(self.applicant, self.version()));
+            self.ask_to_join(now);
         }
         out.events.append(&mut self.events);
         out.messages.append(&mut self.messages);

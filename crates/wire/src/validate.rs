@@ -14,6 +14,7 @@ use crate::{Config, Side, WorkerId};
 
 const MAX_SLOTS: u32 = 1 << 18;
 pub const MAX_SWITCHES: u16 = 4096;
+pub const MIN_LEASE: Duration = Duration::from_millis(500);
 pub const MAX_PUBLIC_ADDRESSES: usize = 16_384;
 const MAX_TIMEOUT: Duration = Duration::from_hours(7 * 24);
 pub const MAX_LEASE: Duration = Duration::from_secs(600);
@@ -194,7 +195,7 @@ impl Limits {
 
 impl Timing {
     pub fn validate(&self) -> Checked {
-        within("lease", self.lease, Duration::from_millis(500)..=MAX_LEASE)?;
+        within("lease", self.lease, MIN_LEASE..=MAX_LEASE)?;
         // With less, an ordinary queue on the way to a next hop would be enough to reorder packets.
         within(
             "hold_deadline",

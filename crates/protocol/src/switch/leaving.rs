@@ -7,6 +7,7 @@ use std::time::Duration;
 use ferry_wire::Time;
 use ferry_wire::event::Event;
 use ferry_wire::message::Departure;
+use ferry_wire::validate::MIN_LEASE;
 
 use super::Switch;
 use super::last_votes::LastVotes;
@@ -98,13 +99,15 @@ impl Switch {
     pub(super) fn poll_leaving(&mut self, now: Time) -> Time {
         self.advance_departure(now);
         let Some(leaving) = &mut self.leaving else { return Time::NEVER };
-        leaving.joins_by.take_if(|_| self.life.is_some());
+        // Its time may be over before its patience is, or while it is frozen. It may know of no lease.
+        let exits_by = leaving.gives_up_at(MIN_LEASE);
         if let Some(by) = &mut leaving.joins_by {
+            *by = exits_by.min(*by);
             if now + WITHDRAWAL < *by {
                 return now + (*by - now - WITHDRAWAL);
             }
             if self.membership.withdraw(now) {
-                *by = now + WITHDRAWAL;
+                *by = exits_by.min(now + WITHDRAWAL);
             }
         }
         leaving.joins_by.take_if(|&mut by| now >= by);
@@ -121,7 +124,8 @@ impl Switch {
         let has_had_packets = std::mem::replace(&mut leaving.steered, self.counts.steered) != leaving.steered;
         // A lull counts only while the switch would have taken packets.
         let awaits_voters = leaving.departure == Departure::Draining && !self.membership.table().has_voters();
-        if has_had_packets || leaving.joins_by.is_some() || awaits_voters {
+        let has_just_joined = leaving.joins_by.take().is_some();
+        if has_had_packets || has_just_joined || awaits_voters {
             leaving.busy_at = now;
         }
         let is_drained = now - leaving.busy_at >= leaving.quiet || leaving.is_closed(now);
