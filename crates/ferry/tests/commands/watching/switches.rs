@@ -70,3 +70,35 @@ fn a_switch_leaves_with_nothing_in_its_store_and_any_other_may_come() {
         status.contains("0 of 3 voters in reach, and 2 needed") && status.contains("traffic may stop")
     });
 }
+
+#[test]
+fn a_switch_that_hears_no_worker_says_why_it_is_not_ready() {
+    let scene = Scene::new("[local]\ninstances = 1\nspares = 0\ncoordinators = 1");
+    let readiness = format!("http://{}/readyz", scene.layout.metrics(Process::Switch(SwitchId(0))));
+    eventually("it is ready", || curl(&[&readiness]).0 == 200);
+
+    // With the coordinator running the worker would be fenced, and the switch would have none to miss.
+    let stopped = ["coordinator-0", "instance-0"];
+    stopped.iter().for_each(|process| scene.signal(process, Signal::SIGSTOP));
+    let reason = "the tier has no voters yet, or this switch hears no worker\n";
+    eventually("it is not ready", || curl(&[&readiness]) == (503, reason.into()));
+
+    stopped.iter().rev().for_each(|process| scene.signal(process, Signal::SIGCONT));
+    eventually("it is ready again", || curl(&[&readiness]).0 == 200);
+}
+
+#[test]
+fn the_status_says_what_a_silent_switch_will_cause_until_it_is_forgotten() {
+    let scene = Scene::new("switches = 3\n[local]\ninstances = 1\nspares = 0\ncoordinators = 1");
+    let warning = "WARNING: while a switch is silent no UDP flow ends, so new UDP and DNS will be refused";
+    scene.await_voters(&[0, 1, 2]);
+    scene.signal("switch-2", Signal::SIGKILL);
+    eventually("the status warns", || {
+        let status = scene.shell.ok("status");
+        let names_it =
+            status.lines().any(|line| line.contains("switch 2 at") && line.contains("is unreachable"));
+        names_it && status.contains(warning) && status.contains("start it, or `ferry forget` it")
+    });
+    scene.shell.ok("forget 2");
+    eventually("it warns no more", || !scene.shell.ok("status").contains(warning));
+}
