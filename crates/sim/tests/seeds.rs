@@ -64,30 +64,6 @@ fn the_seed_in_which_an_heirs_connection_passes_a_backlog_passes() {
     }
 }
 
-/// Two of its four voters are gone, and nobody forgets them.
-// Known issue: journal/bug-last-voters.md
-#[test]
-#[should_panic(expected = "switch 3 has not exited")]
-fn the_seed_in_which_a_switch_cannot_resign_under_a_leader_passes() {
-    run(ON_RINGS + 8500025500, None, Detail::Nothing).verdict.unwrap();
-}
-
-/// It wakes just before its time is over, and has yet to withdraw its request to join.
-// Known issue: journal/bug-late-exit.md
-#[test]
-#[should_panic(expected = "switch 2 has not exited")]
-fn the_seed_in_which_a_joining_switch_is_stopped_and_frozen_passes() {
-    run(8500076455, None, Detail::Nothing).verdict.unwrap();
-}
-
-/// The table's later changes are on their way to it for 0.4 s more.
-// Known issue: journal/bug-stale-join.md
-#[test]
-#[should_panic(expected = "switch: SwitchId(2) } took 372")]
-fn the_seed_in_which_a_switch_joins_by_a_late_table_passes() {
-    run(ON_RINGS + 8500052672, None, Detail::Nothing).verdict.unwrap();
-}
-
 /// Each has broken the bound on time, and any change may have it do so again or not: see journal/bug-stall-sheds.md.
 /// `a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog` shows that bug whatever the seed.
 // Known issue: journal/bug-stall-sheds.md

@@ -511,6 +511,24 @@ fn a_flow_is_kept_for_a_reply_at_a_new_switch_though_older_rosters_keep_coming()
     end_with_no_refusal(script);
 }
 
+/// The forgotten switch is still a voter, and so could come back with no other knowing.
+// Known issue: journal/bug-kept-udp.md
+#[test]
+#[should_panic(expected = "a forgotten voter keeps flows from ending")]
+fn flows_go_on_ending_though_the_leader_is_lost_just_after_a_switch_was_forgotten() {
+    let script = &mut quiet();
+    script.wait(s(1)).now(&SWITCHES[2..], Harm::Crash, FOR_GOOD).world.traffic.switches = vec![SwitchId(0)];
+    script.wait(s(2)).at(Cue::VotersProposed, Site::Log, Harm::Crash, FOR_GOOD);
+    script.request(Request::Forget { switch: SwitchId(2), key: None }).wait(s(1));
+    assert!(script.world.ledger().table.switch(SwitchId(2)).is_none());
+    let is_refused = |_: &u32| {
+        let flow = script.world.traffic.open(SLOT, true, false);
+        script.run_on(ms(200));
+        !script.world.traffic.is_answered(flow)
+    };
+    assert!((0..60).filter(is_refused).count() == 0, "a forgotten voter keeps flows from ending");
+}
+
 /// Its roster is too long for one datagram on the narrowest path.
 #[test]
 fn flows_go_on_ending_with_no_leader_though_the_new_switch_has_the_highest_id() {
@@ -519,4 +537,12 @@ fn flows_go_on_ending_with_no_leader_though_the_new_switch_has_the_highest_id() 
     script.now(&[A], Harm::Narrow(BASE_MTU), FOR_GOOD).wait(s(11));
     script.now(&[A, B, C], cut(&COORDINATORS), s(600)).world.add_switch(SwitchId(MAX_SWITCHES - 1));
     assert_eq!(refused(script.wait(s(1))), 0, "of 60 new flows");
+}
+
+/// Only the switches can renew A, and none of them knows yet that the path to it has narrowed.
+#[test]
+fn and_no_lease_is_lost_for_the_length_of_that_roster() {
+    let script = &mut Script::silent(Setup { idle_switches: 3..MAX_SWITCHES, ..Setup::plain(1) }, 0);
+    script.wait(s(1)).now(&[A], cut(&COORDINATORS), s(600)).world.add_switch(SwitchId(MAX_SWITCHES - 1));
+    script.wait(s(3)).now(&[A], Harm::Narrow(BASE_MTU), FOR_GOOD).wait(s(4)).end_with_no_lapse();
 }
