@@ -23,7 +23,8 @@ Until then the spare may have been told, wrongly, that there is no other switch.
 
 A switch that is told to exit as it joins, and gets no answer, **withdraws** its request for the last 0.3 s of its 3 s, and takes no table from then on. It has had no life with that nonce, so it has no packet.
 Every coordinator remembers the nonce, until 17 later processes of that switch have withdrawn too, and beyond that while it is listed. If the log lists it, then or later, that life counts as done, and leaves the voters and the table as any other does.
-If the word is lost, or only coordinators that then start again have heard it, it is a dead switch like any other. So is an earlier life of it that had crashed, and was never replaced.
+A coordinator that has heard that, or that a switch is done, and sees it stay listed for a quarter of a lease, tells the other coordinators through one running switch after another (`coordinator/farewells.rs`).
+If no coordinator hears the word, or only those that then start again, it is a dead switch like any other. So is an earlier life of it that had crashed, and was never replaced.
 
 `ferry status` and `FerrySwitchUnreachable`, which now pages after 30 s, say what a silent switch will cause and what to do.
 
@@ -54,9 +55,9 @@ neighbours and new connections, and both of those rank lower. Three more ideas f
 
 A new switch has the same trouble if all the others and a worker that serves are silent. They may be running beyond a partition, where that worker ends flows whose packets the new switch would be keeping.
 
-The wait for a voter that is not listed stays too. It needs the leader to be lost, to the worker and to all its switches, between a `ferry forget` and the adoption of the next voters. Two ways out were weighed, and neither was built.
+The wait for a voter that is not listed stays too. It needs the leader to be lost, to the worker and to all its switches, between a `ferry forget` and the adoption of the next voters. Three ways out were weighed, and none was built.
 If a voter that comes back waited as a newcomer does, an old id would no longer start a tier whose other switches are dead. If the new voters were adopted in the batch that forgets, a leader that died
-as it told the switches could leave no majority in either set, and so stop all traffic.
+as it told the switches could leave no majority in either set, and so stop all traffic. If such a voter were not listed again until it had lost its vote, it could carry nothing while the voters cannot change.
 
 ## Cost
 A switch that is told to exit as it joins waits 2.7 s for its table, and not 3. A withdrawal is a request to join with no threads, so no layout changes. A leader of an earlier build takes it for one more request, which replaces no life, and may leave the switch listed as before.
@@ -64,7 +65,8 @@ Under such a leader, a switch that would have got its table in the last 0.3 s no
 A new switch is ready one broadcast of the table later. It is not ready at all while the leader is out of touch with every other switch and with any one worker that serves. If those switches are dead, the tier carries nothing
 until they are forgotten or one of them starts again, where before the new switch took over at once.
 A switch's renewal has two new fields, and an offer one. A roster takes a bit for each id up to the highest, and goes with a lease only while the asker's table is behind.
-With ids above about 3,000 that lease no longer fits the narrowest path. It goes in pieces once the path is known to be narrow, and is lost until then.
+With ids above about 3,000 that lease no longer fits the narrowest path. It goes in pieces once the path is known to be narrow, and is lost until then, which got a live instance fenced in a race. So such a lease is now sent twice, the second time with no roster.
+To pass a last word on takes two new messages, `Order::Gone` and `News::Gone`. No other layout changes, and a build without them counts them as rejected and keeps its connection (read, and not run).
 While a voter is not listed, the watermark of a worker that hears no leader falls back to the last time that it did, where before it stood still.
 
 ## Tests
@@ -82,13 +84,17 @@ While a voter is not listed, the watermark of a worker that hears no leader fall
   `a_withdrawal_takes_out_only_the_life_that_it_names_though_it_overtakes_the_request` and `a_withdrawal_is_not_undone_by_those_of_other_processes` in `crates/protocol/tests/rules/coordinator.rs`.
 - The two runs: `but_beside_a_frozen_one_the_same_flows_are_all_live` in `crates/sim/tests/races/watermark.rs`.
 - Expected to fail: `udp_flows_go_on_opening_beside_a_dead_switch` and `or_the_others_and_an_instance_that_serves` in `crates/sim/tests/races/watermark.rs`.
-- Expected to fail: `nor_does_one_whose_withdrawal_is_lost` in `crates/sim/tests/races/switches.rs`. Seed 1000008500003286 showed that. There a follower had heard the withdrawal, and might have passed it on: that has not been tried. A switch that nobody hears cannot be told from one that died.
+- Passing it on: `nor_does_one_whose_withdrawal_only_a_follower_hears` in `crates/sim/tests/races/switches.rs` and `a_switch_whose_last_word_only_a_follower_hears_is_taken_out` in `crates/sim/tests/races/switches.rs`.
+- High ids: `and_no_lease_is_lost_for_the_length_of_that_roster` in `crates/sim/tests/races/watermark.rs`.
+- Expected to fail: `nor_does_one_whose_withdrawal_is_lost` in `crates/sim/tests/races/switches.rs`. So does seed 1000008500030922, whose only coordinator is cut off. A switch that nobody hears cannot be told from one that got its table and died.
+  To go on withdrawing until it is answered would make that rarer. But then a switch that finds no coordinator would take its whole drain timeout to exit, and not 3 s, so that was not built.
+- Expected to fail: `flows_go_on_ending_though_the_leader_is_lost_just_after_a_switch_was_forgotten` in `crates/sim/tests/races/watermark.rs`.
 - Expected to fail, for TCP: `tcp_goes_on_opening_beside_a_dead_switch` in `crates/flows/tests/slot/overdue.rs`. Its [times were measured](bug-silent-switch.md#cost).
 
 On the shipped program the case `leaderless-udp` opened 1,800 of 3,600 flows, and now opens all. `kept-udp` shows what is left.
 
 ## Known issue
-While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Nor does a TCP connection end that was not seen to close, or a tenant's that never opened, so new TCP is refused too once those have taken the rest: at Harborline's rates after an hour if one SYN in a hundred is never answered, and after a quarter of an hour if one in twenty is. A scan brings that nearer. A switch that is stopped as it joins counts as dead too, if the leader does not hear its last word. Start the switch again, or `ferry forget` it. An instance that hears no leader keeps its flows likewise, if it last heard that a switch which has left or been forgotten is still a voter. And if every switch is dead or cut off from the leader, and so is an instance that serves, or that one is frozen, a switch with a new id does not become ready: start it with an old one's id and address, or `ferry forget` the old ones if they are dead. With switch ids above about 3,000, an instance whose table is behind loses its leases on a narrow path until that is known to be narrow: keep ids low. If the log's disks are put back to old copies, a switch that remembers more and that no coordinator hears can hide a new switch from an instance, which may then end and remap a UDP flow whose packets wait there: use `ferry restore`.
+While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Nor does a TCP connection end that was not seen to close, or a tenant's that never opened, so new TCP is refused too once those have taken the rest: at Harborline's rates after an hour if one SYN in a hundred is never answered, and after a quarter of an hour if one in twenty is. A scan brings that nearer. A switch that is stopped as it joins counts as dead too, if no coordinator hears its last word. Start the switch again, or `ferry forget` it. An instance that hears no leader keeps its flows likewise, if it last heard that a switch which has left or been forgotten is still a voter. And if every switch is dead or cut off from the leader, and so is an instance that serves, or that one is frozen, a switch with a new id does not become ready: start it with an old one's id and address, or `ferry forget` the old ones if they are dead. If the log's disks are put back to old copies, a switch that remembers more and that no coordinator hears can hide a new switch from an instance, which may then end and remap a UDP flow whose packets wait there: use `ferry restore`.
 
 ## Review
 The review of silent-switch found it, and made the fix. A second reader found no way to end a flow whose packet is in a switch that its worker does not know of. Races tried a newcomer that only one switch knows of,
@@ -97,7 +103,7 @@ The one lasting wait that was found is under Cost. It is new with the fix and no
 
 The rosters and the rule for spares came later, and had a second reader of their own. Two races ended a live flow whose reply waited in a new switch. Both came with the rule for spares, and both are mended.
 A third reader found no fault in those two mends, by reading, and wrote no race for them. Each only lowers the watermark. The edits to tests add cases and take none away.
-What the Known issue says of high ids and of old copies is reasoned, and no test shows it.
+What the Known issue says of old copies is reasoned, and no test shows it.
 
 - A spare got its table just before the offer. The offer's roster was then no news, and the table's took effect only at the next tick, up to 20 ms later. The move was over by then, and the client's next packet found its flow due.
 - A switch that the spare had never heard of became a voter, was forgotten, and came back while the offer was on its way. The offer's roster did not list it. That stopped the watermark, but where the old switches' word had already put it.

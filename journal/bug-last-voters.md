@@ -14,13 +14,19 @@ that can be spared still exits on time, and two cannot each count on the other. 
 
 The first form of this kept a switch for ever in 4 of 1,200 seeds. In one, no lease could be revived even with its vote. In the others a lease of 500 ms ran low between two writes of a sound leader, and so seemed to have none. Neither now counts.
 
+In seed 1000008500025500 a switch stayed under a leader. That leader heard too few switches to revive a lapsed lease. Votes then did, and for 0.2 s the worker had a lease that no leader had renewed. The time without a lease
+counted as time without a leader, so one request bound the switch for five leases. Now a lease that has come back binds it only until the leader's renewal, if that comes within a round.
+
+A voter that gave up used to stay listed, though it had told the coordinators that it was done. So a leader that came back took it for silent, and with half of the voters so, revived no lease until an operator forgot them.
+Now the leader takes it out, as `ferry forget` would, if it has itself heard that word and the switch doubted no worker. A switch that was ahead of the log keeps whoever heard it from leading, as before.
+
 **A vote cannot safely outlive its switch** instead, as a farewell that lets the others count it or do without it. Let two of three switches say farewell with the log down, exit, start again and join a new leader, while the third and a worker
 are cut off. The leader hears just what it would if those two had crashed, and the third and the worker had died, since a switch keeps nothing on disk. In that run it must name heirs, so it does in this one, beside a worker that still has its lease.
 `ferry forget` in place of the restart does the same. It would be safe only if heirs waited for every silent switch whenever most of the others had restarted or been forgotten, which gives up promise 4 in a commoner fault. That was reasoned, and not built.
 
 **What is left:**
 
-- A switch that is killed has crashed, and nothing tells that from a partition with a leader behind it.
+- A switch that is killed has crashed, and nothing tells that from a partition with a leader behind it. The same goes for one whose last word the next leader did not hear.
 - The unit kills it after five minutes, so under systemd a longer outage is only put off. The review says why there is a limit.
 - A switch whose log is lost exits as before, since it could never resign.
 - A switch that has heard no worker with a lease for five leases exits, or else one whose tier has been shut down, or that is cut off from all of it, never would.
@@ -48,9 +54,8 @@ A lease that needs such a switch is renewed with about half of it left, and not 
 - `switches_that_are_all_stopped_with_no_leader_exit_once_the_workers_are_gone` in `crates/sim/tests/races/switches.rs`
 - `a_switch_does_not_stay_to_resign_through_a_log_that_is_lost` in `crates/sim/tests/races/switches.rs`
 - `a_switch_holds_up_its_host_for_a_limited_time_and_never_the_log` in `crates/ferry/tests/commands/units.rs`
-
-In seed 1000008500025500 a switch stayed under a leader, and had not exited 12 s after the healing. Two of the four voters were gone, so it could not resign. Why a worker still seemed to need its vote was not traced, and no fix has been tried.
-`the_seed_in_which_a_switch_cannot_resign_under_a_leader_passes` in `crates/sim/tests/seeds.rs` is expected to fail.
+- `nor_for_one_that_has_come_back_just_ahead_of_a_leaders_renewal` in `crates/sim/tests/races/switches.rs`
+- `it_returns_with_the_leader_though_those_switches_are_not_back` in `crates/sim/tests/races/switches.rs`
 
 Expected to fail:
 
@@ -58,7 +63,7 @@ Expected to fail:
 - `traffic_returns_after_a_long_cut_from_switches_that_were_stopped_with_no_leader` in `crates/sim/tests/races/switches.rs`
 
 ## Known issue
-While no coordinator leads, a switch that has had SIGTERM stays if its vote is needed. If half of the switches or more end all the same, all traffic stops, also through the switches that still run, until one leads again, and it can stay stopped until they are back or forgotten. That happens if a supervisor kills them, as the systemd unit does after five minutes, if the log is lost, or if for five leases they hear no instance that has a lease. A switch can also stay under a leader, while half of the voters are dead: `ferry forget` those. Stop no switch during an outage of the log.
+While no coordinator leads, a switch that has had SIGTERM stays if its vote is needed. If half of the switches or more end all the same, all traffic stops, also through the switches that still run, until one leads again. That happens if a supervisor kills them, as the systemd unit does after five minutes, if the log is lost, or if for five leases they hear no instance that has a lease. If they were killed, or the next leader did not hear them go, it can stay stopped until they are back or forgotten. Stop no switch during an outage of the log.
 
 ## Review
 Two ways were found in which a switch did not exit.

@@ -1,6 +1,6 @@
 # late-exit: a switch that cannot finish resigning exits later than its drain timeout and five leases
 
-**Partly mended.**
+**Mended.**
 
 ## How it showed
 In seeds 220000508300000558, 220000508300000704 and 220000508300000710 a switch had not exited 12 s after the faults had healed. That was its drain timeout and five leases, which D66 [promises](../docs/promises.md). The first seed has true clocks.
@@ -14,21 +14,21 @@ With the default lease it could fail a switch that was on time by a clock 4% slo
 ## Fix
 The switch wakes to give up 5 ms before its time is over.
 
+A switch that had yet to join kept no such time. If it woke from a freeze it still spent 0.3 s on [withdrawing its request](bug-kept-udp.md), even if it had found its table and given up in that same turn.
+And its 3 s of patience are more than a short drain timeout and five short leases. Now both end by its drain timeout and five of the shortest leases, since it may know of no other. If that is past, it withdraws once, and exits.
+
 The check gives each switch its drain timeout and five leases from its signal, by its host's clock, and looks every 20 ms. One that was frozen until the healing has 20 ms to wake.
 That is the clock by which a service manager times it. To allow for a clock a tenth slow, the switch would have to give up nearly 4 s sooner at the defaults, and lose packets that it could have delivered.
 A switch that [stays for its vote](bug-last-voters.md) has the 12 s from the healing that it had before.
 
 ## Cost
 A switch that gives up does so 5 ms to an eighth of a lease sooner. A host that takes over 5 ms to wake it and end the process is late by the rest. The shipped program was not timed.
+A withdrawal that is sent only once is likelier to be lost, as when the freeze has broken the connections. The switch then stays listed, as a dead one does. At the defaults that takes a freeze of half a minute.
 
 ## Tests
 `and_exits_within_its_drain_timeout_and_five_leases` in `crates/sim/tests/races/switches.rs` fails without the fix. The three seeds are in `failed-seeds.txt`.
 
-Expected to fail: `the_seed_in_which_a_joining_switch_is_stopped_and_frozen_passes` in `crates/sim/tests/seeds.rs`. A switch that wakes with no table still spends 0.3 s on [withdrawing its request](bug-kept-udp.md). To skip that would leave it listed, which is worse.
-Seeds 1000008500038191 and 1000008500068592 look the same.
-
-## Known issue
-A switch that has had SIGTERM while it joins, and is then frozen, can exit up to 0.3 s later than `--drain-timeout` and five leases, or than its waking. It has no packets, so a supervisor that kills it loses none, but it may stay listed: `ferry forget` it.
+`so_does_one_that_is_frozen_as_it_joins_and_it_is_taken_out` in `crates/sim/tests/races/switches.rs` and `and_one_that_is_never_answered_though_its_time_is_shorter_than_its_patience` in `crates/sim/tests/races/switches.rs` are for one that has yet to join.
 
 ## Review
 A second reader joined the fix with that of last-voters. Together they would have left a switch that stays with a timer in the past, so that it never slept: it now sets none.
