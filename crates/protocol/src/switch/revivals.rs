@@ -42,9 +42,9 @@ impl Revivals {
 
     /// Another voter that has started again waits too, and this switch must not get a worker fenced for that.
     pub fn follow_lives(&mut self, now: Time, own: Incarnation, table: &Table) {
-        let latest = table.switches().map(|(id, member)| (member.incarnation, id)).max();
-        if let Some((life, id)) = latest.filter(|&(life, _)| life > own.max(self.latest_life.0)) {
-            self.latest_life.0 = life;
+        let known = own.max(self.latest_life.0);
+        for (id, member) in table.switches().filter(|(_, member)| member.incarnation > known) {
+            self.latest_life.0 = self.latest_life.0.max(member.incarnation);
             if table.has_voter(id) {
                 self.latest_life.1 = now + with_drift(table.config.timing.lease) + Pace::new(table).report();
             }
@@ -124,4 +124,34 @@ impl Revivals {
 /// The table's owner of a slot that has since been inherited.
 fn predecessor(table: &Table, held: Holding) -> Option<Owner> {
     table.slots.get(held.slot.index()).filter(|it| it.lineage < held.lineage).map(|it| it.owner)
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::log::Record;
+    use ferry_wire::table::Applicant;
+    use ferry_wire::{ConfigFile, NodeId, SwitchId};
+
+    use super::*;
+    use crate::coordinator::Ledger;
+
+    #[test]
+    fn a_voters_new_life_is_waited_for_though_a_new_switch_joins_in_the_same_write() {
+        let waits_after = |joins: &[u16]| {
+            let mut ledger = Ledger::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+            let (address, formats) = (([127, 0, 0, 1], 1).into(), ferry_flows::FORMATS);
+            let applicant = Applicant { nonce: 0, process: 0, address, threads: 1, formats };
+            let join = |id| Record::Joined { node: NodeId::Switch(SwitchId(id)), applicant };
+            let voters = Record::VotersProposed { switches: [0, 1].map(SwitchId).into() };
+            let start = [join(0), join(1), voters, Record::VotersAdopted];
+            start.into_iter().chain(joins.iter().copied().map(join)).for_each(|it| ledger.apply(&it, 0));
+
+            let (table, mut revivals) = (&ledger.table, Revivals::default());
+            revivals.follow_lives(Time::ZERO, table.switch(SwitchId(1)).unwrap().incarnation, table);
+            let standing = Standing { lapsed: true, answered: true, newest: None };
+            revivals.handle_ask(Time::ZERO, Owner::default(), standing, true, table);
+            revivals.keeps_waiting(Time::ZERO, Owner::default())
+        };
+        assert_eq!([waits_after(&[2]), waits_after(&[2, 0]), waits_after(&[0, 2])], [false, true, true]);
+    }
 }
