@@ -546,3 +546,17 @@ fn and_no_lease_is_lost_for_the_length_of_that_roster() {
     script.wait(s(1)).now(&[A], cut(&COORDINATORS), s(600)).world.add_switch(SwitchId(MAX_SWITCHES - 1));
     script.wait(s(3)).now(&[A], Harm::Narrow(BASE_MTU), FOR_GOOD).wait(s(4)).end_with_no_lapse();
 }
+
+/// So A has leases, and no roster that names the new switch. The flow's time runs out meanwhile.
+#[test]
+fn nor_does_a_lease_without_it_end_a_flow_whose_reply_waits_at_the_new_switch() {
+    let new = SwitchId(MAX_SWITCHES - 1);
+    let script = &mut Script::silent(Setup { idle_switches: 3..MAX_SWITCHES, ..Setup::plain(1) }, 0);
+    script.wait(s(3)).world.traffic.switches = vec![SwitchId(1)];
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(300)).now(&[A], cut(&[&COORDINATORS[..], &[switch(new.0)]].concat()), s(6));
+    script.now(&[A], Harm::Narrow(BASE_MTU), FOR_GOOD).world.add_switch(new);
+    script.wait(ms(1200)).world.traffic.talk_through(flow, SERVER, new);
+    assert_eq!(script.wait(s(8)).counter(switch(new.0), "packets_total"), 1);
+    end_with_no_refusal(script);
+}
