@@ -85,3 +85,7 @@ It was tried once each on real processes, with three switches, 50 connections an
 | all | the instances end | Two had stayed, and exited 10 s later. |
 | all | SIGINT, or `ferry down` | Two had stayed, and ended at once. |
 | two, with the log lost instead | | Both exited. |
+
+A later review attacked the taking out of a voter that has given up. In 160 scripted runs a switch that had forgotten a fence gave up under a rewound log, heard by all coordinators, some or none. None had two owners.
+Nor did any of 150 runs with a sound log break a promise, in which up to three switches were stopped and started again amid outages and late messages.
+No run needed the rule that the voter must have doubted no worker. It rests on reasoning, and no test fails without it.

@@ -63,6 +63,9 @@ On the shipped program, a death while the leader hears no instance lost 31,964 p
 - `heirs_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
 - `heirs_serve_within_five_seconds_though_the_only_former_voter_dies_with_the_owner` in `crates/sim/tests/races/switches.rs`
+- `heirs_serve_within_five_seconds_though_a_switch_starts_again_and_again` in `crates/sim/tests/races/leases.rs`
+
+That last is the cost of [waiting for a restarted voter](bug-rewound-log.md), without which a sound worker is fenced. Its heir came after 4.2 s, and now comes after 7.6.
 
 Seed 700789, which is not in the sample, breaks `BoundedPause` by the first case that is left. One of two instances dies, and the other stops hearing the coordinators for 4 s, just before a new configuration. It is named heir after 0.6 s,
 and serves only when the cut heals, 3.4 s later. Packets wait until then, and the checker objects to the first that came after its allowance for the death, which waited 1.05 s.
@@ -70,7 +73,7 @@ and serves only when the cut heals, 3.4 s later. Packets wait until then, and th
 ## Known issue
 
 A dead instance's connections stay silent for over five seconds, and its slots take no new ones, while most switches are dead or late, the log is slow or down, `ferry status` lists a `foreign` node, or the instances that would inherit are cut off
-from the coordinators and lack the latest configuration. Heirs follow when that ends. `ferry forget` the switches that you know to be dead, and stop any foreign node.
+from the coordinators and lack the latest configuration. Heirs follow when that ends. `ferry forget` the switches that you know to be dead, and stop any foreign node. An instance that is cut off from the coordinators and from all but a few switches can wait nearly eight seconds for its heir, if a switch keeps restarting meanwhile.
 
 ## Review
 

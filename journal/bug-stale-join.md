@@ -21,4 +21,4 @@ Packets that are sent to it before it is ready may still wait for that round.
 `a_switch_that_joins_by_a_late_table_keeps_no_packet_for_a_worker_that_has_left` in `crates/sim/tests/races/switches.rs`. The seed is in `failed-seeds.txt`, though it now takes another course.
 
 ## Review
-None yet.
+The test fails without the wait. By reading, the wait always ends: only a request renews a link's time, and that also ends the wait for it. No timer is set for its end, so an idle switch may be ready an eighth of a lease later than the Cost says.

@@ -23,3 +23,6 @@ None was seen. Of 144 modelled links that were 50 to 85% used, the same 18 staye
 
 With the fix, the audit ran the first 17 minutes of the same seed and options, and passed with a longest delay of 29 ms. A seed does not repeat an audit's timing, so that is weaker evidence than the model's.
 The cases `jam`, `busy-link` and `sizes` of `tools/promises` held.
+
+## Review
+By reading, the bound is never too low: it is taken only from the echo of that mark or a later one, even after the link has emptied. No race was added.
