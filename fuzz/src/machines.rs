@@ -11,7 +11,7 @@ use ferry_wire::edge::{self, VXLAN_OVERHEAD};
 use ferry_wire::log::{Abort, Move};
 use ferry_wire::message::{Message, News, Order, Progress, Report};
 use ferry_wire::table::{Change, Legacy};
-use ferry_wire::{Epoch, SlotId, decode, encode};
+use ferry_wire::{Epoch, SlotId, Time, decode, encode};
 
 use crate::Target;
 use crate::packet::{mend, openings};
@@ -149,7 +149,13 @@ fn stranded(worker: usize) -> [Sent<Vec<u8>>; 5] {
     let address = ledger().table.members[&PEERS[worker].node].applicant.address;
     let slots = a_move().slots.into_iter().map(|slot| (slot, Epoch(1))).collect();
     Header::Redirect.write_with(
-        &Redirect { owner: PEERS[worker].owner().unwrap(), address, epoch: a_move().epoch, slots },
+        &Redirect {
+            owner: PEERS[worker].owner().unwrap(),
+            address,
+            epoch: a_move().epoch,
+            slots,
+            began: Time::ZERO,
+        },
         &mut redirect,
     );
     let told = |what| Sent { from: SWITCH, to: worker, what };

@@ -106,7 +106,7 @@ fn admit(share: f32) -> Option<Admit> {
 fn acknowledge(datagram: &[u8], admit: Option<Admit>, gap: Duration, processed: u128) -> (usize, Vec<u8>) {
     let Ok((Header::Bundle { mark, .. }, mut body)) = Header::read(datagram) else { panic!("not a bundle") };
     let (mut packets, mut answer) = (0, Vec::new());
-    Header::Acks { mark, admit, gap }.write(&mut answer);
+    Header::Acks { mark, admit, gap, releases: 0 }.write(&mut answer);
     while let Ok((Origin { link, bundle, .. }, mut entries)) = Origin::read_run(&mut body) {
         packets += std::iter::from_fn(|| Label::read_entry(&mut entries).ok()).count();
         Ack { link, bundle, processed }.write(&mut answer);
@@ -151,7 +151,7 @@ fn an_ack_that_has_been_long_on_its_way_sheds_nothing() {
         (0..late_ms).for_each(|_| _ = bench.millisecond(1, false));
         let (worker, _) = bench.ledger.table.workers().next().unwrap();
         let mut ack = Vec::new();
-        Header::Acks { mark: 1, admit: admit(0.1), gap: Duration::ZERO }.write(&mut ack);
+        Header::Acks { mark: 1, admit: admit(0.1), gap: Duration::ZERO, releases: 0 }.write(&mut ack);
         bench.switch.handle_datagram(bench.now, worker.into(), &ack);
         bench.offer(100);
         bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
@@ -168,7 +168,7 @@ fn a_late_ack_with_no_new_mark_sheds_nothing_either() {
         for (after_ms, admit) in [(1, None), (late_ms, admit(0.1))] {
             (0..after_ms).for_each(|_| _ = bench.millisecond(1, false));
             let mut ack = Vec::new();
-            Header::Acks { mark: 1, admit, gap: Duration::ZERO }.write(&mut ack);
+            Header::Acks { mark: 1, admit, gap: Duration::ZERO, releases: 0 }.write(&mut ack);
             Ack { link: 0, bundle: 0, processed: admit.is_some().into() }.write(&mut ack);
             bench.switch.handle_datagram(bench.now, worker.into(), &ack);
         }

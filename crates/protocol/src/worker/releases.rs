@@ -90,7 +90,7 @@ impl Releases {
         }
         for ((epoch, owner, address), slots) in news {
             for slots in slots.chunks(SLOTS_PER_DATAGRAM) {
-                let redirect = Redirect { owner, address, epoch, slots: slots.into() };
+                let redirect = Redirect { owner, address, epoch, slots: slots.into(), began: Time::ZERO };
                 out.push(to, |out| Header::Redirect.write_with(&redirect, out));
             }
         }
