@@ -311,9 +311,7 @@ fn a_switch_that_is_80_ms_away_passes_the_packets_of_the_heirs_flows() {
     }
 }
 
-// Known issue: journal/bug-late-switch-loss.md
 #[test]
-#[should_panic(expected = "dropped a packet of the heir's live flow")]
 fn a_switch_that_is_400_ms_away_passes_the_packets_of_the_heirs_flows() {
     for phase in (0..40).map(|step| ms(step * 125)) {
         let passes = a_far_switch_passes_an_heirs_first_packet(ms(400), ms(0), phase);
@@ -356,9 +354,7 @@ fn a_switch_that_slows_or_freezes_just_before_an_heir_begins_passes_its_first_pa
     }
 }
 
-// Known issue: journal/bug-late-switch-loss.md
 #[test]
-#[should_panic(expected = "dropped a packet of the heir's live flow")]
 fn a_switch_that_is_100_ms_away_passes_the_packets_of_the_heirs_flows_though_clocks_drift() {
     for seed in 0..100 {
         let passes = an_heir_gets_its_first_packet(|script| move_switch_0_away(script, ms(100)), s(1), seed);
