@@ -4,8 +4,11 @@
 //! it had sent. A source that forwards would hide its destination's death. So ahead of each word by which it shows that it lives,
 //! a request for a lease or the answer to a probe, it says where the slots have gone.
 //!
-//! It waits for the flip. A release that is not logged may yet roll back, if the source dies. The switch would then
-//! be left sending to a destination that lives and will never serve, which would hide the source's death.
+//! That may be lost. So the slots are numbered as they are released, and each sign of life says up to which number the
+//! switch must have been told. One that has not takes it for no sign, and probes again.
+//!
+//! A release that is not logged may yet roll back, if the source dies. So it says whether it has seen the flip, and
+//! without that the switch does not take the destination for the owner.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -28,9 +31,13 @@ pub struct Releases {
     all_listed_in: Version,
     /// The version of each switch's table at its last renewal.
     shown: BTreeMap<SwitchId, Version>,
+    /// How many slots it has released.
+    count: u32,
+    due: BTreeMap<SwitchId, u32>,
 }
 
 struct Release {
+    number: u32,
     at: Time,
     to: Placement,
     address: Option<SocketAddr>,
@@ -40,7 +47,9 @@ struct Release {
 
 impl Releases {
     pub fn note(&mut self, now: Time, slot: SlotId, to: Placement, table: &Table) {
-        self.of.insert(slot, Release { at: now, to, address: address_of(to, table), listed_in: UNLISTED });
+        self.count = self.count.saturating_add(1);
+        let address = address_of(to, table);
+        self.of.insert(slot, Release { number: self.count, at: now, to, address, listed_in: UNLISTED });
         self.all_listed_in = UNLISTED;
     }
 
@@ -61,38 +70,46 @@ impl Releases {
         *shown = version.max(*shown);
     }
 
+    /// The last number in the latest word to this switch, or zero if it lacked nothing then.
+    pub fn due_to(&self, switch: SwitchId) -> u32 {
+        self.due.get(&switch).copied().unwrap_or(0)
+    }
+
     /// Of those that a switch which is on time would have shown by now.
     pub fn tell(
-        &self,
+        &mut self,
         now: Time,
         pace: &Pace,
         (switch, to): (SwitchId, (Peer, SocketAddr)),
         table: &Table,
         out: &mut Datagrams<(Peer, SocketAddr)>,
     ) {
+        self.due.remove(&switch);
         let has = self.shown.get(&switch).copied().unwrap_or(0).max(to.0.incarnation.listed_in());
         if has >= self.all_listed_in {
             return;
         }
-        let is_missed = |it: &Release| {
-            it.listed_in != UNLISTED
-                && it.listed_in > has
-                && now - it.at >= pace.flip_takes + pace.lease_round()
-        };
-        let mut news = BTreeMap::<_, Vec<_>>::new();
+        let is_missed =
+            |it: &Release| it.listed_in > has && now - it.at >= pace.flip_takes + pace.lease_round();
+        let mut news = Vec::new();
         for (&slot, release) in self.of.iter().filter(|(_, release)| is_missed(release)) {
             // The slot may have gone further. A fenced owner has no address.
-            let listed = table.slots[slot.index()];
-            let latest = address_of(listed, table).map(|address| (listed, address));
+            let (listed, is_logged) = (table.slots[slot.index()], release.listed_in != UNLISTED);
+            let latest = address_of(listed, table).filter(|_| is_logged).map(|address| (listed, address));
             if let Some((now_at, address)) = latest.or(release.address.map(|address| (release.to, address))) {
-                news.entry((now_at.epoch, now_at.owner, address)).or_default().push((slot, now_at.lineage));
+                let word = (now_at.epoch, now_at.owner, address, is_logged);
+                news.push((release.number, word, (slot, now_at.lineage)));
             }
         }
-        for ((epoch, owner, address), slots) in news {
-            for slots in slots.chunks(SLOTS_PER_DATAGRAM) {
-                let redirect = Redirect { owner, address, epoch, slots: slots.into(), began: Time::ZERO };
-                out.push(to, |out| Header::Redirect.write_with(&redirect, out));
-            }
+        news.sort_by_key(|&(number, ..)| number);
+        let mut after = 0;
+        for some in news.chunk_by(|a, b| a.1 == b.1).flat_map(|alike| alike.chunks(SLOTS_PER_DATAGRAM)) {
+            let (through, (epoch, owner, address, is_logged), _) = some[some.len() - 1];
+            let slots = some.iter().map(|&(.., slot)| slot).collect();
+            let release = Redirect { owner, address, epoch, slots, began: Time::ZERO };
+            out.push(to, |out| Header::Released { after, through, is_logged }.write_with(&release, out));
+            self.due.insert(switch, through);
+            after = through;
         }
     }
 }

@@ -420,17 +420,13 @@ fn a_switch_that_has_missed_a_move_sends_its_source_nothing_that_is_owed_to_an_h
 }
 
 /// As the cut ends, A's word of the move is lost, and its answer to the probe is not.
-// Known issue: journal/bug-late-switch-loss.md
 #[test]
-#[should_panic(expected = "dropped a packet of the heir's live flow")]
 fn a_switch_that_has_missed_the_sources_word_too_passes_the_packets_of_the_heirs_flows() {
     (0..20).for_each(|at| expect_a_packet_to_pass_after_a_move_and_a_death(cut(&[A, B, C]), ms(25) * at, 50));
 }
 
-/// A loses the coordinators as it releases, so it never sees the flip, and says nothing of it.
-// Known issue: journal/bug-late-switch-loss.md
+/// A loses the coordinators as it releases, so it never sees the flip.
 #[test]
-#[should_panic(expected = "dropped a packet of the heir's live flow")]
 fn a_switch_whose_source_has_missed_the_flip_too_passes_the_packets_of_the_heirs_flows() {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.at(Cue::Released, A, cut(&COORDINATORS), FOR_GOOD);

@@ -1,0 +1,86 @@
+//! What a switch does with a source's word of a move that it has missed.
+//!
+//! The source forwards what it is sent, and the switch could not give that to the destination's [heir](super::succession).
+//! If the log has the flip, the word is a redirect. If not, the move may yet roll back, so the slots stay with the source.
+//! But while the destination may have an heir they are **parked**: their packets wait on its link, which sends only probes.
+//! They keep their epoch, and go back to the source's link if the destination shows that it lives.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ferry_wire::datagram::Redirect;
+use ferry_wire::table::Table;
+use ferry_wire::{Epoch, Owner, SlotId, Time};
+
+use super::{Counts, Life};
+
+#[derive(Default)]
+pub struct Releases {
+    /// The slots of each move and destination, and whether that was in doubt at the last review.
+    of: BTreeMap<(Epoch, Owner), (BTreeSet<SlotId>, bool)>,
+    /// For each slot that is parked, its owner in the epoch of its route.
+    parked: BTreeMap<SlotId, Owner>,
+    has_changed: bool,
+}
+
+impl Releases {
+    /// The slot has a new route.
+    pub fn note_placed(&mut self, slot: SlotId) {
+        self.parked.remove(&slot);
+        self.has_changed |= !self.of.is_empty();
+    }
+}
+
+impl Life {
+    /// For those of the slots that it has not followed there.
+    pub(super) fn note_release(&mut self, now: Time, release: &Redirect, table: &Table) {
+        let &Redirect { owner, address, epoch, .. } = release;
+        let is_behind =
+            |slot: &SlotId| self.routes.get(slot.index()).is_some_and(|route| route.epoch < epoch);
+        let slots: Vec<_> = release.slots.iter().map(|&(slot, _)| slot).filter(is_behind).collect();
+        if slots.is_empty() {
+            return;
+        }
+        self.releases.of.entry((epoch, owner)).or_default().0.extend(slots);
+        self.releases.has_changed = true;
+        if !self.link_of.contains_key(&owner) && !table.has_fenced(owner) {
+            let link = usize::from(self.link_for(now, owner, table));
+            self.links[link].address = Some(address);
+            self.links[link].succession.doubt();
+        }
+    }
+
+    /// Parks slots, and brings them back. It must come before the links send.
+    pub(super) fn review_releases(&mut self, now: Time, table: &Table, counts: &mut Counts) {
+        for (&(_, to), (_, was_in_doubt)) in &mut self.releases.of {
+            let link = self.link_of.get(&to).map(|&link| &self.links[usize::from(link)]);
+            let is_in_doubt = link.is_none_or(|it| it.address.is_none() || it.succession.may_have_heir(now));
+            self.releases.has_changed |= std::mem::replace(was_in_doubt, is_in_doubt) != is_in_doubt;
+        }
+        if !std::mem::take(&mut self.releases.has_changed) {
+            return;
+        }
+        let mut wanted = self.releases.parked.clone();
+        let mut parked = BTreeMap::new();
+        self.releases.of.retain(|&(epoch, to), (slots, is_in_doubt)| {
+            slots.retain(|slot| (Epoch(1)..epoch).contains(&self.routes[slot.index()].epoch));
+            for &slot in slots.iter().filter(|_| *is_in_doubt) {
+                let on = self.links[usize::from(self.routes[slot.index()].link)].owner;
+                parked.insert(slot, self.releases.parked.get(&slot).copied().unwrap_or(on));
+                wanted.insert(slot, to);
+            }
+            !slots.is_empty()
+        });
+        self.releases.parked = parked;
+        let mut left = BTreeSet::new();
+        for (slot, owner) in wanted {
+            let to = self.link_for(now, owner, table);
+            let from = std::mem::replace(&mut self.routes[slot.index()].link, to);
+            if from != to {
+                self.links[usize::from(from)].slots -= 1;
+                self.links[usize::from(to)].slots += 1;
+                left.insert(from);
+            }
+        }
+        left.into_iter().for_each(|link| self.reroute(now, link, &BTreeMap::new(), counts));
+    }
+}
