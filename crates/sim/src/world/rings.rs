@@ -10,7 +10,7 @@ use super::{Happening, World};
 use crate::fault::Medium;
 
 /// Enough to hold the header of either memory.
-const HEADER_WORDS: usize = 5;
+const HEADER_WORDS: usize = 6;
 
 impl World {
     /// Does what the drivers of the two would, if they share a host.
