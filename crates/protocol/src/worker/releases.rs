@@ -75,7 +75,7 @@ impl Releases {
         self.due.get(&switch).copied().unwrap_or(0)
     }
 
-    /// Of those that a switch which is on time would have shown by now.
+    /// Of those that a switch which is on time would have by now, and that this one has not shown.
     pub fn tell(
         &mut self,
         now: Time,
@@ -89,12 +89,14 @@ impl Releases {
         if has >= self.all_listed_in {
             return;
         }
-        let is_missed =
-            |it: &Release| it.listed_in > has && now - it.at >= pace.flip_takes + pace.lease_round();
+        let is_missed = |it: &Release| it.listed_in > has && now - it.at >= pace.flip_takes;
         let mut news = Vec::new();
         for (&slot, release) in self.of.iter().filter(|(_, release)| is_missed(release)) {
             // The slot may have gone further. A fenced owner has no address.
-            let (listed, is_logged) = (table.slots[slot.index()], release.listed_in != UNLISTED);
+            let listed = table.slots[slot.index()];
+            // Within a round of leases the switch may only have yet to show the flip.
+            let is_logged =
+                release.listed_in != UNLISTED && now - release.at >= pace.flip_takes + pace.lease_round();
             let latest = address_of(listed, table).filter(|_| is_logged).map(|address| (listed, address));
             if let Some((now_at, address)) = latest.or(release.address.map(|address| (release.to, address))) {
                 let word = (now_at.epoch, now_at.owner, address, is_logged);

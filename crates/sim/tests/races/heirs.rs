@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::{Cue, Harm, Medium, Severs, Storm};
+use ferry_sim::fault::{Cue, Harm, Medium, Severs, Site, Storm};
 use ferry_sim::traffic::SERVER;
-use ferry_sim::{Detail, Dice, Setup, Transcript, Violation, ms, us};
+use ferry_sim::{Detail, Dice, Rings, Setup, Transcript, Violation, ms, us};
 use ferry_wire::api::{Goal, Outcome};
+use ferry_wire::table::Table;
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
@@ -431,6 +432,87 @@ fn a_switch_whose_source_has_missed_the_flip_too_passes_the_packets_of_the_heirs
     let mut script = Script::silent(Setup::plain(1), 0);
     script.at(Cue::Released, A, cut(&COORDINATORS), FOR_GOOD);
     pass_a_packet_after_a_move_and_a_death(script, cut(&[B, C]), Duration::ZERO, 0);
+}
+
+/// The heir opens a connection as it begins, and its server writes by way of switch 0, whose troubles then end.
+fn passes_the_first_packet_of_the_heir_of_b(script: &mut Script) -> bool {
+    let heir = (0..8000)
+        .find_map(|_| script.wait(ms(1)).servers(0).into_iter().find(|&it| it != B))
+        .expect("there is no heir");
+    script.wait(ms(2)).world.traffic.switches = vec![SwitchId(1)];
+    let flow = script.world.traffic.open(SlotId(0), true, true);
+    let passed = |it: &Script| it.counter(heir, "packets_total") - it.counter(heir, "refused_total");
+    let before = passed(script.wait(ms(5)));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(ms(50)).world.heal(None);
+    passed(script.wait(s(5))) > before
+}
+
+/// B has been cut off from all who renew it, so its heir comes soon after the move. Switch 0 hears A for a part of that time.
+#[test]
+fn a_source_draws_no_packet_for_a_destination_whose_lease_was_running_out() {
+    let mut moves = 0;
+    for (phase, heard_for) in (0..25).flat_map(|it| [0, 30, 300, 530].map(|span| (ms(20) * it, ms(span)))) {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        script.wait(s(1) + phase).now(&[SWITCHES[0]], cut(&[&COORDINATORS[..], &[B, C]].concat()), FOR_GOOD);
+        script.now(&[B], cut(&[&COORDINATORS[..], &SWITCHES].concat()), FOR_GOOD);
+        if script.wait(ms(800)).begin(Goal::Drain(InstanceId(0))).wait(ms(20)).servers(0) == [B] {
+            moves += 1;
+            script.now(&[B], Harm::Crash, FOR_GOOD).wait(heard_for).now(&[SWITCHES[0]], cut(&[A]), FOR_GOOD);
+            assert!(passes_the_first_packet_of_the_heir_of_b(&mut script), "{phase:?}, {heard_for:?}");
+        }
+    }
+    assert!(moves > 0);
+}
+
+/// B dies with the hand-over confirmed, so that nobody ever sees it serve, and A never sees the flip.
+#[test]
+fn a_switch_sends_a_source_nothing_for_a_destination_that_died_before_it_served() {
+    for seed in 0..20 {
+        let mut script = Script::silent(Setup::plain(1), seed);
+        script.wait(s(1) + ms(25 * seed)).world.traffic.switches = vec![SwitchId(1)];
+        script.now(&[SWITCHES[0]], cut(&[&COORDINATORS[..], &[B, C]].concat()), FOR_GOOD);
+        let storm = Storm { lost_percent: 30, ..Storm::default() };
+        script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, storm), FOR_GOOD);
+        script.at(Cue::Released, A, cut(&COORDINATORS), FOR_GOOD).at(Cue::Released, B, Harm::Crash, FOR_GOOD);
+        script.begin(Goal::Drain(InstanceId(0))).wait(ms(500));
+        assert!(passes_the_first_packet_of_the_heir_of_b(&mut script), "seed {seed}");
+        script.end();
+    }
+}
+
+/// The log is away from the release on. Switch 0 keeps the packets while it does not hear B, and then sends them by A again.
+#[test]
+fn a_slot_that_was_parked_goes_on_once_its_destination_is_heard() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
+    script.at(Cue::Held, Site::Log, Harm::Freeze, s(10)).begin(Goal::Drain(InstanceId(0))).wait(s(1));
+    let counts =
+        |script: &Script| [script.counter(A, "forwarded_packets_total"), script.counter(B, "packets_total")];
+    let before = counts(script.now(&[SWITCHES[0]], cut(&[B]), s(3)).wait(s(2)));
+    (0..3).for_each(|_| script.world.traffic.talk_through(flow, SERVER, SwitchId(0)));
+    assert_eq!(counts(script.wait(ms(900))), before);
+    assert_eq!(counts(script.wait(ms(200))), before.map(|it| it + 3));
+    script.end();
+}
+
+/// A firewall drops A's datagrams to switch 0, whose ring A goes on reading. A dead flow keeps that busy.
+#[test]
+fn a_ring_does_not_hide_that_its_worker_forwards_to_the_dead() {
+    for phase in 0..10 {
+        let rings = Some(Rings { outlast_faults: true, ..Rings::PLAIN });
+        let mut script = Script::silent(Setup { rings, ..Setup::plain(1) }, 0);
+        let old = script.wait(s(1) + ms(50) * phase).world.traffic.open(SlotId(0), true, true);
+        script.wait(ms(100)).now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD);
+        script.now(&[A, B, C], mute(&SWITCHES[..1], Severs::Datagrams), FOR_GOOD);
+        script.at(Cue::Released, B, Harm::Crash, FOR_GOOD).begin(Goal::Drain(InstanceId(0)));
+        while script.world.ledger().table.slots[0].lineage == Table::FIRST_EPOCH {
+            script.world.traffic.talk_through(old, SERVER, SwitchId(0));
+            script.wait(ms(10));
+        }
+        assert!(passes_the_first_packet_of_the_heir_of_b(&mut script), "the heir's packet is lost");
+        script.end();
+    }
 }
 
 /// A and switch 0 hear only each other. That one switch renews A's lease to the last, which is not enough.
