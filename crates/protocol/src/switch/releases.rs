@@ -72,6 +72,7 @@ impl Life {
         });
         self.releases.parked = parked;
         let mut left = BTreeSet::new();
+        wanted.retain(|&slot, _| !self.awaited.has(slot));
         for (slot, owner) in wanted {
             let to = self.link_for(now, owner, table);
             let from = std::mem::replace(&mut self.routes[slot.index()].link, to);

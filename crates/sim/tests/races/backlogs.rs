@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ferry_sim::fault::Harm;
+use ferry_sim::fault::{Cue, Harm, Severs};
 use ferry_sim::{Detail, Rings, Setup, Transcript, ms, us};
 use ferry_wire::SlotId;
 
@@ -122,12 +122,18 @@ fn a_backlog_of_twenty_seconds_leaves_no_faster_than_one_of_four() {
 
 /// Two workers are each so busy, and one is killed. Returns the longest delay in the slots that the other already had:
 /// in the second in which it inherits, and in the two after that, when it has the same load and no backlog.
-fn delays_at_an_heir(busy_percent: u64) -> [Duration; 2] {
-    let mut script = Script::with(Setup { packet_cost: us(100), threads: vec![1; 2], ..Setup::plain(16) });
+fn delays_at_an_heir(busy_percent: u64, is_word_lost: bool) -> [Duration; 2] {
+    // Without the word the delay is longer on rings.
+    let rings = is_word_lost.then_some(Rings::PLAIN);
+    let mut script =
+        Script::with(Setup { rings, packet_cost: us(100), threads: vec![1; 2], ..Setup::plain(16) });
     script.grow().wait(s(1)).world.surge(Some(us(5000 / busy_percent)), &[1, 1, 1]);
     let its_own = (0..16).filter(|&slot| script.servers(slot) == [B]);
     let its_own: Vec<_> = its_own.map(|slot| format!("{:?}", SlotId(slot))).collect();
     script.wait(ms(1500)).now(&[A], Harm::Crash, FOR_GOOD).wait(ms(1800));
+    if is_word_lost {
+        script.at(Cue::Inherited, B, mute(&SWITCHES, Severs::Datagrams), ms(1));
+    }
     [s(1), s(2)].map(|span| {
         script.world.transcript = Transcript::new(Detail::Packets);
         let (mut read_at, mut longest) = (BTreeMap::new(), None);
@@ -145,11 +151,17 @@ fn delays_at_an_heir(busy_percent: u64) -> [Duration; 2] {
     })
 }
 
+#[test]
+fn what_an_heir_is_owed_delays_none_of_its_own_flows_by_over_50_ms() {
+    let [as_it_inherits, afterwards] = delays_at_an_heir(40, false);
+    assert!(afterwards < ms(25), "it cannot carry the load: {afterwards:?}");
+    assert!(as_it_inherits < ms(50), "the heir's own packet waited for {as_it_inherits:?}");
+}
+
 // Known issue: journal/bug-heir-backlog.md
 #[test]
 #[should_panic(expected = "the heir's own packet waited")]
-fn what_an_heir_is_owed_delays_none_of_its_own_flows_by_over_50_ms() {
-    let [as_it_inherits, afterwards] = delays_at_an_heir(40);
-    assert!(afterwards < ms(25), "it cannot carry the load: {afterwards:?}");
+fn an_heir_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms() {
+    let as_it_inherits = [35, 40, 45].map(|busy| delays_at_an_heir(busy, true)[0]).into_iter().max().unwrap();
     assert!(as_it_inherits < ms(50), "the heir's own packet waited for {as_it_inherits:?}");
 }

@@ -280,6 +280,66 @@ fn an_heir_is_given_little_of_what_was_kept_for_the_dead_owner() {
     script.end();
 }
 
+/// Switch 0 has the table a moment before the heir's word.
+#[test]
+fn an_heir_is_given_next_to_nothing_that_came_before_it_began() {
+    for phase in 0..10 {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        let flow = script.wait(s(1) + ms(50) * phase).world.traffic.open(SlotId(0), true, true);
+        script.wait(ms(100)).now(&[A], Harm::Crash, FOR_GOOD).distance(B, ms(2));
+        while script.servers(0) != [B] {
+            script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+            script.wait(ms(1));
+        }
+        let given = script.wait(s(1)).counter(B, "refused_total");
+        assert!(given < 80, "it was given {given} ms of traffic");
+        script.end();
+    }
+}
+
+/// The heir's datagrams to switch 0 are lost just as it begins.
+#[test]
+fn a_switch_that_has_the_table_waits_only_a_moment_for_the_heirs_word() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let old = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(100)).now(&[A], Harm::Crash, FOR_GOOD).world.traffic.talk_through(
+        old,
+        SERVER,
+        SwitchId(0),
+    );
+    script.at(Cue::Inherited, B, mute(&SWITCHES[..1], Severs::Datagrams), ms(3));
+    while script.servers(0) != [B] {
+        script.wait(ms(1));
+    }
+    script.world.traffic.switches = vec![SwitchId(0)];
+    let flow = script.world.traffic.open(SlotId(0), true, true);
+    assert!(!script.wait(ms(10)).world.traffic.is_answered(flow), "the word was not lost");
+    assert!(script.wait(ms(30)).world.traffic.is_answered(flow));
+    script.end();
+}
+
+/// The switches have the table a moment before the heir.
+#[test]
+fn an_heir_is_given_all_that_came_after_the_table_named_it() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let old = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(100)).now(&[A], Harm::Crash, FOR_GOOD).world.traffic.talk_through(
+        old,
+        SERVER,
+        SwitchId(0),
+    );
+    while script.world.ledger().table.slots[0].lineage == Table::FIRST_EPOCH {
+        script.wait(us(50));
+    }
+    let version = script.now(&[B], Harm::Freeze, ms(20)).world.ledger().table.version;
+    while script.counter(SWITCHES[0], "table_version") < version {
+        script.wait(us(50));
+    }
+    script.world.traffic.talk_through(old, SERVER, SwitchId(0));
+    assert_eq!(script.wait(s(1)).counter(B, "refused_total"), 1);
+    script.end();
+}
+
 fn move_switch_0_away(script: &mut Script, far: Duration) {
     script.world.nodes.iter_mut().find(|node| SWITCHES[0] == node.id.into()).unwrap().fabric_delay = far;
 }
