@@ -380,7 +380,32 @@ fn a_switch_that_is_400_ms_away_passes_the_packets_of_the_heirs_flows() {
     }
 }
 
-/// The same with clocks that drift, and any trouble that begins so long `before` B does.
+/// The delay grows no faster than a clock might drift, so the owner's own readings do not show it.
+#[test]
+fn a_switch_whose_delay_has_crept_up_to_seconds_passes_the_packets_of_the_heirs_flows() {
+    for (far_ms, phase) in
+        [700, 1400, 2000].into_iter().flat_map(|far| (0..5).map(move |at| (far, ms(100) * at)))
+    {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        script.wait(s(1) + phase).world.traffic.switches = vec![SwitchId(1)];
+        script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, Storm::default()), FOR_GOOD);
+        for far in (0..=far_ms).step_by(5) {
+            move_switch_0_away(script.wait(ms(100)), ms(far));
+        }
+        script.now(&[SWITCHES[0]], cut(&COORDINATORS), s(4)).now(&[A], Harm::Crash, FOR_GOOD);
+        while script.servers(0) != [B] {
+            script.wait(ms(1));
+        }
+        script.wait(ms(2)).world.traffic.switches = vec![SwitchId(1)];
+        let flow = script.world.traffic.open(SlotId(0), true, true);
+        let before = script.wait(ms(5)).counter(B, "packets_total");
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        move_switch_0_away(script.wait(ms(10)), ms(0));
+        assert_eq!(script.wait(s(8)).counter(B, "packets_total"), before + 1, "{far_ms} ms, {phase:?}");
+    }
+}
+
+/// Whether switch 0 passes B's first packet, with clocks that drift and any trouble that begins so long `before` B does.
 fn an_heir_gets_its_first_packet(trouble: fn(&mut Script), before: Duration, seed: u64) -> bool {
     let kill = || {
         let mut script =
