@@ -1,6 +1,6 @@
 # heir-backlog: what an heir is owed delays the flows that it already had
 
-**Open.**
+**Partly mended.**
 
 ## How it showed
 At c11fecbb `autoscaler` failed in [five runs of ten](../docs/audit.md#the-suites-at-c11fecbb), on both transports. Packets with no fault on their path took 52 to 116 ms, always just as the heirs began, 2.1 to 2.3 s after a kill.
@@ -18,31 +18,38 @@ There, two workers are equally busy and one is killed. The other's own packets t
 Each is one run. Why they do not rise evenly was not traced.
 
 ## Cause
-Since the fix of [late-switch-loss](bug-late-switch-loss.md#cost), a switch gives an heir what it has kept since that heir may have begun: with no cut, the last third of a lease or so.
+Since the fix of [late-switch-loss](bug-late-switch-loss.md#cost), a switch gave an heir what it had kept since that heir may have begun: with no cut, the last third of a lease or so.
 `Routes::reroute` puts all of it on the heir's link, where the packets of the heir's other slots wait behind it. The heir refuses nearly all of it, which costs it as much time as to pass it.
 In a trial build whose switches give an heir nothing, the race on UDP takes 2 ms where it took 74.
 
 ## Fix
-One was built, and left out. While a slot awaited an heir, workers sent each near switch a **reminder** every 20 ms: a request for a lease, which showed that they had yet to inherit. The switch then went back about 0.2 s, and not 0.7.
+An heir's first word says when it began, by the switch's own clock, and the switch gives it only what came since, to within a bundle and 50 ms. A switch that has the table first keeps the slot
+on the fenced link for up to 25 ms, until that word comes (`switch/routes.rs`). In one run at each of the loads above, the longest delay as it inherits is now 9 ms on UDP and 10 on rings. The shipped program has not been timed.
+
+Another was built earlier, and left out. While a slot awaited an heir, workers sent each near switch a **reminder** every 20 ms: a request for a lease, which showed that they had yet to inherit. The switch then went back about 0.2 s, and not 0.7.
 The race fell from 74 to 37 ms on UDP, and from 77 to 52 on rings. Of 50 runs at other loads and moments, 5 took over 50 ms where 19 had.
 But [the shipped program showed no gain](#review), and with 200 switches and 64 workers the requests rose from 26,000 a second to 223,000, for as long as no heir could be named.
 
-Two more have not been built. A switch rounds the time down to a stamp, which is up to 134 ms more. That also saves a far switch's packets, so it may go only for a request that says that it is prompt, which needs a new format.
-Or a link might let its other slots pass what is owed, since order holds only within a flow. That needs a second queue.
+Two more have not been built. The heir might repeat its word. Or a link might let its other slots pass what is owed, which needs a second queue.
 
 ## Cost
-None, as nothing has changed.
+A redirect has one more field. If the word is lost, the heir's new flows wait 25 ms. The dead flows' packets of the last half second get no reset, and their next ones do.
 
 ## Tests
-Expected to fail: `what_an_heir_is_owed_delays_none_of_its_own_flows_by_over_50_ms` in `crates/sim/tests/races/backlogs.rs`.
+- `what_an_heir_is_owed_delays_none_of_its_own_flows_by_over_50_ms` in `crates/sim/tests/races/backlogs.rs`
+- `an_heir_is_given_next_to_nothing_that_came_before_it_began` in `crates/sim/tests/races/heirs.rs`
+- `an_heir_is_given_all_that_came_after_the_table_named_it` in `crates/sim/tests/races/heirs.rs`
+- `a_switch_that_has_the_table_waits_only_a_moment_for_the_heirs_word` in `crates/sim/tests/races/heirs.rs`
+
+Expected to fail: `an_heir_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms` in `crates/sim/tests/races/backlogs.rs`.
 The seeds do not show it, since a fault [excuses every delay for a while](bug-backlog-delays-others.md#fix). The judge of scenarios bounds a delay only during an operation, so it shows only where one runs just then.
 
 ## Known issue
-As an heir takes over from a dead instance, it is given up to 0.7 s of that instance's traffic at once. The flows that it already had can then be delayed by over 50 ms, for a moment: 116 ms has been seen, and 77 in the simulator at a worker that was 40% busy. They lose nothing. The more time the heirs have to spare, the shorter the delay.
+If an heir's first word to the switches is lost, or comes 25 ms after the table, it is given up to 0.6 s of the dead instance's traffic at once. The flows that it already had can then be delayed by over 50 ms, for a moment: 62 ms in the simulator, at a worker that was 45% busy. They lose nothing. The more time the heirs have to spare, the shorter the delay.
 
 ## Review
 A second reader ran `autoscaler` with reminders and without. It failed in 2 runs of 18 with them, and in 1 of 18 without, each time as the heirs began. The median of the longest delays was 34 ms against 38.
-So the five failures in ten at c11fecbb probably owed much to a crowded host. Reminders lost no more packets in 7,200 simulated runs, but those runs showed that [a far switch loses some](bug-late-switch-loss.md#tests) either way.
+So the five failures in ten at c11fecbb probably owed much to a crowded host. Reminders lost no more packets in 7,200 simulated runs, but those runs showed that [a far switch lost some](bug-late-switch-loss.md#tests) either way.
 
 Every run is below, in order, on fresh seeds, four at a time on 16 cores. The other 16 ran builds and tests. The first twenty were planned, and the rest were added to compare the builds.
 

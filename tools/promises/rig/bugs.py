@@ -33,7 +33,6 @@ ROWS_OF = {
     "late-answer": "B14 D30",
     "late-exit": "D66",
     "late-heirs": "B12 D43",
-    "late-switch-loss": "B8 B12 D52",
     "leaderless-switch": "D32 D54",
     "long-backlog": "",
     "long-quarantine": "D49",
