@@ -82,6 +82,10 @@ impl Life {
                 left.insert(from);
             }
         }
+        self.links.iter_mut().for_each(|link| link.succession.has_parked = false);
+        for slot in self.releases.parked.keys() {
+            self.links[usize::from(self.routes[slot.index()].link)].succession.has_parked = true;
+        }
         left.into_iter().for_each(|link| self.reroute(now, link, &BTreeMap::new(), counts));
     }
 }

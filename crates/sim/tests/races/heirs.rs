@@ -550,6 +550,24 @@ fn a_source_draws_no_packet_for_a_destination_whose_lease_was_running_out() {
     assert!(moves > 0);
 }
 
+/// It is too far away to know that the owner lives now, but it learns that the owner lived when a packet came.
+#[test]
+fn a_switch_that_is_over_a_second_away_still_passes_packets() {
+    for far in [400, 750, 1000, 1500, 2500].map(ms) {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+        let flow = script.world.traffic.open(SlotId(0), true, true);
+        script.wait(ms(100)).now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, Storm::default()), FOR_GOOD);
+        move_switch_0_away(&mut script, far);
+        let before = script.wait(s(40)).counter(A, "packets_total");
+        for _ in 0..20 {
+            script.wait(ms(130)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        }
+        let passed = script.wait(s(20)).counter(A, "packets_total") - before;
+        assert_eq!(passed, 20, "a switch that is {far:?} away keeps its packets");
+    }
+}
+
 /// B dies with the hand-over confirmed, so that nobody ever sees it serve, and A never sees the flip.
 #[test]
 fn a_switch_sends_a_source_nothing_for_a_destination_that_died_before_it_served() {
