@@ -568,6 +568,31 @@ fn a_switch_that_is_over_a_second_away_still_passes_packets() {
     }
 }
 
+/// A's release is never logged, and A dies. Switch 0 misses the heir's word, and sends B a packet of another slot after the
+/// heir's has come. Then it stops hearing B, and so parks the slot on B's link.
+#[test]
+fn a_packet_that_is_parked_on_a_busy_link_is_still_owed_to_the_sources_heir() {
+    let mut script = Script::silent(Setup { threads: vec![1; 2], ..Setup::plain(2) }, 0);
+    script.grow().wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    let [of_a, of_b] = [A, B].map(|owner| (0..2).find(|&slot| script.servers(slot) == [owner]).unwrap());
+    let busy = script.world.traffic.open(SlotId(of_b), true, true);
+    let others = [&COORDINATORS[..], &SWITCHES[1..], &[B]].concat();
+    script.wait(ms(100)).at(Cue::Confirming, A, mute(&others, STALLS), FOR_GOOD);
+    script.now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD).begin(Goal::Drain(InstanceId(0)));
+    script.wait(ms(900)).now(&[A], Harm::Crash, FOR_GOOD);
+    assert_eq!(script.servers(of_a), []);
+    script.at(Cue::Inherited, B, mute(&SWITCHES[..1], BREAKS), s(2));
+    assert!((0..8000).any(|_| script.wait(ms(1)).servers(of_a) == [B]));
+    let flow = script.wait(ms(2)).world.traffic.open(SlotId(of_a), true, true);
+    let before = script.wait(ms(5)).counter(B, "packets_total");
+    for flow in [flow, busy] {
+        script.wait(ms(1)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    }
+    script.wait(ms(1500)).world.heal(None);
+    assert_eq!(script.wait(s(5)).counter(B, "packets_total"), before + 2, "the heir's packet is lost");
+    script.end();
+}
+
 /// B dies with the hand-over confirmed, so that nobody ever sees it serve, and A never sees the flip.
 #[test]
 fn a_switch_sends_a_source_nothing_for_a_destination_that_died_before_it_served() {
