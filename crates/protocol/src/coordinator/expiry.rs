@@ -8,7 +8,7 @@ use std::time::Duration;
 use ferry_wire::message::Fence;
 use ferry_wire::table::Version;
 use ferry_wire::voters::Voters;
-use ferry_wire::{Epoch, Owner, SwitchId, Time};
+use ferry_wire::{Epoch, Owner, SlotId, SwitchId, Time};
 
 use super::ledger::Ledger;
 use crate::pace::with_drift;
@@ -25,6 +25,8 @@ pub struct Expiry {
     heirs_named: Option<(Version, Time)>,
     /// The newest lineage of any slot, as of this placement.
     newest: (Version, Epoch),
+    /// Each slot's epoch as of that placement, and when this coordinator first saw it.
+    epochs: Vec<(Epoch, Time)>,
 }
 
 /// By when the renewals of one fenced worker are over.
@@ -53,7 +55,22 @@ impl Expiry {
                 self.heirs_named = Some((ledger.placed, now));
             }
             self.newest = (ledger.placed, lineage);
+            self.epochs.resize(ledger.table.slots.len(), Default::default());
+            for (seen, slot) in self.epochs.iter_mut().zip(&ledger.table.slots) {
+                if seen.0 != slot.epoch {
+                    *seen = (slot.epoch, now);
+                }
+            }
         }
+    }
+
+    /// Whether a switch that has missed the slot's last move may still send to its source, on a request for a lease that
+    /// could not yet tell of the release. It would have to drop those packets, so the slot must have no heir until then.
+    pub fn has_just_moved(&self, now: Time, slot: SlotId, ledger: &Ledger) -> bool {
+        let placement = ledger.table.slots[slot.index()];
+        let seen = self.epochs.get(slot.index()).filter(|(epoch, _)| *epoch == placement.epoch);
+        placement.epoch > placement.lineage
+            && seen.is_none_or(|&(_, at)| now - at < longest_lease(ledger) + ledger.pace().flip_takes)
     }
 
     /// The version with the latest heirs, once it is half a lease old and this leader has had its turn.

@@ -593,6 +593,26 @@ fn a_packet_that_is_parked_on_a_busy_link_is_still_owed_to_the_sources_heir() {
     script.end();
 }
 
+/// B's lease is running out. A stalls before its release and misses the closing of the move, so B's heir is due just after it.
+/// Switch 0 has A's request from just before it could tell of the release, and nothing later.
+#[test]
+fn a_late_release_draws_no_packet_that_is_owed_to_the_destinations_heir() {
+    let (mut moves, mut lost) = (0, Vec::new());
+    for (phase, stall) in (0..10).flat_map(|it| [400, 550, 700, 900].map(|span| (ms(50) * it, ms(span)))) {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        script.wait(s(1) + phase).now(&[SWITCHES[0]], cut(&[&COORDINATORS[..], &[B, C]].concat()), FOR_GOOD);
+        script.now(&[B], cut(&[&COORDINATORS[..], &SWITCHES].concat()), FOR_GOOD).wait(ms(700));
+        script.at(Cue::Confirming, A, Harm::Freeze, stall).begin(Goal::Drain(InstanceId(0))).wait(ms(20));
+        script.now(&[&COORDINATORS[..], &SWITCHES[1..]].concat(), mute(&[A], STALLS), stall + ms(20));
+        if script.wait(stall + ms(15)).servers(0) == [B] {
+            moves += 1;
+            script.now(&[B], Harm::Crash, FOR_GOOD).now(&[SWITCHES[0]], cut(&[A]), FOR_GOOD);
+            lost.extend((!passes_the_first_packet_of_the_heir_of_b(&mut script)).then_some((phase, stall)));
+        }
+    }
+    assert!(moves > 0 && lost.is_empty(), "the heir's packet is lost after {lost:?}, of {moves}");
+}
+
 /// B dies with the hand-over confirmed, so that nobody ever sees it serve, and A never sees the flip.
 #[test]
 fn a_switch_sends_a_source_nothing_for_a_destination_that_died_before_it_served() {
