@@ -76,6 +76,7 @@ impl Checker {
                 continue;
             }
             self.packets.served(now, self.histories.position(self.ledger.table.identity), slot, me);
+            self.packets.note_serving(now, slot);
             self.quarantines.served(now, slot, right.awaited.is_some());
             if let (Some(_), Some(proof)) = (right.awaited.take(), proof) {
                 self.branches.reach(proof);
