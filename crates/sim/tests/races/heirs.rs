@@ -644,6 +644,25 @@ fn a_slot_that_was_parked_goes_on_once_its_destination_is_heard() {
     script.end();
 }
 
+/// The log is away for twenty seconds from a release on, so every switch is told of it again and again.
+#[test]
+fn words_of_releases_delay_no_packet_in_a_tier_of_any_size() {
+    for switches in [3, 200] {
+        let mut setup = Setup::plain(6);
+        setup.config.switches = switches;
+        let mut script = Script::with(setup);
+        script.world.checker.allow_any_delay();
+        for instances in [3, 1, 2, 1] {
+            script.begin(Goal::Scale(instances)).wait(ms(700));
+        }
+        script.at(Cue::Held, Site::Log, Harm::Freeze, s(20)).grow().wait(s(22));
+        let delay = script.world.checker.longest_delay;
+        assert!(delay < ms(50), "{delay:?} with {switches} switches");
+        assert!(script.counter(A, "forwarded_packets_total") > 0);
+        script.end();
+    }
+}
+
 /// A firewall drops A's datagrams to switch 0, whose ring A goes on reading. A dead flow keeps that busy.
 #[test]
 fn a_ring_does_not_hide_that_its_worker_forwards_to_the_dead() {
