@@ -731,7 +731,8 @@ fn a_release_that_rolls_back_draws_no_packet_that_is_owed_to_the_sources_heir() 
 /// Switch 0 has no table while slots go to and fro under traffic, so it follows redirects that are lost, doubled and stale.
 #[test]
 fn stale_redirects_in_a_chain_of_moves_double_and_reorder_nothing() {
-    for seed in 0..20 {
+    // In the last two, on rings, packets that were sent are parked beside some that are owed to an heir.
+    for seed in (0..20).chain([186, 329]) {
         let (mut script, mut dice) = (Script::silent(Setup::plain(4), seed), Dice::new(seed));
         script.world.talking = true;
         let storm = Storm {
