@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::{Cue, Harm, Medium, Severs, Storm};
+use ferry_sim::fault::{Cue, Harm, Medium, Severs, Site, Storm};
 use ferry_sim::traffic::SERVER;
-use ferry_sim::{Detail, Dice, Setup, Transcript, Violation, ms, us};
+use ferry_sim::{Detail, Dice, Rings, Setup, Transcript, Violation, ms, us};
 use ferry_wire::api::{Goal, Outcome};
+use ferry_wire::table::Table;
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
@@ -279,6 +280,66 @@ fn an_heir_is_given_little_of_what_was_kept_for_the_dead_owner() {
     script.end();
 }
 
+/// Switch 0 has the table a moment before the heir's word.
+#[test]
+fn an_heir_is_given_next_to_nothing_that_came_before_it_began() {
+    for phase in 0..10 {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        let flow = script.wait(s(1) + ms(50) * phase).world.traffic.open(SlotId(0), true, true);
+        script.wait(ms(100)).now(&[A], Harm::Crash, FOR_GOOD).distance(B, ms(2));
+        while script.servers(0) != [B] {
+            script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+            script.wait(ms(1));
+        }
+        let given = script.wait(s(1)).counter(B, "refused_total");
+        assert!(given < 80, "it was given {given} ms of traffic");
+        script.end();
+    }
+}
+
+/// The heir's datagrams to switch 0 are lost just as it begins.
+#[test]
+fn a_switch_that_has_the_table_waits_only_a_moment_for_the_heirs_word() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let old = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(100)).now(&[A], Harm::Crash, FOR_GOOD).world.traffic.talk_through(
+        old,
+        SERVER,
+        SwitchId(0),
+    );
+    script.at(Cue::Inherited, B, mute(&SWITCHES[..1], Severs::Datagrams), ms(3));
+    while script.servers(0) != [B] {
+        script.wait(ms(1));
+    }
+    script.world.traffic.switches = vec![SwitchId(0)];
+    let flow = script.world.traffic.open(SlotId(0), true, true);
+    assert!(!script.wait(ms(10)).world.traffic.is_answered(flow), "the word was not lost");
+    assert!(script.wait(ms(30)).world.traffic.is_answered(flow));
+    script.end();
+}
+
+/// The switches have the table a moment before the heir.
+#[test]
+fn an_heir_is_given_all_that_came_after_the_table_named_it() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let old = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(100)).now(&[A], Harm::Crash, FOR_GOOD).world.traffic.talk_through(
+        old,
+        SERVER,
+        SwitchId(0),
+    );
+    while script.world.ledger().table.slots[0].lineage == Table::FIRST_EPOCH {
+        script.wait(us(50));
+    }
+    let version = script.now(&[B], Harm::Freeze, ms(20)).world.ledger().table.version;
+    while script.counter(SWITCHES[0], "table_version") < version {
+        script.wait(us(50));
+    }
+    script.world.traffic.talk_through(old, SERVER, SwitchId(0));
+    assert_eq!(script.wait(s(1)).counter(B, "refused_total"), 1);
+    script.end();
+}
+
 fn move_switch_0_away(script: &mut Script, far: Duration) {
     script.world.nodes.iter_mut().find(|node| SWITCHES[0] == node.id.into()).unwrap().fabric_delay = far;
 }
@@ -311,9 +372,7 @@ fn a_switch_that_is_80_ms_away_passes_the_packets_of_the_heirs_flows() {
     }
 }
 
-// Known issue: journal/bug-late-switch-loss.md
 #[test]
-#[should_panic(expected = "dropped a packet of the heir's live flow")]
 fn a_switch_that_is_400_ms_away_passes_the_packets_of_the_heirs_flows() {
     for phase in (0..40).map(|step| ms(step * 125)) {
         let passes = a_far_switch_passes_an_heirs_first_packet(ms(400), ms(0), phase);
@@ -321,7 +380,32 @@ fn a_switch_that_is_400_ms_away_passes_the_packets_of_the_heirs_flows() {
     }
 }
 
-/// The same with clocks that drift, and any trouble that begins so long `before` B does.
+/// The delay grows no faster than a clock might drift, so the owner's own readings do not show it.
+#[test]
+fn a_switch_whose_delay_has_crept_up_to_seconds_passes_the_packets_of_the_heirs_flows() {
+    for (far_ms, phase) in
+        [700, 1400, 2000].into_iter().flat_map(|far| (0..5).map(move |at| (far, ms(100) * at)))
+    {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        script.wait(s(1) + phase).world.traffic.switches = vec![SwitchId(1)];
+        script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, Storm::default()), FOR_GOOD);
+        for far in (0..=far_ms).step_by(5) {
+            move_switch_0_away(script.wait(ms(100)), ms(far));
+        }
+        script.now(&[SWITCHES[0]], cut(&COORDINATORS), s(4)).now(&[A], Harm::Crash, FOR_GOOD);
+        while script.servers(0) != [B] {
+            script.wait(ms(1));
+        }
+        script.wait(ms(2)).world.traffic.switches = vec![SwitchId(1)];
+        let flow = script.world.traffic.open(SlotId(0), true, true);
+        let before = script.wait(ms(5)).counter(B, "packets_total");
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        move_switch_0_away(script.wait(ms(10)), ms(0));
+        assert_eq!(script.wait(s(8)).counter(B, "packets_total"), before + 1, "{far_ms} ms, {phase:?}");
+    }
+}
+
+/// Whether switch 0 passes B's first packet, with clocks that drift and any trouble that begins so long `before` B does.
 fn an_heir_gets_its_first_packet(trouble: fn(&mut Script), before: Duration, seed: u64) -> bool {
     let kill = || {
         let mut script =
@@ -356,9 +440,7 @@ fn a_switch_that_slows_or_freezes_just_before_an_heir_begins_passes_its_first_pa
     }
 }
 
-// Known issue: journal/bug-late-switch-loss.md
 #[test]
-#[should_panic(expected = "dropped a packet of the heir's live flow")]
 fn a_switch_that_is_100_ms_away_passes_the_packets_of_the_heirs_flows_though_clocks_drift() {
     for seed in 0..100 {
         let passes = an_heir_gets_its_first_packet(|script| move_switch_0_away(script, ms(100)), s(1), seed);
@@ -424,21 +506,180 @@ fn a_switch_that_has_missed_a_move_sends_its_source_nothing_that_is_owed_to_an_h
 }
 
 /// As the cut ends, A's word of the move is lost, and its answer to the probe is not.
-// Known issue: journal/bug-late-switch-loss.md
 #[test]
-#[should_panic(expected = "dropped a packet of the heir's live flow")]
 fn a_switch_that_has_missed_the_sources_word_too_passes_the_packets_of_the_heirs_flows() {
     (0..20).for_each(|at| expect_a_packet_to_pass_after_a_move_and_a_death(cut(&[A, B, C]), ms(25) * at, 50));
 }
 
-/// A loses the coordinators as it releases, so it never sees the flip, and says nothing of it.
-// Known issue: journal/bug-late-switch-loss.md
+/// A loses the coordinators as it releases, so it never sees the flip.
 #[test]
-#[should_panic(expected = "dropped a packet of the heir's live flow")]
 fn a_switch_whose_source_has_missed_the_flip_too_passes_the_packets_of_the_heirs_flows() {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.at(Cue::Released, A, cut(&COORDINATORS), FOR_GOOD);
     pass_a_packet_after_a_move_and_a_death(script, cut(&[B, C]), Duration::ZERO, 0);
+}
+
+/// The heir opens a connection as it begins, and its server writes by way of switch 0, whose troubles then end.
+fn passes_the_first_packet_of_the_heir_of_b(script: &mut Script) -> bool {
+    let heir = (0..8000)
+        .find_map(|_| script.wait(ms(1)).servers(0).into_iter().find(|&it| it != B))
+        .expect("there is no heir");
+    script.wait(ms(2)).world.traffic.switches = vec![SwitchId(1)];
+    let flow = script.world.traffic.open(SlotId(0), true, true);
+    let passed = |it: &Script| it.counter(heir, "packets_total") - it.counter(heir, "refused_total");
+    let before = passed(script.wait(ms(5)));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(ms(50)).world.heal(None);
+    passed(script.wait(s(5))) > before
+}
+
+/// B has been cut off from all who renew it, so its heir comes soon after the move. Switch 0 hears A for a part of that time.
+#[test]
+fn a_source_draws_no_packet_for_a_destination_whose_lease_was_running_out() {
+    let mut moves = 0;
+    for (phase, heard_for) in (0..25).flat_map(|it| [0, 30, 300, 530].map(|span| (ms(20) * it, ms(span)))) {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        script.wait(s(1) + phase).now(&[SWITCHES[0]], cut(&[&COORDINATORS[..], &[B, C]].concat()), FOR_GOOD);
+        script.now(&[B], cut(&[&COORDINATORS[..], &SWITCHES].concat()), FOR_GOOD);
+        if script.wait(ms(800)).begin(Goal::Drain(InstanceId(0))).wait(ms(20)).servers(0) == [B] {
+            moves += 1;
+            script.now(&[B], Harm::Crash, FOR_GOOD).wait(heard_for).now(&[SWITCHES[0]], cut(&[A]), FOR_GOOD);
+            assert!(passes_the_first_packet_of_the_heir_of_b(&mut script), "{phase:?}, {heard_for:?}");
+        }
+    }
+    assert!(moves > 0);
+}
+
+/// It is too far away to know that the owner lives now, but it learns that the owner lived when a packet came.
+#[test]
+fn a_switch_that_is_over_a_second_away_still_passes_packets() {
+    for far in [400, 750, 1000, 1500, 2500].map(ms) {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+        let flow = script.world.traffic.open(SlotId(0), true, true);
+        script.wait(ms(100)).now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, Storm::default()), FOR_GOOD);
+        move_switch_0_away(&mut script, far);
+        let before = script.wait(s(40)).counter(A, "packets_total");
+        for _ in 0..20 {
+            script.wait(ms(130)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        }
+        let passed = script.wait(s(20)).counter(A, "packets_total") - before;
+        assert_eq!(passed, 20, "a switch that is {far:?} away keeps its packets");
+    }
+}
+
+/// A's release is never logged, and A dies. Switch 0 misses the heir's word, and sends B a packet of another slot after the
+/// heir's has come. Then it stops hearing B, and so parks the slot on B's link.
+#[test]
+fn a_packet_that_is_parked_on_a_busy_link_is_still_owed_to_the_sources_heir() {
+    let mut script = Script::silent(Setup { threads: vec![1; 2], ..Setup::plain(2) }, 0);
+    script.grow().wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    let [of_a, of_b] = [A, B].map(|owner| (0..2).find(|&slot| script.servers(slot) == [owner]).unwrap());
+    let busy = script.world.traffic.open(SlotId(of_b), true, true);
+    let others = [&COORDINATORS[..], &SWITCHES[1..], &[B]].concat();
+    script.wait(ms(100)).at(Cue::Confirming, A, mute(&others, STALLS), FOR_GOOD);
+    script.now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD).begin(Goal::Drain(InstanceId(0)));
+    script.wait(ms(900)).now(&[A], Harm::Crash, FOR_GOOD);
+    assert_eq!(script.servers(of_a), []);
+    script.at(Cue::Inherited, B, mute(&SWITCHES[..1], BREAKS), s(2));
+    assert!((0..8000).any(|_| script.wait(ms(1)).servers(of_a) == [B]));
+    let flow = script.wait(ms(2)).world.traffic.open(SlotId(of_a), true, true);
+    let before = script.wait(ms(5)).counter(B, "packets_total");
+    for flow in [flow, busy] {
+        script.wait(ms(1)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    }
+    script.wait(ms(1500)).world.heal(None);
+    assert_eq!(script.wait(s(5)).counter(B, "packets_total"), before + 2, "the heir's packet is lost");
+    script.end();
+}
+
+/// B's lease is running out. A stalls before its release and misses the closing of the move, so B's heir is due just after it.
+/// Switch 0 has A's request from just before it could tell of the release, and nothing later.
+#[test]
+fn a_late_release_draws_no_packet_that_is_owed_to_the_destinations_heir() {
+    let (mut moves, mut lost) = (0, Vec::new());
+    for (phase, stall) in (0..10).flat_map(|it| [400, 550, 700, 900].map(|span| (ms(50) * it, ms(span)))) {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        script.wait(s(1) + phase).now(&[SWITCHES[0]], cut(&[&COORDINATORS[..], &[B, C]].concat()), FOR_GOOD);
+        script.now(&[B], cut(&[&COORDINATORS[..], &SWITCHES].concat()), FOR_GOOD).wait(ms(700));
+        script.at(Cue::Confirming, A, Harm::Freeze, stall).begin(Goal::Drain(InstanceId(0))).wait(ms(20));
+        script.now(&[&COORDINATORS[..], &SWITCHES[1..]].concat(), mute(&[A], STALLS), stall + ms(20));
+        if script.wait(stall + ms(15)).servers(0) == [B] {
+            moves += 1;
+            script.now(&[B], Harm::Crash, FOR_GOOD).now(&[SWITCHES[0]], cut(&[A]), FOR_GOOD);
+            lost.extend((!passes_the_first_packet_of_the_heir_of_b(&mut script)).then_some((phase, stall)));
+        }
+    }
+    assert!(moves > 0 && lost.is_empty(), "the heir's packet is lost after {lost:?}, of {moves}");
+}
+
+/// B dies with the hand-over confirmed, so that nobody ever sees it serve, and A never sees the flip.
+#[test]
+fn a_switch_sends_a_source_nothing_for_a_destination_that_died_before_it_served() {
+    for seed in 0..20 {
+        let mut script = Script::silent(Setup::plain(1), seed);
+        script.wait(s(1) + ms(25 * seed)).world.traffic.switches = vec![SwitchId(1)];
+        script.now(&[SWITCHES[0]], cut(&[&COORDINATORS[..], &[B, C]].concat()), FOR_GOOD);
+        let storm = Storm { lost_percent: 30, ..Storm::default() };
+        script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, storm), FOR_GOOD);
+        script.at(Cue::Released, A, cut(&COORDINATORS), FOR_GOOD).at(Cue::Released, B, Harm::Crash, FOR_GOOD);
+        script.begin(Goal::Drain(InstanceId(0))).wait(ms(500));
+        assert!(passes_the_first_packet_of_the_heir_of_b(&mut script), "seed {seed}");
+        script.end();
+    }
+}
+
+/// The log is away from the release on. Switch 0 keeps the packets while it does not hear B, and then sends them by A again.
+#[test]
+fn a_slot_that_was_parked_goes_on_once_its_destination_is_heard() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
+    script.at(Cue::Held, Site::Log, Harm::Freeze, s(10)).begin(Goal::Drain(InstanceId(0))).wait(s(1));
+    let counts =
+        |script: &Script| [script.counter(A, "forwarded_packets_total"), script.counter(B, "packets_total")];
+    let before = counts(script.now(&[SWITCHES[0]], cut(&[B]), s(3)).wait(s(2)));
+    (0..3).for_each(|_| script.world.traffic.talk_through(flow, SERVER, SwitchId(0)));
+    assert_eq!(counts(script.wait(ms(900))), before);
+    assert_eq!(counts(script.wait(ms(200))), before.map(|it| it + 3));
+    script.end();
+}
+
+/// The log is away for twenty seconds from a release on, so every switch is told of it again and again.
+#[test]
+fn words_of_releases_delay_no_packet_in_a_tier_of_any_size() {
+    for switches in [3, 200] {
+        let mut setup = Setup::plain(6);
+        setup.config.switches = switches;
+        let mut script = Script::with(setup);
+        script.world.checker.allow_any_delay();
+        for instances in [3, 1, 2, 1] {
+            script.begin(Goal::Scale(instances)).wait(ms(700));
+        }
+        script.at(Cue::Held, Site::Log, Harm::Freeze, s(20)).grow().wait(s(22));
+        let delay = script.world.checker.longest_delay;
+        assert!(delay < ms(50), "{delay:?} with {switches} switches");
+        assert!(script.counter(A, "forwarded_packets_total") > 0);
+        script.end();
+    }
+}
+
+/// A firewall drops A's datagrams to switch 0, whose ring A goes on reading. A dead flow keeps that busy.
+#[test]
+fn a_ring_does_not_hide_that_its_worker_forwards_to_the_dead() {
+    for phase in 0..10 {
+        let rings = Some(Rings { outlast_faults: true, ..Rings::PLAIN });
+        let mut script = Script::silent(Setup { rings, ..Setup::plain(1) }, 0);
+        let old = script.wait(s(1) + ms(50) * phase).world.traffic.open(SlotId(0), true, true);
+        script.wait(ms(100)).now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD);
+        script.now(&[A, B, C], mute(&SWITCHES[..1], Severs::Datagrams), FOR_GOOD);
+        script.at(Cue::Released, B, Harm::Crash, FOR_GOOD).begin(Goal::Drain(InstanceId(0)));
+        while script.world.ledger().table.slots[0].lineage == Table::FIRST_EPOCH {
+            script.world.traffic.talk_through(old, SERVER, SwitchId(0));
+            script.wait(ms(10));
+        }
+        assert!(passes_the_first_packet_of_the_heir_of_b(&mut script), "the heir's packet is lost");
+        script.end();
+    }
 }
 
 /// A and switch 0 hear only each other. That one switch renews A's lease to the last, which is not enough.
@@ -490,7 +731,8 @@ fn a_release_that_rolls_back_draws_no_packet_that_is_owed_to_the_sources_heir() 
 /// Switch 0 has no table while slots go to and fro under traffic, so it follows redirects that are lost, doubled and stale.
 #[test]
 fn stale_redirects_in_a_chain_of_moves_double_and_reorder_nothing() {
-    for seed in 0..20 {
+    // In the last two, on rings, packets that were sent are parked beside some that are owed to an heir.
+    for seed in (0..20).chain([186, 329]) {
         let (mut script, mut dice) = (Script::silent(Setup::plain(4), seed), Dice::new(seed));
         script.world.talking = true;
         let storm = Storm {
