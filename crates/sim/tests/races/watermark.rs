@@ -236,6 +236,23 @@ fn a_switch_which_nobody_on_the_owners_side_knows_of_takes_no_packet_until_one_d
     }
 }
 
+/// Switch 3 has asked to join, and stands still. Its request is logged only after the flow has timed out, and its first
+/// table is there when it wakes. No worker could have kept the flow for what was in its socket.
+#[test]
+fn nor_one_that_has_waited_in_its_socket_since_before_it_joined() {
+    for from in [CLIENT, SERVER] {
+        let mut script = Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+        script.wait(s(1)).now(&[switch(3)], mute(&COORDINATORS, STALLS), s(5));
+        let flow = script.world.traffic.open(SlotId(0), true, false);
+        script.world.add_switch(SwitchId(3));
+        script.wait(ms(500)).now(&[switch(3)], Harm::Freeze, s(5));
+        script.world.traffic.talk_through(flow, from, SwitchId(3));
+        assert_eq!(script.wait(s(6)).counter(switch(3), "packets_total"), 0);
+        assert!(opens_through(&mut script, 3));
+        end_with_no_refusal(&mut script);
+    }
+}
+
 fn opens_through(script: &mut Script, switch: u16) -> bool {
     script.world.traffic.switches = vec![SwitchId(switch)];
     let flow = script.world.traffic.open(SlotId(0), true, true);
