@@ -1,0 +1,22 @@
+# early-packet: a switch takes a packet from before it joined, and its flow is remapped
+
+**Mended.**
+
+## How it showed
+In one of the [wider seeds](simulator.md#the-other-kinds-at-9109b9fe) with long faults, 70000001300002290. A switch had started with no leader, and was frozen for 7 s while the router still sent to it.
+It joined as it woke, and then read its socket. A client's UDP packet had come in time 1.7 s before, but its flow had ended meanwhile, so it left by another public port with no word to anyone. Replies were refused likewise.
+
+## Cause
+A worker keeps flows only for the switches that it knows of, and [counts on](bug-unknown-switch.md) a new one taking no packet until then. The switch went by when it read a packet, and not by when that had arrived.
+
+## Fix
+It drops what arrived before its first table, and counts that as `not_joined`, just as it would have had it been awake. The first packet that came later ends the check, so a step of the wall clock cannot bring it back.
+
+## Cost
+A switch that stalls as it joins drops a few packets that it would have carried, even if it had been listed all along. It had not said that it was ready, and had not accepted them.
+
+## Tests
+`nor_one_that_has_waited_in_its_socket_since_before_it_joined` in `crates/sim/tests/races/watermark.rs`. Without the fix its flow is remapped. The shipped program was not run so.
+
+## Review
+Not reviewed.
