@@ -93,3 +93,77 @@ fn an_answer_that_arrived_within_the_hold_down_reaches_no_other_tenant_though_it
     tier.cx.age = error;
     tier.forwards(Outside, &udp(resolver, port), Tenants);
 }
+
+const RESOLVER: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::new(198, 51, 100, 1), 53);
+
+/// An answer has waited since its query, or for 20 s more: the slot's owner cannot tell.
+fn answer_in_doubt(tier: &mut Tier, port: SocketAddrV4) -> Verdict {
+    (tier.cx.age, tier.cx.age_doubt) = (Duration::from_secs(20), Duration::from_secs(20));
+    tier.send(Outside, &udp(RESOLVER, port)).0
+}
+
+/// A query has the last port. A switch falls silent so long after its hold-down has ended, or just before. Then
+/// another tenant's query gets the port, so long into the silence.
+fn ask_again(silent_after: Option<Duration>, silent_for: Duration) -> (Tier, SocketAddrV4) {
+    let (mut tier, config) = with_one_port_left();
+    let port = tier.maps(&udp(TENANT, RESOLVER));
+    tier.wait(
+        silent_after
+            .map_or(config.timeouts.port_hold_down - MILLISECOND, |it| config.timeouts.port_hold_down + it),
+    );
+    tier.expire();
+    tier.wait(silent_for);
+    tier.cx.lag = silent_for;
+    tier.expire();
+    let mut tier = moved(tier, &config, Duration::ZERO);
+    tier.cx.lag = silent_for;
+    tier.maps(&udp(nth(TENANT, 1), RESOLVER));
+    (tier, port)
+}
+
+#[test]
+fn an_answer_whose_age_is_in_doubt_passes_only_if_no_earlier_flows_hold_down_can_have_covered_it() {
+    for (silent_after, passes) in [(None, false), (Some(MILLISECOND), true)] {
+        let (mut tier, port) = ask_again(silent_after, Duration::from_secs(15));
+        assert_eq!(answer_in_doubt(&mut tier, port) == Verdict::Forward(Tenants), passes);
+        tier.cx.age_doubt = Duration::from_secs(19);
+        assert_ne!(
+            tier.send(Outside, &udp(RESOLVER, port)).0,
+            Verdict::Forward(Tenants),
+            "it is surely older"
+        );
+    }
+}
+
+/// The slot has forgotten that hold-down by then.
+#[test]
+fn nor_does_it_pass_once_the_silence_has_lasted_for_minutes() {
+    let (mut tier, port) = ask_again(None, Duration::from_secs(125));
+    assert_ne!(answer_in_doubt(&mut tier, port), Verdict::Forward(Tenants));
+}
+
+#[test]
+fn nor_if_a_dead_owners_hold_down_can_have() {
+    let config = Config { timeouts: Timeouts::default(), ..config(1) };
+    for (silent_for, passes) in [(20, false), (10, true)] {
+        let mut heir = Tier::starting(after_deaths(1, &config), &config);
+        heir.wait(config.timeouts.port_hold_down + Duration::from_secs(15));
+        heir.cx.lag = Duration::from_secs(silent_for);
+        let port = heir.maps(&udp(TENANT, RESOLVER));
+        assert_eq!(answer_in_doubt(&mut heir, port) == Verdict::Forward(Tenants), passes);
+    }
+}
+
+// Known issue: journal/bug-drifting-ages.md
+#[test]
+#[should_panic(expected = "an answer that came at once was refused")]
+fn but_it_passes_then_if_the_port_has_had_no_other_flow() {
+    let mut tier = Tier::new(&Config { timeouts: Timeouts::default(), ..config(1) });
+    tier.wait(Duration::from_secs(125));
+    tier.cx.lag = Duration::from_secs(125);
+    let port = tier.maps(&udp(TENANT, RESOLVER));
+    assert!(
+        answer_in_doubt(&mut tier, port) == Verdict::Forward(Tenants),
+        "an answer that came at once was refused"
+    );
+}

@@ -117,9 +117,7 @@ fn and_though_the_first_move_came_sooner() {
     assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
 }
 
-// Known issue: journal/bug-drifting-ages.md
 #[test]
-#[should_panic(expected = "an answer that came at once was refused")]
 fn and_though_it_came_halfway_through_the_tenure_of_that_owner() {
     ask_before_every_other_switch_starts_again(Some(s(15)));
 }
@@ -146,9 +144,7 @@ fn an_answer_passes_though_its_slots_last_owner_started_while_it_waited() {
 }
 
 /// It has one reading of each switch's clock, which gives no rate.
-// Known issue: journal/bug-drifting-ages.md
 #[test]
-#[should_panic(expected = "an answer that came at once was refused")]
 fn and_though_that_owner_has_only_just_started() {
     ask_before_the_last_owner_starts(ms(100));
 }
