@@ -26,6 +26,19 @@ fn with_clocks(setup: Setup, odd: Site, percent: u64) -> Script {
 }
 
 impl Script {
+    /// Opens a query's flow. If its port is not to be clean, a switch has been silent for over two minutes by then. Its
+    /// answers then pass only if the tenures leave no doubt about their age.
+    fn query(&mut self, is_clean: bool) -> usize {
+        if is_clean {
+            return self.world.traffic.ask(SlotId(0), Class::Query);
+        }
+        self.now(&SWITCHES[2..], Harm::Freeze, s(125) + ms(5)).wait(s(125));
+        let routed_to = std::mem::replace(&mut self.world.traffic.switches, vec![SwitchId(1)]);
+        let flow = self.world.traffic.ask(SlotId(0), Class::Query);
+        self.world.traffic.switches = routed_to;
+        flow
+    }
+
     /// One end sends by a switch that then stays frozen for 40 s. The slot's clock runs at A's rate for most of those.
     fn move_while_a_packet_waits(&mut self, flow: usize, from: usize) -> &mut Self {
         self.now(&SWITCHES[..1], Harm::Freeze, s(40)).world.traffic.talk_through(flow, from, SwitchId(0));
@@ -46,35 +59,39 @@ fn a_flow_lives_on_though_it_moves_to_a_slower_clock_while_its_packet_waits() {
 
 #[test]
 fn an_answer_passes_though_its_flow_moves_to_a_faster_clock_while_it_waits() {
-    let mut script = with_a_clock_at(96);
-    let flow = script.world.traffic.ask(SlotId(0), Class::Query);
-    script.wait(ms(10)).move_while_a_packet_waits(flow, SERVER).wait(s(2));
-    assert!(script.counter(B, "refused_total") == 0, "an answer that came at once was refused");
-    script.end();
+    for is_clean in [true, false] {
+        let mut script = with_a_clock_at(96);
+        let flow = script.query(is_clean);
+        script.wait(ms(10)).move_while_a_packet_waits(flow, SERVER).wait(s(2));
+        assert!(script.counter(B, "refused_total") == 0, "an answer that came at once was refused");
+        script.end();
+    }
 }
 
 /// The slot goes to and fro between two workers, once every four seconds.
 #[test]
 fn and_though_it_moves_many_times() {
-    let (mut script, moves) = (with_a_clock_at(96), 40);
-    let flow = script.world.traffic.ask(SlotId(0), Class::Query);
-    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(4) * moves + s(1));
-    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    for owner in [0, 1].into_iter().cycle().take(moves as usize) {
-        script.wait(s(3)).begin(Goal::Fill(InstanceId(1 - owner)));
-        script.wait(ms(100)).begin(Goal::Drain(InstanceId(owner))).wait(ms(900));
-        assert_eq!(script.serving(), [1 - owner]);
+    for is_clean in [true, false] {
+        let (mut script, moves) = (with_a_clock_at(96), 40);
+        let flow = script.query(is_clean);
+        script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(4) * moves + s(1));
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        for owner in [0, 1].into_iter().cycle().take(moves as usize) {
+            script.wait(s(3)).begin(Goal::Fill(InstanceId(1 - owner)));
+            script.wait(ms(100)).begin(Goal::Drain(InstanceId(owner))).wait(ms(900));
+            assert_eq!(script.serving(), [1 - owner]);
+        }
+        assert_eq!(script.wait(s(2)).counter(A, "refused_total"), 0);
+        script.end();
     }
-    assert_eq!(script.wait(s(2)).counter(A, "refused_total"), 0);
-    script.end();
 }
 
 /// B starts during the freeze, and has the slot for half a minute. The two switches that it heard then start again.
 /// The query is made so long after A has handed over to B, or else before the freeze.
-fn ask_before_every_other_switch_starts_again(after: Option<Duration>) {
+fn ask_before_every_other_switch_starts_again(after: Option<Duration>, is_clean: bool) {
     let mut script = Script::silent(Setup::plain(1), 0);
     let ask = |script: &mut Script| {
-        let flow = script.world.traffic.ask(SlotId(0), Class::Query);
+        let flow = script.query(is_clean);
         assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
         flow
     };
@@ -98,7 +115,8 @@ fn ask_before_every_other_switch_starts_again(after: Option<Duration>) {
 
 #[test]
 fn and_though_every_switch_that_an_earlier_owner_heard_has_started_again() {
-    ask_before_every_other_switch_starts_again(None);
+    ask_before_every_other_switch_starts_again(None, true);
+    ask_before_every_other_switch_starts_again(None, false);
 }
 
 /// A hands over when the switch has been silent for only a second.
@@ -119,7 +137,7 @@ fn and_though_the_first_move_came_sooner() {
 
 #[test]
 fn and_though_it_came_halfway_through_the_tenure_of_that_owner() {
-    ask_before_every_other_switch_starts_again(Some(s(15)));
+    ask_before_every_other_switch_starts_again(Some(s(15)), true);
 }
 
 /// B never hears the frozen switch, and has the slot for 35 s. C starts so long before that switch wakes, and takes it over.

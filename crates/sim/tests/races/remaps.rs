@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::{Harm, Way};
+use ferry_sim::fault::{Ailment, Harm, Way};
 use ferry_sim::traffic::{CLIENT, SERVER};
-use ferry_sim::{Detail, Dice, Rings, Setup, World, ms, operator};
-use ferry_wire::api::Request;
-use ferry_wire::{SlotId, SwitchId};
+use ferry_sim::{Defect, Detail, Dice, Promise, Rings, Setup, World, ms, operator};
+use ferry_wire::api::{Goal, Request};
+use ferry_wire::{InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
 
@@ -207,4 +207,18 @@ fn such_a_quarantine_covers_the_last_moments_of_the_timeout() {
         script.wait(ms(1480)).world.traffic.talk_through(*flow, CLIENT, SwitchId(0));
         assert_not_silently_remapped(script.wait(s(1)));
     }
+}
+
+/// The first SYN is lost beyond the tier, and its owner dies. The heir opens the connection, and a move then loses it.
+#[test]
+fn a_connection_that_was_opened_twice_is_judged_again_once_it_has_shaken_hands() {
+    let setup = Setup { defect: Some(Defect::ForgetState), ..Setup::plain(1) };
+    let mut script = Script::silent(setup, 0);
+    script.wait(s(1)).world.afflict(0, Ailment::Dead, ms(20));
+    let flow = script.world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(30)).now(&[A], Harm::Crash, FOR_GOOD).wait(s(5)).world.traffic.talk(flow, CLIENT);
+    assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
+    script.begin(Goal::Drain(InstanceId(1))).wait(s(1)).world.traffic.talk(flow, CLIENT);
+    let broken: Vec<_> = script.run_on(ms(10)).iter().map(|it| it.promise).collect();
+    assert_eq!(broken, [Promise::NotRefused]);
 }
