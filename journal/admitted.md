@@ -101,8 +101,8 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | `FAR` in `tools/real-clients` delayed nothing, since workers no longer send from the port that it matched | Mended: it matches all of an instance's ports. The longest holds of the scale-up went from 2 ms to between 13 and 31, and the test passed four times of four |
 | The fuzzers were not run on rings | Mended: one now writes any word of a ring (558b46e). At c11fecbb all 13 targets took a million inputs each, and none failed |
 | The audit lets a quarantine last up to 8 s longer after a fault at any switch or instance | Not narrowed. It is not known to hide a bug |
-| The simulator excuses a TCP flow for good once it was reopened | Not narrowed. The four seeds that were traced were harmless |
-| It excuses a swamped store, a reply to a port's next client, and 250 ms behind any past party that was busy | Not narrowed. Of 47,600 fresh seeds at 2514181, none used the first two, nor the third below capacity |
+| The simulator excuses a TCP flow for good once it was reopened | [Narrowed](simulator.md#the-other-kinds-at-9109b9fe) to the packets from before its next handshake. No seed showed that it had hidden a bug |
+| It excuses a swamped store, a reply to a port's next client, and 250 ms behind any past party that was busy | The first two are [narrowed](simulator.md#the-other-kinds-at-9109b9fe), and no seed showed that they had hidden a bug. The third is not. Of 47,600 fresh seeds at 2514181, none used it below capacity |
 | The judge bounds no packet's delay unless a scenario has `max_pause`, and one dropped datagram covers about 190 lost packets | Not narrowed. A slot's pause is always bounded, and such a loss makes a run invalid, never passed |
 | The judge takes a flow whose SYN waited for an heir for the dead owner's, and so excuses a second grant of its port, or its reset | Mended: it dates a flow by when its mapping came out. See [late-switch-loss](bug-late-switch-loss.md#review) |
 | The judge accepts resets by an owner that was fenced with no fault to explain it | Not narrowed. The packets that such a death loses are not excused |

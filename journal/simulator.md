@@ -312,3 +312,49 @@ None had two owners, or a packet that was doubled, reordered, remapped or given 
 | A switch stayed for its vote under a leader: [last-voters](bug-last-voters.md) | 1000008500025500 |
 | A switch that was stopped as it joined, and frozen, exited late: [late-exit](bug-late-exit.md). By their transcripts, which were only skimmed | 8500076455, 1000008500076455, 1000008500038191, 1000008500068592, 8500095786, 1000008500095786 |
 | A new bug, [stale-join](bug-stale-join.md) | 1000008500052672 |
+
+## The other kinds at 9109b9fe
+
+**A run now goes on past a lesser failure**: a delay, a late heir or exit, a refusal, a fence, unfair shedding, or a drop at a switch's door. It reports the worst first, and the first of each other kind after it.
+A hang still ends a run, and losses are not judged then. No seed below hung.
+
+**Three excuses were narrowed.**
+
+| excuse | it was | it is |
+| --- | --- | --- |
+| a reopened flow | for good: any loss, reset or remap of TCP, its port, the port's hold-down, and any refusal of a UDP server | only the packets that arrived before its ends agreed again, by a new handshake or a reply to the new binding. Ports and hold-downs are always judged, and only a SYN after a FIN may remap. |
+| a reply to a port's next client | any reply, once its flow had another port | only one that came too late for the flow on that very port |
+| a swamped store | a burst in any slots of the switch | a burst in the dropped packet's own slot |
+
+They hid nothing that these seeds showed: the remap and the refusals were of flows that had never been reopened, and 50 full stores failed under the old excuse too.
+`a_connection_that_was_opened_twice_is_judged_again_once_it_has_shaken_hands` in `crates/sim/tests/races/remaps.rs` shows a planted defect in such a flow being caught.
+
+33,636 fresh seeds ran, in a release build that checks for overflow, and 205 failed. That is thousands of some kinds, and only hundreds of the slow ones.
+The first 8,772 ran before UDP's part of the first excuse was narrowed. The last 15,892 had the fix of [early-packet](bug-early-packet.md), and [clean ports](bug-drifting-ages.md#fix).
+
+| kinds | from | on UDP | on rings | failed |
+| --- | --- | --- | --- | --- |
+| 1 + 2 + 4 | 1.3 × 10⁹ | 1,900 | 1,900 | 1 remap, 4 refusals, 1 delay |
+| the same, lopsided, with switches that come and go | 5.093 × 10¹¹ | 1,140 | 1,140 | 1 refusal, 8 late exits, 1 delay |
+| the same, with few ports | 1.0093 × 10¹² | 380 | 380 | 0 |
+| the next seeds of those three, in a trial build where every run loses its log | | 1,700; 1,020; 340 | as many | 0; 14 late exits; 0 |
+| 1 + 2 + 4, overloading | 1.984 × 10⁹ | 160 | 160 | 0 |
+| 2 + 4 + 16, lopsided, with switches that come and go | 5.093 × 10¹¹ | 1,900 | 1,900 | 3 late exits |
+| 2 + 4, with few ports | 1.0094 × 10¹² | 720 | 720 | 0 |
+| 8 | 1.3 × 10⁹ | 1,600 | 1,600 | 28 full stores, 7 delays of 50 to 56 ms |
+| 1 + 2 + 4 + 8 | the same | 950 | 950 | 14 full stores, 1 refusal |
+| 32; 1 + 2 + 4 + 32 | the same | 720; 128 | 700; 128 | 0 |
+| 64 | the same | 700 | 700 | 0 |
+| 128 | the same | 320 | 320 | 112 delays of 250 ms or more, 10 full stores |
+| few ports | 1.0093 × 10¹² | 2,100 | 2,100 | 0 |
+| overload | 1.983 × 10⁹ | 1,050 | 1,050 | 0 |
+
+None had two owners, or an accepted packet that was lost, doubled, reordered or given to the wrong client.
+
+| failure | cause |
+| --- | --- |
+| the remap, in 70000001300002290 | A new bug, and mended: [early-packet](bug-early-packet.md). |
+| the refusals | [drifting-ages](bug-drifting-ages.md), in 6 of 6,700 seeds with long faults. All six pass with clean ports, and none of 8,480 more refused an answer. |
+| the late exits | [late-exit](bug-late-exit.md). Each came 0.3 s after a switch woke. |
+| the two delays with long faults, in 70000001300002227 and 70000509300002043 | Half of the switches were down, or [could not join](bug-leaderless-switch.md), while no coordinator led. |
+| the full stores, and the other delays | They fit [move-burst](bug-move-burst.md) in kind 8 and [shared-destination](bug-shared-destination.md) in kind 128, and were not traced one by one. Each of the 50 that were replayed had a store of 128 KiB at some time. |
