@@ -330,7 +330,7 @@ They hid nothing that these seeds showed: the remap and the refusals were of flo
 `a_connection_that_was_opened_twice_is_judged_again_once_it_has_shaken_hands` in `crates/sim/tests/races/remaps.rs` shows a planted defect in such a flow being caught.
 
 33,636 fresh seeds ran, in a release build that checks for overflow, and 205 failed. That is thousands of some kinds, and only hundreds of the slow ones.
-The first 8,772 ran before UDP's part of the first excuse was narrowed. The last 15,892 had the fix of [early-packet](bug-early-packet.md), and [clean ports](bug-drifting-ages.md#fix).
+The first 8,772 ran before UDP's part of the first excuse was narrowed. The last 15,892 had the fix of [early-packet](bug-early-packet.md), and [clean ports](bug-drifting-ages.md#review), which have since been undone.
 
 | kinds | from | on UDP | on rings | failed |
 | --- | --- | --- | --- | --- |
@@ -354,7 +354,7 @@ None had two owners, or an accepted packet that was lost, doubled, reordered or 
 | failure | cause |
 | --- | --- |
 | the remap, in 70000001300002290 | A new bug, and mended: [early-packet](bug-early-packet.md). |
-| the refusals | [drifting-ages](bug-drifting-ages.md), in 6 of 6,700 seeds with long faults. All six pass with clean ports, and none of 8,480 more refused an answer. |
+| the refusals | [drifting-ages](bug-drifting-ages.md), in 6 of 6,700 seeds with long faults. All six passed with clean ports, and none of 8,480 more refused an answer. But those gave late answers to other clients, which this checker excuses, and were undone. |
 | the late exits | [late-exit](bug-late-exit.md). Each came 0.3 s after a switch woke. |
 | the two delays with long faults, in 70000001300002227 and 70000509300002043 | Half of the switches were down, or [could not join](bug-leaderless-switch.md), while no coordinator led. |
 | the full stores, and the other delays | They fit [move-burst](bug-move-burst.md) in kind 8 and [shared-destination](bug-shared-destination.md) in kind 128, and were not traced one by one. Each of the 50 that were replayed had a store of 128 KiB at some time. |
