@@ -1,6 +1,7 @@
 //! Whose packets a switch takes, for which side, and for which hosts.
 
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use ferry_protocol::{Ledger, Machine, Switch};
 use ferry_wire::config::Route;
@@ -21,6 +22,10 @@ fn udp(source: &str, destination: &str) -> Vec<u8> {
 }
 
 fn switch(peers: &[(&str, Option<Side>)], routes: Vec<Route>) -> Switch {
+    joined(Time::ZERO, peers, routes)
+}
+
+fn joined(at: Time, peers: &[(&str, Option<Side>)], routes: Vec<Route>) -> Switch {
     let mut config = ConfigFile::default().resolve([1, 2]).unwrap();
     config.edge.routes = routes;
     config.edge.peers =
@@ -37,7 +42,7 @@ fn switch(peers: &[(&str, Option<Side>)], routes: Vec<Route>) -> Switch {
     ledger.apply(&Record::Inherited { epoch: Epoch(1), heir, slots }, 0);
     let mut switch = Switch::new(SwitchId(0), applicant, 1);
     let order = Message::Order(ledger.table.identity, Order::Table(Box::new(ledger.table)));
-    switch.handle_message(Time::ZERO, NodeId::Coordinator(CoordinatorId(0)), order);
+    switch.handle_message(at, NodeId::Coordinator(CoordinatorId(0)), order);
     switch
 }
 
@@ -146,4 +151,18 @@ fn an_icmp_error_speaks_for_the_host_that_it_is_about() {
         [fate([100, 64, 0, 1], "10.1.0.1:1000"), fate([10, 1, 0, 1], "10.2.0.1:1000")],
         [TAKEN, FORGED]
     );
+}
+
+#[test]
+fn a_switch_takes_what_came_once_it_had_joined_however_late_it_reads_it_and_nothing_older() {
+    let at = |s| Time::ZERO + Duration::from_secs(s);
+    let (mut switch, mut datagram) = (joined(at(5), &[("127.0.0.1/32", None)], Vec::new()), Vec::new());
+    edge::write_vxlan(&mut datagram, 1, [2; 6], &udp("10.0.0.1:1000", SERVER));
+    let fates = [4, 5, 4, 6].map(|arrived_s| {
+        let before = switch.counters();
+        switch.handle_edge(at(9), at(arrived_s), "127.0.0.1:9".parse().unwrap(), &datagram);
+        let raised = switch.counters().into_iter().find(|counter| !before.contains(counter)).unwrap();
+        raised.reason.unwrap_or(raised.name)
+    });
+    assert_eq!(fates, ["not_joined", TAKEN, "not_joined", TAKEN]);
 }
