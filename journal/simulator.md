@@ -358,3 +358,6 @@ None had two owners, or an accepted packet that was lost, doubled, reordered or 
 | the late exits | [late-exit](bug-late-exit.md). Each came 0.3 s after a switch woke. |
 | the two delays with long faults, in 70000001300002227 and 70000509300002043 | Half of the switches were down, or [could not join](bug-leaderless-switch.md), while no coordinator led. |
 | the full stores, and the other delays | They fit [move-burst](bug-move-burst.md) in kind 8 and [shared-destination](bug-shared-destination.md) in kind 128, and were not traced one by one. Each of the 50 that were replayed had a store of 128 KiB at some time. |
+
+An independent review read these changes of the checker for any old failure that would now pass, and mended two. A reply that came in time was excused if its flow had once had another port, and the flow that got it had none yet.
+And a seed that is expected to fail could hide an earlier failure of a lesser kind. Those of heir-straggler and stall-sheds now allow no second one. Neither was seen to hide a bug.

@@ -59,6 +59,7 @@ fn every_seed_that_ever_failed_passes() {
 fn the_seed_in_which_an_heirs_connection_passes_a_backlog_passes() {
     if let Err(violation) = run(ON_RINGS + 1900005096, None, Detail::Nothing).verdict {
         assert_eq!(violation.promise, Promise::NothingLost, "{violation}");
+        assert!(!violation.what.contains("; also "), "{violation}");
         assert!(violation.what.contains("number: 54,") && violation.what.contains("from: 1,"), "{violation}");
         panic!("an heir dropped a server's late segments: {violation}");
     }
@@ -98,6 +99,7 @@ fn seeds_whose_faults_leave_a_long_backlog_pass() {
     for seed in [1955000179, 1910004360, ON_RINGS + 1920000092, 1910001291, 1910001689] {
         if let Err(violation) = run(seed, None, Detail::Nothing).verdict {
             assert_eq!(violation.promise, Promise::BoundedPause, "seed {seed}");
+            assert!(!violation.what.contains("; also "), "seed {seed}: {violation}");
             late.push(format!("{seed}: {violation}"));
         }
     }
