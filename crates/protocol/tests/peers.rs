@@ -68,6 +68,20 @@ fn fates_of(switch: &mut Switch, host: &str, packet: &[u8]) -> [&'static str; 3]
 }
 
 #[test]
+fn a_switch_takes_what_came_once_it_had_joined_however_late_it_reads_it_and_nothing_older() {
+    let at = |s| Time::ZERO + Duration::from_secs(s);
+    let (mut switch, mut datagram) = (joined(at(5), &[("127.0.0.1/32", None)], Vec::new()), Vec::new());
+    edge::write_vxlan(&mut datagram, 1, [2; 6], &udp("10.0.0.1:1000", SERVER));
+    let fates = [4, 5, 4, 6].map(|arrived_s| {
+        let before = switch.counters();
+        switch.handle_edge(at(9), at(arrived_s), "127.0.0.1:9".parse().unwrap(), &datagram);
+        let raised = switch.counters().into_iter().find(|counter| !before.contains(counter)).unwrap();
+        raised.reason.unwrap_or(raised.name)
+    });
+    assert_eq!(fates, ["not_joined", TAKEN, "not_joined", TAKEN]);
+}
+
+#[test]
 fn a_peer_speaks_only_for_the_sides_that_it_is_listed_on() {
     let switch = &mut switch(
         &[
@@ -151,18 +165,4 @@ fn an_icmp_error_speaks_for_the_host_that_it_is_about() {
         [fate([100, 64, 0, 1], "10.1.0.1:1000"), fate([10, 1, 0, 1], "10.2.0.1:1000")],
         [TAKEN, FORGED]
     );
-}
-
-#[test]
-fn a_switch_takes_what_came_once_it_had_joined_however_late_it_reads_it_and_nothing_older() {
-    let at = |s| Time::ZERO + Duration::from_secs(s);
-    let (mut switch, mut datagram) = (joined(at(5), &[("127.0.0.1/32", None)], Vec::new()), Vec::new());
-    edge::write_vxlan(&mut datagram, 1, [2; 6], &udp("10.0.0.1:1000", SERVER));
-    let fates = [4, 5, 4, 6].map(|arrived_s| {
-        let before = switch.counters();
-        switch.handle_edge(at(9), at(arrived_s), "127.0.0.1:9".parse().unwrap(), &datagram);
-        let raised = switch.counters().into_iter().find(|counter| !before.contains(counter)).unwrap();
-        raised.reason.unwrap_or(raised.name)
-    });
-    assert_eq!(fates, ["not_joined", TAKEN, "not_joined", TAKEN]);
 }
