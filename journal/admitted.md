@@ -16,7 +16,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | Two live logs of one tier would send each other's nodes away; a foreign node that only a follower hears holds nothing back | Mended with [rewound-log](bug-rewound-log.md#fix) |
 | Each restore of a backup prefers the same eighth of the ports | Mended with [late-dns](bug-late-dns.md): it still does, but translates no query or ping for a hold-down |
 | A partition with a switch that the owner never heard of ends a flow | Mended: [unknown-switch](bug-unknown-switch.md) |
-| A reply that waited over four leases is refused | Mended: [late-reply](bug-late-reply.md). Open for a handshake at a VIP when room is short: [silent-switch](bug-silent-switch.md) |
+| A reply that waited over four leases is refused | Mended: [late-reply](bug-late-reply.md), and [silent-switch](bug-silent-switch.md) |
 | A true restart is missed within 16 MB of sequence | Mended: [reused-port](bug-reused-port.md) |
 | A guessed reset cuts an idle connection to four minutes | Partly mended: [blind-reset](bug-blind-reset.md) |
 | Only its client keeps a UDP flow alive | Mended: [listener-remap](bug-listener-remap.md) |
@@ -26,6 +26,8 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | `ferry who` trusts a damaged file | Mended: [who-damaged](bug-who-damaged.md) |
 | `dns_ntp` is silently capped by `udp` | Mended: [dns-timeout](bug-dns-timeout.md) |
 | A scale above `--max` stood for 661 s | Mended: [above-max](bug-above-max.md) |
+| The audit of seed 287418 at 9109b9fe had two flows remapped and wrongly reset | Not a bug: [the audit's error](../docs/audit.md#since-then), which is mended. An heir opened a resent SYN afresh and reset the answer to the first, and no answer had reached the client |
+| An invalid `rescue`, seed 838742231, had 10 flows remapped, a port conflict and 1,663 wrong resets. Its runner was 11 s late, and three workers were fenced | Not yet traced flow by flow, as only its summary was kept. A late runner is enough: see [below](#a-late-runner-and-a-death) |
 | Schemathesis gets 400 from three endpoints | Not a bug: the requests were invalid, and 400 is documented. The schema is looser than the server |
 
 ## Loss and order
@@ -60,8 +62,9 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | Under faults packets may wait over 50 ms, and a rescale may be rolled back | Not a bug on the fault's own path: promise 4 allows it. Open for other paths: [backlog-delays-others](bug-backlog-delays-others.md) |
 | `a_move_with_many_next_hops_keeps_its_bound` of `make links` fails now and then, with 50 to 86 ms, three times on idle cores | Not yet traced in full. [A fourth cause](bug-many-hops.md#the-fourth-cause) was mended, and it then passed three times in three. But at 6c20f9a1 it [failed twice in nine](bug-many-hops.md#review), with 55 and 50 ms |
 | The case `evening` took 17.3 s to scale at 3545aa52, where it had taken 1.5, and lost 176 of 52,800 packets | Not yet traced. The switches shed and their sockets overflowed, which fits [crowded-rescale](bug-crowded-rescale.md). See [the run](../docs/promises.md#the-last-run) |
-| In an audit of 30 minutes at 6c20f9a1, heirs came 5.5 to 5.7 s after a one-way cut of 3.5 s began | Not yet traced. It is none of the known cases of [late-heirs](bug-late-heirs.md). See [the run](../docs/audit.md#thirty-minutes-at-6c20f9a1), with seed 597890 |
-| In that run a switch's backlog took 1.75 and 0.75 s to leave by a narrow path, and a burst took 58 ms with no fault on its way. In the one on UDP, packets took 58 ms just after long freezes | Not yet traced |
+| In an audit of 30 minutes at 6c20f9a1, heirs came 5.5 to 5.7 s after a one-way cut of 3.5 s began | Open: [half-deaf](bug-half-deaf.md) |
+| In that run a switch's backlog took 1.75 and 0.75 s to leave by a narrow path, and a burst took 58 ms with no fault on its way | Mended: [stale-pace](bug-stale-pace.md) |
+| In the one on UDP, packets took 58 ms just after long freezes | Open: [backlog-delays-others](bug-backlog-delays-others.md) and [moved-backlog](bug-moved-backlog.md) |
 | Four audits had refusals after 63 to 105 ms | Not yet traced. In the two cases that were looked into, the nodes were waiting for a core |
 | `autoscaler` paused for 157 ms, `unattended-steady` for 53 and `rescue-destination-killed` for 53.7; `rescue-leader-killed` settled in 5.07 s | Not yet traced. [core-wait](bug-core-wait.md) would explain the pauses |
 | At c11fecbb `flood` delayed a packet by 52 ms, with seed 1875630951 on UDP | Not yet traced. The cores were nearly full, which fits [core-wait](bug-core-wait.md) |
@@ -75,6 +78,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | what was admitted | its end |
 | --- | --- |
 | A slow first reading of a switch's clock lengthens a quarantine | Open: [long-quarantine](bug-long-quarantine.md) |
+| In an audit of 30 minutes at 6c20f9a1, a ping was refused after the quarantine | Open: [late-orphan](bug-late-orphan.md) |
 | After a death, a share of new UDP is refused for one timeout | Open: [udp-after-death](bug-udp-after-death.md) |
 | The survivors of a full pool refuse | Open: [full-slot](bug-full-slot.md) |
 | The default `slots` left one address 1,000 ports a slot | Mended: [default-slots](bug-default-slots.md) |
@@ -110,3 +114,23 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | Every simulated operation is forced, one test of heirs opens 8,000 flows where it had 16,000, and one of stalled links skips rings | Not put back. None is known to hide a bug |
 | The autoscaler's test on real processes asked for causes that depend on the machine's speed | Mended: [a cause that load can hide](sharing-a-machine.md#a-cause-that-load-can-hide) |
 | Tests of real processes lean on the wall clock | Not changed. New ones that need idle cores go to `make links` and `make promises` |
+
+## A late runner and a death
+
+The judge dates a mapping by when the runner *reads* it. If a dead owner's packet is read after the log has named an heir, the flow is taken for the heir's. Its reset then counts as wrong, and the next grant of its port as a conflict.
+The runner also sends a SYN again when it has not read the first. If an heir opens that afresh, the judge calls it a remap, for which no death is an excuse. A first SYN that waited for a second in the dying worker would do the same.
+
+That fits the invalid `rescue` above. The first finding of each kind is in a slot that was first dealt to worker 0.0, 7 to 9 s after that was fenced. The remap is of a SYN, and the runner was up to 11 s late.
+
+It was tried on real processes, with three instances, one public address, 20,000 flows and 2,000 new ones a second. `impair` with `from = "edge"` made the runner read everything 5 s late, from 2 to 10 s. That delay is inside the runner. Each ran once.
+
+| run | remapped | port conflicts | wrongly reset |
+| --- | --- | --- | --- |
+| late | 0 | 0 | 0 |
+| an instance killed at 4 s | 0 | 0 | 0 |
+| both | 601 | 24 | 151 |
+
+So lateness and a death give all three, and the run shows no bug. Nor can it show that none was among them. The judge was left as it is: it errs by accusing, and a run like this is invalid.
+
+The audit's rule for a resent SYN does not carry over as it is. The judge knows when a packet went in and when it was read, but not who sent it. Dated by the first, a SYN that waited for the heir would count as the dead owner's,
+and the heir's own remap of that flow would be excused. A sound rule needs each mapping's sender, and a check that nothing of the first handshake passes afterwards.

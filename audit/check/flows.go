@@ -31,8 +31,16 @@ type flow struct {
 	established bool
 	// doubted: a late SYN has come out, and nothing of the client's since. An heir may have opened a flow for it.
 	doubted bool
+	// retried is the latest copy of its SYN to come out, if that had another mapping and the handshake was not done.
+	retried retry
 	// A flow is over once it was refused or may have expired. Whatever has its addresses afterwards is another flow.
 	over bool
+}
+
+// A retry is what an heir opens for a SYN that was sent again. It is another connection, and nobody answers it.
+type retry struct {
+	mapping netip.AddrPort
+	last    instant
 }
 
 type packet struct {
@@ -43,7 +51,7 @@ type packet struct {
 	late bool
 }
 
-// An ending is a sign that the tier no longer has a flow: a refusal, or a late SYN that got another mapping.
+// An ending is a sign that the tier no longer has a flow: a refusal, or a copy of its SYN that got another mapping.
 type ending struct {
 	record.Event
 	// before is the flow as the event found it.
@@ -198,9 +206,13 @@ func (c *checker) takeArrival(e record.Event, worker int) {
 	if !f.over {
 		c.checkTranslation(f, p, e)
 		f.doubted = p.late || f.doubted && p.direction == record.Back
-		if !f.doubted {
+		if !f.doubted && f.retried.last == 0 {
 			f.refresh(p)
 		}
+	} else if p.flags != record.SYN {
+		c.checkAbandoned(f, p, e)
+	} else if e.Source == f.mapping || e.Destination == f.mapping {
+		f.retried = retry{}
 	}
 }
 
@@ -252,17 +264,67 @@ func (c *checker) checkTranslation(f *flow, p *packet, e record.Event) {
 	}
 	if f.first == 0 {
 		f.mapping = mapping
+	} else if p.flags == record.SYN && (!p.late || f.retried.last != 0) {
+		c.takeRetry(f, p, mapping, e)
+	} else if f.retried.last != 0 {
+		c.checkAbandoned(f, p, e)
 	} else if mapping != f.mapping && p.late {
 		c.reopenings = append(c.reopenings, ending{e, *f})
+		// The data behind it is reset, so only the port's earlier holder is judged.
+		c.holdForCopy(f, p, mapping, e.At, e.At)
 	} else if mapping != f.mapping {
 		c.report.add(Remapped, e.At, "flow %d %s went from %s to %s", p.flow, f, f.mapping, mapping)
 	}
 }
 
-// checkReopenings lets only an heir take a late SYN for a new connection.
+// checkAbandoned lets nothing of a handshake pass once its SYN has got another mapping, even after a refusal.
+func (c *checker) checkAbandoned(f *flow, p *packet, e record.Event) {
+	if f.retried.last != 0 {
+		c.report.add(Remapped, e.At, "flow %d %s went on, though its SYN had gone from %s to %s: %s", p.flow, f, f.mapping, f.retried.mapping, e)
+	}
+}
+
+// holdForCopy notes the new port that a copy of a SYN came out with. A further copy prolongs that holding.
+func (c *checker) holdForCopy(f *flow, p *packet, public netip.AddrPort, now, free instant) {
+	if f.balanced {
+		return
+	}
+	name, holdings := fmt.Sprint("a copy of the SYN of flow ", p.flow), c.holdings[public]
+	if last := len(holdings) - 1; last >= 0 && holdings[last].name == name {
+		holdings[last].end, holdings[last].free = now, free
+	} else {
+		c.holdings[public] = append(holdings, holding{at(now), free, name})
+	}
+}
+
+// takeRetry takes a SYN that was sent again during the handshake. Each change of its mapping needs a death of its own.
+func (c *checker) takeRetry(f *flow, p *packet, mapping netip.AddrPort, e record.Event) {
+	before := *f
+	if f.retried.last != 0 {
+		before.mapping, before.last = f.retried.mapping, f.retried.last
+	}
+	f.retried = retry{}
+	if mapping != f.mapping {
+		f.retried = retry{mapping, e.At}
+		c.holdForCopy(f, p, mapping, e.At, p.sent+plan.TCPTransitory)
+	}
+	if mapping == before.mapping {
+		return
+	}
+	// A death ends with the heir's first packet, which may have been the last copy.
+	before.last++
+	c.reopenings = append(c.reopenings, ending{e, before})
+}
+
+// checkReopenings lets only an heir take a copy of a SYN for a new connection.
 func (c *checker) checkReopenings() {
 	for _, r := range c.reopenings {
-		if f := &r.before; c.slots[f.slot].diedDuring(span{f.last, r.At}) {
+		f := &r.before
+		// An owner that is cut off serves on for a while, and what it does then is no heir's doing.
+		inherited := func(d death) bool {
+			return span{f.last, r.At}.meets(span{d.begin, d.over}) && r.At >= c.time.earliestHeir(d.instance, d.begin, d.begin)
+		}
+		if slices.ContainsFunc(c.slots[f.slot].deaths, inherited) {
 			c.report.reopened++
 		} else {
 			c.report.add(Remapped, r.At, "flow %d %s had %s, its owner had not died, and a late SYN got another mapping: %s", r.Flow, f, f.mapping, r.Event)

@@ -3,25 +3,35 @@
 //! That excuses a delay only after the release, only while the source asks for it, and only if the next hop really was
 //! far, or its answers really were lost. It is a known issue all the same: see journal/bug-late-answer.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferry_protocol::SCOUT_PORT;
 use ferry_wire::config::MIN_HOLD_DEADLINE;
+use ferry_wire::marker::Marker;
 use ferry_wire::message::Transfer;
-use ferry_wire::{Epoch, SlotId, Time};
+use ferry_wire::{Epoch, Owner, SlotId, Time};
 
 use super::Checker;
 use crate::ms;
 
 /// Half a second, and the time between repeats of a marker, by a slow clock.
 const LONGEST_WAIT: Duration = ms(550);
+/// For a next hop that has answered both echoes of a call from the move's destination, sent since the wait began.
+const LONGEST_STALL: Duration = ms(6100);
 const LONGEST_REPEAT: Duration = ms(110);
 
 #[derive(Default)]
 pub struct Stragglers {
     /// From the release until when each next hop was waited for, in each move.
     waits: BTreeMap<(SocketAddr, Epoch), (Time, Time)>,
+    /// Those of the waits that the source still asks for, and since when.
+    asked: BTreeMap<(SocketAddr, Epoch), Time>,
+    /// Those that the source has asked to last for longer than [`LONGEST_WAIT`] in its last word.
+    prolonged: BTreeSet<(SocketAddr, Epoch)>,
+    /// When each worker sent the last echo of a call that each next hop has answered.
+    called_at: BTreeMap<(SocketAddr, Owner), Time>,
     /// Until when each next hop has had a reason to be late.
     late_until: BTreeMap<SocketAddr, Time>,
 }
@@ -43,6 +53,24 @@ impl Stragglers {
 }
 
 impl Checker {
+    /// A next hop has answered this.
+    pub fn note_answer(&mut self, now: Time, Marker { from, via, port, .. }: Marker, sent: Time) {
+        if usize::from(port) != SCOUT_PORT
+            || self.stragglers.called_at.insert((via, from), sent) != Some(sent)
+        {
+            return;
+        }
+        for (id @ (of, epoch), since) in self.stragglers.asked.clone() {
+            if (of, Some(from)) == (via, self.move_of(epoch).map(|it| it.destination))
+                && let Some((_, until)) = self.stragglers.waits.get_mut(&id)
+                && since <= sent
+                && now < *until
+            {
+                *until = since + LONGEST_STALL;
+            }
+        }
+    }
+
     pub fn follow_stragglers(&mut self, now: Time, epoch: Epoch, transfer: &Transfer) {
         if matches!(transfer, Transfer::Release(_)) {
             self.stragglers
@@ -56,17 +84,28 @@ impl Checker {
         for (_, wait) in waits.iter_mut().filter(|((via, of), _)| *of == epoch && !asked.contains_key(via)) {
             wait.1 = wait.1.min(now);
         }
-        for &via in asked.keys() {
+        self.stragglers.asked.retain(|(via, of), _| *of != epoch || asked.contains_key(via));
+        self.stragglers.prolonged.retain(|&(_, of)| of != epoch);
+        for (&via, &left) in asked {
+            self.stragglers.prolonged.extend((left > LONGEST_WAIT).then_some((via, epoch)));
+            self.stragglers.asked.entry((via, epoch)).or_insert(now);
             waits.entry((via, epoch)).or_insert((Time::NEVER, until));
         }
     }
 
     /// For how much of its time in the tier, since it was accepted, a packet of this slot had to wait for this next hop.
     pub(super) fn kept_back_for(&self, via: SocketAddr, slot: SlotId, accepted: Time, now: Time) -> Duration {
-        let Stragglers { waits, late_until } = &self.stragglers;
-        let end = late_until.get(&via).map_or(Time::ZERO, |&until| until.min(now));
+        let Stragglers { waits, late_until, .. } = &self.stragglers;
+        let late_until = late_until.get(&via).map_or(Time::ZERO, |&until| until.min(now));
+        // Answers to a source that is fenced are lost for good.
+        let is_fenced = |epoch| self.move_of(epoch).is_some_and(|of| !self.ledger.is_member(of.source));
+        let is_unheard = |epoch| self.stragglers.prolonged.contains(&(via, epoch)) && is_fenced(epoch);
+        let end = |epoch| if is_unheard(epoch) { now } else { late_until };
         let has_slot = |epoch| self.move_of(epoch).is_some_and(|of| of.slots.contains(&slot));
         let waits = waits.iter().filter(|&(&(of, epoch), _)| of == via && has_slot(epoch));
-        waits.map(|(_, &(since, until))| until.min(end) - since.max(accepted)).max().unwrap_or_default()
+        waits
+            .map(|(&(_, epoch), &(since, until))| until.min(end(epoch)) - since.max(accepted))
+            .max()
+            .unwrap_or_default()
     }
 }

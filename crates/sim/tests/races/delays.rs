@@ -121,6 +121,17 @@ fn empty_a_busy_worker(
     span: Duration,
     empty: fn(&mut Script) -> &mut Script,
 ) -> Script {
+    empty_a_worker(flows, flows, gap, span, empty)
+}
+
+/// The same, if only some of the flows are `busy`.
+fn empty_a_worker(
+    flows: usize,
+    busy: usize,
+    gap: Duration,
+    span: Duration,
+    empty: fn(&mut Script) -> &mut Script,
+) -> Script {
     let mut script = Script::silent(Setup { packet_cost: us(100), ..Setup::plain(1) }, 0);
     script.wait(s(1)).world.checker.allow_any_delay();
     for _ in 0..flows {
@@ -131,7 +142,7 @@ fn empty_a_busy_worker(
         if turn == 5000 {
             empty(&mut script);
         }
-        script.world.traffic.talk(turn % flows, turn / flows % 2);
+        script.world.traffic.talk(turn % busy, turn / busy % 2);
         script.wait(gap);
     }
     script
@@ -178,13 +189,22 @@ fn the_rescue_of_a_worker_that_is_to_exit_delays_no_packet_by_over_50_ms() {
     assert!(delay <= ms(50), "the rescue delayed a packet by {delay:?}");
 }
 
-/// A rescue begins only between two passes, and here a pass takes longer than a copy is hurried for.
-// Known issue: journal/bug-large-hand-over.md
+/// One pass would take longer than a copy is hurried for, or in the second case than the leader waits.
 #[test]
-#[should_panic(expected = "the worker has not been rescued")]
 fn a_worker_that_is_to_exit_hands_over_a_slot_however_long_a_pass_takes() {
-    let serving = empty_a_busy_worker(100_000, us(110), s(40), terminate).serving();
-    assert_eq!(serving, [1], "the worker has not been rescued");
+    for flows in [100_000, 150_000] {
+        let mut script = empty_a_busy_worker(flows, us(110), s(20), terminate);
+        assert_eq!((script.serving(), script.counter(B, "flows")), (vec![1], flows as u64));
+        script.end();
+    }
+}
+
+#[test]
+fn but_a_long_pass_that_will_end_in_time_delays_no_packet() {
+    let mut script = empty_a_worker(90_000, 100, us(110), s(22), terminate);
+    assert_eq!((script.serving(), script.counter(B, "flows")), (vec![1], 90_000));
+    assert!(script.world.checker.longest_delay < ms(50), "{:?}", script.world.checker.longest_delay);
+    script.end();
 }
 
 /// The source stalls just after its markers have left, with two parts of changes still to export.

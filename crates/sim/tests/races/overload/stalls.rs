@@ -13,6 +13,47 @@ fn a_stall_sheds_nothing_for_a_worker_that_can_carry_what_it_is_offered() {
     }
 }
 
+/// The worker needs a fifth of its core, and has a twentieth for a moment while it works off a backlog. It was frozen, or
+/// cut off.
+#[test]
+fn a_short_wait_for_the_core_behind_a_stalls_backlog_sheds_nothing() {
+    let cases = [false, true].into_iter().flat_map(|is_cut| [0, 100, 200].map(|after| (is_cut, after)));
+    let shed = cases.map(|(is_cut, after)| {
+        let mut script = Script::with(setup());
+        script.offer(0.2, EVEN).wait(ms(300)).world.checker.allow_any_delay();
+        let harm = if is_cut { cut(&SWITCHES) } else { Harm::Freeze };
+        script.now(&[A], harm, ms(1800)).wait(ms(1800 + after));
+        let shed = script.share_core(A, 5).wait(ms(200)).share_core(A, 100).wait(s(2)).shed();
+        script.finish();
+        shed
+    });
+    assert_eq!(shed.collect::<Vec<_>>(), [0; 6], "shed behind a stall's backlog");
+}
+
+/// A fault's backlog puts shedding off, but not for good, however slight the overload.
+#[test]
+fn a_core_that_stays_too_small_after_a_stall_is_shed_for() {
+    for load in [0.52, 0.9] {
+        let mut script = Script::with(setup());
+        script.offer(0.4, EVEN).wait(ms(300)).world.checker.allow_any_delay();
+        script.now(&[A], Harm::Freeze, s(1)).wait(s(1)).share_core(A, 50).offer(load, EVEN).wait(s(5));
+        script.world.checker.longest_delay = Duration::ZERO;
+        let longest = script.wait(ms(500)).world.checker.longest_delay;
+        assert!(longest < ms(250), "{longest:?} at {load}");
+        script.finish();
+    }
+}
+
+/// If each fault made the whole queue a fault's, it would have to double again each time.
+#[test]
+fn so_is_one_whose_faults_keep_coming() {
+    let mut script = Script::with(setup());
+    script.share_core(A, 50).offer(0.7, EVEN).wait(ms(500)).world.checker.allow_any_delay();
+    (0..15).for_each(|_| _ = script.now(&[A], cut(&SWITCHES), ms(500)).wait(ms(1500)));
+    let longest = script.world.checker.longest_delay;
+    assert!(longest < s(4), "{longest:?} on a small core whose faults keep coming");
+}
+
 /// A slight overload would take seconds to make the queue half as long again as the stall left it.
 #[test]
 fn an_overload_that_follows_a_stall_soon_has_a_short_queue() {
@@ -48,6 +89,29 @@ fn a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog() {
     let mut script = Script::with(setup);
     script.now(&[A], cut(&SWITCHES), s(3)).offer(2.0, EVEN).wait(s(3)).offer(0.0, EVEN);
     script.world.run_for(s(8)).unwrap_or_else(|violation| panic!("behind a fault's backlog: {violation}"));
+}
+
+/// Each gap ends the overload, so all is admitted until the worker has been busy for a tenth of a second again.
+// Known issue: journal/bug-stall-sheds.md
+#[test]
+#[should_panic(expected = "in an overload with gaps")]
+fn a_worker_that_keeps_stalling_in_a_steep_overload_has_a_bounded_queue() {
+    let mut script = Script::with(setup());
+    script.offer(4.0, EVEN).world.checker.allow_any_delay();
+    (0..15).for_each(|_| _ = script.wait(ms(200)).now(&[A], Harm::Freeze, ms(20)));
+    let longest = script.world.checker.longest_delay;
+    assert!(longest < s(1), "{longest:?} in an overload with gaps");
+}
+
+/// Nothing is shed for a queue that 15 ms of a core would clear, and this worker takes 300 ms to get those.
+// Known issue: journal/bug-stall-sheds.md
+#[test]
+#[should_panic(expected = "on a twentieth of a core")]
+fn the_queue_of_a_worker_that_has_a_sliver_of_a_core_stays_short() {
+    let mut script = Script::with(setup());
+    script.share_core(A, 5).offer(0.055, EVEN).world.checker.allow_any_delay();
+    let longest = script.wait(s(6)).world.checker.longest_delay;
+    assert!(longest < ms(250), "{longest:?} on a twentieth of a core");
 }
 
 /// No ring holds its link's queue. If each got as much of the worker's time, the busiest link would bear all of the wait.

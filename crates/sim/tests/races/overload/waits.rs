@@ -3,7 +3,7 @@
 use super::*;
 
 impl Script {
-    fn share_core(&mut self, worker: Site, percent: u32) -> &mut Self {
+    pub(super) fn share_core(&mut self, worker: Site, percent: u32) -> &mut Self {
         self.world.nodes.iter_mut().find(|node| worker == node.id.into()).unwrap().core_percent = percent;
         self
     }
@@ -56,6 +56,19 @@ fn a_rescale_that_crowds_its_sources_core_sheds_nothing() {
     script.share_core(A, 100).wait(s(2));
     assert_eq!(script.shed(), 0, "shed for a rescale that crowded its source's core");
     script.finish();
+}
+
+/// It then has a backlog to work off, and a quarter for the move would overload it. And now and then its switches say that
+/// they are offered more than a whole core carries.
+#[test]
+fn nor_does_one_whose_source_is_nearly_full() {
+    let shed = [10, 20, 30].map(|after| {
+        let mut script = Script::with(setup());
+        script.open_quiet_flows(22_000).offer(0.9, EVEN).wait(s(1)).world.checker.allow_any_delay();
+        script.grow().wait(ms(after)).share_core(A, 50).wait(ms(450));
+        script.share_core(A, 100).wait(s(1)).shed()
+    });
+    assert_eq!(shed, [0; 3], "shed for a rescale that crowded its source's core");
 }
 
 /// What is shed, and the longest delay, if the source is left with a quarter of its core for good.
@@ -154,10 +167,10 @@ fn a_hold_that_waits_out_its_deadline_in_an_overload_delays_no_packet_by_over_25
     );
 }
 
-/// The longest delay if every worker has so much of a core, and slots go to and fro amid twice what one carries.
-fn longest_delay_in_overloaded_moves(core_percent: u32) -> Duration {
+/// The longest delay if every worker has so much of a core, and slots go to and fro amid so many times what one carries.
+fn longest_delay_in_overloaded_moves(core_percent: u32, times: f64) -> Duration {
     let mut script = Script::with(Setup { core_percent, ..setup() });
-    script.offer(0.02 * f64::from(core_percent), EVEN).run_on(s(2));
+    script.offer(0.01 * times * f64::from(core_percent), EVEN).run_on(s(2));
     script.world.checker.longest_delay = Duration::ZERO;
     for instance in [0, 1, 2, 0] {
         script.begin(Goal::Drain(InstanceId(instance))).run_on(s(1));
@@ -166,11 +179,18 @@ fn longest_delay_in_overloaded_moves(core_percent: u32) -> Duration {
     script.world.checker.longest_delay
 }
 
-// Known issue: journal/bug-shared-destination.md
 #[test]
-#[should_panic(expected = "a move handed an overload to a shared core")]
 fn an_overload_that_moves_to_a_shared_core_delays_no_packet_by_over_250_ms() {
-    let [whole, shared] = [100, 50].map(longest_delay_in_overloaded_moves);
+    let [whole, shared] = [100, 50].map(|it| longest_delay_in_overloaded_moves(it, 2.0));
     assert!(whole < ms(250), "{whole:?} on whole cores");
     assert!(shared < ms(250), "a move handed an overload to a shared core: {shared:?}, not {whole:?}");
+}
+
+/// A whole core would carry this, so it cannot be told from a rescale that crowds a machine for a while.
+// Known issue: journal/bug-shared-destination.md
+#[test]
+#[should_panic(expected = "a move handed a slighter overload to a shared core")]
+fn nor_does_one_that_a_whole_core_would_carry() {
+    let longest = longest_delay_in_overloaded_moves(50, 1.6);
+    assert!(longest < ms(250), "a move handed a slighter overload to a shared core: {longest:?}");
 }
