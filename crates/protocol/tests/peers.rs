@@ -1,6 +1,7 @@
 //! Whose packets a switch takes, for which side, and for which hosts.
 
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use ferry_protocol::{Ledger, Machine, Switch};
 use ferry_wire::config::{Edge, Route};
@@ -47,9 +48,13 @@ fn applicant() -> Applicant {
 }
 
 fn following(ledger: Ledger) -> Switch {
+    joined(Time::ZERO, ledger)
+}
+
+fn joined(at: Time, ledger: Ledger) -> Switch {
     let mut switch = Switch::new(SwitchId(0), applicant(), 1);
     let order = Message::Order(ledger.table.identity, Order::Table(Box::new(ledger.table)));
-    switch.handle_message(Time::ZERO, NodeId::Coordinator(CoordinatorId(0)), order);
+    switch.handle_message(at, NodeId::Coordinator(CoordinatorId(0)), order);
     switch
 }
 
@@ -72,6 +77,21 @@ fn fates_of(switch: &mut Switch, host: &str, packet: &[u8]) -> [&'static str; 3]
         assert_eq!(alone, bundled);
         alone
     })
+}
+
+#[test]
+fn a_switch_takes_what_came_once_it_had_joined_however_late_it_reads_it_and_nothing_older() {
+    let at = |s| Time::ZERO + Duration::from_secs(s);
+    let (mut switch, mut datagram) =
+        (joined(at(5), ledger(&[("127.0.0.1/32", None)], Vec::new())), Vec::new());
+    edge::write_vxlan(&mut datagram, 1, [2; 6], &udp("10.0.0.1:1000", SERVER));
+    let fates = [4, 5, 4, 6].map(|arrived_s| {
+        let before = switch.counters();
+        switch.handle_edge(at(9), at(arrived_s), "127.0.0.1:9".parse().unwrap(), &datagram);
+        let raised = switch.counters().into_iter().find(|counter| !before.contains(counter)).unwrap();
+        raised.reason.unwrap_or(raised.name)
+    });
+    assert_eq!(fates, ["not_joined", TAKEN, "not_joined", TAKEN]);
 }
 
 #[test]

@@ -176,6 +176,33 @@ fn a_late_answer_reaches_no_other_client_though_its_slot_moves_to_a_slower_clock
     assert_eq!(script.wait(s(2)).counter(B, "refused_total"), 15);
 }
 
+/// These come after their hold-downs, while no flow has their ports, so only their wait could take them to other tenants.
+/// B never hears the frozen switch, and C starts again with the other switches: it cannot tell their ages to within seconds.
+#[test]
+fn nor_does_one_that_came_after_its_hold_down_though_its_age_is_in_doubt() {
+    const SLOT: SlotId = SlotId(2047);
+    let mut setup = Setup { busy_slots: vec![SLOT], socket_datagrams: 16_384, ..Setup::plain(2048) };
+    setup.config.timeouts.port_hold_down = s(10);
+    let script = &mut Script::silent(setup, 0);
+    let ask = |script: &mut Script| {
+        let flows: Vec<_> = (0..15).map(|_| script.world.traffic.ask(SLOT, Class::Query)).collect();
+        script.wait(ms(10));
+        assert!(flows.iter().all(|&flow| script.world.traffic.is_answered(flow)));
+        flows
+    };
+    let old = ask(script.wait(s(1)));
+    script.wait(s(15)).now(&SWITCHES[..1], Harm::Freeze, s(60)).now(&[B], Harm::Crash, ms(10));
+    script.world.traffic.switches = vec![SwitchId(1)];
+    assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(5)).serving(), [1]);
+    old.iter().for_each(|&flow| script.world.traffic.talk_through(flow, SERVER, SwitchId(0)));
+    ask(script.wait(s(3)));
+    script.wait(s(40)).now(&SWITCHES[1..], Harm::Crash, ms(10)).now(&[C], Harm::Crash, ms(10));
+    script.wait(ms(30)).begin(Goal::Drain(InstanceId(1)));
+    assert_eq!(script.wait(s(5)).serving(), [2]);
+    assert_eq!(script.wait(s(5)).counter(C, "packets_total"), 15);
+    assert_eq!(script.counter(C, "refused_total"), 15, "the others reached other tenants");
+}
+
 /// A dies with one flow. Its heir is B, whose clock is the fastest, and one switch freezes as its quarantine begins.
 fn with_a_fast_heir() -> (Script, usize) {
     let mut script = with_clocks(Setup::plain(1), B, 104);
