@@ -117,9 +117,7 @@ fn and_though_the_first_move_came_sooner() {
     assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
 }
 
-// Known issue: journal/bug-drifting-ages.md
 #[test]
-#[should_panic(expected = "an answer that came at once was refused")]
 fn and_though_it_came_halfway_through_the_tenure_of_that_owner() {
     ask_before_every_other_switch_starts_again(Some(s(15)));
 }
@@ -146,11 +144,58 @@ fn an_answer_passes_though_its_slots_last_owner_started_while_it_waited() {
 }
 
 /// It has one reading of each switch's clock, which gives no rate.
+#[test]
+fn and_though_that_owner_has_only_just_started() {
+    ask_before_the_last_owner_starts(ms(100));
+}
+
+/// B never hears the frozen switch, and has the slot for 35 s. It hands over to C, and the other switches start again.
+/// C then hands back to A, which has started since and has heard only their new lives.
+#[test]
+fn and_though_the_last_owner_has_heard_no_life_of_a_switch_that_the_earlier_one_has() {
+    let script = &mut with_an_answer_waiting_at_b();
+    assert_eq!(script.begin(Goal::Drain(InstanceId(1))).wait(s(1)).serving(), [2]);
+    SWITCHES[1..].iter().for_each(|&switch| _ = script.now(&[switch], Harm::Crash, ms(10)).wait(s(4)));
+    script.now(&[A], Harm::Crash, ms(10)).wait(s(4)).begin(Goal::Fill(InstanceId(0)));
+    assert_eq!(script.wait(ms(100)).begin(Goal::Drain(InstanceId(2))).wait(s(1)).serving(), [0]);
+    script.run_on(s(15));
+    assert!(script.counter(A, "refused_total") == 0, "an answer that came at once was refused");
+}
+
+/// A switch is frozen for 60 s. B never hears it, and has had the slot for 35 s when this returns.
+fn with_an_answer_waiting_at_b() -> Script {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).now(&SWITCHES[..1], Harm::Freeze, s(60)).now(&[B], Harm::Crash, ms(10));
+    script.world.traffic.switches = vec![SwitchId(1)];
+    assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(1)).serving(), [1]);
+    let flow = script.wait(s(15)).world.traffic.ask(SlotId(0), Class::Query);
+    assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(s(20));
+    script
+}
+
+/// The other switches start again together, so B has no rate against their new lives when it hands over.
+fn hand_over_as_the_other_switches_start_again(also: &[Site]) {
+    let mut script = with_an_answer_waiting_at_b();
+    script.now(&SWITCHES[1..], Harm::Crash, ms(10)).now(also, Harm::Crash, ms(10));
+    script.wait(ms(30)).begin(Goal::Drain(InstanceId(1)));
+    assert_eq!(script.wait(s(5)).serving(), [2]);
+    script.run_on(s(20));
+    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
+}
+
+#[test]
+fn and_though_the_earlier_one_handed_over_as_the_other_switches_started_again() {
+    hand_over_as_the_other_switches_start_again(&[]);
+}
+
+/// The two owners have a rate against no clock in common.
 // Known issue: journal/bug-drifting-ages.md
 #[test]
 #[should_panic(expected = "an answer that came at once was refused")]
-fn and_though_that_owner_has_only_just_started() {
-    ask_before_the_last_owner_starts(ms(100));
+fn and_though_the_last_one_started_with_them() {
+    hand_over_as_the_other_switches_start_again(&[C]);
 }
 
 /// Queries take half of the ports that the slot has for one resolver. Each is answered again just before its hold-down ends,
