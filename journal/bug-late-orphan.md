@@ -11,13 +11,16 @@ An [orphan](../docs/protocol.md#udp-and-echoes) is to bar its server until that 
 The simulator's checker counts likewise, and so does the audit for UDP. The audit knows no orphans among echoes, and so saw it.
 
 ## Fix
-None was tried. A packet's age is never too small, and may be too great, so to count from its arrival could end the bar too soon and remap a flow in silence. That needs a least age too, which a worker does not work out.
+To count from the packet's arrival was tried, and remaps a flow in silence even if the age is exact. A server's later packets may go by other switches. Until the one that waited is seen, they pass for strays and leave no note.
+So the slot cannot tell that the server has fallen silent, and only the longer bar covers them.
+What is left to try is to count from the latest stray of that class in the whole slot. That needs a least age, and helps only a slot that has had no other strays.
 
 ## Cost
 None, as nothing has changed.
 
 ## Tests
 Expected to fail: `a_server_that_has_been_silent_for_a_timeout_is_not_barred_though_its_last_packet_has_waited` in `crates/flows/tests/slot/orphans.rs`.
+`a_server_that_has_gone_on_sending_is_barred_though_its_first_packet_is_the_last_to_be_seen`, beside it, fails if the bar counts from arrival.
 
 ## Known issue
 After an instance dies, if a server's UDP or ping answers to one of its flows wait in a switch that is frozen or cut off, new flows to that server in that flow's slot are refused for one timeout from when the switch is back, and not from when the server fell silent. A client that tries again after that is served.

@@ -80,6 +80,24 @@ fn a_server_that_has_been_silent_for_a_timeout_is_not_barred_though_its_last_pac
     assert!(matches!(late, Verdict::Forward { .. }), "it is still barred: {late:?}");
 }
 
+/// Only the packet that waited came in the quarantine. Those that followed it went by another switch, and passed for strays.
+#[test]
+fn a_server_that_has_gone_on_sending_is_barred_though_its_first_packet_is_the_last_to_be_seen() {
+    let config = config(1);
+    let port = Tier::new(&config).maps(&udp(TENANT, SERVER));
+    let (mut heir, timeout) = (Tier::nth_heir(1, &config), config.timeouts.udp);
+    heir.wait(timeout * 3 / 4);
+    for _ in 0..4 {
+        heir.wait(timeout / 2);
+        heir.cx.lag += timeout / 2;
+        heir.send(Outside, &udp(SERVER, port));
+    }
+    heir.cx.age = heir.cx.lag;
+    heir.send(Outside, &udp(SERVER, port));
+    (heir.cx.age, heir.cx.lag) = (Duration::ZERO, Duration::ZERO);
+    heir.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
+}
+
 #[test]
 fn and_so_is_the_client_of_a_balanced_one() {
     let mut heir = Tier::heir(&with_another_backend());
