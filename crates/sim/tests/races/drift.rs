@@ -176,10 +176,9 @@ fn with_an_answer_waiting_at_b() -> Script {
 }
 
 /// The other switches start again together, so B has no rate against their new lives when it hands over.
-fn hand_over_as_the_other_switches_start_again(also: &[Site]) {
-    let mut script = with_an_answer_waiting_at_b();
+fn hand_over_as_the_other_switches_start_again(mut script: Script, also: &[Site], after: Duration) {
     script.now(&SWITCHES[1..], Harm::Crash, ms(10)).now(also, Harm::Crash, ms(10));
-    script.wait(ms(30)).begin(Goal::Drain(InstanceId(1)));
+    script.wait(after).begin(Goal::Drain(InstanceId(1)));
     assert_eq!(script.wait(s(5)).serving(), [2]);
     script.run_on(s(20));
     assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
@@ -187,7 +186,20 @@ fn hand_over_as_the_other_switches_start_again(also: &[Site]) {
 
 #[test]
 fn and_though_the_earlier_one_handed_over_as_the_other_switches_started_again() {
-    hand_over_as_the_other_switches_start_again(&[]);
+    for after in [30, 200, 400, 600].map(ms) {
+        hand_over_as_the_other_switches_start_again(with_an_answer_waiting_at_b(), &[], after);
+    }
+}
+
+/// The answer came while A had the slot, and A has left its last reading of the frozen switch.
+#[test]
+fn an_answer_needs_no_rate_of_the_owners_after_the_one_that_it_came_to() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let flow = script.wait(s(1)).world.traffic.ask(SlotId(0), Class::Query);
+    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(60)).now(&[B], Harm::Crash, ms(10));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(36)).serving(), [1]);
+    hand_over_as_the_other_switches_start_again(script, &[C], ms(30));
 }
 
 /// The two owners have a rate against no clock in common.
@@ -195,7 +207,7 @@ fn and_though_the_earlier_one_handed_over_as_the_other_switches_started_again() 
 #[test]
 #[should_panic(expected = "an answer that came at once was refused")]
 fn and_though_the_last_one_started_with_them() {
-    hand_over_as_the_other_switches_start_again(&[C]);
+    hand_over_as_the_other_switches_start_again(with_an_answer_waiting_at_b(), &[C], ms(30));
 }
 
 /// Queries take half of the ports that the slot has for one resolver. Each is answered again just before its hold-down ends,
