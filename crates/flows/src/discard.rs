@@ -52,7 +52,7 @@ reasons! {
     NoVip = "no_vip",
     /// The service has no backend that takes new connections.
     NoBackend = "no_backend",
-    /// The client's address and port already reach every backend of this service through other VIPs.
+    /// The client's address and port reach every backend of this service through other VIPs, or lately did in UDP.
     BackendClash = "backend_clash",
     TableFull = "table_full",
     /// The slot has no public port that is free towards this remote end.

@@ -1,0 +1,67 @@
+//! Backends that send UDP again after a balanced flow has timed out.
+//!
+//! A backend's packet names its client and no VIP. If that client had by then reached the same backend through another
+//! VIP, the stream would pass in that one's name. So the pair serves no other VIP until it has been silent for a timeout.
+
+use std::net::SocketAddrV4;
+
+use super::Slot;
+use crate::clock::Deadline;
+use crate::ports::Ports;
+use crate::record::{Flow, Key, Record, Tuple};
+use crate::timeouts::Class;
+use crate::{Context, Policy};
+
+/// These lie among the streams, and so move with the slot. A chance match would refuse a stranger, so a pair has two.
+const PAIR: [u8; 2] = [10, 11];
+
+impl Slot {
+    /// For a backend's packet that has no flow.
+    pub(super) fn follow_backends_stream(&mut self, key: &Key, now_ns: u64, cx: &Context) {
+        let Tuple { source: backend, destination: client } = key.tuple;
+        let (policy, watermark_ns) = (&cx.policy, cx.watermark_ns(now_ns));
+        let until = Deadline::after(now_ns, self.quarantine.timeout_ns(Class::Udp, policy));
+        let (streams, pair) = (&mut self.ports.streams, of_pair(client, backend, policy));
+        if pair.iter().all(|&digest| streams.contains(digest, watermark_ns)) {
+            for digest in policy.vips.keys().map(|&vip| of_vip(client, vip, backend, policy)).chain(pair) {
+                if streams.contains(digest, watermark_ns) {
+                    streams.insert(digest, until);
+                }
+            }
+        }
+    }
+
+    /// Whether a new flow's backend may still send to its client for another VIP.
+    pub(super) fn meets_other_vips_stream(&self, flow: &Flow, now_ns: u64, cx: &Context) -> bool {
+        let (Tuple { source: client, destination: vip }, backend) = (flow.client_key().tuple, flow.mapping());
+        let (policy, watermark_ns) = (&cx.policy, cx.watermark_ns(now_ns));
+        let is_noted = |digest| self.ports.streams.contains(digest, watermark_ns);
+        // A flow that is due may not have been removed yet.
+        let is_unnoted = |old: &Record| {
+            old.flow.server() != vip && old.may_stream_until().is_some_and(|it| !it.has_passed(watermark_ns))
+        };
+        flow.client_key().class() != Class::Tcp
+            && (self.table.find(&flow.server_key()).is_some_and(|old| is_unnoted(self.table.get(old)))
+                || of_pair(client, backend, policy).into_iter().all(is_noted)
+                    && !is_noted(of_vip(client, vip, backend, policy)))
+    }
+}
+
+/// For a balanced flow that has ended.
+pub(super) fn note(ports: &mut Ports, record: &Record, policy: &Policy) {
+    let Some(until) = record.may_stream_until() else { return };
+    let Tuple { source: client, destination: vip } = record.flow.client_key().tuple;
+    let backend = record.flow.mapping();
+    for digest in of_pair(client, backend, policy).into_iter().chain([of_vip(client, vip, backend, policy)]) {
+        ports.streams.insert(digest, until);
+    }
+}
+
+fn of_pair(client: SocketAddrV4, backend: SocketAddrV4, policy: &Policy) -> [u64; 2] {
+    PAIR.map(|purpose| policy.hasher.digest(purpose, client, backend))
+}
+
+/// Says whose stream a pair's is.
+fn of_vip(client: SocketAddrV4, vip: SocketAddrV4, backend: SocketAddrV4, policy: &Policy) -> u64 {
+    policy.hasher.draw(Tuple { source: vip, destination: client }, backend)
+}
