@@ -74,3 +74,9 @@ A destination that got SIGTERM, lost its lease or was fenced broke no promise. T
 A third review attacked the calls. During stalls of 3, 5.5 and 20 s it stopped, drained, froze, cut off and killed each party. No packet was lost while the destination lived, and every operation completed. Only the source's death reordered any, and that is mended.
 A next hop that allows one to five echoes a second made packets wait over 540 ms in 7 drains of 1,540, and for 3.2 s at most. Without the calls none did. That is left, since a path to such a next hop may stall too.
 The checker's excuse held for any answer to any worker, and was narrowed. The 64 MiB were only read.
+
+A fourth review read the wait for a fenced source, and its excuse. That covers only the move's slots, towards that next hop, and lasts beyond `hold_deadline` and 550 ms only if the checker itself saw a call answered.
+It is not quite the narrowest. It does not ask whether the source had cause to go on asking, nor whether it died or left. A source that ignored an answer would be excused in a run that also fences it, and in no other.
+That was left: `nor_does_it_whatever_is_asked_of_the_parties_meanwhile` bounds the wait for one that leaves, without the excuse.
+`what_waits_for_a_dead_source_is_not_lost_whatever_is_asked_of_the_destination` stops, drains, freezes and cuts off the destination, before the fence and after it, and loses nothing.
+What waits does die with the destination, as its flows do, and that can now be 6 s of packets. Those slots also move no further meanwhile.
