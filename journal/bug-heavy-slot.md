@@ -32,7 +32,7 @@ For those seconds any worker's share, a dead one's too, can exceed `switch_store
 In `crates/sim/tests/races/packets.rs`: `a_slot_moves_though_it_fills_half_a_store_in_every_hold` and `a_hold_that_has_borrowed_leaves_room_for_a_neighbours_stall`. `a_slot_moves_though_it_fills_all_that_a_switch_may_store_in_every_hold` is expected to fail. It was not run on the shipped program.
 
 ## Known issue
-If `limits.switch_store_total` is so small that one slot's traffic fills a quarter of it during a pause, that slot's moves abort as `buffer` for as long as the traffic lasts, and a drain cannot complete. No packet is lost. Raise the limit: the default is far above this.
+If `limits.switch_store_total` is so small that one slot's traffic fills a quarter of it during a pause, that slot's moves abort as `buffer` for as long as the traffic lasts, and a drain cannot complete. So can all of a worker's moves, if one switch sends it a sixth of that in a round trip. No packet is lost. Raise the limit: the default is far above this.
 
 ## Review
 An independent review flooded the slot with totals of 256 KiB to 64 MiB, and in two runs killed the destination in a hold. Nothing was dropped, no packet waited over 14 ms, and a move that did not fit aborted.

@@ -31,6 +31,7 @@ ROWS_OF = {
     "kept-udp": "B16 D5 D32 D49",
     "large-hand-over": "B14 D42 D65",
     "last-voters": "D54 D66",
+    "late-abort": "B15",
     "late-answer": "B14 D30",
     "late-exit": "D66",
     "late-heirs": "B12 D43",

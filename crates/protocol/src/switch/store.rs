@@ -57,10 +57,16 @@ impl Store {
         self.total_bytes = self.total_bytes.min(used_bytes * 8).max(total_bytes);
     }
 
-    /// The limit of a link that stores this much. It may take half of what the others leave, so however many
-    /// workers are dead, there is room for those that live. Shared-memory switches call this a dynamic threshold.
+    /// The limit of a link that stores this much.
     #[inline]
     pub fn limit(&self, own_bytes: usize) -> usize {
-        self.link_bytes.min((self.total_bytes + own_bytes).saturating_sub(self.used_bytes) / 2)
+        self.link_bytes.min(self.share(own_bytes))
+    }
+
+    /// A link may take half of what the others leave, so however many workers are dead, there is room for those that
+    /// live. Shared-memory switches call this a dynamic threshold.
+    #[inline]
+    pub fn share(&self, own_bytes: usize) -> usize {
+        (self.total_bytes + own_bytes).saturating_sub(self.used_bytes) / 2
     }
 }

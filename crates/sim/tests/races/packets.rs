@@ -83,6 +83,44 @@ fn a_slot_moves_though_it_fills_half_a_store_in_every_hold() {
     script.end();
 }
 
+/// The flow carries 65 MB/s, so from 500 µs on half a store arrives while the worker is being told to abort.
+fn abort_from_afar(total_kib: u64, latency_us: u64, rings: Option<Rings>) {
+    let mut setup = Setup { latency: us(latency_us), rings, ..Setup::plain(2) };
+    setup.config.limits.switch_store = ByteSize::kib(128);
+    setup.config.limits.switch_store_total = ByteSize::kib(total_kib);
+    let mut script = Script::silent(setup, 0);
+    script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
+    let dropped = |script: &Script| SWITCHES.map(|switch| script.counter(switch, "dropped_total"));
+    let before = dropped(script.distance(A, ms(10)).wait(s(1)));
+    script.begin(Goal::Drain(InstanceId(0))).flood(20_000);
+    assert!(script.reached(Branch::AbortedForBuffer));
+    assert_eq!(
+        dropped(&script),
+        before,
+        "the move has cost packets, with {total_kib} KiB and {latency_us} µs"
+    );
+    script.end();
+}
+
+#[test]
+fn a_hold_drops_nothing_though_its_abort_has_far_to_go() {
+    for total_kib in [256, 384, 1 << 20] {
+        for latency_us in [400, 500, 600, 800] {
+            // With rings that one is the next test.
+            if !(on_rings() && (total_kib, latency_us) == (256, 800)) {
+                abort_from_afar(total_kib, latency_us, None);
+            }
+        }
+    }
+}
+
+// Known issue: journal/bug-late-abort.md
+#[test]
+#[should_panic(expected = "the move has cost packets")]
+fn nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share() {
+    abort_from_afar(256, 800, Some(Rings::PLAIN));
+}
+
 /// The other worker stalls for 1 ms in a burst, as a hold nears a quarter of the total, or else half. What is stored for it
 /// lowers the limit of the hold's link.
 #[test]
