@@ -42,8 +42,8 @@ It would first have to say so where that outlives it, in the log or at the switc
 None.
 
 ## Tests
-Expected to fail: `a_new_connections_own_late_segments_do_reach_its_client` in `crates/flows/tests/slot/heirs.rs`, and `the_seed_in_which_an_heirs_connection_passes_a_backlog_passes` in `crates/sim/tests/seeds.rs`.
-That seed had been among those that must pass, for [late-word](bug-late-word.md). It now must fail in just this way, so the checks that follow that of losses no longer judge it.
+Expected to fail: `a_new_connections_own_late_segments_do_reach_its_client` in `crates/flows/tests/slot/heirs.rs`.
+Seed 1000001900005096 is among those that must pass again, for [late-word](bug-late-word.md). It passes only because other changes have sent it another way.
 
 ## Known issue
 For `timeouts.inherited_ports` after an instance dies, its heir drops a server's segment of a new connection if the segment was so late that more than a window has passed since, through other switches. TCP has gone on without it, and the connection is not harmed. Have the router choose a switch by each flow's addresses and ports, as ECMP does.

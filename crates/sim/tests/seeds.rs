@@ -52,19 +52,6 @@ fn every_seed_that_ever_failed_passes() {
     }
 }
 
-/// It once failed in another way, which is mended. It passes if heirs let late segments through, which is not safe.
-// Known issue: journal/bug-heir-straggler.md
-#[test]
-#[should_panic(expected = "an heir dropped a server's late segments")]
-fn the_seed_in_which_an_heirs_connection_passes_a_backlog_passes() {
-    if let Err(violation) = run(ON_RINGS + 1900005096, None, Detail::Nothing).verdict {
-        assert_eq!(violation.promise, Promise::NothingLost, "{violation}");
-        assert!(!violation.what.contains("; also "), "{violation}");
-        assert!(violation.what.contains("number: 54,") && violation.what.contains("from: 1,"), "{violation}");
-        panic!("an heir dropped a server's late segments: {violation}");
-    }
-}
-
 /// Each has broken the bound on time, and any change may have it do so again or not: see journal/bug-stall-sheds.md.
 /// `a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog` shows that bug whatever the seed.
 // Known issue: journal/bug-stall-sheds.md
