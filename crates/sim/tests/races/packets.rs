@@ -121,6 +121,22 @@ fn nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share() {
     abort_from_afar(256, 800, Some(Rings::PLAIN));
 }
 
+/// The hold ends before an abort can arrive, and the destination's link takes over more than `switch_store`.
+#[test]
+fn nor_does_a_move_that_completes_while_its_abort_is_on_the_way() {
+    for (latency_us, distance_us) in [(500, 300), (600, 0), (600, 700), (700, 0), (700, 1000)] {
+        let mut setup = Setup { latency: us(latency_us), ..Setup::plain(2) };
+        setup.config.limits.switch_store = ByteSize::kib(128);
+        let mut script = Script::silent(setup, 0);
+        script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
+        script.distance(A, us(distance_us)).wait(s(1)).flood(3000);
+        script.wait(s(1)).begin(Goal::Drain(InstanceId(0))).flood(10_000);
+        assert!(script.servers(1) != [A]);
+        assert_eq!(SWITCHES.map(|switch| script.counter(switch, "dropped_total")), [0; 3]);
+        script.end();
+    }
+}
+
 /// The other worker stalls for 1 ms in a burst, as a hold nears a quarter of the total, or else half. What is stored for it
 /// lowers the limit of the hold's link.
 #[test]
