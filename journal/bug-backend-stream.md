@@ -22,4 +22,5 @@ If the second VIP has no other backend, its client is refused as `backend_clash`
 In `crates/flows/tests/slot/streams.rs`: `a_backends_stream_passes_under_no_other_vips_address` and `a_backends_stream_bars_only_udp_at_other_vips_and_only_until_it_has_been_silent_for_a_timeout`. It was not run on the shipped program.
 
 ## Review
-None yet.
+An independent review read it for moves, heirs and a lagging watermark, and found no fault. It added two tests, beside the others.
+A flood of new sources for twenty timeouts made a slot's copy 46% larger than its flows alone, and no more. DNS at two VIPs still shares a single backend.
