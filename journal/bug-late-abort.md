@@ -32,5 +32,6 @@ If `limits.switch_store_total` is so small that a slot's traffic fills over a th
 
 ## Review
 An independent review varied the distances, with and without rings. A move that completed before its abort arrived still dropped up to 40 packets with the default total, since the destination's link took over more than `switch_store`. That is mended.
+None of 600 more moves, with round trips of 1.1 to 1.56 ms, then dropped any.
 With 1.6 ms a round trip all but fills the 128 KiB, and that store drops a packet without a move. There, one move of 22 still dropped five more, which was not traced.
 By reading, no link goes beyond its share, and with the default limits the early abort needs a share that dead workers have all but used up.
