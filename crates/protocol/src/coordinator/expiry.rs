@@ -25,12 +25,13 @@ pub struct Expiry {
     heirs_named: Option<(Version, Time)>,
     /// The newest lineage of any slot, as of this placement.
     newest: (Version, Epoch),
-    /// Each slot's epoch as of that placement, and when this coordinator first saw it.
-    epochs: Vec<(Epoch, Time)>,
+    /// Each slot's epoch as of that placement, a version that has it, and by when it is surely a lease old.
+    epochs: Vec<(Epoch, Version, Time)>,
 }
 
 /// By when the renewals of one fenced worker are over.
 struct Wait {
+    fenced: Version,
     since: Time,
     /// Those of every leader, since none renews what was asked after the log had the fence.
     leaders: Time,
@@ -58,7 +59,7 @@ impl Expiry {
             self.epochs.resize(ledger.table.slots.len(), Default::default());
             for (seen, slot) in self.epochs.iter_mut().zip(&ledger.table.slots) {
                 if seen.0 != slot.epoch {
-                    *seen = (slot.epoch, now);
+                    *seen = (slot.epoch, ledger.placed, now + longest_lease(ledger));
                 }
             }
         }
@@ -68,9 +69,9 @@ impl Expiry {
     /// could not yet tell of the release. It would have to drop those packets, so the slot must have no heir until then.
     pub fn has_just_moved(&self, now: Time, slot: SlotId, ledger: &Ledger) -> bool {
         let placement = ledger.table.slots[slot.index()];
-        let seen = self.epochs.get(slot.index()).filter(|(epoch, _)| *epoch == placement.epoch);
+        let seen = self.epochs.get(slot.index()).filter(|(epoch, ..)| *epoch == placement.epoch);
         placement.epoch > placement.lineage
-            && seen.is_none_or(|&(_, at)| now - at < longest_lease(ledger) + ledger.pace().flip_takes)
+            && seen.is_none_or(|&(.., old_by)| now < old_by + ledger.pace().flip_takes)
     }
 
     /// The version with the latest heirs, once it is half a lease old and this leader has had its turn.
@@ -89,9 +90,15 @@ impl Expiry {
     pub fn follow(&mut self, now: Time, ledger: &Ledger) {
         self.follow_heirs(now, ledger);
         self.renewed_at.retain(|&owner, _| !ledger.is_expired(owner));
-        self.waits.retain(|owner, _| ledger.fenced.contains_key(owner));
-        for &owner in ledger.fenced.keys() {
-            let wait = Wait { since: now, leaders: now + longest_lease(ledger), switches: BTreeMap::new() };
+        // What was logged before a fence is older still. Only that tells a coordinator which has just started the age of a move.
+        for (_, wait) in self.waits.extract_if(.., |owner, _| !ledger.fenced.contains_key(owner)) {
+            for (.., old_by) in self.epochs.iter_mut().filter(|(_, version, _)| *version <= wait.fenced) {
+                *old_by = wait.leaders.min(*old_by);
+            }
+        }
+        for (&owner, &fenced) in &ledger.fenced {
+            let leaders = now + longest_lease(ledger);
+            let wait = Wait { fenced, since: now, leaders, switches: BTreeMap::new() };
             self.waits.entry(owner).or_insert(wait);
         }
     }

@@ -933,3 +933,27 @@ fn one_slow_reading_of_a_switchs_clock_prolongs_no_quarantine() {
 fn two_slow_readings_of_a_switchs_clock_prolong_no_quarantine() {
     assert_eq!(come_after_a_quarantine_by_a_stalled_switch(2), []);
 }
+
+/// B has had a slot from A for some time, and dies. These coordinators restart every two seconds, from `first` on.
+fn heir_comes_though_they_keep_restarting(who: &[Site], first: Duration) -> bool {
+    let mut script = Script::silent(Setup::plain(2), 0);
+    let slot = script.grow().wait(s(4)).servers(0).eq(&[A]).into();
+    script.now(&SWITCHES[2..], cut(&COORDINATORS), FOR_GOOD).now(&[B], Harm::Crash, FOR_GOOD).wait(first);
+    script.now(who, Harm::Crash, ms(100)).wait(s(2)).now(who, Harm::Crash, ms(100)).wait(ms(2950) - first);
+    !script.servers(slot).is_empty()
+}
+
+/// The fence is logged first. No coordinator lives for a lease after that, but the switches know how old the fence is.
+#[test]
+fn heirs_serve_within_five_seconds_though_the_coordinators_keep_restarting_after_the_fence() {
+    for first in [2100, 2400, 2700].map(ms) {
+        assert!(heir_comes_though_they_keep_restarting(&COORDINATORS, first), "no heir, from {first:?}");
+    }
+}
+
+// Known issue: journal/bug-late-heirs.md
+#[test]
+#[should_panic(expected = "no heir five seconds after")]
+fn heirs_serve_within_five_seconds_though_the_leader_keeps_restarting_before_the_fence() {
+    assert!(heir_comes_though_they_keep_restarting(&[LEADER], ms(1500)), "no heir five seconds after");
+}
