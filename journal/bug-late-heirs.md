@@ -32,6 +32,8 @@ The table has what was mended. Giving way after half a lease was tried, and chan
 - **A foreign node is heard.** To let heirs pass it was tried, and undone. The node may be serving the dead owner's slots, so an operator who found two tiers on the same addresses, and killed the new one's owner,
   got a second owner all over again. Then it was tried to pass only a worker that had said for a whole lease that it had none, and that was undone too: one that was only cut off from its switches got its lease back,
   and served beside the heir. Nothing that such a node says shows that the rest of its tier has stopped.
+- **The leader keeps restarting before the fence.** A new process must listen for a lease before it fences anyone, and coordinator 0 takes the lead back if it is up again within 150 ms. Restarted every 2 s, it put the heir off to 7.5 s. With all three so, none came in 20 s.
+  A process that has just started could leave the first turns to the others, and the switches could say for how long a worker has been silent. Neither was tried.
 - **The log is very slow, or it or every coordinator is down. No heir can be named,** since an owner changes only by the log. Logging the expiry and the heirs together would save one commit.
 
 Those three arguments were checked by someone else, by reading. The first two hold, and `a_dead_owner_and_most_switches_look_like_living_ones_until_an_operator_vouches` shows the two runs that nobody can tell apart.
@@ -59,6 +61,7 @@ On the shipped program, a death while the leader hears no instance lost 31,964 p
 - `heirs_serve_within_five_seconds_though_all_are_cut_off_and_have_missed_a_configuration` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_most_switches_are_dead` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_most_switches_have_the_fence_four_seconds_late` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_the_leader_keeps_restarting_before_the_fence` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_the_log_is_very_slow` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
@@ -73,7 +76,7 @@ and serves only when the cut heals, 3.4 s later. Packets wait until then, and th
 ## Known issue
 
 A dead instance's connections stay silent for over five seconds, and its slots take no new ones, while most switches are dead or late, the log is slow or down, `ferry status` lists a `foreign` node, or the instances that would inherit are cut off
-from the coordinators and lack the latest configuration. Heirs follow when that ends. `ferry forget` the switches that you know to be dead, and stop any foreign node. An instance that is cut off from the coordinators and from all but a few switches can wait nearly eight seconds for its heir, if a switch keeps restarting meanwhile.
+from the coordinators and lack the latest configuration. Heirs follow when that ends. `ferry forget` the switches that you know to be dead, and stop any foreign node. An instance that is cut off from the coordinators and from all but a few switches can wait nearly eight seconds for its heir, if a switch keeps restarting meanwhile. A leader that keeps restarting every two seconds or so puts heirs off too, and if every coordinator does, they may not come until that stops.
 
 ## Review
 
