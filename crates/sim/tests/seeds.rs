@@ -170,3 +170,11 @@ fn a_sample_of_wider_seeds_passes() {
     }
     assert!(branches.runs(Branch::ConnectionReopened) > 0, "{branches}");
 }
+
+/// A switch gives up and is unlisted. Its packets of sixteen seconds ago still wait at a worker, whose flows then end.
+#[test]
+fn the_seed_in_which_packets_outlive_their_switch_remaps_no_flow() {
+    if let Err(violation) = run(2790000009316400965, None, Detail::Nothing).verdict {
+        panic!("{violation}");
+    }
+}
