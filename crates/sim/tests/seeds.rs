@@ -170,3 +170,22 @@ fn a_sample_of_wider_seeds_passes() {
     }
     assert!(branches.runs(Branch::ConnectionReopened) > 0, "{branches}");
 }
+
+/// A switch gives up and is unlisted. Its packets of sixteen seconds ago still wait at a worker, whose flows then end.
+#[test]
+fn the_seed_in_which_packets_outlive_their_switch_remaps_no_flow() {
+    if let Err(violation) = run(2790000009316400965, None, Detail::Nothing).verdict {
+        panic!("{violation}");
+    }
+}
+
+// Known issue: journal/bug-late-switch-loss.md
+#[test]
+#[should_panic(expected = "late acks drew an heir's packet")]
+fn the_seed_in_which_late_acks_draw_an_heirs_packets_passes() {
+    if let Err(violation) = run(9317303251, None, Detail::Nothing).verdict {
+        assert_eq!(violation.promise, Promise::NothingLost, "{violation}");
+        assert!(violation.what.contains("number: 135,"), "{violation}");
+        panic!("late acks drew an heir's packet: {violation}");
+    }
+}
