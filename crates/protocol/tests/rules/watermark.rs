@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use ferry_protocol::Machine;
-use ferry_wire::datagram::{Header, Renewal, Waited};
-use ferry_wire::{NodeId, WorkerId};
+use ferry_wire::datagram::{Header, Label, Origin, Renewal, Waited};
+use ferry_wire::log::Record;
+use ferry_wire::message::Order;
+use ferry_wire::{NodeId, Time, WorkerId};
 
 use crate::tier::*;
 use crate::workers::*;
@@ -53,4 +55,154 @@ fn a_flow_is_kept_for_a_packet_whose_switch_has_the_slowest_of_clocks() {
         })
     });
     assert_eq!(left, [0, 1]);
+}
+
+/// For four seconds each listed switch tells these workers that nothing waits.
+fn idle(workers: &mut Workers, whom: &[WorkerId]) {
+    idle_with_round_trip(workers, whom, ms(0));
+}
+
+fn idle_with_round_trip(workers: &mut Workers, whom: &[WorkerId], round_trip: Duration) {
+    for _ in 0..20 {
+        workers.wait(ms(200));
+        [A, B].into_iter().for_each(|who| _ = workers.renew(who));
+        let (now, listed) =
+            (workers.tier.now, Vec::from_iter(workers.tier.ledger.table.switches().map(|it| it.0)));
+        for switch in listed {
+            let (asked_at, mut answer) = (Time::ZERO + (now - Time::ZERO - round_trip), Vec::new());
+            Header::Lease { asked_at }.write_with(&Renewal { clock: now, ..Renewal::default() }, &mut answer);
+            let from = workers.tier.life(NodeId::Switch(switch));
+            whom.iter().for_each(|&who| workers.machine(who).handle_datagram(now, from, &answer));
+        }
+    }
+}
+
+fn flows(workers: &mut Workers, who: WorkerId) -> u32 {
+    let now = workers.tier.now;
+    workers.machine(who).serving(now, SLOT).unwrap().flows()
+}
+
+fn forget(workers: &mut Workers) {
+    workers.tier.log(Record::Forgot { switch: SWITCHES[0] });
+}
+
+fn restart(workers: &mut Workers) {
+    workers.tier.log(Record::Joined { node: NodeId::Switch(SWITCHES[0]), applicant: applicant(1) });
+}
+
+/// A has a flow, and both workers know the clock of switch 0. Returns the origin of the flow's next packet.
+fn with_a_flow() -> (Workers, Origin) {
+    let mut workers = Workers::new(TIMEOUT);
+    idle(&mut workers, &[A, B]);
+    assert!(workers.processes(A, workers.origin(), label(SLOT, 0)));
+    let origin = workers.origin();
+    (workers, origin)
+}
+
+/// The packet is forwarded by a worker that had been frozen.
+#[track_caller]
+fn assert_opens_no_flow(workers: &mut Workers, who: WorkerId, origin: Origin) {
+    assert_eq!(flows(workers, who), 0, "the flow has yet to end");
+    workers.receive_unannounced(who, origin, label(SLOT, 1));
+    workers.poll(who);
+    assert_eq!(flows(workers, who), 0, "a packet that came in time has opened its flow afresh");
+}
+
+#[test]
+fn a_packet_does_not_open_its_ended_flow_afresh_once_its_switch_is_forgotten() {
+    let (mut workers, origin) = with_a_flow();
+    forget(&mut workers);
+    workers.send_table(A);
+    idle(&mut workers, &[A]);
+    assert_opens_no_flow(&mut workers, A, origin);
+}
+
+#[test]
+fn nor_if_the_forgotten_switch_has_joined_again_and_not_been_heard() {
+    let (mut workers, origin) = with_a_flow();
+    forget(&mut workers);
+    workers.send_table(A);
+    idle(&mut workers, &[A]);
+    restart(&mut workers);
+    workers.send_table(A);
+    assert_opens_no_flow(&mut workers, A, origin);
+}
+
+/// The new life's answers are too slow to tell its clock, so the worker still knows that of the old one.
+#[test]
+fn nor_once_its_switch_has_started_again_whether_or_not_the_workers_table_has_that() {
+    for has_table in [true, false] {
+        let (mut workers, origin) = with_a_flow();
+        restart(&mut workers);
+        if has_table {
+            workers.send_table(A);
+        }
+        idle_with_round_trip(&mut workers, &[A], ms(600));
+        assert_opens_no_flow(&mut workers, A, origin);
+    }
+}
+
+/// It waits for its switch's clock, whose last answer comes late.
+#[test]
+fn a_packet_that_waits_at_a_worker_is_dropped_once_its_switch_is_forgotten() {
+    let mut workers = Workers::new(TIMEOUT);
+    let origin = workers.origin();
+    workers.receive_unannounced(A, origin, label(SLOT, 0));
+    workers.wait(ms(300));
+    forget(&mut workers);
+    workers.send_table(A);
+    workers.tell_clock(A, origin);
+    workers.poll(A);
+    assert_eq!(workers.count(A, "packets_total"), 0);
+}
+
+/// Its flow may have ended a moment ago.
+#[test]
+fn so_is_one_that_comes_then_however_young_it_is() {
+    let (mut workers, origin) = with_a_flow();
+    forget(&mut workers);
+    workers.send_table(A);
+    assert!(!workers.processes(A, origin, label(SLOT, 1)));
+}
+
+/// B has heard nothing of what became of the switch. A learns of it before the offer, or after the install.
+#[test]
+fn a_packet_that_has_outlived_its_switch_opens_no_flow_at_its_slots_next_owner() {
+    for (is_forgotten, is_installed) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut workers, origin) = with_a_flow();
+        let install = |workers: &mut Workers| {
+            let offer = workers.offer();
+            let confirmed = workers.tell(A, B, &offer.transfers);
+            workers.tell(B, A, &confirmed.transfers);
+        };
+        if is_installed {
+            install(&mut workers);
+        }
+        if is_forgotten {
+            forget(&mut workers);
+            workers.send_table(A);
+        } else {
+            restart(&mut workers);
+        }
+        if is_installed {
+            workers.tell_clock(A, if is_forgotten { origin } else { workers.origin() });
+        } else {
+            idle(&mut workers, &[A]);
+            assert_eq!(flows(&mut workers, A), 0);
+            install(&mut workers);
+        }
+        let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch)));
+        let confirmed = workers.tell(A, B, &handed.transfers);
+        let released = workers.tell(B, A, &confirmed.transfers);
+        workers.tell(A, B, &released.transfers);
+        assert!(workers.serves(B));
+        let label = Label { epoch: workers.of.epoch, ..label(SLOT, 1) };
+        workers.receive_unannounced(B, origin, label);
+        workers.poll(B);
+        assert_eq!(
+            workers.count(B, "packets_total"),
+            0,
+            "forgotten: {is_forgotten}, installed: {is_installed}"
+        );
+    }
 }
