@@ -178,4 +178,24 @@ mod tests {
         assert!(!expiry.is_due(now + ledger.table.config.timing.lease, owner, &ledger));
         assert!(expiry.is_due(now + longest_lease(&ledger), owner, &ledger));
     }
+
+    /// The coordinator has just started, and a switch has had the fence for a minute.
+    #[test]
+    fn a_fence_dates_no_flip_that_was_logged_after_it() {
+        let owner = Owner { incarnation: Incarnation(1), ..Owner::default() };
+        let has_just_moved = [9, 11].map(|flipped_in| {
+            let mut ledger = Ledger::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+            (ledger.table.slots[0].epoch, ledger.placed) = (Epoch(5), flipped_in);
+            ledger.fenced.insert(owner, 10);
+            let (mut expiry, now) = (Expiry::default(), Time::ZERO + Duration::from_hours(1));
+            expiry.follow(now, &ledger);
+            let known_for = Duration::from_mins(1);
+            let fence = Fence { owner, known_for, unrenewed_for: known_for };
+            expiry.count_switch(now, SwitchId(0), Some(11), &[fence], &ledger);
+            ledger.fenced.clear();
+            expiry.follow(now, &ledger);
+            expiry.has_just_moved(now + ledger.table.config.timing.lease, SlotId(0), &ledger)
+        });
+        assert_eq!(has_just_moved, [false, true]);
+    }
 }
