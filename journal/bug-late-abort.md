@@ -25,7 +25,7 @@ If one round trip of a link's traffic is over three eighths of its share, the wo
 
 ## Tests
 `a_hold_drops_nothing_though_its_abort_has_far_to_go` in `crates/sim/tests/races/packets.rs`. `nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share` is expected to fail.
-`nor_does_a_move_that_completes_while_its_abort_is_on_the_way` is beside them. All count drops themselves, since the checker excuses them once half a store comes in a round trip. It was not run on the shipped program.
+`nor_does_a_move_that_completes_while_its_abort_is_on_the_way` is beside them, and `a_worker_that_only_stalls_borrows_nothing`. The first three count drops themselves, since the checker excuses them once half a store comes in a round trip. It was not run on the shipped program.
 
 ## Known issue
 If `limits.switch_store_total` is so small that a slot's traffic fills over a third of it in one round trip of a datagram to a worker on the switch's own host, a move can make that switch drop packets before its abort arrives. That was seen with 256 KiB, 65 MB/s and 1.6 ms. Raise the limit: the default is 4,096 times that.
@@ -35,3 +35,6 @@ An independent review varied the distances, with and without rings. A move that 
 None of 600 more moves, with round trips of 1.1 to 1.56 ms, then dropped any.
 With 1.6 ms a round trip all but fills the 128 KiB, and that store drops a packet without a move. There, one move of 22 still dropped five more, which was not traced.
 By reading, no link goes beyond its share, and with the default limits the early abort needs a share that dead workers have all but used up.
+
+A second review found that the mend let a link borrow for what it had only taken back from its own ring. A stalled worker on the switch's host had 4 MB stored, with a `switch_store` of 128 KiB. That is mended, and 48 drains at other distances dropped nothing.
+By reading, a link that borrows still takes no packet beyond half of what the others leave, so the total holds, and a neighbour has no less room than with the default limits.

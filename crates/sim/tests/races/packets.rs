@@ -137,6 +137,22 @@ fn nor_does_a_move_that_completes_while_its_abort_is_on_the_way() {
     }
 }
 
+/// What a link takes back from its own ring is no hold's.
+#[test]
+fn a_worker_that_only_stalls_borrows_nothing() {
+    let mut setup = Setup::plain(2);
+    setup.config.limits.switch_store = ByteSize::kib(128);
+    let mut script = Script::silent(setup, 0);
+    script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
+    script.wait(s(1)).now(&[A], Harm::Freeze, ms(1500));
+    for _ in 0..10 {
+        script.flood(300).wait(ms(100));
+    }
+    let stored = SWITCHES.map(|switch| script.counter(switch, "stored_bytes")).into_iter().max().unwrap();
+    assert!((128 << 10..144 << 10).contains(&stored), "{stored} bytes");
+    script.end();
+}
+
 /// The other worker stalls for 1 ms in a burst, as a hold nears a quarter of the total, or else half. What is stored for it
 /// lowers the limit of the hold's link.
 #[test]
