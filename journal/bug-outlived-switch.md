@@ -1,0 +1,33 @@
+# outlived-switch: a packet that outlives its switch opens its ended flow afresh
+
+**Mended.**
+
+## How it showed
+In seed 2790000009316400965 a leaving switch gave up and was unlisted, while its packets of 16 s before waited at a worker. Their flow ended, and they opened it afresh on another backend, with no word to anyone. In 2790000009316402877 a connection was reset so.
+
+## Cause
+The watermark stops waiting for a life of a switch once that is unlisted, or the next one has spoken. But its packets may still be at a worker, in a socket, or on their way from a former owner.
+
+## Fix
+The watermark remembers which lives it has given up on, and the worker processes no packet of those, whatever its age. A source moves a slot's cursors past them, so a destination that has heard nothing of it drops them too. No message has changed.
+
+A worker could hold its watermark back for the packets that it has. That was not built. It would need the drop as well, for those that are in a socket or at another worker, and it could not save those behind a gap that the dead switch will never fill.
+
+## Cost
+Those packets are [lost with their switch](bug-dead-switch.md), though their flows may have lived. A switch that leaves in time has none, since it is unlisted only once its store is empty.
+One that is forgotten while it runs, against the runbook, passes nothing until it has joined again.
+A slot's pre-copy has a cursor for every switch, and not only for those that have sent it a packet. Each run of packets takes one more comparison. Neither was measured.
+
+## Tests
+In `crates/protocol/tests/rules/watermark.rs`:
+
+- `a_packet_does_not_open_its_ended_flow_afresh_once_its_switch_is_forgotten`, `nor_if_the_forgotten_switch_has_joined_again_and_not_been_heard` and `a_packet_that_waits_at_a_worker_is_dropped_once_its_switch_is_forgotten` fail with no fix.
+- `nor_once_its_switch_has_started_again_whether_or_not_the_workers_table_has_that`, `so_is_one_that_comes_then_however_young_it_is` and `a_packet_that_has_outlived_its_switch_opens_no_flow_at_its_slots_next_owner` failed with the first fix too.
+
+`a_switch_that_leaves_cleanly_has_had_all_its_packets_processed` in `crates/sim/tests/races/switches.rs`, and `the_seed_in_which_packets_outlive_their_switch_remaps_no_flow` in `crates/sim/tests/seeds.rs`. The shipped program was not run so.
+
+## Review
+The first fix went by the worker's table, and let a packet pass if it was under 200 ms old. An independent review showed two remaps past it: at a worker that heard a switch's new life before its table had that, and at a destination that had not heard of the restart.
+Nothing kept a flow from ending within the 200 ms either. The fix above is that review's, and nobody else has read it.
+
+A source can pass on only what it knows. If it never knew of some life of a switch, its roster lacked that id while a flow ended, and the id has joined again unheard, then a destination that is further behind could still take that life's packet. That is reasoned, and no race has shown it.
