@@ -24,10 +24,11 @@ In `crates/protocol/tests/rules/watermark.rs`:
 - `a_packet_does_not_open_its_ended_flow_afresh_once_its_switch_is_forgotten`, `nor_if_the_forgotten_switch_has_joined_again_and_not_been_heard` and `a_packet_that_waits_at_a_worker_is_dropped_once_its_switch_is_forgotten` fail with no fix.
 - `nor_once_its_switch_has_started_again_whether_or_not_the_workers_table_has_that`, `so_is_one_that_comes_then_however_young_it_is` and `a_packet_that_has_outlived_its_switch_opens_no_flow_at_its_slots_next_owner` failed with the first fix too.
 
+`it_gives_up_on_lives_that_it_never_knew_from_before_a_roster_that_lacked_their_switch` in `crates/protocol/src/worker/watermark.rs`.
 `a_switch_that_leaves_cleanly_has_had_all_its_packets_processed` in `crates/sim/tests/races/switches.rs`, and `the_seed_in_which_packets_outlive_their_switch_remaps_no_flow` in `crates/sim/tests/seeds.rs`. The shipped program was not run so.
 
 ## Review
 The first fix went by the worker's table, and let a packet pass if it was under 200 ms old. An independent review showed two remaps past it: at a worker that heard a switch's new life before its table had that, and at a destination that had not heard of the restart.
 Nothing kept a flow from ending within the 200 ms either. The fix above is that review's, and nobody else has read it.
 
-A source can pass on only what it knows. If it never knew of some life of a switch, its roster lacked that id while a flow ended, and the id has joined again unheard, then a destination that is further behind could still take that life's packet. That is reasoned, and no race has shown it.
+A source can pass on only what it knows. A switch would have to join, die and be forgotten within one move's install, with the source never hearing of it and the destination hearing only of the join. That is reasoned, and no race has shown it.
