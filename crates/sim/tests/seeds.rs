@@ -178,14 +178,3 @@ fn the_seed_in_which_packets_outlive_their_switch_remaps_no_flow() {
         panic!("{violation}");
     }
 }
-
-// Known issue: journal/bug-late-switch-loss.md
-#[test]
-#[should_panic(expected = "late acks drew an heir's packet")]
-fn the_seed_in_which_late_acks_draw_an_heirs_packets_passes() {
-    if let Err(violation) = run(9317303251, None, Detail::Nothing).verdict {
-        assert_eq!(violation.promise, Promise::NothingLost, "{violation}");
-        assert!(violation.what.contains("number: 135,"), "{violation}");
-        panic!("late acks drew an heir's packet: {violation}");
-    }
-}

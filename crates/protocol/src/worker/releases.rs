@@ -12,6 +12,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ferry_wire::datagram::{Header, Redirect};
 use ferry_wire::table::{Placement, Table, Version};
@@ -19,7 +20,7 @@ use ferry_wire::{Peer, SlotId, SwitchId, Time};
 
 use super::redirects::SLOTS_PER_DATAGRAM;
 use crate::Datagrams;
-use crate::pace::Pace;
+use crate::pace::{Pace, with_drift};
 
 const UNLISTED: Version = Version::MAX;
 
@@ -73,6 +74,12 @@ impl Releases {
     /// The last number in the latest word to this switch, or zero if it lacked nothing then.
     pub fn due_to(&self, switch: SwitchId) -> u32 {
         self.due.get(&switch).copied().unwrap_or(0)
+    }
+
+    /// The same for an ack or a receipt, with so much `left` of the lease. If that ends before the ack would cease to
+    /// [count](Pace::ack_counts_for), it is more than any switch knows of, and the ack is no sign of life.
+    pub fn due_in_ack(&self, switch: SwitchId, left: Duration, pace: &Pace) -> u32 {
+        if left < with_drift(pace.ack_counts_for()) { u32::MAX } else { self.due_to(switch) }
     }
 
     /// Of those that a switch which is on time would have by now, and that this one has not shown.

@@ -798,6 +798,55 @@ fn the_late_words_of_a_dead_owner_draw_no_packet_that_is_owed_to_its_heir() {
     }
 }
 
+/// A and switch 0 hear only each other, from so `far`. A acknowledges until its lease ends.
+/// Returns whether the switch passes what comes for a flow of B's in B's first half second.
+fn an_heir_gets_its_packets_despite_the_old_owners_acks(
+    mut script: Script,
+    far: Duration,
+    phase: Duration,
+) -> bool {
+    let old = script.wait(s(1) + phase).world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(100)).world.traffic.switches = vec![SwitchId(1)];
+    script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, Storm::default()), FOR_GOOD);
+    script.now(&[A, SWITCHES[0]], cut(&[&COORDINATORS[..], &SWITCHES[1..], &[B, C]].concat()), FOR_GOOD);
+    move_switch_0_away(&mut script, far);
+    while script.servers(0) != [B] {
+        script.world.traffic.talk_through(old, SERVER, SwitchId(0));
+        script.wait(ms(10));
+    }
+    let flow = script.wait(ms(2)).world.traffic.open(SlotId(0), true, true);
+    let passed = |script: &Script| script.counter(B, "packets_total") - script.counter(B, "refused_total");
+    let before = passed(script.wait(ms(5)));
+    for _ in 0..20 {
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        script.wait(ms(25));
+    }
+    move_switch_0_away(&mut script, ms(0));
+    script.world.heal(None);
+    passed(script.wait(s(5))) == before + 20
+}
+
+/// The last acks are still on their way when B begins.
+#[test]
+fn the_late_acks_of_an_owner_that_is_cut_off_draw_no_packet_that_is_owed_to_its_heir() {
+    for (far, phase) in (0..10).flat_map(|it| [100, 250, 350, 450].map(|far| (ms(far), ms(50) * it))) {
+        let script = Script::silent(Setup::plain(1), 0);
+        let passes = an_heir_gets_its_packets_despite_the_old_owners_acks(script, far, phase);
+        assert!(passes, "late acks drew an heir's packet: {far:?}, {phase:?}");
+    }
+}
+
+/// Drift uses up most of the time between the end of A's lease and B's beginning.
+#[test]
+fn the_last_acks_of_an_owner_whose_clock_is_slow_draw_no_packet_that_is_owed_to_its_heir() {
+    let is_lost = |&seed: &u64| {
+        let script = Script::silent(Setup { drift_percent: 4, ..Setup::plain(1) }, seed);
+        !an_heir_gets_its_packets_despite_the_old_owners_acks(script, ms(0), ms(seed * 37 % 500))
+    };
+    let lost = Vec::from_iter((0..200).filter(is_lost));
+    assert!(lost.is_empty(), "the last acks drew an heir's packet: {lost:?}");
+}
+
 #[test]
 fn a_switch_that_hears_no_worker_is_not_ready() {
     let mut script = Script::silent(Setup::plain(1), 0);
