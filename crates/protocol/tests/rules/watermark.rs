@@ -6,7 +6,7 @@ use ferry_protocol::Machine;
 use ferry_wire::datagram::{Header, Label, Origin, Renewal, Waited};
 use ferry_wire::log::Record;
 use ferry_wire::message::Order;
-use ferry_wire::{NodeId, Time, WorkerId};
+use ferry_wire::{NodeId, SwitchId, Time, WorkerId};
 
 use crate::tier::*;
 use crate::workers::*;
@@ -63,17 +63,19 @@ fn idle(workers: &mut Workers, whom: &[WorkerId]) {
 }
 
 fn idle_with_round_trip(workers: &mut Workers, whom: &[WorkerId], round_trip: Duration) {
-    for _ in 0..20 {
-        workers.wait(ms(200));
-        [A, B].into_iter().for_each(|who| _ = workers.renew(who));
-        let (now, listed) =
-            (workers.tier.now, Vec::from_iter(workers.tier.ledger.table.switches().map(|it| it.0)));
-        for switch in listed {
-            let (asked_at, mut answer) = (Time::ZERO + (now - Time::ZERO - round_trip), Vec::new());
-            Header::Lease { asked_at }.write_with(&Renewal { clock: now, ..Renewal::default() }, &mut answer);
-            let from = workers.tier.life(NodeId::Switch(switch));
-            whom.iter().for_each(|&who| workers.machine(who).handle_datagram(now, from, &answer));
-        }
+    (0..20).for_each(|_| idle_once(workers, whom, round_trip));
+}
+
+fn idle_once(workers: &mut Workers, whom: &[WorkerId], round_trip: Duration) {
+    workers.wait(ms(200));
+    [A, B].into_iter().for_each(|who| _ = workers.renew(who));
+    let (now, listed) =
+        (workers.tier.now, Vec::from_iter(workers.tier.ledger.table.switches().map(|it| it.0)));
+    for switch in listed {
+        let (asked_at, mut answer) = (Time::ZERO + (now - Time::ZERO - round_trip), Vec::new());
+        Header::Lease { asked_at }.write_with(&Renewal { clock: now, ..Renewal::default() }, &mut answer);
+        let from = workers.tier.life(NodeId::Switch(switch));
+        whom.iter().for_each(|&who| workers.machine(who).handle_datagram(now, from, &answer));
     }
 }
 
@@ -205,4 +207,41 @@ fn a_packet_that_has_outlived_its_switch_opens_no_flow_at_its_slots_next_owner()
             "forgotten: {is_forgotten}, installed: {is_installed}"
         );
     }
+}
+
+/// A switch joins, takes a packet of A's flow, dies and is forgotten, all after the offer. A never hears of it, and B hears
+/// only of its joining. The packet reaches A after the release.
+#[test]
+fn nor_does_one_whose_switch_the_source_never_knew() {
+    let (mut workers, _) = with_a_flow();
+    let switch = SwitchId(3);
+    workers.wait(ms(1000));
+    [A, B].into_iter().for_each(|who| _ = workers.renew(who));
+    workers.wait(ms(800));
+    let offer = workers.offer();
+    let confirmed = workers.tell(A, B, &offer.transfers);
+    workers.tell(B, A, &confirmed.transfers);
+
+    workers.tier.log(Record::Joined { node: NodeId::Switch(switch), applicant: applicant(0) });
+    workers.send_table(B);
+    let from = workers.tier.life(NodeId::Switch(switch));
+    let origin = Origin { switch, incarnation: from.incarnation, ..workers.origin() };
+    workers.tell_clock(B, origin);
+    workers.tier.log(Record::Forgot { switch });
+    workers.send_table(A);
+    (0..6).for_each(|_| idle_once(&mut workers, &[A], ms(0)));
+    assert_eq!(flows(&mut workers, A), 0, "the flow has yet to end");
+
+    let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch)));
+    let confirmed = workers.tell(A, B, &handed.transfers);
+    let released = workers.tell(B, A, &confirmed.transfers);
+    workers.tell(A, B, &released.transfers);
+    assert!(workers.serves(B) && flows(&mut workers, B) == 0);
+    workers.receive_unannounced(A, origin, label(SLOT, 0));
+    let (now, source) = (workers.tier.now, workers.tier.owner(A).into());
+    for (_, datagram) in workers.poll(A).datagrams.iter().filter(|(to, _)| to.0.node == NodeId::Worker(B)) {
+        workers.machine(B).handle_datagram(now, source, datagram);
+    }
+    workers.poll(B);
+    assert_eq!(flows(&mut workers, B), 0, "a packet that came in time has opened its flow afresh");
 }
