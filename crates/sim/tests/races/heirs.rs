@@ -847,6 +847,82 @@ fn the_last_acks_of_an_owner_whose_clock_is_slow_draw_no_packet_that_is_owed_to_
     assert!(lost.is_empty(), "the last acks drew an heir's packet: {lost:?}");
 }
 
+/// Switch 0 starts again, and stalls for so long with its first table unread. A dies meanwhile. What A sends the switch takes
+/// so `long`, and the switch hears nothing more from the coordinators or from B. Returns whether it passes B's first packet.
+fn a_new_switch_passes_an_heirs_first_packet(stall: Duration, long: Duration) -> bool {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    let life = |script: &Script| script.world.ledger().table.switch(SwitchId(0)).unwrap().incarnation;
+    let old = life(&script);
+    script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, Storm::default()), FOR_GOOD);
+    script.now(&[SWITCHES[0]], Harm::Crash, ms(100));
+    while life(&script) == old {
+        script.wait(us(10));
+    }
+    script.now(&[SWITCHES[0]], Harm::Freeze, stall).now(&[B, C], mute(&SWITCHES[..1], BREAKS), FOR_GOOD);
+    move_switch_0_away(&mut script, long);
+    script.wait(ms(100)).now(&[A], Harm::Crash, FOR_GOOD).now(
+        &COORDINATORS,
+        mute(&SWITCHES[..1], BREAKS),
+        FOR_GOOD,
+    );
+    move_switch_0_away(&mut script, ms(0));
+    while script.servers(0) != [B] {
+        script.wait(ms(1));
+    }
+    script.wait(ms(2)).world.traffic.switches = vec![SwitchId(1)];
+    let flow = script.world.traffic.open(SlotId(0), true, true);
+    let passed = |script: &Script| script.counter(B, "packets_total") - script.counter(B, "refused_total");
+    let before = passed(script.wait(ms(5)));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    assert_eq!(script.wait(ms(50)).counter(SWITCHES[0], "packets_total"), 1);
+    script.world.heal(None);
+    passed(script.wait(s(5))) == before + 1
+}
+
+#[test]
+fn a_new_switch_that_reads_its_table_a_little_late_passes_the_packets_of_the_heirs_flows() {
+    for (stall, long) in [(1, 0), (1, 2200), (500, 1800), (900, 0), (900, 1000)] {
+        assert!(a_new_switch_passes_an_heirs_first_packet(ms(stall), ms(long)), "{stall}, {long}");
+    }
+}
+
+// Known issue: journal/bug-late-switch-loss.md
+#[test]
+#[should_panic(expected = "a request from before its link drew an heir's packet")]
+fn so_does_one_that_is_then_reached_by_a_request_from_before_its_link() {
+    let passes = a_new_switch_passes_an_heirs_first_packet(ms(900), ms(1800));
+    assert!(passes, "a request from before its link drew an heir's packet");
+}
+
+// Known issue: journal/bug-late-switch-loss.md
+#[test]
+#[should_panic(expected = "a link that a stale table made drew an heir's packet")]
+fn so_does_one_that_reads_its_table_over_half_a_lease_late() {
+    let passes = a_new_switch_passes_an_heirs_first_packet(ms(1500), ms(0));
+    assert!(passes, "a link that a stale table made drew an heir's packet");
+}
+
+/// Only switch 0 renews A for a while, so its lease nears its end or lapses, and its last acks are no sign of life.
+#[test]
+fn a_link_goes_on_once_a_lease_that_was_running_out_is_renewed() {
+    for (far, span) in (0..16).flat_map(|it| [0, 40, 150].map(|far| (ms(far), ms(1300 + 50 * it)))) {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
+        script.wait(ms(100)).now(&COORDINATORS, Harm::Freeze, s(6));
+        if !far.is_zero() {
+            script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, Storm::default()), s(6));
+            move_switch_0_away(&mut script, far);
+        }
+        let before = script.now(&SWITCHES[1..], mute(&[A], BREAKS), span).counter(A, "packets_total");
+        for _ in 0..350 {
+            script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+            script.wait(ms(10));
+        }
+        assert_eq!(script.wait(far + ms(20)).counter(A, "packets_total"), before + 350, "{far:?}, {span:?}");
+    }
+}
+
 #[test]
 fn a_switch_that_hears_no_worker_is_not_ready() {
     let mut script = Script::silent(Setup::plain(1), 0);
