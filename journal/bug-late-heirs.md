@@ -34,9 +34,15 @@ The table has what was mended. Giving way after half a lease was tried, and chan
   and served beside the heir. Nothing that such a node says shows that the rest of its tier has stopped.
 - **The leader keeps restarting before the fence.** A new process must listen for a lease before it fences anyone, and coordinator 0 takes the lead back if it is up again within 150 ms. Restarted every 2 s, it put the heir off to 7.5 s. With all three so, none came in 20 s.
   A process that has just started could leave the first turns to the others, and the switches could say for how long a worker has been silent. Neither was tried.
+- **The voters keep being replaced** (seed 160000009316400715: fenced after 12.7 s). A new life of a switch takes half a lease to call a worker silent. The leader suspects only while every set of voters has enough such witnesses, and fences
+  only after three eighths of a lease of that, unbroken. In the seed the voters were mostly one switch, replaced about every second. To let an earlier life's word stand could fence a sound worker that the new life is about to hear. That was not tried.
+- **The dead owner's reports are still on their way** (seed 9417303999: fenced after 5.6 s, with a lease of 1.2 s). A storm had made them up to 5.1 s late. A report counts from when it is read, so the fence came a lease after the last,
+  though the switches had long called the worker silent. The leader would have to date reports, as by the renewal that they answer. That was not tried.
+- **The only instance with the configuration is leaving** (seed 9417502216). One that is leaving comes last, so the heir is one that hears no coordinator, and waits as in the first case. It served 3.4 s after it was named, when its cut healed, and
+  the checker objects to a SYN that waited for the last 405 ms of that. The other order would give new flows to an instance that may soon be killed. That was not tried.
 - **The log is very slow, or it or every coordinator is down. No heir can be named,** since an owner changes only by the log. Logging the expiry and the heirs together would save one commit.
 
-Those three arguments were checked by someone else, by reading. The first two hold, and `a_dead_owner_and_most_switches_look_like_living_ones_until_an_operator_vouches` shows the two runs that nobody can tell apart.
+The three arguments that no fix can exist, or no heir be named, were checked by someone else, by reading. The first two hold, and `a_dead_owner_and_most_switches_look_like_living_ones_until_an_operator_vouches` shows the two runs that nobody can tell apart.
 The third holds for an heir, but says too much of a reset, which is all that a dead flow is owed and needs no owner. Most switches could agree among themselves to renew a silent worker no more, and then reset its flows. They would also have to
 stop the leader renewing it, which it may do alone so that traffic outlives most switches. That is a second way to fence, and was not tried.
 
@@ -62,6 +68,9 @@ On the shipped program, a death while the leader hears no instance lost 31,964 p
 - `heirs_serve_within_five_seconds_though_most_switches_are_dead` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_most_switches_have_the_fence_four_seconds_late` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_the_leader_keeps_restarting_before_the_fence` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_the_only_switch_keeps_restarting` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_the_dead_owners_reports_are_five_seconds_late` in `crates/sim/tests/races/heirs.rs`
+- `heirs_serve_within_five_seconds_though_the_only_one_with_the_configuration_is_leaving` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_the_log_is_very_slow` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down` in `crates/sim/tests/races/heirs.rs`
 - `heirs_serve_within_five_seconds_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
@@ -69,6 +78,7 @@ On the shipped program, a death while the leader hears no instance lost 31,964 p
 - `heirs_serve_within_five_seconds_though_a_switch_starts_again_and_again` in `crates/sim/tests/races/leases.rs`
 
 That last is the cost of [waiting for a restarted voter](bug-rewound-log.md), without which a sound worker is fenced. Its heir came after 4.2 s, and now comes after 7.6.
+The cases of the only switch, the late reports and the instance that is leaving owe nothing to that wait: their heirs are late at 9109b9fe too.
 
 Seed 700789, which is not in the sample, breaks `BoundedPause` by the first case that is left. One of two instances dies, and the other stops hearing the coordinators for 4 s, just before a new configuration. It is named heir after 0.6 s,
 and serves only when the cut heals, 3.4 s later. Packets wait until then, and the checker objects to the first that came after its allowance for the death, which waited 1.05 s.
@@ -76,7 +86,7 @@ and serves only when the cut heals, 3.4 s later. Packets wait until then, and th
 ## Known issue
 
 A dead instance's connections stay silent for over five seconds, and its slots take no new ones, while most switches are dead or late, the log is slow or down, `ferry status` lists a `foreign` node, or the instances that would inherit are cut off
-from the coordinators and lack the latest configuration. Heirs follow when that ends. `ferry forget` the switches that you know to be dead, and stop any foreign node. An instance that is cut off from the coordinators and from all but a few switches can wait nearly eight seconds for its heir, if a switch keeps restarting meanwhile. A leader that keeps restarting every two seconds or so puts heirs off too, and if every coordinator does, they may not come until that stops.
+from the coordinators and lack the latest configuration, even if one that is leaving has it. Heirs follow when that ends. `ferry forget` the switches that you know to be dead, and stop any foreign node. An instance that is cut off from the coordinators and from all but a few switches can wait nearly eight seconds for its heir, if a switch keeps restarting meanwhile. A leader that keeps restarting every two seconds or so puts heirs off too, and if every coordinator does, they may not come until that stops. Nor do they while the only switch, or most voters, are replaced or restarted every second or so. If the network delays an instance's last reports to the coordinators by seconds, its heirs are later by as much.
 
 ## Review
 

@@ -1006,3 +1006,61 @@ fn heirs_serve_within_five_seconds_though_the_coordinators_keep_restarting_after
 fn heirs_serve_within_five_seconds_though_the_leader_keeps_restarting_before_the_fence() {
     assert!(heir_comes_though_they_keep_restarting(&[LEADER], ms(1500)), "no heir five seconds after");
 }
+
+/// A dies, and the only switch is down for a moment at these intervals.
+fn heir_comes_though_the_switch_restarts_every(gap: Duration) -> bool {
+    let mut setup = Setup::plain(1);
+    setup.config.switches = 1;
+    let mut script = Script::silent(setup, 0);
+    let due = script.wait(s(3)).now(&[A], Harm::Crash, FOR_GOOD).world.now + s(5);
+    while script.world.now < due {
+        let left = due - script.world.now;
+        script.now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(gap.min(left));
+    }
+    script.servers(0) == [B]
+}
+
+#[test]
+fn heirs_serve_within_five_seconds_though_the_only_switch_restarts_once() {
+    assert!(heir_comes_though_the_switch_restarts_every(s(5)));
+}
+
+/// Each life takes half a lease to call A silent, and the leader's suspicion then starts afresh.
+// Known issue: journal/bug-late-heirs.md
+#[test]
+#[should_panic(expected = "no heir five seconds after")]
+fn heirs_serve_within_five_seconds_though_the_only_switch_keeps_restarting() {
+    assert!(heir_comes_though_the_switch_restarts_every(ms(1500)), "no heir five seconds after");
+}
+
+/// What A tells the coordinators in its last two seconds is late by up to so much.
+fn heir_comes_though_last_reports_are_late_by(lateness: Duration) -> bool {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let storm = Storm { late_percent: 100, lateness, ..Storm::default() };
+    script.wait(s(3)).now(&[A], Harm::Storm(Medium::Messages, storm), s(2)).wait(s(2));
+    script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(5)).servers(0) == [B]
+}
+
+#[test]
+fn heirs_serve_within_five_seconds_though_the_dead_owners_reports_are_a_second_late() {
+    assert!(heir_comes_though_last_reports_are_late_by(s(1)));
+}
+
+/// Each shows A alive when it is read, and the fence waits for a lease after the last.
+// Known issue: journal/bug-late-heirs.md
+#[test]
+#[should_panic(expected = "no heir five seconds after")]
+fn heirs_serve_within_five_seconds_though_the_dead_owners_reports_are_five_seconds_late() {
+    assert!(heir_comes_though_last_reports_are_late_by(s(5)), "no heir five seconds after");
+}
+
+/// B has the configuration, and cannot leave until C hears a leader. C is named, since B is leaving.
+// Known issue: journal/bug-late-heirs.md
+#[test]
+#[should_panic(expected = "there is no reset")]
+fn heirs_serve_within_five_seconds_though_the_only_one_with_the_configuration_is_leaving() {
+    let (mut script, _, flow) = two_serving();
+    script.now(&COORDINATORS, mute(&[C], BREAKS), FOR_GOOD).configure(|config| config.timeouts.udp *= 2);
+    script.wait(s(1)).now(&[A], Harm::Crash, FOR_GOOD).wait(ms(100)).terminate(1, FOR_GOOD);
+    expect_reset(script.wait(ms(4850)), flow, 0);
+}
