@@ -70,8 +70,8 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | At c11fecbb `flood` delayed a packet by 52 ms, with seed 1875630951 on UDP | Not yet traced. The cores were nearly full, which fits [core-wait](bug-core-wait.md) |
 | Seeds 1900009102 and 1000001971000221 failed in trees that were never committed | Not yet traced. Both passed at 2514181 |
 | Seeds 160000009316400715 and 9417303999 fence a dead worker after 12.7 and 5.6 s, and in 9417502216 a SYN waits 405 ms for an heir | Open: [late-heirs](bug-late-heirs.md), and for the refusals in the first two, [long-quarantine](bug-long-quarantine.md) |
-| In seed 30000000000006138 a packet took 54 ms, at a9da1494 or soon after | Not yet traced. It passes at b65b4b5a, which shows no fix |
-| In seed 1000001900000736, of the overload sample, a packet took 150 ms at a90edfff | Not yet traced. It has passed since, on another course |
+| In seed 30000000000006138 a packet took 54 ms, at 527733b2 or soon after | Not yet traced. It passes at 9df3e13b, which shows no fix |
+| In seed 1000001900000736, of the overload sample, a packet took 150 ms at 037f062c | Not yet traced. It has passed since, on another course |
 | A slot that fills half a store within one hold never moves | Open: [heavy-slot](bug-heavy-slot.md) |
 | A restarted switch waits for a leader | Open: [leaderless-switch](bug-leaderless-switch.md) |
 | An instance that reaches no switch can be filled | Mended: [blind-fill](bug-blind-fill.md) |
