@@ -93,6 +93,21 @@ async fn writes_go_on_around_a_faulty_leader() {
     writer.progress().await;
 }
 
+// Known issue: journal/bug-log-backoff.md
+#[tokio::test]
+#[should_panic(expected = "the log waits for its silent connections")]
+async fn the_log_does_not_wait_for_connections_that_a_partition_left_silent() {
+    let members = Members::start();
+    let writer = Writer::start(&members).await;
+    // More than once, since members that were slow to connect would have had nothing to lose.
+    for _ in 0..3 {
+        members.strand();
+        let progress = tokio::time::timeout(Duration::from_secs(30), writer.progress()).await;
+        assert!(progress.is_ok(), "the log waits for its silent connections");
+        writer.check(&members).await;
+    }
+}
+
 #[tokio::test]
 async fn only_coordinators_and_members_get_in() {
     let members = Members::start();

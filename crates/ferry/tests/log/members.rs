@@ -83,6 +83,11 @@ impl Members {
         self.relays.impair(links.into_iter().map(|(from, to)| (from, to, how)));
     }
 
+    /// Leaves every open connection silent, as TCP's back-off does after a partition. New ones work.
+    pub fn strand(&self) {
+        self.relays.strand();
+    }
+
     pub async fn leader(&self) -> u8 {
         let (addresses, keys) = (self.addresses(), self.keys());
         let leader = eventually("a leader", async || log::leader(&addresses, &keys).await.unwrap()).await;

@@ -8,8 +8,8 @@ mod pipe;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
+use std::{future, thread};
 
 use anyhow::{Context, Result, bail};
 use ferry_node::local::{Process, Relay};
@@ -31,12 +31,14 @@ type Pids = BTreeMap<Process, u32>;
 pub struct Relays {
     pids: watch::Sender<Pids>,
     links: watch::Sender<Links>,
+    strandings: watch::Sender<()>,
 }
 
 impl Relays {
     /// `seed` decides which of the bytes on a lossy link stall.
     pub fn start(relays: &[Relay], seed: u64) -> Result<Self> {
         let (pids, links) = (watch::Sender::default(), watch::Sender::default());
+        let strandings = watch::Sender::default();
         let mut ports = Vec::new();
         for relay in relays {
             for offset in 0..PORTS {
@@ -45,9 +47,9 @@ impl Relays {
                 let listener = std::net::TcpListener::bind(listen);
                 let listener = listener.with_context(|| format!("cannot listen on {listen} for a relay"))?;
                 listener.set_nonblocking(true)?;
-                let (pids, links) = (pids.subscribe(), links.subscribe());
-                ports
-                    .push((listener, Port { member: Process::Log(relay.member), target, seed, pids, links }));
+                let (pids, links, strandings) = (pids.subscribe(), links.subscribe(), strandings.subscribe());
+                let member = Process::Log(relay.member);
+                ports.push((listener, Port { member, target, seed, pids, links, strandings }));
             }
         }
 
@@ -59,7 +61,7 @@ impl Relays {
         let mut alive = links.subscribe();
         let until_dropped = async move { while alive.changed().await.is_ok() {} };
         thread::Builder::new().name("relays".into()).spawn(move || runtime.block_on(until_dropped))?;
-        Ok(Self { pids, links })
+        Ok(Self { pids, links, strandings })
     }
 
     /// Lets this life of a process, and its children, through. Nobody else gets past a relay.
@@ -71,6 +73,12 @@ impl Relays {
     pub fn impair(&self, links: impl IntoIterator<Item = (Process, Process, Impairment)>) {
         self.links.send_replace(links.into_iter().map(|(from, to, how)| ((from, to), how)).collect());
     }
+
+    /// Silences every open connection for good, and closes none. New ones work.
+    /// That is how a long partition leaves things, for as long as TCP's back-off lasts.
+    pub fn strand(&self) {
+        self.strandings.send_replace(());
+    }
 }
 
 /// The relay of one port.
@@ -80,6 +88,7 @@ struct Port {
     seed: u64,
     pids: watch::Receiver<Pids>,
     links: watch::Receiver<Links>,
+    strandings: watch::Receiver<()>,
 }
 
 impl Port {
@@ -105,7 +114,12 @@ impl Port {
         near.set_nodelay(true)?;
         far.set_nodelay(true)?;
         let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
-        tokio::join!(there.carry(from_near, to_far), back.carry(from_far, to_near));
+        let mut strandings = self.strandings.clone();
+        strandings.mark_unchanged();
+        tokio::select! {
+            _ = async { tokio::join!(there.carry(from_near, to_far), back.carry(from_far, to_near)) } => {}
+            Ok(()) = strandings.changed() => future::pending().await,
+        }
         Ok(())
     }
 

@@ -1,0 +1,36 @@
+# log-backoff: after a partition, the log stays down for as long again
+
+**Open.**
+
+## How it showed
+In [an audit with long faults](../docs/audit.md#since-then), with seed 435957. One member of the log was cut off from everyone for 15.3 s. From 0.7 s into that, it and a second were cut off from the rest for 13.7 s, and both were frozen for 11 s of it.
+The log gave no reply until 11.5 s after the last cut had healed. An instance that was killed meanwhile had its heirs after 7.2 s, and 18,911 packets got no answer when one was due.
+
+## Cause
+etcd's own connections between members wait out TCP's back-off. The record has only etcd's errors, so the faults were replayed on three members and three coordinators, with a packet filter on a bridge and etcd's full output.
+In six runs of six the coordinators' last complaint came 27 s after the first cut, whichever member had led, and with or without the freeze. With cuts of 29 s it came after 55 s. One of the six was read closely:
+
+- **Not the coordinators' connections.** Their pings had closed the old ones. Less than 4 s after the healing all nine were up, and none was in back-off.
+- **Not the election.** Members asked for votes all along, and the requests did not arrive. Then they came all at once, with some from before the cut, and there was a leader within 0.6 s.
+- **The members' streams.** At that same look, 4 s after the healing, all twelve were still those from before the cut. Each had unsent bytes, six retransmissions behind it, and 7 to 9 s to wait for the next. Waits that double from 0.2 s end 13 and 26 s after a cut.
+
+etcd means to drop a stream that has been silent for 5 s, and to dial again. In 3.7.4 that never happens. `NewTimeoutTransport`, in its `client/pkg/transport`, puts the dialler that has the timeouts in `Dial`.
+But `NewTransport` has already set `DialContext`, which Go prefers. So `--raft-read-timeout` does nothing for the member that reads. The member that writes notices nothing either, while its socket has room.
+
+The tests' relays hid it: what they hold up in a cut arrives as soon as that heals.
+
+## Fix
+None is in yet. One was tried, on the branch `log-backoff`: the build copies that module of etcd, and adds one line that clears `DialContext` where there are timeouts.
+With it the test passed three times of three, in about 6 s a round. In six replays of six, the coordinators' last complaint came before the last cut healed. Nobody has reviewed it, and the audit has not run on it.
+
+It makes Ferry's etcd differ from the pinned source, and a stream that is silent for 5 s is then dialled afresh, as after a freeze. A shorter cut still waits for the back-off, until at most those 5 s are over (reasoned). etcd takes no shorter timeout.
+
+## Cost
+None, as nothing has changed.
+
+## Tests
+Expected to fail: `the_log_does_not_wait_for_connections_that_a_partition_left_silent` in `crates/ferry/tests/log/contract.rs`.
+The relays silence every open connection for good, and let new ones through. So the log never comes back, however fast or slow the machine is. The test gives up after 30 s.
+
+## Known issue
+After a partition that left the log without a majority, the log can stay down for about as long again as the partition lasted: 12 s more after one of 14 s, and 26 s more after one of 29 s. Meanwhile no heir is named, no node joins and commands fail, so the connections of an instance that dies stay silent for over five seconds. It ends by itself.
