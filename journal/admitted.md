@@ -63,7 +63,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | `a_move_with_many_next_hops_keeps_its_bound` of `make links` fails now and then, with 50 to 86 ms, three times on idle cores | Not yet traced in full. [A fourth cause](bug-many-hops.md#the-fourth-cause) was mended, and it then passed three times in three. But at 6c20f9a1 it [failed twice in nine](bug-many-hops.md#review), with 55 and 50 ms |
 | The case `evening` took 17.3 s to scale at 3545aa52, where it had taken 1.5, and lost 176 of 52,800 packets | Not yet traced. The switches shed and their sockets overflowed, which fits [crowded-rescale](bug-crowded-rescale.md). See [the run](../docs/promises.md#the-last-run) |
 | In an audit of 30 minutes at 6c20f9a1, heirs came 5.5 to 5.7 s after a one-way cut of 3.5 s began | Open: [half-deaf](bug-half-deaf.md) |
-| In an audit with seed 435957, the log gave no reply for 11.5 s after its partitions had healed | Open: [log-backoff](bug-log-backoff.md) |
+| In an audit with seed 435957, the log gave no reply for 11.5 s after its partitions had healed | Mended: [log-backoff](bug-log-backoff.md) |
 | In that run a switch's backlog took 1.75 and 0.75 s to leave by a narrow path, and a burst took 58 ms with no fault on its way | Mended: [stale-pace](bug-stale-pace.md) |
 | In the one on UDP, packets took 58 ms just after long freezes | Open: [backlog-delays-others](bug-backlog-delays-others.md) and [moved-backlog](bug-moved-backlog.md) |
 | Four audits had refusals after 63 to 105 ms | Not yet traced. In the two cases that were looked into, the nodes were waiting for a core |

@@ -1,6 +1,6 @@
 # log-backoff: after a partition, the log stays down for as long again
 
-**Open.**
+**Mended.**
 
 ## How it showed
 In [an audit with long faults](../docs/audit.md#since-then), with seed 435957. One member of the log was cut off from everyone for 15.3 s. From 0.7 s into that, it and a second were cut off from the rest for 13.7 s, and both were frozen for 11 s of it.
@@ -20,17 +20,12 @@ But `NewTransport` has already set `DialContext`, which Go prefers. So `--raft-r
 The tests' relays hid it: what they hold up in a cut arrives as soon as that heals.
 
 ## Fix
-None is in yet. One was tried, on the branch `log-backoff`: the build copies that module of etcd, and adds one line that clears `DialContext` where there are timeouts.
+The build copies that module of etcd, and adds one line that clears `DialContext` where there are timeouts.
 With it the test passed three times of three, in about 6 s a round. In six replays of six, the coordinators' last complaint came before the last cut healed. Nobody has reviewed it, and the audit has not run on it.
 
+## Cost
 It makes Ferry's etcd differ from the pinned source, and a stream that is silent for 5 s is then dialled afresh, as after a freeze. A shorter cut still waits for the back-off, until at most those 5 s are over (reasoned). etcd takes no shorter timeout.
 
-## Cost
-None, as nothing has changed.
-
 ## Tests
-Expected to fail: `the_log_does_not_wait_for_connections_that_a_partition_left_silent` in `crates/ferry/tests/log/contract.rs`.
-The relays silence every open connection for good, and let new ones through. So the log never comes back, however fast or slow the machine is. The test gives up after 30 s.
-
-## Known issue
-After a partition that left the log without a majority, the log can stay down for about as long again as the partition lasted: 12 s more after one of 14 s, and 26 s more after one of 29 s. Meanwhile no heir is named, no node joins and commands fail, so the connections of an instance that dies stay silent for over five seconds. It ends by itself.
+`the_log_does_not_wait_for_connections_that_a_partition_left_silent` in `crates/ferry/tests/log/contract.rs`.
+The relays silence every open connection for good, and let new ones through. So without the fix the log never comes back, however fast or slow the machine is. The test gives up after 30 s.

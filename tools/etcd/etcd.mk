@@ -1,9 +1,18 @@
 # The pinned etcd, built from source. It needs Go, and no root.
 ETCD := target/etcd/etcd
+# The build uses a copy of this module, with one line added: see journal/bug-log-backoff.md.
+ETCD_PKG := go.etcd.io/etcd/client/pkg/v3
+ETCD_MENDED = $(abspath $(dir $(ETCD)))/mended
 
-$(ETCD): tools/etcd/go.mod tools/etcd/go.sum $(wildcard tools/etcd/*.go)
+$(ETCD): tools/etcd/go.mod tools/etcd/go.sum tools/etcd/etcd.mk $(wildcard tools/etcd/*.go)
 	@command -v go >/dev/null || { echo "building etcd needs Go: see https://go.dev/doc/install" >&2; exit 1; }
-	@# Go tries each download only once, so the build is the second try.
-	-go mod download -C tools/etcd
-	CGO_ENABLED=0 go build -C tools/etcd -trimpath -o $(abspath $@) .
+	@# Go tries each download only once, so this is tried twice.
+	go mod download -C tools/etcd || go mod download -C tools/etcd
+	rm -rf $(ETCD_MENDED) && mkdir -p $(ETCD_MENDED)
+	cp -R "$$(go list -C tools/etcd -m -f '{{.Dir}}' $(ETCD_PKG))" $(ETCD_MENDED)/pkg && chmod -R u+w $(ETCD_MENDED)
+	sed -i 's/^\t\ttr.MaxIdleConnsPerHost = -1$$/&\n\t\ttr.DialContext = nil/' $(ETCD_MENDED)/pkg/transport/timeout_transport.go
+	grep -q 'tr.DialContext = nil' $(ETCD_MENDED)/pkg/transport/timeout_transport.go
+	cp tools/etcd/go.mod tools/etcd/go.sum $(ETCD_MENDED)
+	go mod edit -replace $(ETCD_PKG)=$(ETCD_MENDED)/pkg $(ETCD_MENDED)/go.mod
+	CGO_ENABLED=0 go build -C tools/etcd -modfile $(ETCD_MENDED)/go.mod -trimpath -o $(abspath $@) .
 	@touch $@

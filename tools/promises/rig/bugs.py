@@ -37,7 +37,6 @@ ROWS_OF = {
     "late-orphan": "D49",
     "late-switch-loss": "D52",
     "leaderless-switch": "D32 D54",
-    "log-backoff": "B12 D43",
     "long-backlog": "",
     "long-quarantine": "D49",
     "long-turn": "B14",

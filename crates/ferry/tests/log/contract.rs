@@ -93,9 +93,7 @@ async fn writes_go_on_around_a_faulty_leader() {
     writer.progress().await;
 }
 
-// Known issue: journal/bug-log-backoff.md
 #[tokio::test]
-#[should_panic(expected = "the log waits for its silent connections")]
 async fn the_log_does_not_wait_for_connections_that_a_partition_left_silent() {
     let members = Members::start();
     let writer = Writer::start(&members).await;
