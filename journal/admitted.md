@@ -76,7 +76,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | In seed 1000001900000736, of the overload sample, a packet took 150 ms at 037f062c | Not yet traced. It has passed since, on another course |
 | At 596020bf flows left a dead next hop after just over 1.5 s | Not mended. A marker each second and half a second of silence leave that bound no room. See [the run](../docs/promises.md#the-last-run) |
 | In that run `ferry scale` lost sight of its operation, beside 250 viewers and with a fifth of the time stolen | Not yet traced. It fits [the cost of viewer-stalls-leader](bug-viewer-stalls-leader.md#cost) |
-| On a swamped machine, at idle priority, the cell `source-freeze-granted` of the matrix lost 1,035 packets, with seed 1 | Not yet traced. It may be [stall-sheds](bug-stall-sheds.md) |
+| On a swamped machine, at idle priority, the cell `source-freeze-granted` of the matrix lost 1,035 packets, with seed 1 | The switches shed 1,131 just then, which fits [stall-sheds](bug-stall-sheds.md) |
 | A slot that fills half a store within one hold never moves | Open: [heavy-slot](bug-heavy-slot.md) |
 | A restarted switch waits for a leader | Open: [leaderless-switch](bug-leaderless-switch.md) |
 | An instance that reaches no switch can be filled | Mended: [blind-fill](bug-blind-fill.md) |
