@@ -72,7 +72,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | Seeds 160000009316400715 and 9417303999 fence a dead worker after 12.7 and 5.6 s, and in 9417502216 a SYN waits 405 ms for an heir | Open: [late-heirs](bug-late-heirs.md), and for the refusals in the first two, [long-quarantine](bug-long-quarantine.md) |
 | In seed 30000000000006138 a packet took 54 ms, at 527733b2 or soon after | Not yet traced. It passes at 9df3e13b, which shows no fix |
 | In seed 1000001900000736, of the overload sample, a packet took 150 ms at 037f062c | Not yet traced. It has passed since, on another course |
-| At 596020bf flows left a dead next hop after just over 1.5 s | Not mended. A marker each second and half a second of silence leave that bound no room. See [the run](../docs/promises.md#the-last-run) |
+| At 596020bf flows left a dead next hop after just over 1.5 s | Open: [dead-hop](bug-dead-hop.md). The simulator takes up to 1.528 s. See [the run](../docs/promises.md#the-last-run) |
 | In that run `ferry scale` lost sight of its operation, beside 250 viewers and with a fifth of the time stolen | Not yet traced. It fits [the cost of viewer-stalls-leader](bug-viewer-stalls-leader.md#cost) |
 | In an audit at 21363723 the log gave no reply for 11.5 s after its faults had ended | Not yet traced. See [the audit](../docs/audit.md#since-then) |
 | A slot that fills half a store within one hold never moves | Open: [heavy-slot](bug-heavy-slot.md) |

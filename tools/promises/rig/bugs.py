@@ -12,6 +12,7 @@ ROWS_OF = {
     "changed-core": "B9 D29",
     "core-wait": "B14",
     "crowded-rescale": "D39 D41 D42",
+    "dead-hop": "D19",
     "dead-switch": "B8",
     "deadline-40": "B14",
     "drifting-ages": "D52",
