@@ -21,7 +21,7 @@ The tests' relays hid it: what they hold up in a cut arrives as soon as that hea
 
 ## Fix
 The build copies that module of etcd, and adds one line that clears `DialContext` where there are timeouts.
-With it the test passed three times of three, in about 6 s a round. In six replays of six, the coordinators' last complaint came before the last cut healed. Nobody has reviewed it, and the audit has not run on it.
+With it the test passed three times of three, in about 6 s a round. In six replays of six, the coordinators' last complaint came before the last cut healed.
 
 ## Cost
 It makes Ferry's etcd differ from the pinned source, and a stream that is silent for 5 s is then dialled afresh, as after a freeze. A shorter cut still waits for the back-off, until at most those 5 s are over (reasoned). etcd takes no shorter timeout.
@@ -29,3 +29,23 @@ It makes Ferry's etcd differ from the pinned source, and a stream that is silent
 ## Tests
 `the_log_does_not_wait_for_connections_that_a_partition_left_silent` in `crates/ferry/tests/log/contract.rs`.
 The relays silence every open connection for good, and let new ones through. So without the fix the log never comes back, however fast or slow the machine is. The test gives up after 30 s.
+
+## Review
+A second reader found no fault in the fix. The test passed once with it, and failed once without.
+
+**The audit with seed 435957 [passed](../docs/audit.md#since-then), in its one run.** It drew the same cuts and freeze, and the coordinators' last complaint came 0.5 s before the last cut healed.
+
+Only the streams and their probes get the timeouts, and an idle stream carries a heartbeat every 1.7 s. Snapshots go by another transport, which has none and is unchanged.
+Three bare members with Ferry's timing were tried once in each case, with the fix and without. No case caused an election.
+
+| case | with the fix | without |
+| --- | --- | --- |
+| idle for 40 s | no stream was dialled again | the same |
+| a follower whose every sync takes 7 s, for 20 s | no stream was dialled again | the same |
+| a follower frozen for 7 s, three times | 4 to 6 new streams each time, and it caught up in 0.1 s | no new streams, and as quick |
+| all frozen for 7 s | 8 new streams, and a write took 10 ms | no new streams, and as quick |
+| a snapshot of 15 MiB at 8 Mbit/s, to a member that had fallen behind | it caught up in 22 s | in 25 s |
+| one entry of 15 MiB at 8 Mbit/s | it caught up in 17 s | in 17 s |
+
+The last two rows used TLS, as Ferry always does, and the others did not. Without TLS that entry had not arrived after 60 s, with the fix or without: the sender's timeout then covers the whole entry, and not each record.
+A copy to an empty disk does not use these streams (read, and not tried on a slow link).
