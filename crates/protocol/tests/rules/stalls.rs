@@ -6,7 +6,7 @@ use ferry_protocol::{Coordinator, Machine};
 use ferry_wire::api::{self, Goal};
 use ferry_wire::log::{Head, Record, Reply, Request, Snapshot};
 use ferry_wire::message::{Message, Report};
-use ferry_wire::{CoordinatorId, NodeId};
+use ferry_wire::{CoordinatorId, NodeId, Owner, WorkerId};
 
 use crate::tier::*;
 
@@ -17,20 +17,28 @@ const PLAN_TAKES: Duration = ms(2);
 struct Bench {
     tier: Tier,
     coordinator: Coordinator,
+    plan_takes: Duration,
     has_fenced: bool,
+    has_given_status: bool,
 }
 
 impl Bench {
     fn new() -> Self {
         let tier = Tier::new("");
-        Self { coordinator: Coordinator::new(CoordinatorId(0), 1, tier.now, 0), tier, has_fenced: false }
+        let coordinator = Coordinator::new(CoordinatorId(0), 1, tier.now, 0);
+        Self { coordinator, tier, plan_takes: PLAN_TAKES, has_fenced: false, has_given_status: false }
     }
 
     /// B is heard, and every switch says that it has lost A.
     fn hear_that_a_is_lost(&mut self) {
+        self.hear(&[B], &[self.tier.owner(A)]);
+    }
+
+    fn hear(&mut self, workers: &[WorkerId], lost: &[Owner]) {
         let tier = &self.tier;
-        let switches = SWITCHES.map(|id| (NodeId::Switch(id), tier.switch_news(&[tier.owner(A)])));
-        for (node, news) in switches.into_iter().chain([(NodeId::Worker(B), tier.worker_news())]) {
+        let switches = SWITCHES.map(|id| (NodeId::Switch(id), tier.switch_news(lost)));
+        let workers = workers.iter().map(|&id| (NodeId::Worker(id), tier.worker_news()));
+        for (node, news) in switches.into_iter().chain(workers) {
             let report = Report::Member(tier.life(node).incarnation, news);
             self.coordinator.handle_message(
                 tier.now,
@@ -44,7 +52,8 @@ impl Bench {
     fn turn(&mut self) -> usize {
         let out = self.tier.poll(&mut self.coordinator);
         let plans = out.responses.iter().filter(|(_, it)| matches!(it, api::Response::Plan(_))).count();
-        self.tier.now = self.tier.now + ms(1) + PLAN_TAKES * plans as u32;
+        self.has_given_status |= out.responses.iter().any(|(_, it)| matches!(it, api::Response::Status(_)));
+        self.tier.now = self.tier.now + ms(1) + self.plan_takes * plans as u32;
         let reply = out.log.map(|request| match request {
             Request::Read { .. } => Reply::Read {
                 head: Head { index: 1, ..Head::default() },
@@ -88,6 +97,36 @@ fn viewers_who_ask_in_a_loop_do_not_keep_a_dead_worker_from_its_fence() {
         })
     });
     assert!(times.iter().all(|&time| time < ms(2500)), "{times:?}");
+}
+
+/// How long a request for the status waits, beside 250 callers who ask for plans in a loop.
+fn wait_beside_viewers(plan_takes: Duration) -> Duration {
+    let mut bench = Bench { plan_takes, ..Bench::new() };
+    for _ in 0..100 {
+        bench.hear(&[A, B], &[]);
+        bench.turn();
+    }
+    let (since, mut idle, mut status) = (bench.tier.now, 250, Some(api::Request::Status));
+    while !bench.has_given_status {
+        assert!(bench.tier.now - since < ms(30_000), "no status came");
+        bench.hear(&[A, B], &[]);
+        let plans = std::iter::repeat_n(api::Request::DryRun(Goal::Rebalance), idle);
+        for (token, request) in (0..).zip(plans.chain(status.take())) {
+            bench.coordinator.handle_request(bench.tier.now, token, request);
+        }
+        idle = bench.turn();
+    }
+    bench.tier.now - since
+}
+
+/// A command gives up each try after two seconds, and its next try goes to the back of the queue.
+// Known issue: journal/bug-viewer-crowds-operator.md
+#[test]
+#[should_panic(expected = "behind the viewers' plans")]
+fn nor_do_they_keep_a_slow_leader_from_answering_a_command() {
+    assert!(wait_beside_viewers(PLAN_TAKES) < ms(2000), "even a quick leader is too late");
+    let wait = wait_beside_viewers(PLAN_TAKES * 5);
+    assert!(wait < ms(2000), "the status waited {wait:?} behind the viewers' plans");
 }
 
 #[test]
