@@ -44,6 +44,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | `eighth-vxlan` shed 4,979 packets, `eighth` 5,770 and `unattended` 79,607, with no overloaded worker | Not yet traced. The last two had time stolen, so [stall-sheds](bug-stall-sheds.md) or [ring-spill](bug-ring-spill.md) may be their cause |
 | `harborline-killed` lost 45,846 packets beyond its dead owner's | Not yet traced. It was 9 s behind, so [unlisted-queue](bug-unlisted-queue.md) may be the cause |
 | `watch.toml` had heirs after 21 s, and lost 384,460 packets | Not yet traced. The log's disk was loaded, so [late-heirs](bug-late-heirs.md) or [slow-log-fence](bug-slow-log-fence.md) may be the cause |
+| At a2a8ebea `busy-link:late-hop` saw a new owner overtake the old one | Most likely not a bug: its loopback swaps packets before they reach a switch. See [the run](../docs/promises.md#the-last-run) |
 | Seed 1920003650 failed at d9a8c00 | Not yet traced. It passed at 2514181 |
 
 ## Time
@@ -75,7 +76,8 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | In seed 9440000078 a UDP packet took 144 ms, at ec3c1677 and b65b4b5a | Not yet traced, and no test is marked for it. It was the only failure in 4,000 seeds from 9440000000 |
 | In seed 1000001900000736, of the overload sample, a packet took 150 ms at 037f062c | Not yet traced. It has passed since, on another course |
 | At 596020bf flows left a dead next hop after just over 1.5 s | Open: [dead-hop](bug-dead-hop.md). The simulator takes up to 1.528 s. See [the run](../docs/promises.md#the-last-run) |
-| In that run `ferry scale` lost sight of its operation, beside 250 viewers and with a fifth of the time stolen | Not yet traced. It fits [the cost of viewer-stalls-leader](bug-viewer-stalls-leader.md#cost) |
+| In that run `ferry scale` lost sight of its operation, beside 250 viewers and with a fifth of the time stolen | Open: [viewer-crowds-operator](bug-viewer-crowds-operator.md). A leader that was slowed on purpose gave the same error |
+| At a2a8ebea `full-link` delayed a packet beside the full link by 28 ms, where it allows 20 | Not yet traced. It fits [core-wait](bug-core-wait.md), but no waits were measured |
 | On a swamped machine, at idle priority, the cell `source-freeze-granted` of the matrix lost 1,035 packets, with seed 1 | The switches shed 1,131 just then, which fits [stall-sheds](bug-stall-sheds.md) |
 | A slot that fills half a store within one hold never moves | Open: [heavy-slot](bug-heavy-slot.md) |
 | A restarted switch waits for a leader | Open: [leaderless-switch](bug-leaderless-switch.md) |

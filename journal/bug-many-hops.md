@@ -67,7 +67,7 @@ Run again five times, the one in `make links` gave 22, 11, 11, 8 and 13 ms, with
 and 46 with next hops that answer no echo. That was on four cores and unpinned, beside builds. The old program there took 106 ms and shed 36 packets.
 
 ## Known issue
-With about a thousand next hops in use, a move has now and then delayed packets by a little over 50 ms though nothing had failed: 55 ms has been seen, in a debug build on idle cores, in about one run of five of `make links`. A likely cause has since been mended, but that has yet to be confirmed on idle cores. The reported hold does not show it. Route through fewer next hops, such as a few gateways.
+With about a thousand next hops in use, a move has now and then delayed packets by a little over 50 ms though nothing had failed: 55 ms has been seen, in a debug build on idle cores, in about one run of five of `make links`. A likely cause has since been mended, and six runs of six on idle cores have passed, which is too few to be sure. The reported hold does not show it. Route through fewer next hops, such as a few gateways.
 
 ## Review
 An independent review read the fix, and ran the test in `make links` again. `make test` shows the first two causes, and not the third.
@@ -95,3 +95,6 @@ No test saw whether the driver counts the time to send the markers, since the sc
 
 At 6c20f9a1, with the fourth fix, it **failed again on 16 cores that nothing else used**, with 55.5 ms. The longest hold was 1.9 ms, no move aborted, and it sent 9,417 markers. Eight more runs, on eight cores each, took 3, 7, 9, 12, 12, 17, 25 and **50.1** ms.
 The machine's other cores were busy, and neither waits for a core nor stolen time were measured. A [fifth cause](#the-fifth-cause) has since been found.
+
+At a2a8ebea, with the fifth fix, it passed on 16 cores that nothing else used, with 37 ms. Five more runs, on eight such cores, took 26, 14, 6, 4 and 9 ms, and all 17 tests passed each time. Under 2% was stolen from any.
+If one run in five still failed, six would pass one time in four, so that is no proof. In the same check `many-hops:two` [had 26 packets take up to 100 ms](../docs/promises.md#the-last-run), in a run where a hold ended with next hops yet to answer.
