@@ -45,7 +45,6 @@ impl Life {
         if !self.link_of.contains_key(&owner) && !table.has_fenced(owner) {
             let link = usize::from(self.link_for(now, owner, table));
             self.links[link].address = Some(address);
-            self.links[link].succession.doubt();
         }
     }
 

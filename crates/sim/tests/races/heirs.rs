@@ -867,6 +867,10 @@ fn a_new_switch_passes_an_heirs_first_packet(stall: Duration, long: Duration) ->
         FOR_GOOD,
     );
     move_switch_0_away(&mut script, ms(0));
+    switch_0_passes_the_heirs_first_packet(script)
+}
+
+fn switch_0_passes_the_heirs_first_packet(mut script: Script) -> bool {
     while script.servers(0) != [B] {
         script.wait(ms(1));
     }
@@ -887,20 +891,38 @@ fn a_new_switch_that_reads_its_table_a_little_late_passes_the_packets_of_the_hei
     }
 }
 
-// Known issue: journal/bug-late-switch-loss.md
 #[test]
-#[should_panic(expected = "a request from before its link drew an heir's packet")]
 fn so_does_one_that_is_then_reached_by_a_request_from_before_its_link() {
     let passes = a_new_switch_passes_an_heirs_first_packet(ms(900), ms(1800));
     assert!(passes, "a request from before its link drew an heir's packet");
 }
 
-// Known issue: journal/bug-late-switch-loss.md
 #[test]
-#[should_panic(expected = "a link that a stale table made drew an heir's packet")]
 fn so_does_one_that_reads_its_table_over_half_a_lease_late() {
     let passes = a_new_switch_passes_an_heirs_first_packet(ms(1500), ms(0));
     assert!(passes, "a link that a stale table made drew an heir's packet");
+}
+
+/// The table is fresh, and still lists A, which has been dead for over half a lease.
+#[test]
+fn so_does_one_that_starts_just_before_the_heir_does() {
+    for dead_for in [1300, 1500, 1700].map(ms) {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+        let life = |script: &Script| script.world.ledger().table.switch(SwitchId(0)).unwrap().incarnation;
+        let old = life(&script);
+        script.now(&[A], Harm::Crash, FOR_GOOD).wait(dead_for - ms(100));
+        script.now(&[SWITCHES[0]], Harm::Crash, ms(100));
+        while life(&script) == old {
+            script.wait(ms(1));
+        }
+        script.wait(ms(20)).now(&[B, C], mute(&SWITCHES[..1], BREAKS), FOR_GOOD);
+        script.now(&COORDINATORS, mute(&SWITCHES[..1], BREAKS), FOR_GOOD);
+        assert!(
+            switch_0_passes_the_heirs_first_packet(script),
+            "a table drew an heir's packet: {dead_for:?}"
+        );
+    }
 }
 
 /// Only switch 0 renews A for a while, so its lease nears its end or lapses, and its last acks are no sign of life.
