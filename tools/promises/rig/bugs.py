@@ -36,7 +36,6 @@ ROWS_OF = {
     "late-answer": "B14 D30",
     "late-heirs": "B12 D43",
     "late-orphan": "D49",
-    "late-switch-loss": "D52",
     "leaderless-switch": "D32 D54",
     "long-backlog": "",
     "long-quarantine": "D49",
