@@ -1,6 +1,6 @@
 # half-deaf: an instance that hears only a few switches gets its heirs after six seconds
 
-**Open.**
+**Mended.**
 
 ## How it showed
 In [an audit of 30 minutes](../docs/audit.md#thirty-minutes-at-6c20f9a1), with seed 597890. For 3.5 s nothing reached a host that had two instances and one switch of three. By the table's versions two fences came 3.4 s into the cut, and heirs after 5.5 and 5.7 s.
@@ -11,16 +11,17 @@ A worker tells the switches that it is leased while its lease holds and *any* re
 They go on renewing it until the fence, since its requests arrive. So the wait for its lease to expire, 2.2 s, begins only then.
 
 ## Fix
-One was tried, and left out. If only renewals that make a lease count as fresh, the race passes, and so do the other races of leases and heirs. But such a worker is then fenced as soon as one that hears nothing,
-so a cut of this kind that it now survives would end its flows. One of the audit's four workers did survive. Open flows come before the five seconds.
+Nobody renews a lease that has lapsed while its holder says that their answers do not arrive. A switch answers with no vote, and the leader with a refusal. So the wait for the expiry runs beside that for the fence, which comes when it did.
+A worker that such an answer does reach asks again at once, and is renewed. No wait is shorter: each still counts from the last renewal that was given.
 
-Not tried: the switches and the leader could answer a worker whose lease has lapsed, and which says that their answers do not arrive, without renewing it. The wait would then run beside that for the fence. A worker would need a round trip more to get its lease back.
+Another was tried first, and left out. If only renewals that make a lease count as fresh, such a worker is fenced as soon as one that hears nothing, so a cut that it now survives would end its flows. Open flows come before the five seconds.
 
 ## Cost
-None, as nothing has changed.
+A worker whose lease has lapsed in a cut or a freeze needs one more round trip to get it back from the switches. From the leader it does so only if a renewal has been lost, and then it needs one more write too.
+No layout changes. A request's `answered` now goes by when the last answer came, and not by when it was asked for, or a far switch would never revive a lease.
 
 ## Tests
-Expected to fail: `an_owner_that_hears_only_one_switch_has_an_heir_within_five_seconds` in `crates/sim/tests/races/leases.rs`.
+- `an_owner_that_hears_only_one_switch_has_an_heir_within_five_seconds` in `crates/sim/tests/races/leases.rs`
+- `an_owner_that_hears_only_one_switch_for_almost_three_seconds_keeps_its_slots` in `crates/sim/tests/races/leases.rs`
 
-## Known issue
-If an instance can still send, but hears no coordinator and under half of the switches, such as one on its own host, its connections stay silent for up to six seconds before they are reset, and not five. Heirs then follow by themselves.
+The audit that showed it has not been run again.

@@ -23,7 +23,6 @@ ROWS_OF = {
     "format-upgrade": "D69",
     "full-rate": "B3 B14",
     "full-slot": "B16",
-    "half-deaf": "B12 D43",
     "heavy-slot": "D65",
     "heir-backlog": "B14",
     "heir-reflects": "",

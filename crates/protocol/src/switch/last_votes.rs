@@ -38,6 +38,8 @@ pub struct Asked {
     pub left: Duration,
     /// No leader has renewed it lately.
     pub is_unled: bool,
+    /// Its lease has lapsed, and this switch's answers have stopped reaching it.
+    pub is_deaf: bool,
 }
 
 impl LastVotes {
