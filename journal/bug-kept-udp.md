@@ -123,5 +123,6 @@ A debug build was run as real processes, with no traffic. A switch got SIGTERM w
 At c11fecbb it stayed listed each time. Now it is taken out. With either build's switch under the other's coordinators it stayed listed, as before. A leader of c11fecbb that heard nothing but
 a withdrawal listed it, with no threads, and coordinators of this build took over that table. In every case the switch could start again with its id and address, become a voter, and leave.
 
-A review of the passing on of last words found no way to take out a switch that runs, since a word names a nonce. The tests fail without it. A switch is believed, though: a broken one, or a stolen key, could have another voted out and unlisted (read, and not run).
+A review of the passing on of last words found no way to take out a switch that runs, since a word names a nonce. The tests fail without it. A switch is believed, though: a broken one, or a stolen key, could have another voted out and unlisted.
+`word_that_a_switch_is_gone_touches_only_the_life_that_it_names` in `crates/protocol/tests/rules/coordinator.rs` shows that a stale word does nothing, and that one with the running life's nonce starts a vote without it. Only a forger can say that of a switch that runs, and with the tier's key it could speak as that switch anyway.
 A lease without its roster ends no flow whose reply waits in the new switch: `nor_does_a_lease_without_it_end_a_flow_whose_reply_waits_at_the_new_switch` in `crates/sim/tests/races/watermark.rs`. That fails if such a lease says that there is no newcomer.
