@@ -32,6 +32,12 @@ impl Roster {
         let bits = self.listed.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1));
         (0..MAX_SWITCHES).zip(bits).filter_map(|(id, is_listed)| is_listed.then_some(SwitchId(id)))
     }
+
+    /// Whether it lists every switch that the other does.
+    pub fn covers(&self, other: &Self) -> bool {
+        let ours = self.listed.iter().chain(std::iter::repeat(&0));
+        other.listed.iter().zip(ours).all(|(theirs, ours)| theirs & !ours == 0)
+    }
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ferry_sim::fault::{Cue, Harm, Medium, Site, Storm};
+use ferry_sim::traffic::CLIENT;
 use ferry_sim::{Setup, ms};
 use ferry_wire::api::Goal;
 use ferry_wire::{InstanceId, SlotId, SwitchId};
@@ -438,4 +439,71 @@ fn a_log_that_has_lost_a_released_move_is_noticed_though_it_has_given_out_that_e
         let leaders = COORDINATORS.map(|it| script.counter(it, "leading"));
         assert!(leaders == [0; 3], "one of {leaders:?} leads a log that has lost a released move");
     }
+}
+
+/// Only switch 2 hears of what the disks then lose: eight restarts of C, and with `joins` a new switch 4. From then on no
+/// coordinator hears those two switches. For `apart`, nor does A.
+fn with_a_switch_that_remembers_more(joins: bool, apart: Duration) -> Script {
+    let mut script = Script::silent(Setup { idle_switches: 3..5, ..Setup::plain(1) }, 0);
+    let disks = script.wait(s(1)).world.copy_the_disks();
+    script.now(&[A, B, SWITCHES[0], SWITCHES[1]], cut(&COORDINATORS), s(3));
+    script.now(&[A, B], cut(&[SWITCHES[2], switch(4)]), apart);
+    (0..8).for_each(|_| _ = script.now(&[C], Harm::Crash, ms(10)).run_on(ms(320)));
+    if joins {
+        script.world.add_switch(SwitchId(4));
+    }
+    script.run_on(ms(300));
+    script.now(&[SWITCHES[2], switch(4)], cut(&COORDINATORS), FOR_GOOD).now(&[C], Harm::Crash, FOR_GOOD);
+    script.now(&COORDINATORS, Harm::Crash, ms(100)).world.rewind_the_disks(disks);
+    script
+}
+
+/// A flow opens through switch 1. If the other switch then takes a packet of it, that waits there, so it must not end.
+fn is_kept_for(script: &mut Script, other: u16) -> bool {
+    script.now(&[A], cut(&[switch(other)]), FOR_GOOD).world.traffic.switches = vec![SwitchId(1)];
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    script.run_on(ms(100));
+    assert!(script.world.traffic.is_answered(flow));
+    script.world.traffic.talk_through(flow, CLIENT, SwitchId(other));
+    script.run_on(s(10));
+    script.counter(switch(other), "packets_total") == 0 || script.counter(A, "flows") == 1
+}
+
+/// Switch 3 joins the rewound log, and A hears switch 2 only then: before the flow has timed out, or after.
+#[test]
+fn a_switch_that_remembers_more_hides_no_new_switch_from_a_worker() {
+    for apart in [s(8), s(9), s(12)] {
+        let mut script = with_a_switch_that_remembers_more(false, apart);
+        script.run_on(s(3));
+        script.world.add_switch(SwitchId(3));
+        script.run_on(s(1));
+        let is_kept = is_kept_for(&mut script, 3);
+        assert_eq!(script.counter(switch(3), "packets_total"), 1);
+        assert!(is_kept, "a flow has ended whose packet waits, with switch 2 heard after {apart:?}");
+    }
+}
+
+/// A hears no leader, and learns of switch 3 from the others.
+#[test]
+fn nor_one_that_only_other_switches_know_of() {
+    let mut script = with_a_switch_that_remembers_more(false, s(9));
+    script.run_on(s(3));
+    script.now(&[A], cut(&COORDINATORS), FOR_GOOD).world.add_switch(SwitchId(3));
+    script.run_on(s(1));
+    let is_kept = is_kept_for(&mut script, 3);
+    assert_eq!(script.counter(switch(3), "packets_total"), 1);
+    assert!(is_kept, "a flow has ended whose packet waits");
+}
+
+/// Of the nodes that go on, only the workers hear of switch 3, and then they lose the leader.
+#[test]
+fn nor_one_that_no_other_switch_knows_of() {
+    let mut script = with_a_switch_that_remembers_more(false, s(11));
+    script.run_on(s(6));
+    script.now(&SWITCHES[..2], cut(&COORDINATORS), FOR_GOOD).world.add_switch(SwitchId(3));
+    script.run_on(s(1));
+    script.now(&[A, B], cut(&COORDINATORS), FOR_GOOD);
+    let is_kept = is_kept_for(&mut script, 3);
+    assert_eq!(script.counter(switch(3), "packets_total"), 1);
+    assert!(is_kept, "a flow has ended whose packet waits");
 }
