@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::table::{Table, Version};
+use crate::message::Landmark;
+use crate::table::{Digest, Table, Version};
 use crate::{MAX_SWITCHES, SwitchId};
 
 /// A worker's flows end by the word of every switch, so it must know them all, even if it hears no leader.
@@ -10,6 +11,7 @@ use crate::{MAX_SWITCHES, SwitchId};
 pub struct Roster {
     /// Of the table that it was taken from.
     pub version: Version,
+    digest: Digest,
     /// That table has a voter that it does not list. That one may come back before any other switch knows.
     pub lacks_a_voter: bool,
     /// One bit for each id.
@@ -25,7 +27,13 @@ impl Roster {
             listed[byte] |= 1 << (id % 8);
         }
         let mut voters = table.voter_sets().flat_map(|set| &set.switches);
-        Self { version: table.version, lacks_a_voter: voters.any(|&id| table.switch(id).is_none()), listed }
+        let lacks_a_voter = voters.any(|&id| table.switch(id).is_none());
+        Self { version: table.version, digest: table.digest, lacks_a_voter, listed }
+    }
+
+    /// A worker may be the only node that hears both its sender and a rewound log.
+    pub fn landmark(&self) -> Landmark {
+        Landmark::Table(self.version, self.digest)
     }
 
     pub fn switches(&self) -> impl Iterator<Item = SwitchId> {

@@ -507,3 +507,26 @@ fn nor_one_that_no_other_switch_knows_of() {
     assert_eq!(script.counter(switch(3), "packets_total"), 1);
     assert!(is_kept, "a flow has ended whose packet waits");
 }
+
+/// A has had switch 2's roster from the first. Restarts of B would carry the log past it, to one that lacks switch 4.
+#[test]
+fn a_rewound_log_is_noticed_by_a_roster_before_it_can_hide_a_switch_that_it_never_knew() {
+    let mut script = with_a_switch_that_remembers_more(true, ms(1));
+    script.run_on(s(3));
+    (0..20).for_each(|_| _ = script.now(&[B], Harm::Crash, ms(10)).run_on(ms(320)));
+    let is_kept = is_kept_for(&mut script, 4);
+    assert_eq!(script.counter(switch(4), "packets_total"), 1);
+    assert!(is_kept, "a flow has ended whose packet waits");
+    assert_eq!(COORDINATORS.map(|it| script.counter(it, "leading")), [0; 3]);
+}
+
+/// Likewise, but A hears neither of those two until the log has passed that roster.
+// Known issue: journal/bug-rewound-log.md
+#[test]
+#[should_panic(expected = "a flow has ended whose packet waits")]
+fn a_rewound_log_hides_no_switch_that_it_never_knew_though_it_has_passed_every_roster() {
+    let mut script = with_a_switch_that_remembers_more(true, s(14));
+    script.run_on(s(3));
+    (0..20).for_each(|_| _ = script.now(&[B], Harm::Crash, ms(10)).run_on(ms(320)));
+    assert!(is_kept_for(&mut script, 4), "a flow has ended whose packet waits");
+}
