@@ -13,6 +13,10 @@ None was tried, since none can be whole. A packet first reaches one host, and no
 To call a packet accepted only once a second host has it would lose the same packets under another name, and the quickest way to a second host is the one that it already takes, to its worker.
 A copy at a second switch would save only what waits for a worker that is cut off, frozen or overloaded. That is a second fault, and the copy would double the traffic between nodes.
 
+Nor were the packets saved that a worker has when it [gives up on their switch](bug-outlived-switch.md). This is reasoned, and nothing was built. Once the watermark has moved on, their flows may have ended, so they are safe only until then.
+At that instant a worker could step over the gaps and process what it has set aside. But it drops those after half a second of the switch's silence, and the shipped unit takes a second to start it again.
+To keep them longer would let a dead switch take the room that moves and other switches need. To step over a gap sooner would lose or reorder a packet of a switch that is only frozen.
+
 ## Cost
 None. But the fix for [outlived-switch](bug-outlived-switch.md) drops a few more.
 

@@ -26,8 +26,9 @@ The rest is reasoned, and none of it was built.
 | Judge it by the windows of the moment when it arrived. | With exact times the odds would stay. But a stamp has ticks of 134 ms and an age may err by a second, in which many windows pass. To allow for all of those raises the odds, and to pick one drops segments that pass now. Each record would also need a history. |
 | Pass what arrived long after the server's SYN, since that server has no older connection on these ports. | Its earlier segments may be on their way for a segment's lifetime. By default that is all of `inherited_ports`. |
 
-One thing is left to try, since it reads more than those numbers. If both ends use TCP timestamps, an heir could ask that every segment echo one that this client has sent. That would lower the odds within the windows, and might pay for some stragglers.
-It needs 8 more bytes in a record, and so a new format, and does nothing for a connection without timestamps.
+**Tried and undone:** TCP timestamps. The heir noted both ends' from the server's SYN, beside its table. It passed a late segment if both its numbers were among those sent, and both its timestamps within 2^17 ticks after the first.
+The connection's own segment then passed. An old connection's did not if its server had the same clock, or if either clock was random. But one did reach the new client if both its ends were other hosts with clocks a little ahead.
+Hosts that count from their boot and were started together have such clocks, and for them the odds are those of the first row. A connection without timestamps gained nothing, so the marked test still failed.
 
 **Tried and undone:** to set one port in 128 aside, towards each server, for each of the four orders. No owner with another order gave those to TCP, so an heir could hand them out first and pass its late segments there.
 That was sound, and passed the test and the seed. But the bug stayed on every other port, and the cost was paid at all times, with or without a death:

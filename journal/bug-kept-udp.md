@@ -1,6 +1,6 @@
 # kept-udp: one dead switch stops new DNS within minutes
 
-**Partly mended.** The lack of a leader no longer does so, even if the switches change meanwhile, and nor does a switch that gives up joining. A silent switch still does.
+**Partly mended.** The lack of a leader no longer does so, even if the switches change meanwhile, and nor does a switch that gives up joining. A silent switch still does. A roster from before the log was rewound no longer hides a new switch.
 
 ## How it showed
 On the shipped program at its defaults, with one public address, tenants asked one resolver 200 queries a second. One switch of three was killed. The first query was refused after 184 s, and all were by 218 s.
@@ -17,9 +17,14 @@ It came with the fix of [silent-switch](bug-silent-switch.md): UDP flows end onl
 The switches now say that too. A new switch gets its first table only once another switch, or every worker but the spares, has a table that lists it. So if every switch that a worker lists knows of no newer one, none is taking packets.
 The request that hurried the leader at the end of a quarantine is deleted.
 
-A switch whose table is newer than the asker's sends its **roster** with the lease: one bit for each switch that it lists. The worker goes by the newest roster that it has had, so it needs no leader to learn that one has come or gone.
+A switch sends its **roster** with each lease: one bit for each switch that it lists. The worker goes by the newest roster that it has had, so it needs no leader to learn that one has come or gone.
 A spare need not know of a new switch, since whoever gives it a slot tells it. For a move, the source's roster is in the offer.
 Until then the spare may have been told, wrongly, that there is no other switch. So a newer roster takes effect at once, and one that lacks a voter cancels all that the switches have said of that.
+
+If the log is [rewound](bug-rewound-log.md), the newest roster may be that of a switch which remembers more, and lack a switch that has joined since. The worker took that one for forgotten, and ended flows whose packets waited there.
+Now a leader or a switch shows a roster to be whole only if it lists no switch that the roster lacks. If the worker's own table lists one, a switch must also have come as far as the roster.
+When a roster drops a switch, what was shown before counts only as far as that switch had let the watermark come. A worker also reports its roster's version and digest as a landmark, so the coordinators notice the rewind.
+If the new switch has joined by then, that worker keeps its idle flows and processes none of that switch's packets, until the log is restored.
 
 A switch that is told to exit as it joins, and gets no answer, **withdraws** its request for the last 0.3 s of its 3 s, and takes no table from then on. It has had no life with that nonce, so it has no packet.
 Every coordinator remembers the nonce, until 17 later processes of that switch have withdrawn too, and beyond that while it is listed. If the log lists it, then or later, that life counts as done, and leaves the voters and the table as any other does.
@@ -53,6 +58,10 @@ neighbours and new connections, and both of those rank lower. Three more ideas f
 | Keep only the flows from before the router stopped sending to that switch. | That fact would do, but only the router has it, and it tells Ferry nothing. A switch that one worker cannot hear is still ready, and still gets packets. |
 | A kept flow lends its port to a flow towards another server. | No port may belong to two live flows, whatever their remote ends. And DNS wants the same server. |
 
+**Tried and undone:** a switch accepts nothing that arrives over 14 leases into a stall, and a worker waits for it no longer than 15. Flows from before that would still have to be kept, which the trial left out: its flows all opened later.
+New UDP then went on opening beside a dead switch. But beside a frozen one, a client that sent every second lost its flow, and its next packet through another switch opened it afresh, with no word.
+No *accepted* packet was lost, so the simulator's checker said nothing, but that only renames the first row. A bound on the store is no help either: one packet in each timeout keeps a flow alive, and nobody knows which flows those are.
+
 A new switch has the same trouble if all the others and a worker that serves are silent. They may be running beyond a partition, where that worker ends flows whose packets the new switch would be keeping.
 
 The wait for a voter that is not listed stays too. It needs the leader to be lost, to the worker and to all its switches, between a `ferry forget` and the adoption of the next voters. Three ways out were weighed, and none was built.
@@ -64,7 +73,8 @@ A switch that is told to exit as it joins waits 2.7 s for its table, and not 3. 
 Under such a leader, a switch that would have got its table in the last 0.3 s now stays listed too, until it starts again or is forgotten.
 A new switch is ready one broadcast of the table later. It is not ready at all while the leader is out of touch with every other switch and with any one worker that serves. If those switches are dead, the tier carries nothing
 until they are forgotten or one of them starts again, where before the new switch took over at once.
-A switch's renewal has two new fields, and an offer one. A roster takes a bit for each id up to the highest, and goes with a lease only while the asker's table is behind.
+A switch's renewal has two new fields, and an offer one. A roster takes a bit for each id up to the highest, and has a digest. It goes with every lease (the time was not measured).
+Once a switch is unlisted, the flows that it kept end a renewal later. A worker that hears no leader keeps its flows while any switch has yet to hear of that.
 With ids above about 3,000 that lease no longer fits the narrowest path. It goes in pieces once the path is known to be narrow, and is lost until then, which got a live instance fenced in a race. So such a lease is now sent twice, the second time with no roster.
 To pass a last word on takes two new messages, `Order::Gone` and `News::Gone`. No other layout changes, and a build without them counts them as rejected and keeps its connection (read, and not run).
 While a voter is not listed, the watermark of a worker that hears no leader falls back to the last time that it did, where before it stood still.
@@ -82,6 +92,8 @@ While a voter is not listed, the watermark of a worker that hears no leader fall
 - Withdrawals: `a_switch_that_is_terminated_as_it_joins_and_is_never_answered_keeps_no_udp_out`, `a_switch_that_gives_up_joining_is_taken_out_whenever_its_table_comes` and
   `or_if_it_is_listed_only_after_it_has_exited` in `crates/sim/tests/races/switches.rs`, and
   `a_withdrawal_takes_out_only_the_life_that_it_names_though_it_overtakes_the_request` and `a_withdrawal_is_not_undone_by_those_of_other_processes` in `crates/protocol/tests/rules/coordinator.rs`.
+- A rewound log: `a_switch_that_remembers_more_hides_no_new_switch_from_a_worker`, `nor_one_that_only_other_switches_know_of`, `nor_one_that_no_other_switch_knows_of` and
+  `a_rewound_log_is_noticed_by_a_roster_before_it_can_hide_a_switch_that_it_never_knew` in `crates/sim/tests/races/rewinds.rs`.
 - The two runs: `but_beside_a_frozen_one_the_same_flows_are_all_live` in `crates/sim/tests/races/watermark.rs`.
 - Expected to fail: `udp_flows_go_on_opening_beside_a_dead_switch` and `or_the_others_and_an_instance_that_serves` in `crates/sim/tests/races/watermark.rs`.
 - Passing it on: `nor_does_one_whose_withdrawal_only_a_follower_hears` in `crates/sim/tests/races/switches.rs` and `a_switch_whose_last_word_only_a_follower_hears_is_taken_out` in `crates/sim/tests/races/switches.rs`.
@@ -95,7 +107,7 @@ While a voter is not listed, the watermark of a worker that hears no leader fall
 On the shipped program the case `leaderless-udp` opened 1,800 of 3,600 flows, and now opens all. `kept-udp` shows what is left.
 
 ## Known issue
-While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Nor does a TCP connection end that was not seen to close, or a tenant's that never opened, so new TCP is refused too once those have taken the rest: at Harborline's rates after an hour if one SYN in a hundred is never answered, and after a quarter of an hour if one in twenty is. A scan brings that nearer. Handshakes at a VIP are kept too, so one that is flooded takes no new TCP once they have a tenth of `max_flows`. A switch that is stopped as it joins counts as dead too, if no coordinator hears its last word. Start the switch again, or `ferry forget` it. An instance that hears no leader keeps its flows likewise, if it last heard that a switch which has left or been forgotten is still a voter. And if every switch is dead or cut off from the leader, and so is an instance that serves, or that one is frozen, a switch with a new id does not become ready: start it with an old one's id and address, or `ferry forget` the old ones if they are dead. If the log's disks are put back to old copies, a switch that remembers more and that no coordinator hears can hide a new switch from an instance, which may then end and remap a UDP flow whose packets wait there: use `ferry restore`.
+While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Nor does a TCP connection end that was not seen to close, or a tenant's that never opened, so new TCP is refused too once those have taken the rest: at Harborline's rates after an hour if one SYN in a hundred is never answered, and after a quarter of an hour if one in twenty is. A scan brings that nearer. Handshakes at a VIP are kept too, so one that is flooded takes no new TCP once they have a tenth of `max_flows`. A switch that is stopped as it joins counts as dead too, if no coordinator hears its last word. Start the switch again, or `ferry forget` it. An instance that hears no leader keeps its flows likewise, if it last heard that a switch which has left or been forgotten is still a voter, or if some switch has yet to hear that that one has gone. And if every switch is dead or cut off from the leader, and so is an instance that serves, or that one is frozen, a switch with a new id does not become ready: start it with an old one's id and address, or `ferry forget` the old ones if they are dead.
 
 ## Review
 The review of silent-switch found it, and made the fix. A second reader found no way to end a flow whose packet is in a switch that its worker does not know of. Races tried a newcomer that only one switch knows of,
@@ -104,14 +116,13 @@ The one lasting wait that was found is under Cost. It is new with the fix and no
 
 The rosters and the rule for spares came later, and had a second reader of their own. Two races ended a live flow whose reply waited in a new switch. Both came with the rule for spares, and both are mended.
 A third reader found no fault in those two mends, by reading, and wrote no race for them. Each only lowers the watermark. The edits to tests add cases and take none away.
-What the Known issue says of old copies is reasoned, and no test shows it.
 
 - A spare got its table just before the offer. The offer's roster was then no news, and the table's took effect only at the next tick, up to 20 ms later. The move was over by then, and the client's next packet found its flow due.
 - A switch that the spare had never heard of became a voter, was forgotten, and came back while the offer was on its way. The offer's roster did not list it. That stopped the watermark, but where the old switches' word had already put it.
 
 Two races that made a new switch wait by cutting off or killing a spare now do that to a worker that serves. Their runs with a spare are kept too. In one of those the switch no longer waits, which is the fix, and the test says so.
 Heirs, and a roster from a log that was put back to an earlier copy, were only read. A worker trusts a roster's version as it trusts the rest of a sealed renewal: if a switch is ahead of such a log and no coordinator hears it,
-its roster hides a switch that joins, until the table's version has caught up. The golden backups hold no renewal and no offer, and are unchanged. The shipped program was not run again.
+its roster hid a switch that joined. Races have since shown that, and it is mended. The golden backups hold no renewal and no offer, and are unchanged. The shipped program was not run again.
 
 Eight mutants survived, and each did so before the rosters too. "A spare inherits only once it has a table" was hidden by the later preference for a spare that the switches have answered, and now has a race with no other spare.
 The other seven, in `tools/mutants/ages.toml`, were two on slow answers, two on a move's packets, one on a slower clock and two on the start of a quarantine. Each is now killed.
