@@ -93,7 +93,8 @@ While a voter is not listed, the watermark of a worker that hears no leader fall
   `or_if_it_is_listed_only_after_it_has_exited` in `crates/sim/tests/races/switches.rs`, and
   `a_withdrawal_takes_out_only_the_life_that_it_names_though_it_overtakes_the_request` and `a_withdrawal_is_not_undone_by_those_of_other_processes` in `crates/protocol/tests/rules/coordinator.rs`.
 - A rewound log: `a_switch_that_remembers_more_hides_no_new_switch_from_a_worker`, `nor_one_that_only_other_switches_know_of`, `nor_one_that_no_other_switch_knows_of` and
-  `a_rewound_log_is_noticed_by_a_roster_before_it_can_hide_a_switch_that_it_never_knew` in `crates/sim/tests/races/rewinds.rs`.
+  `a_rewound_log_is_noticed_by_a_roster_before_it_can_hide_a_switch_that_it_never_knew` in `crates/sim/tests/races/rewinds.rs`, and
+  `a_leader_that_lists_a_switch_does_not_speak_for_a_roster_that_lacks_it` in `crates/protocol/tests/rules/watermark.rs`.
 - The two runs: `but_beside_a_frozen_one_the_same_flows_are_all_live` in `crates/sim/tests/races/watermark.rs`.
 - Expected to fail: `udp_flows_go_on_opening_beside_a_dead_switch` and `or_the_others_and_an_instance_that_serves` in `crates/sim/tests/races/watermark.rs`.
 - Passing it on: `nor_does_one_whose_withdrawal_only_a_follower_hears` in `crates/sim/tests/races/switches.rs` and `a_switch_whose_last_word_only_a_follower_hears_is_taken_out` in `crates/sim/tests/races/switches.rs`.

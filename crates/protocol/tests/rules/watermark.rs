@@ -6,6 +6,8 @@ use ferry_protocol::Machine;
 use ferry_wire::datagram::{Header, Label, Origin, Renewal, Waited};
 use ferry_wire::log::Record;
 use ferry_wire::message::Order;
+use ferry_wire::roster::Roster;
+use ferry_wire::table::Change;
 use ferry_wire::{NodeId, SwitchId, Time, WorkerId};
 
 use crate::tier::*;
@@ -99,6 +101,21 @@ fn with_a_flow() -> (Workers, Origin) {
     assert!(workers.processes(A, workers.origin(), label(SLOT, 0)));
     let origin = workers.origin();
     (workers, origin)
+}
+
+/// The roster is from before the log was rewound, and the leader has yet to notice.
+#[test]
+fn a_leader_that_lists_a_switch_does_not_speak_for_a_roster_that_lacks_it() {
+    let (mut workers, _) = with_a_flow();
+    let mut table = workers.tier.ledger.table.clone();
+    table.apply(&Change::Forgot { switch: SWITCHES[0] });
+    let (now, mut answer) = (workers.tier.now, Vec::new());
+    let renewal = Renewal { clock: now, roster: Some(Roster::of(&table)), ..Renewal::default() };
+    Header::Lease { asked_at: now }.write_with(&renewal, &mut answer);
+    let from = workers.tier.life(NodeId::Switch(SWITCHES[1]));
+    workers.machine(A).handle_datagram(now, from, &answer);
+    idle(&mut workers, &[A]);
+    assert_eq!(flows(&mut workers, A), 1);
 }
 
 /// The packet is forwarded by a worker that had been frozen.
