@@ -106,17 +106,12 @@ fn abort_from_afar(total_kib: u64, latency_us: u64, rings: Option<Rings>) {
 fn a_hold_drops_nothing_though_its_abort_has_far_to_go() {
     for total_kib in [256, 384, 1 << 20] {
         for latency_us in [400, 500, 600, 800] {
-            // With rings that one is the next test.
-            if !(on_rings() && (total_kib, latency_us) == (256, 800)) {
-                abort_from_afar(total_kib, latency_us, None);
-            }
+            abort_from_afar(total_kib, latency_us, None);
         }
     }
 }
 
-// Known issue: journal/bug-late-abort.md
 #[test]
-#[should_panic(expected = "the move has cost packets")]
 fn nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share() {
     abort_from_afar(256, 800, Some(Rings::PLAIN));
 }
