@@ -17,10 +17,12 @@ const GROWTH: u64 = 16;
 /// A path may lose this part of what it is sent, and so many datagrams more, before that is taken for a full queue.
 const TOLERATED_LOSS: u64 = 16;
 const TOLERATED_DATAGRAMS: u64 = 4;
-/// How many reported gaps are remembered, in case they fill.
-const KEPT_GAPS: usize = 128;
+/// How many reported gaps are remembered, in case they fill. A busy link that reorders has thousands in a second.
+const KEPT_GAPS: usize = 4096;
 /// A small tier waits less than this for a probe anyway, and any sooner its full links jam more often.
 const EARLIEST_PROBE: Duration = Duration::from_millis(10);
+/// A full window that has drawn no echo for two round trips and this long lets one more datagram go.
+const ONE_MORE_AFTER: Duration = Duration::from_millis(5);
 /// A turn that comes this late may still send all that fell due.
 const SLACK: Duration = Duration::from_micros(100);
 
@@ -30,7 +32,7 @@ pub struct Window {
     halved_at: u64,
     /// What has lately been lost, beyond the part that is tolerated.
     missed_bytes: u64,
-    /// The latest first.
+    /// In the order of their marks.
     gaps: VecDeque<Gap>,
     /// What has come after it was reported missing, and has yet to be set against a loss.
     late_bytes: u64,
@@ -39,6 +41,8 @@ pub struct Window {
     timed: Option<(u64, Time)>,
     /// The same for any mark. Its echo may have been gathered, so it shows only that the round trip is no longer.
     bounding: Option<(u64, Time)>,
+    /// When the last datagram went, if the window was cut then.
+    spent_at: Time,
     /// When the next datagram may go.
     pub next_at: Time,
 }
@@ -63,6 +67,7 @@ impl Window {
             round_trip: Duration::ZERO,
             timed: None,
             bounding: None,
+            spent_at: Time::ZERO,
             next_at: Time::ZERO,
         }
     }
@@ -83,6 +88,12 @@ impl Window {
         if self.bytes < pace.window_bytes { usual.min(early) } else { usual }
     }
 
+    /// For a full window whose echo has been due since then. Never, unless it has been cut.
+    pub fn one_more_at(&self, quiet_since: Time, pace: &Pace) -> Time {
+        let at = quiet_since.max(self.spent_at) + self.round_trip * 2 + ONE_MORE_AFTER;
+        if self.bytes < pace.window_bytes { at } else { Time::NEVER }
+    }
+
     /// So many bytes are sent. The mark is urgent if the worker is asked to echo it at once.
     pub fn spend(&mut self, now: Time, bytes: usize, mark: u64, is_urgent: bool, pace: &Pace) {
         if self.bytes < pace.window_bytes {
@@ -95,7 +106,7 @@ impl Window {
             } else {
                 self.next_at
             };
-            self.next_at = since + gap;
+            (self.spent_at, self.next_at) = (now, since + gap);
         }
     }
 
@@ -131,14 +142,17 @@ impl Window {
             gap.halved_bytes = self.bytes(pace);
             (self.bytes, self.halved_at) = (pace.least_window_bytes.max(self.bytes(pace) / 2), last_mark);
         }
-        self.gaps.truncate(KEPT_GAPS - 1);
-        self.gaps.push_front(gap);
+        if self.gaps.len() == KEPT_GAPS {
+            self.gaps.pop_front();
+        }
+        self.gaps.insert(self.gaps.partition_point(|it| it.marks.start <= gap.marks.start), gap);
     }
 
     /// If this mark was reported missing, it was only late, and no sign of a full queue. What its gap cost the window is
     /// given back, and later losses are set against it, so that only those count that never come.
     pub fn handle_late(&mut self, mark: u64, datagram_bytes: usize, pace: &Pace) {
-        if let Some(gap) = self.gaps.iter_mut().find(|gap| gap.marks.start < mark && mark <= gap.marks.end) {
+        let before = self.gaps.partition_point(|gap| gap.marks.start < mark);
+        if let Some(gap) = self.gaps.range_mut(..before).next_back().filter(|gap| mark <= gap.marks.end) {
             let bytes = gap.bytes.min(datagram_bytes as u64);
             gap.bytes -= bytes;
             self.late_bytes = (self.late_bytes + bytes).min(pace.window_bytes / 4);
