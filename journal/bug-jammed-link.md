@@ -56,19 +56,36 @@ Tried and left out: to spread a round's probes over time jammed links with a que
 To space all rounds by the window's pace left 10 jammed, but could put off finding a black hole by seconds. To cut the window to half of what was on its way starved a full link that reorders.
 To cut it to all that was on its way left 12 jammed and not 17, but choked fast links that [reorder](bug-reordered-link.md#review).
 
+Counting again showed no needless resend. Pieces were up to 78% of what a jammed link carried, probes of the path up to 9% with ordinary packets, and with a queue of 6 KB it stood idle for 4 to 6%. So:
+
+8. Once a size has been given up for less than 1,500 bytes, that size is tried alone up to 32 times before any search. A try that is dropped takes nothing from the link, and one that passes ends the pieces.
+9. Until its first probe, a cut window that is full lets one more datagram go after each two round trips and 5 ms without an echo.
+
+The model ran the four links of up to 100 Mbit/s, with cuts of 450, 500 and 550 ms:
+
+| load | runs | jammed before | now |
+| --- | --- | --- | --- |
+| 85%, packets of 1,328 bytes | 72 | 39 | 18 |
+| 75%, the same with 0.4 ms of jitter | 72 | 7 | 6 |
+| 70%, packets of 1,450 bytes, two links | 36 | 6 | 6 |
+| 50%, packets of 8,000 or 64,000 bytes, two links, with and without jitter | 144 | 12 | 10 |
+
+One run of the last kind is newly jammed, in a mix that jammed with jitter already. Some that count as jammed after 4 s are only slow: after 20 s, 200 switches on 20 Mbit/s had gained at 70%, but not at 85%. There, probes of both kinds take 8%, and only 7% is spare.
+Tried and left out: smaller least windows changed little, and more patience with a path that had passed for narrow gained 3 runs of 72, but would find a black hole later.
+
 ## Cost
 A link that loses several percent for another reason than congestion carries less: down to 16 KiB a round trip, or 245 bytes with 200 switches, where that was one datagram.
-It made a switch slow to find a black hole, which is [slow-search](bug-slow-search.md), and a repair that lasts longer leaves more black holes to be found by five failed ones. A slow link that has widened is found later, with rounds up to 8 s apart. With 200 switches a search takes 64 to 128 ms a round. Speed was not measured.
+It made a switch slow to find a black hole, which is [slow-search](bug-slow-search.md), and a repair that lasts longer leaves more black holes to be found by five failed ones. A slow link that has widened is found later, with rounds up to 8 s apart. With 200 switches a search takes 64 to 128 ms a round. On a path that is narrower than 1,500 bytes it begins 16 rounds later, after 48 KB of tries. Speed was not measured.
 
 ## Tests
 In `crates/protocol/tests/rules/bottleneck.rs`: `a_gigabit_link_with_a_queue_of_a_thousand_packets_recovers_from_a_short_cut` and the tests after it that begin with `so_does`, and `a_link_that_loses_one_datagram_in_a_hundred_still_carries_its_traffic`.
-The 200 switches were tried only in this model. Expected to fail: `so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share`.
+The 200 switches were tried only in this model. Change 8 has `so_do_busy_ones_that_must_soon_go_back_to_whole_packets`, and 9 has `so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share`. Expected to fail: `so_does_a_busy_and_slow_one_that_many_switches_share`.
 
 In `make links`: `a_move_does_not_jam_the_link_to_its_destination_for_good` and `nor_does_a_switch_that_stalls_for_a_moment` in `crates/ferry/tests/links.rs`, which are the first reproductions.
 Run again, they lost none of 28,672 and 23,803 packets. The cases `jam:busy`, `jam:jumbo` and `jam:slow` of `tools/promises` hold. All these ran on a debug build.
 
 ## Known issue
-After a cut or a stall, a link from the switches to an instance that is 65% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it with 200 switches on 20 Mbit/s: at 70%, at 65% with jumbo frames, and at 50% with those and packets of 8 KB or more. At 85% it also shows with fewer switches on 20 Mbit/s, with a queue of 32 KB or less, or with 200 switches and jumbo frames. If the path reorders, a queue of 6 KB can jam at 70%, and packets of 8 KB or more can jam a slow link or a queue of 32 KB or less at 50%. With ordinary packets a half-used link always recovered, unless they were overtaken by tens of milliseconds. Give those links that much room, and if one falls behind, lower the traffic to that instance.
+After a cut or a stall, a link from the switches to an instance that is 65% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it with 200 switches on 20 Mbit/s: at 70%, at 65% with jumbo frames, and at 50% with those and packets of 8 KB or more. At 85% it also shows with jumbo frames, if there are 30 switches on 20 Mbit/s or 200 on a faster link. If the path reorders, a queue of 6 KB can jam at 70%, and packets of 8 KB or more can jam a slow link or a queue of 32 KB or less at 50%. With ordinary packets a half-used link always recovered, unless they were overtaken by tens of milliseconds. Give those links that much room, and if one falls behind, lower the traffic to that instance.
 
 ## Review
 An independent review of changes 5 to 7 ran the model with each on and off, and the doubtful mixes with cuts of 8 to 40 lengths. It undid the deeper cut, and gave the early probe its floor of 10 ms.

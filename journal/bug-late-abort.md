@@ -15,8 +15,9 @@ The same goes for a link that has taken packets over from another, until they ar
 So a switch also calls for an abort, with or without a hold, while what is set aside and twice what is on its way come to three quarters of that share. A hold then ends with the next datagram.
 That leaves out a saturated worker, since what is on its way to one is a queue, and it must be possible to drain it. No test has a saturated worker with so small a store.
 
-On a ring nothing is on its way before the hold, so that gives no warning, and the abort itself goes by datagram. To send it at a lower mark would only move the edge, and stop more slots from moving.
-A worker that read the switch's call from the ring would need no round trip. That has not been built.
+On a ring nothing is on its way before the hold, so that gives no warning. So the switch also writes its call in the ring, in a word that was spare, and a worker reads it whenever it sets a packet aside. The format is unchanged.
+With 256 KiB, a move now drops nothing with 0.4 to 1.4 ms each way, where it did from 0.8. With 1.6 ms it drops 125 packets, and from 1.8 ms that store drops packets without a move.
+Presumably what is left is the wait for the datagram that wakes the worker, in which four fifths of the share then come. It was not traced.
 
 ## Cost
 A worker's share can exceed `switch_store` while it has packets set aside or taken over, as an heir has too, even if it dies so, which leaves the others less of the total. By default `switch_store` is already half of that, so nothing changes.
@@ -24,11 +25,11 @@ A worker's share can exceed `switch_store` while it has packets set aside or tak
 If one round trip of a link's traffic is over three eighths of its share, the worker's holds abort as `buffer`, those of quiet slots too. By default that takes 192 MiB. See [heavy-slot](bug-heavy-slot.md).
 
 ## Tests
-`a_hold_drops_nothing_though_its_abort_has_far_to_go` in `crates/sim/tests/races/packets.rs`. `nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share` is expected to fail.
-`nor_does_a_move_that_completes_while_its_abort_is_on_the_way` is beside them, and `a_worker_that_only_stalls_borrows_nothing`. The first three count drops themselves, since the checker excuses them once half a store comes in a round trip. It was not run on the shipped program.
+`a_hold_drops_nothing_though_its_abort_has_far_to_go` in `crates/sim/tests/races/packets.rs`. `nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share` tests the call in the ring. `nor_if_the_datagram_that_wakes_the_worker_takes_as_long` is expected to fail.
+`nor_does_a_move_that_completes_while_its_abort_is_on_the_way` is beside them, and `a_worker_that_only_stalls_borrows_nothing`. All but the last count drops themselves, since the checker excuses them once half a store comes in a round trip. It was not run on the shipped program.
 
 ## Known issue
-If `limits.switch_store_total` is so small that a slot's traffic fills over a third of it in one round trip of a datagram to a worker on the switch's own host, a move can make that switch drop packets before its abort arrives. That was seen with 256 KiB, 65 MB/s and 1.6 ms. Raise the limit: the default is 4,096 times that.
+If `limits.switch_store_total` is so small that a slot's traffic fills over a third of it while one datagram goes to a worker on the switch's own host, a move can make that switch drop packets. That was seen with 256 KiB, 65 MB/s and 1.6 ms each way. Raise the limit: the default is 4,096 times that.
 
 ## Review
 An independent review varied the distances, with and without rings. A move that completed before its abort arrived still dropped up to 40 packets with the default total, since the destination's link took over more than `switch_store`. That is mended.

@@ -37,7 +37,17 @@ With one switch of 40 at 100 Mbit/s and three datagrams in ten late, the slowest
 | 60 ms | | 62 to 114 ms |
 | 100 ms | | 188 to 703 ms |
 
+That still failed with 100 ms or more, because the switch remembered only its last 128 gaps, and had forgotten a gap by the time it filled. It now keeps 4,096. In five seeds each:
+
+| up to so late | before | now |
+| --- | --- | --- |
+| 100 ms | 340 to 715 ms | 117 to 251 ms |
+| 150 ms | 0.6 to 1.2 s | 186 to 307 ms |
+| 300 ms | | 433 to 738 ms |
+| 600 ms | | 1.2 to 1.5 s |
+
 ## Cost
+A link that has lost many datagrams keeps up to 128 KiB of gaps.
 For some seconds after a path has reordered, a real loss on it is made good up to 25 ms later, and a full queue is noticed as much later. One that is over 25 ms late is sent again, draws one more ack, and may excuse a real loss. A switch remembers each link's last 128 reported gaps.
 A late datagram draws an ack at once. A switch remembers the echoes of each link's last 25 ms. Speed was not measured.
 
@@ -47,11 +57,11 @@ A late datagram draws an ack at once. A switch remembers the echoes of each link
 In `crates/protocol/tests/rules/bottleneck.rs`, with 3, 40 and 200 switches and up to 10 ms of jitter: `so_does_one_that_reorders_whether_or_not_it_loses_any` and `a_full_link_that_reorders_gains_on_its_backlog`.
 The rule itself is scripted in `once_a_datagram_has_been_late_a_gap_is_given_twice_as_long_before_it_is_reported_or_passed` in `crates/protocol/tests/rules/packets.rs`. No real processes were run on a path that reorders.
 
-The echo of a late datagram has `so_does_one_whose_datagrams_are_overtaken_by_over_25_ms` in `crates/sim/tests/races/packets.rs`.
-Expected to fail: `so_does_one_whose_datagrams_are_overtaken_by_up_to_150_ms` in `crates/sim/tests/races/packets.rs`.
+The echo of a late datagram has `so_does_one_whose_datagrams_are_overtaken_by_over_25_ms` and `so_does_one_whose_datagrams_are_overtaken_by_up_to_150_ms` in `crates/sim/tests/races/packets.rs`.
+Expected to fail: `so_does_a_half_used_one_whose_every_datagram_is_up_to_40_ms_late` in `crates/protocol/tests/rules/bottleneck.rs`.
 
 ## Known issue
-If the network between a switch and an instance often lets datagrams be overtaken by 100 ms or more, a busy link in a tier of dozens of switches carries far less than it could. Its packets then wait for hundreds of milliseconds or more, and are dropped if the switch's store fills. If every datagram is up to 40 ms late, even a half-used link with three switches may not catch up after a cut. For some seconds after any reordering, a real loss on that link is also made good up to 25 ms later, which can take a move's pause past 50 ms. Have that network choose paths by flow.
+If the network between a switch and an instance often lets datagrams be overtaken by 100 ms or more, a busy link's packets wait up to two and a half times as long as that. If every datagram is up to 40 ms late, even a half-used link with three switches may not catch up after a cut. For some seconds after any reordering, a real loss on that link is also made good up to 25 ms later, which can take a move's pause past 50 ms. Have that network choose paths by flow.
 
 ## Review
 A review of the echo of a late datagram found that a change made with it did harm. A loss then cut the window to what was on its way, which on a nearly idle link took it from 1 MiB to 2.7 KB.

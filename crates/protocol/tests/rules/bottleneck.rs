@@ -264,6 +264,16 @@ fn so_does_one_that_two_hundred_switches_share() {
 fn gains_on_its_backlog(mut bench: Bench, percent: usize) {
     bench.run(ms(100), percent, true);
     assert!(bench.waiting() < 10, "the link carries this traffic");
+    gains_after_a_cut(bench, percent);
+}
+
+/// For a link that has more packets on their way even at rest.
+fn gains_though_never_empty(mut bench: Bench, percent: usize) {
+    bench.run(ms(100), percent, true);
+    gains_after_a_cut(bench, percent);
+}
+
+fn gains_after_a_cut(mut bench: Bench, percent: usize) {
     bench.run(ms(500), percent, false);
     let backlog = bench.waiting();
     bench.run(ms(4000), percent, true);
@@ -307,12 +317,30 @@ fn so_does_a_far_one_with_packets_that_are_split() {
     gains_on_its_backlog(bench, 70);
 }
 
-/// Each switch has a window of one datagram, and waits for a probe whenever that is lost.
+/// Each switch has a window of one datagram, and must not wait for a probe whenever that is lost.
+#[test]
+fn so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share() {
+    gains_on_its_backlog(Bench::new(200, 1500, 100, 6 << 10), 85);
+}
+
+/// Their full queues pass for narrow paths, and pieces would take the room that they have to spare.
+#[test]
+fn so_do_busy_ones_that_must_soon_go_back_to_whole_packets() {
+    for (switches, mtu, megabits, queue_bytes) in [
+        (3, 1500, 100, 6 << 10),
+        (30, 1500, 20, 64 << 10),
+        (30, 8900, 100, 6 << 10),
+        (30, 8900, 100, 32 << 10),
+    ] {
+        gains_though_never_empty(Bench::new(switches, mtu, megabits, queue_bytes), 85);
+    }
+}
+
 // Known issue: journal/bug-jammed-link.md
 #[test]
 #[should_panic(expected = "the link stays jammed")]
-fn so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share() {
-    gains_on_its_backlog(Bench::new(200, 1500, 100, 6 << 10), 85);
+fn so_does_a_busy_and_slow_one_that_many_switches_share() {
+    gains_though_never_empty(Bench::new(200, 1500, 20, 64 << 10), 85);
 }
 
 /// Its full queue passes for a narrow path, and the switches' searches must not take what room there was.
@@ -476,10 +504,14 @@ fn so_is_one_in_a_tier_of_two_hundred_switches() {
 #[test]
 #[should_panic(expected = "a packet waited")]
 fn so_is_one_on_a_far_path_with_a_short_queue() {
-    let mut bench = Bench::new(3, 8900, 1000, 32 << 10);
-    (bench.packet_bytes, bench.path_mtu, bench.passes_runs, bench.round_trip) = (9000, 1499, true, ms(10));
-    let waited = longest_wait(&mut bench, ms(3000), true);
-    assert!(waited < ms(50), "a packet waited {waited:?}");
+    for seed in 0..16 {
+        let mut bench = Bench::new(3, 8900, 1000, 32 << 10);
+        (bench.packet_bytes, bench.path_mtu, bench.passes_runs, bench.round_trip) =
+            (9000, 1499, true, ms(10));
+        bench.random = fastrand::Rng::with_seed(seed);
+        let waited = longest_wait(&mut bench, ms(3000), true);
+        assert!(waited < ms(50), "a packet waited {waited:?}, with seed {seed}");
+    }
 }
 
 /// One switch has all the traffic, so that its datagrams are close enough to overtake each other.
@@ -522,4 +554,11 @@ fn a_full_link_that_reorders_gains_on_its_backlog() {
             );
         }
     }
+}
+
+// Known issue: journal/bug-reordered-link.md
+#[test]
+#[should_panic(expected = "the link stays jammed")]
+fn so_does_a_half_used_one_whose_every_datagram_is_up_to_40_ms_late() {
+    gains_though_never_empty(Bench { jitter: ms(40), ..Bench::new(3, 1500, 100, 150 << 10) }, 50);
 }

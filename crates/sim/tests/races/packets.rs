@@ -113,7 +113,16 @@ fn a_hold_drops_nothing_though_its_abort_has_far_to_go() {
 
 #[test]
 fn nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share() {
-    abort_from_afar(256, 800, Some(Rings::PLAIN));
+    for latency_us in [800, 1000, 1200] {
+        abort_from_afar(256, latency_us, Some(Rings::PLAIN));
+    }
+}
+
+// Known issue: journal/bug-late-abort.md
+#[test]
+#[should_panic(expected = "the move has cost packets")]
+fn nor_if_the_datagram_that_wakes_the_worker_takes_as_long() {
+    abort_from_afar(256, 1600, Some(Rings::PLAIN));
 }
 
 /// The hold ends before an abort can arrive, and the destination's link takes over more than `switch_store`.
@@ -350,10 +359,10 @@ fn so_does_one_that_begins_to_reorder_while_it_is_nearly_idle() {
     }
 }
 
-// Known issue: journal/bug-reordered-link.md
 #[test]
-#[should_panic(expected = "datagrams that were far later choked a link")]
 fn so_does_one_whose_datagrams_are_overtaken_by_up_to_150_ms() {
-    let delay = longest_delay_among_late_datagrams(ms(150), 0);
-    assert!(delay < ms(500), "datagrams that were far later choked a link: {delay:?}");
+    for seed in 0..5 {
+        let delay = longest_delay_among_late_datagrams(ms(150), seed);
+        assert!(delay < ms(500), "datagrams that were far later choked a link: {delay:?}");
+    }
 }
