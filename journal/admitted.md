@@ -74,7 +74,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | In seed 30000000000006138 a packet took 54 ms, at 527733b2 or soon after | Not yet traced. It passes at 9df3e13b, which shows no fix |
 | In seed 9440000078 a UDP packet took 144 ms, at ec3c1677 and b65b4b5a | Not yet traced, and no test is marked for it. It was the only failure in 4,000 seeds from 9440000000 |
 | In seed 1000001900000736, of the overload sample, a packet took 150 ms at 037f062c | Not yet traced. It has passed since, on another course |
-| At 596020bf flows left a dead next hop after just over 1.5 s | Open: [dead-hop](bug-dead-hop.md). The simulator takes up to 1.528 s. See [the run](../docs/promises.md#the-last-run) |
+| At 596020bf flows left a dead next hop after just over 1.5 s | Partly mended: [dead-hop](bug-dead-hop.md). The simulator took up to 1.528 s. See [the run](../docs/promises.md#the-last-run) |
 | In that run `ferry scale` lost sight of its operation, beside 250 viewers and with a fifth of the time stolen | Not yet traced. It fits [the cost of viewer-stalls-leader](bug-viewer-stalls-leader.md#cost) |
 | On a swamped machine, at idle priority, the cell `source-freeze-granted` of the matrix lost 1,035 packets, with seed 1 | The switches shed 1,131 just then, which fits [stall-sheds](bug-stall-sheds.md) |
 | A slot that fills half a store within one hold never moves | Open: [heavy-slot](bug-heavy-slot.md) |

@@ -1,31 +1,37 @@
 # dead-hop: flows leave a dead next hop after more than 1.5 s
 
-**Open.**
+**Partly mended.**
 
 ## How it showed
-At 596020bf the case `dead-hop` missed D19's 1.5 s by under 5 ms, in one try of six. The simulator needs no stolen time for it. Of 1,000 deaths a millisecond apart, 28 are late on either transport, and the worst takes 1.528 s.
+At 596020bf the case `dead-hop` missed D19's 1.5 s by under 5 ms, in one try of six. The simulator needs no stolen time for it. Of 1,000 deaths a millisecond apart, 28 were late on either transport, and the worst took 1.528 s.
 
 ## Cause
-A next hop that dies just after an answer gets its next marker a second later, and is silent after half a second more. That alone uses up the bound.
-But silence is judged only as a marker is repeated, and on a short path the waits are 2, 2, 4, 8, 16, 32, 64 and then 100 ms. Their sum first passes 500 ms at 528.
+A next hop that dies just after an answer gets its next marker a second later, and was silent after half a second more. That alone uses up the bound.
+But silence was judged only as a marker was repeated, and on a short path the waits are 2, 2, 4, 8, 16, 32, 64 and then 100 ms. Their sum first passes 500 ms at 528.
 
-A worker also sends at most 200 such markers a second, so with more next hops each waits longer for its turn (reasoned).
+And all next hops took turns for those markers, 200 a second at most. A turn that came late put off all that followed, and a change of routes could change their order.
 
 ## Fix
-None has been tried. To end the last wait at 500 ms would still leave no room for a late turn.
+A next hop is also silent once it has answered nothing for 450 ms, if its last answer is 1.45 s old. The last wait ends there. That leaves 50 ms for late turns.
+With 400 ms, the repeat after 428 ms could no longer have saved a live next hop that rations its echoes. On a short path that was always its last chance, and still is.
 
-The one to try, in `crates/protocol/src/worker/next_hops.rs`: take a next hop for silent after 400 ms with no answer, and end the last wait there. That leaves 100 ms of room.
-It needs a constant of its own, since moves use `SILENT_AFTER` too. More frequent markers would do as well, but would use up the ration of a next hop that answers one echo a second.
-Neither mends the case of over 200 next hops, where those of routes with `health_check` would have to go first.
+Each next hop of a route with `health_check` has a time of its own, a second after its last, and takes no turn among the others.
+
+A worker still repeats 4,000 markers a second at most, and a wait counts only once its repeat has gone. To judge without the repeats would let others' dead next hops make a live one silent for one lost marker, so that is left.
 
 ## Cost
-None so far. With that fix, a live next hop that answers nothing for 400 to 528 ms would lose its flows, which may reorder them (reasoned).
+A live next hop that has been mute for 1.45 s since its last answer loses its flows, where it had up to 1.6 s. On a short path that is only one whose answer to the last repeat takes over 22 ms.
+A worker sends a marker a second to each next hop with a health check, however many they are. After a stall of the worker those come in a bunch, and stay so.
 
 ## Tests
-`flows_leave_a_dead_next_hop_in_time_whenever_it_dies` in `crates/sim/tests/races/next_hops.rs` is expected to fail. It has two next hops.
+- `flows_leave_a_dead_next_hop_in_time_whenever_it_dies` and `they_keep_to_a_live_one_that_answers_only_the_last_repeat` in `crates/sim/tests/races/next_hops.rs`.
+- `a_health_check_finds_a_dead_next_hop_in_time_among_hundreds`, `so_it_does_if_the_workers_turns_are_late` and `so_it_does_while_the_routes_change` in `crates/protocol/tests/rules/many_hops.rs`.
+- Expected to fail: `so_it_does_if_a_thousand_die_at_once` in `crates/protocol/tests/rules/many_hops.rs`.
+
+The case `dead-hop` was not run again.
 
 ## Known issue
-With `health_check` on a route, flows can take 1.53 s to leave a dead next hop, and not 1.5 s, if it dies just after it has answered a marker. Their packets are lost until then. By reasoning it takes longer with over 200 next hops: 5 ms more for each.
+With `health_check` on a route, flows can take more than 1.5 s to leave a dead next hop if hundreds of next hops die at once: 1.54 s with 500 of 1,000, and 1.9 s with all. Their packets are lost until then.
 
 ## Review
 None yet.

@@ -201,3 +201,76 @@ fn probes_are_no_work_of_a_moves() {
     };
     assert!((0..1100).map(turn).sum::<usize>() > 0);
 }
+
+/// So many next hops, of which the last few have a health check. They answer A's markers at once until the last few
+/// die, at this time. A's turns are so far apart. Returns how long it takes to find them all silent.
+fn time_to_find_dead(
+    [next_hops, checked, dying]: [u16; 3],
+    turn: Duration,
+    dies_after: Duration,
+    mut meanwhile: impl FnMut(Duration, &mut Vec<String>) -> bool,
+) -> Duration {
+    let route = |number: u16| {
+        let (prefix, port) = (format!("{}/32", server(number.into())), (5000 + number).to_string());
+        let check = if number >= next_hops - checked { "\nhealth_check = true" } else { "" };
+        ROUTE.replace("4789", &port).replace("0.0.0.0/0", &prefix) + check
+    };
+    let (mut workers, mut routes) = (Workers::new(ROUTE), Vec::from_iter((0..next_hops).map(route)));
+    let (began, switch) = (workers.tier.now, workers.tier.life(NodeId::Switch(SWITCHES[0])));
+    loop {
+        let now = workers.tier.now;
+        if now == began || meanwhile(now - began, &mut routes) {
+            workers.tier.log(Record::Configured { config: config(&routes.join("\n")).into() });
+            workers.send_table(A);
+        }
+        let key = workers.tier.ledger.table.config.hash_key;
+        for (exit, datagram) in workers.renew(A).egress.iter() {
+            if now - began < dies_after || exit.path.via.port() < 5000 + next_hops - dying {
+                let mut answer = Vec::new();
+                Header::Marker.write_with(&super::next_hops::marker_in(datagram, key), &mut answer);
+                workers.machine(A).handle_datagram(now, switch, &answer);
+            }
+        }
+        if now - began >= dies_after && workers.count(A, "silent_next_hops") == u64::from(dying) {
+            return now - began - dies_after;
+        }
+        assert!(now - began < dies_after + ms(10_000), "they are never found");
+        workers.tier.now = now + turn;
+    }
+}
+
+fn assert_found_in_time(time_to_find: impl Fn(Duration) -> Duration) {
+    let times = [0, 250, 500, 750].map(|phase| time_to_find(ms(2100 + phase)));
+    assert!(times.iter().all(|&it| it <= ms(1500)), "a dead next hop was found late: {times:?}");
+}
+
+#[test]
+fn a_health_check_finds_a_dead_next_hop_in_time_among_hundreds() {
+    for counts in [[600, 2, 1], [600, 600, 1], [600, 600, 300]] {
+        assert_found_in_time(|after| time_to_find_dead(counts, ms(1), after, |_, _| false));
+    }
+}
+
+/// Each of 200 probes would be a millisecond late, and put off all that follow it.
+#[test]
+fn so_it_does_if_the_workers_turns_are_late() {
+    assert_found_in_time(|after| time_to_find_dead([200, 200, 1], ms(4), after, |_, _| false));
+}
+
+#[test]
+fn so_it_does_while_the_routes_change() {
+    let shift = |since: Duration, routes: &mut Vec<String>| {
+        let is_due = since.as_millis().is_multiple_of(100);
+        routes.rotate_right(is_due.into());
+        is_due
+    };
+    assert_found_in_time(|after| time_to_find_dead([10, 10, 1], ms(1), after, shift));
+}
+
+/// Their repeats would be more than the 4,000 a second that a worker allows itself.
+// Known issue: journal/bug-dead-hop.md
+#[test]
+#[should_panic(expected = "a dead next hop was found late")]
+fn so_it_does_if_a_thousand_die_at_once() {
+    assert_found_in_time(|after| time_to_find_dead([1000, 1000, 1000], ms(1), after, |_, _| false));
+}

@@ -198,7 +198,7 @@ fn a_dead_next_hop_is_found_in_time_though_a_burst_is_ahead_of_its_first_marker(
     assert!(falls_silent_behind(ms(2000), true), "a long burst hides a dead next hop");
 }
 
-fn marker_in(datagram: &[u8], key: [u64; 2]) -> Marker {
+pub fn marker_in(datagram: &[u8], key: [u64; 2]) -> Marker {
     let mut echo = edge::packets(datagram).next().unwrap().unwrap().1.to_vec();
     // After the IP header comes the type, and 0 is a reply.
     echo[20] = 0;
