@@ -12,7 +12,7 @@ But silence was judged only as a marker was repeated, and on a short path the wa
 And all next hops took turns for those markers, 200 a second at most. A turn that came late put off all that followed, and a change of routes could change their order.
 
 ## Fix
-A next hop is also silent once it has answered nothing for 450 ms, if its last answer is 1.45 s old. The last wait ends there. That leaves 50 ms for late turns.
+A next hop with a health check is also silent once it has answered nothing for 450 ms, if its last answer is 1.45 s old. The last wait ends there. That leaves 50 ms for late turns.
 With 400 ms, the repeat after 428 ms could no longer have saved a live next hop that rations its echoes. On a short path that was always its last chance, and still is.
 
 Each next hop of a route with `health_check` has a time of its own, a second after its last, and takes no turn among the others.
@@ -21,6 +21,7 @@ A worker still repeats 4,000 markers a second at most, and a wait counts only on
 
 ## Cost
 A live next hop that has been mute for 1.45 s since its last answer loses its flows, where it had up to 1.6 s. On a short path that is only one whose answer to the last repeat takes over 22 ms.
+A move takes it for silent as much sooner, and then [waits less](bug-unanswered-release.md) for it.
 A worker sends a marker a second to each next hop with a health check, however many they are. After a stall of the worker those come in a bunch, and stay so.
 
 ## Tests
