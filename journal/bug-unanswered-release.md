@@ -28,6 +28,19 @@ The rest is open, and no way is known to close it:
 - At 64 MiB a destination can let the packets go, drop them, or stop their slots. To drop is no better than to reorder. A slot's packets are numbered together, so to stop it would stop other next hops' packets until the switches' stores
   were full, and they would then be lost. A tenant could bring that about at will, with its own next hop. That was reasoned, and not built.
 
+A call can also make packets wait for seconds for a next hop that only rations its echoes. If the ration is renewed in the last 400 ms of a wait, the call takes two echoes and prolongs the wait. The source needs an answer on each of up to four paths,
+and gets what the calls and every worker's probes leave, second after second. Had its unanswered paths stalled, both parties would have seen the same until then. Four rules were tried, with rations of 2, 3, 5 and 8 echoes a second:
+
+| a wait is prolonged | waits over 540 ms, in 500 drains | failures in 320 drains with a stall of 2 s, delays excused |
+| --- | --- | --- |
+| by one answered pair, as now | 36 | 234 |
+| by two answered pairs | 0 | 271 |
+| by a pair, unless the source has had an answer on some path | 0 | 270 |
+| by two single echoes, 100 ms apart | 0 | 255 |
+| likewise, but the last call is a pair | 9 | 238 |
+
+Each buys time with order, which comes first. So none was kept, and that wait stays in [late-answer](bug-late-answer.md).
+
 ## Cost
 - Packets for a next hop that answers late, rations its echoes or has just fallen mute wait for up to 530 ms, where they waited 30. That breaks promise 5, and is [an open bug](bug-late-answer.md).
   The simulator's checker takes that wait off a packet's delay, if it has made the next hop late itself, or has sent an answer to a switch that may turn packets away. The runner and the audit excuse nothing.
@@ -49,7 +62,9 @@ In `crates/sim/tests/races/next_hops.rs`:
 - `a_destination_that_is_told_to_exit_sends_what_it_keeps_back_first` and `what_is_kept_back_waits_for_a_lease_too`.
 - `nor_does_one_that_stalls_until_its_next_hop_is_taken_for_silent` and `nor_does_one_that_has_stalled_for_so_long_before_the_move` fail without the calls.
 - `nor_does_it_whatever_is_asked_of_the_parties_meanwhile` and `nor_does_it_if_the_source_dies_meanwhile`.
-- Expected to fail: `nor_does_one_that_stalls_for_over_six_seconds`.
+- `a_stall_reorders_nothing_though_its_next_hop_can_spare_only_one_call` has two of the drains that those rules broke.
+- `nor_does_one_for_which_nearly_64_mib_must_wait` keeps back 63 MiB in order.
+- Expected to fail: `nor_does_one_that_stalls_for_over_six_seconds`, and `nor_does_one_for_which_more_must_wait`, which first checks that no more than 64 MiB are kept.
 
 And `a_source_resumes_unless_its_destination_agrees_to_keep_back`, `a_worker_repeats_4000_markers_a_second_at_most_beyond_a_burst` and `a_move_lets_many_markers_be_answered_before_its_hold` in `crates/protocol/tests/rules/next_hops.rs`. Races that want a hold of full length used to make the next hop mute just before the move. They now wait until it is silent.
 
@@ -68,7 +83,7 @@ It opened [late-answer](bug-late-answer.md) for the wait, which was only a cost 
 The checker excused a lost answer from the moment that its switch had SIGTERM, though such a switch works as ever. It now does so only once that switch may turn packets away too.
 It still excuses a wait for a next hop that has long been mute, if the source asks for it. Only races show that it does not ask.
 
-A destination that got SIGTERM, lost its lease or was fenced broke no promise. The bound of 64 MiB has only a unit test, and none shows the reordering at it. Each of the fix's mutants fails its test.
+A destination that got SIGTERM, lost its lease or was fenced broke no promise. The bound of 64 MiB then had only a unit test. Each of the fix's mutants fails its test.
 `stalled-path`, both `far-path` and one run of `many-hops:two` held on the shipped program, before these mends. Eight more of `many-hops:two` held on a debug build with them, and kept nothing back.
 
 A third review attacked the calls. During stalls of 3, 5.5 and 20 s it stopped, drained, froze, cut off and killed each party. No packet was lost while the destination lived, and every operation completed. Only the source's death reordered any, and that is mended.
