@@ -14,23 +14,32 @@ The socket is connected to a random address and port of loopback, and still name
 A socket that is bound to no address takes loopback's as its source when it is connected. So each of its calls tells the kernel to take the source from the route instead (`IP_PKTINFO`).
 
 IPv6 has no such range of addresses. Another could be found, but by a reading of the kernel it forgets an IPv6 socket's queue for good at the next change of routes, unless the socket sends to its peer. So those stay unconnected, and look at their core before each call.
-After a change they send nothing until the kernel's queue is empty. That leaves a thread which is moved between the look and the end of its call.
+After a change they send nothing until the kernel's queue is empty. And the thread confines itself to its core while it sends, so the kernel cannot move it between the look and the end of its call.
+
+To connect is not enough on a kernel with `net.core.txq_reselection_ms`, which picks the queue again each second: after 1.2 s a connected socket's datagrams lay in both queues. So an IPv4 socket is treated like those of IPv6,
+unless that setting is 0 as the socket is opened. `deploy/ferry.sysctl` sets it so.
 
 The socket that paths share when [descriptors run out](bug-no-descriptors.md) is connected too. Another holds the port, and takes the ICMP errors that tell of a path's MTU.
-With IPv6 the shared one does not look at its core either, since one dead next hop would keep its queue from emptying.
+One dead next hop would keep its queue from emptying. So if it is not connected, the thread goes back to the core from which it last sent, for as long as that queue has anything.
+
+What has waited for ARP is sent by another core, and only a connected socket keeps that to its queue. No way is known to close this for the others.
 
 ## Cost
 Two more system calls when a path is opened. An unconnected path waits for its link once at each change of core. Each worker has four more descriptors, and one that is bound to no address has a control message in each call. None of this was measured.
+A worker with unconnected sockets makes four more system calls in each turn that sends: 9 µs on a busy virtual machine. If it is pinned, it makes one: 0.4 µs. No idle core can take it over while it sends,
+and it keeps to the cores that it had, though its cpuset grows (both reasoned). On a kernel that picks again, IPv4 now has these costs and the known issue too, where any change of core could reorder it.
 
 ## Tests
 - `a_paths_socket_is_connected_and_so_keeps_to_one_transmit_queue` in `crates/node/src/sys/udp.rs`. Only root can give cores their queues, so this checks no more than that the socket is connected.
-- In `make links`: `a_path_keeps_to_one_transmit_queue_though_its_worker_changes_cores` in `crates/ferry/tests/links.rs`, on such a device, and `so_does_one_that_is_bound_to_no_address` and `so_does_the_socket_that_paths_share` beside it.
+- In `make links`: `a_path_keeps_to_one_transmit_queue_though_its_worker_changes_cores` in `crates/ferry/tests/links.rs`, on such a device, and `so_does_one_that_is_bound_to_no_address`, `so_does_one_whose_queue_was_picked_over_a_second_ago` and `so_does_the_socket_that_paths_share` beside it.
 - `one_that_is_not_connected_waits_for_its_queue_to_empty_before_it_sends_from_another_core` in `crates/node/src/sys/udp.rs`.
-- `so_is_one_that_is_bound_to_no_address` in `crates/node/src/sys/udp.rs`, and `the_socket_that_paths_share_is_connected_and_so_keeps_to_one_transmit_queue` in `crates/node/src/driver/egress/socket.rs`.
-- Expected to fail: `so_is_one_of_ipv6` in `crates/node/src/sys/udp.rs`.
+- `so_is_one_that_is_bound_to_no_address_unless_the_kernel_would_pick_again` in `crates/node/src/sys/udp.rs`, and `the_socket_that_paths_share_is_connected_and_so_keeps_to_one_transmit_queue` in `crates/node/src/driver/egress/socket.rs`.
+- `one_that_is_not_connected_keeps_its_thread_on_one_core_while_it_sends` in `crates/node/src/sys/udp.rs`. It replaces `so_is_one_of_ipv6`, which asked for a connection.
+- `a_thread_goes_back_to_the_core_whose_packets_the_shared_socket_still_has` in `crates/node/src/driver/egress/socket.rs`.
+- Expected to fail, in `make links`: `so_does_one_whose_packets_have_waited_for_arp` in `crates/ferry/tests/links.rs`.
 
 ## Known issue
-If an instance listens on an IPv6 address, or its loopback is down, a worker that the kernel moves to another core can reorder the packets that its network card has yet to send. It must be moved in the very instant of sending, unless the instance has run out of descriptors for its paths. That takes a card that picks a transmit queue by the core (XPS), as most do. Pin the workers with `FERRY_CORES`, which rules it out.
+If an instance listens on an IPv6 address, its loopback is down, or `net.core.txq_reselection_ms` is not 0 as in `deploy/ferry.sysctl`, packets that have waited in the kernel for a next hop's link address can be overtaken by later ones. The core that learns the address sends them. That takes a next hop that is new or has just come back, and a card that picks a transmit queue by the core (XPS), as most do.
 
 ## Review
-An independent review looked for a return of forged-icmp or squatted-ports, and found none: two floods of ICMP errors lost no packet. The test of two transmit queues passed twice, and the sockets' own tests twenty times on a busy machine. A second one only read the look at the core, and found nothing: what it refuses is queued in order, and tried again.
+An independent review looked for a return of forged-icmp or squatted-ports, and found none: two floods of ICMP errors lost no packet. The test of two transmit queues passed twice, and the sockets' own tests twenty times on a busy machine. A second one only read the look at the core, and found nothing: what it refuses is queued in order, and tried again. The confining has had no review.

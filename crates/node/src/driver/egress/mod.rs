@@ -96,6 +96,7 @@ impl<S: Socket> Egress<S> {
         self.judge();
         self.on_markers = Duration::ZERO;
         let (mut wake, mut queued_bytes) = (Time::NEVER, 0);
+        let _stay = (!self.busy.is_empty()).then(|| S::stay(&self.ports));
         self.busy.retain(|&id| {
             let (Some(path), now) = (self.paths.get_mut(&id), clock()) else { return false };
             let dropped = path.queue.drop_if_full(self.link_time);

@@ -4,7 +4,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 
 use crate::sys::descriptors::{self, Ticket};
-use crate::sys::{self, Outgoing, Udp, UdpCounts};
+use crate::sys::{self, Outgoing, Stay, Udp, UdpCounts};
 
 /// What a path may have in its device's queue, the kernel's overhead included. That keeps 2.5 Gbit/s going from one
 /// try to the next, and a dozen full paths fit the usual queue of 1,000 packets.
@@ -13,6 +13,11 @@ const SEND_BUFFER_BYTES: u16 = u16::MAX;
 pub trait Socket: Sized {
     /// One from the same port, for a single path. None if there is no descriptor to spare.
     fn open_another(&self) -> Option<Self>;
+
+    /// Keeps the thread on one core for a turn's offers, if those need that. These are the sockets that paths share.
+    fn stay(_shared: &[Self]) -> Option<Stay> {
+        None
+    }
 
     /// See [`Udp::offer`].
     fn offer<'a>(
@@ -48,6 +53,12 @@ impl Socket for PathSocket {
         Some(Self { udp, from: self.from, _ticket: Some(ticket), _reserved: None })
     }
 
+    /// One dead next hop would keep a shared socket from emptying, so the thread goes back to where that last sent from.
+    fn stay(shared: &[Self]) -> Option<Stay> {
+        let here = shared.iter().any(|it| it.udp.minds_its_core()).then(sys::current_core)?;
+        Stay::on(shared.iter().find_map(|it| it.udp.busy_core(here)).unwrap_or(here))
+    }
+
     fn offer<'a>(
         &mut self,
         datagrams: impl Iterator<Item = Outgoing<'a>>,
@@ -67,10 +78,28 @@ mod tests {
     use std::os::fd::AsFd;
 
     use super::*;
+    use crate::cores::{Cores, THIS_THREAD};
 
     #[test]
     fn the_socket_that_paths_share_is_connected_and_so_keeps_to_one_transmit_queue() {
         let shared = PathSocket::reserve([127, 0, 0, 1].into()).unwrap();
         assert!(socket2::SockRef::from(&shared.udp.as_fd()).peer_addr().is_ok());
+    }
+
+    /// `MSG_MORE` keeps a datagram in the socket, as a dead next hop does.
+    #[test]
+    fn a_thread_goes_back_to_the_core_whose_packets_the_shared_socket_still_has() {
+        let (all, to) = (Cores::allowed().unwrap(), "[::1]:9".parse::<SocketAddr>().unwrap());
+        let Ok(mut shared) = PathSocket::reserve(to.ip()).map(|it| [it]) else { return };
+        all.deal(0).confine(THIS_THREAD).unwrap();
+        let datagram = [Outgoing::of_flow(to, None, b"a")].into_iter();
+        assert!(shared[0].offer(datagram, &|| true, &mut UdpCounts::default()).is_empty());
+        socket2::SockRef::from(&shared[0].udp).send_to_with_flags(b"b", &to.into(), libc::MSG_MORE).unwrap();
+
+        [all.deal(1), all.clone()].iter().for_each(|cores| cores.confine(THIS_THREAD).unwrap());
+        let stay = PathSocket::stay(&shared);
+        assert_eq!(Cores::allowed().unwrap(), all.deal(0));
+        drop(stay);
+        assert_eq!(Cores::allowed().unwrap(), all);
     }
 }
