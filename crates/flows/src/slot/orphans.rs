@@ -120,7 +120,7 @@ impl Slot {
         let digest = |purpose| policy.hasher.digest(of_class(purpose, class), source, destination);
         let (told, just_told) = (TOLD.map(digest), digest(JUST_TOLD));
         if told.iter().all(|&digest| hold_downs.contains(digest, now_ns)) {
-            return !hold_downs.contains(just_told, cx.arrived_ns(now_ns))
+            return !hold_downs.contains(just_told, cx.earliest_ns(now_ns))
                 && notes.unknown_ports.has_passed(heard_ns);
         }
         // No longer than a new flow lasts, so that word of one loss is never taken for word of the next.

@@ -93,3 +93,42 @@ fn an_answer_that_arrived_within_the_hold_down_reaches_no_other_tenant_though_it
     tier.cx.age = error;
     tier.forwards(Outside, &udp(resolver, port), Tenants);
 }
+
+const RESOLVER: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::new(198, 51, 100, 1), 53);
+
+/// A switch has been silent for an hour when a query is made. Its answer seems to have come at once, but may have come
+/// so much sooner if a clock has changed its rate.
+fn passes_in_doubt(mut tier: Tier, config: &Config, doubt: Duration) -> bool {
+    let port = tier.maps(&udp(nth(TENANT, 1), RESOLVER));
+    tier.cx.lag = Duration::from_secs(3600);
+    tier.expire();
+    let mut tier = moved(tier, config, Duration::ZERO);
+    (tier.cx.lag, tier.cx.age_doubt) = (Duration::from_secs(3600), doubt);
+    let mut packet = udp(RESOLVER, port);
+    let lookup = tier.cx.policy.classify(Outside, &packet).unwrap();
+    tier.slots[0].process(&lookup, &mut packet, &mut tier.cx) == Verdict::Forward(Tenants)
+}
+
+#[test]
+fn an_answer_is_refused_if_a_clock_that_changed_its_rate_could_hide_that_it_came_within_a_hold_down() {
+    let passes = [4, 6].map(|doubt| {
+        let (mut tier, config) = with_one_port_left();
+        tier.maps(&udp(TENANT, RESOLVER));
+        tier.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
+        tier.cx.lag = Duration::from_secs(10);
+        tier.expire();
+        passes_in_doubt(tier, &config, Duration::from_secs(doubt))
+    });
+    assert_eq!(passes, [true, false]);
+}
+
+#[test]
+fn or_within_a_dead_owners() {
+    let config = Config { timeouts: Timeouts::default(), ..config(1) };
+    let passes = [4, 6].map(|doubt| {
+        let mut heir = Tier::starting(after_deaths(1, &config), &config);
+        heir.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
+        passes_in_doubt(heir, &config, Duration::from_secs(doubt))
+    });
+    assert_eq!(passes, [true, false]);
+}

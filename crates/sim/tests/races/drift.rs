@@ -292,3 +292,85 @@ fn a_stream_that_began_in_a_quarantine_is_an_orphan_though_its_slot_moves_to_a_s
     script.world.traffic.talk_through(*flow, CLIENT, SwitchId(1));
     assert_eq!(script.wait(ms(10)).counter(C, "refused_total"), before + 1, "silently remapped");
 }
+
+impl Script {
+    fn set_clock(&mut self, site: Site, percent: u64) -> &mut Self {
+        let node = self.world.nodes.iter_mut().find(|node| site == node.id.into()).unwrap();
+        node.process.as_mut().unwrap().clock.set_rate(self.world.now, percent);
+        self
+    }
+}
+
+/// Each query is answered again after just under 50 s, and other tenants then get the ports. That is
+/// halfway through a freeze of 80 s. One clock is true before and after, and runs at these rates in the two halves.
+fn answer_late_while_a_clock_changes(odd: Site, percents: [u64; 2], hold_down: Duration, moves: bool) {
+    const SLOT: SlotId = SlotId(2047);
+    let mut setup = Setup { threads: vec![1; 2], busy_slots: vec![SLOT], ..Setup::plain(2048) };
+    setup.config.timeouts.port_hold_down = hold_down;
+    let script = &mut with_clocks(setup, A, 100);
+    let ask = |script: &mut Script| {
+        let flows: Vec<_> = (0..15).map(|_| script.world.traffic.ask(SLOT, Class::Query)).collect();
+        script.wait(ms(10));
+        assert!(flows.iter().all(|&flow| script.world.traffic.is_answered(flow)));
+        flows
+    };
+    let old = ask(script.wait(s(600)));
+    script.wait(s(10)).now(&SWITCHES[..1], Harm::Freeze, s(80)).world.traffic.switches = vec![SwitchId(1)];
+    let pace = if odd == A { percents[0] } else { 100 };
+    script.set_clock(odd, percents[0]).wait(ms(39_800 * 100 / pace));
+    old.iter().for_each(|&flow| script.world.traffic.talk_through(flow, SERVER, SwitchId(0)));
+    ask(script.set_clock(odd, percents[1]).wait(ms(2500)));
+    script.wait(s(30));
+    if moves {
+        assert_eq!(script.begin(Goal::Drain(InstanceId(0))).wait(s(1)).serving(), [1]);
+    }
+    script.wait(s(10)).set_clock(odd, 100).wait(s(5));
+    assert_eq!(
+        script.counter(if moves { B } else { A }, "refused_total"),
+        15,
+        "the others reached other tenants"
+    );
+}
+
+/// What it gains in the first half it loses in the second, so no reading of it shows anything amiss.
+#[test]
+fn a_late_answer_reaches_no_other_client_though_the_frozen_switchs_clock_changes_its_rate() {
+    for moves in [false, true] {
+        answer_late_while_a_clock_changes(SWITCHES[0], [109, 91], s(50), moves);
+    }
+}
+
+#[test]
+fn nor_though_its_owners_clock_does() {
+    for moves in [false, true] {
+        answer_late_while_a_clock_changes(A, [92, 109], s(50), moves);
+    }
+}
+
+/// Every node sees just what it would if the clocks were true, and these were the new queries' own answers.
+// Known issue: journal/bug-drifting-ages.md
+#[test]
+#[should_panic(expected = "the others reached other tenants")]
+fn nor_does_one_that_came_after_its_hold_down_though_a_clock_changes_its_rate() {
+    answer_late_while_a_clock_changes(SWITCHES[0], [109, 91], s(40), false);
+}
+
+/// The server sends every second by the frozen switch, from the last second of the quarantine on. Its client only listens.
+#[test]
+fn a_stream_that_began_in_a_quarantine_is_an_orphan_though_the_frozen_switchs_clock_changes_its_rate() {
+    let mut setup = Setup::plain(1);
+    setup.config.timeouts.udp = s(40);
+    let script = &mut with_clocks(setup, A, 100);
+    let flow = script.wait(s(600)).world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(10)).now(&[A], Harm::Crash, FOR_GOOD);
+    while script.wait(ms(10)).servers(0) != [B] {}
+    script.wait(ms(500)).now(&SWITCHES[..1], Harm::Freeze, s(76));
+    script.set_clock(SWITCHES[0], 109).wait(s(38)).set_clock(SWITCHES[0], 91);
+    for _ in 0..40 {
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        script.wait(s(1));
+    }
+    let before = script.counter(B, "refused_total");
+    script.world.traffic.talk_through(flow, CLIENT, SwitchId(1));
+    assert_eq!(script.wait(ms(10)).counter(B, "refused_total"), before + 1, "silently remapped");
+}
