@@ -171,6 +171,7 @@ impl Bench {
                     asked_at: now,
                     version: 0,
                     held: Default::default(),
+                    clock: Default::default(),
                 };
                 let message = Message::Order(self.tier.ledger.table.identity, lease);
                 self.worker.handle_message(now, NodeId::Coordinator(CoordinatorId(0)), message);

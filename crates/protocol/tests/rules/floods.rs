@@ -79,6 +79,7 @@ impl Bench {
                     asked_at: tier.now,
                     version: 0,
                     held: Default::default(),
+                    clock: Default::default(),
                 },
             );
             for (_, payload) in out.datagrams.iter().filter(|(to, _)| to.0 == of_switch) {

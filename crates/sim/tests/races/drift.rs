@@ -202,12 +202,28 @@ fn an_answer_needs_no_rate_of_the_owners_after_the_one_that_it_came_to() {
     hand_over_as_the_other_switches_start_again(script, &[C], ms(30));
 }
 
-/// The two owners have a rate against no clock in common.
+/// The two owners have a rate against no switch in common.
+#[test]
+fn and_though_the_last_one_started_with_them() {
+    hand_over_as_the_other_switches_start_again(with_an_answer_waiting_at_b(), &[C], ms(30));
+}
+
+/// Nor against any other clock.
 // Known issue: journal/bug-drifting-ages.md
 #[test]
 #[should_panic(expected = "an answer that came at once was refused")]
-fn and_though_the_last_one_started_with_them() {
-    hand_over_as_the_other_switches_start_again(with_an_answer_waiting_at_b(), &[C], ms(30));
+fn and_though_the_coordinators_did_too() {
+    let mut script = with_an_answer_waiting_at_b();
+    script.now(&SWITCHES[1..], Harm::Crash, ms(10)).now(&[C], Harm::Crash, ms(10)).now(
+        &COORDINATORS,
+        Harm::Crash,
+        ms(10),
+    );
+    while script.wait(ms(10)).serving() != [2] {
+        script.begin(Goal::Drain(InstanceId(1)));
+    }
+    script.run_on(s(25));
+    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
 }
 
 /// Queries take half of the ports that the slot has for one resolver. Each is answered again just before its hold-down ends,
