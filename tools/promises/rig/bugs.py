@@ -15,7 +15,7 @@ ROWS_OF = {
     "dead-hop": "D19",
     "dead-switch": "B8",
     "deadline-40": "B14",
-    "drifting-ages": "D52",
+    "drifting-ages": "D13 D52",
     "endless-orphan": "B16 D49",
     "false-demand": "D35 D39",
     "forged-source": "",
