@@ -329,6 +329,29 @@ fn a_quarantine_runs_from_the_last_refusal_of_a_dead_owners_udp_within_it() {
 }
 
 #[test]
+fn only_an_heir_may_give_a_copy_of_a_syn_another_mapping_than_the_dead_owner_gave() {
+    let with = |slot, before, copy| {
+        let mut stage = Stage::new("");
+        stage.harm(KILL_A, 3000, None);
+        stage.inherit(A, B, 5000, 7000);
+        stage.finds(Kind::Reopened, slot, copy, 1);
+        stage.mapped(before);
+        stage
+    };
+    assert_passes(&with(0, 2900..=4000, 3900..=7100));
+    for (slot, before, copy) in [
+        // Another slot's owner has died.
+        (3, 2900..=4000, 3900..=7100),
+        // The owner did it before it died.
+        (0, 1000..=2100, 2000..=2200),
+        // Both waited for the heir.
+        (0, 2900..=7050, 3900..=7100),
+    ] {
+        assert_eq!(assert_fails(&with(slot, before, copy), "remapped").violations.remapped, 1);
+    }
+}
+
+#[test]
 fn a_death_excuses_the_resets_of_its_flows_and_nothing_that_is_wrong() {
     let mut stage = Stage::new("refusals = true");
     stage.harm(KILL_A, 3000, None);

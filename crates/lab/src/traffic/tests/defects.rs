@@ -144,6 +144,77 @@ fn a_changed_port_or_backend_is_a_remap() {
     assert_eq!(found(&outcome), [(Remapped, 1)]);
 }
 
+/// Switches stand still until SYNs have been sent three times. One client's copies then come out at these backends.
+/// The answer to the first is lost, unless it `passes`.
+fn resent_syn(backends: [u16; 3], passes: bool) -> Outcome {
+    let mut bench =
+        Bench::new(|scenario| (scenario.traffic.udp_share, scenario.traffic.nat_share) = (0.0, 0.0)).start();
+    bench.frozen = (0..3).map(SwitchId).collect();
+    bench.run_ms(2500);
+    bench.frozen.clear();
+    let (mut client, mut copies, mut answers) = (None, 0, 0);
+    bench.defect = Box::new(move |mut transit| {
+        let ([source, destination], syn) =
+            (transit.input.ends(), transit.input.tcp().is_some_and(|tcp| tcp.syn));
+        let at = |copy: usize| addresses::backend(0, backends[copy].into()).address;
+        if syn && destination == addresses::vip(0, 0).address {
+            client.get_or_insert(source);
+        }
+        if Some(source) == client {
+            transit.output.readdress([source, at(copies.min(2))]);
+            copies += 1;
+        } else if Some(destination) == client && syn {
+            answers += 1;
+            if answers == 1 && !passes {
+                return vec![];
+            }
+        }
+        sound(transit)
+    });
+    bench.run_ms(1500);
+    bench.finish()
+}
+
+/// The judge asks for a death between each change and the copy before it.
+#[test]
+fn a_copy_of_a_syn_that_changes_its_mapping_is_found_apart_and_the_first_answer_must_not_pass() {
+    assert_eq!(found(&resent_syn([0, 0, 0], true)), []);
+    assert_eq!(found(&resent_syn([0, 1, 1], false)), [(Lost, 1), (Reopened, 1)]);
+    assert_eq!(found(&resent_syn([0, 1, 0], false)), [(Lost, 1), (Reopened, 2)]);
+    assert_eq!(found(&resent_syn([0, 1, 1], true)), [(Remapped, 1), (Reopened, 1)]);
+
+    let since_the_copy_before = |backends| {
+        let findings = resent_syn(backends, false).findings.listed;
+        findings.iter().find(|it| it.kind == Reopened).map(|it| (it.sent.first - it.mapped.first).as_secs())
+    };
+    assert_eq!([[0, 1, 1], [0, 0, 1]].map(since_the_copy_before), [Some(1); 2]);
+}
+
+#[test]
+fn a_copy_of_a_syn_is_remapped_if_its_client_has_had_an_answer() {
+    let mut bench = Bench::new(|scenario| scenario.traffic.udp_share = 0.0).start();
+    bench.frozen = (0..3).map(SwitchId).collect();
+    bench.run_ms(1500);
+    bench.frozen.clear();
+    let (mut client, mut copy) = (None, None::<Parts>);
+    bench.defect = Box::new(move |transit| {
+        let source = transit.input.ends()[0];
+        if is_nat_syn(&transit) && client.is_none() {
+            client = Some(source);
+        } else if Some(source) == client && is_nat_syn(&transit) {
+            copy = Some(transit.output);
+            return vec![];
+        } else if let Some(mut copy) = copy.take_if(|_| Some(source) == client) {
+            let [public, _] = copy.ends();
+            set_source(&mut copy, SocketAddrV4::new(*public.ip(), public.port() + 16 * 1000));
+            return vec![copy, transit.output];
+        }
+        sound(transit)
+    });
+    bench.run_ms(100);
+    assert_eq!(found(&bench.finish()), [(Remapped, 1)]);
+}
+
 #[test]
 fn state_lost_from_an_idle_flow_shows_in_the_sweep() {
     for (udp_share, kind) in [(0.0, Reset), (1.0, Remapped)] {

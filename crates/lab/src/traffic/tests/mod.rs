@@ -11,7 +11,7 @@ use crate::check::Kind::{self, *};
 
 /// How many there are of each kind of finding of which there are any.
 fn found(outcome: &Outcome) -> Vec<(Kind, u64)> {
-    let kinds = [Lost, Duplicated, Reordered, Remapped, PortConflict, Reset, Refused, Corrupted];
+    let kinds = [Lost, Duplicated, Reordered, Remapped, PortConflict, Reset, Refused, Corrupted, Reopened];
     kinds
         .map(|kind| (kind, outcome.findings.count(kind)))
         .into_iter()
