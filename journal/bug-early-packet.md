@@ -23,4 +23,4 @@ One that stalls just after joining, while its wall clock is set, may take later 
 ## Review
 An independent review read the driver's times of arrival, restarts, and joining again after a fence, and found no remap. It ran no real process. Only the case under Cost drops a packet that came to a ready switch.
 The first later packet used to end the check. In the simulator a marker's answer has no time of arrival, and so could have ended it too soon. Every packet is now compared.
-The simulator's checker excuses any `not_joined`, so only these tests would show a switch that drops too much.
+The simulator's checker excused any `not_joined`. It now does so only for a packet that came before its switch said that it had joined, or once the log no longer lists that life.

@@ -80,3 +80,5 @@ It is not quite the narrowest. It does not ask whether the source had cause to g
 That was left: `nor_does_it_whatever_is_asked_of_the_parties_meanwhile` bounds the wait for one that leaves, without the excuse.
 `what_waits_for_a_dead_source_is_not_lost_whatever_is_asked_of_the_destination` stops, drains, freezes and cuts off the destination, before the fence and after it, and loses nothing.
 What waits does die with the destination, as its flows do, and that can now be 6 s of packets. Those slots also move no further meanwhile.
+
+A fifth review narrowed that excuse. The source must not have left of its own accord. And at its last word the next hop must have been late, or a fault at work on the packets' path.

@@ -361,3 +361,13 @@ None had two owners, or an accepted packet that was lost, doubled, reordered or 
 
 An independent review read these changes of the checker for any old failure that would now pass, and mended two. A reply that came in time was excused if its flow had once had another port, and the flow that got it had none yet.
 And a seed that is expected to fail could hide an earlier failure of a lesser kind. Those of heir-straggler and stall-sheds now allow no second one. Neither was seen to hide a bug.
+
+**A second review** read every change of the checker since 9109b9fe. The merges had kept each term of `is_excused`, and what is owed to an heir and the stragglers' waits are as strict as their comments say. It narrowed four excuses:
+
+- A packet from a time of doubt could excuse a refusal, and then the loss of another packet too. It now excuses one of the two.
+- A server's UDP that was known to have been refused still counted as missing, and could lend its excuse to a packet that was lost.
+- Any drop as [`not_joined`](bug-early-packet.md#review) was excused.
+- So was the wait for [any source that was no longer listed](bug-unanswered-release.md#review).
+
+No test plants a defect that only these catch. Three excuses are still wider than the promises, by reading. A doubt covers a connection's packets from its very beginning.
+A refusal of a dead owner's packet cannot be told from one of its heir's, so it can hide one loss in that flow. And one worker's far path to a next hop excuses any source's wait for it.

@@ -28,8 +28,10 @@ pub struct Stragglers {
     waits: BTreeMap<(SocketAddr, Epoch), (Time, Time)>,
     /// Those of the waits that the source still asks for, and since when.
     asked: BTreeMap<(SocketAddr, Epoch), Time>,
-    /// Those that the source has asked to last for longer than [`LONGEST_WAIT`] in its last word.
+    /// Those that the source has asked to last for longer than [`LONGEST_WAIT`] in its last word, and had cause to.
     prolonged: BTreeSet<(SocketAddr, Epoch)>,
+    /// The workers that left of their own accord, and so could have stayed for an answer.
+    pub left: BTreeSet<Owner>,
     /// When each worker sent the last echo of a call that each next hop has answered.
     called_at: BTreeMap<(SocketAddr, Owner), Time>,
     /// Until when each next hop has had a reason to be late.
@@ -87,7 +89,10 @@ impl Checker {
         self.stragglers.asked.retain(|(via, of), _| *of != epoch || asked.contains_key(via));
         self.stragglers.prolonged.retain(|&(_, of)| of != epoch);
         for (&via, &left) in asked {
-            self.stragglers.prolonged.extend((left > LONGEST_WAIT).then_some((via, epoch)));
+            let is_late =
+                self.stragglers.late_until.get(&via).is_some_and(|&until| now <= until + LONGEST_REPEAT);
+            let has_cause = is_late || self.troubles.disturbed(now);
+            self.stragglers.prolonged.extend((left > LONGEST_WAIT && has_cause).then_some((via, epoch)));
             self.stragglers.asked.entry((via, epoch)).or_insert(now);
             waits.entry((via, epoch)).or_insert((Time::NEVER, until));
         }
@@ -98,7 +103,8 @@ impl Checker {
         let Stragglers { waits, late_until, .. } = &self.stragglers;
         let late_until = late_until.get(&via).map_or(Time::ZERO, |&until| until.min(now));
         // Answers to a source that is fenced are lost for good.
-        let is_fenced = |epoch| self.move_of(epoch).is_some_and(|of| !self.ledger.is_member(of.source));
+        let has_died = |source| !self.ledger.is_member(source) && !self.stragglers.left.contains(&source);
+        let is_fenced = |epoch| self.move_of(epoch).is_some_and(|of| has_died(of.source));
         let is_unheard = |epoch| self.stragglers.prolonged.contains(&(via, epoch)) && is_fenced(epoch);
         let end = |epoch| if is_unheard(epoch) { now } else { late_until };
         let has_slot = |epoch| self.move_of(epoch).is_some_and(|of| of.slots.contains(&slot));
