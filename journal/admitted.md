@@ -71,9 +71,9 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | At c11fecbb `flood` delayed a packet by 52 ms, with seed 1875630951 on UDP | Not yet traced. The cores were nearly full, which fits [core-wait](bug-core-wait.md) |
 | Seeds 1900009102 and 1000001971000221 failed in trees that were never committed | Not yet traced. Both passed at 2514181 |
 | Seeds 160000009316400715 and 9417303999 fence a dead worker after 12.7 and 5.6 s, and in 9417502216 a SYN waits 405 ms for an heir | Open: [late-heirs](bug-late-heirs.md), and for the refusals in the first two, [long-quarantine](bug-long-quarantine.md) |
-| In seed 30000000000006138 a packet took 54 ms, at 527733b2 or soon after | Not yet traced. It passes at 9df3e13b, which shows no fix |
-| In seed 9440000078 a UDP packet took 144 ms, at ec3c1677 and b65b4b5a | Not yet traced, and no test is marked for it. It was the only failure in 4,000 seeds from 9440000000 |
-| In seed 1000001900000736, of the overload sample, a packet took 150 ms at 037f062c | Not yet traced. It has passed since, on another course |
+| In seed 30000000000006138 a packet took 54 ms, at 527733b2 or soon after | Open: [last-voters](bug-last-voters.md). Both switches and every coordinator had crashed. One switch was back 52 ms before the other, and the worker had no lease until then. It passes now, on another course |
+| In seed 9440000078 a UDP packet took 144 ms, at ec3c1677 and b65b4b5a | Open: [late-answer](bug-late-answer.md#two-seeds-with-a-slow-clock). It was kept back for a fenced source, and 6 s took 6.25 by a slow clock. No test is marked for this seed |
+| In seed 1000001900000736, of the overload sample, a packet took 150 ms at 037f062c | The same. It has passed since, on another course |
 | At 596020bf flows left a dead next hop after just over 1.5 s | Open: [dead-hop](bug-dead-hop.md). The simulator takes up to 1.528 s. See [the run](../docs/promises.md#the-last-run) |
 | In that run `ferry scale` lost sight of its operation, beside 250 viewers and with a fifth of the time stolen | Not yet traced. It fits [the cost of viewer-stalls-leader](bug-viewer-stalls-leader.md#cost) |
 | On a swamped machine, at idle priority, the cell `source-freeze-granted` of the matrix lost 1,035 packets, with seed 1 | The switches shed 1,131 just then, which fits [stall-sheds](bug-stall-sheds.md) |
@@ -126,7 +126,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 ## A late runner and a death
 
 The judge dates a mapping by when the runner *reads* it. If a dead owner's packet is read after the log has named an heir, the flow is taken for the heir's. Its reset then counts as wrong, and the next grant of its port as a conflict.
-The runner also sends a SYN again when it has not read the first. If an heir opens that afresh, the judge calls it a remap, for which no death is an excuse. A first SYN that waited for a second in the dying worker would do the same.
+The runner also sends a SYN again when it has not read the first. If an heir opens that afresh, the judge called it a remap, for which no death was an excuse. A first SYN that waited for a second in the dying worker would do the same.
 
 That fits the invalid `rescue` above. The first finding of each kind is in a slot that was first dealt to worker 0.0, 7 to 9 s after that was fenced. The remap is of a SYN, and the runner was up to 11 s late.
 
@@ -138,7 +138,11 @@ It was tried on real processes, with three instances, one public address, 20,000
 | an instance killed at 4 s | 0 | 0 | 0 |
 | both | 601 | 24 | 151 |
 
-So lateness and a death give all three, and the run shows no bug. Nor can it show that none was among them. The judge was left as it is: it errs by accusing, and a run like this is invalid.
+So lateness and a death give all three, and the run shows no bug. Nor can it show that none was among them.
 
-The audit's rule for a resent SYN does not carry over as it is. The judge knows when a packet went in and when it was read, but not who sent it. Dated by the first, a SYN that waited for the heir would count as the dead owner's,
-and the heir's own remap of that flow would be excused. A sound rule needs each mapping's sender, and a check that nothing of the first handshake passes afterwards.
+The judge now lets a resent SYN have another mapping, if the copy before it was *read* before an heir was named, this one was read afterwards, and the client had had no answer.
+Each change needs a death of its own, and an answer to the earlier copy that passes afterwards is a remap. See `only_an_heir_may_give_a_copy_of_a_syn_another_mapping_than_the_dead_owner_gave`,
+and the two tests of `a_copy_of_a_syn` in `crates/lab/src/traffic/tests/defects.rs`. The runs above were not repeated, and nobody else has read the rule.
+
+It is narrower than the audit's, since the judge does not know who sent a packet. Dated by when it went in, a SYN that waited for the heir would count as the dead owner's, and the heir's own remap of that flow would be excused.
+So a runner that reads a dead owner's packets only after the heir is named still gets all three findings. It errs by accusing, and a run like that is invalid.
