@@ -34,8 +34,11 @@ The first fix went by the worker's table, and let a packet pass if it was under 
 Nothing kept a flow from ending within the 200 ms either. The fix above is that review's.
 
 A second review showed a remap that the first had only reasoned. A switch joined, died and was forgotten after a move's offer. The source never heard of it, and the destination heard only of the join.
-So the cursors said nothing of it, and the source forwarded its packet. The source now drops that. Nobody else has read this mend.
-By reading, such a switch could still reach the destination directly, but only if it ran on after it was forgotten, against the runbook.
+So the cursors said nothing of it, and the source forwarded its packet. The source now drops that.
 
 It found no way to give up on a life that is listed, in any six steps of joining, forgetting, speaking, and new or stale rosters. A restore and a rewound log were only read:
 a worker's life takes nothing from another history, and a log that [is rewound unnoticed](bug-rewound-log.md) can name a new life below one that a worker has given up on.
+
+A third review found `has_given_up_on` sound at the worker that asks it. But a source that never knew the switch still told its destination nothing, so a packet that went round the source was remapped.
+That takes a switch that runs on after it was forgotten, or an earlier owner that forwards the packet two moves late. The tests hand it to the destination, and no seed has shown it.
+A destination ignored the offer's roster if its own was newer, though it might have skipped from one life of the switch to the next. An older roster now counts too: `nor_if_it_goes_round_that_source_whose_offer_lacked_the_switch`.

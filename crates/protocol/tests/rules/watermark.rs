@@ -245,3 +245,55 @@ fn nor_does_one_whose_switch_the_source_never_knew() {
     workers.poll(B);
     assert_eq!(flows(&mut workers, B), 0, "a packet that came in time has opened its flow afresh");
 }
+
+/// The same, but the packet does not go by A. An earlier owner forwards it, or its switch has run on. B may by then have
+/// skipped to a table that lists the switch's next life, which has yet to speak.
+fn packet_goes_round_a_source_that_never_knew_its_switch(is_offered_first: bool, joins_again: bool) {
+    let (mut workers, _) = with_a_flow();
+    let switch = SwitchId(3);
+    let join = |workers: &mut Workers, nonce| {
+        workers.tier.log(Record::Joined { node: NodeId::Switch(switch), applicant: applicant(nonce) });
+        workers.send_table(B);
+    };
+    let install = |workers: &mut Workers| {
+        let offer = workers.offer();
+        let confirmed = workers.tell(A, B, &offer.transfers);
+        workers.tell(B, A, &confirmed.transfers);
+    };
+    workers.wait(ms(1000));
+    [A, B].into_iter().for_each(|who| _ = workers.renew(who));
+    workers.wait(ms(800));
+    if is_offered_first {
+        install(&mut workers);
+    }
+    join(&mut workers, 0);
+    let from = workers.tier.life(NodeId::Switch(switch));
+    let origin = Origin { switch, incarnation: from.incarnation, ..workers.origin() };
+    workers.tell_clock(B, origin);
+    workers.tier.log(Record::Forgot { switch });
+    workers.send_table(A);
+    (0..6).for_each(|_| idle_once(&mut workers, &[A], ms(0)));
+    assert_eq!(flows(&mut workers, A), 0, "the flow has yet to end");
+    if joins_again {
+        join(&mut workers, 1);
+    }
+    workers.renew(B);
+    if !is_offered_first {
+        install(&mut workers);
+    }
+
+    let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch)));
+    let confirmed = workers.tell(A, B, &handed.transfers);
+    let released = workers.tell(B, A, &confirmed.transfers);
+    workers.tell(A, B, &released.transfers);
+    assert!(workers.serves(B) && flows(&mut workers, B) == 0);
+    workers.receive_unannounced(B, origin, Label { epoch: workers.of.epoch, ..label(SLOT, 0) });
+    workers.poll(B);
+    assert_eq!(flows(&mut workers, B), 0, "a packet that came in time has opened its flow afresh");
+}
+
+#[test]
+fn nor_if_it_goes_round_that_source_whose_offer_lacked_the_switch() {
+    packet_goes_round_a_source_that_never_knew_its_switch(false, false);
+    packet_goes_round_a_source_that_never_knew_its_switch(false, true);
+}
