@@ -10,7 +10,7 @@ The watermark stops waiting for a life of a switch once that is unlisted, or the
 
 ## Fix
 The watermark remembers which lives it has given up on, and the worker processes no packet of those, whatever its age. A source moves a slot's cursors past them, so a destination that has heard nothing of it drops them too.
-Of a switch that a worker has never known, it processes and forwards only lives that are later than its roster. No message has changed.
+Of a switch that a worker has never known, it processes and forwards only lives that are later than its roster. The source's roster goes with the offer and the hand-over, and the destination gives up on the lives that it lacks.
 
 A worker could hold its watermark back for the packets that it has. That was not built. It would need the drop as well, for those that are in a socket or at another worker, and it could not save those behind a gap that the dead switch will never fill.
 
@@ -18,6 +18,7 @@ A worker could hold its watermark back for the packets that it has. That was not
 Those packets are [lost with their switch](bug-dead-switch.md), though their flows may have lived. A switch that leaves in time has none, since it is unlisted only once its store is empty.
 One that is forgotten while it runs, against the runbook, passes nothing until it has joined again.
 A slot's pre-copy has a cursor for every switch, and not only for those that have sent it a packet. Each run of packets takes one more comparison. Neither was measured.
+The hand-over's layout changed. It is longer by a few bytes, and a bit for each id of a switch.
 
 ## Tests
 In `crates/protocol/tests/rules/watermark.rs`:
@@ -42,3 +43,4 @@ a worker's life takes nothing from another history, and a log that [is rewound u
 A third review found `has_given_up_on` sound at the worker that asks it. But a source that never knew the switch still told its destination nothing, so a packet that went round the source was remapped.
 That takes a switch that runs on after it was forgotten, or an earlier owner that forwards the packet two moves late. The tests hand it to the destination, and no seed has shown it.
 A destination ignored the offer's roster if its own was newer, though it might have skipped from one life of the switch to the next. An older roster now counts too: `nor_if_it_goes_round_that_source_whose_offer_lacked_the_switch`.
+For a switch that came and went after the offer, the hand-over now has the roster as well: `nor_if_it_goes_round_that_source_and_the_switch_came_and_went_after_the_offer`. Both tests failed before. Nobody else has read these two mends.

@@ -297,3 +297,9 @@ fn nor_if_it_goes_round_that_source_whose_offer_lacked_the_switch() {
     packet_goes_round_a_source_that_never_knew_its_switch(false, false);
     packet_goes_round_a_source_that_never_knew_its_switch(false, true);
 }
+
+#[test]
+fn nor_if_it_goes_round_that_source_and_the_switch_came_and_went_after_the_offer() {
+    packet_goes_round_a_source_that_never_knew_its_switch(true, false);
+    packet_goes_round_a_source_that_never_knew_its_switch(true, true);
+}
