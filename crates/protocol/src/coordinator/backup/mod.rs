@@ -38,7 +38,7 @@ impl Backup {
             [1, ..] => old::read::<1>(bytes),
             [2, ..] => old::read::<2>(bytes),
             [3, ..] => old::read::<3>(bytes),
-            [4, ..] => Self::read_alike(4, bytes),
+            [format @ (4 | 5), ..] => Self::read_alike(*format, bytes),
             _ => decode_whole(VERSION, bytes),
         }
     }
