@@ -87,6 +87,11 @@ impl Incarnation {
     pub const fn listed_in(self) -> Version {
         self.0 as Version
     }
+
+    /// The first life that the table of that version cannot list.
+    pub const fn after(version: Version) -> Self {
+        Self((version as u32).saturating_add(1))
+    }
 }
 
 /// One thread of an instance. Workers share nothing, so each owns slots and holds a lease for itself.
