@@ -141,8 +141,12 @@ It was tried on real processes, with three instances, one public address, 20,000
 So lateness and a death give all three, and the run shows no bug. Nor can it show that none was among them.
 
 The judge now lets a resent SYN have another mapping, if the copy before it was *read* before an heir was named, this one was read afterwards, and the client had had no answer.
+This one must also have gone in when the old owner could no longer take it: 50 ms after it was killed, or else after the heir was named.
 Each change needs a death of its own, and an answer to the earlier copy that passes afterwards is a remap. See `only_an_heir_may_give_a_copy_of_a_syn_another_mapping_than_the_dead_owner_gave`,
-and the two tests of `a_copy_of_a_syn` in `crates/lab/src/traffic/tests/defects.rs`. The runs above were not repeated, and nobody else has read the rule.
+and the three tests of `a_copy_of_a_syn` in `crates/lab/src/traffic/tests/defects.rs`. The runs above were not repeated.
+
+A review found three remaps that the rule at first excused, and closed them. An owner remapped a copy before it died, and the runner read that late. Both copies waited for a frozen owner's heir, which remapped the second
+(`a_freeze_excuses_no_copy_of_a_syn_whose_two_mappings_one_owner_may_have_given`). And a client counted as unanswered if its ACK was shed. The times now stand in for each mapping's sender.
 
 It is narrower than the audit's, since the judge does not know who sent a packet. Dated by when it went in, a SYN that waited for the heir would count as the dead owner's, and the heir's own remap of that flow would be excused.
 So a runner that reads a dead owner's packets only after the heir is named still gets all three findings. It errs by accusing, and a run like that is invalid.

@@ -346,9 +346,27 @@ fn only_an_heir_may_give_a_copy_of_a_syn_another_mapping_than_the_dead_owner_gav
         (0, 1000..=2100, 2000..=2200),
         // Both waited for the heir.
         (0, 2900..=7050, 3900..=7100),
+        // The owner may have done it before it died, and the runner have read it late.
+        (0, 1000..=2100, 2000..=7100),
     ] {
         assert_eq!(assert_fails(&with(slot, before, copy), "remapped").violations.remapped, 1);
     }
+}
+
+#[test]
+fn a_freeze_excuses_no_copy_of_a_syn_whose_two_mappings_one_owner_may_have_given() {
+    let remapped = |before, copy| {
+        let mut stage = Stage::new("");
+        stage.harm(FREEZE_A, 3000, Some(6000));
+        stage.says(A, 2900, Event::Leased { until: ms(4900) });
+        stage.inherit(A, B, 5000, 7000);
+        stage.finds(Kind::Reopened, 0, copy, 1);
+        stage.mapped(before);
+        stage.judge().violations.remapped
+    };
+    assert_eq!(remapped(2900..=6900, 7010..=7100), 0);
+    // Both may have waited for the heir.
+    assert_eq!(remapped(2990..=7050, 3990..=7100), 1);
 }
 
 #[test]

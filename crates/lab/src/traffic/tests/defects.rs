@@ -1,6 +1,8 @@
 //! The checker can fail: each test plants one defect, and sees just that reported.
 
+use std::cell::Cell;
 use std::net::SocketAddrV4;
+use std::rc::Rc;
 use std::time::Duration;
 
 use etherparse::TransportHeader;
@@ -213,6 +215,40 @@ fn a_copy_of_a_syn_is_remapped_if_its_client_has_had_an_answer() {
     });
     bench.run_ms(100);
     assert_eq!(found(&bench.finish()), [(Remapped, 1)]);
+}
+
+#[test]
+fn a_copy_of_a_syn_is_remapped_though_its_clients_ack_was_shed() {
+    let mut bench = Bench::new(|scenario| scenario.traffic.udp_share = 0.0).start();
+    bench.frozen = (0..3).map(SwitchId).collect();
+    bench.run_ms(1500);
+    bench.frozen.clear();
+    let (client, was_shed) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
+    let (its_client, has_shed) = (client.clone(), was_shed.clone());
+    bench.sheds = Box::new(move |input| {
+        let is_ack = Some(input.ends()[0]) == its_client.get() && input.tcp().is_some_and(|tcp| !tcp.syn);
+        let sheds = is_ack && !has_shed.replace(true);
+        (sheds, sheds)
+    });
+    let mut copy = None;
+    bench.defect = Box::new(move |transit| {
+        let source = transit.input.ends()[0];
+        if is_nat_syn(&transit) && client.get().is_none() {
+            client.set(Some(source));
+        } else if Some(source) == client.get() && is_nat_syn(&transit) {
+            copy = Some((transit.slot, transit.output));
+            return vec![];
+        } else if let Some((_, mut copy)) = copy.take_if(|(slot, _)| was_shed.get() && *slot == transit.slot)
+        {
+            let [public, _] = copy.ends();
+            set_source(&mut copy, SocketAddrV4::new(*public.ip(), public.port() + 16 * 1000));
+            return vec![copy, transit.output];
+        }
+        sound(transit)
+    });
+    bench.run_ms(500);
+    let findings = bench.finish().findings;
+    assert_eq!((findings.count(Reopened), findings.count(Remapped).min(1)), (0, 1));
 }
 
 #[test]
