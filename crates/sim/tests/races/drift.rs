@@ -210,6 +210,37 @@ fn and_though_the_last_one_started_with_them() {
     hand_over_as_the_other_switches_start_again(with_an_answer_waiting_at_b(), &[C], ms(30));
 }
 
+/// These switches stop. A starts again, has the slot for 35 s, and hands it to C.
+/// The answer comes too long after A's first life for that one's last reading to date it.
+fn hand_over_from_an_owner_that_never_heard_the_switch(stopped: &[Site]) {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).now(&SWITCHES[..1], Harm::Freeze, s(80)).now(&[B], Harm::Crash, ms(10));
+    script.world.traffic.switches = vec![SwitchId(1)];
+    assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(21)).serving(), [1]);
+    let flow = script.world.traffic.ask(SlotId(0), Class::Query);
+    assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.now(&[A], Harm::Crash, s(6)).wait(s(5)).now(stopped, Harm::Crash, s(49));
+    script.wait(s(5)).begin(Goal::Fill(InstanceId(0)));
+    assert_eq!(script.wait(ms(100)).begin(Goal::Drain(InstanceId(1))).wait(s(35)).serving(), [0]);
+    assert_eq!(script.begin(Goal::Drain(InstanceId(0))).wait(s(2)).serving(), [2]);
+    script.run_on(s(15));
+    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
+}
+
+#[test]
+fn an_answer_passes_though_an_earlier_owner_heard_only_the_other_switches() {
+    hand_over_from_an_owner_that_never_heard_the_switch(&[]);
+}
+
+/// As in seed 70000509400001482. A has a rate against no clock at all.
+// Known issue: journal/bug-drifting-ages.md
+#[test]
+#[should_panic(expected = "an answer that came at once was refused")]
+fn and_though_it_heard_no_switch_at_all() {
+    hand_over_from_an_owner_that_never_heard_the_switch(&SWITCHES[1..]);
+}
+
 /// Queries take half of the ports that the slot has for one resolver. Each is answered again just before its hold-down ends,
 /// and by the time that those answers are read, other tenants have the ports.
 #[test]
