@@ -43,4 +43,6 @@ a worker's life takes nothing from another history, and a log that [is rewound u
 A third review found `has_given_up_on` sound at the worker that asks it. But a source that never knew the switch still told its destination nothing, so a packet that went round the source was remapped.
 That takes a switch that runs on after it was forgotten, or an earlier owner that forwards the packet two moves late. The tests hand it to the destination, and no seed has shown it.
 A destination ignored the offer's roster if its own was newer, though it might have skipped from one life of the switch to the next. An older roster now counts too: `nor_if_it_goes_round_that_source_whose_offer_lacked_the_switch`.
-For a switch that came and went after the offer, the hand-over now has the roster as well: `nor_if_it_goes_round_that_source_and_the_switch_came_and_went_after_the_offer`. Both tests failed before. Nobody else has read these two mends.
+For a switch that came and went after the offer, the hand-over now has the roster as well: `nor_if_it_goes_round_that_source_and_the_switch_came_and_went_after_the_offer`. Both tests failed before.
+
+A fourth review saw both fail without the mends, and read the mends for stale rosters and for a chain of moves. It found no listed life given up on, wrote no new race, and ran 900 fresh seeds, which passed.

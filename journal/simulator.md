@@ -369,5 +369,5 @@ And a seed that is expected to fail could hide an earlier failure of a lesser ki
 - Any drop as [`not_joined`](bug-early-packet.md#review) was excused.
 - So was the wait for [any source that was no longer listed](bug-unanswered-release.md#review).
 
-No test plants a defect that only these catch. Three excuses are still wider than the promises, by reading. A doubt covers a connection's packets from its very beginning.
+Another reader found that none of the four lets an old failure pass. No test plants a defect that only these catch. Three excuses are still wider than the promises, by reading. A doubt covers a connection's packets from its very beginning.
 A refusal of a dead owner's packet cannot be told from one of its heir's, so it can hide one loss in that flow. And one worker's far path to a next hop excuses any source's wait for it.
