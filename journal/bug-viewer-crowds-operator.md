@@ -1,6 +1,6 @@
 # viewer-crowds-operator: beside many viewers, a slow leader answers no command
 
-**Open.**
+**Mended.**
 
 ## How it showed
 At 596020bf, in the case `viewer`, `ferry scale` lost sight of its operation after 18.3 s, with a fifth of the time stolen. The case held at a2a8ebea.
@@ -15,22 +15,25 @@ Its tier and its 250 viewers were then run four times, on three cores, for diagn
 | on one core with two busy loops | 0.04 | 7 | 1.9 to 9.5 s | done in 6.5 s, since another coordinator took over |
 
 ## Cause
-The leader takes requests in their order, so each waits for every viewer's plan. A command gives each try 2 s, and so does a follower that passes it on. The next try goes to the back of the queue.
+The leader took requests in their order, so each waited for every viewer's plan. A command gives each try 2 s, and so does a follower that passes it on. The next try goes to the back of the queue.
 So once 250 plans take over 2 s, no try is ever answered, though the leader carries each out. The command gives up after 15 s.
 
 That this is what the run at 596020bf met is inferred, since it timed no request. It had the same error, but while it followed its operation, and the third run above while it began one.
 
 ## Fix
-None has been tried. The one to try, in `Leader::begin_write`: take the requests that are not plans first, and let plans fill only a part of the queue.
+The API tells the leader which token a request came with. Operators and viewers each have a queue for plans and one for the rest, and a write takes its eight requests from the four in turn.
+So however many viewers' requests wait, an operator's waits only for the write that is out and for its own. To put plans last would not have done: `--dry-run` would still have waited behind the viewers' plans.
 
 ## Cost
-None so far.
+Four queues of 256 may wait, where one did. No format changes. Viewers still take the leader's time, up to eight plans for each write, and a viewer's plan still waits behind other viewers'.
+The API's 256 connections are shared as before: a newcomer closes the oldest, whose command tries again.
 
 ## Tests
-`nor_do_they_keep_a_slow_leader_from_answering_a_command` in `crates/protocol/tests/rules/stalls.rs` is expected to fail. It shows the wait, and not the command's tries.
+- `nor_do_they_keep_a_slow_leader_from_answering_a_command` in `crates/protocol/tests/rules/stalls.rs`
+- `no_crowd_of_viewers_holds_up_an_operator_or_another_kind_of_request` in `crates/protocol/tests/rules/stalls.rs`
+- `the_leader_is_told_whose_request_it_is_even_through_a_follower` in `crates/node/src/api/tests.rs`
 
-## Known issue
-Someone with a viewer's token who asks for plans on some hundreds of connections can keep every command from an answer, if the leader takes over 8 ms for a plan. With 16,384 slots and 64 instances, that is a leader with a third of a core or less. The command exits with 3, and its operation may run all the same. Give the leader a core, and keep the token from those who might abuse it.
+The runs with a slowed leader have not been repeated.
 
 ## Review
 None yet.

@@ -18,7 +18,7 @@ what came meanwhile has been read, or when the next stall ends.
 
 ## Cost
 
-Stalls that recur put a fence off by a few of their lengths. Viewers can still fill the leader's queue of 256 requests, and so slow an operator's commands, or [stop them](bug-viewer-crowds-operator.md). Before, 250 connections stopped every fence; now they stop none.
+Stalls that recur put a fence off by a few of their lengths. Viewers could still fill the leader's queue of 256 requests, and so stop an operator's commands, until [they were given their own](bug-viewer-crowds-operator.md). Before, 250 connections stopped every fence; now they stop none.
 
 ## Tests
 

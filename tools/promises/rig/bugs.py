@@ -62,7 +62,6 @@ ROWS_OF = {
     "unanswered-release": "B9",
     "uneven-shedding": "",
     "unheard-challenge": "B16 D48",
-    "viewer-crowds-operator": "D26",
     "woken-owner": "B4",
     "worn-out-server": "B16",
 }

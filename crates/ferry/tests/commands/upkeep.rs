@@ -66,7 +66,7 @@ fn with_a_tier_of_the_last_format(act: impl FnOnce(&Shell, &str)) {
     let listener = TcpListener::bind((tier.layout().host, 0)).unwrap();
     let (address, status) =
         (listener.local_addr().unwrap(), Status { format: VERSION - 1, ..status(&shell) });
-    let answer = move |Question { request, answer }| {
+    let answer = move |Question { request, answer, .. }| {
         _ = answer.send(match request {
             Request::Status => Response::Status(status.clone().into()),
             _ => Response::Rejected("the roll has begun".into()),

@@ -42,9 +42,12 @@ fn open_to_viewers(request: &Request) -> bool {
     }
 }
 
-pub async fn check(State(tokens): State<Arc<Tokens>>, request: Request, next: Next) -> Response {
+pub async fn check(State(tokens): State<Arc<Tokens>>, mut request: Request, next: Next) -> Response {
     match tokens.shown_by(&request) {
-        Some(token) if token == Token::Operator || open_to_viewers(&request) => next.run(request).await,
+        Some(token) if token == Token::Operator || open_to_viewers(&request) => {
+            request.extensions_mut().insert(token);
+            next.run(request).await
+        }
         Some(_) => {
             let error = "this token may only look; use operator.token";
             Failure::refuse(request, StatusCode::FORBIDDEN, error).await.into_response()

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -55,13 +54,13 @@ impl Asker {
 
 /// List the owner of every slot.
 #[utoipa::path(get, path = "/v1/slots", responses((status = 200, body = SlotMap, description = "As the log has it")))]
-async fn slots(State(asker): State<Asker>) -> Answer<SlotMap> {
+async fn slots(asker: Asker) -> Answer<SlotMap> {
     asker.slot_map().await.map(Json)
 }
 
 /// Get all that the page shows.
 #[utoipa::path(get, path = "/v1/overview", responses((status = 200, body = Overview, description = "The leader's view")))]
-async fn overview(State(asker): State<Asker>) -> Answer<Overview> {
+async fn overview(asker: Asker) -> Answer<Overview> {
     ask!(asker, Request::Overview => Overview).map(|overview| Json(*overview))
 }
 
@@ -70,7 +69,7 @@ async fn overview(State(asker): State<Asker>) -> Answer<Overview> {
     post, path = "/v1/flows", request_body = Search,
     responses((status = 200, body = Survey, description = "It is whole only if no slot is `unseen`")),
 )]
-async fn flows(State(asker): State<Asker>, search: Body<Search>) -> Answer<Survey> {
+async fn flows(asker: Asker, search: Body<Search>) -> Answer<Survey> {
     let Json(Search { wanted, slots }) = search?;
     survey(&asker, Purpose::Find(wanted), slots).await.map(Json)
 }
@@ -80,6 +79,6 @@ async fn flows(State(asker): State<Asker>, search: Body<Search>) -> Answer<Surve
     post, path = "/v1/audit", request_body = Audit,
     responses((status = 200, body = Survey, description = "It is whole only if no slot is `unseen`")),
 )]
-async fn audit(State(asker): State<Asker>, audit: Body<Audit>) -> Answer<Survey> {
+async fn audit(asker: Asker, audit: Body<Audit>) -> Answer<Survey> {
     survey(&asker, Purpose::CheckPorts, audit?.0.slots).await.map(Json)
 }

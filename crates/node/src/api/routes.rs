@@ -1,7 +1,7 @@
 //! The endpoints. Each turns HTTP into one question for the coordinator's state machine.
 
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, Query};
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -54,7 +54,7 @@ pub fn router(asker: Asker) -> Router {
     post, path = "/v1/init", request_body = Founding, params(Keyed),
     responses((status = 200, body = Status, description = "The log has it")),
 )]
-async fn init(State(asker): State<Asker>, headers: HeaderMap, founding: Body<Founding>) -> Answer<Status> {
+async fn init(asker: Asker, headers: HeaderMap, founding: Body<Founding>) -> Answer<Status> {
     let (key, Json(Founding { config, old_tier, old_timeouts })) = (key(&headers)?, founding?);
     let random @ [_, hash_key @ ..] = [(); 3].map(|()| u64::from_le_bytes(crate::keys::random()));
     config.clone().resolve(hash_key)?;
@@ -70,7 +70,7 @@ async fn init(State(asker): State<Asker>, headers: HeaderMap, founding: Body<Fou
     responses((status = 200, body = Operation, description = "The log has it")),
 )]
 async fn begin(
-    State(asker): State<Asker>,
+    asker: Asker,
     headers: HeaderMap,
     forcing: Result<Query<Forcing>, QueryRejection>,
     goal: Body<Goal>,
@@ -117,10 +117,7 @@ fn key(headers: &HeaderMap) -> Result<Option<String>, Failure> {
     get, path = "/v1/operations/{id}", params(("id" = u64, Path)),
     responses((status = 200, body = Operation, description = "It runs until it has an outcome")),
 )]
-async fn operation(
-    State(asker): State<Asker>,
-    id: Result<Path<OperationId>, PathRejection>,
-) -> Answer<Operation> {
+async fn operation(asker: Asker, id: Result<Path<OperationId>, PathRejection>) -> Answer<Operation> {
     ask!(asker, Request::Operation(id?.0) => Operation).map(Json)
 }
 
@@ -129,7 +126,7 @@ async fn operation(
     post, path = "/v1/plans", request_body = Goal,
     responses((status = 200, body = Plan, description = "The plan, for the load as it is now")),
 )]
-async fn plan(State(asker): State<Asker>, goal: Body<Goal>) -> Answer<Plan> {
+async fn plan(asker: Asker, goal: Body<Goal>) -> Answer<Plan> {
     ask!(asker, Request::DryRun(goal?.0) => Plan).map(Json)
 }
 
@@ -139,25 +136,25 @@ async fn plan(State(asker): State<Asker>, goal: Body<Goal>) -> Answer<Plan> {
     params(Keyed),
     responses((status = 200, body = Operation, description = "What is being stopped. It ends once its open moves have closed")),
 )]
-async fn cancel(State(asker): State<Asker>, headers: HeaderMap) -> Answer<Operation> {
+async fn cancel(asker: Asker, headers: HeaderMap) -> Answer<Operation> {
     ask!(asker, Request::Cancel { key: key(&headers)? } => Operation).map(Json)
 }
 
 /// Show the instances, the switches and the open moves.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status, description = "The leader's view")))]
-async fn status(State(asker): State<Asker>) -> Answer<Status> {
+async fn status(asker: Asker) -> Answer<Status> {
     ask!(asker, Request::Status => Status).map(|status| Json(*status))
 }
 
 /// List recent operations and moves.
 #[utoipa::path(get, path = "/v1/history", responses((status = 200, body = History, description = "Oldest first")))]
-async fn history(State(asker): State<Asker>) -> Answer<History> {
+async fn history(asker: Asker) -> Answer<History> {
     ask!(asker, Request::History => History).map(Json)
 }
 
 /// Read the configuration. It holds the hash key, so this needs the operator's token.
 #[utoipa::path(get, path = "/v1/config", responses((status = 200, body = Object, description = "The file's keys")))]
-async fn config(State(asker): State<Asker>) -> Answer<ConfigFile> {
+async fn config(asker: Asker) -> Answer<ConfigFile> {
     ask!(asker, Request::Config => Config).map(|config| Json(ConfigFile::from(&*config)))
 }
 
@@ -171,7 +168,7 @@ async fn config(State(asker): State<Asker>) -> Answer<ConfigFile> {
     ),
 )]
 async fn configure(
-    State(asker): State<Asker>,
+    asker: Asker,
     headers: HeaderMap,
     change: Body<Reconfiguration>,
 ) -> Result<(StatusCode, Json<ConfigFile>), Failure> {
@@ -191,11 +188,7 @@ async fn configure(
     post, path = "/v1/switches/{id}/forget", params(("id" = u16, Path, maximum = 65535), Keyed),
     responses((status = 200, body = Status, description = "The log has it")),
 )]
-async fn forget(
-    State(asker): State<Asker>,
-    headers: HeaderMap,
-    id: Result<Path<u16>, PathRejection>,
-) -> Answer<Status> {
+async fn forget(asker: Asker, headers: HeaderMap, id: Result<Path<u16>, PathRejection>) -> Answer<Status> {
     ask!(asker, Request::Forget { switch: SwitchId(id?.0), key: key(&headers)? } => Status)
         .map(|status| Json(*status))
 }

@@ -1,14 +1,16 @@
 //! Accepts connections, and bounds what a slow or hostile client can take.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use axum::extract::DefaultBodyLimit;
+use axum::extract::{DefaultBodyLimit, FromRequestParts};
 use axum::http::StatusCode;
+use axum::http::request::Parts;
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
 use axum::{Json, Router};
@@ -27,7 +29,7 @@ use tokio_rustls::TlsAcceptor;
 use super::auth::{self, Tokens};
 use super::failure::Failure;
 use super::{Endpoint, page, relay, routes};
-use crate::keys::{self, Keys, Role};
+use crate::keys::{self, Keys, Role, Token};
 
 /// For each of a handshake, a request's head, and its body.
 pub const READ_PATIENCE: Duration = Duration::from_secs(10);
@@ -38,16 +40,29 @@ pub const MAX_CONNECTIONS: usize = 256;
 /// A request for the state machine. Dropping it unanswered means "ask again".
 pub struct Question {
     pub request: Request,
+    pub shown: Token,
     pub answer: oneshot::Sender<Response>,
 }
 
 #[derive(Clone)]
-pub struct Asker(Arc<dyn Fn(Question) + Send + Sync>);
+pub struct Asker {
+    deliver: Arc<dyn Fn(Question) + Send + Sync>,
+    shown: Token,
+}
+
+/// Each handler asks in the name of its caller, whose token [`auth::check`] has noted.
+impl FromRequestParts<Self> for Asker {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(head: &mut Parts, asker: &Self) -> Result<Self, Infallible> {
+        Ok(Self { shown: head.extensions.get().copied().unwrap_or(asker.shown), ..asker.clone() })
+    }
+}
 
 impl Asker {
     pub async fn ask(&self, request: Request) -> Response {
         let (answer, answered) = oneshot::channel();
-        (self.0)(Question { request, answer });
+        (self.deliver)(Question { request, shown: self.shown, answer });
         answered.await.unwrap_or(Response::NotLeading(None))
     }
 }
@@ -70,7 +85,7 @@ impl Server {
             .with_no_client_auth()
             .with_single_cert(vec![certificate], key)?;
         let endpoints = coordinators.iter().map(|&address| Endpoint::new(address, keys));
-        let router = routes::router(Asker(Arc::new(deliver)))
+        let router = routes::router(Asker { deliver: Arc::new(deliver), shown: Token::Viewer })
             .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .route_layer(from_fn_with_state(endpoints.collect::<Result<Arc<[_]>>>()?, relay::to_leader))
             .route_layer(from_fn_with_state(Arc::new(Tokens::load(keys)?), auth::check))

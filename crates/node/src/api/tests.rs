@@ -20,6 +20,7 @@ struct Rig {
     addresses: Vec<SocketAddr>,
     /// What reached the state machines, in order.
     asked: Arc<Mutex<Vec<(u8, Request)>>>,
+    shown: Arc<Mutex<Vec<Token>>>,
 }
 
 impl Rig {
@@ -29,10 +30,11 @@ impl Rig {
         Keys::generate(keys.path(), &[]).unwrap();
         let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let addresses = listeners.iter().map(|listener| listener.local_addr().unwrap()).collect();
-        let rig = Self { keys, addresses, asked: Arc::default() };
+        let rig = Self { keys, addresses, asked: Arc::default(), shown: Arc::default() };
         for (id, listener) in (0..).zip(listeners) {
-            let asked = rig.asked.clone();
+            let (asked, shown) = (rig.asked.clone(), rig.shown.clone());
             let deliver = move |question: Question| {
+                shown.lock().push(question.shown);
                 let mut asked = asked.lock();
                 question.answer.send(answer(id, asked.len())).ok();
                 asked.push((id, question.request));
@@ -81,6 +83,18 @@ fn a_follower_waits_out_an_election_and_passes_on_one_key() {
     assert_eq!(who, [0, 0, 0, 1, 0, 1]);
     assert!(matches!(&requests[0], Request::Begin { goal: Goal::Scale(5), force: true, key: Some(_) }));
     assert!(requests.iter().all(|request| *request == requests[0]));
+}
+
+#[test]
+fn the_leader_is_told_whose_request_it_is_even_through_a_follower() {
+    let rig = Rig::new(|id, _| match id {
+        0 => Response::NotLeading(Some(CoordinatorId(1))),
+        _ => Response::Rejected("no plan".into()),
+    });
+    for token in [Token::Operator, Token::Viewer] {
+        assert_eq!(rig.send(Method::POST, "/v1/plans", &rig.token(token), r#"{"scale":5}"#).0, 409);
+        assert_eq!(std::mem::take(&mut *rig.shown.lock()), [token; 2]);
+    }
 }
 
 #[test]

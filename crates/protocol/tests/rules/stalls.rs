@@ -20,13 +20,22 @@ struct Bench {
     plan_takes: Duration,
     has_fenced: bool,
     has_given_status: bool,
+    /// The tokens of the requests that the last turn answered, and did not turn away.
+    served: Vec<u64>,
 }
 
 impl Bench {
     fn new() -> Self {
         let tier = Tier::new("");
         let coordinator = Coordinator::new(CoordinatorId(0), 1, tier.now, 0);
-        Self { coordinator, tier, plan_takes: PLAN_TAKES, has_fenced: false, has_given_status: false }
+        Self {
+            coordinator,
+            tier,
+            plan_takes: PLAN_TAKES,
+            has_fenced: false,
+            has_given_status: false,
+            served: Vec::new(),
+        }
     }
 
     /// B is heard, and every switch says that it has lost A.
@@ -53,6 +62,8 @@ impl Bench {
         let out = self.tier.poll(&mut self.coordinator);
         let plans = out.responses.iter().filter(|(_, it)| matches!(it, api::Response::Plan(_))).count();
         self.has_given_status |= out.responses.iter().any(|(_, it)| matches!(it, api::Response::Status(_)));
+        let served = out.responses.iter().filter(|(_, it)| !matches!(it, api::Response::NotLeading(_)));
+        self.served = served.map(|&(token, _)| token).collect();
         self.tier.now = self.tier.now + ms(1) + self.plan_takes * plans as u32;
         let reply = out.log.map(|request| match request {
             Request::Read { .. } => Reply::Read {
@@ -120,13 +131,42 @@ fn wait_beside_viewers(plan_takes: Duration) -> Duration {
 }
 
 /// A command gives up each try after two seconds, and its next try goes to the back of the queue.
-// Known issue: journal/bug-viewer-crowds-operator.md
 #[test]
-#[should_panic(expected = "behind the viewers' plans")]
 fn nor_do_they_keep_a_slow_leader_from_answering_a_command() {
     assert!(wait_beside_viewers(PLAN_TAKES) < ms(2000), "even a quick leader is too late");
     let wait = wait_beside_viewers(PLAN_TAKES * 5);
     assert!(wait < ms(2000), "the status waited {wait:?} behind the viewers' plans");
+}
+
+/// The crowd asks for more than a queue holds, before every turn.
+#[test]
+fn no_crowd_of_viewers_holds_up_an_operator_or_another_kind_of_request() {
+    const OURS: u64 = u64::MAX;
+    let (plan, status) = (api::Request::DryRun(Goal::Rebalance), api::Request::Status);
+    let begin = api::Request::Begin { goal: Goal::Rebalance, force: false, key: None };
+    for (crowd, other) in [(&plan, &status), (&status, &plan)] {
+        for (request, is_viewer) in [(&plan, false), (&status, false), (&begin, false), (other, true)] {
+            let mut bench = Bench { plan_takes: PLAN_TAKES * 5, ..Bench::new() };
+            let turn = |bench: &mut Bench, ours: Option<api::Request>| {
+                bench.hear(&[A, B], &[]);
+                let (coordinator, now) = (&mut bench.coordinator, bench.tier.now);
+                (0..300).for_each(|token| coordinator.handle_viewers_request(now, token, crowd.clone()));
+                match ours {
+                    Some(ours) if is_viewer => coordinator.handle_viewers_request(now, OURS, ours),
+                    Some(ours) => coordinator.handle_request(now, OURS, ours),
+                    None => {}
+                }
+                bench.turn();
+            };
+            (0..100).for_each(|_| turn(&mut bench, None));
+            assert!(!bench.served.is_empty(), "the crowd is not served");
+            let (since, mut ours) = (bench.tier.now, Some(request.clone()));
+            while !bench.served.contains(&OURS) {
+                turn(&mut bench, ours.take());
+                assert!(bench.tier.now - since < ms(1000), "{request:?} waits behind {crowd:?}");
+            }
+        }
+    }
 }
 
 #[test]
