@@ -33,7 +33,7 @@ The API's 256 connections are shared as before: a newcomer closes the oldest, wh
 - `no_crowd_of_viewers_holds_up_an_operator_or_another_kind_of_request` in `crates/protocol/tests/rules/stalls.rs`
 - `the_leader_is_told_whose_request_it_is_even_through_a_follower` in `crates/node/src/api/tests.rs`
 
-The runs with a slowed leader have not been repeated.
+The third run above was repeated once, with a debug build on busy cores, where the leader had 0.04 of a core. Requests waited 0.7 to 2.6 s, a `--dry-run` took 0.8 s, and `ferry scale` completed in 15.3 s.
 
 ## Review
 None yet.
