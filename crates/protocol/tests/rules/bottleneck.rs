@@ -267,10 +267,11 @@ fn gains_on_its_backlog(mut bench: Bench, percent: usize) {
     gains_after_a_cut(bench, percent);
 }
 
-/// For a link that has more packets on their way even at rest.
-fn gains_though_never_empty(mut bench: Bench, percent: usize) {
-    bench.run(ms(100), percent, true);
-    gains_after_a_cut(bench, percent);
+/// With no cut at all, four seconds of traffic leave less than a twentieth of it waiting.
+fn keeps_up(mut bench: Bench, percent: usize) {
+    bench.run(ms(4000), percent, true);
+    let (waiting, accepted) = (bench.waiting(), bench.sum("packets_total"));
+    assert!(waiting < accepted / 20, "the link falls behind: {waiting} of {accepted} wait");
 }
 
 fn gains_after_a_cut(mut bench: Bench, percent: usize) {
@@ -326,21 +327,37 @@ fn so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share() {
 /// Their full queues pass for narrow paths, and pieces would take the room that they have to spare.
 #[test]
 fn so_do_busy_ones_that_must_soon_go_back_to_whole_packets() {
-    for (switches, mtu, megabits, queue_bytes) in [
-        (3, 1500, 100, 6 << 10),
-        (30, 1500, 20, 64 << 10),
-        (30, 8900, 100, 6 << 10),
-        (30, 8900, 100, 32 << 10),
-    ] {
-        gains_though_never_empty(Bench::new(switches, mtu, megabits, queue_bytes), 85);
-    }
+    gains_on_its_backlog(Bench::new(3, 1500, 100, 6 << 10), 85);
+    gains_on_its_backlog(Bench::new(30, 1500, 20, 64 << 10), 85);
+    gains_on_its_backlog(Bench::new(30, 8900, 100, 6 << 10), 85);
+}
+
+/// Its switches are still searching their paths, so it loses a few datagrams even before the cut.
+#[test]
+fn so_does_a_busy_one_with_jumbo_frames_that_has_only_just_started() {
+    let mut bench = Bench::new(30, 8900, 100, 32 << 10);
+    bench.run(ms(100), 85, true);
+    assert!(bench.waiting() < bench.switches.len() as u64, "the link carries this traffic");
+    gains_after_a_cut(bench, 85);
 }
 
 // Known issue: journal/bug-jammed-link.md
 #[test]
 #[should_panic(expected = "the link stays jammed")]
 fn so_does_a_busy_and_slow_one_that_many_switches_share() {
-    gains_though_never_empty(Bench::new(200, 1500, 20, 64 << 10), 85);
+    let mut bench = Bench::new(200, 1500, 20, 64 << 10);
+    // Until its switches' first searches are over, it falls behind with no cut.
+    bench.run(ms(30_000), 0, true);
+    gains_on_its_backlog(bench, 85);
+}
+
+// Known issue: journal/bug-jammed-link.md
+#[test]
+#[should_panic(expected = "the link falls behind")]
+fn a_busy_and_slow_link_with_jumbo_frames_keeps_up_if_nothing_fails() {
+    let mut bench = Bench::new(200, 8900, 20, 64 << 10);
+    bench.run(ms(30_000), 0, true);
+    keeps_up(bench, 85);
 }
 
 /// Its full queue passes for a narrow path, and the switches' searches must not take what room there was.
@@ -556,9 +573,14 @@ fn a_full_link_that_reorders_gains_on_its_backlog() {
     }
 }
 
+#[test]
+fn a_half_used_link_keeps_up_though_every_datagram_is_up_to_30_ms_late() {
+    keeps_up(Bench { jitter: ms(30), ..Bench::new(3, 1500, 100, 150 << 10) }, 50);
+}
+
 // Known issue: journal/bug-reordered-link.md
 #[test]
-#[should_panic(expected = "the link stays jammed")]
-fn so_does_a_half_used_one_whose_every_datagram_is_up_to_40_ms_late() {
-    gains_though_never_empty(Bench { jitter: ms(40), ..Bench::new(3, 1500, 100, 150 << 10) }, 50);
+#[should_panic(expected = "the link falls behind")]
+fn so_does_a_lightly_used_one_with_up_to_40_ms() {
+    keeps_up(Bench { jitter: ms(40), ..Bench::new(3, 1500, 100, 150 << 10) }, 20);
 }

@@ -125,6 +125,13 @@ fn nor_if_the_datagram_that_wakes_the_worker_takes_as_long() {
     abort_from_afar(256, 1600, Some(Rings::PLAIN));
 }
 
+// Known issue: journal/bug-late-abort.md
+#[test]
+#[should_panic(expected = "the move has cost packets")]
+fn nor_at_any_distance_between_those() {
+    abort_from_afar(256, 900, Some(Rings::PLAIN));
+}
+
 /// The hold ends before an abort can arrive, and the destination's link takes over more than `switch_store`.
 #[test]
 fn nor_does_a_move_that_completes_while_its_abort_is_on_the_way() {
