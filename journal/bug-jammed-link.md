@@ -70,7 +70,7 @@ The model ran the four links of up to 100 Mbit/s, with cuts of 450, 500 and 550 
 | 70%, packets of 1,450 bytes, two links | 36 | 6 | 6 |
 | 50%, packets of 8,000 or 64,000 bytes, two links, with and without jitter | 144 | 12 | 10 |
 
-One run of the last kind is newly jammed, in a mix that jammed with jitter already. Some that count as jammed after 4 s are only slow: after 20 s, 200 switches on 20 Mbit/s had gained at 70%, but not at 85%. There, probes of both kinds take 8%, and only 7% is spare.
+One run of the last kind is newly jammed, in a mix that is on the edge. Some that count as jammed after 4 s are only slow: after 20 s, 200 switches on 20 Mbit/s had gained at 70%, but not at 85%. There, probes of both kinds take 8%, and only 7% is spare.
 Tried and left out: smaller least windows changed little, and more patience with a path that had passed for narrow gained 3 runs of 72, but would find a black hole later.
 
 ## Cost
@@ -79,13 +79,13 @@ It made a switch slow to find a black hole, which is [slow-search](bug-slow-sear
 
 ## Tests
 In `crates/protocol/tests/rules/bottleneck.rs`: `a_gigabit_link_with_a_queue_of_a_thousand_packets_recovers_from_a_short_cut` and the tests after it that begin with `so_does`, and `a_link_that_loses_one_datagram_in_a_hundred_still_carries_its_traffic`.
-The 200 switches were tried only in this model. Change 8 has `so_do_busy_ones_that_must_soon_go_back_to_whole_packets`, and 9 has `so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share`. Expected to fail: `so_does_a_busy_and_slow_one_that_many_switches_share`.
+The 200 switches were tried only in this model. Change 8 has `so_do_busy_ones_that_must_soon_go_back_to_whole_packets` and the test after it, and 9 has `so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share`. Expected to fail: `so_does_a_busy_and_slow_one_that_many_switches_share` and `a_busy_and_slow_link_with_jumbo_frames_keeps_up_if_nothing_fails`.
 
 In `make links`: `a_move_does_not_jam_the_link_to_its_destination_for_good` and `nor_does_a_switch_that_stalls_for_a_moment` in `crates/ferry/tests/links.rs`, which are the first reproductions.
 Run again, they lost none of 28,672 and 23,803 packets. The cases `jam:busy`, `jam:jumbo` and `jam:slow` of `tools/promises` hold. All these ran on a debug build.
 
 ## Known issue
-After a cut or a stall, a link from the switches to an instance that is 65% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it with 200 switches on 20 Mbit/s: at 70%, at 65% with jumbo frames, and at 50% with those and packets of 8 KB or more. At 85% it also shows with jumbo frames, if there are 30 switches on 20 Mbit/s or 200 on a faster link. If the path reorders, a queue of 6 KB can jam at 70%, and packets of 8 KB or more can jam a slow link or a queue of 32 KB or less at 50%. With ordinary packets a half-used link always recovered, unless they were overtaken by tens of milliseconds. Give those links that much room, and if one falls behind, lower the traffic to that instance.
+After a cut or a stall, a link from the switches to an instance that is 65% used or more may never catch up, so that the instance's packets come later and later until the switches' stores are full. A model shows it with 200 switches on 20 Mbit/s: at 70%, at 65% with jumbo frames, and at 50% with those and packets of 8 KB or more. From 80% it also shows with jumbo frames, if there are 30 switches on 20 Mbit/s or 200 on a faster link, and from 75% with a queue of 6 KB. With 200 switches on 20 Mbit/s it needs no cut: at 85% soon after they start, and from 75% with jumbo frames. If the path reorders, a queue of 6 KB can jam at 70%, and packets of 8 KB or more can jam a slow link or a queue of 32 KB or less at 50%. With ordinary packets a half-used link always recovered, unless they were overtaken by tens of milliseconds. Give those links that much room, and if one falls behind, lower the traffic to that instance.
 
 ## Review
 An independent review of changes 5 to 7 ran the model with each on and off, and the doubtful mixes with cuts of 8 to 40 lengths. It undid the deeper cut, and gave the early probe its floor of 10 ms.
@@ -107,3 +107,11 @@ On a debug build `make links` passed, as did the real narrow paths, and `jam:bus
 Two independent reviews of the window alone found that a stray loss starved a busy link, which is mended, and that many mixes stayed jammed. A third read the four fixes since. What waits at a worker is still bounded by `move_buffer`, and only a window that losses have cut is paced.
 On the release build, by UDP, 800,000 packets a second on four cores went through three rescales with no violation, three times, with the delays of the code before. One more run, on a swamped host, shed 0.4%. A worker near its capacity was not tried.
 Reasoned, and not shown: a split bundle's last piece is a little shorter than the rest, and vouches for their size. A path whose MTU lies between the two may be found narrow late.
+
+A review of changes 8 and 9 kept both. Of 616 runs, with other loads, cuts and packet sizes, and with far and narrow paths, 80 jammed before and 44 now. Change 8 gains most of that. Each has a test that fails without it.
+
+- **One of those runs is newly jammed,** the same as above: 200 switches, jumbo frames, 20 Mbit/s and packets of 64,000 bytes. After cuts of 15 lengths that mix jammed five times before, and three times now.
+- **A path under 1,500 bytes** is searched later, but its packets go in pieces meanwhile. In 272 runs with three switches they waited about as long as before.
+- **A link can fall behind with no cut,** which the Known issue did not say. That is why new tests had failed the check that a link carries its traffic before the cut, and had left it out. It is as it was before, and presumably the switches' probes do it:
+  200 switches on 20 Mbit/s keep up at 85% if they have been idle for 30 s, and not a second after they start. With jumbo frames they do neither. The check is back, but for one link that has only just started, where it allows a packet for each switch.
+- **A queue of 6 KB still jams** with few switches: at 85% after some cuts, at 80% with packets of 600 bytes, and at 75% with a round trip of 20 ms. The Known issue says so again.

@@ -48,7 +48,7 @@ That still failed with 100 ms or more, because the switch remembered only its la
 
 ## Cost
 A link that has lost many datagrams keeps up to 128 KiB of gaps.
-For some seconds after a path has reordered, a real loss on it is made good up to 25 ms later, and a full queue is noticed as much later. One that is over 25 ms late is sent again, draws one more ack, and may excuse a real loss. A switch remembers each link's last 128 reported gaps.
+For some seconds after a path has reordered, a real loss on it is made good up to 25 ms later, and a full queue is noticed as much later. One that is over 25 ms late is sent again, draws one more ack, and may excuse a real loss.
 A late datagram draws an ack at once. A switch remembers the echoes of each link's last 25 ms. Speed was not measured.
 
 ## Tests
@@ -58,10 +58,10 @@ In `crates/protocol/tests/rules/bottleneck.rs`, with 3, 40 and 200 switches and 
 The rule itself is scripted in `once_a_datagram_has_been_late_a_gap_is_given_twice_as_long_before_it_is_reported_or_passed` in `crates/protocol/tests/rules/packets.rs`. No real processes were run on a path that reorders.
 
 The echo of a late datagram has `so_does_one_whose_datagrams_are_overtaken_by_over_25_ms` and `so_does_one_whose_datagrams_are_overtaken_by_up_to_150_ms` in `crates/sim/tests/races/packets.rs`.
-Expected to fail: `so_does_a_half_used_one_whose_every_datagram_is_up_to_40_ms_late` in `crates/protocol/tests/rules/bottleneck.rs`.
+Expected to fail: `so_does_a_lightly_used_one_with_up_to_40_ms` in `crates/protocol/tests/rules/bottleneck.rs`. With 30 ms the test before it passes.
 
 ## Known issue
-If the network between a switch and an instance often lets datagrams be overtaken by 100 ms or more, a busy link's packets wait up to two and a half times as long as that. If every datagram is up to 40 ms late, even a half-used link with three switches may not catch up after a cut. For some seconds after any reordering, a real loss on that link is also made good up to 25 ms later, which can take a move's pause past 50 ms. Have that network choose paths by flow.
+If the network between a switch and an instance often lets datagrams be overtaken by 100 ms or more, a busy link's packets wait up to two and a half times as long as that. If every datagram is up to 40 ms late, even a link that is a fifth used, with three switches, falls ever further behind, and packets are dropped once a switch's store fills. For some seconds after any reordering, a real loss on that link is also made good up to 25 ms later, which can take a move's pause past 50 ms. Have that network choose paths by flow.
 
 ## Review
 A review of the echo of a late datagram found that a change made with it did harm. A loss then cut the window to what was on its way, which on a nearly idle link took it from 1 MiB to 2.7 KB.
@@ -82,3 +82,5 @@ With this fix alone, the three seeds of `seeds_whose_faults_leave_a_long_backlog
 Another review read the change to the resend, and found no fault: it touches only a bundle whose mark has been echoed, sends it once more at most, and sets no wake-up in the past. To move three seeds among those that must pass loses no strictness.
 It also tried the limit of 25 ms, with one switch of 40 at 100 Mbit/s and three datagrams in ten late. With up to 10, 20, 30 and 40 ms of lateness, the slowest packet took 10 ms, 71 ms, 569 ms and 4.9 s, which was until the reordering ended.
 So the bug is only partly mended. A longer wait was not tried: it would put off the repair of every real loss by as much. The pause of over 50 ms after a second loss is reasoned.
+
+A review of the 4,096 gaps kept them: their test fails with 128. It found that 40 ms of jitter each way needs no cut. On 100 Mbit/s at 20%, a fifth of four seconds' packets still wait, and more later, with 128 gaps as with 4,096. With 30 ms a half-used link keeps up. No fix was tried.

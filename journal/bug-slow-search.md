@@ -46,7 +46,7 @@ A turn that resends or splits looks up the path of each of its datagrams, and a 
 - In `crates/sim/tests/races/paths.rs`: `nor_does_one_that_has_just_lost_a_small_packet` and `nor_does_one_that_has_just_lost_a_large_packet`.
 - Expected to fail: `so_is_one_in_a_tier_of_two_hundred_switches` and `so_is_one_on_a_far_path_with_a_short_queue` in `crates/protocol/tests/rules/bottleneck.rs`.
 
-The far path's test runs 16 seeds. Since change 8 of [jammed-link](bug-jammed-link.md), ten of them wait under 50 ms, and the rest up to 237.
+The far path's test runs 16 seeds, since only some show the bug. Of 40, 17 wait 50 ms or more, and up to 237. Before changes 8 and 9 of [jammed-link](bug-jammed-link.md), 19 did, and up to 268.
 
 Each of the four parts has a test that fails without it. In 1,200 more runs of the model with three switches, no packet waited 40 ms.
 
