@@ -390,3 +390,45 @@ fn a_stream_that_began_in_a_quarantine_is_an_orphan_though_the_frozen_switchs_cl
     script.world.traffic.talk_through(flow, CLIENT, SwitchId(1));
     assert_eq!(script.wait(ms(10)).counter(B, "refused_total"), before + 1, "silently remapped");
 }
+
+/// With true clocks, tenants get ports whose hold-downs have just ended. Their answers come at once, to a switch that has been
+/// frozen for `before` and stays so for `after`.
+fn answer_on_ports_just_reused(before: Duration, after: Duration, moves: bool) {
+    const SLOT: SlotId = SlotId(2047);
+    let mut setup = Setup { threads: vec![1; 2], busy_slots: vec![SLOT], ..Setup::plain(2048) };
+    setup.config.timeouts.port_hold_down = s(50);
+    let script = &mut with_clocks(setup, A, 100);
+    let ask = |script: &mut Script| {
+        let flows: Vec<_> = (0..15).map(|_| script.world.traffic.ask(SLOT, Class::Query)).collect();
+        script.wait(ms(10));
+        assert!(flows.iter().all(|&flow| script.world.traffic.is_answered(flow)));
+        flows
+    };
+    ask(script.wait(s(60)));
+    script.wait(ms(52_100) - before).now(&SWITCHES[..1], Harm::Freeze, before + after);
+    script.world.traffic.switches = vec![SwitchId(1)];
+    let new = ask(script.wait(before));
+    new.iter().for_each(|&flow| script.world.traffic.talk_through(flow, SERVER, SwitchId(0)));
+    if moves {
+        assert_eq!(script.begin(Goal::Drain(InstanceId(0))).wait(ms(900)).serving(), [1]);
+    }
+    script.run_on(after + s(5));
+    let refused = script.counter(if moves { B } else { A }, "refused_total");
+    assert!(refused == 0, "an answer that came at once was refused");
+}
+
+#[test]
+fn an_answer_to_a_port_that_was_just_reused_passes_after_a_silence_of_eight_seconds() {
+    for (before, moves) in [(0, false), (0, true), (7, false), (7, true)] {
+        answer_on_ports_just_reused(s(before), s(8 - before), moves);
+    }
+}
+
+// Known issue: journal/bug-drifting-ages.md
+#[test]
+#[should_panic(expected = "an answer that came at once was refused")]
+fn and_after_a_longer_one() {
+    for (before, after, moves) in [(0, 20, false), (14, 12, false), (14, 3, true)] {
+        answer_on_ports_just_reused(s(before), s(after), moves);
+    }
+}
