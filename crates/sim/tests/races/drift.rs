@@ -432,3 +432,23 @@ fn and_after_a_longer_one() {
         answer_on_ports_just_reused(s(before), s(after), moves);
     }
 }
+
+/// It has another rate for most of the time that B hears it, and is true from when C starts. The switches' clocks are true.
+#[test]
+fn an_answer_passes_though_the_leaders_clock_changes_its_rate() {
+    for percent in [92, 109] {
+        let mut script = Script::silent(Setup::plain(1), 0);
+        script.wait(s(1)).now(&SWITCHES[..1], Harm::Freeze, s(60)).now(&[B], Harm::Crash, ms(10));
+        script.world.traffic.switches = vec![SwitchId(1)];
+        COORDINATORS.iter().for_each(|&site| _ = script.set_clock(site, percent));
+        assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(1)).serving(), [1]);
+        let flow = script.wait(s(15)).world.traffic.ask(SlotId(0), Class::Query);
+        assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
+        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        script.wait(s(30)).now(&[C], Harm::Crash, ms(10));
+        COORDINATORS.iter().for_each(|&site| _ = script.set_clock(site, 100));
+        assert_eq!(script.wait(s(5)).begin(Goal::Drain(InstanceId(1))).wait(s(1)).serving(), [2]);
+        script.run_on(s(10));
+        assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
+    }
+}
