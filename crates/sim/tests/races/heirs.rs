@@ -505,6 +505,34 @@ fn a_switch_that_has_missed_a_move_sends_its_source_nothing_that_is_owed_to_an_h
     }
 }
 
+/// Switch 0 hears nobody while A's slot goes to B, B dies, and the slot is A's again. A releases it to C so long before
+/// the switch hears the workers again, and speaks only of that release.
+fn passes_a_packet_after_a_second_release(before: Duration) -> bool {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let heals_at = script.wait(s(1)).world.now + s(12);
+    script.world.traffic.switches = vec![SwitchId(1)];
+    script.now(&SWITCHES[..1], cut(&COORDINATORS), s(14)).now(&SWITCHES[..1], cut(&[A, B, C]), s(12));
+    assert_eq!(script.begin(Goal::Drain(InstanceId(0))).wait(s(1)).servers(0), [B]);
+    script.now(&[B], Harm::Crash, FOR_GOOD).wait(s(5)).begin(Goal::Fill(InstanceId(0))).wait(s(1));
+    if script.servers(0) != [A] {
+        script.begin(Goal::Drain(InstanceId(2))).wait(s(1));
+    }
+    assert_eq!(script.servers(0), [A]);
+    let flow = script.world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(100)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(heals_at - script.world.now - before).begin(Goal::Drain(InstanceId(0)));
+    script.run_on(s(8));
+    script.counter(SWITCHES[0], "dropped_total") == 0
+}
+
+// Known issue: journal/bug-late-switch-loss.md
+#[test]
+#[should_panic(expected = "a late switch dropped a packet of the heir's live flow")]
+fn a_source_that_releases_a_slot_again_draws_no_packet_that_is_owed_to_an_heir() {
+    let passes = [2000, 500, 400, 300, 200, 100].map(ms).map(passes_a_packet_after_a_second_release);
+    assert!(passes == [true; 6], "a late switch dropped a packet of the heir's live flow: {passes:?}");
+}
+
 /// As the cut ends, A's word of the move is lost, and its answer to the probe is not.
 #[test]
 fn a_switch_that_has_missed_the_sources_word_too_passes_the_packets_of_the_heirs_flows() {
