@@ -73,7 +73,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | Seeds 1900009102 and 1000001971000221 failed in trees that were never committed | Not yet traced. Both passed at 2514181 |
 | Seeds 160000009316400715 and 9417303999 fence a dead worker after 12.7 and 5.6 s, and in 9417502216 a SYN waits 405 ms for an heir | Open: [late-heirs](bug-late-heirs.md), and for the refusals in the first two, [long-quarantine](bug-long-quarantine.md) |
 | In seed 30000000000006138 a packet took 54 ms, at 527733b2 or soon after | Open: [last-voters](bug-last-voters.md). Both switches and every coordinator had crashed. One switch was back 52 ms before the other, and the worker had no lease until then. It passes now, on another course |
-| In seed 9440000078 a UDP packet took 144 ms, at ec3c1677 and b65b4b5a | Open: [late-answer](bug-late-answer.md#two-seeds-with-a-slow-clock). It was kept back for a fenced source, and 6 s took 6.25 by a slow clock. No test is marked for this seed |
+| In seed 9440000078 a UDP packet took 144 ms, at ec3c1677 and b65b4b5a | Open: [late-answer](bug-late-answer.md#two-seeds-with-a-slow-clock). It was kept back for a fenced source, and 6 s took 6.25 by a slow clock. The checker now counts by that clock |
 | In seed 1000001900000736, of the overload sample, a packet took 150 ms at 037f062c | The same. It has passed since, on another course |
 | At 596020bf flows left a dead next hop after just over 1.5 s | Partly mended: [dead-hop](bug-dead-hop.md). The simulator took up to 1.528 s. See [the run](../docs/promises.md#the-last-run) |
 | In that run `ferry scale` lost sight of its operation, beside 250 viewers and with a fifth of the time stolen | Open: [viewer-crowds-operator](bug-viewer-crowds-operator.md). A leader that was slowed on purpose gave the same error |

@@ -55,8 +55,14 @@ impl Stragglers {
 }
 
 impl Checker {
-    /// A next hop has answered this.
-    pub fn note_answer(&mut self, now: Time, Marker { from, via, port, .. }: Marker, sent: Time) {
+    /// A next hop has answered this. Its sender times the wait, and a slow clock makes that longer by `overrun`.
+    pub fn note_answer(
+        &mut self,
+        now: Time,
+        Marker { from, via, port, .. }: Marker,
+        sent: Time,
+        overrun: impl Fn(Duration) -> Duration,
+    ) {
         if usize::from(port) != SCOUT_PORT
             || self.stragglers.called_at.insert((via, from), sent) != Some(sent)
         {
@@ -68,7 +74,7 @@ impl Checker {
                 && since <= sent
                 && now < *until
             {
-                *until = since + LONGEST_STALL;
+                *until = since + LONGEST_STALL + overrun(LONGEST_STALL);
             }
         }
     }
