@@ -545,6 +545,35 @@ fn or_since_one_left_or_was_forgotten() {
     }
 }
 
+/// Both switches have heard that the third has left. Then C restarts, and only one of them hears of that.
+#[test]
+fn or_since_one_left_though_the_others_rosters_differ_in_version() {
+    let script = &mut quiet();
+    script.wait(s(1)).now(&[A], cut(&COORDINATORS), s(600)).world.traffic.switches = vec![SwitchId(1)];
+    script.world.terminate_switch(SwitchId(0), Stop { routed_around_after: ms(10), restart_after: None });
+    script.wait(s(3)).now(&SWITCHES[2..], cut(&COORDINATORS), s(600)).now(&[C], Harm::Crash, ms(10));
+    assert_eq!(refused(script.wait(s(1))), 0, "of 60 new flows");
+}
+
+/// It still answers A, whose table lists it, and has a packet that will wait for good.
+#[test]
+fn or_since_one_was_forgotten_that_runs_on() {
+    let script = &mut quiet();
+    script.wait(s(1)).now(&[A], cut(&COORDINATORS), s(600));
+    script.now(&SWITCHES[..1], cut(&[&COORDINATORS[..], &[B]].concat()), s(600));
+    script.world.traffic.switches = vec![SwitchId(0)];
+    (0..script.world.ledger().table.config.slots).for_each(|slot| {
+        if script.servers(slot) == [B] {
+            script.world.traffic.open(SlotId(slot), true, false);
+        }
+    });
+    script.run_on(s(3));
+    script.request(Request::Forget { switch: SwitchId(0), key: None }).run_on(s(1));
+    assert!(script.world.ledger().table.switch(SwitchId(0)).is_none());
+    script.world.traffic.switches = vec![SwitchId(1)];
+    assert_eq!(refused(script), 0, "of 60 new flows");
+}
+
 /// A hears no leader. Switches 0 and 1 have heard of C's restart and not of the join, so their rosters are newer than A's
 /// table and older than switch 2's. The reply waits for three leases.
 #[test]
