@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferry_sim::fault::{Cue, Harm, Medium, Site, Storm};
 use ferry_sim::traffic::CLIENT;
 use ferry_sim::{Setup, ms};
-use ferry_wire::api::Goal;
+use ferry_wire::api::{Goal, Request};
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
@@ -521,12 +521,39 @@ fn a_rewound_log_is_noticed_by_a_roster_before_it_can_hide_a_switch_that_it_neve
 }
 
 /// Likewise, but A hears neither of those two until the log has passed that roster.
-// Known issue: journal/bug-rewound-log.md
 #[test]
-#[should_panic(expected = "a flow has ended whose packet waits")]
 fn a_rewound_log_hides_no_switch_that_it_never_knew_though_it_has_passed_every_roster() {
     let mut script = with_a_switch_that_remembers_more(true, s(14));
     script.run_on(s(3));
     (0..20).for_each(|_| _ = script.now(&[B], Harm::Crash, ms(10)).run_on(ms(320)));
     assert!(is_kept_for(&mut script, 4), "a flow has ended whose packet waits");
+}
+
+/// Switch 2 dies unheard and is forgotten, so only switch 4 itself knows that it has joined.
+// Known issue: journal/bug-rewound-log.md
+#[test]
+#[should_panic(expected = "a flow has ended whose packet waits")]
+fn a_rewound_log_hides_no_switch_that_alone_remembers_its_join() {
+    let mut script = with_a_switch_that_remembers_more(true, FOR_GOOD);
+    script.now(&SWITCHES[2..], Harm::Crash, FOR_GOOD).run_on(s(6));
+    script.request(Request::Forget { switch: SwitchId(2), key: None }).run_on(s(1));
+    assert!(is_kept_for(&mut script, 4), "a flow has ended whose packet waits");
+}
+
+/// Every old switch remembers more, and the workers hear them again only once switch 3 has joined the rewound log.
+/// To A, that switch has come and been forgotten.
+// Known issue: journal/bug-rewound-log.md
+#[test]
+#[should_panic(expected = "a flow has ended whose packet waits")]
+fn a_rewound_log_hides_no_new_switch_though_all_the_others_remember_more() {
+    let mut script = Script::silent(Setup { idle_switches: 3..5, ..Setup::plain(1) }, 0);
+    let disks = script.wait(s(1)).world.copy_the_disks();
+    script.now(&[A, B], cut(&COORDINATORS), s(1)).now(&[A, B], cut(&SWITCHES), s(10));
+    (0..3).for_each(|_| _ = script.now(&[C], Harm::Crash, ms(10)).run_on(ms(320)));
+    script.now(&SWITCHES, cut(&COORDINATORS), FOR_GOOD).now(&[C], Harm::Crash, FOR_GOOD);
+    script.now(&COORDINATORS, Harm::Crash, ms(100)).world.rewind_the_disks(disks);
+    script.run_on(s(5));
+    script.world.add_switch(SwitchId(3));
+    script.run_on(s(6));
+    assert!(is_kept_for(&mut script, 3), "a flow has ended whose packet waits");
 }

@@ -555,6 +555,18 @@ fn or_since_one_left_though_the_others_rosters_differ_in_version() {
     assert_eq!(refused(script.wait(s(1))), 0, "of 60 new flows");
 }
 
+/// Switch 2's roster goes on listing switch 0, and the leader's log accounts for it.
+#[test]
+fn flows_go_on_ending_under_a_leader_beside_a_switch_that_has_not_heard_of_a_departure() {
+    let script = &mut quiet();
+    script.wait(s(1)).now(&SWITCHES[2..], cut(&COORDINATORS), s(600));
+    script.world.traffic.switches = vec![SwitchId(1)];
+    script.now(&SWITCHES[..1], Harm::Crash, s(600)).wait(s(3));
+    script.request(Request::Forget { switch: SwitchId(0), key: None }).wait(s(1));
+    assert!(script.world.ledger().table.switch(SwitchId(0)).is_none());
+    assert_eq!(refused(script), 0, "of 60 new flows");
+}
+
 /// It still answers A, whose table lists it, and has a packet that will wait for good.
 #[test]
 fn or_since_one_was_forgotten_that_runs_on() {
