@@ -38,6 +38,8 @@ pub struct Asked {
     pub left: Duration,
     /// No leader has renewed it lately.
     pub is_unled: bool,
+    /// It has shown a table that this switch's does not follow from.
+    pub has_diverged: bool,
 }
 
 impl LastVotes {

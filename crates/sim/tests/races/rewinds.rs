@@ -541,10 +541,8 @@ fn a_rewound_log_hides_no_switch_that_alone_remembers_its_join() {
 }
 
 /// Every old switch remembers more, and the workers hear them again only once switch 3 has joined the rewound log.
-/// To A, that switch has come and been forgotten.
-// Known issue: journal/bug-rewound-log.md
+/// By their rosters alone, that switch has come and been forgotten.
 #[test]
-#[should_panic(expected = "a flow has ended whose packet waits")]
 fn a_rewound_log_hides_no_new_switch_though_all_the_others_remember_more() {
     let mut script = Script::silent(Setup { idle_switches: 3..5, ..Setup::plain(1) }, 0);
     let disks = script.wait(s(1)).world.copy_the_disks();
@@ -555,5 +553,7 @@ fn a_rewound_log_hides_no_new_switch_though_all_the_others_remember_more() {
     script.run_on(s(5));
     script.world.add_switch(SwitchId(3));
     script.run_on(s(6));
-    assert!(is_kept_for(&mut script, 3), "a flow has ended whose packet waits");
+    let is_kept = is_kept_for(&mut script, 3);
+    assert_eq!(script.counter(switch(3), "packets_total"), 1);
+    assert!(is_kept, "a flow has ended whose packet waits");
 }
