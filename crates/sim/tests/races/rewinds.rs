@@ -523,10 +523,12 @@ fn a_rewound_log_is_noticed_by_a_roster_before_it_can_hide_a_switch_that_it_neve
 /// Likewise, but A hears neither of those two until the log has passed that roster.
 #[test]
 fn a_rewound_log_hides_no_switch_that_it_never_knew_though_it_has_passed_every_roster() {
-    let mut script = with_a_switch_that_remembers_more(true, s(14));
-    script.run_on(s(3));
-    (0..20).for_each(|_| _ = script.now(&[B], Harm::Crash, ms(10)).run_on(ms(320)));
-    assert!(is_kept_for(&mut script, 4), "a flow has ended whose packet waits");
+    for apart in [s(14), s(16)] {
+        let mut script = with_a_switch_that_remembers_more(true, apart);
+        script.run_on(s(3));
+        (0..20).for_each(|_| _ = script.now(&[B], Harm::Crash, ms(10)).run_on(ms(320)));
+        assert!(is_kept_for(&mut script, 4), "a flow has ended whose packet waits");
+    }
 }
 
 /// Switch 2 dies unheard and is forgotten, so only switch 4 itself knows that it has joined.
