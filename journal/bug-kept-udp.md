@@ -1,6 +1,6 @@
 # kept-udp: one dead switch stops new DNS within minutes
 
-**Partly mended.** The lack of a leader no longer does so, even if the switches change meanwhile, and nor does a switch that gives up joining. A silent switch still does. A roster from before the log was rewound no longer hides a new switch.
+**Partly mended.** The lack of a leader no longer does so, even if the switches change meanwhile, and nor does a switch that gives up joining. A silent switch still does. A roster from before the log was rewound no longer hides a new switch, but for what is listed under [rewound-log](bug-rewound-log.md#known-issue).
 
 ## How it showed
 On the shipped program at its defaults, with one public address, tenants asked one resolver 200 queries a second. One switch of three was killed. The first query was refused after 184 s, and all were by 218 s.
@@ -22,9 +22,11 @@ A spare need not know of a new switch, since whoever gives it a slot tells it. F
 Until then the spare may have been told, wrongly, that there is no other switch. So a newer roster takes effect at once, and one that lacks a voter cancels all that the switches have said of that.
 
 If the log is [rewound](bug-rewound-log.md), the newest roster may be that of a switch which remembers more, and lack a switch that has joined since. The worker took that one for forgotten, and ended flows whose packets waited there.
-Now a leader or a switch shows a roster to be whole only if it lists no switch that the roster lacks. If the worker's own table lists one, a switch must also have come as far as the roster.
+Now a leader or a switch shows a roster to be whole only if it lists no switch that the roster lacks. If the worker's own table lists one, a switch must also have come as far as that table, and have been shown its digest.
+A switch keeps the digests of up to 8,192 versions since its table last came whole, and shows nothing to be whole for a worker whose digest differs.
 When a roster drops a switch, what was shown before counts only as far as that switch had let the watermark come. A worker also reports its roster's version and digest as a landmark, so the coordinators notice the rewind.
 If the new switch has joined by then, that worker keeps its idle flows and processes none of that switch's packets, until the log is restored.
+The log may also pass every old roster first. So a switch whose roster lists one that the newest lacks holds the watermark, until the worker has shown that roster to a leader and been given a lease for it.
 
 A switch that is told to exit as it joins, and gets no answer, **withdraws** its request for the last 0.3 s of its 3 s, and takes no table from then on. It has had no life with that nonce, so it has no packet.
 Every coordinator remembers the nonce, until 17 later processes of that switch have withdrawn too, and beyond that while it is listed. If the log lists it, then or later, that life counts as done, and leaves the voters and the table as any other does.
@@ -75,6 +77,7 @@ A new switch is ready one broadcast of the table later. It is not ready at all w
 until they are forgotten or one of them starts again, where before the new switch took over at once.
 A switch's renewal has two new fields, and an offer one. A roster takes a bit for each id up to the highest, and has a digest. It goes with every lease (the time was not measured).
 Once a switch is unlisted, the flows that it kept end a renewal later. A worker that hears no leader keeps its flows while any switch has yet to hear of that.
+One that hears a leader keeps them for one more report and renewal, for each such roster.
 With ids above about 3,000 that lease no longer fits the narrowest path. It goes in pieces once the path is known to be narrow, and is lost until then, which got a live instance fenced in a race. So such a lease is now sent twice, the second time with no roster.
 To pass a last word on takes two new messages, `Order::Gone` and `News::Gone`. No other layout changes, and a build without them counts them as rejected and keeps its connection (read, and not run).
 While a voter is not listed, the watermark of a worker that hears no leader falls back to the last time that it did, where before it stood still.
@@ -95,6 +98,9 @@ While a voter is not listed, the watermark of a worker that hears no leader fall
 - A rewound log: `a_switch_that_remembers_more_hides_no_new_switch_from_a_worker`, `nor_one_that_only_other_switches_know_of`, `nor_one_that_no_other_switch_knows_of` and
   `a_rewound_log_is_noticed_by_a_roster_before_it_can_hide_a_switch_that_it_never_knew` in `crates/sim/tests/races/rewinds.rs`, and
   `a_leader_that_lists_a_switch_does_not_speak_for_a_roster_that_lacks_it` in `crates/protocol/tests/rules/watermark.rs`.
+- From its review: `a_rewound_log_hides_no_switch_that_it_never_knew_though_it_has_passed_every_roster` and `a_rewound_log_hides_no_new_switch_though_all_the_others_remember_more` in `crates/sim/tests/races/rewinds.rs`, and
+  `or_since_one_left_though_the_others_rosters_differ_in_version`, `or_since_one_was_forgotten_that_runs_on` and
+  `flows_go_on_ending_under_a_leader_beside_a_switch_that_has_not_heard_of_a_departure` in `crates/sim/tests/races/watermark.rs`.
 - The two runs: `but_beside_a_frozen_one_the_same_flows_are_all_live` in `crates/sim/tests/races/watermark.rs`.
 - Expected to fail: `udp_flows_go_on_opening_beside_a_dead_switch` and `or_the_others_and_an_instance_that_serves` in `crates/sim/tests/races/watermark.rs`.
 - Passing it on: `nor_does_one_whose_withdrawal_only_a_follower_hears` in `crates/sim/tests/races/switches.rs` and `a_switch_whose_last_word_only_a_follower_hears_is_taken_out` in `crates/sim/tests/races/switches.rs`.
@@ -137,3 +143,13 @@ a withdrawal listed it, with no threads, and coordinators of this build took ove
 
 A review of the passing on of last words found no way to take out a switch that runs, since a word names a nonce. The tests fail without it. A switch is believed, though: a broken one, or a stolen key, could have another voted out and unlisted (read, and not run).
 A lease without its roster ends no flow whose reply waits in the new switch: `nor_does_a_lease_without_it_end_a_flow_whose_reply_waits_at_the_new_switch` in `crates/sim/tests/races/watermark.rs`. That fails if such a lease says that there is no newcomer.
+
+A review of the rules for a rewound log found three faults. Each is mended, with a race that failed before. The mends have had no second reader.
+
+- With a sound log, a worker that heard no leader kept its flows for good once a switch had left, if the others' rosters differed in version, though each had heard of that. 29 of 60 new flows were refused.
+- If every old switch remembered more, they all bore out a roster that lacked the new one, and a flow ended whose packet waited there.
+- So did one if the log had passed every old roster before the worker heard one.
+
+The last was then tried with the old switch heard at 100 different times. In 160 random runs with a sound log, switches joined, left, restarted and lost the leader, and coordinators crashed and froze. Each ended with one leader, and refused no flow.
+Reading found no false alarm: a roster's landmark is one that its sender's table has had, in the same history. One gap is left by reading. If a worker takes an old roster, and a newer one replaces it before any report has shown it,
+the old one's sender has already let the watermark come as far as its last answer.
