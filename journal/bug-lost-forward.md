@@ -18,6 +18,7 @@ That covers one loss in a hold of the default length. A resend that is lost too 
 ## Cost
 By reasoning, not measured. In a large tier on UDP a source sends up to eight times as many acknowledgements while it holds or forwards. On rings, packets whose flip takes over 42 ms
 are sent again by datagram, though their forward arrived as a rule. The destination drops those as duplicates.
+That has since been measured, and is one reason why [half of the full rate](bug-full-rate.md) fails.
 
 ## Tests
 `a_lost_forward_is_made_good_within_the_bound_in_a_large_tier` in `crates/sim/tests/races/delays.rs` is the first reproduction, with 50, 100 and 200 switches on both transports. It passes.
