@@ -249,10 +249,8 @@ fn an_answer_passes_though_an_earlier_owner_heard_only_the_other_switches() {
     hand_over_from_an_owner_that_never_heard_the_switch(&[]);
 }
 
-/// As in seed 70000509400001482. A has a rate against no clock at all.
-// Known issue: journal/bug-drifting-ages.md
+/// As in seed 70000509400001482. A has a rate against no clock but the leader's.
 #[test]
-#[should_panic(expected = "an answer that came at once was refused")]
 fn and_though_it_heard_no_switch_at_all() {
     hand_over_from_an_owner_that_never_heard_the_switch(&SWITCHES[1..]);
 }
