@@ -26,14 +26,23 @@ So however many viewers' requests wait, an operator's waits only for the write t
 
 ## Cost
 Four queues of 256 may wait, where one did. No format changes. Viewers still take the leader's time, up to eight plans for each write, and a viewer's plan still waits behind other viewers'.
-The API's 256 connections are shared as before: a newcomer closes the oldest, whose command tries again.
+A worker may have two surveys' queries at a time from one coordinator, where it had one.
+The API's 256 connections are still shared. A newcomer closes the oldest that is not an operator's, but a connection counts as an operator's only once its token has been read. So a flood of 256 connections within every handshake still keeps a command out, and needs no token.
 
 ## Tests
 - `nor_do_they_keep_a_slow_leader_from_answering_a_command` in `crates/protocol/tests/rules/stalls.rs`
 - `no_crowd_of_viewers_holds_up_an_operator_or_another_kind_of_request` in `crates/protocol/tests/rules/stalls.rs`
 - `the_leader_is_told_whose_request_it_is_even_through_a_follower` in `crates/node/src/api/tests.rs`
+- `newcomers_do_not_close_a_connection_on_which_an_operator_waits` in `crates/node/src/api/tests.rs`
+- `a_viewers_survey_does_not_take_an_operators_turn` in `crates/node/src/api/tests.rs`
 
 The third run above was repeated once, with a debug build on busy cores, where the leader had 0.04 of a core. Requests waited 0.7 to 2.6 s, a `--dry-run` took 0.8 s, and `ferry scale` completed in 15.3 s.
 
 ## Review
-None yet.
+The review found two more ways to starve an operator, both older than the fix. Each is mended, with a test that failed before.
+- 256 new connections closed the one on which an operator waited for the leader. Up to 128 connections of operators are now spared.
+- Viewers' audits and searches took the one turn that an operator's needed, which then saw no slot. Each token now has its own.
+
+By reading: the token is noted inside the process, and a follower passes on the caller's own, so no viewer can pass for an operator. All changes share one queue, and keep their order.
+A plan or a look may overtake a request that is still unanswered, but is still answered only after a write that began after it came.
+Before a tier is founded there is one queue for all, and what is left in it at the founding, 256 requests at most, is queued once as operators'.

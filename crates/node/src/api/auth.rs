@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use aws_lc_rs::constant_time::verify_slices_are_equal;
@@ -13,6 +14,16 @@ use axum::response::{IntoResponse, Response};
 
 use super::failure::Failure;
 use crate::keys::Token;
+
+/// Who sent a connection's latest request. A follower passes on both tokens' requests over the same connections.
+#[derive(Clone, Default)]
+pub struct Caller(Arc<AtomicBool>);
+
+impl Caller {
+    pub fn is_operator(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
 
 pub struct Tokens {
     operator: String,
@@ -43,7 +54,11 @@ fn open_to_viewers(request: &Request) -> bool {
 }
 
 pub async fn check(State(tokens): State<Arc<Tokens>>, mut request: Request, next: Next) -> Response {
-    match tokens.shown_by(&request) {
+    let shown = tokens.shown_by(&request);
+    if let Some(Caller(is_operator)) = request.extensions().get() {
+        is_operator.store(shown == Some(Token::Operator), Ordering::Relaxed);
+    }
+    match shown {
         Some(token) if token == Token::Operator || open_to_viewers(&request) => {
             request.extensions_mut().insert(token);
             next.run(request).await

@@ -13,7 +13,7 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use ferry_wire::api::{Request, Response};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -21,12 +21,12 @@ use hyper_util::service::TowerToHyperService;
 use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::auth::{self, Tokens};
+use super::auth::{self, Caller, Tokens};
 use super::failure::Failure;
 use super::{Endpoint, page, relay, routes};
 use crate::keys::{self, Keys, Role, Token};
@@ -48,6 +48,7 @@ pub struct Question {
 pub struct Asker {
     deliver: Arc<dyn Fn(Question) + Send + Sync>,
     shown: Token,
+    turns: Arc<[Mutex<()>; 2]>,
 }
 
 /// Each handler asks in the name of its caller, whose token [`auth::check`] has noted.
@@ -60,6 +61,11 @@ impl FromRequestParts<Self> for Asker {
 }
 
 impl Asker {
+    /// Each token's surveys take turns, so that however many are asked for, a worker has two queries at a time at most.
+    pub fn turn(&self) -> &Mutex<()> {
+        &self.turns[usize::from(self.shown == Token::Viewer)]
+    }
+
     pub async fn ask(&self, request: Request) -> Response {
         let (answer, answered) = oneshot::channel();
         (self.deliver)(Question { request, shown: self.shown, answer });
@@ -85,7 +91,8 @@ impl Server {
             .with_no_client_auth()
             .with_single_cert(vec![certificate], key)?;
         let endpoints = coordinators.iter().map(|&address| Endpoint::new(address, keys));
-        let router = routes::router(Asker { deliver: Arc::new(deliver), shown: Token::Viewer })
+        let asker = Asker { deliver: Arc::new(deliver), shown: Token::Viewer, turns: Arc::default() };
+        let router = routes::router(asker)
             .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .route_layer(from_fn_with_state(endpoints.collect::<Result<Arc<[_]>>>()?, relay::to_leader))
             .route_layer(from_fn_with_state(Arc::new(Tokens::load(keys)?), auth::check))
@@ -116,7 +123,7 @@ impl Server {
     }
 
     async fn serve(self, listener: TcpListener) {
-        let mut connections = VecDeque::<JoinHandle<_>>::new();
+        let mut connections = VecDeque::<(JoinHandle<_>, Caller)>::new();
         loop {
             let Ok((stream, _)) = listener.accept().await else {
                 // Out of descriptors, most likely, which takes a while to pass.
@@ -124,23 +131,26 @@ impl Server {
                 continue;
             };
             // Turning newcomers away would let idle connections lock the operator out.
-            connections.retain(|connection| !connection.is_finished());
-            if connections.len() >= MAX_CONNECTIONS
-                && let Some(oldest) = connections.pop_front()
-            {
-                oldest.abort();
+            connections.retain(|(connection, _)| !connection.is_finished());
+            if connections.len() >= MAX_CONNECTIONS {
+                // Operators are spared, but the newer half is left for those who have yet to show a token.
+                let mut older = connections.iter().take(MAX_CONNECTIONS / 2);
+                let oldest = older.position(|(_, caller)| !caller.is_operator()).unwrap_or(0);
+                connections.remove(oldest).inspect(|(connection, _)| connection.abort());
             }
-            connections.push_back(tokio::spawn(converse(stream, self.tls.clone(), self.router.clone())));
+            let caller = Caller::default();
+            let talk = converse(stream, self.tls.clone(), self.router.clone(), caller.clone());
+            connections.push_back((tokio::spawn(talk), caller));
         }
     }
 }
 
-async fn converse(stream: TcpStream, tls: TlsAcceptor, router: Router) -> Result<()> {
+async fn converse(stream: TcpStream, tls: TlsAcceptor, router: Router, caller: Caller) -> Result<()> {
     stream.set_nodelay(true)?;
     if timeout(READ_PATIENCE, page::is_plain_and_local(&stream)).await?? {
         return speak_http(stream, router.layer(from_fn(page::allow_only_the_page))).await;
     }
-    speak_http(timeout(READ_PATIENCE, tls.accept(stream)).await??, router).await
+    speak_http(timeout(READ_PATIENCE, tls.accept(stream)).await??, router.layer(Extension(caller))).await
 }
 
 async fn speak_http(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) -> Result<()> {

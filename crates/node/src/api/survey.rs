@@ -11,7 +11,6 @@ use ferry_wire::survey::{Answer, Conflict, FoundFlow, Purpose, Query, Sight, Sur
 use ferry_wire::table::Version;
 use ferry_wire::view::SlotMap;
 use ferry_wire::{Owner, SlotId};
-use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -21,9 +20,6 @@ use super::server::Asker;
 /// After this a survey says what is left. With its last queries, it stays within a client's patience.
 const SURVEY_TIME: Duration = Duration::from_millis(1200);
 const QUERY_PATIENCE: Duration = Duration::from_millis(300);
-
-/// Surveys take turns, so that however many are asked for, a worker has one query at a time.
-static TURN: Mutex<()> = Mutex::const_new(());
 
 /// What each worker that answered takes for its own, and the version of its table.
 type Claims = BTreeMap<Owner, (Version, BTreeSet<SlotId>)>;
@@ -42,7 +38,7 @@ pub async fn survey(
     slots: Option<BTreeSet<SlotId>>,
 ) -> Result<Survey, Failure> {
     let deadline = Instant::now() + SURVEY_TIME;
-    let turn = timeout_at(deadline, TURN.lock()).await;
+    let turn = timeout_at(deadline, asker.turn().lock()).await;
     let before = asker.slot_map().await?;
     let asked = |slot: &SlotId| slots.as_ref().is_none_or(|slots| slots.contains(slot));
     let slots: Vec<_> = (0..before.slots.len() as u32).map(SlotId).filter(asked).collect();

@@ -2,7 +2,8 @@
 
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
 
 use ferry_wire::api::{Goal, History, Request, Response};
 use ferry_wire::survey::{Answer, Conflict, Sight};
@@ -201,6 +202,63 @@ fn idle_and_babbling_connections_lock_nobody_out() {
     }
     // Less than it takes for the crowd to time out.
     rig.client(rig.token(Token::Viewer)).with_patience(server::READ_PATIENCE / 2).history().unwrap();
+}
+
+/// One coordinator, whose questions the test answers when it likes.
+struct SlowLeader {
+    keys: TempDir,
+    address: SocketAddr,
+    questions: mpsc::Receiver<Question>,
+}
+
+impl SlowLeader {
+    fn new() -> Self {
+        let keys = tempfile::tempdir().unwrap();
+        Keys::generate(keys.path(), &[]).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, (deliver, questions)) = (listener.local_addr().unwrap(), mpsc::channel());
+        let server = Server::new(keys.path(), &[address], move |question| _ = deliver.send(question));
+        server.unwrap().spawn(listener).unwrap();
+        Self { keys, address, questions }
+    }
+
+    /// Sends a request once. Returns its first question, and the thread that learns whether it was answered.
+    fn post(&self, token: Token, path: &str, body: &'static str) -> (Question, JoinHandle<bool>) {
+        let request = Endpoint::new(self.address, self.keys.path()).unwrap().request(Method::POST, path);
+        let request = request.bearer_auth(token.load(self.keys.path()).unwrap());
+        let request = request.header("content-type", "application/json").body(body);
+        let send = || crate::one_thread_runtime().unwrap().block_on(async { request.send().await.is_ok() });
+        let caller = std::thread::spawn(send);
+        (self.questions.recv().unwrap(), caller)
+    }
+}
+
+#[test]
+fn newcomers_do_not_close_a_connection_on_which_an_operator_waits() {
+    let leader = SlowLeader::new();
+    let (question, caller) = leader.post(Token::Operator, "/v1/plans", r#"{"scale":5}"#);
+    let newcomer = |_| {
+        let mut stream = TcpStream::connect(leader.address).unwrap();
+        stream.write_all(b"GET /icon.svg HTTP/1.1\r\n\r\n").unwrap();
+        stream.peek(&mut [0]).unwrap();
+        stream
+    };
+    let _crowd: Vec<_> = (0..server::MAX_CONNECTIONS + 10).map(newcomer).collect();
+    _ = question.answer.send(Response::Rejected("no plan".into()));
+    assert!(caller.join().unwrap(), "the operator's connection was closed");
+}
+
+#[test]
+fn a_viewers_survey_does_not_take_an_operators_turn() {
+    let leader = SlowLeader::new();
+    let _stuck = leader.post(Token::Viewer, "/v1/audit", "{}");
+    let (first, caller) = leader.post(Token::Operator, "/v1/audit", "{}");
+    let workers = vec![Owner { worker: WorkerId(1), incarnation: Incarnation(1) }];
+    _ = first.answer.send(Response::Slots(SlotMap { version: 1, workers, slots: vec![], foreign: vec![] }));
+    // A survey that got no turn answers at once, and asks nothing more.
+    while leader.questions.recv_timeout(Duration::from_millis(10)).is_err() {
+        assert!(!caller.is_finished(), "the operator's audit asked no worker");
+    }
 }
 
 #[test]
