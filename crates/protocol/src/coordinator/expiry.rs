@@ -48,6 +48,11 @@ impl Expiry {
         self.renewed_at.insert(of, now);
     }
 
+    /// Whether this coordinator has renewed a lease so lately that it cannot expire within half a lease.
+    pub fn has_just_renewed(&self, now: Time, owner: Owner, ledger: &Ledger) -> bool {
+        self.renewed_at.get(&owner).is_some_and(|&at| now - at < ledger.pace().silence())
+    }
+
     /// It goes by the table and not by the records, since a coordinator that starts from a snapshot has not seen those.
     fn follow_heirs(&mut self, now: Time, ledger: &Ledger) {
         if self.newest.0 != ledger.placed {

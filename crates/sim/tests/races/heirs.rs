@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::{Cue, Harm, Medium, Severs, Site, Storm};
+use ferry_sim::fault::{Cue, Harm, Medium, Severs, Site, Storm, Way};
 use ferry_sim::traffic::SERVER;
-use ferry_sim::{Detail, Dice, Rings, Setup, Transcript, Violation, ms, us};
+use ferry_sim::{Detail, Dice, Rings, Setup, Transcript, Violation, World, ms, us};
 use ferry_wire::api::{Goal, Outcome};
 use ferry_wire::table::Table;
 use ferry_wire::{InstanceId, SlotId, SwitchId};
@@ -923,6 +923,46 @@ fn so_does_one_that_starts_just_before_the_heir_does() {
             "a table drew an heir's packet: {dead_for:?}"
         );
     }
+}
+
+/// Switch 0 hears nobody, and misses the move to a new life of B's. That has an heir, and no lease, by when it redirects the switch.
+#[test]
+fn a_fenced_workers_redirect_draws_no_packet_that_is_owed_to_its_heir() {
+    let mut script = Script::silent(Setup { threads: vec![1; 2], ..Setup::plain(1) }, 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    script.now(&SWITCHES[..1], cut(&[&COORDINATORS[..], &[A]].concat()), FOR_GOOD);
+    script.now(&SWITCHES[..1], cut(&[B]), s(10)).now(&[B], Harm::Crash, ms(100)).wait(s(2));
+    assert_eq!(script.begin(Goal::Drain(InstanceId(0))).wait(s(3)).servers(0), [B]);
+    script.now(&[B], cut(&[&COORDINATORS[..], &SWITCHES[1..], &[A]].concat()), FOR_GOOD);
+    assert_eq!(script.wait(s(4)).servers(0), [A]);
+    let flow = script.world.traffic.open(SlotId(0), true, true);
+    let passed = |script: &Script| script.counter(A, "packets_total") - script.counter(A, "refused_total");
+    let before = passed(script.wait(ms(5)));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(s(3)).world.heal(None);
+    assert_eq!(passed(script.wait(s(5))), before + 1, "a redirect drew an heir's packet");
+}
+
+/// A has long been deaf, so nobody renews it. Too few switches say so as the first slots are due: switch 2 is not heard, and
+/// switch 0 has just started. That one then hears neither the coordinators nor B.
+#[test]
+fn a_switch_that_starts_as_the_slots_are_first_dealt_out_passes_the_packets_of_an_heirs_flows() {
+    let setup = Setup { rings: on_rings().then_some(Rings::PLAIN), ..Setup::plain(1) };
+    let mut script = Script { world: World::new(setup, Dice::new(0), Detail::Steps), stream: None };
+    script.wait(s(3)).world.traffic.switches = vec![SwitchId(1)];
+    let others = [&COORDINATORS[..], &SWITCHES[..]].concat();
+    script.now(&[A], Harm::Cut { others, way: Way::In, severs: STALLS }, FOR_GOOD);
+    script.now(&SWITCHES[2..], mute(&COORDINATORS, STALLS), ms(6200));
+    script.now(&SWITCHES[..1], Harm::Crash, s(6)).wait(ms(6100));
+    script.begin(Goal::Scale(1));
+    assert!(
+        (0..500).any(|_| script.wait(ms(10)).world.ledger().table.slots[0].epoch == Table::FIRST_EPOCH),
+        "{}",
+        script.world.transcript
+    );
+    script.wait(ms(5));
+    script.now(&[&COORDINATORS[..], &[B, C]].concat(), mute(&SWITCHES[..1], BREAKS), FOR_GOOD);
+    assert!(switch_0_passes_the_heirs_first_packet(script), "a first owner drew its heir's packet");
 }
 
 /// Only switch 0 renews A for a while, so its lease nears its end or lapses, and its last acks are no sign of life.
