@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use ferry_wire::datagram::{Header, Redirect};
 use ferry_wire::table::{Placement, Table, Version};
-use ferry_wire::{Peer, SlotId, SwitchId, Time};
+use ferry_wire::{Epoch, Peer, SlotId, SwitchId, Time};
 
 use super::redirects::SLOTS_PER_DATAGRAM;
 use crate::Datagrams;
@@ -26,8 +26,9 @@ const UNLISTED: Version = Version::MAX;
 
 #[derive(Default)]
 pub struct Releases {
-    /// This worker's latest of each slot.
-    of: BTreeMap<SlotId, Release>,
+    /// This worker's latest of each slot, in each of two lineages. A switch that has missed the earlier has missed an heir,
+    /// and must be told though the later is too young for that.
+    of: BTreeMap<(SlotId, Epoch), Release>,
     /// A table of this version has them all.
     all_listed_in: Version,
     /// The version of each switch's table at its last renewal.
@@ -50,13 +51,17 @@ impl Releases {
     pub fn note(&mut self, now: Time, slot: SlotId, to: Placement, table: &Table) {
         self.count = self.count.saturating_add(1);
         let address = address_of(to, table);
-        self.of.insert(slot, Release { number: self.count, at: now, to, address, listed_in: UNLISTED });
+        let release = Release { number: self.count, at: now, to, address, listed_in: UNLISTED };
+        self.of.insert((slot, to.lineage), release);
+        if let Some((&oldest, _)) = self.of.range((slot, Epoch(0))..(slot, to.lineage)).nth_back(1) {
+            self.of.remove(&oldest);
+        }
         self.all_listed_in = UNLISTED;
     }
 
     pub fn follow(&mut self, table: &Table) {
         if self.all_listed_in == UNLISTED {
-            let list = |(slot, release): (&SlotId, &mut Release)| {
+            let list = |((slot, _), release): (&(SlotId, Epoch), &mut Release)| {
                 if table.slots[slot.index()].epoch >= release.to.epoch {
                     release.listed_in = release.listed_in.min(table.version);
                 }
@@ -98,7 +103,7 @@ impl Releases {
         }
         let is_missed = |it: &Release| it.listed_in > has && now - it.at >= pace.flip_takes;
         let mut news = Vec::new();
-        for (&slot, release) in self.of.iter().filter(|(_, release)| is_missed(release)) {
+        for (&(slot, _), release) in self.of.iter().filter(|(_, release)| is_missed(release)) {
             // The slot may have gone further. A fenced owner has no address.
             let listed = table.slots[slot.index()];
             // Within a round of leases the switch may only have yet to show the flip.

@@ -519,6 +519,42 @@ fn a_switch_whose_source_has_missed_the_flip_too_passes_the_packets_of_the_heirs
     pass_a_packet_after_a_move_and_a_death(script, cut(&[B, C]), Duration::ZERO, 0);
 }
 
+/// Switch 0 hears nobody while A's slot goes to B, B dies, and A inherits. The slot may go to C and back.
+/// A passes it on to C just before that switch hears the workers again.
+fn passes_a_packet_after_a_later_release(goes_and_returns: bool, heals_after: Duration) -> bool {
+    let until_served_by = |script: &mut Script, server| {
+        assert!((0..8000).any(|_| script.wait(ms(1)).servers(0) == [server]), "{}", script.world.transcript);
+    };
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    script.now(&SWITCHES[..1], cut(&COORDINATORS), FOR_GOOD).now(&SWITCHES[..1], cut(&[A, B, C]), s(8));
+    let cut_ends = script.world.now + s(8);
+    until_served_by(script.begin(Goal::Drain(InstanceId(0))), B);
+    until_served_by(script.wait(s(1)).now(&[B], Harm::Crash, FOR_GOOD), A);
+    let flow = script.wait(ms(5)).world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(10)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    if goes_and_returns {
+        until_served_by(script.wait(s(1)).begin(Goal::Drain(InstanceId(0))), C);
+        until_served_by(script.wait(s(1)).begin(Goal::Drain(InstanceId(2))), A);
+    }
+    let left = cut_ends - script.world.now;
+    until_served_by(script.wait(left - heals_after).begin(Goal::Drain(InstanceId(0))), C);
+    let passes = script.wait(s(3)).counter(SWITCHES[0], "dropped_total") == 0;
+    if passes {
+        script.end();
+    }
+    passes
+}
+
+/// As in seed 30000000000710176.
+#[test]
+fn a_later_release_does_not_hide_from_a_switch_that_the_slot_has_had_an_heir() {
+    let cases = [false, true].into_iter().flat_map(|it| (0..30).map(move |at| (it, ms(20) * at)));
+    let losses =
+        Vec::from_iter(cases.filter(|&(it, after)| !passes_a_packet_after_a_later_release(it, after)));
+    assert!(losses.is_empty(), "a late switch dropped a packet of the heir's live flow: {losses:?}");
+}
+
 /// The heir opens a connection as it begins, and its server writes by way of switch 0, whose troubles then end.
 fn passes_the_first_packet_of_the_heir_of_b(script: &mut Script) -> bool {
     let heir = (0..8000)
