@@ -525,9 +525,7 @@ fn passes_a_packet_after_a_second_release(before: Duration) -> bool {
     script.counter(SWITCHES[0], "dropped_total") == 0
 }
 
-// Known issue: journal/bug-late-switch-loss.md
 #[test]
-#[should_panic(expected = "a late switch dropped a packet of the heir's live flow")]
 fn a_source_that_releases_a_slot_again_draws_no_packet_that_is_owed_to_an_heir() {
     let passes = [2000, 500, 400, 300, 200, 100].map(ms).map(passes_a_packet_after_a_second_release);
     assert!(passes == [true; 6], "a late switch dropped a packet of the heir's live flow: {passes:?}");
@@ -547,9 +545,20 @@ fn a_switch_whose_source_has_missed_the_flip_too_passes_the_packets_of_the_heirs
     pass_a_packet_after_a_move_and_a_death(script, cut(&[B, C]), Duration::ZERO, 0);
 }
 
-/// Switch 0 hears nobody while A's slot goes to B, B dies, and A inherits. The slot may go to C and back.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Twist {
+    None,
+    /// The slot first goes to C and back.
+    RoundTrip,
+    /// A never sees the flip.
+    Unseen,
+    /// Half of the switch's datagrams are lost.
+    Lossy,
+}
+
+/// Switch 0 hears nobody while A's slot goes to B, B dies, and A inherits.
 /// A passes it on to C just before that switch hears the workers again.
-fn passes_a_packet_after_a_later_release(goes_and_returns: bool, heals_after: Duration) -> bool {
+fn passes_a_packet_after_a_later_release(twist: Twist, heals_after: Duration) -> bool {
     let until_served_by = |script: &mut Script, server| {
         assert!((0..8000).any(|_| script.wait(ms(1)).servers(0) == [server]), "{}", script.world.transcript);
     };
@@ -561,12 +570,19 @@ fn passes_a_packet_after_a_later_release(goes_and_returns: bool, heals_after: Du
     until_served_by(script.wait(s(1)).now(&[B], Harm::Crash, FOR_GOOD), A);
     let flow = script.wait(ms(5)).world.traffic.open(SlotId(0), true, true);
     script.wait(ms(10)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    if goes_and_returns {
+    if twist == Twist::RoundTrip {
         until_served_by(script.wait(s(1)).begin(Goal::Drain(InstanceId(0))), C);
         until_served_by(script.wait(s(1)).begin(Goal::Drain(InstanceId(2))), A);
     }
     let left = cut_ends - script.world.now;
-    until_served_by(script.wait(left - heals_after).begin(Goal::Drain(InstanceId(0))), C);
+    script.wait(left - heals_after);
+    if twist == Twist::Unseen {
+        script.at(Cue::Released, A, cut(&COORDINATORS), FOR_GOOD);
+    } else if twist == Twist::Lossy {
+        let storm = Storm { lost_percent: 50, ..Storm::default() };
+        script.now(&SWITCHES[..1], Harm::Storm(Medium::Datagrams, storm), s(2));
+    }
+    until_served_by(script.begin(Goal::Drain(InstanceId(0))), C);
     let passes = script.wait(s(3)).counter(SWITCHES[0], "dropped_total") == 0;
     if passes {
         script.end();
@@ -577,7 +593,8 @@ fn passes_a_packet_after_a_later_release(goes_and_returns: bool, heals_after: Du
 /// As in seed 30000000000710176.
 #[test]
 fn a_later_release_does_not_hide_from_a_switch_that_the_slot_has_had_an_heir() {
-    let cases = [false, true].into_iter().flat_map(|it| (0..30).map(move |at| (it, ms(20) * at)));
+    let twists = [Twist::None, Twist::RoundTrip, Twist::Unseen, Twist::Lossy];
+    let cases = twists.into_iter().flat_map(|it| (0..30).map(move |at| (it, ms(20) * at)));
     let losses =
         Vec::from_iter(cases.filter(|&(it, after)| !passes_a_packet_after_a_later_release(it, after)));
     assert!(losses.is_empty(), "a late switch dropped a packet of the heir's live flow: {losses:?}");
