@@ -371,3 +371,12 @@ And a seed that is expected to fail could hide an earlier failure of a lesser ki
 
 Another reader found that none of the four lets an old failure pass. No test plants a defect that only these catch. Three excuses are still wider than the promises, by reading. A doubt covers a connection's packets from its very beginning.
 A refusal of a dead owner's packet cannot be told from one of its heir's, so it can hide one loss in that flow. And one worker's far path to a next hop excuses any source's wait for it.
+
+## Two losses at a2a8ebea
+
+Both seeds have long faults, and lost UDP packets as a switch woke from one. Both are cases of [late-switch-loss](bug-late-switch-loss.md) that have since been mended.
+
+| seed | cause |
+| --- | --- |
+| 30000000000711270 | A later release hid an heir. A's slot went to B, B died, and A inherited, but its word of that was lost. It released the slot again, and the log was down, so the flip was late. The switch was told only of that release, sent A its packets under the old lineage, and then dropped them. |
+| 30000000000722405 | A new link trusted its owner. The switch woke to an heir's word that was 15 s old, and sent to that dead worker for half a lease. So it could not give those packets to the slot's real owner. |

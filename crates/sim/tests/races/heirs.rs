@@ -928,6 +928,24 @@ fn the_last_acks_of_an_owner_whose_clock_is_slow_draw_no_packet_that_is_owed_to_
     assert!(lost.is_empty(), "the last acks drew an heir's packet: {lost:?}");
 }
 
+/// As in seed 30000000000722405. While switch 0 is frozen a new life of B's inherits, says so, and dies. The switch wakes to
+/// that word, and hears neither the coordinators nor the next heir.
+#[test]
+fn a_dead_heirs_word_that_has_lain_unread_draws_no_packet_that_is_owed_to_the_next() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    script.now(&SWITCHES[..1], cut(&[&COORDINATORS[..], &[C]].concat()), FOR_GOOD);
+    script.now(&SWITCHES[..1], Harm::Freeze, s(14)).now(&[B], Harm::Crash, ms(100)).wait(s(3));
+    assert_eq!(script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(5)).servers(0), [B]);
+    assert_eq!(script.now(&[B], Harm::Crash, FOR_GOOD).wait(s(5)).servers(0), [C]);
+    let flow = script.world.traffic.open(SlotId(0), true, true);
+    let passed = |script: &Script| script.counter(C, "packets_total") - script.counter(C, "refused_total");
+    let before = passed(script.wait(ms(1100)));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(s(1)).world.heal(None);
+    assert_eq!(passed(script.wait(s(5))), before + 1, "a dead heir's word drew the next one's packet");
+}
+
 /// Switch 0 starts again, and stalls for so long with its first table unread. A dies meanwhile. What A sends the switch takes
 /// so `long`, and the switch hears nothing more from the coordinators or from B. Returns whether it passes B's first packet.
 fn a_new_switch_passes_an_heirs_first_packet(stall: Duration, long: Duration) -> bool {
