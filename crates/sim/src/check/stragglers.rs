@@ -19,7 +19,7 @@ use crate::ms;
 /// Half a second, and the time between repeats of a marker, by a slow clock.
 const LONGEST_WAIT: Duration = ms(550);
 /// For a next hop that has answered both echoes of a call from the move's destination, sent since the wait began.
-const LONGEST_STALL: Duration = ms(6100);
+const LONGEST_STALL: Duration = ms(6000);
 const LONGEST_REPEAT: Duration = ms(110);
 
 #[derive(Default)]

@@ -339,7 +339,7 @@ fn a_stream_that_began_in_a_quarantine_is_an_orphan_though_its_slot_moves_to_a_s
 }
 
 impl Script {
-    fn set_clock(&mut self, site: Site, percent: u64) -> &mut Self {
+    pub fn set_clock(&mut self, site: Site, percent: u64) -> &mut Self {
         let node = self.world.nodes.iter_mut().find(|node| site == node.id.into()).unwrap();
         node.process.as_mut().unwrap().clock.set_rate(self.world.now, percent);
         self
