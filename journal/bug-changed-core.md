@@ -54,7 +54,7 @@ If an instance listens on an IPv6 address, its loopback is down, or `net.core.tx
 An independent review looked for a return of forged-icmp or squatted-ports, and found none: two floods of ICMP errors lost no packet. The test of two transmit queues passed twice, and the sockets' own tests twenty times on a busy machine. A second one only read the look at the core, and found nothing: what it refuses is queued in order, and tried again.
 
 A third attacked the confining. The thread put back only the cores that it had been shown, so each change of its cpuset could take some away for good. That was reasoned and is mended, with no real cpuset to try it on.
-The test that is expected to fail did so only on a kernel that picks again, since a loopback that has been up keeps its routes. It now takes loopback's address away. The new tests fail without the fix.
+The test that is expected to fail did so only on a kernel that picks again, since a loopback that has been up keeps its routes. It now takes loopback's address away, and a second reader saw it fail for the right reason, with nine packets in each queue. The new tests fail without the fix.
 If the kernel refuses to confine the thread, it only looks at its core, as before. A shared socket then waits to empty too (both by reading).
 
 `make links` passed. Its tiers are on loopback, where sockets stay connected, so it was also run with none connected. Nothing was lost or reordered, but `a_move_with_many_next_hops_keeps_its_bound` missed its 50 ms on a swamped machine.

@@ -71,7 +71,7 @@ And `a_source_resumes_unless_its_destination_agrees_to_keep_back`, `a_worker_rep
 `stalled-path` and `far-path:past-the-deadline` of `tools/promises` hold on the shipped program.
 
 ## Known issue
-A move can reorder packets at a next hop whose path from the old instance stalls for over 6 s, or when over 64 MiB have had to wait for it. Half a second is enough if that next hop does not answer the new instance meanwhile, or if the old one dies, freezes or is cut off from the new one within that time. So it can at one that answers no echo, or had fallen silent before a quiet flow's move, if the two instances' paths to it differ by more than `timing.hold_deadline`.
+A move can reorder packets at a next hop whose path from the old instance stalls for over 6 s, as the faster of the two instances' clocks counts, or when over 64 MiB have had to wait for it. Half a second is enough if that next hop does not answer the new instance meanwhile, or if the old one dies, freezes or is cut off from the new one within that time. So it can at one that answers no echo, or had fallen silent before a quiet flow's move, if the two instances' paths to it differ by more than `timing.hold_deadline`.
 The operation then says that the move went unconfirmed, and names the next hop. Let every next hop answer ICMP echoes promptly: the packets for one that is late wait for it, by up to 6 s in each move.
 
 ## Review
