@@ -600,6 +600,70 @@ fn a_later_release_does_not_hide_from_a_switch_that_the_slot_has_had_an_heir() {
     assert!(losses.is_empty(), "a late switch dropped a packet of the heir's live flow: {losses:?}");
 }
 
+/// Slot 0's owner is drained (`m`), or killed and restarted (`k`). Returns the next.
+fn change_owner(script: &mut Script, step: char) -> Site {
+    let owner = script.servers(0)[0];
+    let instance = [A, B, C].iter().position(|&it| it == owner).unwrap();
+    match step {
+        'm' => script.begin(Goal::Drain(InstanceId(instance as u16))),
+        _ => script.now(&[owner], Harm::Crash, s(3)),
+    };
+    (0..8000)
+        .find_map(|_| script.wait(ms(1)).servers(0).into_iter().find(|&it| it != owner))
+        .expect("the slot has no new owner")
+}
+
+/// Switch 0 has `seen` some changes of owner, and hears nobody during those that it has `missed`. They bring the slot back
+/// to the owner that it knows, which passes it on just before that switch hears the workers again.
+fn passes_packets_after(
+    slots: u32,
+    [seen, missed]: [&str; 2],
+    lost_percent: u8,
+    heals_after: Duration,
+) -> bool {
+    let mut script = Script::silent(Setup::plain(slots), 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    for step in seen.chars() {
+        change_owner(&mut script, step);
+        script.wait(s(2));
+    }
+    let lasts = s(5) * missed.len() as u32 + s(2);
+    script.now(&SWITCHES[..1], cut(&COORDINATORS), FOR_GOOD).now(&SWITCHES[..1], cut(&[A, B, C]), lasts);
+    let (known, cut_ends) = (script.servers(0), script.world.now + lasts);
+    for step in missed.chars() {
+        change_owner(&mut script, step);
+        script.wait(ms(1200));
+    }
+    assert_eq!(script.servers(0), known);
+    let left = cut_ends - script.world.now;
+    let flow = script.wait(left - s(1)).world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(10)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    let storm = Harm::Storm(Medium::Datagrams, Storm { lost_percent, ..Storm::default() });
+    let owner = change_owner(script.wait(ms(990) - heals_after).now(&SWITCHES[..1], storm, s(2)), 'm');
+    let before = script.wait(s(4)).counter(owner, "packets_total");
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    assert!(script.wait(ms(20)).counter(owner, "packets_total") > before, "the link is stalled");
+    let passes = script.counter(SWITCHES[0], "dropped_total") == 0;
+    if passes {
+        script.end();
+    }
+    passes
+}
+
+/// Two deaths in a row, and a third tenure of which the switch knows the first or the second.
+#[test]
+fn a_later_release_hides_no_heir_however_many_the_slot_has_had() {
+    let mut losses = Vec::new();
+    for history in [["m", "mkk"], ["", "mkmk"], ["mk", "mk"], ["mk", "mkmk"]] {
+        for (slots, lost_percent) in [(1, 0), (1, 50), (100, 0), (100, 50)] {
+            let is_lost = |&after: &Duration| !passes_packets_after(slots, history, lost_percent, after);
+            let afters = (0..10).map(|at| ms(20) * at).filter(is_lost);
+            losses.extend(afters.map(|after| (history, slots, lost_percent, after)));
+        }
+    }
+    assert!(losses.is_empty(), "a late switch dropped a packet of the heir's live flow: {losses:?}");
+}
+
 /// The heir opens a connection as it begins, and its server writes by way of switch 0, whose troubles then end.
 fn passes_the_first_packet_of_the_heir_of_b(script: &mut Script) -> bool {
     let heir = (0..8000)
