@@ -28,7 +28,8 @@ fn the_rules_fire_when_they_should() {
 
 #[test]
 fn prometheus_scrapes_a_tier_and_sees_what_happens_to_it() {
-    let scene = Scene::new("local.workers = 2");
+    // The load is of DNS flows. They must still be open when their ports are counted, however late that is.
+    let scene = Scene::new("local.workers = 2\ntimeouts.dns_ntp = '600s'");
     let (config, address) = (scene.folder.prometheus(), format!("{}:9090", scene.layout.host));
     output(Command::new("promtool").args(["check", "config"]).arg(&config));
     let mut command = Command::new("prometheus");
