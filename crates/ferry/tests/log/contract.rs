@@ -27,7 +27,8 @@ async fn reads_give_what_writes_stored() {
     let mut ask = async |request| settle(&mut store, request).await;
 
     assert_eq!(ask(Request::Read { after: 0 }).await, read(0, None, &[]));
-    assert_eq!(ask(append(2, None)).await, Reply::Conflict { head: Head::default() });
+    // A write that was sent twice may come again at any time. So the head that this one expects must never be the log's.
+    assert_eq!(ask(append(7, None)).await, Reply::Conflict { head: Head::default() });
     for index in 1..=3 {
         assert_eq!(ask(append(index, None)).await, Reply::Written);
     }
@@ -49,6 +50,14 @@ async fn reads_give_what_writes_stored() {
     let beat = Request::Write { expect: head(5), head: beaten, batch: None, snapshot: None };
     assert_eq!(ask(beat).await, Reply::Written);
     assert_eq!(ask(append(6, None)).await, Reply::Conflict { head: beaten });
+}
+
+#[tokio::test]
+async fn an_empty_log_refuses_the_second_batch() {
+    let members = Members::start();
+    let mut store = members.store();
+    assert_eq!(settle(&mut store, append(2, None)).await, Reply::Conflict { head: Head::default() });
+    assert_eq!(settle(&mut store, Request::Read { after: 0 }).await, read(0, None, &[]));
 }
 
 #[tokio::test]
