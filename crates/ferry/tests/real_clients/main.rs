@@ -77,7 +77,7 @@ fn read_whole_captures(dir: &Path) -> Capture {
     capture
 }
 
-/// When its time is up iperf3 closes its streams unread, and the hosts reset those themselves. It would
+/// When it is stopped iperf3 closes its streams unread, and the hosts reset those themselves. It would
 /// have failed on an earlier reset, and one from the tier would be a packet that only came out.
 fn nothing_was_reset(capture: &Capture) {
     let of_iperf3 = |flow: &Flow| IPERF3_PORTS.contains(&flow.from.1) || IPERF3_PORTS.contains(&flow.to.1);
