@@ -27,7 +27,7 @@ So however many viewers' requests wait, an operator's waits only for the write t
 ## Cost
 Four queues of 256 may wait, where one did. No format changes. Viewers still take the leader's time, up to eight plans for each write, and a viewer's plan still waits behind other viewers'.
 A worker may have two surveys' queries at a time from one coordinator, where it had one.
-The API's 256 connections are still shared. A newcomer closes the oldest that is not an operator's, but a connection counts as an operator's only once its token has been read. So a flood of 256 connections within every handshake still keeps a command out, and needs no token.
+The API's 256 connections are still shared. A newcomer closes the oldest that is not an operator's, but a connection counts as an operator's only once its token has been read. So a flood of 256 connections within every handshake still keeps a command out, and needs no token: [crowded-handshake](bug-crowded-handshake.md).
 
 ## Tests
 - `nor_do_they_keep_a_slow_leader_from_answering_a_command` in `crates/protocol/tests/rules/stalls.rs`

@@ -1,7 +1,7 @@
 //! Real servers and clients, with a closure in place of the coordinator's state machine.
 
 use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
@@ -233,19 +233,55 @@ impl SlowLeader {
     }
 }
 
+/// A connection with no token, which the server has accepted.
+fn newcomer(address: SocketAddr) -> TcpStream {
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.write_all(b"GET /icon.svg HTTP/1.1\r\n\r\n").unwrap();
+    stream.peek(&mut [0]).unwrap();
+    stream
+}
+
 #[test]
 fn newcomers_do_not_close_a_connection_on_which_an_operator_waits() {
     let leader = SlowLeader::new();
     let (question, caller) = leader.post(Token::Operator, "/v1/plans", r#"{"scale":5}"#);
-    let newcomer = |_| {
-        let mut stream = TcpStream::connect(leader.address).unwrap();
-        stream.write_all(b"GET /icon.svg HTTP/1.1\r\n\r\n").unwrap();
-        stream.peek(&mut [0]).unwrap();
-        stream
-    };
-    let _crowd: Vec<_> = (0..server::MAX_CONNECTIONS + 10).map(newcomer).collect();
+    let _crowd: Vec<_> = (0..server::MAX_CONNECTIONS + 10).map(|_| newcomer(leader.address)).collect();
     _ = question.answer.send(Response::Rejected("no plan".into()));
     assert!(caller.join().unwrap(), "the operator's connection was closed");
+}
+
+/// The operator's token is on its way while so many others connect, who have none.
+fn an_operator_is_answered_though_its_handshake_is_overtaken_by(newcomers: usize) -> bool {
+    let rig = Rig::new(no_history);
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = Endpoint::new(relay.local_addr().unwrap(), rig.keys.path()).unwrap();
+    let request = endpoint.request(Method::GET, "/v1/history").bearer_auth(rig.token(Token::Operator));
+    let send = async { request.send().await.is_ok_and(|response| response.status().is_success()) };
+    let caller = std::thread::spawn(|| crate::one_thread_runtime().unwrap().block_on(send));
+
+    let (near, far) = (relay.accept().unwrap().0, TcpStream::connect(rig.addresses[0]).unwrap());
+    let _crowd: Vec<_> = (0..newcomers).map(|_| newcomer(rig.addresses[0])).collect();
+    for (from, to) in [(&near, &far), (&far, &near)] {
+        let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+        std::thread::spawn(move || {
+            _ = std::io::copy(&mut from, &mut to);
+            _ = to.shutdown(Shutdown::Write);
+        });
+    }
+    caller.join().unwrap()
+}
+
+#[test]
+fn a_few_newcomers_do_not_close_an_operators_connection_during_its_handshake() {
+    assert!(an_operator_is_answered_though_its_handshake_is_overtaken_by(3));
+}
+
+// Known issue: journal/bug-crowded-handshake.md
+#[test]
+#[should_panic(expected = "closed before its token was read")]
+fn nor_does_a_flood_of_them() {
+    let is_answered = an_operator_is_answered_though_its_handshake_is_overtaken_by(server::MAX_CONNECTIONS);
+    assert!(is_answered, "the operator's connection was closed before its token was read");
 }
 
 #[test]

@@ -993,6 +993,40 @@ fn a_switch_that_starts_as_the_slots_are_first_dealt_out_passes_the_packets_of_a
     assert!(switch_0_passes_the_heirs_first_packet(script), "a first owner drew its heir's packet");
 }
 
+/// Switch 0 hears no coordinator, nor these workers, from before the slots are first dealt out. A has a connection by way
+/// of switch 1, whose server writes by way of switch 0. Then all heals.
+fn a_switch_that_missed_the_first_deal_passes_a_packet(unheard: &[Site]) -> bool {
+    let setup = Setup { rings: on_rings().then_some(Rings::PLAIN), ..Setup::plain(1) };
+    let mut script = Script { world: World::new(setup, Dice::new(0), Detail::Steps), stream: None };
+    script.wait(s(3)).world.traffic.switches = vec![SwitchId(1)];
+    script.now(&[&COORDINATORS[..], unheard].concat(), mute(&SWITCHES[..1], BREAKS), FOR_GOOD);
+    assert_eq!(script.begin(Goal::Scale(1)).wait(s(2)).servers(0), [A]);
+    let flow = script.world.traffic.open(SlotId(0), true, true);
+    let before = script.wait(ms(50)).counter(A, "packets_total");
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script.wait(ms(50)).world.heal(None);
+    let passed = script.wait(s(5)).counter(A, "packets_total") - before;
+    assert_eq!(script.counter(SWITCHES[0], "packets_total"), passed, "an accepted packet was lost");
+    assert_eq!(script.counter(SWITCHES[0], "dropped_total"), 1 - passed);
+    script.end();
+    passed == 1
+}
+
+#[test]
+fn a_switch_that_has_missed_the_first_deal_asks_the_owners_for_their_slots() {
+    assert!(a_switch_that_missed_the_first_deal_passes_a_packet(&[]));
+}
+
+// Known issue: journal/bug-missed-deal.md
+#[test]
+#[should_panic(expected = "a live flow's packet was turned away")]
+fn one_that_does_not_hear_the_owner_either_keeps_its_packets() {
+    assert!(
+        a_switch_that_missed_the_first_deal_passes_a_packet(&[A]),
+        "a live flow's packet was turned away"
+    );
+}
+
 /// Only switch 0 renews A for a while, so its lease nears its end or lapses, and its last acks are no sign of life.
 #[test]
 fn a_link_goes_on_once_a_lease_that_was_running_out_is_renewed() {
