@@ -39,4 +39,4 @@ a last packet is sent on each link and awaited in the file. None of 1,200 captur
 
 On a swamped machine the upkeep outlasted the clients, which ran for twelve seconds, and the test failed for that alone. They now run until the tier has settled
 and ping has had its 2,400 answers. nginx follows each file with more until then, and iperf3 and ping are interrupted. An interrupted iperf3 exchanges no results,
-so its server must have heard of the end instead, on the same idle connection. With 21 s added to the upkeep, the old script failed and the new one passed.
+so its server must have heard of the end instead, on the same idle connection. The TCP server is stopped meanwhile: in 2 runs of 8 it met its streams' resets first, and gave up. With 21 s added to the upkeep, the old script failed and the new one passed.
