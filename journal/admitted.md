@@ -79,6 +79,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | In that run `ferry scale` lost sight of its operation, beside 250 viewers and with a fifth of the time stolen | Open: [viewer-crowds-operator](bug-viewer-crowds-operator.md). A leader that was slowed on purpose gave the same error |
 | At a2a8ebea `full-link` delayed a packet beside the full link by 28 ms, where it allows 20 | Not yet traced. It fits [core-wait](bug-core-wait.md), but no waits were measured |
 | On a swamped machine, at idle priority, the cell `source-freeze-granted` of the matrix lost 1,035 packets, with seed 1 | The switches shed 1,131 just then, which fits [stall-sheds](bug-stall-sheds.md) |
+| With six copies at once on a busy machine, at idle priority, the real clients' upkeep lost 40 packets of three connections, 2 s after its last move | Not traced, since no counters were kept. The UDP flow's delay rose to 130 ms just before its 60 ms of losses, and then fell, which fits [stall-sheds](bug-stall-sheds.md) |
 | A slot that fills half a store within one hold never moves | Open: [heavy-slot](bug-heavy-slot.md) |
 | A restarted switch waits for a leader | Open: [leaderless-switch](bug-leaderless-switch.md) |
 | An instance that reaches no switch can be filled | Mended: [blind-fill](bug-blind-fill.md) |
