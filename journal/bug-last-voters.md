@@ -61,9 +61,10 @@ Expected to fail:
 
 - `traffic_goes_on_if_most_switches_are_stopped_while_the_log_is_lost` in `crates/sim/tests/races/switches.rs`
 - `traffic_returns_after_a_long_cut_from_switches_that_were_stopped_with_no_leader` in `crates/sim/tests/races/switches.rs`
+- `traffic_goes_on_if_one_switch_is_stopped_with_no_leader_and_another_crashes_for_a_moment` in `crates/sim/tests/races/switches.rs`
 
 ## Known issue
-While no coordinator leads, a switch that has had SIGTERM stays if its vote is needed. If half of the switches or more end all the same, all traffic stops, also through the switches that still run, until one leads again. That happens if a supervisor kills them, as the systemd unit does after five minutes, if the log is lost, or if for five leases they hear no instance that has a lease. If they were killed, or the next leader did not hear them go, it can stay stopped until they are back or forgotten. Stop no switch during an outage of the log.
+While no coordinator leads, a switch that has had SIGTERM stays if its vote is needed. If half of the switches or more end all the same, all traffic stops, also through the switches that still run, until one leads again. That happens if they crash, though they start again at once, if a supervisor kills them, as the systemd unit does after five minutes, if the log is lost, or if for five leases they hear no instance that has a lease. If they were killed, or the next leader did not hear them go, it can stay stopped until they are back or forgotten. Stop no switch during an outage of the log.
 
 ## Review
 Two ways were found in which a switch did not exit.
