@@ -80,6 +80,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | At 596020bf flows left a dead next hop after just over 1.5 s | Partly mended: [dead-hop](bug-dead-hop.md). The simulator took up to 1.528 s. See [the run](../docs/promises.md#the-last-run) |
 | In that run `ferry scale` lost sight of its operation, beside 250 viewers and with a fifth of the time stolen | Open: [viewer-crowds-operator](bug-viewer-crowds-operator.md). A leader that was slowed on purpose gave the same error |
 | At a2a8ebea `full-link` delayed a packet beside the full link by 28 ms, where it allows 20 | Not yet traced. It fits [core-wait](bug-core-wait.md), but no waits were measured |
+| At 8d7f6535, beside builds and other tests, `a_sample_of_the_fault_matrix_passes` delayed packets by 64 and 53 ms in two cells, each 0.3 s into a scale | Not yet traced, as its reports were not kept. It fits [core-wait](bug-core-wait.md). The first 3 s of one cell then ran 28 times on that product's successor and 28 on a2a8ebea, side by side and under load: the longest delays were 32 and 34 ms. The test is unchanged |
 | On a swamped machine, at idle priority, the cell `source-freeze-granted` of the matrix lost 1,035 packets, with seed 1 | The switches shed 1,131 just then, which fits [stall-sheds](bug-stall-sheds.md) |
 | With six copies at once on a busy machine, at idle priority, the real clients' upkeep lost 40 packets of three connections, 2 s after its last move | Not traced, since no counters were kept. The UDP flow's delay rose to 130 ms just before its 60 ms of losses, and then fell, which fits [stall-sheds](bug-stall-sheds.md) |
 | A slot that fills half a store within one hold never moves | Open: [heavy-slot](bug-heavy-slot.md) |
