@@ -8,6 +8,7 @@ Row D69 of [the promises](../docs/promises.md) says that the runbook's upgrade w
 
 ## Cause
 A build speaks one format on the wire, and this one's is not that of 2514181.
+Nor is it that of a2a8ebea. Format 6 gave [a roster its digest](bug-kept-udp.md#cost), [the hand-over a roster](bug-outlived-switch.md#cost), and [a leader's renewal a reading of its clock](bug-drifting-ages.md#cost). The log's layout is that of formats 4 and 5, whose backups it restores.
 
 ## Fix
 None was tried. The new program refuses such a roll, and the runbook has another way, which ends every connection. To keep them, a build would have to speak the last format too, until every node was new.

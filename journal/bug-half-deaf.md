@@ -11,7 +11,7 @@ A worker tells the switches that it is leased while its lease holds and *any* re
 They go on renewing it until the fence, since its requests arrive. So the wait for its lease to expire, 2.2 s, begins only then.
 
 ## Fix
-Nobody renews a lease that has lapsed while its holder says that their answers do not arrive. A switch answers with no vote, and the leader with a refusal. So the wait for the expiry runs beside that for the fence.
+Nobody renews a lease that has lapsed while its holder says that their answers do not arrive. A switch answers with no vote, and the leader with a refusal, once it has answered such a report in vain. So the wait for the expiry runs beside that for the fence.
 A worker that such an answer does reach asks again at once, and is renewed. No wait is shorter: each still counts from the last renewal that was given.
 
 Another was tried first, and left out. If only renewals that make a lease count as fresh, such a worker is fenced as soon as one that hears nothing, so a cut that it now survives would end its flows. Open flows come before the five seconds.

@@ -18,7 +18,7 @@ The switches now say that too. A new switch gets its first table only once anoth
 The request that hurried the leader at the end of a quarantine is deleted.
 
 A switch sends its **roster** with each lease: one bit for each switch that it lists. The worker goes by the newest roster that it has had, so it needs no leader to learn that one has come or gone.
-A spare need not know of a new switch, since whoever gives it a slot tells it. For a move, the source's roster is in the offer.
+A spare need not know of a new switch, since whoever gives it a slot tells it. For a move, the source's roster is in the offer and the hand-over.
 Until then the spare may have been told, wrongly, that there is no other switch. So a newer roster takes effect at once, and one that lacks a voter cancels all that the switches have said of that.
 
 If the log is [rewound](bug-rewound-log.md), the newest roster may be that of a switch which remembers more, and lack a switch that has joined since. The worker took that one for forgotten, and ended flows whose packets waited there.
@@ -71,15 +71,15 @@ If a voter that comes back waited as a newcomer does, an old id would no longer 
 as it told the switches could leave no majority in either set, and so stop all traffic. If such a voter were not listed again until it had lost its vote, it could carry nothing while the voters cannot change.
 
 ## Cost
-A switch that is told to exit as it joins waits 2.7 s for its table, and not 3. A withdrawal is a request to join with no threads, so no layout changes. A leader of an earlier build takes it for one more request, which replaces no life, and may leave the switch listed as before.
-Under such a leader, a switch that would have got its table in the last 0.3 s now stays listed too, until it starts again or is forgotten.
+A switch that is told to exit as it joins waits 2.7 s for its table, and not 3. A withdrawal is a request to join with no threads, so it changed no layout.
 A new switch is ready one broadcast of the table later. It is not ready at all while the leader is out of touch with every other switch and with any one worker that serves. If those switches are dead, the tier carries nothing
 until they are forgotten or one of them starts again, where before the new switch took over at once.
-A switch's renewal has two new fields, and an offer one. A roster takes a bit for each id up to the highest, and has a digest. It goes with every lease (the time was not measured).
+A switch's renewal has two new fields, and an offer one. A roster takes a bit for each id up to the highest. It goes with every lease (the time was not measured).
+Its digest changed its layout, and is one reason for format 6, to which [no upgrade keeps connections](bug-format-upgrade.md). A switch and a worker each keep up to 8,192 digests.
 Once a switch is unlisted, the flows that it kept end a renewal later. A worker that hears no leader keeps its flows while any switch has yet to hear of that.
 One that hears a leader keeps them for one more report and renewal, for each such roster.
 With ids above about 3,000 that lease no longer fits the narrowest path. It goes in pieces once the path is known to be narrow, and is lost until then, which got a live instance fenced in a race. So such a lease is now sent twice, the second time with no roster.
-To pass a last word on takes two new messages, `Order::Gone` and `News::Gone`. No other layout changes, and a build without them counts them as rejected and keeps its connection (read, and not run).
+To pass a last word on takes two new messages, `Order::Gone` and `News::Gone`.
 While a voter is not listed, the watermark of a worker that hears no leader falls back to the last time that it did, where before it stood still.
 
 ## Tests

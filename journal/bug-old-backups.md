@@ -10,7 +10,7 @@ systemd would have killed it. No error named a format.
 A build read one format alone, and nothing pinned its bytes. Nothing compared formats before an upgrade began.
 
 ## Fix
-- A restore reads formats 1 to 3, whose layouts are frozen in `coordinator/backup/old`. 2 and 3 differ only in messages.
+- A restore reads formats 1 to 3, whose layouts are frozen in `coordinator/backup/old`. 2 and 3 differ only in messages. It reads 4 and 5 too, whose log is laid out as today's.
 - An old log is replayed by today's rules, which may count the table's versions otherwise, and a worker's life is named for one. So old records are matched to lives by the worker's name.
 - `tools/pin-format` makes golden backups. Those of formats 1, 2 and 3 came from the programs of ea7ab77, 04d2d65 and 2514181. A test fails if today's layout changes.
 - `ferry roll` refuses a tier of another format before it drains anything, and the runbook asks it before the new program is installed anywhere. Nodes, coordinators and

@@ -10,7 +10,7 @@ The watermark stops waiting for a life of a switch once that is unlisted, or the
 
 ## Fix
 The watermark remembers which lives it has given up on, and the worker processes no packet of those, whatever its age. A source moves a slot's cursors past them, so a destination that has heard nothing of it drops them too.
-Of a switch that a worker has never known, it processes and forwards only lives that are later than its roster. The source's roster goes with the offer and the hand-over, and the destination gives up on the lives that it lacks.
+Of a switch that a worker has never known, it processes and forwards only lives that are later than its roster. The source's roster goes with the offer and the hand-over, and the destination gives up on the lives that the roster lacks.
 
 A worker could hold its watermark back for the packets that it has. That was not built. It would need the drop as well, for those that are in a socket or at another worker, and it could not save those behind a gap that the dead switch will never fill.
 
@@ -18,7 +18,7 @@ A worker could hold its watermark back for the packets that it has. That was not
 Those packets are [lost with their switch](bug-dead-switch.md), though their flows may have lived. A switch that leaves in time has none, since it is unlisted only once its store is empty.
 One that is forgotten while it runs, against the runbook, passes nothing until it has joined again.
 A slot's pre-copy has a cursor for every switch, and not only for those that have sent it a packet. Each run of packets takes one more comparison. Neither was measured.
-The hand-over's layout changed. It is longer by a few bytes, and a bit for each id of a switch.
+The hand-over's layout changed, which is one reason for format 6, to which [no upgrade keeps connections](bug-format-upgrade.md). It is longer by a roster: a dozen bytes or so, and a bit for each id of a switch.
 
 ## Tests
 In `crates/protocol/tests/rules/watermark.rs`:
