@@ -63,7 +63,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | Under faults packets may wait over 50 ms, and a rescale may be rolled back | Not a bug on the fault's own path: promise 4 allows it. Open for other paths: [backlog-delays-others](bug-backlog-delays-others.md) |
 | `a_move_with_many_next_hops_keeps_its_bound` of `make links` fails now and then, with 50 to 86 ms, three times on idle cores | Not yet traced in full. [A fourth cause](bug-many-hops.md#the-fourth-cause) was mended, and it then passed three times in three. But at 6c20f9a1 it [failed twice in nine](bug-many-hops.md#review), with 55 and 50 ms |
 | The case `evening` took 17.3 s to scale at 3545aa52, where it had taken 1.5, and lost 176 of 52,800 packets | Not yet traced. The switches shed and their sockets overflowed, which fits [crowded-rescale](bug-crowded-rescale.md). See [the run](../docs/promises.md#the-last-run) |
-| In an audit of 30 minutes at 6c20f9a1, heirs came 5.5 to 5.7 s after a one-way cut of 3.5 s began | Open: [half-deaf](bug-half-deaf.md) |
+| In an audit of 30 minutes at 6c20f9a1, heirs came 5.5 to 5.7 s after a one-way cut of 3.5 s began | Mended: [half-deaf](bug-half-deaf.md) |
 | In an audit with seed 435957, the log gave no reply for 11.5 s after its partitions had healed | Mended: [log-backoff](bug-log-backoff.md) |
 | In that run a switch's backlog took 1.75 and 0.75 s to leave by a narrow path, and a burst took 58 ms with no fault on its way | Mended: [stale-pace](bug-stale-pace.md) |
 | In the one on UDP, packets took 58 ms just after long freezes | Open: [backlog-delays-others](bug-backlog-delays-others.md) and [moved-backlog](bug-moved-backlog.md) |
@@ -78,7 +78,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | In seed 9440000078 a UDP packet took 144 ms, at ec3c1677 and b65b4b5a | Open: [late-answer](bug-late-answer.md#two-seeds-with-a-slow-clock). It was kept back for a fenced source, and 6 s took 6.25 by a slow clock. The checker now counts by that clock |
 | In seed 1000001900000736, of the overload sample, a packet took 150 ms at 037f062c | The same. It has passed since, on another course |
 | At 596020bf flows left a dead next hop after just over 1.5 s | Partly mended: [dead-hop](bug-dead-hop.md). The simulator took up to 1.528 s. See [the run](../docs/promises.md#the-last-run) |
-| In that run `ferry scale` lost sight of its operation, beside 250 viewers and with a fifth of the time stolen | Open: [viewer-crowds-operator](bug-viewer-crowds-operator.md). A leader that was slowed on purpose gave the same error |
+| In that run `ferry scale` lost sight of its operation, beside 250 viewers and with a fifth of the time stolen | Mended: [viewer-crowds-operator](bug-viewer-crowds-operator.md). A leader that was slowed on purpose gave the same error |
 | At a2a8ebea `full-link` delayed a packet beside the full link by 28 ms, where it allows 20 | Not yet traced. It fits [core-wait](bug-core-wait.md), but no waits were measured |
 | At 8d7f6535, beside builds and other tests, `a_sample_of_the_fault_matrix_passes` delayed packets by 64 and 53 ms in two cells, each 0.3 s into a scale | Not yet traced, as its reports were not kept. It fits [core-wait](bug-core-wait.md). The first 3 s of one cell then ran 28 times on that product's successor and 28 on a2a8ebea, side by side and under load: the longest delays were 32 and 34 ms. The test is unchanged |
 | On a swamped machine, at idle priority, the cell `source-freeze-granted` of the matrix lost 1,035 packets, with seed 1 | The switches shed 1,131 just then, which fits [stall-sheds](bug-stall-sheds.md) |
