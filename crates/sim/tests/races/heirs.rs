@@ -1017,6 +1017,37 @@ fn a_switch_that_has_missed_the_first_deal_asks_the_owners_for_their_slots() {
     assert!(a_switch_that_missed_the_first_deal_passes_a_packet(&[]));
 }
 
+/// Switch 0 never hears of the deal or of what follows, so it has all its routes from the workers.
+#[test]
+fn and_follows_them_to_their_next_owners() {
+    let changes: [fn(&mut Script); 3] = [
+        |script| _ = script.begin(Goal::Drain(InstanceId(0))),
+        |script| _ = script.now(&[A], Harm::Crash, ms(100)),
+        |script| _ = script.now(&[A], cut(&[&COORDINATORS[..], &SWITCHES[1..], &[B, C]].concat()), FOR_GOOD),
+    ];
+    for (case, change) in changes.into_iter().enumerate() {
+        for after in [100, 250, 500, 1000].map(ms) {
+            let setup = Setup { rings: on_rings().then_some(Rings::PLAIN), ..Setup::plain(1) };
+            let mut script = Script { world: World::new(setup, Dice::new(0), Detail::Steps), stream: None };
+            script.wait(s(3)).world.traffic.switches = vec![SwitchId(1)];
+            script.now(&COORDINATORS, mute(&SWITCHES[..1], BREAKS), FOR_GOOD);
+            assert_eq!(script.begin(Goal::Scale(1)).wait(after).servers(0), [A]);
+            change(&mut script);
+            let owner = script.wait(s(8)).servers(0)[0];
+            let flow = script.world.traffic.open(SlotId(0), true, true);
+            let passed = |script: &Script| {
+                script.counter(owner, "packets_total") - script.counter(owner, "refused_total")
+            };
+            let before = passed(script.wait(ms(50)));
+            script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+            assert_eq!(passed(script.wait(ms(200))), before + 1, "case {case}, after {after:?}");
+            script.world.heal(None);
+            script.wait(s(5));
+            script.end();
+        }
+    }
+}
+
 // Known issue: journal/bug-missed-deal.md
 #[test]
 #[should_panic(expected = "a live flow's packet was turned away")]
