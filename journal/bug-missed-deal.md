@@ -19,10 +19,13 @@ No format changes. Such a switch still drops a slot's packets until the owner ha
 
 ## Tests
 - `a_switch_that_has_missed_the_first_deal_asks_the_owners_for_their_slots` in `crates/sim/tests/races/heirs.rs`
+- `and_follows_them_to_their_next_owners` in `crates/sim/tests/races/heirs.rs`
 - `one_that_does_not_hear_the_owner_either_keeps_its_packets` in `crates/sim/tests/races/heirs.rs`, expected to fail
 
 ## Known issue
 If a switch is cut off from the coordinators before a tier's slots are first dealt out, it drops the packets for each instance that it has not heard since, where it would otherwise keep them. It has not accepted them, and counts them as `no_owner`, but stays ready if it hears another instance. Route traffic to a new or restored tier only once every switch's `table_version` is the leader's.
 
 ## Review
-None yet.
+The first test fails without the fix. In 120 scripted runs the owner then crashed, restarted, was drained, was fenced alive or shared its slots out, and the switch's route was right each time. Twelve such runs are now a test, which passes without the fix too. 1,800 fresh seeds pass.
+By reading, the fix only asks more often: a worker redirects only while it has a lease, once for each request for one, and a switch takes only a later epoch.
+Reasoned, not shown: if the log is [rewound](bug-rewound-log.md) to before the first deal and deals again, such a switch keeps the first deal's routes, and its table shows no conflict.
