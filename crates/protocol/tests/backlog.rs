@@ -230,6 +230,29 @@ fn a_word_that_has_waited_for_a_frozen_switch_sheds_nothing() {
     assert_eq!([1, 174].map(|frozen_ms| sheds_after_a_freeze(frozen_ms, 0)), [true, false]);
 }
 
+/// The switch is no longer late when it reads the ack, and its link has not been silent: it had nothing to wait for.
+#[test]
+fn a_word_that_is_read_just_after_a_freeze_sheds_nothing_either() {
+    let shed = [1, 174].map(|frozen_ms| {
+        let mut bench = Bench::new();
+        for (after_ms, word) in [(0, None), (frozen_ms, admit(0.1))] {
+            bench.now = bench.now + after_ms * MS;
+            bench.offer(1);
+            bench.switch.poll(bench.now, &mut bench.out);
+            for ((worker, _), datagram) in bench.out.datagrams.iter() {
+                if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
+                    let (_, answer) = acknowledge(datagram, word, Duration::ZERO, u128::MAX);
+                    bench.switch.handle_datagram(bench.now, worker, &answer);
+                }
+            }
+            bench.out.datagrams.clear();
+        }
+        bench.offer(100);
+        bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
+    });
+    assert_eq!(shed, [true, false]);
+}
+
 #[test]
 fn a_word_that_has_waited_through_a_short_freeze_lasts_no_longer_for_that() {
     assert!(!sheds_after_a_freeze(50, 20), "it sheds by a word that is 70 ms old");
@@ -338,14 +361,14 @@ fn a_switch_that_was_frozen_spreads_its_backlog_out() {
     bench.spreads_out(20_000);
 }
 
-/// The most that a switch says it is offered. A packet comes in each millisecond. After a freeze of 2.4 s it reads five
+/// What a switch says it is offered. A packet comes in each millisecond. After a freeze of 2.4 s it reads five
 /// times as fast, and so for 600 ms. So long into that, the slots may go to a worker that it has not heard of.
-fn most_said_after_a_freeze(heir_after_ms: Option<u32>) -> u32 {
+fn said_after_a_freeze(heir_after_ms: Option<u32>) -> Vec<u32> {
     let mut bench = Bench::new();
     (0..100).for_each(|_| _ = bench.millisecond(1, true));
     let mut arrived_at = bench.now;
     bench.now = bench.now + MS * 2400;
-    let mut most = 0;
+    let mut said = Vec::new();
     for turn in 0..3500 {
         bench.now = bench.now + MS / 5;
         if heir_after_ms.is_some_and(|after| turn == after * 5) {
@@ -366,14 +389,18 @@ fn most_said_after_a_freeze(heir_after_ms: Option<u32>) -> u32 {
         bench.switch.poll(bench.now, &mut bench.out);
         for ((worker, _), datagram) in bench.out.datagrams.iter() {
             if let Ok((Header::Bundle { demand, .. }, _)) = Header::read(datagram) {
-                most = most.max(demand.packets_per_s);
+                said.push(demand.packets_per_s);
                 let (_, answer) = acknowledge(datagram, None, Duration::ZERO, u128::MAX);
                 bench.switch.handle_datagram(bench.now, worker, &answer);
             }
         }
         bench.out.datagrams.clear();
     }
-    most
+    said
+}
+
+fn most_said_after_a_freeze(heir_after_ms: Option<u32>) -> u32 {
+    said_after_a_freeze(heir_after_ms).into_iter().max().unwrap()
 }
 
 #[test]
@@ -389,6 +416,12 @@ fn nor_does_it_to_a_worker_that_it_learns_of_meanwhile() {
         most.iter().all(|most| (900..1200).contains(most)),
         "it says that it is offered {most:?} packets a second"
     );
+}
+
+#[test]
+fn a_switch_that_is_slow_to_read_its_backlog_says_no_less_either() {
+    let least = said_after_a_freeze(None).into_iter().min().unwrap();
+    assert!(least >= 900, "it says that it is offered {least} packets a second");
 }
 
 #[test]

@@ -189,6 +189,14 @@ fn nor_do_markers_that_take_longer_than_packets() {
     assert!(delays.iter().all(|&it| it < ms(50)), "a packet waited behind the offer's markers: {delays:?}");
 }
 
+#[test]
+fn the_markers_of_an_offer_are_work_of_its_move() {
+    let mut bench = Bench::new();
+    bench.run_for(ms(1000));
+    let offer = bench.workers.order(A, Order::Install(bench.workers.of.clone()));
+    assert!(!offer.marked.is_empty() && offer.marks_for_move);
+}
+
 /// A worker that seemed always to be moving something would be slow to shed, and would rest from copying for nothing.
 #[test]
 fn probes_are_no_work_of_a_moves() {

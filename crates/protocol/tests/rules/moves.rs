@@ -1,6 +1,7 @@
 //! What the parties to a move refuse.
 
 use ferry_wire::datagram::{Label, Origin};
+use ferry_wire::event::Event;
 use ferry_wire::log::{Abort, Move, Record};
 use ferry_wire::message::{Order, Progress, Transfer};
 use ferry_wire::{Epoch, MAX_SWITCHES, NodeId, SwitchId};
@@ -92,6 +93,28 @@ fn a_catch_up_that_is_out_of_time_is_handed_over_behind_its_unconfirmed_parts() 
     assert!(matches!(sent[..], [Part { .. }, Part { .. }, Part { .. }, HandOver { .. }]), "{}", sent.len());
     let confirmed = workers.tell(A, B, &sent).transfers;
     assert!(matches!(workers.tell(B, A, &confirmed).progress[..], [Progress::Released { flows: 2000, .. }]));
+}
+
+/// A hears B confirm the catch-up only once the hold has begun. So that has parts to export, in its second turn.
+#[test]
+fn a_source_that_stalls_in_a_hold_until_its_deadline_exports_nothing() {
+    let hands_over = [0, 100].map(|stall_ms| {
+        let mut workers = Workers::new("");
+        workers.install();
+        workers.open_flows(1..3000);
+        let mut sent = Said::from(workers.order(A, Order::Grant(workers.of.epoch))).transfers;
+        let (mut confirmed, mut is_held) = (Vec::new(), false);
+        while !is_held {
+            confirmed.extend(workers.tell(A, B, &sent).transfers);
+            workers.tier.now = workers.tier.now + ms(1);
+            let out = workers.poll(A);
+            is_held = out.events.iter().any(|(_, event)| matches!(event, Event::Held { .. }));
+            sent = Said::from(out).transfers;
+        }
+        workers.tier.now = workers.tier.now + ms(stall_ms);
+        workers.tell(B, A, &confirmed).transfers.iter().any(|it| matches!(it, Transfer::HandOver { .. }))
+    });
+    assert_eq!(hands_over, [true, false]);
 }
 
 #[test]

@@ -324,3 +324,33 @@ fn once_a_datagram_has_been_late_a_gap_is_given_twice_as_long_before_it_is_repor
     assert_eq!(after(workers, 1000, Some(5000)), (0, Some(4000)));
     assert_eq!(after(workers, 2, None), (1, Some(5000)));
 }
+
+/// B has never heard the later life, and knows of it only by the slot's cursor.
+#[test]
+fn a_late_copy_from_a_switchs_earlier_life_is_not_processed_by_the_slots_next_owner() {
+    let mut workers = Workers::new("");
+    let origin = workers.origin();
+    assert_eq!([origin, next_life(origin)].map(|it| workers.processes(A, it, label(SLOT, 0))), [true; 2]);
+    workers.release();
+    assert!(!workers.processes(B, origin, Label { epoch: workers.of.epoch, ..label(SLOT, 0) }));
+}
+
+#[test]
+fn a_probe_is_answered_with_the_releases_that_its_switch_has_missed() {
+    let is_told = [false, true].map(|probes| {
+        let mut workers = Workers::new("");
+        workers.release();
+        workers.wait(ms(1000));
+        workers.renew(A);
+        if probes {
+            let (now, from) = (workers.tier.now, workers.tier.life(NodeId::Switch(SWITCHES[0])));
+            let mut probe = Vec::new();
+            Header::Bundle { mark: 1, strain: Strain::None, demand: Default::default(), sent_us: 0 }
+                .write(&mut probe);
+            workers.machine(A).handle_datagram(now, from, &probe);
+        }
+        let out = workers.poll(A);
+        out.datagrams.iter().any(|(_, it)| matches!(Header::read(it), Ok((Header::Released { .. }, _))))
+    });
+    assert_eq!(is_told, [false, true]);
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferry_protocol::Machine;
 use ferry_wire::datagram::{Header, Label, Origin, Renewal, Waited};
 use ferry_wire::log::Record;
-use ferry_wire::message::Order;
+use ferry_wire::message::{Order, Transfer};
 use ferry_wire::roster::Roster;
 use ferry_wire::table::Change;
 use ferry_wire::{NodeId, SwitchId, Time, WorkerId};
@@ -319,4 +319,12 @@ fn nor_if_it_goes_round_that_source_whose_offer_lacked_the_switch() {
 fn nor_if_it_goes_round_that_source_and_the_switch_came_and_went_after_the_offer() {
     packet_goes_round_a_source_that_never_knew_its_switch(true, false);
     packet_goes_round_a_source_that_never_knew_its_switch(true, true);
+}
+
+#[test]
+fn an_offer_has_its_sources_roster() {
+    let mut workers = Workers::new("");
+    let offer = workers.offer().transfers;
+    let Transfer::Offer { roster, .. } = &offer[0] else { panic!("{offer:?}") };
+    assert_eq!(*roster, Roster::of(&workers.tier.ledger.table));
 }

@@ -202,6 +202,22 @@ fn an_answer_needs_no_rate_of_the_owners_after_the_one_that_it_came_to() {
     hand_over_as_the_other_switches_start_again(script, &[C], ms(30));
 }
 
+/// The coordinators start again too, so the last two owners have a rate against no clock in common.
+#[test]
+fn nor_any_against_the_leader() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let flow = script.wait(s(1)).world.traffic.ask(SlotId(0), Class::Query);
+    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(60)).now(&[B], Harm::Crash, ms(10));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(36)).serving(), [1]);
+    script.now(&[&SWITCHES[1..], &COORDINATORS[..], &[C]].concat(), Harm::Crash, ms(10));
+    while script.wait(ms(10)).serving() != [2] {
+        script.begin(Goal::Drain(InstanceId(1)));
+    }
+    script.run_on(s(25));
+    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
+}
+
 /// The two owners have a rate against no switch in common.
 #[test]
 fn and_though_the_last_one_started_with_them() {
