@@ -111,7 +111,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | One fault excused every delay for the rest of a run | Narrowed in time, but not to the fault's path: [backlog-delays-others](bug-backlog-delays-others.md) |
 | The judge excused any loss during a freeze or a cut, and let "invalid" outrank two owners | Mended: [lenient-judge](bug-lenient-judge.md) |
 | A race of a frozen worker was given an easier workload, and others a shorter deadline | Put back: see [backlog-burst](bug-backlog-burst.md). The others now run with the default deadline too |
-| `make mutants` fails | Partly mended. Of the eight that a run on a busy machine had left, four are killed by their old tests, given time. The other four, and two more, were hidden by a later rule or a loose assertion, and are now killed. A run at c11fecbb left out the sections autoscale, flows and leases, and the 45 mutants elsewhere whose tests are in `node` or `ferry`; it killed all the rest. One of the two was killed by making it larger: that for dealing out a new tier now takes away two conditions, and no test shows the need for `can_own` there alone |
+| `make mutants` fails | Mended: a full run kills all 774. [The first full run](mutants.md#the-first-full-run-of-774) found six that did not build and 23 that survived. Many of those are hidden by a later rule, and are killed only by a test of the rule's own effect. Two mutants were killed by making them larger, and each now takes away two conditions. No test shows the need for `can_own` alone in dealing out a new tier, or for the usual age alone in keeping an old packet from the shortcut |
 | `FAR` in `tools/real-clients` delayed nothing, since workers no longer send from the port that it matched | Mended: it matches all of an instance's ports. The longest holds of the scale-up went from 2 ms to between 13 and 31, and the test passed four times of four |
 | The fuzzers were not run on rings | Mended: one now writes any word of a ring (558b46e). At c11fecbb all 13 targets took a million inputs each, and none failed |
 | The audit lets a quarantine last up to 8 s longer after a fault at any switch or instance | Not narrowed. It is not known to hide a bug |

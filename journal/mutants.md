@@ -41,3 +41,36 @@ as heard, the lost history's longer lease, and the tenth for drift.
   the same afternoon.
 
 `make mutants` is not a part of `make test`: it needs a second build, and the tests that it names are all in there.
+
+## The first full run of 774
+
+At a60f3caf six mutants did not build: three were no whole expression, and three had the wrong type. `--check` cannot see either.
+Once they were mended, 23 survived, two of those six among them. After what follows, a second full run killed all 774. No rule turned
+out to be wrong, and the product was not changed.
+
+What hid each was found by reading, and not by taking both rules out. A test marked *direct* checks only the rule's own effect, in one
+function or one message. It does not show that a client would suffer without the rule.
+
+| rule | why it survived | now |
+| --- | --- | --- |
+| A line of the NAT log counts only if its checksum fits | The mutant also dropped the sum, so every answer had a gap | a smaller mutant, and the same test |
+| An old packet takes no shortcut | The bound for clocks that change their rate refuses it too | **a larger mutant**, without both |
+| A packet's age is told by its slot's clock | That bound again, for a move to a slower clock | another old test |
+| A switch counts from when it listed the worker | not traced | another old test |
+| A change of routes forgets nothing | not traced | another old test |
+| Two VIPs never share a backend | not traced | another old test |
+| A handshake is cut short at a flooded VIP | Beside a silent switch, handshakes have a limit of their own | another old test |
+| An earlier owner's last reading bounds an age | The owners have a rate against the leader | a new race, in which that starts again too |
+| A rate against an ended life is kept, and is passed on (two) | Likewise | direct |
+| A worker goes by the newest roster | not traced; two other races do fail | direct |
+| An offer has the roster | So has the hand-over | direct |
+| An unlisted voter undoes what the switches showed | not traced | direct |
+| A far next hop is not asked again too soon | not traced | direct |
+| A move's markers are not the packets' cost | not traced | direct |
+| A source tells of releases when probed | It tells with each request for a lease too | direct |
+| A late request counts from when it was sent, and for no longer than its lease (two) | `sent_after` bounds the owner's reign too | direct |
+| A switch that wakes sheds nothing by an old word | A word that is read 50 ms late has run out anyway | a new test, which reads it a turn later |
+| A switch measures by when packets came | The mutant says too little, and the test looked only for too much | a new test |
+| A hold with no time left ends without its export | not traced | a new test |
+| A packet of a switch's earlier life is not processed | A worker that has heard the later life has given up on it | a new test, at the slot's next owner |
+| A switch that is done does not vote | As a rule it is taken out of the table at once | a new test, in which it stays listed |
