@@ -83,7 +83,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | At 8d7f6535, beside builds and other tests, `a_sample_of_the_fault_matrix_passes` delayed packets by 64 and 53 ms in two cells, each 0.3 s into a scale | Not yet traced, as its reports were not kept. It fits [core-wait](bug-core-wait.md). The first 3 s of one cell then ran 28 times on that product's successor and 28 on a2a8ebea, side by side and under load: the longest delays were 32 and 34 ms. The test is unchanged |
 | On a swamped machine, at idle priority, the cell `source-freeze-granted` of the matrix lost 1,035 packets, with seed 1 | The switches shed 1,131 just then, which fits [stall-sheds](bug-stall-sheds.md) |
 | With six copies at once on a busy machine, at idle priority, the real clients' upkeep lost 40 packets of three connections, 2 s after its last move | Not traced, since no counters were kept. The UDP flow's delay rose to 130 ms just before its 60 ms of losses, and then fell, which fits [stall-sheds](bug-stall-sheds.md) |
-| On a swamped machine the real clients' upkeep waited for a fifth instance to serve until it was stopped. With processes stopped at random for up to 1.5 s, `ferry roll` of five instances ended well with four serving, in 7 runs of 20, and the tier stayed so | Not mended, and not fully traced. A drain or a fill seems to complete without an instance that was briefly cut off, and the roll then fills only the one that it replaced. Check `ferry status` after a roll, and `ferry scale` if it is short |
+| On a swamped machine the real clients' upkeep waited for a fifth instance to serve until it was stopped. With processes stopped at random for up to 1.5 s, `ferry roll` of five instances ended well with four serving, in 7 runs of 20, and the tier stayed so | The roll is mended, and the drain and the fill are open: [short-operation](bug-short-operation.md) |
 | A slot that fills half a store within one hold never moves | Open: [heavy-slot](bug-heavy-slot.md) |
 | A restarted switch waits for a leader | Open: [leaderless-switch](bug-leaderless-switch.md) |
 | An instance that reaches no switch can be filled | Mended: [blind-fill](bug-blind-fill.md) |

@@ -52,6 +52,7 @@ ROWS_OF = {
     "rewound-log": "B4 B7",
     "shared-core": "D41",
     "shared-destination": "D41",
+    "short-operation": "D57",
     "slow-link": "",
     "slow-search": "B14 D34",
     "slow-to-drop": "D36",

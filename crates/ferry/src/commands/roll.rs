@@ -22,7 +22,7 @@ pub struct Args {
     /// Carry on the last roll, and leave alone the instances that it has replaced.
     #[arg(long)]
     resume: bool,
-    /// How long a new process has to join.
+    /// How long a new process has to join, or an instance that has dropped out to come back.
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     join_within: Duration,
     /// List the instances that would be replaced, in order.

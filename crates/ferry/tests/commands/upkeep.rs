@@ -59,6 +59,44 @@ fn a_roll_stops_at_the_first_failure_and_resumes_there() {
     assert_eq!(after.serving(), 2);
 }
 
+/// Rolls three instances as far as the last one's fill. By then the first is empty, as if it had been cut off.
+fn roll_until_two_are_empty(shell: &Shell) -> Tier {
+    let tier = start(shell, 3, 0);
+    for id in 0..3 {
+        let line = if id == 0 { "roll --restart false" } else { "roll --resume --restart false" };
+        shell.fails(line, 1, &format!("stopped at instance {id}: the restart command failed"));
+        tier.terminate(instance(id), PATIENCE).unwrap();
+        tier.restart(instance(id), Disk::Kept).unwrap();
+        tier.wait_until_joined(PATIENCE).unwrap();
+    }
+    shell.ok("drain 0");
+    assert_eq!(status(shell).serving(), 1);
+    tier
+}
+
+#[test]
+fn a_roll_ends_with_as_many_serving_as_it_began_with() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let _tier = roll_until_two_are_empty(&shell);
+    shell.ok("roll --resume");
+    assert_eq!(status(&shell).serving(), 3);
+}
+
+#[test]
+fn a_roll_that_cannot_get_back_to_its_size_says_so() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = roll_until_two_are_empty(&shell);
+    tier.terminate(instance(0), PATIENCE).unwrap();
+    shell.fails(
+        "roll --resume --join-within 50ms",
+        1,
+        "fewer instances serve than the 3 that the roll began with",
+    );
+    tier.restart(instance(0), Disk::Kept).unwrap();
+    shell.ok("roll --resume");
+    assert_eq!(status(&shell).serving(), 3);
+}
+
 /// A stand-in answers for a tier of another format, with what a real one said. `act` gets the flags that reach it.
 fn with_a_tier_of_the_last_format(act: impl FnOnce(&Shell, &str)) {
     let (_turn, shell) = (take_turn(), Shell::new());

@@ -97,7 +97,7 @@ impl<'a> Roll<'a> {
         roll
     }
 
-    /// `patience` is for the new process to join.
+    /// `patience` is for the new process to join, and again for enough instances to be ready.
     pub fn replace(&self, id: InstanceId, patience: Duration, attendant: &mut impl Attendant) -> Result<()> {
         let status = self.client.status()?;
         let old = match status.instances.iter().find(|instance| instance.id == id) {
@@ -117,7 +117,22 @@ impl<'a> Roll<'a> {
         if self.is_short()? {
             self.achieve(Goal::Fill(id), old, attendant)?;
         }
+        if self.is_short()? {
+            let short = || format!("fewer instances serve than the {} that the roll began with", self.size);
+            self.regain_size(old, patience, attendant).with_context(short)?;
+        }
         Ok(())
+    }
+
+    /// A drain or a fill also empties any instance that is cut off just then, and is complete all the same.
+    /// A scale is not complete until so many serve.
+    fn regain_size(&self, old: u32, patience: Duration, attendant: &mut impl Attendant) -> Result<()> {
+        let deadline = Instant::now() + patience;
+        while self.client.status()?.instances.iter().filter(|it| it.ready).count() < self.size {
+            ensure!(Instant::now() < deadline, "not so many were ready in {patience:?}");
+            std::thread::sleep(POLL_EVERY);
+        }
+        self.achieve(Goal::Scale(self.size.try_into()?), old, attendant)
     }
 
     fn is_old(&self, instance: &InstanceStatus) -> bool {

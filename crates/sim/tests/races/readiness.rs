@@ -136,3 +136,36 @@ fn a_new_spare_that_reaches_no_switch_is_no_heir_in_its_first_second() {
     script.wait(s(1)).now(&[B], cut(&SWITCHES), FOR_GOOD).now(&[A], Harm::Crash, FOR_GOOD).wait(ms(1700));
     assert_eq!(script.now(&[B], Harm::Crash, ms(10)).wait(s(1)).serving(), [2]);
 }
+
+/// Of four instances, `size` serve. B is cut off as the operation begins, for too short a time to be fenced.
+fn as_many_serve_as_an_operation_says(size: u16, goal: Goal) {
+    let mut script = Script::with(Setup { threads: vec![1; 4], ..Setup::plain(12) });
+    script.begin(Goal::Scale(size)).wait(s(3));
+    let life = script.status().instances[1].incarnation;
+    script.now(&[B], cut(&SWITCHES), s(2));
+    assert!((0..40).any(|_| script.status().instances[1].cut_off.is_some()));
+    script.begin(goal).wait(s(10));
+    let operation = script.world.ledger().operations.back().unwrap().clone();
+    let (said, serving) = (usize::from(operation.instances), script.serving());
+    let b = &script.status().instances[1];
+    assert!(b.ready && b.incarnation == life);
+    script.end();
+    assert!(
+        operation.outcome != Some(Outcome::Complete) || serving.len() == said,
+        "it is complete, and short: {serving:?} serve, and not {said}"
+    );
+}
+
+// Known issue: journal/bug-short-operation.md
+#[test]
+#[should_panic(expected = "it is complete, and short")]
+fn a_drain_is_not_complete_with_a_second_instance_emptied() {
+    as_many_serve_as_an_operation_says(4, Goal::Drain(InstanceId(0)));
+}
+
+// Known issue: journal/bug-short-operation.md
+#[test]
+#[should_panic(expected = "it is complete, and short")]
+fn a_fill_is_not_complete_with_another_instance_emptied() {
+    as_many_serve_as_an_operation_says(3, Goal::Fill(InstanceId(3)));
+}
