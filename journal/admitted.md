@@ -42,6 +42,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | `rescue` sheds in its last 30 ms | Mended in the simulator: [rescue-tail](bug-rescue-tail.md) |
 | 78 to 174 packets were shed on a dead source's last word | Mended: in a like case the judge erred, [unreported-overload](bug-unreported-overload.md) |
 | `eighth-vxlan` shed 4,979 packets, `eighth` 5,770 and `unattended` 79,607, with no overloaded worker | Not yet traced. The last two had time stolen, so [stall-sheds](bug-stall-sheds.md) or [ring-spill](bug-ring-spill.md) may be their cause |
+| At a841be38 `harborline-half` shed 21,591 packets at rest, on a quiet host, with seed 1798915651 | Not yet traced. Delays rose to 150 ms, which fits [stall-sheds](bug-stall-sheds.md). See [full-rate](bug-full-rate.md) |
 | `harborline-killed` lost 45,846 packets beyond its dead owner's | Not yet traced. It was 9 s behind, so [unlisted-queue](bug-unlisted-queue.md) may be the cause |
 | `watch.toml` had heirs after 21 s, and lost 384,460 packets | Not yet traced. The log's disk was loaded, so [late-heirs](bug-late-heirs.md) or [slow-log-fence](bug-slow-log-fence.md) may be the cause |
 | At a2a8ebea `busy-link:late-hop` saw a new owner overtake the old one | Most likely not a bug: its loopback swaps packets before they reach a switch. See [the run](../docs/promises.md#the-last-run) |
