@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ferry_node::api::{Question, Server};
 use ferry_node::local::{Disk, Options, Process, Shape, Tier};
-use ferry_wire::api::{Request, Response, Status};
+use ferry_wire::api::{InstanceStatus, Request, Response, Status};
 use ferry_wire::{ConfigFile, InstanceId, SwitchId, VERSION};
 
 use crate::rig::{FERRY, Shell, eventually, take_turn};
@@ -59,8 +59,8 @@ fn a_roll_stops_at_the_first_failure_and_resumes_there() {
     assert_eq!(after.serving(), 2);
 }
 
-/// Rolls three instances as far as the last one's fill. By then the first is empty, as if it had been cut off.
-fn roll_until_two_are_empty(shell: &Shell) -> Tier {
+/// Rolls three instances as far as the last one's fill.
+fn roll_until_the_last_fill(shell: &Shell) -> Tier {
     let tier = start(shell, 3, 0);
     for id in 0..3 {
         let line = if id == 0 { "roll --restart false" } else { "roll --resume --restart false" };
@@ -69,15 +69,25 @@ fn roll_until_two_are_empty(shell: &Shell) -> Tier {
         tier.restart(instance(id), Disk::Kept).unwrap();
         tier.wait_until_joined(PATIENCE).unwrap();
     }
-    shell.ok("drain 0");
-    assert_eq!(status(shell).serving(), 1);
+    tier
+}
+
+/// The first instance then crashes, and is left dead.
+fn roll_until_one_is_lost(shell: &Shell) -> Tier {
+    let tier = roll_until_the_last_fill(shell);
+    tier.kill(instance(0)).unwrap();
+    eventually("its slots have heirs", || {
+        let status = status(shell);
+        status.orphaned_slots == 0 && status.instances.iter().all(|it| it.id.0 != 0 || it.slots == 0)
+    });
     tier
 }
 
 #[test]
 fn a_roll_ends_with_as_many_serving_as_it_began_with() {
     let (_turn, shell) = (take_turn(), Shell::new());
-    let _tier = roll_until_two_are_empty(&shell);
+    let tier = roll_until_one_is_lost(&shell);
+    tier.restart(instance(0), Disk::Kept).unwrap();
     shell.ok("roll --resume");
     assert_eq!(status(&shell).serving(), 3);
 }
@@ -85,8 +95,7 @@ fn a_roll_ends_with_as_many_serving_as_it_began_with() {
 #[test]
 fn a_roll_that_cannot_get_back_to_its_size_says_so() {
     let (_turn, shell) = (take_turn(), Shell::new());
-    let tier = roll_until_two_are_empty(&shell);
-    tier.terminate(instance(0), PATIENCE).unwrap();
+    let tier = roll_until_one_is_lost(&shell);
     shell.fails(
         "roll --resume --join-within 50ms",
         1,
@@ -95,6 +104,28 @@ fn a_roll_that_cannot_get_back_to_its_size_says_so() {
     tier.restart(instance(0), Disk::Kept).unwrap();
     shell.ok("roll --resume");
     assert_eq!(status(&shell).serving(), 3);
+}
+
+#[test]
+fn a_roll_does_not_scale_onto_an_instance_that_an_operator_has_drained_meanwhile() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let _tier = roll_until_the_last_fill(&shell);
+    shell.ok("drain 0");
+    shell.ok("roll --resume");
+    let serves: Vec<_> = status(&shell).instances.iter().map(|it| it.slots > 0).collect();
+    assert_eq!(serves, [false, true, true]);
+}
+
+#[test]
+fn a_roll_does_not_wait_for_an_instance_that_the_autoscaler_has_given_up() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = roll_until_the_last_fill(&shell);
+    shell.ok("autoscale --min 1 --max 1");
+    eventually("one serves", || status(&shell).serving() == 1);
+    let is_given_up = |it: &&InstanceStatus| it.slots == 0 && it.id.0 != 2;
+    let given_up = status(&shell).instances.iter().find(is_given_up).unwrap().id;
+    tier.terminate(Process::Instance(given_up), PATIENCE).unwrap();
+    shell.ok("roll --resume --join-within 5s");
 }
 
 /// A stand-in answers for a tier of another format, with what a real one said. `act` gets the flags that reach it.

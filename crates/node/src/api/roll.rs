@@ -117,22 +117,34 @@ impl<'a> Roll<'a> {
         if self.is_short()? {
             self.achieve(Goal::Fill(id), old, attendant)?;
         }
-        if self.is_short()? {
-            let short = || format!("fewer instances serve than the {} that the roll began with", self.size);
-            self.regain_size(old, patience, attendant).with_context(short)?;
-        }
-        Ok(())
+        let short = || format!("fewer instances serve than the {} that the roll began with", self.size);
+        self.regain_size(old, patience, attendant).with_context(short)
     }
 
     /// A drain or a fill also empties any instance that is cut off just then, and is complete all the same.
     /// A scale is not complete until so many serve.
     fn regain_size(&self, old: u32, patience: Duration, attendant: &mut impl Attendant) -> Result<()> {
         let deadline = Instant::now() + patience;
-        while self.client.status()?.instances.iter().filter(|it| it.ready).count() < self.size {
+        loop {
+            let (status, size) = (self.client.status()?, self.size_wanted()?);
+            if status.serving() >= size {
+                return Ok(());
+            }
+            if status.instances.iter().filter(|it| it.ready && !it.cordoned).count() >= size {
+                return self.achieve(Goal::Scale(size.try_into()?), old, attendant);
+            }
             ensure!(Instant::now() < deadline, "not so many were ready in {patience:?}");
             std::thread::sleep(POLL_EVERY);
         }
-        self.achieve(Goal::Scale(self.size.try_into()?), old, attendant)
+    }
+
+    /// The size that it began with, unless an operator or the autoscaler has since asked for fewer.
+    fn size_wanted(&self) -> Result<usize> {
+        let label = format!("{KEY_PREFIX}{}/", self.began);
+        let is_own = |it: &Operation| it.key.as_ref().is_some_and(|key| key.starts_with(&label));
+        let since = self.client.history()?.operations.into_iter().skip_while(|it| !is_own(it));
+        let asked = since.filter(|it| !is_own(it) && !matches!(it.goal, Goal::Keep(_) | Goal::Rebalance));
+        Ok(asked.last().map_or(self.size, |it| self.size.min(it.instances.into())))
     }
 
     fn is_old(&self, instance: &InstanceStatus) -> bool {
