@@ -114,7 +114,7 @@ While a voter is not listed, the watermark of a worker that hears no leader fall
 On the shipped program the case `leaderless-udp` opened 1,800 of 3,600 flows, and now opens all. `kept-udp` shows what is left.
 
 ## Known issue
-While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Nor does a TCP connection end that was not seen to close, or a tenant's that never opened, so new TCP is refused too once those have taken the rest: at Harborline's rates after an hour if one SYN in a hundred is never answered, and after a quarter of an hour if one in twenty is. A scan brings that nearer. Handshakes at a VIP are kept too, so one that is flooded takes no new TCP once they have a tenth of `max_flows`. A switch that is stopped as it joins counts as dead too, if no coordinator hears its last word. Start the switch again, or `ferry forget` it. An instance that hears no leader keeps its flows likewise, if it last heard that a switch which has left or been forgotten is still a voter, or if some switch has yet to hear that that one has gone. And if every switch is dead or cut off from the leader, and so is an instance that serves, or that one is frozen, a switch with a new id does not become ready: start it with an old one's id and address, or `ferry forget` the old ones if they are dead.
+While a switch is dead, frozen or cut off, idle UDP flows and pings do not end. New ones, DNS included, are refused once the ports towards their server, or three quarters of all ports or of `max_flows`, are taken, and at once in the slots of an instance that has just died. A resolver has 40,000 ports of each public address, which last three minutes at 200 queries a second. Nor does a TCP connection end that was not seen to close, or a tenant's that never opened, so new TCP is refused too once those have taken the rest: at Harborline's rates after an hour if one SYN in a hundred is never answered, and after a quarter of an hour if one in twenty is. A scan brings that nearer. Handshakes at a VIP are kept too, so one that is flooded takes no new TCP once they have a tenth of `max_flows`. A switch that is stopped as it joins counts as dead too, if no coordinator hears its last word. Start the switch again, or `ferry forget` it. One that has closed after SIGTERM counts as dead until a coordinator leads. An instance that hears no leader keeps its flows likewise, if it last heard that a switch which has left or been forgotten is still a voter, or if some switch has yet to hear that that one has gone. And if every switch is dead or cut off from the leader, and so is an instance that serves, or that one is frozen, a switch with a new id does not become ready: start it with an old one's id and address, or `ferry forget` the old ones if they are dead.
 
 ## Review
 The review of silent-switch found it, and made the fix. A second reader found no way to end a flow whose packet is in a switch that its worker does not know of. Races tried a newcomer that only one switch knows of,

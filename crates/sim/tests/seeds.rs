@@ -69,6 +69,17 @@ fn seeds_whose_faults_leave_a_long_backlog_pass() {
     assert!(late.is_empty(), "a fault's backlog outlasted its recovery: {late:#?}");
 }
 
+// Known issue: journal/bug-stale-leave.md
+#[test]
+#[should_panic(expected = "it was kept back for a source that had left")]
+fn the_seed_in_which_a_source_leaves_before_its_marker_is_answered_passes() {
+    if let Err(violation) = run(8700014451, None, Detail::Nothing).verdict {
+        assert_eq!(violation.promise, Promise::BoundedPause);
+        assert!(!violation.what.contains("; also "), "{violation}");
+        panic!("it was kept back for a source that had left: {violation}");
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly_whatever_is_written_down() {
     for seed in 0..10 {
