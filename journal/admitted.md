@@ -46,6 +46,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | `watch.toml` had heirs after 21 s, and lost 384,460 packets | Not yet traced. The log's disk was loaded, so [late-heirs](bug-late-heirs.md) or [slow-log-fence](bug-slow-log-fence.md) may be the cause |
 | At a2a8ebea `busy-link:late-hop` saw a new owner overtake the old one | Most likely not a bug: its loopback swaps packets before they reach a switch. See [the run](../docs/promises.md#the-last-run) |
 | Seed 1920003650 failed at d9a8c00 | Not yet traced. It passed at 2514181 |
+| Seed 1000008700076913 lost packets at a841be38 | Open, and new: [stale-heir](bug-stale-heir.md) |
 
 ## Time
 

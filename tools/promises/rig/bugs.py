@@ -56,6 +56,7 @@ ROWS_OF = {
     "slow-link": "",
     "slow-search": "B14 D34",
     "slow-to-drop": "D36",
+    "stale-heir": "B8",
     "stale-leave": "B14",
     "stale-plan": "D57 D61",
     "stall-sheds": "D39 D41",

@@ -600,6 +600,42 @@ fn a_later_release_does_not_hide_from_a_switch_that_the_slot_has_had_an_heir() {
     assert!(losses.is_empty(), "a late switch dropped a packet of the heir's live flow: {losses:?}");
 }
 
+/// Switch 0 hears nobody while A dies, B is named its heir though frozen, and C inherits from B.
+/// B wakes so long after that switch hears the workers again.
+fn passes_a_packet_though_an_earlier_heir_wakes(after: Duration) -> bool {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    script.now(&SWITCHES[..1], cut(&COORDINATORS), FOR_GOOD).now(&SWITCHES[..1], cut(&[A, B, C]), s(8));
+    let wakes_at = script.world.now + s(8) + after;
+    let first = script.world.ledger().table.slots[0].owner;
+    script.now(&[A], Harm::Crash, FOR_GOOD);
+    assert!((0..8000).any(|_| !script.wait(ms(1)).world.ledger().is_member(first)));
+    let left = wakes_at - script.world.now;
+    script.now(&[B], Harm::Freeze, left);
+    assert!((0..8000).any(|_| script.wait(ms(1)).servers(0) == [C]));
+    let flow = script.wait(ms(5)).world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(10)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    let left = wakes_at - script.world.now;
+    let passes = script.wait(left + s(2)).counter(SWITCHES[0], "dropped_total") == 0;
+    if passes {
+        script.end();
+    }
+    passes
+}
+
+#[test]
+fn an_earlier_heir_that_wakes_after_a_switch_has_heard_the_next_costs_no_packet() {
+    assert!(passes_a_packet_though_an_earlier_heir_wakes(s(1)));
+}
+
+// Known issue: journal/bug-stale-heir.md
+#[test]
+#[should_panic(expected = "a late switch dropped a packet of the heir's live flow")]
+fn nor_does_one_that_wakes_just_before() {
+    let passes = passes_a_packet_though_an_earlier_heir_wakes(us(1));
+    assert!(passes, "a late switch dropped a packet of the heir's live flow");
+}
+
 /// Slot 0's owner is drained (`m`), or killed and restarted (`k`). Returns the next.
 fn change_owner(script: &mut Script, step: char) -> Site {
     let owner = script.servers(0)[0];
