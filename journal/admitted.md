@@ -77,6 +77,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | In seeds 30000008610004654 and 70000008610004654 a packet took 3.0 and 3.4 s, at 8d7f6535 | Open: [last-voters](bug-last-voters.md), with [leaderless-switch](bug-leaderless-switch.md). The log was frozen for 13 s. One of three voters had exited after SIGTERM, since it could be spared. Then another crashed for 7 ms, and could not join again. The worker had no lease for over five seconds, and got one within a millisecond of that switch's joining. The packet passed within 10 ms of that. The checker's excuse for the crash had run out before the outage did |
 | In seed 30000008610010013 a packet took 90 ms, at 8d7f6535 | The same. One of two voters crashed while the log was cut off, and the worker's lease lapsed. The leader came back, but with half of the voters silent it renewed no lapsed lease for 0.19 s, until that switch had joined again. The packet came in that time, by a third switch that had just joined, and passed 3 ms after the lease |
 | In seed 8700014451 a SYN took 87 ms, at a841be38 | Open, and new: [stale-leave](bug-stale-leave.md) |
+| In seed 1000008700085187 a SYN took 236 ms, at a841be38 | Open, and new: [unheard-leave](bug-unheard-leave.md) |
 | In seed 9440000078 a UDP packet took 144 ms, at ec3c1677 and b65b4b5a | Open: [late-answer](bug-late-answer.md#two-seeds-with-a-slow-clock). It was kept back for a fenced source, and 6 s took 6.25 by a slow clock. The checker now counts by that clock |
 | In seed 1000001900000736, of the overload sample, a packet took 150 ms at 037f062c | The same. It has passed since, on another course |
 | At 596020bf flows left a dead next hop after just over 1.5 s | Partly mended: [dead-hop](bug-dead-hop.md). The simulator took up to 1.528 s. See [the run](../docs/promises.md#the-last-run) |
@@ -99,6 +100,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | In seed 30000008610011749 a live flow's DNS answer was refused, at 8d7f6535 | Open: [drifting-ages](bug-drifting-ages.md), the second case of its Known issue. Clocks were true, and a switch was frozen for 15.5 s. The flow had its port just as another client's hold-down towards that server ended, and the answer came 0.15 s later. A build that printed the rule's terms gave ages of 14.53 s for the answer and 14.51 for the flow, which would pass, but a doubt of 1.35 s, which reached into that hold-down. The flow lived on, and its later answers passed |
 | In seed 8700003456 an heir refused new UDP 3.0 s after it began, with a timeout of 1 s, at a841be38 | Open: [kept-udp](bug-kept-udp.md). A switch had closed after SIGTERM, and stayed listed for 2.4 s, since no coordinator led. The heir had renewals from the other three switches and none from that one, and a quarantine waits for every listed switch. It refused nothing once the switch was unlisted, and the client's next try passed. The leader came 2.24 s after the faults ended, where the checker allows 2 |
 | In seed 8700003479 an heir refused new UDP for 5.4 s, with a timeout of 2 s, at a841be38 | Open: [kept-udp](bug-kept-udp.md), as a switch that is stopped as it joins. Three switches were listed in a restored log, never learnt of it, and exited after SIGTERM. The refusals ended as they were forgotten. The checker allows for a switch that is dead by the time it is listed, and these still ran |
+| In seed 8700085637 an heir refused new UDP for 4.9 s, with a timeout of 0.6 s, at a841be38 | The same. One switch was listed, never learnt of it, and exited 3 s later. The refusals ended 0.2 s after it was forgotten |
 | After a death, a share of new UDP is refused for one timeout | Open: [udp-after-death](bug-udp-after-death.md) |
 | The survivors of a full pool refuse | Open: [full-slot](bug-full-slot.md) |
 | The default `slots` left one address 1,000 ports a slot | Mended: [default-slots](bug-default-slots.md) |

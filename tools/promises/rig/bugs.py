@@ -65,6 +65,7 @@ ROWS_OF = {
     "unanswered-release": "B9",
     "uneven-shedding": "",
     "unheard-challenge": "B16 D48",
+    "unheard-leave": "B14",
     "woken-owner": "B4",
     "worn-out-server": "B16",
 }
