@@ -380,3 +380,15 @@ Both seeds have long faults, and lost UDP packets as a switch woke from one. Bot
 | --- | --- |
 | 30000000000711270 | A later release hid an heir. A's slot went to B, B died, and A inherited, but its word of that was lost. It released the slot again, and the log was down, so the flip was late. The switch was told only of that release, sent A its packets under the old lineage, and then dropped them. |
 | 30000000000722405 | A new link trusted its owner. The switch woke to an heir's word that was 15 s old, and sent to that dead worker for half a lease. So it could not give those packets to the slot's real owner. |
+
+## Fresh seeds at a841be38
+
+100,000 on UDP and the same 100,000 on rings, from 8.7 × 10⁹: with chores, switches that come and go, and the autoscaler. None was of the wider kinds, had few ports or overloaded a worker.
+**Six failed, and one of those lost packets.** None was reported for two owners, or for a packet that was doubled, reordered, remapped or misdelivered. [admitted.md](admitted.md) has the evidence.
+
+| cause | seeds |
+| --- | --- |
+| A loss, and a new bug: [stale-heir](bug-stale-heir.md) | 1000008700076913 |
+| A delay, and a new bug: [stale-leave](bug-stale-leave.md) | 8700014451 |
+| Another: [unheard-leave](bug-unheard-leave.md) | 1000008700085187 |
+| A silent switch that was still listed prolonged a quarantine: [kept-udp](bug-kept-udp.md) | 8700003456, 8700003479, 8700085637 |
