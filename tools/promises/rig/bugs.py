@@ -56,6 +56,8 @@ ROWS_OF = {
     "slow-link": "",
     "slow-search": "B14 D34",
     "slow-to-drop": "D36",
+    "stale-heir": "B8",
+    "stale-leave": "B14",
     "stale-plan": "D57 D61",
     "stall-sheds": "D39 D41",
     "syn-flood": "B16",
@@ -63,6 +65,7 @@ ROWS_OF = {
     "unanswered-release": "B9",
     "uneven-shedding": "",
     "unheard-challenge": "B16 D48",
+    "unheard-leave": "B14",
     "woken-owner": "B4",
     "worn-out-server": "B16",
 }
