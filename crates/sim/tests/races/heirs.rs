@@ -628,9 +628,7 @@ fn an_earlier_heir_that_wakes_after_a_switch_has_heard_the_next_costs_no_packet(
     assert!(passes_a_packet_though_an_earlier_heir_wakes(s(1)));
 }
 
-// Known issue: journal/bug-stale-heir.md
 #[test]
-#[should_panic(expected = "a late switch dropped a packet of the heir's live flow")]
 fn nor_does_one_that_wakes_just_before() {
     let passes = passes_a_packet_though_an_earlier_heir_wakes(us(1));
     assert!(passes, "a late switch dropped a packet of the heir's live flow");
