@@ -41,3 +41,5 @@ A review found that the scale overruled others, in two ways. Both are mended, an
 
 The rest was only read. Every wait of the roll's own has a deadline. It looks at the size again as it waits, so an operator's smaller `ferry scale` ends the wait. The lab rolls by the same code.
 As before, the roll still fills each instance that it has replaced while the tier is under its first size, whatever was asked for meanwhile. And a `--resume` while the roll's own scale still runs can stop with "operation N is running", and must be run again.
+
+A second reader checked the change from a drain to a crash. The two tests demand what they did: three serving, and the same error. But they no longer asserted that the fill alone would fall short, so the first now checks that the roll ended with a scale.

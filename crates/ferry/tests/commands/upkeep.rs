@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ferry_node::api::{Question, Server};
 use ferry_node::local::{Disk, Options, Process, Shape, Tier};
-use ferry_wire::api::{InstanceStatus, Request, Response, Status};
+use ferry_wire::api::{Goal, History, InstanceStatus, Request, Response, Status};
 use ferry_wire::{ConfigFile, InstanceId, SwitchId, VERSION};
 
 use crate::rig::{FERRY, Shell, eventually, take_turn};
@@ -90,6 +90,8 @@ fn a_roll_ends_with_as_many_serving_as_it_began_with() {
     tier.restart(instance(0), Disk::Kept).unwrap();
     shell.ok("roll --resume");
     assert_eq!(status(&shell).serving(), 3);
+    let last = shell.json::<History>("history").operations.pop().unwrap();
+    assert_eq!(last.goal, Goal::Scale(3), "the fill was enough, so this shows nothing");
 }
 
 #[test]
