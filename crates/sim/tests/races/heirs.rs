@@ -634,6 +634,44 @@ fn nor_does_one_that_wakes_just_before() {
     assert!(passes, "a late switch dropped a packet of the heir's live flow");
 }
 
+/// The same, but B wakes a second before it hears the leader, and asks for leases meanwhile. Switch 0 hears C last.
+fn passes_a_packet_though_an_earlier_heir_is_late_to_learn(switch_hears_its_requests: bool) -> bool {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    let learns_at = script.world.now + s(9);
+    let unheard_for = if switch_hears_its_requests { s(8) } else { s(9) - us(1) };
+    script.now(&SWITCHES[..1], cut(&COORDINATORS), FOR_GOOD).now(&SWITCHES[..1], cut(&[B]), unheard_for);
+    script.now(&SWITCHES[..1], cut(&[A, C]), ms(9200));
+    let first = script.world.ledger().table.slots[0].owner;
+    script.now(&[A], Harm::Crash, FOR_GOOD);
+    assert!((0..8000).any(|_| !script.wait(ms(1)).world.ledger().is_member(first)));
+    let left = learns_at - script.world.now;
+    script.now(&[B], Harm::Freeze, left - s(1));
+    script.now(&[B], Harm::Cut { others: COORDINATORS.to_vec(), way: Way::Both, severs: STALLS }, left);
+    assert!((0..8000).any(|_| script.wait(ms(1)).servers(0) == [C]));
+    let flow = script.wait(ms(5)).world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(10)).world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    let left = learns_at - script.world.now;
+    let passes = script.wait(left + s(2)).counter(SWITCHES[0], "dropped_total") == 0;
+    if passes {
+        script.end();
+    }
+    passes
+}
+
+#[test]
+fn an_earlier_heir_that_is_late_to_learn_costs_no_packet_if_its_requests_go_unheard() {
+    assert!(passes_a_packet_though_an_earlier_heir_is_late_to_learn(false));
+}
+
+// Known issue: journal/bug-stale-heir.md
+#[test]
+#[should_panic(expected = "a late switch dropped a packet of the heir's live flow")]
+fn an_earlier_heir_that_is_late_to_learn_costs_no_packet_if_it_asks_for_a_lease_first() {
+    let passes = passes_a_packet_though_an_earlier_heir_is_late_to_learn(true);
+    assert!(passes, "a late switch dropped a packet of the heir's live flow");
+}
+
 /// Slot 0's owner is drained (`m`), or killed and restarted (`k`). Returns the next.
 fn change_owner(script: &mut Script, step: char) -> Site {
     let owner = script.servers(0)[0];
