@@ -48,7 +48,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | At a2a8ebea `busy-link:late-hop` saw a new owner overtake the old one | Most likely not a bug: its loopback swaps packets before they reach a switch. See [the run](../docs/promises.md#the-last-run) |
 | Seed 1920003650 failed at d9a8c00 | Not yet traced. It passed at 2514181 |
 | At a841be38 two audits lost 247 and 10 packets in silence, in the same second | Not traced packet by packet. Their switches shed just then, and their paths were short of a core, which fits [stall-sheds](bug-stall-sheds.md). See [the runs](../docs/audit.md#since-then) |
-| Seed 1000008700076913 lost packets at a841be38 | It passes now, but the bug is only partly mended: [stale-heir](bug-stale-heir.md) |
+| Seed 1000008700076913 lost packets at a841be38 | Mended: [stale-heir](bug-stale-heir.md) |
 
 ## Time
 

@@ -664,9 +664,7 @@ fn an_earlier_heir_that_is_late_to_learn_costs_no_packet_if_its_requests_go_unhe
     assert!(passes_a_packet_though_an_earlier_heir_is_late_to_learn(false));
 }
 
-// Known issue: journal/bug-stale-heir.md
 #[test]
-#[should_panic(expected = "a late switch dropped a packet of the heir's live flow")]
 fn an_earlier_heir_that_is_late_to_learn_costs_no_packet_if_it_asks_for_a_lease_first() {
     let passes = passes_a_packet_though_an_earlier_heir_is_late_to_learn(true);
     assert!(passes, "a late switch dropped a packet of the heir's live flow");
