@@ -91,6 +91,9 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | --- | --- |
 | A slow first reading of a switch's clock lengthens a quarantine | Open: [long-quarantine](bug-long-quarantine.md) |
 | In an audit of 30 minutes at 6c20f9a1, a ping was refused after the quarantine | Open: [late-orphan](bug-late-orphan.md) |
+| In one at a841be38, heirs refused new UDP for 0.53 s beyond the timeout | Open: [long-quarantine](bug-long-quarantine.md#fix). Moves bring it about, but it was not traced in the code |
+| In two at a841be38, a ping was refused after the quarantine | Most likely not a bug: its server had sent to a dead flow 8.14 s before, and the audit knows no orphans among echoes. See [the runs](../docs/audit.md#thirty-minutes-at-a841be38) |
+| In one of those, an instance's descriptors went from a median of 78 to 82 | Not yet traced. They swung between 53 and 95, and did not grow in a life twice as long on UDP |
 | After a death, a share of new UDP is refused for one timeout | Open: [udp-after-death](bug-udp-after-death.md) |
 | The survivors of a full pool refuse | Open: [full-slot](bug-full-slot.md) |
 | The default `slots` left one address 1,000 ports a slot | Mended: [default-slots](bug-default-slots.md) |
