@@ -103,6 +103,9 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | In seed 8700003456 an heir refused new UDP 3.0 s after it began, with a timeout of 1 s, at a841be38 | Open: [kept-udp](bug-kept-udp.md). A switch had closed after SIGTERM, and stayed listed for 2.4 s, since no coordinator led. The heir had renewals from the other three switches and none from that one, and a quarantine waits for every listed switch. It refused nothing once the switch was unlisted, and the client's next try passed. The leader came 2.24 s after the faults ended, where the checker allows 2 |
 | In seed 8700003479 an heir refused new UDP for 5.4 s, with a timeout of 2 s, at a841be38 | Open: [kept-udp](bug-kept-udp.md), as a switch that is stopped as it joins. Three switches were listed in a restored log, never learnt of it, and exited after SIGTERM. The refusals ended as they were forgotten. The checker allows for a switch that is dead by the time it is listed, and these still ran |
 | In seed 8700085637 an heir refused new UDP for 4.9 s, with a timeout of 0.6 s, at a841be38 | The same. One switch was listed, never learnt of it, and exited 3 s later. The refusals ended 0.2 s after it was forgotten |
+| In one at a841be38, heirs refused new UDP for 0.53 s beyond the timeout | Open: [long-quarantine](bug-long-quarantine.md#fix). Moves bring it about, but it was not traced in the code |
+| In two at a841be38, a ping was refused after the quarantine | Most likely not a bug: its server had sent to a dead flow 8.14 s before, and the audit knows no orphans among echoes. See [the runs](../docs/audit.md#thirty-minutes-at-a841be38) |
+| In one of those, an instance's descriptors went from a median of 78 to 82 | Not yet traced. They swung between 53 and 95, and did not grow in a life twice as long on UDP |
 | After a death, a share of new UDP is refused for one timeout | Open: [udp-after-death](bug-udp-after-death.md) |
 | The survivors of a full pool refuse | Open: [full-slot](bug-full-slot.md) |
 | The default `slots` left one address 1,000 ports a slot | Mended: [default-slots](bug-default-slots.md) |
