@@ -130,7 +130,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | A race of a frozen worker was given an easier workload, and others a shorter deadline | Put back: see [backlog-burst](bug-backlog-burst.md). The others now run with the default deadline too |
 | `make mutants` fails | Mended: a full run kills all 774. [The first full run](mutants.md#the-first-full-run-of-774) found six that did not build and 23 that survived. Many of those are hidden by a later rule, and are killed only by a test of the rule's own effect. Two mutants were killed by making them larger, and each now takes away two conditions. No test shows the need for `can_own` alone in dealing out a new tier, or for the usual age alone in keeping an old packet from the shortcut |
 | `FAR` in `tools/real-clients` delayed nothing, since workers no longer send from the port that it matched | Mended: it matches all of an instance's ports. The longest holds of the scale-up went from 2 ms to between 13 and 31, and the test passed four times of four |
-| The fuzzers were not run on rings | Mended: one now writes any word of a ring (558b46e). At c11fecbb all 13 targets took a million inputs each, and none failed |
+| The fuzzers were not run on rings | Mended: one now writes any word of a ring (558b46e). At c11fecbb, and again on format 6 at bea4dbbe, all 13 targets took a million inputs each, and none failed |
 | The audit lets a quarantine last up to 8 s longer after a fault at any switch or instance | Not narrowed. It is not known to hide a bug |
 | The simulator excuses a TCP flow for good once it was reopened | [Narrowed](simulator.md#the-other-kinds-at-9109b9fe) to the packets from before its next handshake. No seed showed that it had hidden a bug |
 | It excuses a swamped store, a reply to a port's next client, and 250 ms behind any past party that was busy | The first two are [narrowed](simulator.md#the-other-kinds-at-9109b9fe), and no seed showed that they had hidden a bug. The third is not. Of 47,600 fresh seeds at 2514181, none used it below capacity |
