@@ -7,6 +7,7 @@ mod flows;
 mod hosts;
 mod lost_log;
 mod metrics;
+mod names;
 mod page;
 mod switches;
 
