@@ -161,7 +161,7 @@ So lateness and a death give all three, and the run shows no bug. Nor can it sho
 
 The judge now lets a resent SYN have another mapping, if the copy before it was *read* before an heir was named, this one was read afterwards, and the client had had no answer.
 This one must also have gone in when the old owner could no longer take it: 50 ms after it was killed, or else after the heir was named.
-Each change needs a death of its own, and an answer to the earlier copy that passes afterwards is a remap. See `only_an_heir_may_give_a_copy_of_a_syn_another_mapping_than_the_dead_owner_gave`,
+Each change needs a death of its own, and an answer to the earlier copy that passes afterwards is a remap. See `only_a_successor_may_give_a_copy_of_a_syn_another_mapping_than_the_dead_owner_gave`,
 and the three tests of `a_copy_of_a_syn` in `crates/lab/src/traffic/tests/defects.rs`. The runs above were not repeated.
 
 A review found three remaps that the rule at first excused, and closed them. An owner remapped a copy before it died, and the runner read that late. Both copies waited for a frozen owner's heir, which remapped the second

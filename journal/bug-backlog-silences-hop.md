@@ -20,12 +20,12 @@ A next hop that has had a backlog takes one more socket. A scout still waits in 
 A marker that is held up is repeated every 50 ms at most. What was queued for a next hop before it was found dead is lost, as what was sent to it is.
 
 ## Tests
-- `a_next_hop_is_not_silent_while_its_markers_wait_behind_the_workers_own_backlog` in `crates/protocol/tests/rules/next_hops.rs`.
+- `a_next_hop_is_not_silent_while_its_barrier_pings_wait_behind_the_workers_own_backlog` in `crates/protocol/tests/rules/next_hops.rs`.
 - `but_it_is_once_they_have_left_that_backlog_and_get_no_answer` in `crates/protocol/tests/rules/next_hops.rs`.
-- `a_dead_next_hop_is_found_in_time_though_a_burst_is_ahead_of_its_first_marker` in `crates/protocol/tests/rules/next_hops.rs`.
-- `a_scout_that_passes_the_burst_finds_a_dead_next_hop` in `crates/protocol/tests/rules/next_hops.rs`.
-- `a_next_hop_that_answers_one_scout_a_second_is_not_silent_behind_a_burst` in `crates/protocol/tests/rules/next_hops.rs`.
-- `nor_is_one_whose_scouts_wait_in_the_kernel` in `crates/protocol/tests/rules/next_hops.rs`.
+- `a_dead_next_hop_is_found_in_time_though_a_burst_is_ahead_of_its_first_barrier_ping` in `crates/protocol/tests/rules/next_hops.rs`.
+- `a_liveness_probe_that_passes_the_burst_finds_a_dead_next_hop` in `crates/protocol/tests/rules/next_hops.rs`.
+- `a_next_hop_that_answers_one_liveness_probe_a_second_is_not_silent_behind_a_burst` in `crates/protocol/tests/rules/next_hops.rs`.
+- `nor_is_one_whose_liveness_probes_wait_in_the_kernel` in `crates/protocol/tests/rules/next_hops.rs`.
 - In `make links`: `a_backlog_sends_no_flow_to_another_next_hop` in `crates/ferry/tests/links.rs`.
 
 The one in `make links` is the first reproduction. Run again, it lost and reordered nothing.

@@ -25,7 +25,7 @@ In `crates/sim/tests/races/readiness.rs`. It was not run on the shipped program.
 
 - `a_new_instance_that_reaches_no_switch_is_not_filled_in_its_first_second`
 - `a_new_instance_that_reaches_most_switches_is_filled_at_once`
-- `a_new_spare_that_reaches_no_switch_is_no_heir_in_its_first_second`
+- `a_new_spare_that_reaches_no_switch_is_no_successor_in_its_first_second`
 
 ## Review
 

@@ -18,7 +18,7 @@ Reasoned. Up to 150 kB a slot. After a death a streaming server may get [no new 
 that he names barred there: see [forged-strays](bug-forged-strays.md). The slot's state has a new field.
 
 ## Tests
-`a_flood_during_the_quarantine_does_not_let_an_old_stream_reach_a_new_client`, `thousands_of_orphans_bar_no_flow_to_another_host`, `an_orphan_bars_no_flow_to_another_port_of_its_host` and `forged_orphans_do_not_fill_an_heirs_memory` in `crates/flows/tests/slot/orphans.rs`.
+`a_flood_during_the_quarantine_does_not_let_an_old_stream_reach_a_new_client`, `thousands_of_orphans_bar_no_flow_to_another_host`, `an_orphan_bars_no_flow_to_another_port_of_its_host` and `forged_orphans_do_not_fill_a_successors_memory` in `crates/flows/tests/slot/orphans.rs`.
 
 On the shipped program, with 312 streams in one slot, 11,000 forged datagrams and 59,091 new flows, no packet reached another client.
 In the first reproduction, too, none reached another tenant.

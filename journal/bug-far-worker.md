@@ -32,13 +32,13 @@ It was serving next to nothing, but its flows would have lived if either fault h
 
 In `crates/sim/tests/races/leases.rs`, where those of slow-log-fence pass as they were:
 
-- `a_worker_whose_every_path_takes_longer_than_a_lease_gets_an_heir`
-- `a_far_worker_gets_an_heir_at_any_distance_that_leaves_it_no_lease_and_though_the_log_is_slow`
+- `a_worker_whose_every_path_takes_longer_than_a_lease_gets_a_successor`
+- `a_far_worker_gets_a_successor_at_any_distance_that_leaves_it_no_lease_and_though_the_log_is_slow`
 - `a_far_worker_whose_lease_holds_is_not_fenced`
 - `a_leader_that_is_far_from_every_worker_fences_none`
 - `a_leader_that_keeps_stalling_or_changing_takes_no_worker_for_a_far_one`
-- `a_far_worker_gets_an_heir_though_the_leader_is_far_from_that_too`
-- `a_far_worker_gets_an_heir_that_is_no_nearer_to_the_leader`
+- `a_far_worker_gets_a_successor_though_the_leader_is_far_from_that_too`
+- `a_far_worker_gets_a_successor_that_is_no_nearer_to_the_leader`
 - `a_leader_that_keeps_stalling_does_not_fence_a_worker_that_has_only_lost_the_switches`
 - `a_far_leader_does_not_fence_a_worker_that_has_lost_the_switches_while_its_renewals_are_of_use`
 

@@ -21,7 +21,7 @@ A worker whose lease has lapsed in a cut or a freeze needs one more round trip t
 No layout changes. A request's `answered` now goes by when the last answer came, and not by when it was asked for, or a far switch would never revive a lease.
 
 ## Tests
-- `an_owner_that_hears_only_one_switch_has_an_heir_within_five_seconds` in `crates/sim/tests/races/leases.rs`
+- `an_owner_that_hears_only_one_switch_has_a_successor_within_five_seconds` in `crates/sim/tests/races/leases.rs`
 - `an_owner_that_hears_only_one_switch_for_almost_three_seconds_keeps_its_slots` in `crates/sim/tests/races/leases.rs`
 - `a_far_owner_that_hears_the_switches_again_just_in_time_is_not_fenced` in `crates/sim/tests/races/leases.rs`
 

@@ -36,12 +36,12 @@ Two more have not been built. The heir might repeat its word. Or a link might le
 A redirect has one more field. If the word is lost, the heir's new flows wait 25 ms. The dead flows' packets of the last half second get no reset, and their next ones do.
 
 ## Tests
-- `what_an_heir_is_owed_delays_none_of_its_own_flows_by_over_50_ms` in `crates/sim/tests/races/backlogs.rs`
-- `an_heir_is_given_next_to_nothing_that_came_before_it_began` in `crates/sim/tests/races/heirs.rs`
-- `an_heir_is_given_all_that_came_after_the_table_named_it` in `crates/sim/tests/races/heirs.rs`
-- `a_switch_that_has_the_table_waits_only_a_moment_for_the_heirs_word` in `crates/sim/tests/races/heirs.rs`
+- `what_a_successor_is_owed_delays_none_of_its_own_flows_by_over_50_ms` in `crates/sim/tests/races/backlogs.rs`
+- `a_successor_is_given_next_to_nothing_that_came_before_it_began` in `crates/sim/tests/races/successors.rs`
+- `a_successor_is_given_all_that_came_after_the_table_named_it` in `crates/sim/tests/races/successors.rs`
+- `a_switch_that_has_the_table_waits_only_a_moment_for_the_successors_word` in `crates/sim/tests/races/successors.rs`
 
-Expected to fail: `an_heir_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms` in `crates/sim/tests/races/backlogs.rs`.
+Expected to fail: `a_successor_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms` in `crates/sim/tests/races/backlogs.rs`.
 The seeds do not show it, since a fault [excuses every delay for a while](bug-backlog-delays-others.md#fix). The judge of scenarios bounds a delay only during an operation, so it shows only where one runs just then.
 
 ## Known issue

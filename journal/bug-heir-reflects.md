@@ -24,8 +24,8 @@ If a slot's free answers are spent, and a port's first has been lost or drawn by
 
 ## Tests
 
-- `an_heir_limits_its_errors_about_a_ttl_like_any_owner` in `crates/flows/tests/slot/replies.rs`
-- `an_heir_sends_no_more_resets_at_once_than_a_dead_owner_could_be_owed` in `crates/flows/tests/slot/replies.rs`
+- `a_successor_limits_its_errors_about_a_ttl_like_any_owner` in `crates/flows/tests/slot/replies.rs`
+- `a_successor_sends_no_more_resets_at_once_than_a_dead_owner_could_be_owed` in `crates/flows/tests/slot/replies.rs`
 - `a_forger_that_has_spent_those_draws_what_any_owner_sends_and_keeps_no_client_from_being_told` in `crates/flows/tests/slot/replies.rs`
 - `what_comes_to_one_port_keeps_no_other_ports_server_from_being_told` in `crates/flows/tests/slot/replies.rs`
 - `nor_does_it_send_more_from_a_vip_than_a_dead_owner_had_room_for` in `crates/flows/tests/slot/replies.rs`, expected to fail

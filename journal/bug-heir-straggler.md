@@ -43,7 +43,7 @@ It would first have to say so where that outlives it, in the log or at the switc
 None.
 
 ## Tests
-Expected to fail: `a_new_connections_own_late_segments_do_reach_its_client` in `crates/flows/tests/slot/heirs.rs`.
+Expected to fail: `a_new_connections_own_late_segments_do_reach_its_client` in `crates/flows/tests/slot/successors.rs`.
 Seed 1000001900005096 is among those that must pass again, for [late-word](bug-late-word.md). It passes only because other changes have sent it another way.
 
 ## Known issue

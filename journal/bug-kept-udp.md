@@ -90,7 +90,7 @@ While a voter is not listed, the watermark of a worker that hears no leader fall
   `a_flow_is_kept_for_a_reply_at_a_new_switch_though_older_rosters_keep_coming` in `crates/sim/tests/races/watermark.rs`.
 - Spares: `a_new_switch_takes_packets_though_the_others_and_a_spare_are_dead_and_not_forgotten`, `a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_its_new_owner_knew_nothing_as_a_spare` and
   `a_new_switch_waits_for_a_spare_to_which_a_slot_is_already_moving` in `crates/sim/tests/races/watermark.rs`.
-- From the review: `or_knew_nothing_until_a_moment_before_the_offer`, `or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent`, `a_new_switch_waits_for_a_spare_while_a_slot_needs_an_heir`,
+- From the review: `or_knew_nothing_until_a_moment_before_the_offer`, `or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent`, `a_new_switch_waits_for_a_spare_while_a_slot_needs_a_successor`,
   `and_keeps_it_if_it_did_not_wait_for_a_spare` and `flows_go_on_ending_with_no_leader_though_the_new_switch_has_the_highest_id` in `crates/sim/tests/races/watermark.rs`.
 - Withdrawals: `a_switch_that_is_terminated_as_it_joins_and_is_never_answered_keeps_no_udp_out`, `a_switch_that_gives_up_joining_is_taken_out_whenever_its_table_comes` and
   `or_if_it_is_listed_only_after_it_has_exited` in `crates/sim/tests/races/switches.rs`, and

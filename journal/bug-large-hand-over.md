@@ -36,8 +36,8 @@ The holds that are no longer begun would have aborted in the shipped program, by
 ## Tests
 In `crates/sim/tests/races/delays.rs`. None of it was run on the shipped program.
 
-- `a_hand_over_is_not_begun_with_more_changes_than_a_pause_has_time_for`
-- `a_hand_over_is_not_begun_with_more_changes_than_a_mute_next_hop_leaves_time_for`
+- `a_final_copy_is_not_begun_with_more_changes_than_a_pause_has_time_for`
+- `a_final_copy_is_not_begun_with_more_changes_than_a_mute_next_hop_leaves_time_for`
 - `a_copy_that_cannot_keep_up_takes_all_the_time_that_packets_leave`
 - `a_worker_that_is_to_exit_hands_over_a_slot_though_packets_leave_too_little_time_to_copy_it`
 - `a_worker_that_is_to_exit_hands_over_a_slot_however_long_a_pass_takes`

@@ -37,5 +37,5 @@ In `crates/sim/tests/races/next_hops.rs`: `nor_one_whose_next_hop_is_late` and `
 
 ## Review
 Found by the check from outside. A review then tried to break the fix.
-- Each test fails with its rule taken out. `a_source_that_stalls_before_it_sends_keeps_order` still judges order: it finds an overtaken packet if the destination's wait is halved. It never judged the delay, so `a_short_stall_before_the_marker_to_a_silent_next_hop_delays_no_packet_by_over_50_ms` now does.
+- Each test fails with its rule taken out. `a_source_that_stalls_before_it_sends_keeps_order` still judges order: it finds an overtaken packet if the destination's wait is halved. It never judged the delay, so `a_short_stall_before_the_barrier_ping_to_a_silent_next_hop_delays_no_packet_by_over_50_ms` now does.
 - Either worker was frozen, cut off from the other or killed at eight moments of a hold, with the next hop 7, 25 and 45 ms away. Those 144 races lost and reordered nothing that the checker forbids, and nor did 72 with a stall before the marker. They showed the two delays under Cost.

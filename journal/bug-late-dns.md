@@ -23,10 +23,10 @@ All of that holds for other translated UDP too, while `timeouts.udp` is under `p
 
 ## Tests
 - `a_late_answer_reaches_no_other_tenant_however_many_ports_the_dead_owner_had_used`, `four_owners_in_a_row_share_no_port_towards_a_resolver_though_their_slots_are_full` and
-  `a_fourth_heir_translates_no_query_and_no_echo_until_the_first_owners_hold_downs_are_over` in `crates/flows/tests/slot/late_answers.rs`.
-- `the_fourth_heir_within_a_hold_down_refuses_queries` and `the_first_owner_after_a_restore_takes_every_order_of_ports_to_be_in_use` in `crates/protocol/tests/rules/heirs.rs`.
+  `a_fourth_successor_translates_no_query_and_no_echo_until_the_first_owners_hold_downs_are_over` in `crates/flows/tests/slot/late_answers.rs`.
+- `the_fourth_successor_within_a_hold_down_refuses_queries` and `the_first_owner_after_a_restore_takes_every_order_of_ports_to_be_in_use` in `crates/protocol/tests/rules/successors.rs`.
 - `nor_does_a_late_answer_to_other_udp_whose_timeout_is_set_below_the_hold_down` in `crates/flows/tests/slot/late_answers.rs`.
-- `nor_if_the_hold_down_has_only_just_been_raised_above_that_timeout` and `heirs_must_wait_so_long_until_the_older_flows_and_their_hold_downs_have_ended` in `crates/flows/tests/slot/late_answers.rs`.
+- `nor_if_the_hold_down_has_only_just_been_raised_above_that_timeout` and `successors_must_wait_so_long_until_the_older_flows_and_their_hold_downs_have_ended` in `crates/flows/tests/slot/late_answers.rs`.
 
 On the shipped program, of 50,000 queries before a kill and 50,000 after it, 40,000 and 4,000 were taken, and no late answer reached another client. Nor did any in the first two reproductions.
 

@@ -28,7 +28,7 @@ A withdrawal that is sent only once is likelier to be lost, as when the freeze h
 ## Tests
 `and_exits_within_its_drain_timeout_and_five_leases` in `crates/sim/tests/races/switches.rs` fails without the fix. The three seeds are in `failed-seeds.txt`.
 
-`so_does_one_that_is_frozen_as_it_joins_and_it_is_taken_out` in `crates/sim/tests/races/switches.rs` and `and_one_that_is_never_answered_though_its_time_is_shorter_than_its_patience` in `crates/sim/tests/races/switches.rs` are for one that has yet to join.
+`so_does_one_that_is_frozen_as_it_joins_and_it_is_taken_out` in `crates/sim/tests/races/switches.rs` and `and_one_that_is_never_answered_though_its_time_is_shorter_than_its_timeout` in `crates/sim/tests/races/switches.rs` are for one that has yet to join.
 
 ## Review
 A second reader joined the fix with that of last-voters. Together they would have left a switch that stays with a timer in the past, so that it never slept: it now sets none.

@@ -53,29 +53,29 @@ Just after both a change of configuration and an election, fewer instances may s
 
 ## Tests
 
-- `heirs_serve_within_five_seconds_though_the_leader_hears_no_instance` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_one_has_missed_a_configuration` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_one_misses_a_configuration_just_before_they_are_named` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_the_switches_stop_hearing_the_leader_after_the_fence` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_the_switches_hear_only_one_coordinator` in `crates/sim/tests/races/heirs.rs`
-- `no_heir_starts_beside_a_worker_of_another_tier_that_may_get_its_lease_back` in `crates/sim/tests/races/histories.rs`
-- `no_heir_starts_beside_an_owner_of_another_tier_that_is_heard` in `crates/sim/tests/races/histories.rs`
+- `successors_serve_within_five_seconds_though_the_leader_hears_no_instance` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_one_has_missed_a_configuration` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_one_misses_a_configuration_just_before_they_are_named` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_the_switches_stop_hearing_the_leader_after_the_fence` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_the_switches_hear_only_one_coordinator` in `crates/sim/tests/races/successors.rs`
+- `no_successor_starts_beside_a_worker_of_another_tier_that_may_get_its_lease_back` in `crates/sim/tests/races/histories.rs`
+- `no_successor_starts_beside_an_owner_of_another_tier_that_is_heard` in `crates/sim/tests/races/histories.rs`
 
 On the shipped program, a death while the leader hears no instance lost 31,964 packets, and now passes in 2 runs of 2. The audit was not run again. Expected to fail:
 
-- `heirs_serve_within_five_seconds_though_all_are_cut_off_and_have_missed_a_configuration` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_most_switches_are_dead` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_most_switches_have_the_fence_four_seconds_late` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_the_leader_keeps_restarting_before_the_fence` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_the_only_switch_keeps_restarting` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_the_dead_owners_reports_are_five_seconds_late` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_the_only_one_with_the_configuration_is_leaving` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_the_log_is_very_slow` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down` in `crates/sim/tests/races/heirs.rs`
-- `heirs_serve_within_five_seconds_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
-- `heirs_serve_within_five_seconds_though_the_only_former_voter_dies_with_the_owner` in `crates/sim/tests/races/switches.rs`
-- `heirs_serve_within_five_seconds_though_a_switch_starts_again_and_again` in `crates/sim/tests/races/leases.rs`
+- `successors_serve_within_five_seconds_though_all_are_cut_off_and_have_missed_a_configuration` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_most_switches_are_dead` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_most_switches_have_the_fence_four_seconds_late` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_the_leader_keeps_restarting_before_the_fence` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_the_only_switch_keeps_restarting` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_the_dead_owners_reports_are_five_seconds_late` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_the_only_one_with_the_configuration_is_leaving` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_the_log_is_very_slow` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
+- `successors_serve_within_five_seconds_though_the_only_former_voter_dies_with_the_owner` in `crates/sim/tests/races/switches.rs`
+- `successors_serve_within_five_seconds_though_a_switch_starts_again_and_again` in `crates/sim/tests/races/leases.rs`
 
 That last is the cost of [waiting for a restarted voter](bug-rewound-log.md), without which a sound worker is fenced. Its heir came after 4.2 s, and now comes after 7.6.
 The cases of the only switch, the late reports and the instance that is leaving owe nothing to that wait: their heirs are late at 9109b9fe too.

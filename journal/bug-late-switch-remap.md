@@ -18,10 +18,10 @@ To pass the dropped packets themselves to the heir was tried first, and is wrong
 After a late switch returns, those slots refuse new UDP for up to one more timeout. The empty packet is new in the wire's format.
 
 ## Tests
-`a_flow_is_refused_if_its_owner_dies_while_its_switch_can_hear_of_no_heir`, `a_quarantine_runs_from_the_last_packet_that_a_late_switch_took_for_the_dead_owner` and
+`a_flow_is_refused_if_its_owner_dies_while_its_switch_can_hear_of_no_successor`, `a_quarantine_runs_from_the_last_packet_that_a_late_switch_took_for_the_dead_owner` and
 `such_a_quarantine_covers_the_last_moments_of_the_timeout` in `crates/sim/tests/races/remaps.rs`.
 The last of those passes without the 200 ms, now that an heir is given the packets that were never sent. So they have a test of their own:
-`a_quarantine_lasts_a_whole_timeout_from_a_lost_packet_wherever_in_a_tick_that_came` in `crates/protocol/tests/rules/heirs.rs`.
+`a_quarantine_lasts_a_whole_timeout_from_a_lost_packet_wherever_in_a_tick_that_came` in `crates/protocol/tests/rules/successors.rs`.
 
 On the shipped program none of 100 flows is remapped now: 45 were refused after a cut of 9 s on port 123, and 52 after one of 129 s on another port.
 

@@ -22,7 +22,7 @@ port keeps its old backend, even a retired one, and the NAT log shows ports as h
 ## Tests
 - `a_flow_lives_on_while_its_packets_wait_in_a_frozen_switch`, `a_flow_lives_on_while_its_packets_wait_for_an_owner_that_is_cut_off_from_the_switches` and
   `a_flow_lives_on_behind_a_frozen_switch_though_its_room_is_wanted` in `crates/sim/tests/races/remaps.rs`.
-- `closed_tcp_gives_its_port_to_a_new_flow_once_the_workers_patience_is_over` in `crates/flows/tests/slot/overdue.rs`.
+- `closed_tcp_gives_its_port_to_a_new_flow_once_the_workers_timeout_is_over` in `crates/flows/tests/slot/overdue.rs`.
 - The simulator's checker now counts a UDP flow as alive from what its ends sent.
 
 On the shipped program, after a cut of 16 s and after a freeze of 16 s, none of 200 flows changed, none was refused, and all 8,400 packets passed.

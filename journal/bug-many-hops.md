@@ -55,13 +55,13 @@ A worker that has a backlog takes longer over an offer's markers, by up to 2.4 m
 The table takes 512 KB of the kernel's memory for each process. A copy rests for its markers' time too, as for any of a move's, so with thousands of paths it may begin up to 200 ms later. The driver reads its clock once more for each path that has a marker. A turn that has markers due still looks at every path. Nothing was measured beyond 1,000 next hops, though 16,384 are allowed.
 
 ## Tests
-- `the_markers_of_many_paths_go_a_few_in_each_turn` in `crates/protocol/tests/rules/next_hops.rs`.
+- `the_barrier_pings_of_many_paths_go_a_few_in_each_turn` in `crates/protocol/tests/rules/next_hops.rs`.
 - `the_table_of_descriptors_is_grown_before_any_packet_could_wait_for_that` in `crates/node/src/sys/descriptors.rs`.
 - In `make links`: `a_move_with_many_next_hops_keeps_its_bound` in `crates/ferry/tests/links.rs`. Only this shows the third cause, which is one of time alone.
-- For the fourth cause: `the_markers_of_a_thousand_next_hops_delay_no_packet_by_over_50_ms` and `probes_are_no_work_of_a_moves` in `crates/protocol/tests/rules/many_hops.rs`,
-  `the_time_of_a_moves_markers_is_the_moves` and `and_so_is_the_time_that_they_take_to_send` in `crates/node/tests/driver/datagrams.rs`, and `the_time_of_markers_is_told_from_that_of_packets` in `crates/node/src/driver/egress/tests.rs`.
+- For the fourth cause: `the_barrier_pings_of_a_thousand_next_hops_delay_no_packet_by_over_50_ms` and `probes_are_no_work_of_a_moves` in `crates/protocol/tests/rules/many_hops.rs`,
+  `the_time_of_a_moves_barrier_pings_is_the_moves` and `and_so_is_the_time_that_they_take_to_send` in `crates/node/tests/driver/datagrams.rs`, and `the_time_of_barrier_pings_is_told_from_that_of_packets` in `crates/node/src/driver/egress/tests.rs`.
   The first plays the driver itself, so it shows only the worker's half. Its control, which took every marker for the move's, is now the same test and has gone.
-- For the fifth: `nor_do_markers_that_take_longer_than_packets` in `crates/protocol/tests/rules/many_hops.rs`.
+- For the fifth: `nor_do_barrier_pings_that_take_longer_than_packets` in `crates/protocol/tests/rules/many_hops.rs`.
 
 Run again five times, the one in `make links` gave 22, 11, 11, 8 and 13 ms, with about 5,500 markers. The rescales of the shipped program, checked from outside, lost nothing, and their slowest packets took 34, 33 and 37 ms,
 and 46 with next hops that answer no echo. That was on four cores and unpinned, beside builds. The old program there took 106 ms and shed 36 packets.

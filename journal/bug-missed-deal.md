@@ -18,9 +18,9 @@ That leaves a switch that does not hear the owner either. It cannot tell that ti
 No format changes. Such a switch still drops a slot's packets until the owner has next asked it for a lease and answered, about half a second.
 
 ## Tests
-- `a_switch_that_has_missed_the_first_deal_asks_the_owners_for_their_slots` in `crates/sim/tests/races/heirs.rs`
-- `and_follows_them_to_their_next_owners` in `crates/sim/tests/races/heirs.rs`
-- `one_that_does_not_hear_the_owner_either_keeps_its_packets` in `crates/sim/tests/races/heirs.rs`, expected to fail
+- `a_switch_that_has_missed_the_first_deal_asks_the_owners_for_their_slots` in `crates/sim/tests/races/successors.rs`
+- `and_follows_them_to_their_next_owners` in `crates/sim/tests/races/successors.rs`
+- `one_that_does_not_hear_the_owner_either_keeps_its_packets` in `crates/sim/tests/races/successors.rs`, expected to fail
 
 ## Known issue
 If a switch is cut off from the coordinators before a tier's slots are first dealt out, it drops the packets for each instance that it has not heard since, where it would otherwise keep them. It has not accepted them, and counts them as `no_owner`, but stays ready if it hears another instance. Route traffic to a new or restored tier only once every switch's `table_version` is the leader's.

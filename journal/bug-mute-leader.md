@@ -19,12 +19,12 @@ The leader changes if every switch is a second late just after an inheritance (r
 While no switch can hear any coordinator and none has a table with the heirs, the lead goes round, as it does for a stuck fence, and a command may have to ask again. It stops once one switch has that table, and not when the heirs have told the switches themselves.
 
 ## Tests
-`heirs_serve_within_five_seconds_though_nobody_hears_the_leader_after_the_fence` in `crates/sim/tests/races/heirs.rs`, and its mutant.
+`successors_serve_within_five_seconds_though_nobody_hears_the_leader_after_the_fence` in `crates/sim/tests/races/successors.rs`, and its mutant.
 
 In the same file:
 
-- `heirs_serve_within_five_seconds_though_nobody_hears_the_leader_or_its_successor_after_the_fence`
-- `heirs_serve_soon_after_any_one_of_three_mute_coordinators_is_heard_again`
+- `successors_serve_within_five_seconds_though_nobody_hears_the_leader_or_its_successor_after_the_fence`
+- `successors_serve_soon_after_any_one_of_three_mute_coordinators_is_heard_again`
 - `coordinators_that_take_turns_at_deaf_switches_fence_nobody_and_then_settle`
 
 ## Review

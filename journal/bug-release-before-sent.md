@@ -20,7 +20,7 @@ A link that keeps a packet for over 6 s is a path that has [stalled for too long
 
 ## Tests
 - `a_destination_keeps_back_while_the_sources_last_packets_are_still_on_its_host` in `crates/protocol/tests/rules/next_hops.rs`.
-- `a_marker_is_reported_until_it_has_left_the_queue_and_the_kernel` and `what_a_full_link_drops_does_not_count_as_having_left_the_kernel` in `crates/node/src/driver/egress/tests.rs`.
+- `a_barrier_ping_is_reported_until_it_has_left_the_queue_and_the_kernel` and `what_a_full_link_drops_does_not_count_as_having_left_the_kernel` in `crates/node/src/driver/egress/tests.rs`.
 - In `make links`, the first reproductions: `a_source_whose_own_link_is_full_is_drained_at_once_and_in_order` and `so_it_is_if_its_next_hop_answers_no_echo` in `crates/ferry/tests/links.rs`.
 
 ## Review

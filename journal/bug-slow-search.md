@@ -42,7 +42,7 @@ Fewer repairs count, so a full link passes for narrow more often. Of 144 modelle
 A turn that resends or splits looks up the path of each of its datagrams, and a split bundle takes one more allocation. Speed was not measured.
 
 ## Tests
-- In `crates/protocol/tests/rules/bottleneck.rs`: `a_black_hole_is_soon_found_though_runs_of_large_datagrams_cross_it`, `so_is_one_that_runs_of_pieces_cross`, `so_is_one_that_a_switch_meets_as_it_starts` and `so_is_one_that_a_large_resend_crosses_in_pieces`.
+- In `crates/protocol/tests/rules/bottleneck.rs`: `a_black_hole_is_soon_found_though_runs_of_large_datagrams_cross_it`, `so_is_one_that_runs_of_pieces_cross`, `so_is_one_that_a_switch_meets_as_it_starts` and `so_is_one_that_a_large_retransmit_crosses_in_pieces`.
 - In `crates/sim/tests/races/paths.rs`: `nor_does_one_that_has_just_lost_a_small_packet` and `nor_does_one_that_has_just_lost_a_large_packet`.
 - Expected to fail: `so_is_one_in_a_tier_of_two_hundred_switches` and `so_is_one_on_a_far_path_with_a_short_queue` in `crates/protocol/tests/rules/bottleneck.rs`.
 

@@ -17,9 +17,9 @@ Likewise a switch dates an inheritance only by requests that hold a lease.
 By reasoning, an heir that takes its slots with no lease is given more of the dead owner's traffic, as in [heir-backlog](bug-heir-backlog.md).
 
 ## Tests
-In `crates/sim/tests/races/heirs.rs`, `nor_does_one_that_wakes_just_before` fails without the fix. `an_earlier_heir_that_wakes_after_a_switch_has_heard_the_next_costs_no_packet` is the same race a second later, and passes.
+In `crates/sim/tests/races/successors.rs`, `nor_does_one_that_wakes_just_before` fails without the fix. `an_earlier_successor_that_wakes_after_a_switch_has_heard_the_next_costs_no_packet` is the same race a second later, and passes.
 
-So does `an_earlier_heir_that_is_late_to_learn_costs_no_packet_if_it_asks_for_a_lease_first`. Its control, `an_earlier_heir_that_is_late_to_learn_costs_no_packet_if_its_requests_go_unheard`, passes.
+So does `an_earlier_successor_that_is_late_to_learn_costs_no_packet_if_it_asks_for_a_lease_first`. Its control, `an_earlier_successor_that_is_late_to_learn_costs_no_packet_if_its_requests_go_unheard`, passes.
 
 ## Review
 A second reader reran seed 1000008700076913, which passes, and found a way to the same loss that the first fix left open.

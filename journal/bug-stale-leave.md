@@ -19,7 +19,7 @@ None has been tried. The leader could forget a worker's word that it is not send
 None, as nothing has changed.
 
 ## Tests
-Expected to fail: `the_seed_in_which_a_source_leaves_before_its_marker_is_answered_passes` in `crates/sim/tests/seeds.rs`. Any change may send that seed on another course, so its passing would prove no fix. No race has been written.
+Expected to fail: `the_seed_in_which_a_source_leaves_before_its_barrier_ping_is_answered_passes` in `crates/sim/tests/seeds.rs`. Any change may send that seed on another course, so its passing would prove no fix. No race has been written.
 The reordering is reasoned from [unanswered-release](bug-unanswered-release.md#known-issue), and was not seen.
 
 ## Known issue

@@ -21,7 +21,7 @@ its mapping honest, but not its port safe: the heir does not yet know to which p
 With a tenth of connections UDP and one instance of three dead, 3 to 4% of all new ones are refused for two minutes.
 
 ## Tests
-`an_heir_with_room_takes_new_udp_at_once` in `crates/flows/tests/slot/heirs.rs`.
+`a_successor_with_room_takes_new_udp_at_once` in `crates/flows/tests/slot/successors.rs`.
 
 ## Known issue
 After an instance dies, its share of new UDP flows and pings is refused for one idle timeout: 5 s for DNS and NTP, a minute for pings, and two for other UDP, or longer towards a server that still sends to a dead flow.

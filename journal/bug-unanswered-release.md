@@ -57,16 +57,16 @@ Each buys time with order, which comes first. So none was kept, and that wait st
 ## Tests
 In `crates/sim/tests/races/next_hops.rs`:
 - `a_path_that_stalls_during_a_hold_reorders_nothing` and `a_source_that_is_known_to_be_far_reorders_nothing` are the first reproductions.
-- `what_a_far_source_sent_before_the_offer_is_not_overtaken`, `a_slot_does_not_move_on_while_its_packets_are_kept_back`, `a_next_hop_that_is_late_to_answer_delays_no_other_next_hops_packets` and `what_is_kept_back_goes_in_the_end_though_the_source_dies`.
-- `a_flow_that_fails_over_does_not_overtake_what_is_kept_back_of_it`, `nor_does_one_whose_route_changes` and `a_next_hop_that_does_not_answer_aborts_no_move_between_workers_that_are_far_apart`.
-- `a_destination_that_is_told_to_exit_sends_what_it_keeps_back_first` and `what_is_kept_back_waits_for_a_lease_too`.
+- `what_a_far_source_sent_before_the_offer_is_not_overtaken`, `a_slot_does_not_move_on_while_its_packets_are_held_for_order`, `a_next_hop_that_is_late_to_answer_delays_no_other_next_hops_packets` and `what_is_held_for_order_goes_in_the_end_though_the_source_dies`.
+- `a_flow_that_fails_over_does_not_overtake_what_is_held_for_order_of_it`, `nor_does_one_whose_route_changes` and `a_next_hop_that_does_not_answer_aborts_no_move_between_workers_that_are_far_apart`.
+- `a_destination_that_is_told_to_exit_sends_what_it_keeps_back_first` and `what_is_held_for_order_waits_for_a_lease_too`.
 - `nor_does_one_that_stalls_until_its_next_hop_is_taken_for_silent` and `nor_does_one_that_has_stalled_for_so_long_before_the_move` fail without the calls.
 - `nor_does_it_whatever_is_asked_of_the_parties_meanwhile` and `nor_does_it_if_the_source_dies_meanwhile`.
 - `a_stall_reorders_nothing_though_its_next_hop_can_spare_only_one_call` has two of the drains that those rules broke.
 - `nor_does_one_for_which_nearly_64_mib_must_wait` keeps back 63 MiB in order.
 - Expected to fail: `nor_does_one_that_stalls_for_over_six_seconds`, and `nor_does_one_for_which_more_must_wait`, which first checks that no more than 64 MiB are kept.
 
-And `a_source_resumes_unless_its_destination_agrees_to_keep_back`, `a_worker_repeats_4000_markers_a_second_at_most_beyond_a_burst` and `a_move_lets_many_markers_be_answered_before_its_hold` in `crates/protocol/tests/rules/next_hops.rs`. Races that want a hold of full length used to make the next hop mute just before the move. They now wait until it is silent.
+And `a_source_resumes_unless_its_destination_agrees_to_keep_back`, `a_worker_repeats_4000_barrier_pings_a_second_at_most_beyond_a_burst` and `a_move_lets_many_barrier_pings_be_answered_before_its_hold` in `crates/protocol/tests/rules/next_hops.rs`. Races that want a hold of full length used to make the next hop mute just before the move. They now wait until it is silent.
 
 `stalled-path` and `far-path:past-the-deadline` of `tools/promises` hold on the shipped program.
 

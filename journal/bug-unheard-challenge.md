@@ -47,10 +47,10 @@ In `crates/flows/tests/slot/restarts.rs`:
 - `a_forger_who_outlasts_the_challenges_ends_neither_connection`
 - `a_move_at_every_step_forgets_neither_the_challenges_nor_the_sharing`
 - `a_forger_who_is_only_outside_cannot_switch_off_the_checks_of_a_window`
-- `an_heir_follows_every_connection_for_as_long_as_it_wants_proof`
+- `a_successor_follows_every_connection_for_as_long_as_it_wants_proof`
 - `a_record_that_two_connections_have_shared_keeps_no_retired_backend_either`
 - `a_port_is_freed_from_such_a_backend_though_neither_end_hears_its_challenge`, whose client now answers a SYN as a real one does
-- `so_it_is_in_an_heir_and_across_a_move`
+- `so_it_is_in_a_successor_and_across_a_move`
 - `the_tiers_own_answer_ends_no_connection_that_its_client_still_has`
 - `a_forged_acknowledgement_does_not_tell_the_number_of_the_tiers_own_answer`
 - `the_very_first_connection_from_such_a_port_gets_another_backend`, expected to fail

@@ -17,7 +17,7 @@ use crate::Target;
 use crate::packet::{mend, openings};
 use crate::script::{AFTER_10_MS, Step, script, steps};
 use crate::tier::{
-    IDENTITY, LEADER, PEERS, SWITCH, Sent, TRAFFIC, Tier, WORKERS, config, ledger, owner, record,
+    IDENTITY, LEADER, PEERS, SWITCH, Sent, TRAFFIC, Tier, WORKERS, cluster, config, owner, record,
 };
 
 pub const EDGE: Target = Target { name: "edge", run: edge, seeds: edge_seeds };
@@ -89,7 +89,7 @@ fn a_move() -> Move {
 }
 
 fn install() -> Order {
-    Order::Install(a_move())
+    Order::PreCopy(a_move())
 }
 
 fn fabric_seeds() -> Vec<Vec<u8>> {
@@ -141,12 +141,12 @@ fn stranded(worker: usize) -> [Sent<Vec<u8>>; 5] {
     let legacies: Vec<_> = a_move().slots.into_iter().map(legacy).collect();
     let [mut greeting, mut question, mut word, mut inherit, mut redirect] = Default::default();
     Header::Greeting
-        .write_with(&ledger().table.members[&PEERS[SWITCH].node].applicant.address, &mut greeting);
+        .write_with(&cluster().table.members[&PEERS[SWITCH].node].applicant.address, &mut greeting);
     Header::Question.write_with(&a_move(), &mut question);
     Header::Word
         .write_with(&(a_move().epoch, Progress::Aborted { why: Abort::Asked, held_us: 0 }), &mut word);
     Header::Inherit.write_with(&legacies, &mut inherit);
-    let address = ledger().table.members[&PEERS[worker].node].applicant.address;
+    let address = cluster().table.members[&PEERS[worker].node].applicant.address;
     let slots = a_move().slots.into_iter().map(|slot| (slot, Epoch(1))).collect();
     Header::Redirect.write_with(
         &Redirect {
@@ -201,7 +201,7 @@ fn message_seeds() -> Vec<Vec<u8>> {
         matches!(
             sent.what,
             Message::Transfer { .. }
-                | Message::Order(_, Order::Install(_) | Order::Grant(_) | Order::Changes { .. })
+                | Message::Order(_, Order::PreCopy(_) | Order::Grant(_) | Order::Changes { .. })
                 | Message::Report(_, Report::Member(_, News::Move(..)))
         )
     };
@@ -219,13 +219,13 @@ fn message_seeds() -> Vec<Vec<u8>> {
             }
         }
     }
-    let (mut table, after) = (ledger().table.clone(), ledger().table.version);
+    let (mut table, after) = (cluster().table.clone(), cluster().table.version);
     table.version += 1;
     let changes = vec![Change::Configured { config: Box::new(config()) }];
     // This once failed.
     let stray = vec![Change::Flipped { slots: vec![SlotId(99)], owner: owner(WORKERS[1]), epoch: Epoch(2) }];
     let orders = [changes, stray].map(|changes| Order::Changes { after, changes });
-    for order in orders.into_iter().chain([Order::Table(Box::new(table))]) {
+    for order in orders.into_iter().chain([Order::RoutingTable(Box::new(table))]) {
         for to in [SWITCH, WORKERS[0]] {
             let (choice, bytes) =
                 step(&Sent { from: LEADER, to, what: Message::Order(IDENTITY, order.clone()) });
@@ -235,7 +235,7 @@ fn message_seeds() -> Vec<Vec<u8>> {
             ]));
         }
     }
-    let join = Report::Join(ledger().table.members[&PEERS[SWITCH].node].applicant, after);
+    let join = Report::Join(cluster().table.members[&PEERS[SWITCH].node].applicant, after);
     seeds.push(script([step(&Sent { from: WORKERS[0], to: LEADER, what: Message::Report(IDENTITY, join) })]));
     seeds
 }

@@ -71,6 +71,6 @@ impl Target {
             None if Token::Operator.path(&keys).exists() => Token::Operator.load(&keys)?,
             None => Token::Viewer.load(&keys)?,
         };
-        Ok(Client::new(&apis, &keys, token)?.with_patience(self.patience))
+        Ok(Client::new(&apis, &keys, token)?.with_timeout(self.patience))
     }
 }

@@ -140,7 +140,7 @@ impl Worker {
         guesses.iter_mut().for_each(|(slot, guess)| self.slots[*slot].prefetch_chunk(guess));
         guesses.iter().for_each(|(slot, guess)| self.slots[*slot].prefetch_record(guess));
         for ((slot, guess), arrival) in guesses.into_iter().zip(bundle) {
-            if self.slots[slot].take_shortcut(guess, &mut arrival.bytes, &self.cx).is_none() {
+            if self.slots[slot].take_fast_path(guess, &mut arrival.bytes, &self.cx).is_none() {
                 self.serve(std::slice::from_mut(arrival));
             }
         }

@@ -56,7 +56,7 @@ pub struct LoggedMove {
 pub struct Inheritance {
     pub commit: Commit,
     pub epoch: Epoch,
-    pub heir: Owner,
+    pub successor: Owner,
     /// Each with the owner that it had before.
     pub slots: Vec<(SlotId, Option<Owner>)>,
 }
@@ -107,9 +107,9 @@ impl History {
             Record::Fenced { owner } => {
                 self.fenced.entry(owner).or_insert(commit.at);
             }
-            Record::Inherited { epoch, heir, ref slots } => {
-                let slots = slots.iter().map(|&slot| (slot, self.owners.insert(slot, heir)));
-                let inheritance = Inheritance { commit, epoch, heir, slots: slots.collect() };
+            Record::Inherited { epoch, successor, ref slots } => {
+                let slots = slots.iter().map(|&slot| (slot, self.owners.insert(slot, successor)));
+                let inheritance = Inheritance { commit, epoch, successor, slots: slots.collect() };
                 self.inheritances.push(inheritance);
             }
             Record::Began { ref goal, instances, .. } => {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use ferry_node::local::Shape;
-use ferry_wire::config::{Autoscale, Limits, Timeouts, Timing};
+use ferry_wire::config::{Autoscale, Limits, Timeouts, TimingConfig};
 use ferry_wire::event::Moment;
 use ferry_wire::{ConfigFile, InstanceId, SwitchId};
 use serde::{Deserialize, Serialize};
@@ -79,7 +79,7 @@ pub struct Tier {
     #[serde(default = "default_mtu")]
     pub mtu: u16,
     #[serde(default)]
-    pub timing: Timing,
+    pub timing: TimingConfig,
     #[serde(default)]
     pub fabric: FabricKind,
     pub autoscale: Option<Autoscale>,

@@ -142,10 +142,10 @@ impl Display for Death {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let after = |time: Option<f64>| time.map_or("never".into(), |time| format!("after {time:.2} s"));
         let Self { worker, at_s, slots, refused_for_s, .. } = self;
-        let (reset, heirs) = (after(self.first_reset_s), after(self.inherited_s));
+        let (reset, successors) = (after(self.first_reset_s), after(self.inherited_s));
         writeln!(
             f,
-            "Death       worker {worker} at {at_s:.3} s, with {slots} slots: heirs {heirs}, resets {reset}"
+            "Death       worker {worker} at {at_s:.3} s, with {slots} slots: heirs {successors}, resets {reset}"
         )?;
         let (refused, percent) = (grouped(self.refused), self.refused_share_of_nat_and_udp * 100.0);
         write!(

@@ -25,7 +25,7 @@ struct Runner(ManuallyDrop<TcpStream>);
 impl Runner {
     fn greet(listener: &TcpListener, faults: Faults) -> Self {
         let mut runner = Self(ManuallyDrop::new(listener.accept().unwrap().0));
-        runner.0.set_read_timeout(Some(PATIENCE)).unwrap();
+        runner.0.set_read_timeout(Some(TIMEOUT)).unwrap();
         assert_eq!(runner.read(), ToRunner::Hello(A.into()));
         runner.set(faults);
         runner
@@ -93,7 +93,7 @@ fn a_process_ends_when_its_runner_hangs_up() {
     const LAB: &str = "FERRY_TEST_LAB";
     if let Ok(lab) = std::env::var(LAB) {
         let _hooks = Hooks::connect(&lab, A.into()).unwrap();
-        return thread::sleep(PATIENCE);
+        return thread::sleep(TIMEOUT);
     }
     let listener = TcpListener::bind(ANY_PORT).unwrap();
     let mut process = Command::new(std::env::current_exe().unwrap())

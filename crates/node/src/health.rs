@@ -10,7 +10,7 @@ use ferry_protocol::{Coordinator, Probe};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use crate::driver::Remote;
 
@@ -41,20 +41,20 @@ async fn check(remote: &Remote<Coordinator>) -> Option<()> {
     }
 }
 
-async fn probe_all(backends: BTreeSet<SocketAddrV4>, patience: Duration) -> BTreeMap<SocketAddrV4, Probe> {
+async fn probe_all(backends: BTreeSet<SocketAddrV4>, timeout: Duration) -> BTreeMap<SocketAddrV4, Probe> {
     let (mut round, mut probes) = (BTreeMap::new(), JoinSet::new());
     for backend in backends {
         if probes.len() == PROBES_AT_ONCE {
             round.extend(probes.join_next().await.and_then(Result::ok));
         }
-        probes.spawn(async move { (backend, probe(backend, patience).await) });
+        probes.spawn(async move { (backend, probe(backend, timeout).await) });
     }
     round.extend(probes.join_all().await);
     round
 }
 
-async fn probe(backend: SocketAddrV4, patience: Duration) -> Probe {
-    match timeout(patience, TcpStream::connect(backend)).await {
+async fn probe(backend: SocketAddrV4, timeout: Duration) -> Probe {
+    match tokio::time::timeout(timeout, TcpStream::connect(backend)).await {
         Ok(Ok(_)) => Probe::Accepted,
         Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Probe::Refused,
         _ => Probe::Unanswered,

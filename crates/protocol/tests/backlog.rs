@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_protocol::{Ledger, Machine, Outbox, Switch};
+use ferry_protocol::{ClusterState, Machine, Outbox, Switch};
 use ferry_wire::datagram::{Ack, Admit, Header, Label, Origin, Strain};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Message, Order};
@@ -17,7 +17,7 @@ const MS: Duration = Duration::from_millis(1);
 
 /// One switch, whose one worker has every slot.
 struct Bench {
-    ledger: Ledger,
+    cluster: ClusterState,
     switch: Switch,
     address: SocketAddr,
     now: Time,
@@ -36,26 +36,28 @@ impl Bench {
         let address = "127.0.0.1:1".parse().unwrap();
         let applicant =
             Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS };
-        let mut ledger = Ledger::new(0, config.resolve([1, 2]).unwrap());
+        let mut cluster = ClusterState::new(0, config.resolve([1, 2]).unwrap());
         for node in [NodeId::Switch(SWITCH), NodeId::Worker(WorkerId(0))] {
-            ledger.apply(&Record::Joined { node, applicant }, 0);
+            cluster.apply(&Record::Joined { node, applicant }, 0);
         }
-        ledger.apply(&Record::VotersProposed { switches: [SWITCH].into() }, 0);
-        ledger.apply(&Record::VotersAdopted, 0);
+        cluster.apply(&Record::VotersProposed { switches: [SWITCH].into() }, 0);
+        cluster.apply(&Record::VotersAdopted, 0);
         let switch = Switch::new(SWITCH, applicant, 1);
         let mut bench =
-            Self { ledger, switch, address, now: Time::ZERO, out: Outbox::default(), gap: Duration::ZERO };
+            Self { cluster, switch, address, now: Time::ZERO, out: Outbox::default(), gap: Duration::ZERO };
         bench.inherit(Epoch(1));
         bench.millisecond(0, true);
         bench
     }
 
     fn inherit(&mut self, epoch: Epoch) {
-        let (heir, _) = self.ledger.table.workers().last().unwrap();
-        let slots = (0..self.ledger.table.config.slots).map(SlotId).collect();
-        self.ledger.apply(&Record::Inherited { epoch, heir, slots }, 0);
-        let order =
-            Message::Order(self.ledger.table.identity, Order::Table(Box::new(self.ledger.table.clone())));
+        let (successor, _) = self.cluster.table.workers().last().unwrap();
+        let slots = (0..self.cluster.table.config.slots).map(SlotId).collect();
+        self.cluster.apply(&Record::Inherited { epoch, successor, slots }, 0);
+        let order = Message::Order(
+            self.cluster.table.identity,
+            Order::RoutingTable(Box::new(self.cluster.table.clone())),
+        );
         self.switch.handle_message(self.now, NodeId::Coordinator(CoordinatorId(0)), order);
     }
 
@@ -67,7 +69,7 @@ impl Bench {
         let (source, destination) = ("10.0.0.1:1000".parse().unwrap(), "192.0.2.1:53".parse().unwrap());
         let packet = Packet { source, destination, transport: Transport::Udp, payload: &[0; 200] }.to_vec();
         let mut datagram = Vec::new();
-        edge::write_vxlan(&mut datagram, self.ledger.table.config.edge.vni(Side::Tenants), [2; 6], &packet);
+        edge::write_vxlan(&mut datagram, self.cluster.table.config.edge.vni(Side::Tenants), [2; 6], &packet);
         (0..packets).for_each(|_| self.switch.handle_edge(self.now, arrived_at, self.address, &datagram));
     }
 
@@ -153,7 +155,7 @@ fn an_ack_that_has_been_long_on_its_way_sheds_nothing() {
     let shed = [1, 200].map(|late_ms| {
         let mut bench = Bench::new();
         (0..late_ms).for_each(|_| _ = bench.millisecond(1, false));
-        let (worker, _) = bench.ledger.table.workers().next().unwrap();
+        let (worker, _) = bench.cluster.table.workers().next().unwrap();
         let mut ack = Vec::new();
         Header::Acks { mark: 1, admit: admit(0.1), gap: Duration::ZERO, releases: 0 }.write(&mut ack);
         bench.switch.handle_datagram(bench.now, worker.into(), &ack);
@@ -168,7 +170,7 @@ fn an_ack_that_has_been_long_on_its_way_sheds_nothing() {
 fn a_late_ack_with_no_new_mark_sheds_nothing_either() {
     let shed = [1, 200].map(|late_ms| {
         let mut bench = Bench::new();
-        let (worker, _) = bench.ledger.table.workers().next().unwrap();
+        let (worker, _) = bench.cluster.table.workers().next().unwrap();
         for (after_ms, admit) in [(1, None), (late_ms, admit(0.1))] {
             (0..after_ms).for_each(|_| _ = bench.millisecond(1, false));
             let mut ack = Vec::new();
@@ -363,7 +365,7 @@ fn a_switch_that_was_frozen_spreads_its_backlog_out() {
 
 /// What a switch says it is offered. A packet comes in each millisecond. After a freeze of 2.4 s it reads five
 /// times as fast, and so for 600 ms. So long into that, the slots may go to a worker that it has not heard of.
-fn said_after_a_freeze(heir_after_ms: Option<u32>) -> Vec<u32> {
+fn said_after_a_freeze(successor_after_ms: Option<u32>) -> Vec<u32> {
     let mut bench = Bench::new();
     (0..100).for_each(|_| _ = bench.millisecond(1, true));
     let mut arrived_at = bench.now;
@@ -371,7 +373,7 @@ fn said_after_a_freeze(heir_after_ms: Option<u32>) -> Vec<u32> {
     let mut said = Vec::new();
     for turn in 0..3500 {
         bench.now = bench.now + MS / 5;
-        if heir_after_ms.is_some_and(|after| turn == after * 5) {
+        if successor_after_ms.is_some_and(|after| turn == after * 5) {
             let applicant = Applicant {
                 nonce: 1,
                 process: 1,
@@ -379,7 +381,7 @@ fn said_after_a_freeze(heir_after_ms: Option<u32>) -> Vec<u32> {
                 threads: 1,
                 formats: ferry_flows::FORMATS,
             };
-            bench.ledger.apply(&Record::Joined { node: NodeId::Worker(WorkerId(1)), applicant }, 0);
+            bench.cluster.apply(&Record::Joined { node: NodeId::Worker(WorkerId(1)), applicant }, 0);
             bench.inherit(Epoch(2));
         }
         if arrived_at + MS <= bench.now {
@@ -399,8 +401,8 @@ fn said_after_a_freeze(heir_after_ms: Option<u32>) -> Vec<u32> {
     said
 }
 
-fn most_said_after_a_freeze(heir_after_ms: Option<u32>) -> u32 {
-    said_after_a_freeze(heir_after_ms).into_iter().max().unwrap()
+fn most_said_after_a_freeze(successor_after_ms: Option<u32>) -> u32 {
+    said_after_a_freeze(successor_after_ms).into_iter().max().unwrap()
 }
 
 #[test]

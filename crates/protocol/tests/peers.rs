@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use ferry_protocol::{Ledger, Machine, Switch};
+use ferry_protocol::{ClusterState, Machine, Switch};
 use ferry_wire::config::{Edge, Route};
 use ferry_wire::edge_peer::EdgePeer;
 use ferry_wire::log::{Predecessor, Record};
@@ -22,24 +22,24 @@ fn udp(source: &str, destination: &str) -> Vec<u8> {
 }
 
 fn switch(peers: &[(&str, Option<Side>)], routes: Vec<Route>) -> Switch {
-    following(ledger(peers, routes))
+    following(cluster(peers, routes))
 }
 
-fn ledger(peers: &[(&str, Option<Side>)], routes: Vec<Route>) -> Ledger {
+fn cluster(peers: &[(&str, Option<Side>)], routes: Vec<Route>) -> ClusterState {
     let mut config = ConfigFile::default().resolve([1, 2]).unwrap();
     config.edge.routes = routes;
     config.edge.peers =
         peers.iter().map(|&(at, side)| EdgePeer { prefix: at.parse().unwrap(), side }).collect();
     let (applicant, slots) = (applicant(), (0..config.slots).map(SlotId).collect());
-    let mut ledger = Ledger::new(0, config);
+    let mut cluster = ClusterState::new(0, config);
     for node in [NodeId::Switch(SwitchId(0)), NodeId::Worker(WorkerId(0))] {
-        ledger.apply(&Record::Joined { node, applicant }, 0);
+        cluster.apply(&Record::Joined { node, applicant }, 0);
     }
-    ledger.apply(&Record::VotersProposed { switches: [SwitchId(0)].into() }, 0);
-    ledger.apply(&Record::VotersAdopted, 0);
-    let (heir, _) = ledger.table.workers().next().unwrap();
-    ledger.apply(&Record::Inherited { epoch: Epoch(1), heir, slots }, 0);
-    ledger
+    cluster.apply(&Record::VotersProposed { switches: [SwitchId(0)].into() }, 0);
+    cluster.apply(&Record::VotersAdopted, 0);
+    let (successor, _) = cluster.table.workers().next().unwrap();
+    cluster.apply(&Record::Inherited { epoch: Epoch(1), successor, slots }, 0);
+    cluster
 }
 
 fn applicant() -> Applicant {
@@ -47,13 +47,13 @@ fn applicant() -> Applicant {
     Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS }
 }
 
-fn following(ledger: Ledger) -> Switch {
-    joined(Time::ZERO, ledger)
+fn following(cluster: ClusterState) -> Switch {
+    joined(Time::ZERO, cluster)
 }
 
-fn joined(at: Time, ledger: Ledger) -> Switch {
+fn joined(at: Time, cluster: ClusterState) -> Switch {
     let mut switch = Switch::new(SwitchId(0), applicant(), 1);
-    let order = Message::Order(ledger.table.identity, Order::Table(Box::new(ledger.table)));
+    let order = Message::Order(cluster.table.identity, Order::RoutingTable(Box::new(cluster.table)));
     switch.handle_message(at, NodeId::Coordinator(CoordinatorId(0)), order);
     switch
 }
@@ -83,7 +83,7 @@ fn fates_of(switch: &mut Switch, host: &str, packet: &[u8]) -> [&'static str; 3]
 fn a_switch_takes_what_came_once_it_had_joined_however_late_it_reads_it_and_nothing_older() {
     let at = |s| Time::ZERO + Duration::from_secs(s);
     let (mut switch, mut datagram) =
-        (joined(at(5), ledger(&[("127.0.0.1/32", None)], Vec::new())), Vec::new());
+        (joined(at(5), cluster(&[("127.0.0.1/32", None)], Vec::new())), Vec::new());
     edge::write_vxlan(&mut datagram, 1, [2; 6], &udp("10.0.0.1:1000", SERVER));
     let fates = [4, 5, 4, 6].map(|arrived_s| {
         let before = switch.counters();
@@ -118,7 +118,7 @@ fn routed_switch() -> Switch {
 }
 
 /// Two peers have hosts of their own, and a third is a gateway to all the tenants.
-fn routed() -> Ledger {
+fn routed() -> ClusterState {
     let routes = [
         (Side::Tenants, "10.1.0.0/16", "192.0.2.1"),
         (Side::Tenants, "10.2.0.0/16", "192.0.2.2"),
@@ -136,7 +136,7 @@ fn routed() -> Ledger {
         gateway: None,
         health_check: false,
     });
-    ledger(&[("192.0.2.0/24", None)], routes.into())
+    cluster(&[("192.0.2.0/24", None)], routes.into())
 }
 
 #[test]
@@ -160,63 +160,63 @@ fn a_shared_gateway_speaks_for_all_behind_it_and_a_peer_that_is_no_next_hop_for_
 const SECOND: &str = "192.0.2.2";
 
 /// Takes the first step of a change, and the second if there is one and it may `spread`.
-fn change(ledger: &mut Ledger, spread: bool, change: impl FnOnce(&mut Edge)) {
-    let mut config = ledger.config().clone();
+fn change(cluster: &mut ClusterState, spread: bool, change: impl FnOnce(&mut Edge)) {
+    let mut config = cluster.config().clone();
     change(&mut config.edge);
-    ledger.apply(&Record::Configured { config: config.into() }, 0);
+    cluster.apply(&Record::Configured { config: config.into() }, 0);
     if spread {
-        ledger.apply(&Record::Spread, 0);
+        cluster.apply(&Record::Spread, 0);
     }
 }
 
 /// What becomes of the second peer's packets for the first one's host, for its own, and for one that has no route.
-fn fates_of_second(ledger: &Ledger) -> [&'static str; 3] {
-    let switch = &mut following(ledger.clone());
+fn fates_of_second(cluster: &ClusterState) -> [&'static str; 3] {
+    let switch = &mut following(cluster.clone());
     ["10.1.0.1:1000", "10.2.0.1:1000", "11.0.0.1:1000"]
         .map(|host| fates_of(switch, SECOND, &udp(host, SERVER))[0])
 }
 
 #[test]
 fn a_gateway_whose_last_route_is_removed_speaks_for_nobody() {
-    let ledger = &mut routed();
-    change(ledger, true, |edge| _ = edge.routes.drain(1..4));
-    assert_eq!(fates_of_second(ledger), [FORGED; 3]);
-    let reused = Route { prefix: "10.2.0.0/16".parse().unwrap(), ..ledger.config().edge.routes[0].clone() };
-    change(ledger, true, |edge| edge.routes.push(reused));
-    assert_eq!(fates_of_second(ledger), [FORGED; 3]);
+    let cluster = &mut routed();
+    change(cluster, true, |edge| _ = edge.routes.drain(1..4));
+    assert_eq!(fates_of_second(cluster), [FORGED; 3]);
+    let reused = Route { prefix: "10.2.0.0/16".parse().unwrap(), ..cluster.config().edge.routes[0].clone() };
+    change(cluster, true, |edge| edge.routes.push(reused));
+    assert_eq!(fates_of_second(cluster), [FORGED; 3]);
 }
 
 #[test]
 fn one_whose_routes_go_to_a_floating_address_keeps_its_hosts_and_gains_none_until_it_is_listed_anew() {
-    let ledger = &mut routed();
-    let (floating, peers) = ("192.0.2.9:4789".parse().unwrap(), ledger.config().edge.peers.clone());
-    change(ledger, true, |edge| edge.routes[1..3].iter_mut().for_each(|route| route.via = vec![floating]));
-    assert_eq!(fates_of_second(ledger), [FORGED, TAKEN, FORGED]);
-    change(ledger, true, |edge| edge.peers[0].prefix = "192.0.2.0/31".parse().unwrap());
-    change(ledger, true, |edge| edge.peers = peers);
-    assert_eq!(fates_of_second(ledger), [TAKEN; 3]);
+    let cluster = &mut routed();
+    let (floating, peers) = ("192.0.2.9:4789".parse().unwrap(), cluster.config().edge.peers.clone());
+    change(cluster, true, |edge| edge.routes[1..3].iter_mut().for_each(|route| route.via = vec![floating]));
+    assert_eq!(fates_of_second(cluster), [FORGED, TAKEN, FORGED]);
+    change(cluster, true, |edge| edge.peers[0].prefix = "192.0.2.0/31".parse().unwrap());
+    change(cluster, true, |edge| edge.peers = peers);
+    assert_eq!(fates_of_second(cluster), [TAKEN; 3]);
 }
 
 #[test]
 fn a_restore_gives_a_former_gateway_nothing() {
-    let mut ledger = routed();
-    change(&mut ledger, true, |edge| _ = edge.routes.drain(1..4));
-    let restored = ledger.clone().restore(2, &Predecessor::default(), 0);
-    assert_eq!(restored.table.announced, ledger.table.announced);
+    let mut cluster = routed();
+    change(&mut cluster, true, |edge| _ = edge.routes.drain(1..4));
+    let restored = cluster.clone().restore(2, &Predecessor::default(), 0);
+    assert_eq!(restored.table.announced, cluster.table.announced);
 }
 
 /// There are more of these routes than the table keeps.
 #[test]
 fn routers_that_hand_a_thousand_routes_to_a_floating_address_lose_none_of_their_hosts() {
-    let (ledger, hop) = (&mut routed(), |host| SocketAddrV4::new([192, 0, 2, host].into(), 4789).into());
-    let like = ledger.config().edge.routes[0].clone();
+    let (cluster, hop) = (&mut routed(), |host| SocketAddrV4::new([192, 0, 2, host].into(), 4789).into());
+    let like = cluster.config().edge.routes[0].clone();
     let prefix = |n: u32| format!("10.{}.{}.0/24", n / 100, n % 100 * 2).parse().unwrap();
     for via in [vec![hop(5), hop(6)], vec![hop(9)]] {
         let routes = (0..1000).map(|n| Route { prefix: prefix(n), via: via.clone(), ..like.clone() });
-        change(ledger, true, |edge| edge.routes = routes.collect());
+        change(cluster, true, |edge| edge.routes = routes.collect());
     }
-    assert!(ledger.table.announced.len() <= 1024);
-    let switch = &mut following(ledger.clone());
+    assert!(cluster.table.announced.len() <= 1024);
+    let switch = &mut following(cluster.clone());
     for (router, host) in ["192.0.2.5", "192.0.2.6"].into_iter().zip(["10.0.0.1:1000", "10.0.2.1:1000"]) {
         assert_eq!(fates_of(switch, router, &udp(host, SERVER))[0], TAKEN);
     }
@@ -224,17 +224,17 @@ fn routers_that_hand_a_thousand_routes_to_a_floating_address_lose_none_of_their_
 
 #[test]
 fn a_former_gateways_new_route_waits_for_every_switch() {
-    let ledger = &mut routed();
-    let route = ledger.config().edge.routes[1].clone();
-    change(ledger, true, |edge| _ = edge.routes.drain(1..4));
+    let cluster = &mut routed();
+    let route = cluster.config().edge.routes[1].clone();
+    change(cluster, true, |edge| _ = edge.routes.drain(1..4));
     for (spread, is_used) in [(false, false), (false, false), (true, true)] {
-        let mut routes = ledger.table.config.edge.routes.clone();
+        let mut routes = cluster.table.config.edge.routes.clone();
         routes.push(route.clone());
-        change(ledger, spread, |edge| edge.routes = routes);
-        assert_eq!(ledger.table.config.edge.routes.contains(&route), is_used);
-        assert_eq!(fates_of_second(ledger), [FORGED, TAKEN, FORGED]);
+        change(cluster, spread, |edge| edge.routes = routes);
+        assert_eq!(cluster.table.config.edge.routes.contains(&route), is_used);
+        assert_eq!(fates_of_second(cluster), [FORGED, TAKEN, FORGED]);
     }
-    assert_eq!(ledger.table.announced.len(), 1, "only the third peer is without a route");
+    assert_eq!(cluster.table.announced.len(), 1, "only the third peer is without a route");
 }
 
 /// A tenant's gateway has taken another address that `edge.peers` lists.

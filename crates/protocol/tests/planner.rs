@@ -177,7 +177,7 @@ fn a_shortfall_gives_the_figures() {
 }
 
 #[test]
-fn slots_that_heirs_started_empty_are_spread_like_full_ones() {
+fn slots_that_successors_started_empty_are_spread_like_full_ones() {
     let mut items = tier(&[400; 2048], 8);
     for item in &mut items[..512] {
         *item = Item { flows: 0, load: 0, restarted: true, ..*item };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_protocol::{Drain, Ledger, Machine, Outbox, Switch};
+use ferry_protocol::{ClusterState, Drain, Machine, Outbox, Switch};
 use ferry_wire::datagram::{HEADER_BYTES, Header, Renewal, Standing, read_value};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Fence, Landmark, Message, News, Order, Report};
@@ -13,7 +13,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// A switch, and a worker that has joined since the switch's table.
 struct Bench {
-    ledger: Ledger,
+    cluster: ClusterState,
     switch: Switch,
     applicant: Applicant,
     worker: Owner,
@@ -25,16 +25,16 @@ impl Bench {
         let address = "127.0.0.1:1".parse().unwrap();
         let applicant =
             Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS };
-        let ledger = Ledger::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        let cluster = ClusterState::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
         let switch = Switch::new(SwitchId(0), applicant, 1);
-        let mut bench = Self { ledger, switch, applicant, worker: Owner::default(), now: Time::ZERO };
-        bench.ledger.apply(&Record::Joined { node: NodeId::Switch(SwitchId(0)), applicant }, 0);
+        let mut bench = Self { cluster, switch, applicant, worker: Owner::default(), now: Time::ZERO };
+        bench.cluster.apply(&Record::Joined { node: NodeId::Switch(SwitchId(0)), applicant }, 0);
         // Another switch votes, so that this one is free to leave.
-        bench.ledger.apply(&Record::VotersProposed { switches: [SwitchId(1)].into() }, 0);
-        bench.ledger.apply(&Record::VotersAdopted, 0);
+        bench.cluster.apply(&Record::VotersProposed { switches: [SwitchId(1)].into() }, 0);
+        bench.cluster.apply(&Record::VotersAdopted, 0);
         bench.send_table();
-        bench.ledger.apply(&Record::Joined { node: NodeId::Worker(WorkerId(0)), applicant }, 0);
-        bench.worker = bench.ledger.table.workers().next().unwrap().0;
+        bench.cluster.apply(&Record::Joined { node: NodeId::Worker(WorkerId(0)), applicant }, 0);
+        bench.worker = bench.cluster.table.workers().next().unwrap().0;
         bench
     }
 
@@ -48,8 +48,10 @@ impl Bench {
     }
 
     fn send_table(&mut self) -> Outbox {
-        let order =
-            Message::Order(self.ledger.table.identity, Order::Table(Box::new(self.ledger.table.clone())));
+        let order = Message::Order(
+            self.cluster.table.identity,
+            Order::RoutingTable(Box::new(self.cluster.table.clone())),
+        );
         self.turn(|switch, now| switch.handle_message(now, NodeId::Coordinator(CoordinatorId(0)), order))
     }
 
@@ -57,7 +59,7 @@ impl Bench {
     fn ask(&mut self, second: u32) -> bool {
         let (at, worker, mut ask) = (Time::ZERO + SECOND * second, self.worker.into(), Vec::new());
         let asker = (
-            self.ledger.table.version,
+            self.cluster.table.version,
             self.applicant.address,
             Vec::<Landmark>::new(),
             ferry_wire::Epoch(0),
@@ -76,7 +78,7 @@ impl Bench {
 
     /// Returns what the switch reports of the fence.
     fn fence(&mut self) -> Option<Fence> {
-        self.ledger.apply(&Record::Fenced { owner: self.worker }, 0);
+        self.cluster.apply(&Record::Fenced { owner: self.worker }, 0);
         self.send_table().messages.into_iter().find_map(|(.., message)| match message {
             Message::Report(_, Report::Member(_, News::Switch { mut fences, .. })) => fences.pop(),
             _ => None,

@@ -7,7 +7,7 @@ use ferry_wire::config::Autoscale;
 
 use crate::check::{Violation, settled};
 use crate::dice::Dice;
-use crate::operator::{PATIENCE, configure, insist};
+use crate::operator::{TIMEOUT, configure, insist};
 use crate::world::World;
 
 /// The traffic is too light to size a tier, so it is `min` and `max` that do, and a small room for flows.
@@ -20,27 +20,27 @@ pub fn change_settings(world: &mut World, dice: &mut Dice) {
         ..Autoscale::between(sizes[0], sizes[1])
     };
     let config =
-        Config { autoscale: dice.percent(90).then_some(settings), ..world.ledger().config().clone() };
+        Config { autoscale: dice.percent(90).then_some(settings), ..world.cluster().config().clone() };
     world.request(world.leader(), configure(world, config));
 }
 
 /// Sees a tier at peace go by itself to the size that it should have, and turns the autoscaler off.
 pub fn finish(world: &mut World) -> Result<(), Violation> {
-    if world.ledger().config().autoscale.is_none() {
+    if world.cluster().config().autoscale.is_none() {
         return Ok(());
     }
-    world.run_until(PATIENCE, |world| {
+    world.run_until(TIMEOUT, |world| {
         settled(world)?;
-        let ledger = world.ledger();
-        let (Some(Autoscale { min, max, .. }), Some(wanted)) = (&ledger.config().autoscale, &ledger.wanted)
+        let cluster = world.cluster();
+        let (Some(Autoscale { min, max, .. }), Some(wanted)) = (&cluster.config().autoscale, &cluster.wanted)
         else {
             return Err("no size is wanted".into());
         };
-        let firsts = ledger.table.workers().filter(|(owner, _)| owner.worker.thread() == 0);
-        let usable = firsts.filter(|(owner, _)| !ledger.cordoned.contains_key(&owner.worker.instance()));
-        let (size, serving) = (wanted.instances.min(usable.count() as u16), ledger.serving());
+        let firsts = cluster.table.workers().filter(|(owner, _)| owner.worker.thread() == 0);
+        let usable = firsts.filter(|(owner, _)| !cluster.cordoned.contains_key(&owner.worker.instance()));
+        let (size, serving) = (wanted.instances.min(usable.count() as u16), cluster.serving());
         let is_right = !wanted.by_operator && (*min..=*max).contains(&wanted.instances) && serving == size;
         is_right.then_some(()).ok_or(format!("{serving} serve, and not {size}, though it has {wanted:?}"))
     })?;
-    insist(world, |world| configure(world, Config { autoscale: None, ..world.ledger().config().clone() }))
+    insist(world, |world| configure(world, Config { autoscale: None, ..world.cluster().config().clone() }))
 }

@@ -16,7 +16,7 @@ pub enum Branch {
     AbortedWhenAsked,
     AbortedForFence,
     InstalledInParts,
-    /// So much changed before the grant that it was sent ahead of the hand-over.
+    /// So much changed before the grant that it was sent ahead of the final copy.
     CaughtUp,
     ProofByMessage,
     ProofByPacket,
@@ -33,9 +33,9 @@ pub enum Branch {
     ThereAndBack,
     NextHopSilent,
     Inherited,
-    /// An heir that no coordinator could reach was told by a switch.
+    /// A successor that no coordinator could reach was told by a switch.
     InheritedThroughSwitch,
-    /// A slot moved on from an heir.
+    /// A slot moved on from a successor.
     InheritanceMoved,
     FencedAlive,
     LeaseLapsedUnfenced,
@@ -70,7 +70,7 @@ pub enum Branch {
     Quarantined,
     DeadFlowReset,
     PortReused,
-    /// An heir gave out a port that a dead owner's flow had just had.
+    /// A successor gave out a port that a dead owner's flow had just had.
     InheritedPortReused,
     /// A UDP server went on sending after its flow had timed out.
     StreamOutlivedFlow,

@@ -4,14 +4,14 @@
 
 use std::time::Duration;
 
-use ferry_protocol::Ledger;
+use ferry_protocol::ClusterState;
 use ferry_wire::api::{OldTier, Request};
 use ferry_wire::{NodeId, SwitchId, Time};
 
 use crate::check::Violation;
 use crate::dice::Dice;
 use crate::fault::{Connections, Fault, Harm, Severs, Site, Way};
-use crate::operator::PATIENCE;
+use crate::operator::TIMEOUT;
 use crate::setup::Defect;
 use crate::world::{Backup, World};
 use crate::{Branch, ms};
@@ -51,8 +51,9 @@ impl Disasters {
     /// The operator backs up after adding an address or a route. A tier that lacked an old flow's could not
     /// be asked to refuse that flow.
     fn keep_backups_fresh(&mut self, world: &World) {
-        let reach = |ledger: &Ledger| (ledger.config().public.len(), ledger.config().edge.routes.len());
-        if self.backups.iter().any(|backup| reach(&backup.ledger) != reach(world.ledger())) {
+        let reach =
+            |cluster: &ClusterState| (cluster.config().public.len(), cluster.config().edge.routes.len());
+        if self.backups.iter().any(|backup| reach(&backup.cluster) != reach(world.cluster())) {
             (self.backups, self.restored) = (vec![world.back_up()], None);
         }
     }
@@ -67,7 +68,7 @@ impl Disasters {
                 world.checker.branches.reach(Branch::RestoredTwice);
             }
             let backup = &self.backups[chosen];
-            let unlisted = |id: &SwitchId| !backup.ledger.table.members.contains_key(&NodeId::Switch(*id));
+            let unlisted = |id: &SwitchId| !backup.cluster.table.members.contains_key(&NodeId::Switch(*id));
             world.restore(backup, &switches(world, true).filter(unlisted).collect::<Vec<_>>());
         }
     }
@@ -78,12 +79,12 @@ impl Disasters {
             let stops = |&id: &NodeId| lies || Site::Node(id).is_switch() || dice.percent(70);
             restart(world, world.setup.nodes().into_iter().filter(stops).collect());
         }
-        world.init(&world.ledger().config().clone(), if lies { OldTier::None } else { OldTier::Stopped });
+        world.init(&world.cluster().config().clone(), if lies { OldTier::None } else { OldTier::Stopped });
     }
 
     /// Once the faults have ended, sees that there is a tier, and that nothing keeps it from its slots.
     pub fn finish(&mut self, world: &mut World, dice: &mut Dice) -> Result<(), Violation> {
-        world.run_until(PATIENCE, |world| {
+        world.run_until(TIMEOUT, |world| {
             let Some(ours) = world.identity() else {
                 self.recover(world, dice);
                 return Err("the log holds no tier".into());
@@ -117,9 +118,9 @@ fn add_insult(world: &mut World, lease: Duration, dice: &mut Dice) {
 
 /// Does what the status asks for: restarts the nodes of other tiers, and forgets the switches that are down.
 fn tidy(world: &mut World) {
-    let ours = world.ledger().table.identity.tier;
+    let ours = world.cluster().table.identity.tier;
     restart(world, world.lives().filter(|(_, identity)| identity.tier != ours).map(|(id, _)| id).collect());
-    let takeover = world.ledger().takeover.as_ref();
+    let takeover = world.cluster().takeover.as_ref();
     let awaited = |id: &SwitchId| takeover.is_some_and(|it| it.switches().any(|(named, _)| named == *id));
     for switch in switches(world, false).filter(awaited).collect::<Vec<_>>() {
         world.request(world.leader(), Request::Forget { switch, key: None });

@@ -102,9 +102,9 @@ pub struct Ambush {
 pub enum Cue {
     Reached(Moment),
     Held,
-    /// The source is about to send its hand-over.
+    /// The source is about to send its final copy.
     HandingOver,
-    /// The destination is about to confirm a hand-over.
+    /// The destination is about to confirm a final copy.
     Confirming,
     Released,
     Resumed,

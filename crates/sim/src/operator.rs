@@ -12,12 +12,12 @@ use crate::setup::{public_address, vary};
 use crate::world::World;
 
 /// How long a tier at peace may take over anything.
-pub const PATIENCE: Duration = Duration::from_secs(10);
+pub const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Waits for every node to join, and has this many instances serve.
 pub fn start(world: &mut World, instances: u16) -> Result<(), Violation> {
     world.run_for(ms(10))?;
-    world.run_until(PATIENCE, |world| settled(world))?;
+    world.run_until(TIMEOUT, |world| settled(world))?;
     achieve(world, &Goal::Scale(instances))
 }
 
@@ -43,7 +43,7 @@ pub fn meddle_with_size(world: &mut World, dice: &mut Dice) {
 }
 
 fn changed_config(world: &World, dice: &mut Dice) -> Config {
-    let mut config = world.ledger().config().clone();
+    let mut config = world.cluster().config().clone();
     vary(&mut config, dice);
     if world.setup.lopsided {
         // It never rises, so no worker can have a shorter one than the log.
@@ -58,7 +58,7 @@ fn changed_config(world: &World, dice: &mut Dice) -> Config {
 
 pub fn configure(world: &World, config: Config) -> Request {
     Request::Configure {
-        expect: Some(world.ledger().config().clone().into()),
+        expect: Some(world.cluster().config().clone().into()),
         config: config.into(),
         key: None,
     }
@@ -67,7 +67,7 @@ pub fn configure(world: &World, config: Config) -> Request {
 /// Repeats a request until a leader has carried it out.
 pub fn insist(world: &mut World, request: impl Fn(&World) -> Request) -> Result<(), Violation> {
     let mut token = None;
-    world.run_until(PATIENCE, |world| {
+    world.run_until(TIMEOUT, |world| {
         let complaint = match token.map(|token| world.responses.remove(&token)) {
             Some(Some(Response::Operation(_) | Response::Config(_))) => return Ok(()),
             Some(None) => return Err("a request has no answer".into()),
@@ -81,11 +81,11 @@ pub fn insist(world: &mut World, request: impl Fn(&World) -> Request) -> Result<
 /// Takes the tier to a goal, and sees that it gets there.
 pub fn achieve(world: &mut World, goal: &Goal) -> Result<(), Violation> {
     insist(world, |_| Request::Begin { goal: goal.clone(), force: true, key: None })?;
-    world.run_until(PATIENCE, |world| {
+    world.run_until(TIMEOUT, |world| {
         settled(world)?;
-        let ledger = world.ledger();
-        let operation = ledger.operations.back().ok_or("the log has no operation")?;
-        let mut serving: Vec<_> = ledger.holdings.keys().map(|owner| owner.worker.instance()).collect();
+        let cluster = world.cluster();
+        let operation = cluster.operations.back().ok_or("the log has no operation")?;
+        let mut serving: Vec<_> = cluster.holdings.keys().map(|owner| owner.worker.instance()).collect();
         serving.dedup();
         match operation.outcome {
             Some(Outcome::Complete) if serving.len() == usize::from(operation.instances) => Ok(()),

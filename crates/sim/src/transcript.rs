@@ -97,8 +97,8 @@ impl Transcript {
             Record::Joined { node, .. } => step(format_args!("joined {node}")),
             Record::Fenced { owner } => step(format_args!("fenced {}", Life(*owner))),
             Record::Expired { owner } => step(format_args!("expired {}", Life(*owner))),
-            Record::Inherited { epoch, heir, slots } => {
-                step(format_args!("inherited e{epoch}: {} by {}", Slots(slots), Life(*heir)))
+            Record::Inherited { epoch, successor, slots } => {
+                step(format_args!("inherited e{epoch}: {} by {}", Slots(slots), Life(*successor)))
             }
             Record::Began { goal: Goal::Autoscale { instances, why }, .. } => {
                 step(format_args!("began Autoscale({instances}): {why}"))

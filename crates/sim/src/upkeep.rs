@@ -1,4 +1,4 @@
-//! The operator's chores: instances get SIGTERM, and the tier gains addresses, routes and backends.
+//! The operator's housekeeping: instances get SIGTERM, and the tier gains addresses, routes and backends.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
@@ -9,7 +9,7 @@ use ipnet::Ipv4Net;
 use crate::check::{Violation, settled};
 use crate::dice::Dice;
 use crate::ms;
-use crate::operator::{PATIENCE, configure};
+use crate::operator::{TIMEOUT, configure};
 use crate::setup::public_address;
 use crate::world::World;
 
@@ -35,10 +35,10 @@ pub fn add_address(config: &mut Config) {
     config.public.push(public_address(config.public.len(), false));
 }
 
-pub fn do_chore(world: &mut World, dice: &mut Dice) {
+pub fn do_housekeeping_step(world: &mut World, dice: &mut Dice) {
     let instances = (0..world.setup.threads.len() as u16).map(InstanceId);
     let staying: Vec<_> = instances.filter(|instance| !world.terminated.contains_key(instance)).collect();
-    let mut config = world.ledger().config().clone();
+    let mut config = world.cluster().config().clone();
     match dice.below(4) {
         0 => add_address(&mut config),
         1 => move_backends(&mut config),
@@ -50,11 +50,11 @@ pub fn do_chore(world: &mut World, dice: &mut Dice) {
 
 /// Waits for every instance that had SIGTERM to exit and come back.
 pub fn finish(world: &mut World) -> Result<(), Violation> {
-    world.run_until(PATIENCE, |world| match world.terminated.keys().next() {
+    world.run_until(TIMEOUT, |world| match world.terminated.keys().next() {
         Some(instance) => Err(format!("instance {instance} has not exited")),
         None => Ok(()),
     })?;
-    world.run_until(PATIENCE, |world| settled(world))
+    world.run_until(TIMEOUT, |world| settled(world))
 }
 
 fn backend_network(number: u8) -> Ipv4Net {

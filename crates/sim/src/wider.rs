@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use ferry_wire::config::Timing;
+use ferry_wire::config::TimingConfig;
 use ferry_wire::{NodeId, SlotId, Time};
 
 use crate::check::{Promise, Violation, settled};
 use crate::dice::Dice;
 use crate::fault::{Connections, Fault, Harm, Severs, Site, Way};
-use crate::operator::{self, PATIENCE};
+use crate::operator::{self, TIMEOUT};
 use crate::setup::{Link, Setup};
 use crate::world::World;
 use crate::{churn, ms};
 
-const HEIRS_WITHIN: Duration = Duration::from_secs(5);
+const SUCCESSORS_WITHIN: Duration = Duration::from_secs(5);
 
 /// [`Self::seeds`] may be added to any seed, and so may those of several kinds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,8 +26,8 @@ pub enum Wider {
     ReusedPorts,
     /// The datagrams for each switch and worker share a [`Link`].
     SlowLinks,
-    /// At the end an instance dies beside another fault, and its heirs have five seconds.
-    TimedHeirs,
+    /// At the end an instance dies beside another fault, and its successors have five seconds.
+    TimedSuccessors,
     /// Up to 200.
     ManySwitches,
     /// Surges of 41 to 119% of what a worker carries.
@@ -47,7 +47,7 @@ impl Wider {
         Self::Queries,
         Self::ReusedPorts,
         Self::SlowLinks,
-        Self::TimedHeirs,
+        Self::TimedSuccessors,
         Self::ManySwitches,
         Self::MiddlingLoads,
         Self::SharedCores,
@@ -78,7 +78,7 @@ impl Wider {
                 setup.link = Some(Link { megabits_per_s, queue_bytes });
                 setup.flood_percent = if setup.packet_cost.is_zero() { 20 } else { 0 };
             }
-            Self::TimedHeirs => setup.config.timing.lease = Timing::default().lease,
+            Self::TimedSuccessors => setup.config.timing.lease = TimingConfig::default().lease,
             Self::ManySwitches => {
                 setup.config.switches = dice.pick(&[10, 10, 40, 40, 200]);
                 setup.socket_datagrams = 16_384;
@@ -92,17 +92,17 @@ impl Wider {
     }
 }
 
-/// Kills or freezes an instance that serves. The fault beside it is none of those that are known to keep heirs away.
-pub(crate) fn time_heirs(world: &mut World, dice: &mut Dice) -> Result<(), Violation> {
+/// Kills or freezes an instance that serves. The fault beside it is none of those that are known to keep successors away.
+pub(crate) fn time_successors(world: &mut World, dice: &mut Dice) -> Result<(), Violation> {
     world.heal(None);
     world.run_for(ms(10))?;
-    world.run_until(PATIENCE, |world| {
+    world.run_until(TIMEOUT, |world| {
         churn::forget_the_missed(world);
         settled(world)
     })?;
     world.talking = true;
     world.run_for(world.setup.config.timing.lease * 3)?;
-    world.run_until(PATIENCE, |world| settled(world))?;
+    world.run_until(TIMEOUT, |world| settled(world))?;
     world.healed = false;
     if dice.percent(50) {
         operator::meddle_with_size(world, dice);
@@ -113,13 +113,14 @@ pub(crate) fn time_heirs(world: &mut World, dice: &mut Dice) -> Result<(), Viola
     let sites: Vec<_> = running.map(|node| Site::Node(node.id)).collect();
     let those = |test: fn(Site) -> bool| Vec::from_iter(sites.iter().copied().filter(|&site| test(site)));
     let (coordinators, switches) = (those(Site::is_coordinator), those(Site::is_switch));
-    let dead = world.ledger().table.slots[dice.pick(&world.setup.busy_slots).index()].owner.worker.instance();
+    let dead =
+        world.cluster().table.slots[dice.pick(&world.setup.busy_slots).index()].owner.worker.instance();
     let is_dead = |site: &Site| matches!(site, Site::Node(NodeId::Worker(id)) if id.instance() == dead);
-    let (died_at, lasts) = (world.now, HEIRS_WITHIN * 2);
+    let (died_at, lasts) = (world.now, SUCCESSORS_WITHIN * 2);
     let victims = sites.iter().copied().filter(is_dead).collect();
     world.strike(Fault { victims, harm: dice.pick(&[Harm::Crash, Harm::Freeze]), lasts });
 
-    world.run_for(dice.up_to(HEIRS_WITHIN * 4 / 5))?;
+    world.run_for(dice.up_to(SUCCESSORS_WITHIN * 4 / 5))?;
     let severs = Severs::Everything(dice.pick(&[Connections::Stall, Connections::Break]));
     let way = dice.pick(&[Way::Both, Way::In, Way::Out]);
     let cut = |others: &[Site]| Harm::Cut { others: others.to_vec(), way, severs };
@@ -131,15 +132,17 @@ pub(crate) fn time_heirs(world: &mut World, dice: &mut Dice) -> Result<(), Viola
     };
     world.strike(Fault { victims, harm, lasts });
 
-    world.run_for(died_at + HEIRS_WITHIN - world.now)?;
-    let ledger = world.ledger();
+    world.run_for(died_at + SUCCESSORS_WITHIN - world.now)?;
+    let cluster = world.cluster();
     let is_served = |slot| world.nodes.iter().any(|node| node.serving(world.now)(slot).is_some());
-    let lacks_heir = |&&slot: &&SlotId| {
-        let is_moving = ledger.moves.values().any(|open| open.of.slots.contains(&slot));
-        !is_served(slot) && (!is_moving || ledger.table.slots[slot.index()].owner.worker.instance() == dead)
+    let lacks_successor = |&&slot: &&SlotId| {
+        let is_moving = cluster.moves.values().any(|open| open.of.slots.contains(&slot));
+        !is_served(slot) && (!is_moving || cluster.table.slots[slot.index()].owner.worker.instance() == dead)
     };
-    if let Some(slot) = world.setup.busy_slots.iter().find(lacks_heir) {
-        world.checker.fail(Promise::PromptHeirs, format!("slot {slot} has no heir after {HEIRS_WITHIN:?}"));
+    if let Some(slot) = world.setup.busy_slots.iter().find(lacks_successor) {
+        world
+            .checker
+            .fail(Promise::PromptSuccessors, format!("slot {slot} has no heir after {SUCCESSORS_WITHIN:?}"));
     }
     world.checker.verdict(world.now)
 }

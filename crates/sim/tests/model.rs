@@ -208,20 +208,20 @@ mod without_its_rule {
         the_destination_is_asked_first: AskDestinationFirst in RETRIES breaks "never stuck";
         a_fenced_source_is_believed: BelieveFencedSource in FENCES breaks "never stuck";
         a_leased_destination_is_passed_over: RollBackBeforeDestinationExpires in FENCES breaks "one owner";
-        an_heir_starts_before_expiry: InheritBeforeExpiry in FENCES breaks "one owner";
-        an_heir_starts_during_a_move: InheritDuringMove in FENCES breaks "one owner";
+        a_successor_starts_before_expiry: InheritBeforeExpiry in FENCES breaks "one owner";
+        a_successor_starts_during_a_move: InheritDuringMove in FENCES breaks "one owner";
 
-        the_source_needs_no_grant: HandOverUngranted in RETRIES breaks "no serving before the grant";
-        the_source_serves_on: HandOverUnheld in RETRIES breaks "no stale state";
-        output_is_overtaken: HandOverUnflushed in LAPSES_AND_RESTARTS breaks "at most once, in order";
-        changes_stay_behind: HandOverWithoutChanges in RETRIES breaks "no stale state";
-        cursors_stay_behind: HandOverWithoutCursors in LATE_SWITCHES breaks "at most once, in order";
+        the_source_needs_no_grant: FinalCopyUngranted in RETRIES breaks "no serving before the grant";
+        the_source_serves_on: FinalCopyUnheld in RETRIES breaks "no stale state";
+        output_is_overtaken: FinalCopyUnflushed in LAPSES_AND_RESTARTS breaks "at most once, in order";
+        changes_stay_behind: FinalCopyWithoutChanges in RETRIES breaks "no stale state";
+        cursors_stay_behind: FinalCopyWithoutCursors in LATE_SWITCHES breaks "at most once, in order";
         the_release_is_unconfirmed: ReleaseUnconfirmed in RETRIES breaks "never stuck";
         the_source_resumes_after_releasing: ResumeAfterRelease in RETRIES breaks "one owner";
         asking_does_not_abort: AnswerWithoutAborting in RETRIES breaks "no serving after a rollback";
         the_source_obeys_a_late_order: SourceRulesNothingOut in RETRIES breaks "no serving after a rollback";
 
-        the_destination_needs_no_release: ServeOnHandOver in RETRIES breaks "one owner";
+        the_destination_needs_no_release: ServeOnFinalCopy in RETRIES breaks "one owner";
         any_packet_proves_the_release: TakeAnyPacketAsProof in LATE_SWITCHES breaks "one owner";
         an_old_release_will_do: TakeAnyRelease in RETRIES breaks "no serving before the release";
         the_flip_proves_nothing: IgnoreFlipAsProof in RETRIES breaks "never stuck";
@@ -239,10 +239,10 @@ mod without_its_rule {
         forwarding_acknowledges: AcknowledgeOnForwarding in LATE_SWITCHES breaks "no loss";
 
         a_switch_keeps_the_old_lineage: KeepOldLineage in LINEAGES breaks "no old lineage";
-        a_switch_numbers_on_for_an_heir: NumberOnInNewLineage in LINEAGES breaks "never stuck";
+        a_switch_numbers_on_for_a_successor: NumberOnInNewLineage in LINEAGES breaks "never stuck";
         a_switch_renumbers_on_a_flip: RenumberOnFlip in LATE_SWITCHES breaks "no loss";
         a_switch_passes_no_question_on: PassNothingOn in FENCES breaks "never stuck behind a cut";
-        a_switch_tells_no_heir: TellNoHeir in FENCES breaks "never stuck behind a cut";
+        a_switch_tells_no_successor: TellNoSuccessor in FENCES breaks "never stuck behind a cut";
     }
 
     #[test]

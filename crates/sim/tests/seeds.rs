@@ -1,8 +1,8 @@
 //! A sample of seeds, and the evidence that passing it means something.
 
 use ferry_sim::{
-    AUTOSCALE_FROM, Branch, Branches, CHORES_FROM, Defect, Detail, FEW_PORTS_FROM, LOPSIDED_FROM, ON_RINGS,
-    OVERLOAD_FROM, Promise, SWITCHES_FROM, Wider, run, survey,
+    AUTOSCALE_FROM, Branch, Branches, Defect, Detail, FEW_PORTS_FROM, HOUSEKEEPING_FROM, LOPSIDED_FROM,
+    ON_RINGS, OVERLOAD_FROM, Promise, SWITCHES_FROM, Wider, run, survey,
 };
 
 const SAMPLE: u64 = 6000;
@@ -30,7 +30,7 @@ fn a_sample_of_every_kind_of_seed_passes_on_rings() {
     let mut branches = Branches::default();
     for (first, count) in [
         (0, SAMPLE / 3),
-        (CHORES_FROM, SAMPLE / 12),
+        (HOUSEKEEPING_FROM, SAMPLE / 12),
         (OVERLOAD_FROM, SAMPLE / 60),
         (SWITCHES_FROM, SAMPLE / 12),
         (AUTOSCALE_FROM, SAMPLE / 12),
@@ -80,7 +80,7 @@ fn no_packet_waits_for_a_source_that_has_left(seed: u64) {
 // Known issue: journal/bug-stale-leave.md
 #[test]
 #[should_panic(expected = "it was kept back for a source that had left")]
-fn the_seed_in_which_a_source_leaves_before_its_marker_is_answered_passes() {
+fn the_seed_in_which_a_source_leaves_before_its_barrier_ping_is_answered_passes() {
     no_packet_waits_for_a_source_that_has_left(8700014451);
 }
 
@@ -110,7 +110,7 @@ fn each_planted_defect_breaks_the_promise_that_it_should() {
         (Defect::SlowClocks, Promise::OneOwner),
         (Defect::NoComparison, Promise::Log),
         (Defect::NoComparison, Promise::Steps),
-        (Defect::MarkersOvertake, Promise::InOrder),
+        (Defect::BarrierPingsOvertake, Promise::InOrder),
         (Defect::LateTimers, Promise::BoundedPause),
         (Defect::LoseEgress, Promise::NothingLost),
         (Defect::DoubleEgress, Promise::Once),
@@ -126,8 +126,11 @@ fn each_planted_defect_breaks_the_promise_that_it_should() {
 }
 
 #[test]
-fn a_sample_of_seeds_with_chores_passes() {
-    assert_eq!(survey(CHORES_FROM..CHORES_FROM + SAMPLE / 2, None, threads()).failures, [].into());
+fn a_sample_of_seeds_with_housekeeping_passes() {
+    assert_eq!(
+        survey(HOUSEKEEPING_FROM..HOUSEKEEPING_FROM + SAMPLE / 2, None, threads()).failures,
+        [].into()
+    );
 }
 
 #[test]
@@ -182,9 +185,9 @@ fn every_overloads_queue_is_short() {
 /// Only the kinds that thousands of seeds have passed. The others meet open bugs, which journal/simulator.md lists.
 #[test]
 fn a_sample_of_wider_seeds_passes() {
-    use Wider::{Queries, ReusedPorts, TimedHeirs};
+    use Wider::{Queries, ReusedPorts, TimedSuccessors};
     let mut branches = Branches::default();
-    for (kinds, count) in [(&[Queries, ReusedPorts][..], 100), (&[TimedHeirs], 50)] {
+    for (kinds, count) in [(&[Queries, ReusedPorts][..], 100), (&[TimedSuccessors], 50)] {
         let first = kinds.iter().map(|kind| kind.seeds()).sum();
         let survey = survey(first..first + count, None, threads());
         assert_eq!(survey.failures, [].into());

@@ -26,11 +26,11 @@ impl ForgetState {
     /// Sees each message before the worker does.
     pub fn incoming(&mut self, message: &mut Message) {
         match message {
-            Message::Order(_, Order::Table(table)) => self.policy = Some(Policy::new(&table.config)),
+            Message::Order(_, Order::RoutingTable(table)) => self.policy = Some(Policy::new(&table.config)),
             Message::Order(_, Order::Closed { below, .. }) => self.moves.retain(|epoch, _| epoch >= below),
             Message::Transfer {
                 epoch,
-                transfer: Transfer::Part { number, patches } | Transfer::HandOver { number, patches, .. },
+                transfer: Transfer::Part { number, patches } | Transfer::FinalCopy { number, patches, .. },
                 ..
             } => {
                 if let Some(policy) = &self.policy {

@@ -260,7 +260,7 @@ pub struct Status {
     pub autoscale: Option<AutoscaleStatus>,
     /// The nodes of other tiers or histories that have been heard within a lease.
     pub foreign: Vec<ForeignNode>,
-    /// Why no slot would be dealt out just now, to a first owner or to an heir.
+    /// Why no slot would be dealt out just now, to a first owner or to a successor.
     pub obstacle: Option<String>,
 }
 
@@ -373,7 +373,7 @@ pub struct InstanceStatus {
     pub packets_per_s: u64,
     /// The share of its workers' time that those take. It is over 1 if they are offered more than they can carry.
     pub busy: f64,
-    /// The next hops that answer no marker from one of its workers. Each worker names 64 at most.
+    /// The next hops that answer no barrier ping from one of its workers. Each worker names 64 at most.
     #[schema(value_type = Vec<String>)]
     pub silent_next_hops: Vec<SocketAddr>,
     /// The next hops for which it has lately dropped packets, because its host's link towards them was full.
@@ -424,7 +424,7 @@ pub struct Quorum {
     pub reachable: u16,
     /// Switches are being added to the voters, or taken out.
     pub changing: bool,
-    /// Whether the leader hears enough of the present and recent voters to give a dead instance's slots to heirs.
+    /// Whether the leader hears enough of the present and recent voters to give a dead instance's slots to successors.
     pub can_fail_over: bool,
 }
 
@@ -444,7 +444,7 @@ pub struct PastMove {
     pub aborted: Option<Abort>,
     pub flows: u64,
     pub held_us: u32,
-    /// A next hop that had not answered its marker by the release, if any had not.
+    /// A next hop that had not answered its barrier ping by the release, if any had not.
     #[schema(value_type = Option<String>)]
     pub unconfirmed_by: Option<SocketAddr>,
 }

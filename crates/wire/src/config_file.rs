@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::config::{Autoscale, Edge, Limits, PublicAddress, Timeouts, Timing, Vip};
+use crate::config::{Autoscale, Edge, Limits, PublicAddress, Timeouts, TimingConfig, Vip};
 use crate::validate::{MAX_PUBLIC_ADDRESSES, within};
 use crate::{Config, ConfigError, WorkerId};
 
@@ -27,7 +27,7 @@ pub struct ConfigFile {
     pub vips: Vec<Vip>,
     pub timeouts: Timeouts,
     pub limits: Limits,
-    pub timing: Timing,
+    pub timing: TimingConfig,
     pub autoscale: Option<Autoscale>,
     /// Only a tier on one machine has a use for it.
     #[serde(skip_serializing)]
@@ -47,7 +47,7 @@ impl Default for ConfigFile {
             vips: Vec::new(),
             timeouts: Timeouts::default(),
             limits: Limits::default(),
-            timing: Timing::default(),
+            timing: TimingConfig::default(),
             autoscale: None,
             local: Shape::default(),
         }

@@ -38,7 +38,7 @@ pub enum Event {
 
     /// A worker may serve until then, and no longer unless another of these follows.
     Leased { until: Time },
-    /// A worker starts to serve these slots: on a release, or empty, as their heir.
+    /// A worker starts to serve these slots: on a release, or empty, as their successor.
     Serving { epoch: Epoch, slots: Vec<SlotId>, inherited: bool },
     /// A source stops serving these slots, for the move with this epoch.
     Held { epoch: Epoch, slots: Vec<SlotId> },
@@ -48,7 +48,7 @@ pub enum Event {
     Released { epoch: Epoch },
     /// It did so before these next hops had answered, so its last packets may yet be overtaken.
     Unconfirmed { epoch: Epoch, next_hops: Vec<SocketAddr> },
-    /// A next hop has stopped answering this worker's markers, or answers again.
+    /// A next hop has stopped answering this worker's barrier pings, or answers again.
     NextHop { via: SocketAddr, answers: bool },
 
     /// A coordinator leads in this term.

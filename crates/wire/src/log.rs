@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use crate::api::{Goal, OperationId, Outcome};
 use crate::config::Connectionless;
-use crate::table::{Applicant, Digest, Table, Version};
+use crate::table::{Applicant, Digest, RoutingTable, Version};
 use crate::{Config, CoordinatorId, Epoch, Identity, NodeId, Owner, SlotId, SwitchId};
 
 /// One attempt to take some slots from one worker to another.
@@ -51,12 +51,12 @@ pub enum Abort {
     Format,
 }
 
-/// How a hold went. Only its source knows just how long it was: a destination counts from the hand-over, and a party
+/// How a hold went. Only its source knows just how long it was: a destination counts from the final copy, and a party
 /// that is asked later says zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
     pub held_us: u32,
-    /// A next hop that had not answered its marker by the release, if any had not.
+    /// A next hop that had not answered its barrier ping by the release, if any had not.
     pub unconfirmed_by: Option<SocketAddr>,
 }
 
@@ -73,7 +73,7 @@ pub enum Record {
     },
     /// Every switch has the public addresses and the peers.
     Spread,
-    /// No flow has a longer timeout than the configuration any more, so heirs need wait no longer.
+    /// No flow has a longer timeout than the configuration any more, so successors need wait no longer.
     TimeoutsFell,
     /// These backends, and no others, fail their health checks.
     Health {
@@ -119,7 +119,7 @@ pub enum Record {
     },
     Inherited {
         epoch: Epoch,
-        heir: Owner,
+        successor: Owner,
         slots: Vec<SlotId>,
     },
     /// Ends the operation before it as replaced, if that is still running.
@@ -171,14 +171,14 @@ pub struct Predecessor {
     pub switches: BTreeSet<(SwitchId, Option<SocketAddr>)>,
     /// The longest that it is known to have had.
     pub lease: Duration,
-    /// Likewise. Heirs wait these out.
+    /// Likewise. Successors wait these out.
     pub timeouts: Connectionless,
     /// Its public addresses, in the order of its pool. Servers may still be sending to any of them.
     pub public: Vec<Ipv4Addr>,
 }
 
-impl From<&Table> for Predecessor {
-    fn from(table: &Table) -> Self {
+impl From<&RoutingTable> for Predecessor {
+    fn from(table: &RoutingTable) -> Self {
         Self {
             switches: table.switches().map(|(id, member)| (id, Some(member.applicant.address))).collect(),
             lease: table.config.timing.lease,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::message::Landmark;
-use crate::table::{Digest, Table, Version};
+use crate::table::{Digest, RoutingTable, Version};
 use crate::{MAX_SWITCHES, SwitchId};
 
 /// A worker's flows end by the word of every switch, so it must know them all, even if it hears no leader.
@@ -19,7 +19,7 @@ pub struct Roster {
 }
 
 impl Roster {
-    pub fn of(table: &Table) -> Self {
+    pub fn of(table: &RoutingTable) -> Self {
         let mut listed = Vec::new();
         for (SwitchId(id), _) in table.switches() {
             let byte = usize::from(id / 8);
@@ -33,7 +33,7 @@ impl Roster {
 
     /// A worker may be the only node that hears both its sender and a rewound log.
     pub fn landmark(&self) -> Landmark {
-        Landmark::Table(self.version, self.digest)
+        Landmark::RoutingTable(self.version, self.digest)
     }
 
     pub fn switches(&self) -> impl Iterator<Item = SwitchId> {

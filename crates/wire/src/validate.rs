@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 
-use crate::config::{Autoscale, Connectionless, Edge, Limits, Route, Timeouts, Timing, Vip};
+use crate::config::{Autoscale, Connectionless, Edge, Limits, Route, Timeouts, TimingConfig, Vip};
 use crate::packet::ipv4::is_one_host;
 use crate::{Config, Side, WorkerId};
 
@@ -193,7 +193,7 @@ impl Limits {
     }
 }
 
-impl Timing {
+impl TimingConfig {
     pub fn validate(&self) -> Checked {
         within("lease", self.lease, MIN_LEASE..=MAX_LEASE)?;
         // With less, an ordinary queue on the way to a next hop would be enough to reorder packets.

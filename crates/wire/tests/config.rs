@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 
 use ferry_wire::config::Vip;
-use ferry_wire::table::{Change, MAX_RETIRED_VIPS, Table};
+use ferry_wire::table::{Change, MAX_RETIRED_VIPS, RoutingTable};
 use ferry_wire::{Config, ConfigFile, decode, encode};
 
 const EXAMPLE: &str = include_str!("../../../deploy/ferry.toml");
@@ -104,7 +104,7 @@ fn a_vip_cannot_turn_into_a_public_address_under_its_flows() {
 
 #[test]
 fn a_table_remembers_a_bounded_number_of_retired_vips_and_all_that_are_in_the_pool() {
-    let mut table = Table::new(0, read(r#"public = ["192.0.2.0"]"#).unwrap());
+    let mut table = RoutingTable::new(0, read(r#"public = ["192.0.2.0"]"#).unwrap());
     let mut change = |host: u8, ports: std::ops::Range<u16>, pool: &str| {
         let vip = |port| Vip {
             address: SocketAddrV4::new([192, 0, 2, host].into(), port),

@@ -15,9 +15,9 @@ pub fn save(options: Options) -> Result<ExitCode> {
 }
 
 pub fn restore(restoring: Restoring) -> Result<ExitCode> {
-    let Restored { index, ledger } = backup::restore(&restoring)?;
-    println!("Restored the log, up to batch {index}, as {}.", ledger.table.identity);
-    let known = ledger.takeover.iter().flat_map(|takeover| &takeover.from.switches);
+    let Restored { index, cluster } = backup::restore(&restoring)?;
+    println!("Restored the log, up to batch {index}, as {}.", cluster.table.identity);
+    let known = cluster.takeover.iter().flat_map(|takeover| &takeover.from.switches);
     let switches: BTreeSet<_> = known.map(|&(id, _)| id).collect();
     println!(
         "It deals out its slots once these switches have joined: {}.",

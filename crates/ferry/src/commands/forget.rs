@@ -11,7 +11,7 @@ use crate::target::Target;
 #[derive(clap::Args)]
 pub struct Args {
     /// Be sure that they are not running. One that is only cut off would lose packets, and could keep a
-    /// fenced instance serving beside its heir.
+    /// fenced instance serving beside its successor.
     #[arg(required = true)]
     switches: Vec<u16>,
     #[command(flatten)]

@@ -67,10 +67,10 @@ fn commands_ride_out_a_frozen_leader_and_restarts() {
     let config = config_file::founding(ConfigFile::default()).unwrap();
     let tier = Tier::lay_out(Options::new(shell.dir(), FERRY, config)).unwrap();
     tier.start().unwrap();
-    let patience = Duration::from_secs(60);
-    tier.found(patience).unwrap();
-    let leader = Process::Coordinator(tier.wait_until_joined(patience).unwrap().leader);
-    let client = tier.client().unwrap().with_patience(patience);
+    let timeout = Duration::from_secs(60);
+    tier.found(timeout).unwrap();
+    let leader = Process::Coordinator(tier.wait_until_joined(timeout).unwrap().leader);
+    let client = tier.client().unwrap().with_timeout(timeout);
     let scale = |instances| {
         let begun = client.begin(Goal::Scale(instances)).unwrap();
         assert_eq!(client.wait(begun.id, |_| ()).unwrap().outcome, Some(Outcome::Complete));

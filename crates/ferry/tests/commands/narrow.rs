@@ -15,7 +15,7 @@ use ferry_wire::{CoordinatorId, SwitchId};
 
 use crate::rig::{Shell, eventually, take_turn};
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const INSIDE: &str = "FERRY_TEST_IS_IN_ITS_NAMESPACE";
 pub const SETTINGS: &str = r#"
     switches = 1
@@ -45,7 +45,7 @@ impl Scene {
         // With no segmentation offload, a filter sees each datagram as a wire would.
         sh(&format!("ip link set lo up mtu {mtu} gso_max_segs 1"));
         let (shell, host) = (Shell::new(), UdpSocket::bind("127.0.0.1:4789").unwrap());
-        host.set_read_timeout(Some(PATIENCE)).unwrap();
+        host.set_read_timeout(Some(TIMEOUT)).unwrap();
         shell.write("ferry.toml", &format!("mtu = {mtu}\n{SETTINGS}"));
         shell.ok("up ferry.toml");
         let folder = Folder::new(&shell.dir().join(".ferry")).unwrap();
@@ -66,9 +66,9 @@ impl Scene {
         }
     }
 
-    /// Workers also send their next hop markers, which this one ignores.
+    /// Workers also send their next hop barrier pings, which this one ignores.
     fn next_udp_payload(&self) -> Vec<u8> {
-        let (mut buffer, deadline) = (vec![0; 1 << 16], Instant::now() + PATIENCE);
+        let (mut buffer, deadline) = (vec![0; 1 << 16], Instant::now() + TIMEOUT);
         while let Some(length) = self.host.recv(&mut buffer).ok().filter(|_| Instant::now() < deadline) {
             if let Some(TransportSlice::Udp(udp)) =
                 SlicedPacket::from_ip(&buffer[VXLAN_OVERHEAD..length]).unwrap().transport

@@ -11,7 +11,7 @@ use ferry_wire::{ConfigFile, InstanceId, SwitchId, VERSION};
 
 use crate::rig::{FERRY, Shell, eventually, take_turn};
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A tier where the shell's commands find it, whose processes the test can stop and start.
 fn start(shell: &Shell, instances: u16, spares: u16) -> Tier {
@@ -20,8 +20,8 @@ fn start(shell: &Shell, instances: u16, spares: u16) -> Tier {
     let tier =
         Tier::lay_out(Options { shape: Shape { instances, spares, ..Shape::default() }, ..options }).unwrap();
     tier.start().unwrap();
-    tier.found(PATIENCE).unwrap();
-    tier.wait_until_joined(PATIENCE).unwrap();
+    tier.found(TIMEOUT).unwrap();
+    tier.wait_until_joined(TIMEOUT).unwrap();
     shell.ok(&format!("scale {instances}"));
     tier
 }
@@ -48,10 +48,10 @@ fn a_roll_stops_at_the_first_failure_and_resumes_there() {
             1,
             &format!("stopped at instance {id}: no new process"),
         );
-        tier.terminate(instance(id), PATIENCE).unwrap();
+        tier.terminate(instance(id), TIMEOUT).unwrap();
         assert!(shell.ok("roll --resume --dry-run").ends_with(&format!(": {left}\n")));
         tier.restart(instance(id), Disk::Kept).unwrap();
-        tier.wait_until_joined(PATIENCE).unwrap();
+        tier.wait_until_joined(TIMEOUT).unwrap();
     }
     shell.ok("roll --resume");
     let after = status(&shell);
@@ -65,9 +65,9 @@ fn roll_until_the_last_fill(shell: &Shell) -> Tier {
     for id in 0..3 {
         let line = if id == 0 { "roll --restart false" } else { "roll --resume --restart false" };
         shell.fails(line, 1, &format!("stopped at instance {id}: the restart command failed"));
-        tier.terminate(instance(id), PATIENCE).unwrap();
+        tier.terminate(instance(id), TIMEOUT).unwrap();
         tier.restart(instance(id), Disk::Kept).unwrap();
-        tier.wait_until_joined(PATIENCE).unwrap();
+        tier.wait_until_joined(TIMEOUT).unwrap();
     }
     tier
 }
@@ -126,7 +126,7 @@ fn a_roll_does_not_wait_for_an_instance_that_the_autoscaler_has_given_up() {
     eventually("one serves", || status(&shell).serving() == 1);
     let is_given_up = |it: &&InstanceStatus| it.slots == 0 && it.id.0 != 2;
     let given_up = status(&shell).instances.iter().find(is_given_up).unwrap().id;
-    tier.terminate(Process::Instance(given_up), PATIENCE).unwrap();
+    tier.terminate(Process::Instance(given_up), TIMEOUT).unwrap();
     shell.ok("roll --resume --join-within 5s");
 }
 
@@ -174,14 +174,14 @@ fn a_roll_that_never_got_going_is_not_taken_for_the_one_before() {
     for id in [1, 0] {
         let line = if id == 1 { "roll --restart false" } else { "roll --resume --restart false" };
         shell.fails(line, 1, "`ferry roll --resume` carries on");
-        tier.terminate(instance(id), PATIENCE).unwrap();
+        tier.terminate(instance(id), TIMEOUT).unwrap();
         tier.restart(instance(id), Disk::Kept).unwrap();
-        tier.wait_until_joined(PATIENCE).unwrap();
+        tier.wait_until_joined(TIMEOUT).unwrap();
     }
     shell.fails("roll --resume", 2, "the last roll has nothing left to do");
 
     // One instance cannot be drained.
-    tier.terminate(instance(0), PATIENCE).unwrap();
+    tier.terminate(instance(0), TIMEOUT).unwrap();
     shell.fails("roll --restart false", 1, "`ferry roll` begins again");
 }
 
@@ -202,7 +202,7 @@ fn an_instance_that_was_fenced_and_has_joined_again_is_not_taken_for_a_new_proce
     shell.fails("roll --restart false", 1, "stopped at instance 2");
     fence(2);
     shell.fails("roll --resume --restart false", 1, "stopped at instance 2");
-    tier.terminate(instance(2), PATIENCE).unwrap();
+    tier.terminate(instance(2), TIMEOUT).unwrap();
     tier.restart(instance(2), Disk::Kept).unwrap();
 
     fence(0);
@@ -213,7 +213,7 @@ fn an_instance_that_was_fenced_and_has_joined_again_is_not_taken_for_a_new_proce
 fn the_only_instance_says_why_it_does_not_exit() {
     let (_turn, shell) = (take_turn(), Shell::new());
     let tier = start(&shell, 1, 1);
-    tier.terminate(instance(1), PATIENCE).unwrap();
+    tier.terminate(instance(1), TIMEOUT).unwrap();
     assert!(tier.terminate(instance(0), Duration::from_secs(1)).is_err());
     let said = || fs::read_to_string(tier.folder().output(instance(0))).unwrap();
     eventually("it says why", || said().contains("there is no instance to take the flows"));
@@ -272,9 +272,9 @@ fn a_restored_log_takes_over_from_under_a_running_tier() {
     let log = format!("log.backup --keys .ferry/keys --log {}", tier.layout().log(0));
     shell.ok(&format!("backup {log}"));
     shell.ok("scale 3");
-    tier.terminate(instance(0), PATIENCE).unwrap();
+    tier.terminate(instance(0), TIMEOUT).unwrap();
     tier.restart(instance(0), Disk::Kept).unwrap();
-    let lost = tier.wait_until_joined(PATIENCE).unwrap();
+    let lost = tier.wait_until_joined(TIMEOUT).unwrap();
 
     // Not even the coordinators are stopped.
     (0..3).for_each(|member| tier.kill(Process::Log(member)).unwrap());

@@ -9,7 +9,7 @@ use std::{fs, thread};
 use ferry_lab::hooks::protocol::Impairment;
 use ferry_node::local::{Disk, Process};
 use ferry_node::log::{Store, backup};
-use ferry_protocol::{Backup, Ledger};
+use ferry_protocol::{Backup, ClusterState};
 use ferry_wire::log::{Batch, Head, Record, Reply, Request, Snapshot};
 use ferry_wire::{Config, ConfigFile, Identity, VERSION};
 use serde_json::{Value, json};
@@ -34,8 +34,8 @@ fn golden(format: impl Display, name: &str) -> PathBuf {
     Path::new(GOLDEN).join(format!("{format}-{name}"))
 }
 
-fn ledger() -> Ledger {
-    Ledger::new(9, ConfigFile::default().resolve([1, 2]).unwrap())
+fn cluster() -> ClusterState {
+    ClusterState::new(9, ConfigFile::default().resolve([1, 2]).unwrap())
 }
 
 async fn log_with(snapshot: Vec<u8>) -> Members {
@@ -58,7 +58,7 @@ fn run(before: &str, verb: &str, file: &Path, members: &Members, member: u8) -> 
 async fn a_backup_fills_an_empty_log_and_no_other() {
     let (old, new) = (Members::start(), Members::start());
     let config = ConfigFile::default().resolve([1, 2]).unwrap();
-    let snapshot = Snapshot { index: 2, bytes: ferry_wire::encode(&Ledger::new(9, config.clone())) };
+    let snapshot = Snapshot { index: 2, bytes: ferry_wire::encode(&ClusterState::new(9, config.clone())) };
     let config = Config { mtu: 1500, ..config };
     let batch =
         Some(Batch { unix_us: 0, records: vec![Record::Configured { config: config.clone().into() }] });
@@ -81,14 +81,14 @@ async fn a_backup_fills_an_empty_log_and_no_other() {
     let Reply::Read { head, snapshot: Some(restored), batches } = new.read_from(1).await else { panic!() };
     assert_eq!((head.index, batches), (restored.index, vec![]));
     // It has both the snapshot and the batches, in a history of its own.
-    let Ledger { table, .. } = ferry_wire::decode(&restored.bytes).unwrap();
+    let ClusterState { table, .. } = ferry_wire::decode(&restored.bytes).unwrap();
     assert_eq!((table.identity.tier, table.config), (9, config));
     assert!(head.identity == Some(table.identity) && table.identity.history != 9);
 }
 
 #[tokio::test]
 async fn no_backup_is_saved_that_could_not_be_restored() {
-    let mut unsound = ledger();
+    let mut unsound = cluster();
     unsound.table.slots.pop();
     for snapshot in [vec![VERSION, 7], ferry_wire::encode(&unsound)] {
         let members = log_with(snapshot).await;
@@ -101,7 +101,7 @@ async fn no_backup_is_saved_that_could_not_be_restored() {
 /// The wrong bit makes `tcp_established` a minute longer, which is as sound as what was written.
 #[tokio::test]
 async fn no_backup_is_saved_from_a_damaged_disk() {
-    let members = log_with(ferry_wire::encode(&ledger())).await;
+    let members = log_with(ferry_wire::encode(&cluster())).await;
     let file = members.keys().join("backup");
     members.read_from(0).await;
     // For a while etcd may answer from memory, and the backup is then a good one.
@@ -123,7 +123,7 @@ async fn no_backup_is_saved_from_a_damaged_disk() {
 
 #[tokio::test]
 async fn a_backup_that_does_not_fit_its_disk_leaves_no_file() {
-    let members = log_with(ferry_wire::encode(&ledger())).await;
+    let members = log_with(ferry_wire::encode(&cluster())).await;
     let file = members.keys().join("backup");
     let said = run("trap '' XFSZ; ulimit -f 0", "backup", &file, &members, 0).unwrap_err();
     assert!(said.contains("too large") && !said.contains("name a file") && !file.exists(), "{said}");
@@ -174,14 +174,14 @@ async fn a_backup_of_every_format_is_restored_to_what_its_own_program_showed() {
     for (format, name) in layouts().flat_map(|format| [(format.clone(), "restored"), (format, "busy")]) {
         run("", "restore", &golden(&format, &format!("{name}.backup")), &members, 0).unwrap();
         let Reply::Read { snapshot: Some(snapshot), .. } = members.read_from(0).await else { panic!() };
-        let ledger: Ledger = ferry_wire::decode(&snapshot.bytes).unwrap();
-        let now = json!({ "size": ledger.keep, "config": ConfigFile::from(ledger.config()), "operations": ledger.operations });
+        let cluster: ClusterState = ferry_wire::decode(&snapshot.bytes).unwrap();
+        let now = json!({ "size": cluster.keep, "config": ConfigFile::from(cluster.config()), "operations": cluster.operations });
         let mut then: Value =
             serde_json::from_slice(&fs::read(golden(&format, &format!("{name}.json"))).unwrap()).unwrap();
-        // Markers have taken its place.
+        // Barrier pings have taken its place.
         then["config"]["timing"].as_object_mut().unwrap().remove("egress_guard");
         assert!(keeps(&now, &then), "{format}-{name} is restored as {now}, and was {then}");
-        let switches: Vec<_> = ledger.takeover.unwrap().switches().map(|(id, _)| id.0).collect();
+        let switches: Vec<_> = cluster.takeover.unwrap().switches().map(|(id, _)| id.0).collect();
         assert!([0, 1, 2].iter().all(|id| switches.contains(id)), "{format}-{name}");
 
         members.kill(&ALL);
@@ -194,8 +194,8 @@ async fn a_backup_of_every_format_is_restored_to_what_its_own_program_showed() {
 fn the_slots_of_an_old_backup_have_the_owners_that_they_had() {
     for format in layouts() {
         let file = fs::read(golden(&format, "busy.backup")).unwrap();
-        let ledger = Backup::decode(&file[DIGEST_BYTES..]).unwrap().ledger().unwrap().unwrap();
-        assert!(!ledger.has_orphans(), "format {format}");
+        let cluster = Backup::decode(&file[DIGEST_BYTES..]).unwrap().cluster().unwrap().unwrap();
+        assert!(!cluster.has_orphans(), "format {format}");
     }
 }
 
@@ -205,9 +205,9 @@ fn the_layout_of_the_log_changes_only_with_its_format() {
         let file = fs::read(golden(VERSION, name)).expect("a new format needs `tools/pin-format`");
         let backup = Backup::decode(&file[DIGEST_BYTES..]).ok().filter(|backup| {
             let (_, snapshot) = backup.snapshot.as_ref().unwrap();
-            let ledger = ferry_wire::decode::<Ledger>(snapshot);
+            let cluster = ferry_wire::decode::<ClusterState>(snapshot);
             ferry_wire::encode(backup) == file[DIGEST_BYTES..]
-                && ledger.is_ok_and(|ledger| ferry_wire::encode(&ledger) == *snapshot)
+                && cluster.is_ok_and(|cluster| ferry_wire::encode(&cluster) == *snapshot)
         });
         assert!(
             backup.is_some(),
@@ -236,6 +236,6 @@ fn a_hold_deadline_that_only_format_1_allowed_is_raised_to_the_least_of_today() 
     while let Some(at) = body.windows(4).position(|text| text == b"25ms") {
         body[at] = b'1';
     }
-    let ledger = Backup::decode(&body).unwrap().ledger().unwrap().unwrap();
-    assert_eq!(ledger.config().timing.hold_deadline, ferry_wire::config::MIN_HOLD_DEADLINE);
+    let cluster = Backup::decode(&body).unwrap().cluster().unwrap().unwrap();
+    assert_eq!(cluster.config().timing.hold_deadline, ferry_wire::config::MIN_HOLD_DEADLINE);
 }

@@ -19,7 +19,7 @@ pub const ALL: [u8; 3] = [0, 1, 2];
 /// The test's own process, as the relays know it.
 pub const CLIENT: Process = Process::Coordinator(CoordinatorId(0));
 /// Far more than anything takes, even on a loaded machine.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Members {
     pub tier: Tier,
@@ -134,7 +134,7 @@ pub async fn settle(store: &mut Store, request: Request) -> Reply {
 }
 
 pub async fn eventually<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         if let Some(found) = look().await {
             return found;

@@ -40,7 +40,7 @@ pub type Flows = BTreeMap<Flow, Vec<Packet>>;
 pub struct Capture {
     pub entered: Flows,
     pub left: Flows,
-    /// How many markers the hosts answered.
+    /// How many barrier pings the hosts answered.
     pub answers: usize,
 }
 
@@ -65,7 +65,7 @@ impl Capture {
                 (packet, rest) =
                     inner.split_at(Ipv4HeaderSlice::from_slice(inner).unwrap().total_len().into());
                 let (flow, packet) = describe(packet);
-                // A marker and its answer are between the tier and the next hop, and belong to no flow.
+                // A barrier ping and its answer are between the tier and the next hop, and belong to no flow.
                 let (own, next_hop) = if enters {
                     (flow.from, ip.header().source_addr())
                 } else {

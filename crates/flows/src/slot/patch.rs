@@ -1,4 +1,4 @@
-//! Moving a slot while it serves. The install and the hand-over are both patches: the first ones carry
+//! Moving a slot while it serves. The pre-copy and the final copy are both patches: the first ones carry
 //! every record, and later ones what has changed since.
 
 use std::net::SocketAddrV4;

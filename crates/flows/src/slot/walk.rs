@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferry_wire::packet::Protocol;
 use ferry_wire::survey::{Conflict, FlowState, Purpose, Step, Wanted};
 
-use super::{Slot, has_heirs_port};
+use super::{Slot, has_successors_port};
 use crate::Context;
 use crate::pool::Pool;
 use crate::record::Record;
@@ -35,11 +35,11 @@ impl Slot {
     }
 
     /// Takes one step of a search, begun `from` 0, for what still has a longer timeout than a new UDP flow or echo would
-    /// get, or a port that an heir would take too early. Gives where to go on, unless there is nothing. It does not go past what it finds.
+    /// get, or a port that a successor would take too early. Gives where to go on, unless there is nothing. It does not go past what it finds.
     pub fn seek_lowered_timeouts(&self, from: u32, cx: &Context) -> Option<u32> {
         let (idle, watermark_ns) = (&cx.policy.waits.idle, cx.watermark_ns(self.clock.read_ns(cx.now)));
         if self.quarantine.allows_for_longer(idle, watermark_ns)
-            || self.quarantine.holds_down_heirs_port(watermark_ns)
+            || self.quarantine.holds_down_successors_port(watermark_ns)
         {
             return Some(from);
         }
@@ -47,7 +47,7 @@ impl Slot {
         let is_longer = |record: &Record| {
             let class = record.flow.client_key().class();
             class != Class::Tcp && { record.timeout } > idle[class as usize]
-                || has_heirs_port(&record.flow, self.id, self.deaths, &cx.policy)
+                || has_successors_port(&record.flow, self.id, self.deaths, &cx.policy)
         };
         places.find(|&place| is_longer(self.table.get(place))).map(|place| place.chunk() as u32).or(next)
     }

@@ -122,15 +122,15 @@ fn an_answer_is_refused_if_a_clock_that_changed_its_rate_could_hide_that_it_came
     assert_eq!(passes, [true, false]);
 }
 
-/// Those do not cover an heir's first eighth of the ports, so it must have used that up.
+/// Those do not cover a successor's first eighth of the ports, so it must have used that up.
 #[test]
 fn or_within_a_dead_owners() {
     let config = Config { timeouts: Timeouts::default(), ..config(1) };
     let passes = [(0, 6), (9000, 4), (9000, 6)].map(|(others, doubt)| {
-        let mut heir = Tier::starting(after_deaths(1, &config), &config);
-        heir.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
-        (0..others).for_each(|n| _ = heir.maps(&udp(nth(TENANT, n + 2), RESOLVER)));
-        passes_in_doubt(heir, &config, Duration::from_secs(doubt))
+        let mut successor = Tier::starting(after_deaths(1, &config), &config);
+        successor.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
+        (0..others).for_each(|n| _ = successor.maps(&udp(nth(TENANT, n + 2), RESOLVER)));
+        passes_in_doubt(successor, &config, Duration::from_secs(doubt))
     });
     assert_eq!(passes, [true, true, false]);
 }

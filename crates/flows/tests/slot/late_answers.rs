@@ -8,7 +8,7 @@ use ferry_wire::Config;
 use ferry_wire::Side::{Outside, Tenants};
 use ferry_wire::config::Timeouts;
 use ferry_wire::packet::build::Transport;
-use ferry_wire::table::{Change, Table};
+use ferry_wire::table::{Change, RoutingTable};
 
 use crate::tier::*;
 
@@ -28,7 +28,7 @@ fn ask(tier: &mut Tier, first: u32, seconds: u32) -> Vec<SocketAddrV4> {
     (first..first + 400 * seconds).filter_map(query).collect()
 }
 
-/// An owner holds a port down towards its resolver for two minutes. An heir waits only for `dns_ntp`, which is 5 s.
+/// An owner holds a port down towards its resolver for two minutes. A successor waits only for `dns_ntp`, which is 5 s.
 #[test]
 fn a_slow_answer_to_a_dead_owners_query_reaches_no_other_tenant() {
     let config = shipped();
@@ -36,11 +36,11 @@ fn a_slow_answer_to_a_dead_owners_query_reaches_no_other_tenant() {
         let mut owner = Tier::starting(after_deaths(deaths, &config), &config);
         owner.wait(config.timeouts.port_hold_down);
         let old = ask(&mut owner, 0, 105);
-        let mut heir = Tier::starting(after_deaths(deaths + 1, &config), &config);
-        heir.cx = Context::new(Policy::new(&config), [8; 32]);
-        assert!(old.len() >= 39_000 && ask(&mut heir, 200_000, 8).len() >= 1200);
+        let mut successor = Tier::starting(after_deaths(deaths + 1, &config), &config);
+        successor.cx = Context::new(Policy::new(&config), [8; 32]);
+        assert!(old.len() >= 39_000 && ask(&mut successor, 200_000, 8).len() >= 1200);
         for port in old {
-            assert_ne!(heir.send(Outside, &udp(RESOLVER, port)).0, Verdict::Forward(Tenants));
+            assert_ne!(successor.send(Outside, &udp(RESOLVER, port)).0, Verdict::Forward(Tenants));
         }
     }
 }
@@ -51,24 +51,24 @@ fn a_slow_answer_to_a_dead_owners_query_reaches_no_other_tenant() {
 fn a_late_answer_reaches_no_other_tenant_however_many_ports_the_dead_owner_had_used() {
     let config = shipped();
     let old = ask(&mut Tier::new(&config), 0, 118);
-    let (old, mut heir) = (&old[old.len() - 4000..], Tier::nth_heir(1, &config));
+    let (old, mut successor) = (&old[old.len() - 4000..], Tier::nth_successor(1, &config));
     let wrong: usize = (0..12)
         .map(|turn| {
-            ask(&mut heir, 200_000 + turn * 2000, 5);
-            heir.delivers(RESOLVER, old)
+            ask(&mut successor, 200_000 + turn * 2000, 5);
+            successor.delivers(RESOLVER, old)
         })
         .sum();
     assert_eq!(wrong, 0);
 }
 
-/// The first heir dies before it has served, as when two instances are lost together.
+/// The first successor dies before it has served, as when two instances are lost together.
 #[test]
 fn nor_after_two_deaths() {
     let config = shipped();
     let old = ask(&mut Tier::new(&config), 0, 30);
-    let mut heir = Tier::nth_heir(2, &config);
-    ask(&mut heir, 200_000, 10);
-    assert_eq!(heir.delivers(RESOLVER, &old[old.len() - 400..]), 0);
+    let mut successor = Tier::nth_successor(2, &config);
+    ask(&mut successor, 200_000, 10);
+    assert_eq!(successor.delivers(RESOLVER, &old[old.len() - 400..]), 0);
 }
 
 /// Each asks until it is refused.
@@ -76,22 +76,22 @@ fn nor_after_two_deaths() {
 fn four_owners_in_a_row_share_no_port_towards_a_resolver_though_their_slots_are_full() {
     let (config, mut used) = (shipped(), std::collections::HashSet::new());
     let mut tiers =
-        [Tier::new(&config)].into_iter().chain((1..4).map(|deaths| Tier::nth_heir(deaths, &config)));
+        [Tier::new(&config)].into_iter().chain((1..4).map(|deaths| Tier::nth_successor(deaths, &config)));
     assert!(tiers.all(|mut tier| ask(&mut tier, 0, 115).into_iter().all(|port| used.insert(port))));
     assert!(used.len() > 63_000, "{}", used.len());
 }
 
 /// The owner that had its order of ports died 20 s ago.
 #[test]
-fn a_fourth_heir_translates_no_query_and_no_echo_until_the_first_owners_hold_downs_are_over() {
+fn a_fourth_successor_translates_no_query_and_no_echo_until_the_first_owners_hold_downs_are_over() {
     let (config, order_unused_for) = (shipped(), Duration::from_secs(20));
     let start = Start::Inherited { deaths: 4, longest: config.timeouts.connectionless(), order_unused_for };
-    let mut heir = Tier::starting(start, &config);
+    let mut successor = Tier::starting(start, &config);
     let packets = [udp(TENANT, RESOLVER), packet(TENANT, SERVER, Transport::EchoRequest, &[])];
-    heir.wait(config.timeouts.port_hold_down - order_unused_for - MILLISECOND);
-    packets.iter().for_each(|packet| _ = heir.answers(Tenants, packet, Discard::Quarantine));
-    heir.wait(MILLISECOND);
-    packets.iter().for_each(|packet| _ = heir.maps(packet));
+    successor.wait(config.timeouts.port_hold_down - order_unused_for - MILLISECOND);
+    packets.iter().for_each(|packet| _ = successor.answers(Tenants, packet, Discard::Quarantine));
+    successor.wait(MILLISECOND);
+    packets.iter().for_each(|packet| _ = successor.maps(packet));
 }
 
 /// Gives the ports of those clients of one server that are not refused.
@@ -100,12 +100,12 @@ fn open_64_000(tier: &mut Tier, first: u32) -> Vec<SocketAddrV4> {
     sent.filter(|it| it.0 == Verdict::Forward(Outside)).map(|it| Seen::read(&it.1).source).collect()
 }
 
-/// The owner and its heir each get that many, the heir as soon as its quarantine is over.
+/// The owner and its successor each get that many, the successor as soon as its quarantine is over.
 fn late_answers_that_go_astray(mut owner: Tier, config: &Config) -> usize {
-    let (old, mut heir) = (open_64_000(&mut owner, 0), Tier::nth_heir(1, config));
-    heir.wait(config.timeouts.udp);
-    assert!(old.len() > 39_000 && open_64_000(&mut heir, 100_000).len() > 7800);
-    heir.delivers(SERVER, &old)
+    let (old, mut successor) = (open_64_000(&mut owner, 0), Tier::nth_successor(1, config));
+    successor.wait(config.timeouts.udp);
+    assert!(old.len() > 39_000 && open_64_000(&mut successor, 100_000).len() > 7800);
+    successor.delivers(SERVER, &old)
 }
 
 fn with_brief_udp(port_hold_down: Duration) -> Config {
@@ -119,24 +119,24 @@ fn nor_does_a_late_answer_to_other_udp_whose_timeout_is_set_below_the_hold_down(
     assert_eq!(late_answers_that_go_astray(Tier::new(&config), &config), 0);
 }
 
-/// The owner had handed out its ports under the old setting. Its heir goes by the table.
+/// The owner had handed out its ports under the old setting. Its successor goes by the table.
 #[test]
 fn nor_if_the_hold_down_has_only_just_been_raised_above_that_timeout() {
     let [before, after] = [30, 120].map(|seconds| with_brief_udp(Duration::from_secs(seconds)));
-    let mut table = Table::new(0, before.clone());
+    let mut table = RoutingTable::new(0, before.clone());
     table.apply(&Change::Configured { config: after.clone().into() });
     let old = open_64_000(&mut Tier::new(&before), 0);
     let start = Start::Inherited { deaths: 1, longest: table.longest, order_unused_for: Duration::MAX };
     for wait in [after.timeouts.udp, after.timeouts.port_hold_down - MILLISECOND] {
-        let mut heir = Tier::starting(start, &after);
-        heir.wait(wait);
-        open_64_000(&mut heir, 100_000);
-        assert_eq!(heir.delivers(SERVER, &old), 0, "late answers reached other tenants");
+        let mut successor = Tier::starting(start, &after);
+        successor.wait(wait);
+        open_64_000(&mut successor, 100_000);
+        assert_eq!(successor.delivers(SERVER, &old), 0, "late answers reached other tenants");
     }
 }
 
 #[test]
-fn heirs_must_wait_so_long_until_the_older_flows_and_their_hold_downs_have_ended() {
+fn successors_must_wait_so_long_until_the_older_flows_and_their_hold_downs_have_ended() {
     let [before, after] = [30, 120].map(|seconds| with_brief_udp(Duration::from_secs(seconds)));
     let must_wait =
         |tier: &Tier| tier.slots.iter().any(|slot| slot.seek_lowered_timeouts(0, &tier.cx).is_some());

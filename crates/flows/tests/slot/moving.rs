@@ -36,7 +36,7 @@ pub fn moved(mut from: Tier, config: &Config, transit: Duration) -> Tier {
 #[test]
 fn a_lifetime_is_never_shortened_and_a_quarantine_moves_along() {
     let config = config(4);
-    let mut tier = Tier::heir(&config);
+    let mut tier = Tier::successor(&config);
     tier.balances(&tcp(CLIENT, VIP, SYN, 0, 0));
     tier.wait(config.timeouts.udp - MILLISECOND);
     let mut tier = moved(tier, &config, HOLD_DOWN);
@@ -60,7 +60,7 @@ fn flows_on_an_address_that_the_destination_has_not_heard_of_keep_their_ports() 
     let mut tier = Tier::new(&new);
     let mappings: Vec<_> = (0..63_999).map(|n| tier.maps(&udp(nth_of_many(TENANT, n), SERVER))).collect();
     let mut tier = moved(tier, &old, Duration::ZERO);
-    // It takes no hand-over until it has heard, but the install may come first.
+    // It takes no final copy until it has heard, but the pre-copy may come first.
     tier.configure(&new);
     assert_eq!(
         tier.forwards(Outside, &udp(SERVER, mappings[5]), Tenants).destination,
@@ -71,7 +71,7 @@ fn flows_on_an_address_that_the_destination_has_not_heard_of_keep_their_ports() 
 }
 
 #[test]
-fn a_hand_over_carries_only_what_changed() {
+fn a_final_copy_carries_only_what_changed() {
     let mut tier = Tier::new(&config(1));
     (0..10_000).for_each(|n| _ = tier.maps(&udp(nth(TENANT, n), SERVER)));
     tier.slots[0].begin_export();

@@ -51,13 +51,13 @@ fn one_that_only_its_backend_keeps_busy_keeps_its_backend() {
 fn after_a_death_the_client_of_such_a_flow_is_refused_until_its_server_has_been_silent_for_a_timeout() {
     let config = config(1);
     let port = Tier::new(&config).maps(&udp(TENANT, SERVER));
-    let mut heir = Tier::nth_heir(1, &config);
-    stream(&mut heir, Outside, &udp(SERVER, port));
-    let mut heir = moved(heir, &config, Duration::ZERO);
-    heir.wait(config.timeouts.udp - MILLISECOND);
-    heir.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
-    heir.wait(MILLISECOND);
-    heir.maps(&udp(TENANT, SERVER));
+    let mut successor = Tier::nth_successor(1, &config);
+    stream(&mut successor, Outside, &udp(SERVER, port));
+    let mut successor = moved(successor, &config, Duration::ZERO);
+    successor.wait(config.timeouts.udp - MILLISECOND);
+    successor.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
+    successor.wait(MILLISECOND);
+    successor.maps(&udp(TENANT, SERVER));
 }
 
 /// The server's last packet came in the quarantine, and waited in a switch that was cut off.
@@ -68,13 +68,13 @@ fn a_server_that_has_been_silent_for_a_timeout_is_not_barred_though_its_last_pac
     let config = config(1);
     let port = Tier::new(&config).maps(&udp(TENANT, SERVER));
     let [prompt, late] = [Duration::ZERO, config.timeouts.udp * 2].map(|waited| {
-        let mut heir = Tier::nth_heir(1, &config);
-        heir.wait(Duration::from_secs(1) + waited);
-        heir.cx.age = waited;
-        heir.send(Outside, &udp(SERVER, port));
-        heir.cx.age = Duration::ZERO;
-        heir.wait(config.timeouts.udp * 2 + Duration::from_secs(10) - waited);
-        heir.send(Tenants, &udp(TENANT, SERVER)).0
+        let mut successor = Tier::nth_successor(1, &config);
+        successor.wait(Duration::from_secs(1) + waited);
+        successor.cx.age = waited;
+        successor.send(Outside, &udp(SERVER, port));
+        successor.cx.age = Duration::ZERO;
+        successor.wait(config.timeouts.udp * 2 + Duration::from_secs(10) - waited);
+        successor.send(Tenants, &udp(TENANT, SERVER)).0
     });
     assert!(matches!(prompt, Verdict::Forward { .. }), "{prompt:?}");
     assert!(matches!(late, Verdict::Forward { .. }), "it is still barred: {late:?}");
@@ -85,48 +85,48 @@ fn a_server_that_has_been_silent_for_a_timeout_is_not_barred_though_its_last_pac
 fn a_server_that_has_gone_on_sending_is_barred_though_its_first_packet_is_the_last_to_be_seen() {
     let config = config(1);
     let port = Tier::new(&config).maps(&udp(TENANT, SERVER));
-    let (mut heir, timeout) = (Tier::nth_heir(1, &config), config.timeouts.udp);
-    heir.wait(timeout * 3 / 4);
+    let (mut successor, timeout) = (Tier::nth_successor(1, &config), config.timeouts.udp);
+    successor.wait(timeout * 3 / 4);
     for _ in 0..4 {
-        heir.wait(timeout / 2);
-        heir.cx.lag += timeout / 2;
-        heir.send(Outside, &udp(SERVER, port));
+        successor.wait(timeout / 2);
+        successor.cx.lag += timeout / 2;
+        successor.send(Outside, &udp(SERVER, port));
     }
-    heir.cx.age = heir.cx.lag;
-    heir.send(Outside, &udp(SERVER, port));
-    (heir.cx.age, heir.cx.lag) = (Duration::ZERO, Duration::ZERO);
-    heir.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
+    successor.cx.age = successor.cx.lag;
+    successor.send(Outside, &udp(SERVER, port));
+    (successor.cx.age, successor.cx.lag) = (Duration::ZERO, Duration::ZERO);
+    successor.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
 }
 
 #[test]
 fn and_so_is_the_client_of_a_balanced_one() {
-    let mut heir = Tier::heir(&with_another_backend());
-    stream(&mut heir, Backends, &udp(BACKEND, CLIENT));
-    heir.answers(Outside, &udp(CLIENT, VIP), Discard::Quarantine);
+    let mut successor = Tier::successor(&with_another_backend());
+    stream(&mut successor, Backends, &udp(BACKEND, CLIENT));
+    successor.answers(Outside, &udp(CLIENT, VIP), Discard::Quarantine);
 }
 
 #[test]
 fn an_orphan_bars_no_flow_to_another_port_of_its_host() {
-    let mut heir = Tier::heir(&config(1));
-    stream(&mut heir, Outside, &udp(SERVER, end([203, 0, 113, 1], 1536)));
-    heir.maps(&udp(TENANT, SocketAddrV4::new(*SERVER.ip(), SERVER.port() + 1)));
+    let mut successor = Tier::successor(&config(1));
+    stream(&mut successor, Outside, &udp(SERVER, end([203, 0, 113, 1], 1536)));
+    successor.maps(&udp(TENANT, SocketAddrV4::new(*SERVER.ip(), SERVER.port() + 1)));
 }
 
 /// The flood is the host's own, and takes all the room for ends.
 #[test]
 fn one_that_is_noted_only_by_its_host_is_barred_too() {
-    let (mut heir, port) = (Tier::heir(&config(1)), end([203, 0, 113, 1], 1536));
-    (0..5000).for_each(|n| _ = heir.send(Outside, &udp(nth(SERVER, n), port)));
-    stream(&mut heir, Outside, &udp(SERVER, port));
-    heir.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
+    let (mut successor, port) = (Tier::successor(&config(1)), end([203, 0, 113, 1], 1536));
+    (0..5000).for_each(|n| _ = successor.send(Outside, &udp(nth(SERVER, n), port)));
+    stream(&mut successor, Outside, &udp(SERVER, port));
+    successor.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
 }
 
 /// Each end of a tunnel has a fixed port, and sends a keep-alive. The client is told of the death every time.
-fn tunnel_comes_back(heir: &mut Tier, server: (Side, &[u8]), client: (Side, &[u8])) -> bool {
+fn tunnel_comes_back(successor: &mut Tier, server: (Side, &[u8]), client: (Side, &[u8])) -> bool {
     (0..1000).any(|_| {
-        heir.wait(Duration::from_secs(25));
-        heir.send(server.0, server.1);
-        matches!(heir.send(client.0, client.1).0, Verdict::Forward(_))
+        successor.wait(Duration::from_secs(25));
+        successor.send(server.0, server.1);
+        matches!(successor.send(client.0, client.1).0, Verdict::Forward(_))
     })
 }
 
@@ -135,7 +135,8 @@ fn a_client_that_has_been_refused_gets_a_new_flow_though_its_server_never_stops(
     let config = config(1);
     let port = Tier::new(&config).maps(&udp(TENANT, SERVER));
     let (server, client) = (udp(SERVER, port), udp(TENANT, SERVER));
-    let is_back = tunnel_comes_back(&mut Tier::nth_heir(1, &config), (Outside, &server), (Tenants, &client));
+    let is_back =
+        tunnel_comes_back(&mut Tier::nth_successor(1, &config), (Outside, &server), (Tenants, &client));
     assert!(is_back, "the tunnel never came back");
 }
 
@@ -144,9 +145,9 @@ fn so_does_the_client_of_a_vip_with_another_backend() {
     let mut config = config(1);
     config.vips[0].backends.push(backend(2, 1));
     for old in [1, 2].map(|host| backend(host, 1).address) {
-        let (mut heir, client) = (Tier::heir(&config), udp(CLIENT, VIP));
-        assert!(tunnel_comes_back(&mut heir, (Backends, &udp(old, CLIENT)), (Outside, &client)));
-        assert_ne!(heir.balances(&client), old);
+        let (mut successor, client) = (Tier::successor(&config), udp(CLIENT, VIP));
+        assert!(tunnel_comes_back(&mut successor, (Backends, &udp(old, CLIENT)), (Outside, &client)));
+        assert_ne!(successor.balances(&client), old);
     }
 }
 
@@ -155,42 +156,43 @@ fn so_does_the_client_of_a_vip_with_another_backend() {
 #[should_panic(expected = "the tunnel never came back")]
 fn so_does_the_client_of_a_vip_that_has_only_one() {
     let (backend, client) = (udp(BACKEND, CLIENT), udp(CLIENT, VIP));
-    let is_back = tunnel_comes_back(&mut Tier::heir(&config(1)), (Backends, &backend), (Outside, &client));
+    let is_back =
+        tunnel_comes_back(&mut Tier::successor(&config(1)), (Backends, &backend), (Outside, &client));
     assert!(is_back, "the tunnel never came back");
 }
 
 #[test]
 fn so_does_the_client_of_a_server_on_port_53() {
-    let (mut heir, resolver) = (Tier::heir(&config(1)), end([198, 51, 100, 1], 53));
-    stream(&mut heir, Outside, &udp(resolver, end([203, 0, 113, 1], 1536)));
-    heir.answers(Tenants, &udp(TENANT, resolver), Discard::Quarantine);
-    heir.wait(Duration::from_secs(1));
-    heir.maps(&udp(TENANT, resolver));
+    let (mut successor, resolver) = (Tier::successor(&config(1)), end([198, 51, 100, 1], 53));
+    stream(&mut successor, Outside, &udp(resolver, end([203, 0, 113, 1], 1536)));
+    successor.answers(Tenants, &udp(TENANT, resolver), Discard::Quarantine);
+    successor.wait(Duration::from_secs(1));
+    successor.maps(&udp(TENANT, resolver));
 }
 
 #[test]
 fn so_does_a_tenant_that_comes_after_thousands_of_others() {
-    let (mut heir, server) = (Tier::heir(&config(1)), udp(SERVER, end([203, 0, 113, 1], 1536)));
-    stream(&mut heir, Outside, &server);
-    (1..5000).for_each(|n| _ = heir.send(Tenants, &udp(nth_of_many(TENANT, n), SERVER)));
-    let is_back = tunnel_comes_back(&mut heir, (Outside, &server), (Tenants, &udp(TENANT, SERVER)));
+    let (mut successor, server) = (Tier::successor(&config(1)), udp(SERVER, end([203, 0, 113, 1], 1536)));
+    stream(&mut successor, Outside, &server);
+    (1..5000).for_each(|n| _ = successor.send(Tenants, &udp(nth_of_many(TENANT, n), SERVER)));
+    let is_back = tunnel_comes_back(&mut successor, (Outside, &server), (Tenants, &udp(TENANT, SERVER)));
     assert!(is_back, "the tunnel never came back");
 }
 
 #[test]
 fn each_client_of_that_server_is_told_first_and_given_time_to_hear_it() {
     let config = config(1);
-    let mut heir = Tier::heir(&config);
-    stream(&mut heir, Outside, &udp(SERVER, end([203, 0, 113, 1], 1536)));
+    let mut successor = Tier::successor(&config);
+    stream(&mut successor, Outside, &udp(SERVER, end([203, 0, 113, 1], 1536)));
     for client in [TENANT, nth(TENANT, 1)] {
-        (0..2).for_each(|_| _ = heir.answers(Tenants, &udp(client, SERVER), Discard::Quarantine));
-        heir = moved(heir, &config, Duration::ZERO);
-        heir.wait(Duration::from_secs(1));
-        heir.maps(&udp(client, SERVER));
+        (0..2).for_each(|_| _ = successor.answers(Tenants, &udp(client, SERVER), Discard::Quarantine));
+        successor = moved(successor, &config, Duration::ZERO);
+        successor.wait(Duration::from_secs(1));
+        successor.maps(&udp(client, SERVER));
     }
 }
 
-/// The heir prefers the same ports as the streams have. Returns how many new flows opened.
+/// The successor prefers the same ports as the streams have. Returns how many new flows opened.
 fn clients_let_in_beside(streams: u32, seconds: u32) -> usize {
     clients_let_in_beside_forged(0, streams, seconds)
 }
@@ -198,24 +200,24 @@ fn clients_let_in_beside(streams: u32, seconds: u32) -> usize {
 /// The same, if so many forged streams from other hosts always come first.
 fn clients_let_in_beside_forged(forged: u32, streams: u32, seconds: u32) -> usize {
     let config = config(1);
-    let (mut owner, mut heir) = (Tier::new(&config), Tier::nth_heir(4, &config));
+    let (mut owner, mut successor) = (Tier::new(&config), Tier::nth_successor(4, &config));
     let old: Vec<_> = (0..streams).map(|n| owner.maps(&udp(nth_of_many(TENANT, n), SERVER))).collect();
     for _ in 0..seconds / 50 {
-        heir.wait(Duration::from_secs(50));
+        successor.wait(Duration::from_secs(50));
         for n in 0..forged {
-            heir.send(Outside, &udp(host(n / 1000), end([203, 0, 113, 1], 1536 + (n % 1000) as u16)));
+            successor.send(Outside, &udp(host(n / 1000), end([203, 0, 113, 1], 1536 + (n % 1000) as u16)));
         }
-        assert_eq!(heir.delivers(SERVER, &old), 0);
+        assert_eq!(successor.delivers(SERVER, &old), 0);
     }
-    heir.wait(Duration::from_secs(25));
+    successor.wait(Duration::from_secs(25));
     let mut knock = || {
-        heir.wait(Duration::from_secs(1));
+        successor.wait(Duration::from_secs(1));
         let verdicts =
-            (0..1000).map(|n| heir.send(Tenants, &udp(nth_of_many(TENANT, 100_000 + n), SERVER)).0);
+            (0..1000).map(|n| successor.send(Tenants, &udp(nth_of_many(TENANT, 100_000 + n), SERVER)).0);
         verdicts.filter(|&it| it == Verdict::Forward(Outside)).count()
     };
     let opened = [knock(), knock()];
-    assert_eq!((opened[0], heir.delivers(SERVER, &old)), (0, 0));
+    assert_eq!((opened[0], successor.delivers(SERVER, &old)), (0, 0));
     opened[1]
 }
 
@@ -240,16 +242,18 @@ fn nor_does_it_get_one_whose_orphan_could_not_be_told_apart() {
 fn is_let_in_beside_a_backends_orphans(orphans: u32) -> bool {
     let mut config = config(64_000);
     config.vips[0].backends.push(backend(2, 1));
-    let mut heir = Tier::heir(&config);
-    heir.cx.flows_per_slot = 6000;
+    let mut successor = Tier::successor(&config);
+    successor.cx.flows_per_slot = 6000;
     // All in one slot, which has one public port.
-    let send = |heir: &mut Tier, side, packet: &[u8]| process(&mut heir.slots[0], &mut heir.cx, side, packet);
+    let send = |successor: &mut Tier, side, packet: &[u8]| {
+        process(&mut successor.slots[0], &mut successor.cx, side, packet)
+    };
     (0..20).any(|_| {
-        heir.wait(Duration::from_secs(25));
+        successor.wait(Duration::from_secs(25));
         for client in (0..orphans).map(|n| nth(SERVER, n)).chain([CLIENT]) {
-            send(&mut heir, Backends, &udp(BACKEND, client));
+            send(&mut successor, Backends, &udp(BACKEND, client));
         }
-        let (verdict, out) = send(&mut heir, Outside, &udp(CLIENT, VIP));
+        let (verdict, out) = send(&mut successor, Outside, &udp(CLIENT, VIP));
         assert!(verdict != Verdict::Forward(Backends) || Seen::read(&out).destination != BACKEND);
         verdict == Verdict::Forward(Backends)
     })
@@ -263,11 +267,11 @@ fn a_vips_clients_are_let_in_beside_as_many_orphans_as_the_slot_has_room_for_flo
 #[test]
 fn thousands_of_orphans_bar_no_flow_to_another_host() {
     let config = config(1);
-    let mut heir = Tier::heir(&config);
-    heir.wait(config.timeouts.udp / 2);
-    (0..8000).for_each(|n| _ = heir.send(Outside, &udp(host(n), end([203, 0, 113, 1], 1536))));
-    heir.wait(config.timeouts.udp / 2);
-    (8000..9000).for_each(|n| _ = heir.maps(&udp(nth_of_many(TENANT, n), host(n))));
+    let mut successor = Tier::successor(&config);
+    successor.wait(config.timeouts.udp / 2);
+    (0..8000).for_each(|n| _ = successor.send(Outside, &udp(host(n), end([203, 0, 113, 1], 1536))));
+    successor.wait(config.timeouts.udp / 2);
+    (8000..9000).for_each(|n| _ = successor.maps(&udp(nth_of_many(TENANT, n), host(n))));
 }
 
 /// The flood is over before the stream's next packet. Then the stream's server gets as many new clients as there are ports.
@@ -275,19 +279,19 @@ fn thousands_of_orphans_bar_no_flow_to_another_host() {
 fn a_flood_during_the_quarantine_does_not_let_an_old_stream_reach_a_new_client() {
     let config = config(64);
     let old = Tier::new(&config).maps(&udp(TENANT, SERVER));
-    let mut heir = Tier::nth_heir(1, &config);
-    (0..11_000).for_each(|n| _ = heir.send(Outside, &udp(host(n), old)));
-    stream(&mut heir, Outside, &udp(SERVER, old));
-    (0..80_000).for_each(|n| _ = heir.send(Tenants, &udp(nth_of_many(TENANT, 100_000 + n), SERVER)));
-    assert_ne!(heir.send(Outside, &udp(SERVER, old)).0, Verdict::Forward(Tenants));
+    let mut successor = Tier::nth_successor(1, &config);
+    (0..11_000).for_each(|n| _ = successor.send(Outside, &udp(host(n), old)));
+    stream(&mut successor, Outside, &udp(SERVER, old));
+    (0..80_000).for_each(|n| _ = successor.send(Tenants, &udp(nth_of_many(TENANT, 100_000 + n), SERVER)));
+    assert_ne!(successor.send(Outside, &udp(SERVER, old)).0, Verdict::Forward(Tenants));
 }
 
 #[test]
-fn forged_orphans_do_not_fill_an_heirs_memory() {
-    let mut heir = Tier::heir(&config(1));
-    (0..100_000).for_each(|n| _ = heir.send(Outside, &udp(host(n), end([203, 0, 113, 1], 1536))));
-    heir.slots[0].begin_export();
-    assert!(heir.slots[0].unexported() < 2100);
+fn forged_orphans_do_not_fill_a_successors_memory() {
+    let mut successor = Tier::successor(&config(1));
+    (0..100_000).for_each(|n| _ = successor.send(Outside, &udp(host(n), end([203, 0, 113, 1], 1536))));
+    successor.slots[0].begin_export();
+    assert!(successor.slots[0].unexported() < 2100);
 }
 
 #[test]
@@ -313,12 +317,12 @@ fn after_a_death_the_client_of_a_busy_query_or_echo_is_refused_until_its_server_
         ((Backends, udp(BACKEND, CLIENT)), (Outside, udp(CLIENT, vip)), config.timeouts.dns_ntp),
         ((Outside, pong), (Tenants, ping), config.timeouts.icmp),
     ] {
-        let mut heir = Tier::heir(&config);
-        stream(&mut heir, server.0, &server.1);
-        heir.wait(timeout - MILLISECOND);
-        heir.answers(client.0, &client.1, Discard::Quarantine);
-        heir.wait(MILLISECOND);
-        assert!(matches!(heir.send(client.0, &client.1).0, Verdict::Forward(_)));
+        let mut successor = Tier::successor(&config);
+        stream(&mut successor, server.0, &server.1);
+        successor.wait(timeout - MILLISECOND);
+        successor.answers(client.0, &client.1, Discard::Quarantine);
+        successor.wait(MILLISECOND);
+        assert!(matches!(successor.send(client.0, &client.1).0, Verdict::Forward(_)));
     }
 }
 

@@ -9,7 +9,7 @@ use ferry_wire::config::Timeouts;
 use crate::streams::{PORT, first_of_slot};
 use crate::tier::*;
 
-const PATIENCE: Duration = Duration::from_secs(9);
+const TIMEOUT: Duration = Duration::from_secs(9);
 const HOUR: Duration = Duration::from_secs(3600);
 
 /// Slot 0 has one port, and one flow, whose client's packet is returned. A switch has been silent ever since.
@@ -18,7 +18,7 @@ fn after_a_silence_of(silence: Duration) -> (Tier, Vec<u8>) {
     let request = first_of_slot(&tier, |client| udp(client, SERVER));
     tier.maps(&request);
     tier.wait(silence);
-    (tier.cx.lag, tier.cx.patience) = (silence, PATIENCE);
+    (tier.cx.lag, tier.cx.timeout) = (silence, TIMEOUT);
     tier.expire();
     (tier, request)
 }
@@ -42,7 +42,7 @@ fn udp_is_kept_even_if_they_are_wanted() {
 
 fn with_a_switch_silent_for(silence: Duration, mut tier: Tier) -> Tier {
     tier.wait(silence);
-    (tier.cx.lag, tier.cx.patience) = (silence, PATIENCE);
+    (tier.cx.lag, tier.cx.timeout) = (silence, TIMEOUT);
     tier.expire();
     tier
 }
@@ -73,8 +73,8 @@ fn with_closed_tcp_overdue_by(time: Duration) -> Tier {
 }
 
 #[test]
-fn closed_tcp_gives_its_port_to_a_new_flow_once_the_workers_patience_is_over() {
-    let mut tier = with_closed_tcp_overdue_by(PATIENCE - MILLISECOND);
+fn closed_tcp_gives_its_port_to_a_new_flow_once_the_workers_timeout_is_over() {
+    let mut tier = with_closed_tcp_overdue_by(TIMEOUT - MILLISECOND);
     let syn = first_of_slot(&tier, |client| tcp(client, CLIENT, SYN, 0, 0));
     tier.answers(Tenants, &syn, Discard::PortsFull);
     tier.wait(MILLISECOND);
@@ -83,7 +83,7 @@ fn closed_tcp_gives_its_port_to_a_new_flow_once_the_workers_patience_is_over() {
 
 #[test]
 fn and_its_room_if_that_is_wanted() {
-    let mut tier = with_closed_tcp_overdue_by(PATIENCE);
+    let mut tier = with_closed_tcp_overdue_by(TIMEOUT);
     assert_eq!(tier.counts(), (0, 1));
     tier.cx.wants_room = true;
     tier.expire();
@@ -93,7 +93,7 @@ fn and_its_room_if_that_is_wanted() {
 /// The server's answer came in time, and has waited in the silent switch.
 #[test]
 fn a_connection_whose_packet_has_waited_for_longer_is_not_ended() {
-    let mut tier = with_tcp_overdue_by(PATIENCE);
+    let mut tier = with_tcp_overdue_by(TIMEOUT);
     (tier.cx.wants_room, tier.cx.age) = (true, tier.cx.lag);
     let verdict = tier.send(Outside, &tcp(SERVER, PORT, SYN_ACK, 0, 1)).0;
     assert_eq!(verdict, Verdict::Forward(Tenants), "a live connection gave way");
@@ -148,7 +148,7 @@ fn one_at_a_vip_keeps_its_backend_too() {
 /// The client's ACK came in time, and has waited in the silent switch.
 #[test]
 fn a_handshake_at_a_vip_whose_last_step_has_waited_is_not_ended() {
-    let silence = Timeouts::default().tcp_transitory + PATIENCE;
+    let silence = Timeouts::default().tcp_transitory + TIMEOUT;
     let mut tier = with_a_switch_silent_for(silence, with_a_handshake_at_a_vip());
     (tier.cx.wants_room, tier.cx.age) = (true, silence);
     let verdict = tier.send(Outside, &tcp(CLIENT, VIP, ACK, 1, 1)).0;
@@ -182,7 +182,7 @@ fn a_flooded_vip_refuses_new_handshakes_and_forgets_none_until_the_switch_has_sp
 #[test]
 fn udp_that_cannot_end_leaves_tcp_the_last_quarter_of_the_ports_and_of_the_room() {
     let mut tier = Tier::new(&config(64));
-    (tier.cx.lag, tier.cx.patience) = (HOUR, PATIENCE);
+    (tier.cx.lag, tier.cx.timeout) = (HOUR, TIMEOUT);
     for n in 0..70_000 {
         tier.wait(MILLISECOND * 10);
         tier.send(Tenants, &udp(nth_of_many(TENANT, n), nth(SERVER, n)));

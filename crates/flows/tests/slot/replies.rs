@@ -26,7 +26,7 @@ fn a_packet_from_outside_for_an_address_that_is_not_the_tiers_is_not_answered() 
     let (stranger, config) = (end([192, 0, 2, 99], 80), config(4));
     let [datagram, syn, ack] =
         [udp(CLIENT, stranger), tcp(CLIENT, stranger, SYN, 0, 0), tcp(CLIENT, stranger, ACK, 0, 0)];
-    for mut tier in [Tier::new(&config), Tier::heir(&config)] {
+    for mut tier in [Tier::new(&config), Tier::successor(&config)] {
         for packet in [&datagram, &syn, &ack, &last_hop(&datagram)] {
             assert!(matches!(tier.send(Outside, packet).0, Verdict::Discard(_)));
         }
@@ -36,7 +36,7 @@ fn a_packet_from_outside_for_an_address_that_is_not_the_tiers_is_not_answered() 
 #[test]
 fn every_icmp_error_comes_from_an_address_of_the_tier() {
     let mut config = config(4);
-    let mut tier = Tier::heir(&config);
+    let mut tier = Tier::successor(&config);
     let from = |seen: Seen| *seen.source.ip();
     assert_eq!(from(tier.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine)), public(1).address);
     assert_eq!(from(tier.answers(Backends, &udp(BACKEND, CLIENT), Discard::Quarantine)), public(1).address);
@@ -79,9 +79,9 @@ fn tenants_backends_and_new_connections_are_always_answered() {
 }
 
 #[test]
-fn an_heir_answers_everything_for_as_long_as_a_dead_owners_flow_could_have_lived() {
+fn a_successor_answers_everything_for_as_long_as_a_dead_owners_flow_could_have_lived() {
     let (config, port) = (config(4), end(public(1).address.octets(), 2000));
-    let tier = &mut Tier::heir(&config);
+    let tier = &mut Tier::successor(&config);
     let floods = |tier: &mut Tier| {
         let datagrams = answered(tier, Outside, |n| udp(nth(SERVER, n), port));
         [datagrams, answered(tier, Outside, |n| tcp(nth(CLIENT, n), VIP, ACK, 0, 0))]
@@ -95,15 +95,15 @@ fn an_heir_answers_everything_for_as_long_as_a_dead_owners_flow_could_have_lived
 
 /// The dead owner had no more flows than its slot has ports.
 #[test]
-fn an_heir_sends_no_more_resets_at_once_than_a_dead_owner_could_be_owed() {
-    let (tier, port) = (&mut Tier::heir(&config(64)), end(public(1).address.octets(), 2000));
+fn a_successor_sends_no_more_resets_at_once_than_a_dead_owner_could_be_owed() {
+    let (tier, port) = (&mut Tier::successor(&config(64)), end(public(1).address.octets(), 2000));
     let resets = answered(tier, Outside, |n| tcp(nth(SERVER, n), port, ACK, 0, 0));
     assert!(resets <= 1000 + 200, "{resets} forged segments were answered");
 }
 
 #[test]
 fn a_forger_that_has_spent_those_draws_what_any_owner_sends_and_keeps_no_client_from_being_told() {
-    let (tier, port) = (&mut Tier::heir(&config(64)), end(public(1).address.octets(), 2000));
+    let (tier, port) = (&mut Tier::successor(&config(64)), end(public(1).address.octets(), 2000));
     let floods = |tier: &mut Tier| {
         let errors = answered(tier, Outside, |n| udp(nth(SERVER, n), port));
         [errors, answered(tier, Outside, |n| tcp(nth(SERVER, n), port, ACK, 0, 0))]
@@ -119,7 +119,7 @@ fn a_forger_that_has_spent_those_draws_what_any_owner_sends_and_keeps_no_client_
 /// One server had a whole window on its way, and a forger aims at the same port. The clients of the others are only listening.
 #[test]
 fn what_comes_to_one_port_keeps_no_other_ports_server_from_being_told() {
-    let tier = &mut Tier::heir(&config(64));
+    let tier = &mut Tier::successor(&config(64));
     let port = |n: u32| end(public(1).address.octets(), FIRST_PORT + n as u16 % 1000 * 64);
     answered(tier, Outside, |_| tcp(SERVER, port(0), ACK, 0, 0));
     answered(tier, Outside, |_| udp(SERVER, port(0)));
@@ -131,7 +131,7 @@ fn what_comes_to_one_port_keeps_no_other_ports_server_from_being_told() {
 #[test]
 #[should_panic(expected = "forged segments were answered")]
 fn nor_does_it_send_more_from_a_vip_than_a_dead_owner_had_room_for() {
-    let tier = &mut Tier::heir(&config(1));
+    let tier = &mut Tier::successor(&config(1));
     tier.cx.flows_per_slot = 1000;
     let resets = answered(tier, Outside, |n| tcp(nth(CLIENT, n), VIP, ACK, 0, 0));
     assert!(resets <= 1000 + 200, "{resets} forged segments were answered");
@@ -139,9 +139,9 @@ fn nor_does_it_send_more_from_a_vip_than_a_dead_owner_had_room_for() {
 
 /// Such an error is longer than the segment that draws it.
 #[test]
-fn an_heir_limits_its_errors_about_a_ttl_like_any_owner() {
+fn a_successor_limits_its_errors_about_a_ttl_like_any_owner() {
     let last_hop = |n| with_header(&tcp(nth(CLIENT, n), VIP, ACK, 0, 0), |ip| ip.time_to_live = 1);
-    assert_eq!(answered(&mut Tier::heir(&config(4)), Outside, last_hop), 200);
+    assert_eq!(answered(&mut Tier::successor(&config(4)), Outside, last_hop), 200);
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn no_icmp_error_comes_from_a_retired_address_while_the_tier_has_another() {
     config.public.push(public(2));
     let mut from_after_retiring = |position: usize| {
         config.public[position].retired = true;
-        *Tier::heir(&config).answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine).source.ip()
+        *Tier::successor(&config).answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine).source.ip()
     };
     assert_eq!([0, 1].map(&mut from_after_retiring), [public(2).address, *VIP.ip()]);
 }
@@ -179,7 +179,7 @@ fn what_can_never_have_a_flow_is_answered_too() {
     assert!(names.is_empty(), "no answer to {}", names.join(", "));
 }
 
-/// A dead owner can have had no such flow, so its heir owes them nothing either.
+/// A dead owner can have had no such flow, so its successor owes them nothing either.
 #[test]
 fn from_outside_that_is_limited_like_any_stray_and_only_for_the_tiers_addresses() {
     let strays = |to| {
@@ -188,7 +188,7 @@ fn from_outside_that_is_limited_like_any_stray_and_only_for_the_tiers_addresses(
     };
     for (to, answers) in [(VIP, 200), (end(public(1).address.octets(), 1), 200), (TENANT, 0)] {
         for stray in strays(to) {
-            assert_eq!(answered(&mut Tier::heir(&config(4)), Outside, |_| stray.clone()), answers);
+            assert_eq!(answered(&mut Tier::successor(&config(4)), Outside, |_| stray.clone()), answers);
         }
     }
 }

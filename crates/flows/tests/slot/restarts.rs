@@ -72,8 +72,8 @@ fn nor_is_such_a_connection_stalled() {
 /// The stray is a late answer to another client, which had this public port under a dead owner.
 #[test]
 fn no_stray_answer_passes_for_that_to_a_new_syn() {
-    for (is_heir, is_aborted) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut tier = if is_heir { Tier::heir(&config(1)) } else { Tier::new(&config(1)) };
+    for (is_successor, is_aborted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut tier = if is_successor { Tier::successor(&config(1)) } else { Tier::new(&config(1)) };
         let port = if is_aborted {
             connect_and_abort(&mut tier, 1000, 5000)
         } else {
@@ -236,8 +236,8 @@ fn a_move_at_every_step_forgets_neither_the_challenges_nor_the_sharing() {
 
 /// Until then a segment may be for a dead owner's client, and only its numbers would show that.
 #[test]
-fn an_heir_follows_every_connection_for_as_long_as_it_wants_proof() {
-    let mut tier = Tier::heir(&config(1));
+fn a_successor_follows_every_connection_for_as_long_as_it_wants_proof() {
+    let mut tier = Tier::successor(&config(1));
     let port = connect(&mut tier, 1000, 5000);
     assert_eq!(insist(&mut tier, port, NEW, 1 << 29), None);
     tier.wait(Timeouts::default().inherited_ports);
@@ -412,8 +412,8 @@ fn a_port_is_freed_from_such_a_backend_though_neither_end_hears_its_challenge() 
 }
 
 #[test]
-fn so_it_is_in_an_heir_and_across_a_move() {
-    let mut tier = Tier::heir(&config(1));
+fn so_it_is_in_a_successor_and_across_a_move() {
+    let mut tier = Tier::successor(&config(1));
     connect(&mut tier, 1000, 5000);
     let next = sham_answer(&mut tier, Tenants, &tcp(TENANT, SERVER, SYN, NEW, 0)).wrapping_add(1);
     let mut tier = moved(tier, &config(1), Duration::ZERO);

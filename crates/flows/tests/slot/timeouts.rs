@@ -70,24 +70,24 @@ fn an_echo_reply_renews_its_flow_too() {
 }
 
 #[test]
-fn an_heir_takes_dns_after_five_seconds_though_another_resolver_goes_on_sending() {
+fn a_successor_takes_dns_after_five_seconds_though_another_resolver_goes_on_sending() {
     let (resolver, vip) = (end([198, 51, 100, 1], 53), end([192, 0, 2, 1], 53));
     let mut config = config(1);
     config.vips[0].address = vip;
-    let mut heir = Tier::heir(&config);
+    let mut successor = Tier::successor(&config);
     for _ in 0..5 {
-        heir.answers(Tenants, &udp(TENANT, resolver), Discard::Quarantine);
-        heir.answers(Outside, &udp(CLIENT, vip), Discard::Quarantine);
-        heir.answers(
+        successor.answers(Tenants, &udp(TENANT, resolver), Discard::Quarantine);
+        successor.answers(Outside, &udp(CLIENT, vip), Discard::Quarantine);
+        successor.answers(
             Outside,
             &udp(end([198, 51, 100, 9], 53), end([203, 0, 113, 1], 2000)),
             Discard::Quarantine,
         );
-        heir.wait(Duration::from_secs(1));
+        successor.wait(Duration::from_secs(1));
     }
-    heir.maps(&udp(TENANT, resolver));
-    heir.balances(&udp(CLIENT, vip));
-    heir.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
+    successor.maps(&udp(TENANT, resolver));
+    successor.balances(&udp(CLIENT, vip));
+    successor.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
 }
 
 #[test]

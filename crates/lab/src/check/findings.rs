@@ -33,7 +33,7 @@ pub enum Kind {
     Refused,
     /// What came out is not what went in, rightly translated.
     Corrupted,
-    /// A later copy of a SYN got another mapping, before its client had had an answer. It is a remap unless an heir did it.
+    /// A later copy of a SYN got another mapping, before its client had had an answer. It is a remap unless a successor did it.
     /// `mapped` is of the copy before, and `sent` lasts until this one came out.
     Reopened,
 }

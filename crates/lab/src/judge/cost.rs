@@ -33,7 +33,7 @@ fn add_up_counters(recording: &Recording, report: &mut Report) {
     let endpoints = [
         ("datagrams_sent_total", totals.datagrams_sent),
         ("datagrams_received_total", totals.datagrams_received),
-        ("markers_received_total", totals.markers_received),
+        ("markers_received_total", totals.barrier_pings_received),
     ];
     report.counters.insert("endpoints", endpoints.map(|(name, count)| (name.into(), count)).into());
 }

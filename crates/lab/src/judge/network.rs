@@ -1,5 +1,5 @@
-//! What the network between the traffic and the tier did to a run on many hosts. Nothing resends a packet there, and
-//! nothing but a marker orders it. None of this excuses a packet: it says where to look.
+//! What the network between the traffic and the tier did to a run on many hosts. Nothing retransmits a packet there, and
+//! nothing but a barrier ping orders it. None of this excuses a packet: it says where to look.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -53,8 +53,8 @@ pub(super) fn reason_to_doubt(recording: &Recording, report: &Report, shortfalls
     }
     let totals = recording.traffic.totals;
     let inward = totals.datagrams_sent.saturating_sub(switches("datagrams_received_total", edge));
-    // Markers are left out, since workers go on sending them after the traffic has ended.
-    let outward = (workers("datagrams_sent_total", edge) + totals.markers_received)
+    // Barrier pings are left out, since workers go on sending them after the traffic has ended.
+    let outward = (workers("datagrams_sent_total", edge) + totals.barrier_pings_received)
         .saturating_sub(workers("markers_sent_total", None) + totals.datagrams_received);
     let packets_each = match recording.scenario.traffic.edge {
         Edge::Bundled => usize::from(recording.config.mtu) / (BUNDLED_OVERHEAD + SMALLEST_PACKET_BYTES),

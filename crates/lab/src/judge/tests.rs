@@ -329,7 +329,7 @@ fn a_quarantine_runs_from_the_last_refusal_of_a_dead_owners_udp_within_it() {
 }
 
 #[test]
-fn only_an_heir_may_give_a_copy_of_a_syn_another_mapping_than_the_dead_owner_gave() {
+fn only_a_successor_may_give_a_copy_of_a_syn_another_mapping_than_the_dead_owner_gave() {
     let with = |slot, before, copy| {
         let mut stage = Stage::new("");
         stage.harm(KILL_A, 3000, None);
@@ -344,7 +344,7 @@ fn only_an_heir_may_give_a_copy_of_a_syn_another_mapping_than_the_dead_owner_gav
         (3, 2900..=4000, 3900..=7100),
         // The owner did it before it died.
         (0, 1000..=2100, 2000..=2200),
-        // Both waited for the heir.
+        // Both waited for the successor.
         (0, 2900..=7050, 3900..=7100),
         // The owner may have done it before it died, and the runner have read it late.
         (0, 1000..=2100, 2000..=7100),
@@ -365,7 +365,7 @@ fn a_freeze_excuses_no_copy_of_a_syn_whose_two_mappings_one_owner_may_have_given
         stage.judge().violations.remapped
     };
     assert_eq!(remapped(2900..=6900, 7010..=7100), 0);
-    // Both may have waited for the heir.
+    // Both may have waited for the successor.
     assert_eq!(remapped(2990..=7050, 3990..=7100), 1);
 }
 
@@ -413,7 +413,7 @@ fn counted_against_a_flow(stage: &Stage, mapped: std::ops::RangeInclusive<u64>) 
 }
 
 #[test]
-fn a_flow_whose_first_packet_waited_for_the_heir_did_not_die_with_the_owner() {
+fn a_flow_whose_first_packet_waited_for_the_successor_did_not_die_with_the_owner() {
     let mut stage = Stage::new("");
     stage.harm(KILL_A, 3000, None);
     stage.inherit(A, B, 5000, 7000);
@@ -424,7 +424,7 @@ fn a_flow_whose_first_packet_waited_for_the_heir_did_not_die_with_the_owner() {
 }
 
 #[test]
-fn a_dead_flows_port_is_free_for_a_packet_that_waited_for_the_heir_and_for_none_that_came_out_before() {
+fn a_dead_flows_port_is_free_for_a_packet_that_waited_for_the_successor_and_for_none_that_came_out_before() {
     let mut stage = Stage::new("");
     stage.harm(KILL_A, 3000, None);
     stage.inherit(A, B, 5000, 7000);
@@ -443,8 +443,8 @@ fn a_flow_whose_first_packet_a_frozen_owner_sent_on_waking_died_with_it() {
     assert_eq!(counted_against_a_flow(&stage, 2990..=9001), (0, 0));
     // A freeze is recorded before its signal is sent, so the owner works on for a moment.
     assert_eq!(counted_against_a_flow(&stage, 3001..=9001), (0, 0));
-    for heirs in [2990..=7001, 3001..=7001, 3051..=9001, 2000..=9001] {
-        assert_eq!(counted_against_a_flow(&stage, heirs), (1, 1));
+    for successors in [2990..=7001, 3001..=7001, 3051..=9001, 2000..=9001] {
+        assert_eq!(counted_against_a_flow(&stage, successors), (1, 1));
     }
 }
 

@@ -123,7 +123,7 @@ fn tenures(history: &History, releases: &BTreeMap<Epoch, Time>, slots: u32) -> V
         let commit = inheritance.commit;
         for &(slot, previous) in &inheritance.slots {
             let died = previous.is_some_and(|owner| history.fenced.contains_key(&owner));
-            start(slot, inheritance.epoch, inheritance.heir, commit.at, died, Some(commit));
+            start(slot, inheritance.epoch, inheritance.successor, commit.at, died, Some(commit));
         }
     }
     for (epoch, logged) in &history.moves {

@@ -28,8 +28,8 @@ fn connect() -> (Relays, TcpStream, TcpStream) {
     (relays, near, listener.accept().unwrap().0)
 }
 
-fn receive(stream: &mut TcpStream, patience: Duration) -> Option<u8> {
-    stream.set_read_timeout(Some(patience)).unwrap();
+fn receive(stream: &mut TcpStream, timeout: Duration) -> Option<u8> {
+    stream.set_read_timeout(Some(timeout)).unwrap();
     let mut byte = [0];
     stream.read_exact(&mut byte).ok().map(|()| byte[0])
 }

@@ -36,7 +36,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(1);
 /// A trapped node stands still this long for a step's API call to reach the leader.
 const CALL_HEAD_START: Duration = Duration::from_millis(3);
 /// How long past the scenario's end an operation is waited for, if it has no `rescale_within`.
-const OPERATION_PATIENCE: Duration = Duration::from_secs(120);
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(120);
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 
 pub struct Director<'scope, 'a> {
@@ -144,9 +144,8 @@ impl<'scope, 'a> Director<'scope, 'a> {
 
     fn end(&self) -> Time {
         let scenario = self.rig.scenario;
-        let patience =
-            scenario.expect.rescale_within.map_or(OPERATION_PATIENCE, |limit| limit + LONGEST_SLEEP);
-        let ends = self.open_requests().map(|request| request.span.first + patience);
+        let timeout = scenario.expect.rescale_within.map_or(OPERATION_TIMEOUT, |limit| limit + LONGEST_SLEEP);
+        let ends = self.open_requests().map(|request| request.span.first + timeout);
         // Traffic goes on while instances are being replaced. The supervisor has its own patience.
         let ends = ends.chain(self.steps.upkeep.iter().map(|(_, span)| span.last));
         ends.fold(self.start + scenario.duration, Time::max)

@@ -24,8 +24,8 @@ use crate::placement::{Load, Placement};
 use crate::recording::{Counters, Trace};
 
 /// How long a node may take to answer. Another may be standing in a trap meanwhile.
-const ANSWER_PATIENCE: Duration = Duration::from_millis(100);
-const LAST_COUNT_PATIENCE: Duration = Duration::from_secs(2);
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
+const LAST_COUNT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Hub {
     shared: Arc<Shared>,
@@ -102,7 +102,7 @@ impl Hub {
 
     /// Waits, but never for long, until the processes that are awake have their faults in force.
     pub fn await_faults(&self, awake: impl Fn(Process) -> bool) {
-        self.shared.wait_while(ANSWER_PATIENCE, |process, line| line.faults_unanswered > 0 && awake(process));
+        self.shared.wait_while(ANSWER_TIMEOUT, |process, line| line.faults_unanswered > 0 && awake(process));
     }
 
     /// Lets a trapped node go on.
@@ -136,7 +136,7 @@ impl Hub {
                 state.lines.iter().filter(|(process, _)| matches!(process, Process::Instance(_)));
             instances.any(|(_, line)| answers(line) < workers_each)
         };
-        self.shared.answered.wait_while_for(&mut self.shared.state.lock(), is_owed, LAST_COUNT_PATIENCE);
+        self.shared.answered.wait_while_for(&mut self.shared.state.lock(), is_owed, LAST_COUNT_TIMEOUT);
     }
 
     /// Those from which a process's workers send to the next hops, as of the last count.
@@ -174,7 +174,7 @@ impl Hub {
     /// `ours` turns a process's clock reading into one of this clock, given when it came.
     pub fn final_trace(&self, ours: impl Fn(Process, Time, Time) -> Time) -> Trace {
         self.count();
-        self.shared.wait_while(LAST_COUNT_PATIENCE, |_, line| !line.uncounted.is_empty());
+        self.shared.wait_while(LAST_COUNT_TIMEOUT, |_, line| !line.uncounted.is_empty());
         let state = &mut *self.shared.state.lock();
         for ((at, node, event), heard) in state.trace.events.iter_mut().zip(state.heard.drain(..)) {
             *at = ours((*node).into(), heard, *at);
@@ -213,9 +213,9 @@ impl Drop for Hub {
 }
 
 impl Shared {
-    fn wait_while(&self, patience: Duration, owes: impl Fn(Process, &Line) -> bool) {
+    fn wait_while(&self, timeout: Duration, owes: impl Fn(Process, &Line) -> bool) {
         let owed = |state: &mut State| state.lines.iter().any(|(&process, line)| owes(process, line));
-        self.answered.wait_while_for(&mut self.state.lock(), owed, patience);
+        self.answered.wait_while_for(&mut self.state.lock(), owed, timeout);
     }
 
     /// Reads one connection until its process is gone.

@@ -12,7 +12,7 @@ use super::Notice;
 use super::rig::Rig;
 
 /// Longer than the director waits for any answer.
-const PATIENCE: Duration = Duration::from_hours(1);
+const TIMEOUT: Duration = Duration::from_hours(1);
 
 pub enum Call {
     Begin(Goal),
@@ -28,7 +28,7 @@ impl Operator {
     pub fn start(rig: &Rig) -> Self {
         let (calls, queue) = sync_channel(rig.scenario.steps.len());
         let (client, notify) =
-            (rig.client.clone().with_patience(PATIENCE).with_force(true), rig.notify.clone());
+            (rig.client.clone().with_timeout(TIMEOUT).with_force(true), rig.notify.clone());
         thread::spawn(move || {
             let mut notices = queue.into_iter().filter_map(|(step, call)| make(&client, step, call));
             notices.try_for_each(|notice| notify.send(notice)).ok();

@@ -28,7 +28,7 @@ use crate::scenario::{Action, Disk, FabricKind, LOG_MEMBERS, Scenario};
 use crate::traffic::addresses;
 
 pub const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
-const START_PATIENCE: Duration = Duration::from_secs(90);
+const START_TIMEOUT: Duration = Duration::from_secs(90);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// With fewer, the planner has too little to work with.
 const LEAST_SLOTS_PER_WORKER: u32 = 16;
@@ -127,7 +127,7 @@ impl<'a> Rig<'a> {
     }
 
     fn keep_trying<T>(&self, attempt: impl Fn() -> Result<T>) -> Result<T> {
-        let deadline = Instant::now() + START_PATIENCE;
+        let deadline = Instant::now() + START_TIMEOUT;
         loop {
             self.options.go_on()?;
             self.check_alive()?;

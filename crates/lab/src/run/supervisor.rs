@@ -14,9 +14,9 @@ use super::rig::Rig;
 use crate::scenario::Means;
 
 /// For a process to exit, to join, or to be filled.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 /// Longer than a switch waits by itself for its traffic to leave, and for a leader.
-const SWITCH_PATIENCE: Duration = Duration::from_secs(60);
+const SWITCH_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Supervisor<'a>(pub &'a Rig<'a>);
 
@@ -25,7 +25,7 @@ impl Supervisor<'_> {
         match process {
             Process::Switch(id) if self.stop_switches(&[id])?.is_empty() => return Ok(()),
             Process::Switch(_) => {}
-            _ => self.0.tier.terminate(process, PATIENCE)?,
+            _ => self.0.tier.terminate(process, TIMEOUT)?,
         }
         let Some(pause) = restart_after else { return Ok(()) };
         thread::sleep(pause);
@@ -64,10 +64,10 @@ impl Supervisor<'_> {
     }
 
     fn await_switch(&self, id: SwitchId, complaint: &str, holds: impl Fn() -> bool) -> Result<()> {
-        let deadline = Instant::now() + SWITCH_PATIENCE;
+        let deadline = Instant::now() + SWITCH_TIMEOUT;
         while !holds() {
             self.0.options.go_on()?;
-            ensure!(Instant::now() < deadline, "after {SWITCH_PATIENCE:?}, switch {id} {complaint}");
+            ensure!(Instant::now() < deadline, "after {SWITCH_TIMEOUT:?}, switch {id} {complaint}");
             thread::sleep(Duration::from_millis(10));
         }
         Ok(())
@@ -82,7 +82,7 @@ impl Supervisor<'_> {
             Means::Command => {
                 let client = &client.clone().with_force(true);
                 let roll = Roll::begin(client)?;
-                roll.left.iter().try_for_each(|&id| roll.replace(id, PATIENCE, self))?;
+                roll.left.iter().try_for_each(|&id| roll.replace(id, TIMEOUT, self))?;
             }
             // Like Kubernetes, it goes on to the next as soon as the last has joined.
             Means::Sigterm => before.instances.iter().try_for_each(|old| {
@@ -102,10 +102,10 @@ impl Supervisor<'_> {
     }
 
     fn until(&self, complaint: &str, holds: impl Fn(&Status) -> bool) -> Result<()> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         while !holds(&self.0.client.status()?) {
             self.0.options.go_on()?;
-            ensure!(Instant::now() < deadline, "after {PATIENCE:?}, {complaint}");
+            ensure!(Instant::now() < deadline, "after {TIMEOUT:?}, {complaint}");
             thread::sleep(Duration::from_millis(10));
         }
         Ok(())

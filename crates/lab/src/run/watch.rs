@@ -97,7 +97,7 @@ impl<'a> Watch<'a> {
     }
 
     fn take_census(&self) {
-        if let Ok(status) = self.rig.client.clone().with_patience(Duration::ZERO).status() {
+        if let Ok(status) = self.rig.client.clone().with_timeout(Duration::ZERO).status() {
             let pool_use = status.ports_used as f64 / status.ports.max(1) as f64;
             self.seen.lock().censuses.push(Census { at: now(), instances: status.instances, pool_use });
         }

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use super::station::Station;
 
 /// A shard leaves a warm cache behind, so it waits at least this long for the thread that had it last.
-const LEAST_PATIENCE: Duration = Duration::from_micros(300);
+const LEAST_TIMEOUT: Duration = Duration::from_micros(300);
 /// A shard that is behind keeps a core for this long. It is less than the kernel's time slice, since no other thread can
 /// take over from one that has been preempted.
 const LONGEST_RUN: Duration = Duration::from_millis(2);
@@ -65,19 +65,19 @@ impl Member {
             let yielded_at = sys::now();
             thread::yield_now();
             let now = sys::now();
-            if let Some(job) = self.claim(now, LEAST_PATIENCE + (now - yielded_at) / 2) {
+            if let Some(job) = self.claim(now, LEAST_TIMEOUT + (now - yielded_at) / 2) {
                 self.serve(job, now + LONGEST_RUN);
             }
         }
         Ok(())
     }
 
-    /// The shard that has waited longest, of those that are due here. Another thread's is due only after `patience`.
-    fn claim(&self, now: Time, patience: Duration) -> Option<&Job> {
+    /// The shard that has waited longest, of those that are due here. Another thread's is due only after `timeout`.
+    fn claim(&self, now: Time, timeout: Duration) -> Option<&Job> {
         let due = self.jobs.iter().filter_map(|job| {
             let due_ns = job.due_ns.load(Ordering::Relaxed);
             let is_ours = job.last_thread.load(Ordering::Relaxed) == self.number;
-            let here = Time::from_nanos(due_ns) + if is_ours { Duration::ZERO } else { patience };
+            let here = Time::from_nanos(due_ns) + if is_ours { Duration::ZERO } else { timeout };
             (here <= now).then_some((here, due_ns, job))
         });
         let (_, due_ns, job) = due.min_by_key(|&(here, ..)| here)?;

@@ -53,7 +53,7 @@ pub struct Station {
     outcome: Option<Sender<Outcome>>,
     began_at: Time,
     advanced_at: Time,
-    markers: u64,
+    barrier_pings: u64,
 }
 
 impl Station {
@@ -78,7 +78,7 @@ impl Station {
             outcome: None,
             began_at: now,
             advanced_at: now,
-            markers: 0,
+            barrier_pings: 0,
         })
     }
 
@@ -115,7 +115,7 @@ impl Station {
             outcome.totals.socket_drops = counts.drops + counts.send_errors;
             outcome.totals.datagrams_sent = counts.datagrams_sent;
             outcome.totals.datagrams_received = counts.datagrams_received;
-            outcome.totals.markers_received = self.markers;
+            outcome.totals.barrier_pings_received = self.barrier_pings;
             to.send(outcome).ok();
         }
     }
@@ -178,7 +178,7 @@ impl Station {
             arrived.retain(|datagram| {
                 let Some((to, reply)) = echo_reply(self.host, datagram) else { return true };
                 self.socket.send([(self.switches[self.shard.switch_towards(to).index()], &reply[..])]);
-                self.markers += 1;
+                self.barrier_pings += 1;
                 false
             });
             self.shard.handle_datagrams(arrived.into_iter(), now);

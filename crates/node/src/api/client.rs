@@ -23,7 +23,7 @@ use super::looking::{Audit, Search};
 use super::{Endpoint, Founding, IDEMPOTENCY_KEY, Reconfiguration, fresh_key};
 
 /// How long one coordinator has to answer. One that is frozen still accepts connections.
-const ATTEMPT_PATIENCE: Duration = Duration::from_secs(2);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 const POLL_EVERY: Duration = Duration::from_millis(20);
 const NO_BODY: Option<&()> = None;
@@ -48,7 +48,7 @@ pub struct Client {
     /// Counts failures. The endpoint to use is this, modulo their number.
     turn: Arc<AtomicUsize>,
     token: String,
-    patience: Duration,
+    timeout: Duration,
     force: bool,
     runtime: Arc<Runtime>,
 }
@@ -63,15 +63,15 @@ impl Client {
             endpoints: endpoints.collect::<anyhow::Result<_>>()?,
             turn: Arc::default(),
             token,
-            patience: Duration::from_secs(15),
+            timeout: Duration::from_secs(15),
             force: false,
             runtime: crate::one_thread_runtime()?.into(),
         })
     }
 
     /// How long each call keeps trying.
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     /// Founds a tier. However often it is sent, it founds one.
@@ -158,7 +158,7 @@ impl Client {
         self.survey(|slots| self.call(Method::POST, "/v1/audit", Some(&Audit { slots })))
     }
 
-    /// Asks again for the slots that were not seen. It gives up once it has seen no more of them for `patience`.
+    /// Asks again for the slots that were not seen. It gives up once it has seen no more of them for `timeout`.
     fn survey(
         &self,
         ask: impl Fn(Option<BTreeSet<SlotId>>) -> Result<Survey, Error>,
@@ -167,7 +167,7 @@ impl Client {
         while !whole.unseen.is_empty()
             && whole.foreign.is_empty()
             && whole.flows.len() < Survey::MAX_FINDINGS
-            && progress_at.elapsed() < self.patience
+            && progress_at.elapsed() < self.timeout
         {
             std::thread::sleep(POLL_EVERY);
             let more = match ask(Some(whole.unseen.iter().copied().collect())) {
@@ -231,7 +231,7 @@ impl Client {
                 Err(failure) => failure,
             };
             self.turn.fetch_max(turn + 1, Ordering::Relaxed);
-            if began.elapsed() >= self.patience {
+            if began.elapsed() >= self.timeout {
                 return Err(Error::Unreachable(format!("{}: {}", endpoint.address, failure.root_cause())));
             }
             std::thread::sleep(RETRY_AFTER);
@@ -241,7 +241,7 @@ impl Client {
 
 /// The outer error is one that another try may cure.
 async fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result<Result<T, Error>> {
-    let response = request.timeout(ATTEMPT_PATIENCE).send().await?;
+    let response = request.timeout(ATTEMPT_TIMEOUT).send().await?;
     let status = response.status();
     if status.is_success() {
         let answer = serde_json::from_slice(&response.bytes().await?);

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
-use super::server::READ_PATIENCE;
+use super::server::READ_TIMEOUT;
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Problem {
@@ -42,7 +42,7 @@ impl Failure {
         let mut body = request.into_body();
         let discard =
             async { while let Some(Ok(_)) = poll_fn(|cx| Pin::new(&mut body).poll_frame(cx)).await {} };
-        timeout(READ_PATIENCE, discard).await.ok();
+        timeout(READ_TIMEOUT, discard).await.ok();
         Self::new(status, error)
     }
 }

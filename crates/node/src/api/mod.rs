@@ -31,7 +31,7 @@ use crate::keys::{Keys, Role};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// How long a coordinator looks for a leader before it says that there is none.
-const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A coordinator serves the API on the port after the one at which nodes reach it.
 pub(crate) fn address_of(coordinator: SocketAddr) -> SocketAddr {
@@ -79,7 +79,7 @@ impl Endpoint {
             .resolve(Role::Coordinator.dns_name(), address)
             .no_proxy()
             .connect_timeout(Duration::from_secs(1))
-            .pool_idle_timeout(server::READ_PATIENCE / 2)
+            .pool_idle_timeout(server::READ_TIMEOUT / 2)
             .build()?;
         Ok(Self { address, http })
     }

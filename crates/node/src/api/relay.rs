@@ -13,14 +13,14 @@ use axum::response::{IntoResponse, Response};
 use tokio::time::{sleep, timeout};
 
 use super::failure::{Failure, NotLeading};
-use super::server::{MAX_BODY_BYTES, READ_PATIENCE};
-use super::{ELECTION_PATIENCE, Endpoint, IDEMPOTENCY_KEY, fresh_key};
+use super::server::{MAX_BODY_BYTES, READ_TIMEOUT};
+use super::{ELECTION_TIMEOUT, Endpoint, IDEMPOTENCY_KEY, fresh_key};
 
 /// Marks a request that has been passed on once, so that two followers cannot bounce it between them.
 const RELAYED: &str = "ferry-relayed";
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// A leader that takes longer is probably frozen, and about to be replaced.
-const LEADER_PATIENCE: Duration = Duration::from_secs(2);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn to_leader(
     State(coordinators): State<Arc<[Endpoint]>>,
@@ -46,11 +46,11 @@ pub async fn to_leader(
             sleep(RETRY_AFTER).await;
         }
     };
-    timeout(ELECTION_PATIENCE, attempts).await.map_err(|_| Failure::NotLeading(NotLeading(None)))
+    timeout(ELECTION_TIMEOUT, attempts).await.map_err(|_| Failure::NotLeading(NotLeading(None)))
 }
 
 async fn read(body: Body) -> Result<Bytes, Failure> {
-    let read = timeout(READ_PATIENCE, to_bytes(body, MAX_BODY_BYTES)).await;
+    let read = timeout(READ_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await;
     read.map_err(|_| Failure::new(StatusCode::REQUEST_TIMEOUT, "the body came too slowly"))?
         .map_err(|error| Failure::new(StatusCode::BAD_REQUEST, format!("cannot read the body: {error}")))
 }
@@ -64,7 +64,7 @@ async fn pass_on(leader: &Endpoint, head: &Parts, body: Bytes) -> Option<Respons
             request = request.header(name, value);
         }
     }
-    let response = request.body(body).timeout(LEADER_PATIENCE).send().await.ok()?;
+    let response = request.body(body).timeout(LEADER_TIMEOUT).send().await.ok()?;
     let status = Some(response.status()).filter(|&status| status != StatusCode::SERVICE_UNAVAILABLE)?;
     Some((status, [(CONTENT_TYPE, "application/json")], response.bytes().await.ok()?).into_response())
 }

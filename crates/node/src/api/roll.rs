@@ -97,8 +97,8 @@ impl<'a> Roll<'a> {
         roll
     }
 
-    /// `patience` is for the new process to join, and again for enough instances to be ready.
-    pub fn replace(&self, id: InstanceId, patience: Duration, attendant: &mut impl Attendant) -> Result<()> {
+    /// `timeout` is for the new process to join, and again for enough instances to be ready.
+    pub fn replace(&self, id: InstanceId, timeout: Duration, attendant: &mut impl Attendant) -> Result<()> {
         let status = self.client.status()?;
         let old = match status.instances.iter().find(|instance| instance.id == id) {
             Some(old) if self.is_old(old) => {
@@ -109,22 +109,22 @@ impl<'a> Roll<'a> {
             }
             _ => *self.drained.get(&id).context("it is no longer in the tier")?,
         };
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + timeout;
         while !self.has_joined(id, old)? {
-            ensure!(Instant::now() < deadline, "no new process has joined as instance {id} in {patience:?}");
+            ensure!(Instant::now() < deadline, "no new process has joined as instance {id} in {timeout:?}");
             std::thread::sleep(POLL_EVERY);
         }
         if self.is_short()? {
             self.achieve(Goal::Fill(id), old, attendant)?;
         }
         let short = || format!("fewer instances serve than the {} that the roll began with", self.size);
-        self.regain_size(old, patience, attendant).with_context(short)
+        self.regain_size(old, timeout, attendant).with_context(short)
     }
 
     /// A drain or a fill also empties any instance that is cut off just then, and is complete all the same.
     /// A scale is not complete until so many serve.
-    fn regain_size(&self, old: u32, patience: Duration, attendant: &mut impl Attendant) -> Result<()> {
-        let deadline = Instant::now() + patience;
+    fn regain_size(&self, old: u32, timeout: Duration, attendant: &mut impl Attendant) -> Result<()> {
+        let deadline = Instant::now() + timeout;
         loop {
             let (status, size) = (self.client.status()?, self.size_wanted()?);
             if status.serving() >= size {
@@ -133,7 +133,7 @@ impl<'a> Roll<'a> {
             if status.instances.iter().filter(|it| it.ready && !it.cordoned).count() >= size {
                 return self.achieve(Goal::Scale(size.try_into()?), old, attendant);
             }
-            ensure!(Instant::now() < deadline, "not so many were ready in {patience:?}");
+            ensure!(Instant::now() < deadline, "not so many were ready in {timeout:?}");
             std::thread::sleep(POLL_EVERY);
         }
     }

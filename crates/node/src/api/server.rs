@@ -32,7 +32,7 @@ use super::{Endpoint, page, relay, routes};
 use crate::keys::{self, Keys, Role, Token};
 
 /// For each of a handshake, a request's head, and its body.
-pub const READ_PATIENCE: Duration = Duration::from_secs(10);
+pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
 pub const MAX_BODY_BYTES: usize = 8 << 20;
 const MAX_HEAD_BYTES: usize = 16 << 10;
 pub const MAX_CONNECTIONS: usize = 256;
@@ -147,14 +147,14 @@ impl Server {
 
 async fn converse(stream: TcpStream, tls: TlsAcceptor, router: Router, caller: Caller) -> Result<()> {
     stream.set_nodelay(true)?;
-    if timeout(READ_PATIENCE, page::is_plain_and_local(&stream)).await?? {
+    if timeout(READ_TIMEOUT, page::is_plain_and_local(&stream)).await?? {
         return speak_http(stream, router.layer(from_fn(page::allow_only_the_page))).await;
     }
-    speak_http(timeout(READ_PATIENCE, tls.accept(stream)).await??, router.layer(Extension(caller))).await
+    speak_http(timeout(READ_TIMEOUT, tls.accept(stream)).await??, router.layer(Extension(caller))).await
 }
 
 async fn speak_http(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) -> Result<()> {
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(READ_PATIENCE).max_buf_size(MAX_HEAD_BYTES);
+    http.timer(TokioTimer::new()).header_read_timeout(READ_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
     Ok(http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await?)
 }

@@ -19,7 +19,7 @@ use super::server::Asker;
 
 /// After this a survey says what is left. With its last queries, it stays within a client's patience.
 const SURVEY_TIME: Duration = Duration::from_millis(1200);
-const QUERY_PATIENCE: Duration = Duration::from_millis(300);
+const QUERY_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// What each worker that answered takes for its own, and the version of its table.
 type Claims = BTreeMap<Owner, (Version, BTreeSet<SlotId>)>;
@@ -168,7 +168,7 @@ async fn walk(asker: &Asker, owner: Owner, slot: SlotId, purpose: Purpose) -> Op
 }
 
 async fn query(asker: &Asker, of: Owner, query: Query) -> Option<Answer> {
-    match timeout(QUERY_PATIENCE, asker.ask(Request::Query(of.worker, query))).await {
+    match timeout(QUERY_TIMEOUT, asker.ask(Request::Query(of.worker, query))).await {
         Ok(Response::Answer(answer)) if answer.incarnation == of.incarnation => Some(answer),
         _ => None,
     }

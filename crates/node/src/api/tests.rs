@@ -127,7 +127,7 @@ fn a_conflict_is_told_even_if_the_leader_is_lost_before_the_audit_is_whole() {
         }
         _ => Response::NotLeading(None),
     });
-    let audit = rig.client(rig.token(Token::Viewer)).with_patience(Duration::from_secs(1)).audit().unwrap();
+    let audit = rig.client(rig.token(Token::Viewer)).with_timeout(Duration::from_secs(1)).audit().unwrap();
     let conflict = Conflict::SecondOwner { slot: SlotId(0), owner: OWNER, claimant: CLAIMANT };
     assert_eq!((Vec::from_iter(audit.conflicts), audit.unseen), (vec![conflict], vec![SlotId(0)]));
 }
@@ -168,7 +168,7 @@ fn every_documented_endpoint_needs_a_token_and_every_change_the_operators() {
 fn a_client_shows_its_token_to_no_other_tier() {
     let (ours, theirs) = (Rig::new(no_history), Rig::new(no_history));
     let client = Client::new(&theirs.addresses, ours.keys.path(), theirs.token(Token::Operator)).unwrap();
-    assert!(matches!(client.with_patience(Duration::ZERO).history(), Err(Error::Unreachable(_))));
+    assert!(matches!(client.with_timeout(Duration::ZERO).history(), Err(Error::Unreachable(_))));
 }
 
 #[test]
@@ -201,7 +201,7 @@ fn idle_and_babbling_connections_lock_nobody_out() {
         connection.write_all(&crate::keys::random::<512>()).unwrap();
     }
     // Less than it takes for the crowd to time out.
-    rig.client(rig.token(Token::Viewer)).with_patience(server::READ_PATIENCE / 2).history().unwrap();
+    rig.client(rig.token(Token::Viewer)).with_timeout(server::READ_TIMEOUT / 2).history().unwrap();
 }
 
 /// One coordinator, whose questions the test answers when it likes.

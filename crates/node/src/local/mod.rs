@@ -160,9 +160,9 @@ impl Tier {
     }
 
     /// Founds the tier as a new one, once its log and a coordinator are up.
-    pub fn found(&self, patience: Duration) -> Result<()> {
-        let client = self.client()?.with_patience(Duration::ZERO);
-        let deadline = Instant::now() + patience;
+    pub fn found(&self, timeout: Duration) -> Result<()> {
+        let client = self.client()?.with_timeout(Duration::ZERO);
+        let deadline = Instant::now() + timeout;
         loop {
             self.check_alive()?;
             // An earlier try may have landed unanswered.
@@ -175,7 +175,7 @@ impl Tier {
                 Ok(status) => return keys::note_founding(&self.folder.keys(), status.identity),
                 Err(error) if Instant::now() >= deadline => {
                     bail!(
-                        "no tier is founded after {patience:?}: {error}. {}",
+                        "no tier is founded after {timeout:?}: {error}. {}",
                         self.last_words(Process::Log(0))
                     )
                 }
@@ -185,9 +185,9 @@ impl Tier {
     }
 
     /// Waits until every switch and instance has joined. The tier serves nothing until it is first scaled.
-    pub fn wait_until_joined(&self, patience: Duration) -> Result<Status> {
-        let client = self.client()?.with_patience(Duration::ZERO);
-        let deadline = Instant::now() + patience;
+    pub fn wait_until_joined(&self, timeout: Duration) -> Result<Status> {
+        let client = self.client()?.with_timeout(Duration::ZERO);
+        let deadline = Instant::now() + timeout;
         loop {
             self.check_alive()?;
             let (obstacle, suspect) = match client.status() {
@@ -198,7 +198,7 @@ impl Tier {
                 Err(error) => (error.to_string(), Process::Log(0)),
             };
             if Instant::now() >= deadline {
-                bail!("the tier is not up after {patience:?}: {obstacle}. {}", self.last_words(suspect));
+                bail!("the tier is not up after {timeout:?}: {obstacle}. {}", self.last_words(suspect));
             }
             std::thread::sleep(Duration::from_millis(25));
         }
@@ -254,9 +254,9 @@ impl Tier {
     }
 
     /// Sends SIGTERM, and returns once the process has exited, which it must do with success.
-    pub fn terminate(&self, process: Process, patience: Duration) -> Result<()> {
+    pub fn terminate(&self, process: Process, timeout: Duration) -> Result<()> {
         self.ask_to_exit(process)?;
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + timeout;
         loop {
             let mut children = self.children.lock();
             if let Some(exit) = children.get_mut(&process).context("it was killed meanwhile")?.try_wait()? {
@@ -265,7 +265,7 @@ impl Tier {
                 return Ok(());
             }
             drop(children);
-            ensure!(Instant::now() < deadline, "{process} has not exited after {patience:?}");
+            ensure!(Instant::now() < deadline, "{process} has not exited after {timeout:?}");
             std::thread::sleep(Duration::from_millis(2));
         }
     }

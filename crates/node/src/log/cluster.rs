@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::rpc::{Connection, Op, Status, Txn};
 use crate::keys::Role;
 
-const SURVEY_PATIENCE: Duration = Duration::from_secs(2);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const ASK_INTERVAL: Duration = Duration::from_millis(40);
 /// How long a survey that has one usable answer waits for a better.
 const GRACE: Duration = Duration::from_millis(100);
@@ -46,7 +46,7 @@ impl Cluster {
     /// Asks all members at once, and picks the leader. If that is out of reach, a follower can forward to it.
     pub async fn survey(&self) -> Option<Contact> {
         let mut asked: JoinSet<_> = self.members.iter().cloned().enumerate().map(ask).collect();
-        let mut deadline = Instant::now() + SURVEY_PATIENCE;
+        let mut deadline = Instant::now() + SURVEY_TIMEOUT;
         let (mut best, mut answers) = (None, 0);
         while let Ok(Some(Ok(contact))) = timeout_at(deadline, asked.join_next()).await {
             best = best.max(Some(contact));
@@ -86,5 +86,5 @@ pub async fn followed_leader(members: &[SocketAddr], keys: &Path) -> Result<Opti
     let cluster = Cluster::new(members, keys, Role::Log)?;
     let Some(best) = cluster.survey().await.filter(|contact| contact.leads) else { return Ok(None) };
     let read = cluster.connection(best).txn(Txn { success: vec![Op::get(b"any")], ..Txn::default() });
-    Ok(matches!(timeout(SURVEY_PATIENCE, read).await, Ok(Ok(_))).then_some(best.member))
+    Ok(matches!(timeout(SURVEY_TIMEOUT, read).await, Ok(Ok(_))).then_some(best.member))
 }

@@ -10,7 +10,7 @@ use ferry_wire::view::Overview;
 use super::Sheet;
 use crate::driver::Remote;
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Fails unless this coordinator leads, or knows who does, and so can answer at its API.
 pub fn gather(coordinator: &Remote<Coordinator>, sheet: &mut Sheet) -> Result<(), String> {
@@ -19,7 +19,7 @@ pub fn gather(coordinator: &Remote<Coordinator>, sheet: &mut Sheet) -> Result<()
         _ = answer.send((machine.overview(now), machine.awaits_founding(now), machine.foreign()));
     });
     let (overview, awaits_founding, foreign) =
-        answered.recv_timeout(PATIENCE).map_err(|_| "the coordinator is too busy to answer")?;
+        answered.recv_timeout(TIMEOUT).map_err(|_| "the coordinator is too busy to answer")?;
     // Any coordinator tells of these, since they matter most when there is no tier to lead.
     if foreign.is_empty() {
         sheet.add("coordinator", "foreign_nodes", &[], 0);

@@ -1,6 +1,6 @@
 //! The NAT log's part on a worker's thread. It never waits: what the queue has no room for is counted.
 //!
-//! Once its lease has lapsed, a worker cannot tell whether an heir has its slots. So its entries wait, as its
+//! Once its lease has lapsed, a worker cannot tell whether a successor has its slots. So its entries wait, as its
 //! packets do, for the next lease or for the fence.
 
 use std::collections::{BTreeMap, BTreeSet};

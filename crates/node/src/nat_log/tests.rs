@@ -108,18 +108,18 @@ fn a_port_is_followed_through_a_move_unless_a_log_is_missing() {
 #[test]
 fn a_death_ends_a_holding_and_what_was_not_written_is_a_gap() {
     let dead = file(&[(1, took(1, true)), (10, opened(1)), (20, Entry::Alive)]) + r#"{"time":"19"#;
-    let heir = file(&[(25, took(2, true)), (40, opened(2)), (99, Entry::Alive)]);
-    assert_eq!(ask(&[&dead, &heir], 15), "1 10..25 OwnerDied");
-    assert_eq!(ask(&[&dead, &heir], 23), "1 10..25 OwnerDied, gap 20..23");
-    assert_eq!(ask(&[&dead, &heir], 30), "nobody or 1");
+    let successor = file(&[(25, took(2, true)), (40, opened(2)), (99, Entry::Alive)]);
+    assert_eq!(ask(&[&dead, &successor], 15), "1 10..25 OwnerDied");
+    assert_eq!(ask(&[&dead, &successor], 23), "1 10..25 OwnerDied, gap 20..23");
+    assert_eq!(ask(&[&dead, &successor], 30), "nobody or 1");
 
     let frozen = file(&[(1, took(1, true)), (10, opened(1)), (50, freed(1)), (50, has(&[], 0))]);
-    assert_eq!(ask(&[&frozen, &heir], 60), "2 40.. Unknown or 1");
+    assert_eq!(ask(&[&frozen, &successor], 60), "2 40.. Unknown or 1");
 }
 
 #[test]
 fn a_dead_owners_flow_is_named_too_for_two_minutes_or_until_that_owner_has_woken() {
-    let heir = file(&[(25, took(2, true)), (26, opened(2)), (999, Entry::Alive)]);
+    let successor = file(&[(25, took(2, true)), (26, opened(2)), (999, Entry::Alive)]);
     let turns = [
         (1, &[leased(20), inherited(1)][..], None),
         (10, &[], note(10, true)),
@@ -127,8 +127,8 @@ fn a_dead_owners_flow_is_named_too_for_two_minutes_or_until_that_owner_has_woken
     ];
     let (killed, frozen) = (recorded(&turns[..2]), recorded(&turns));
     for (owner, last) in [(&killed, 144), (&frozen, 500)] {
-        assert_eq!(ask(&[owner, &heir], last), "2 26.. Unknown or 1");
-        assert_eq!(ask(&[owner, &heir], last + 1), "2 26.. Unknown");
+        assert_eq!(ask(&[owner, &successor], last), "2 26.. Unknown or 1");
+        assert_eq!(ask(&[owner, &successor], last + 1), "2 26.. Unknown");
     }
 }
 
@@ -343,12 +343,13 @@ fn a_port_that_has_changed_its_slot_is_not_vouched_for_by_the_old_one() {
     let opened = (110, Entry::Opened { slot: SlotId(5), flow: flow(2) });
     let killed = file(&[&of_second_tier(100, 2, &[4, 5, 6, 7])[..], &[opened, (120, Entry::Alive)]].concat());
     let [_, inherits] = of_second_tier(123, 3, &[4, 5, 6, 7]);
-    let heir = file(&[&of_second_tier(100, 2, &[0, 1, 2, 3])[..], &[inherits, (900, Entry::Alive)]].concat());
+    let successor =
+        file(&[&of_second_tier(100, 2, &[0, 1, 2, 3])[..], &[inherits, (900, Entry::Alive)]].concat());
     // The order in which a folder lists its files is not ours to choose.
-    assert_eq!(ask(&[&old_tier, &killed, &heir], 500), "nobody");
-    assert_eq!(ask(&[&killed, &old_tier, &heir], 500), "nobody");
+    assert_eq!(ask(&[&old_tier, &killed, &successor], 500), "nobody");
+    assert_eq!(ask(&[&killed, &old_tier, &successor], 500), "nobody");
     // Nor does the old slot speak for the new one if no line names that.
-    assert_eq!(ask(&[&old_tier, &heir], 115), "nobody or 1, gap 10..115");
+    assert_eq!(ask(&[&old_tier, &successor], 115), "nobody or 1, gap 10..115");
 }
 
 #[test]
@@ -386,7 +387,7 @@ fn inherited(epoch: u32) -> Event {
 }
 
 #[test]
-fn a_worker_that_has_lost_its_lease_does_not_speak_for_its_heir() {
+fn a_worker_that_has_lost_its_lease_does_not_speak_for_its_successor() {
     let cut_off = recorded(&[
         (1, &[leased(20), inherited(1)], None),
         (10, &[], note(10, true)),
@@ -399,11 +400,11 @@ fn a_worker_that_has_lost_its_lease_does_not_speak_for_its_heir() {
 }
 
 #[test]
-fn an_heir_that_wakes_too_late_does_not_empty_the_slot() {
+fn a_successor_that_wakes_too_late_does_not_empty_the_slot() {
     let frozen =
         recorded(&[(1, &[leased(20)], None), (50, &[inherited(2)], None), (51, &[Event::Fenced], None)]);
-    let next_heir = file(&[(25, took(3, true)), (40, opened(2)), (99, Entry::Alive)]);
-    assert_eq!(ask(&[&frozen, &next_heir], 60), "2 40.. Unknown");
+    let next_successor = file(&[(25, took(3, true)), (40, opened(2)), (99, Entry::Alive)]);
+    assert_eq!(ask(&[&frozen, &next_successor], 60), "2 40.. Unknown");
 }
 
 #[test]

@@ -187,8 +187,8 @@ mod tests {
     use crate::sys::{now, wait};
 
     /// Sends one datagram. The thread stops just after it has seen that its lease holds, and runs again once that has
-    /// ended and the call is spoilt, or after `patience`.
-    fn send_late(handles_signals: bool, has_watchdog: bool, patience: Duration) -> io::Result<usize> {
+    /// ended and the call is spoilt, or after `timeout`.
+    fn send_late(handles_signals: bool, has_watchdog: bool, timeout: Duration) -> io::Result<usize> {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.connect(socket.local_addr().unwrap()).unwrap();
         spoil_sends_at(now() + Duration::from_hours(1));
@@ -203,8 +203,7 @@ mod tests {
             send_in_time(socket.as_fd(), &mut headers, &|| {
                 let (first, began) = (IMMINENT.with(|imminent| imminent.load(SeqCst)), now());
                 spoil_sends_at(began + Duration::from_millis(1));
-                while (&raw const (*first).msg_hdr.msg_iovlen).read_volatile() == 0
-                    && now() - began < patience
+                while (&raw const (*first).msg_hdr.msg_iovlen).read_volatile() == 0 && now() - began < timeout
                 {
                     wait([None], Duration::from_millis(1));
                 }
@@ -213,16 +212,16 @@ mod tests {
         }
     }
 
-    const PATIENCE: Duration = Duration::from_secs(30);
+    const TIMEOUT: Duration = Duration::from_secs(30);
 
     #[test]
     fn a_process_that_wakes_with_no_lease_sends_nothing() {
-        assert_eq!(send_late(true, false, PATIENCE).unwrap_err().kind(), io::ErrorKind::WouldBlock);
+        assert_eq!(send_late(true, false, TIMEOUT).unwrap_err().kind(), io::ErrorKind::WouldBlock);
     }
 
     #[test]
     fn nor_does_a_thread_that_is_held_up_as_it_enters_the_kernel() {
-        assert_eq!(send_late(false, true, PATIENCE).unwrap_err().kind(), io::ErrorKind::WouldBlock);
+        assert_eq!(send_late(false, true, TIMEOUT).unwrap_err().kind(), io::ErrorKind::WouldBlock);
     }
 
     /// As when the whole machine is paused during the call.

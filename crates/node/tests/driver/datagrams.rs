@@ -77,10 +77,10 @@ fn false_datagrams_never_reach_the_machine_and_are_counted_by_reason() {
 }
 
 #[test]
-fn a_nap_keeps_datagrams_waiting_but_not_messages() {
+fn a_coalescing_delay_keeps_datagrams_waiting_but_not_messages() {
     let tier = Tier::new();
     let (a, b, socket) = (tier.start(A), tier.start(B), UdpSocket::bind(ANY_PORT).unwrap());
-    a.remote.call(|probe, _| probe.nap = Duration::from_hours(1));
+    a.remote.call(|probe, _| probe.coalescing_delay = Duration::from_hours(1));
     a.join(1);
     socket.send_to(b"first", a.edge).unwrap();
     assert_eq!(a.hear(), Heard::Edge(b"first".to_vec()));
@@ -112,7 +112,7 @@ fn the_machine_is_told_its_time_on_packets_and_on_moves_and_not_its_waits() {
 }
 
 #[test]
-fn the_time_of_a_moves_markers_is_the_moves() {
+fn the_time_of_a_moves_barrier_pings_is_the_moves() {
     let tier = Tier::new();
     let (a, socket) = (tier.start(A), UdpSocket::bind(ANY_PORT).unwrap());
     let path = EgressPath { via: socket.local_addr().unwrap(), port: 0 };
@@ -131,7 +131,7 @@ fn and_so_is_the_time_that_they_take_to_send() {
     let (a, socket) = (tier.start(A), UdpSocket::bind(ANY_PORT).unwrap());
     let path = EgressPath { via: socket.local_addr().unwrap(), port: 0 };
     a.join(1);
-    a.remote.call(move |probe, _| (probe.marks, probe.markers) = (Some(path), 1000));
+    a.remote.call(move |probe, _| (probe.marks, probe.barrier_pings) = (Some(path), 1000));
     while a.count("busy_ms", None) < 200 {
         socket.send_to(b"packet", a.edge).unwrap();
         a.hear();
@@ -156,7 +156,7 @@ fn the_machine_is_told_when_each_datagram_from_the_edge_reached_the_host() {
     });
     (0..2).for_each(|_| _ = switch.hear());
     switch.remote.call(move |probe, _| sender.send(probe.waits.clone()).unwrap());
-    let waits = told.recv_timeout(PATIENCE).unwrap();
+    let waits = told.recv_timeout(TIMEOUT).unwrap();
     assert!(waits[0] > waits[1] + GAP / 2, "{waits:?}");
 }
 

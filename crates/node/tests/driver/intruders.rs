@@ -104,7 +104,7 @@ fn a_crowd_of_slow_callers_keeps_no_peer_out_and_is_sent_away() {
     crowd.iter_mut().for_each(|caller| drop(caller.write(&[0x16, 3, 1, 0x10, 0])));
     assert_unharmed(&tier, &coordinator);
     for mut caller in crowd {
-        caller.set_read_timeout(Some(PATIENCE)).unwrap();
+        caller.set_read_timeout(Some(TIMEOUT)).unwrap();
         let end = caller.read_to_end(&mut Vec::new());
         assert!(end.is_ok() || end.is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionReset));
     }

@@ -57,7 +57,7 @@ fn workers_that_dial_each_other_at_once_keep_their_order_under_a_flood() {
     thread::scope(|scope| {
         scope.spawn(move || {
             let (socket, began) = (UdpSocket::bind(ANY_PORT).unwrap(), std::time::Instant::now());
-            while !done.load(Ordering::Relaxed) && began.elapsed() < PATIENCE {
+            while !done.load(Ordering::Relaxed) && began.elapsed() < TIMEOUT {
                 flooded.iter().for_each(|to| drop(socket.send_to(&[1; 1400], to)));
             }
         });

@@ -16,7 +16,7 @@ use ferry_wire::{
 };
 use tempfile::TempDir;
 
-pub const PATIENCE: Duration = Duration::from_secs(30);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 pub const TIER: Identity = Identity::at_founding(7);
 pub const ANY_PORT: &str = "127.0.0.1:0";
 pub const COORDINATOR: NodeId = NodeId::Coordinator(CoordinatorId(0));
@@ -63,16 +63,16 @@ type Output = Box<dyn FnOnce(&mut Outbox) + Send>;
 pub struct Probe {
     heard: Sender<Heard>,
     outputs: Vec<Output>,
-    pub nap: Duration,
+    pub coalescing_delay: Duration,
     /// How long it works on each message or datagram, and how long it then sleeps.
     pub cost: Duration,
     pub sleep: Duration,
     /// How long each datagram from the edge had been in its socket.
     pub waits: Vec<Duration>,
-    /// It says at each poll that this path has a move's marker, and works on that too.
+    /// It says at each poll that this path has a move's barrier ping, and works on that too.
     pub marks: Option<ferry_protocol::EgressPath>,
     /// And sends this many down it, each longer than the last, so that the kernel takes them one by one.
-    pub markers: usize,
+    pub barrier_pings: usize,
     occupied: Duration,
     busy: Duration,
     on_moves: Duration,
@@ -112,7 +112,7 @@ impl Machine for Probe {
         self.outputs.drain(..).for_each(|output| output(out));
         if let Some(path) = self.marks {
             out.marked.push(path);
-            for bytes in 1..=self.markers {
+            for bytes in 1..=self.barrier_pings {
                 out.egress
                     .push(ferry_protocol::Exit { path, flow: None }, |out| out.extend(&[0; 1000][..bytes]));
                 out.marked.push(path);
@@ -123,8 +123,8 @@ impl Machine for Probe {
         Time::NEVER
     }
 
-    fn nap(&self) -> Duration {
-        self.nap
+    fn coalescing_delay(&self) -> Duration {
+        self.coalescing_delay
     }
 
     fn counters(&self) -> Vec<Counter> {
@@ -188,11 +188,11 @@ impl Tier {
             ),
         };
         let (sender, heard) = mpsc::channel();
-        let [nap, cost, sleep, occupied, busy, on_moves] = [Duration::ZERO; 6];
+        let [coalescing_delay, cost, sleep, occupied, busy, on_moves] = [Duration::ZERO; 6];
         let probe = Probe {
             heard: sender,
             outputs: Vec::new(),
-            nap,
+            coalescing_delay,
             cost,
             sleep,
             waits: Vec::new(),
@@ -200,7 +200,7 @@ impl Tier {
             busy,
             on_moves,
             marks: None,
-            markers: 0,
+            barrier_pings: 0,
         };
         let driver = Driver::new(probe, setup, hooks).unwrap();
         let remote = driver.remote();
@@ -243,7 +243,7 @@ impl Node {
 
     #[track_caller]
     pub fn hear(&self) -> Heard {
-        self.heard.recv_timeout(PATIENCE).unwrap()
+        self.heard.recv_timeout(TIMEOUT).unwrap()
     }
 
     pub fn count(&self, name: &str, reason: Option<&str>) -> u64 {
@@ -253,7 +253,7 @@ impl Node {
 
     #[track_caller]
     pub fn await_count(&self, name: &str, reason: &str, at_least: u64) {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         while self.count(name, Some(reason).filter(|reason| !reason.is_empty())) < at_least {
             assert!(Instant::now() < deadline, "{name} {reason}: {:?}", self.remote.counters());
             thread::sleep(Duration::from_millis(10));

@@ -1,6 +1,6 @@
 //! When a worker learned of each slot's last few deaths.
 //!
-//! An heir hands out ports in the same order as the fourth owner before it. It must wait until that one's hold-downs
+//! A successor hands out ports in the same order as the fourth owner before it. It must wait until that one's hold-downs
 //! would have ended. A worker that has only just joined, or has missed some deaths, dates them by when it heard.
 
 use std::collections::BTreeMap;
@@ -31,7 +31,7 @@ impl Deaths {
         known.count = count;
     }
 
-    /// For how long, at least, nobody has had the order of the slot's latest heir.
+    /// For how long, at least, nobody has had the order of the slot's latest successor.
     pub fn order_unused_for(&self, now: Time, slot: SlotId) -> Duration {
         let died_by =
             self.0.get(&slot).and_then(|known| known.died_by[usize::from(known.count % PORT_ORDERS)]);

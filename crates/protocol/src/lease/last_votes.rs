@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ferry_wire::{Owner, Time};
 
-use crate::pace::Pace;
+use crate::timing::Timing;
 
 #[derive(Default)]
 pub struct LastVotes {
@@ -50,18 +50,18 @@ impl LastVotes {
     }
 
     /// Returns whether the request is to get this switch's vote.
-    pub fn handle_ask(&mut self, now: Time, from: Owner, asked: Asked, pace: &Pace) -> bool {
+    pub fn handle_ask(&mut self, now: Time, from: Owner, asked: Asked, timing: &Timing) -> bool {
         let worker = self.workers.entry(from).or_default();
-        let votes = now < self.sparing_from || asked.left <= pace.fresh_lease();
+        let votes = now < self.sparing_from || asked.left <= timing.fresh_lease();
         if votes {
-            worker.vote_ends = worker.vote_ends.max(asked.at + pace.lease);
+            worker.vote_ends = worker.vote_ends.max(asked.at + timing.lease);
         }
         // A lapsed lease shows nothing: this vote may be unable to bring it back, and a leader may be refusing to.
         let has_lease = !asked.left.is_zero();
         let is_revived = std::mem::replace(&mut worker.has_lapsed, !has_lease) && has_lease;
         // One request is not enough: a short lease runs low between two writes of a sound leader.
         worker.unled_since = worker.unled_since.or(Some(now)).filter(|_| asked.is_unled && has_lease);
-        let has_no_leader = worker.unled_since.is_some_and(|since| now - since >= pace.lease_round());
+        let has_no_leader = worker.unled_since.is_some_and(|since| now - since >= timing.lease_round());
         let revived_at = is_revived.then_some(now).or(worker.revived_at);
         worker.revived_at = revived_at.filter(|_| asked.is_unled && !has_no_leader);
         // Past that, a leader's renewal settles nothing: that leader may be gone again before this switch has resigned.

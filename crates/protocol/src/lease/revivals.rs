@@ -1,25 +1,25 @@
-//! How a switch avoids voting both for an owner and for its heir, though its table shows no fence.
+//! How a switch avoids voting both for an owner and for its successor, though its table shows no fence.
 //!
-//! Most switches have a fence before there is an heir. But one of them forgets it if it starts again and joins a log
-//! that was rewound, and can then make a majority with those that never had it. Only the heir can tell them so.
+//! Most switches have a fence before there is a successor. But one of them forgets it if it starts again and joins a log
+//! that was rewound, and can then make a majority with those that never had it. Only the successor can tell them so.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferry_wire::datagram::{Holding, Standing};
-use ferry_wire::table::Table;
+use ferry_wire::table::RoutingTable;
 use ferry_wire::{Incarnation, Owner, Time};
 
-use crate::pace::{Pace, with_drift};
+use crate::timing::{Timing, with_drift};
 
 /// So many fit in a renewal.
-const MOST_HEIRS: usize = 32;
+const MOST_SUCCESSORS: usize = 32;
 
 #[derive(Default)]
 pub struct Revivals {
-    /// The workers whose fence an earlier life may have had. A lease that holds has no heir, so to show one clears a worker.
+    /// The workers whose fence an earlier life may have had. A lease that holds has no successor, so to show one clears a worker.
     strangers: BTreeSet<Owner>,
-    /// Until the earlier life's renewals are over. They may keep an heir leased, even one that the table does not list.
+    /// Until the earlier life's renewals are over. They may keep a successor leased, even one that the table does not list.
     waits_until: Option<Time>,
     /// The latest life of any switch in the table, and until when that may keep workers waiting so.
     latest_life: (Incarnation, Time),
@@ -28,31 +28,39 @@ pub struct Revivals {
     kept_until: BTreeMap<Owner, Time>,
     /// Each worker that has a slot in a later lineage than the table's, and until when a vote for it may count.
     unexplained: BTreeMap<Owner, (Holding, Time)>,
-    /// Until when each worker may count a vote that was given before any heir of it had been heard.
+    /// Until when each worker may count a vote that was given before any successor of it had been heard.
     backed_until: BTreeMap<Owner, Time>,
 }
 
 impl Revivals {
     /// For a life that is a voter from its start. No earlier one has renewed anything since `lifeless_since`.
-    pub fn after_restart(lifeless_since: Time, own: Incarnation, table: &Table) -> Self {
+    pub fn after_restart(lifeless_since: Time, own: Incarnation, table: &RoutingTable) -> Self {
         let older = table.workers().map(|(owner, _)| owner).filter(|owner| owner.incarnation < own);
         let waits_until = Some(lifeless_since + with_drift(table.config.timing.lease));
         Self { strangers: older.collect(), waits_until, ..Self::default() }
     }
 
     /// Another voter that has started again waits too, and this switch must not get a worker fenced for that.
-    pub fn follow_lives(&mut self, now: Time, own: Incarnation, table: &Table) {
+    pub fn follow_lives(&mut self, now: Time, own: Incarnation, table: &RoutingTable) {
         let known = own.max(self.latest_life.0);
         for (id, member) in table.switches().filter(|(_, member)| member.incarnation > known) {
             self.latest_life.0 = self.latest_life.0.max(member.incarnation);
             if table.has_voter(id) {
-                self.latest_life.1 = now + with_drift(table.config.timing.lease) + Pace::new(table).report();
+                self.latest_life.1 =
+                    now + with_drift(table.config.timing.lease) + Timing::new(table).report();
             }
         }
     }
 
     /// `has_slots` is by this switch's routes.
-    pub fn handle_ask(&mut self, now: Time, from: Owner, standing: Standing, has_slots: bool, table: &Table) {
+    pub fn handle_ask(
+        &mut self,
+        now: Time,
+        from: Owner,
+        standing: Standing,
+        has_slots: bool,
+        table: &RoutingTable,
+    ) {
         if !standing.lapsed || (standing.newest.is_none() && !has_slots) {
             self.strangers.remove(&from);
         }
@@ -68,19 +76,19 @@ impl Revivals {
         };
     }
 
-    pub fn note_vote(&mut self, now: Time, owner: Owner, table: &Table) {
+    pub fn note_vote(&mut self, now: Time, owner: Owner, table: &RoutingTable) {
         self.backed_until.insert(owner, now + with_drift(table.config.timing.lease));
     }
 
-    /// Whether a request gets no vote, since the asker and another may be an owner and its heir.
-    pub fn withholds_vote(&self, now: Time, from: Owner, standing: Standing, table: &Table) -> bool {
+    /// Whether a request gets no vote, since the asker and another may be an owner and its successor.
+    pub fn withholds_vote(&self, now: Time, from: Owner, standing: Standing, table: &RoutingTable) -> bool {
         let is_backed = |owner| self.backed_until.get(&owner).is_some_and(|&until| now < until);
         let rival = standing.newest.and_then(|newest| predecessor(table, newest)).filter(|&it| it != from);
         self.doubts(from) || (standing.lapsed && rival.is_some_and(is_backed))
     }
 
     /// Drops each doubt that the table, or time, has settled.
-    pub fn review(&mut self, now: Time, table: &Table) {
+    pub fn review(&mut self, now: Time, table: &RoutingTable) {
         self.backed_until.retain(|_, until| now < *until);
         self.strangers.retain(|&owner| !table.has_fenced(owner));
         self.kept_until.retain(|&owner, _| !table.has_fenced(owner));
@@ -90,7 +98,7 @@ impl Revivals {
         });
     }
 
-    /// Whether some stranger may have an heir.
+    /// Whether some stranger may have a successor.
     pub fn is_wary(&self) -> bool {
         !(self.strangers.is_empty() || (self.waits_until.is_none() && self.unexplained.is_empty()))
     }
@@ -99,7 +107,7 @@ impl Revivals {
         &self.strangers
     }
 
-    /// Whether this is a stranger that may have an heir.
+    /// Whether this is a stranger that may have a successor.
     pub fn doubts(&self, owner: Owner) -> bool {
         self.is_wary() && self.strangers.contains(&owner)
     }
@@ -111,18 +119,19 @@ impl Revivals {
             || self.kept_until.get(&owner).is_some_and(|&until| now < until)
     }
 
-    /// What heirs have shown of slots that the table gives to this worker, latest first. Only it knows which it has passed on.
-    pub fn heirs_of(&self, owner: Owner, table: &Table) -> Vec<Holding> {
+    /// What successors have shown of slots that the table gives to this worker, latest first. Only it knows which it has passed on.
+    pub fn successors_of(&self, owner: Owner, table: &RoutingTable) -> Vec<Holding> {
         let shown = self.unexplained.values().map(|&(newest, _)| newest);
-        let mut heirs: Vec<_> = shown.filter(|&newest| predecessor(table, newest) == Some(owner)).collect();
-        heirs.sort_by_key(|it| Reverse(it.lineage));
-        heirs.truncate(MOST_HEIRS);
-        heirs
+        let mut successors: Vec<_> =
+            shown.filter(|&newest| predecessor(table, newest) == Some(owner)).collect();
+        successors.sort_by_key(|it| Reverse(it.lineage));
+        successors.truncate(MOST_SUCCESSORS);
+        successors
     }
 }
 
 /// The table's owner of a slot that has since been inherited.
-fn predecessor(table: &Table, held: Holding) -> Option<Owner> {
+fn predecessor(table: &RoutingTable, held: Holding) -> Option<Owner> {
     table.slots.get(held.slot.index()).filter(|it| it.lineage < held.lineage).map(|it| it.owner)
 }
 
@@ -133,20 +142,20 @@ mod tests {
     use ferry_wire::{ConfigFile, NodeId, SwitchId};
 
     use super::*;
-    use crate::coordinator::Ledger;
+    use crate::coordinator::ClusterState;
 
     #[test]
     fn a_voters_new_life_is_waited_for_though_a_new_switch_joins_in_the_same_write() {
         let waits_after = |joins: &[u16]| {
-            let mut ledger = Ledger::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+            let mut cluster = ClusterState::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
             let (address, formats) = (([127, 0, 0, 1], 1).into(), ferry_flows::FORMATS);
             let applicant = Applicant { nonce: 0, process: 0, address, threads: 1, formats };
             let join = |id| Record::Joined { node: NodeId::Switch(SwitchId(id)), applicant };
             let voters = Record::VotersProposed { switches: [0, 1].map(SwitchId).into() };
             let start = [join(0), join(1), voters, Record::VotersAdopted];
-            start.into_iter().chain(joins.iter().copied().map(join)).for_each(|it| ledger.apply(&it, 0));
+            start.into_iter().chain(joins.iter().copied().map(join)).for_each(|it| cluster.apply(&it, 0));
 
-            let (table, mut revivals) = (&ledger.table, Revivals::default());
+            let (table, mut revivals) = (&cluster.table, Revivals::default());
             revivals.follow_lives(Time::ZERO, table.switch(SwitchId(1)).unwrap().incarnation, table);
             let standing = Standing { lapsed: true, answered: true, newest: None };
             revivals.handle_ask(Time::ZERO, Owner::default(), standing, true, table);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ferry_wire::Time;
 
-use crate::pace::{LONG_STALL, STALL};
+use crate::timing::{LONG_STALL, STALL};
 
 /// How long the backlog of slots that have moved may keep their new owner's other slots waiting.
 const TAKE_OVER_WITHIN: Duration = Duration::from_millis(15);

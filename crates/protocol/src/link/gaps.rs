@@ -1,7 +1,7 @@
 //! Which of a link's datagrams are lost, and which have only been overtaken.
 //!
 //! A gap in the marks is taken for a loss once it has been open for twice as long as gaps have lately taken to fill.
-//! On a path that keeps order none ever fills, since a resend has a new mark, so there nothing waits.
+//! On a path that keeps order none ever fills, since a retransmit has a new mark, so there nothing waits.
 //!
 //! A worker's gaps are between the bundles that it reads. A switch's are between one echo and the next, where the marks
 //! of overtaken acks would lie.

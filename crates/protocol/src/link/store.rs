@@ -11,7 +11,7 @@ const LENDS_AFTER: Duration = Duration::from_secs(1);
 /// and its next try comes within this.
 const NEXT_TRY: Duration = Duration::from_secs(10);
 
-pub struct Store {
+pub struct RetransmitBuffer {
     /// By all links. It is counted afresh in each turn, and only rises in between.
     pub used_bytes: usize,
     /// The limits in force, which may still be above those that are configured.
@@ -22,7 +22,7 @@ pub struct Store {
     pressed: Option<Range<Time>>,
 }
 
-impl Store {
+impl RetransmitBuffer {
     pub fn new(limits: &Limits) -> Self {
         let mut store =
             Self { used_bytes: 0, link_bytes: 0, total_bytes: 0, configured: [0; 2], pressed: None };

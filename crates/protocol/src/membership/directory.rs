@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use ferry_wire::table::{Table, Version};
+use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::{Incarnation, NodeId, Peer, SwitchId};
 
 #[derive(Default)]
 pub struct Directory(BTreeMap<SwitchId, (Incarnation, SocketAddr)>);
 
 impl Directory {
-    pub fn follow(&mut self, table: &Table) {
+    pub fn follow(&mut self, table: &RoutingTable) {
         self.0.retain(|_, (life, _)| life.listed_in() > table.version);
         for (id, member) in table.switches() {
             self.0.entry(id).or_insert((member.incarnation, member.applicant.address));
@@ -18,7 +18,13 @@ impl Directory {
     }
 
     /// Only a life that the log has can seal a datagram, so a greeting is as good as the table.
-    pub fn handle_greeting(&mut self, id: SwitchId, life: Incarnation, address: SocketAddr, table: &Table) {
+    pub fn handle_greeting(
+        &mut self,
+        id: SwitchId,
+        life: Incarnation,
+        address: SocketAddr,
+        table: &RoutingTable,
+    ) {
         if life.listed_in() > table.version && self.0.get(&id).is_none_or(|&(known, _)| known < life) {
             self.0.insert(id, (life, address));
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::pace::STALL;
+use crate::timing::STALL;
 use crate::{Counter, Work};
 
 /// Since the worker started. Time in which it waited, or polled and found nothing, is in neither.

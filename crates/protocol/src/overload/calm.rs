@@ -1,4 +1,4 @@
-//! A worker takes part in no hand-over while it works off a long backlog, but does not wait for calm for ever.
+//! A worker takes part in no final copy while it works off a long backlog, but does not wait for calm for ever.
 
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ impl Calm {
         self.disturbed_until = now + CALM_AFTER;
     }
 
-    /// When hand-overs may go on.
+    /// When final copies may go on.
     pub fn at(&self) -> Time {
         self.disturbed_until.min(self.disturbed_since + LONGEST_WAIT)
     }

@@ -116,7 +116,7 @@ impl Discovery {
         }
     }
 
-    pub fn handle_resend(&mut self, now: Time, mtu: u16) {
+    pub fn handle_retransmit(&mut self, now: Time, mtu: u16) {
         if mtu > self.vouched(now).unwrap_or(0).max(BASE_MTU) {
             self.check_soon();
         }
@@ -273,7 +273,7 @@ mod tests {
 
     /// A full queue drops every large probe for ten seconds, as a narrow path would.
     #[test]
-    fn a_size_is_kept_for_as_long_as_resends_of_that_size_arrive() {
+    fn a_size_is_kept_for_as_long_as_retransmits_of_that_size_arrive() {
         let mtu_after = |has_repairs: bool| {
             let mut path = Discovery::new(Time::ZERO, 8900, 0);
             for now in (1..10_000).map(|ms| Time::ZERO + Duration::from_millis(ms)) {

@@ -18,13 +18,13 @@ use std::time::Duration;
 use ferry_wire::datagram::{BASE_MTU, BASE_PAYLOAD_BYTES, Header, Malformed, Piece, payload_bytes};
 use ferry_wire::event::Event;
 use ferry_wire::message::News;
-use ferry_wire::table::Table;
+use ferry_wire::table::RoutingTable;
 use ferry_wire::{NodeId, Owner, Peer, Time, WorkerId};
 
 use self::discovery::{Discovery, REPAIR_LASTS_BYTES};
 use self::reassembly::Reassembly;
 use crate::membership::Membership;
-use crate::pace::Pace;
+use crate::timing::Timing;
 use crate::{Counter, Datagrams};
 
 type Out = Datagrams<(Peer, SocketAddr)>;
@@ -57,9 +57,9 @@ struct Path {
 
 impl Fabric {
     /// Keeps a path to each worker in the table but `me`.
-    pub fn follow(&mut self, now: Time, me: NodeId, table: &Table) {
+    pub fn follow(&mut self, now: Time, me: NodeId, table: &RoutingTable) {
         self.configured_mtu = table.config.mtu;
-        let round_gap = Pace::new(table).ack_delay;
+        let round_gap = Timing::new(table).ack_delay;
         self.paths.retain(|_, path| table.member(path.to.0).is_some());
         for (owner, member) in table.workers().filter(|(owner, _)| NodeId::Worker(owner.worker) != me) {
             let path = self.paths.entry(owner.worker).or_insert_with(|| Path {
@@ -121,9 +121,9 @@ impl Fabric {
     }
 
     /// A payload of this size is being sent again.
-    pub fn handle_resend(&mut self, now: Time, (to, address): (Peer, SocketAddr), bytes: usize) {
+    pub fn handle_retransmit(&mut self, now: Time, (to, address): (Peer, SocketAddr), bytes: usize) {
         self.may_repair = true;
-        self.update(to, |path| path.handle_resend(now, mtu_for(bytes, address)));
+        self.update(to, |path| path.handle_retransmit(now, mtu_for(bytes, address)));
     }
 
     /// What was lost has arrived after all, in a payload of this size that was sent then. Its link takes `time_for` so many bytes.

@@ -5,15 +5,15 @@ use ferry_wire::NodeId;
 use ferry_wire::event::Event;
 use ferry_wire::message::Cursor;
 use ferry_wire::roster::Roster;
-use ferry_wire::table::{Legacy, Placement, Table};
+use ferry_wire::table::{Legacy, Placement, RoutingTable};
 
 use super::{Life, State};
 use crate::membership::Changed;
-use crate::pace::Pace;
+use crate::timing::Timing;
 
 impl Life<'_> {
     pub fn follow(&mut self, changed: &Changed) {
-        self.state.pace = Pace::new(self.membership.table());
+        self.state.timing = Timing::new(self.membership.table());
         if changed.members {
             let State { directory, clocks, lease, rings, .. } = &mut *self.state;
             directory.follow(self.membership.table());
@@ -31,7 +31,7 @@ impl Life<'_> {
             let (state, config) = (&mut *self.state, &self.membership.table().config);
             state.cx.policy = Policy::of(self.membership.table());
             state.slots.configure(config, self.membership.threads());
-            state.egress.configure(config, state.pace.payload_bytes);
+            state.egress.configure(config, state.timing.payload_bytes);
         }
         if changed.config || changed.members {
             self.state.fabric.follow(self.now, NodeId::Worker(self.state.me.worker), self.membership.table());
@@ -59,9 +59,9 @@ impl Life<'_> {
     /// It may list a switch that this worker has yet to hear, and then the watermark falls back at once. That cannot wait
     /// for a tick: a spare's may have passed the packets of a switch that it did not know of, and a move takes less.
     pub fn handle_roster(&mut self, roster: &Roster) {
-        let State { watermark, directory, pace, .. } = &mut *self.state;
+        let State { watermark, directory, timing, .. } = &mut *self.state;
         if watermark.take_roster(roster) {
-            watermark.review(self.now, pace, directory);
+            watermark.review(self.now, timing, directory);
         }
     }
 
@@ -73,7 +73,7 @@ impl Life<'_> {
         legacies.retain(|&Legacy { slot, epoch, deaths: count }| {
             let is_news = slots.placement(slot).is_some_and(|known| known.epoch < epoch);
             if is_news {
-                let start = if epoch == Table::FIRST_EPOCH {
+                let start = if epoch == RoutingTable::FIRST_EPOCH {
                     Start::Fresh
                 } else {
                     deaths.note(self.now, slot, count);
@@ -94,7 +94,7 @@ impl Life<'_> {
             self.membership
                 .note(self.now, Event::Serving { epoch: heritage[0].epoch, slots, inherited: true });
             self.state.lease.inherited = self.state.lease.inherited.max(heritage[0].epoch);
-            if heritage[0].epoch != Table::FIRST_EPOCH {
+            if heritage[0].epoch != RoutingTable::FIRST_EPOCH {
                 self.announce(heritage[0].epoch);
             }
         }

@@ -43,10 +43,10 @@ impl Worker {
         // With no leader, only a worker to which no switch can be sending may go. It is fenced later.
         let unused = !state.slots.ever_owned && state.destination.open_moves() == 0;
         let is_sending = state.slots.count() > 0 || state.source.has_stragglers();
-        if unused && now - leaving.answered_at >= state.pace.silence() {
+        if unused && now - leaving.answered_at >= state.timing.silence() {
             self.state = None;
         } else if now >= leaving.ask_at || is_sending != leaving.is_sending {
-            (leaving.ask_at, leaving.is_sending) = (now + state.pace.report(), is_sending);
+            (leaving.ask_at, leaving.is_sending) = (now + state.timing.report(), is_sending);
             self.membership.tell_coordinators(News::Leaving {
                 silent: state.lease.silent_switches(now, &state.directory),
                 is_sending,

@@ -64,7 +64,7 @@ impl Bench {
         }
         tier.log(Record::VotersProposed { switches: ids.iter().copied().collect() });
         tier.log(Record::VotersAdopted);
-        assert_eq!(tier.ledger.table.fan_in(), switches);
+        assert_eq!(tier.cluster.table.fan_in(), switches);
         let mut switches =
             Vec::from_iter(ids.iter().map(|&id| (Switch::new(id, applicant(0), 1), Time::ZERO)));
         let mut worker = Worker::new(A, applicant(0), 1, [0; 32]);
@@ -108,7 +108,7 @@ impl Bench {
         let (destination, payload) = ("192.0.2.1:443".parse().unwrap(), &vec![0; bytes - 28]);
         let (packet, mut datagram) =
             (Packet { source, destination, transport: Transport::Udp, payload }, Vec::new());
-        let vni = self.tier.ledger.table.config.edge.vni(Side::Tenants);
+        let vni = self.tier.cluster.table.config.edge.vni(Side::Tenants);
         edge::write_vxlan(&mut datagram, vni, [2; 6], &packet.to_vec());
         let now = self.tier.now;
         self.switch(switch).handle_edge(now, now, address(1), &datagram);
@@ -173,7 +173,7 @@ impl Bench {
                     held: Default::default(),
                     clock: Default::default(),
                 };
-                let message = Message::Order(self.tier.ledger.table.identity, lease);
+                let message = Message::Order(self.tier.cluster.table.identity, lease);
                 self.worker.handle_message(now, NodeId::Coordinator(CoordinatorId(0)), message);
             }
             self.worker.work_off(now);
@@ -505,9 +505,9 @@ fn so_is_one_that_a_switch_meets_as_it_starts() {
     finds_the_black_hole(new, true, ms(30), ms(150));
 }
 
-/// A resend is put together in the turn in which its size is given up, and so arrives in pieces.
+/// A retransmit is put together in the turn in which its size is given up, and so arrives in pieces.
 #[test]
-fn so_is_one_that_a_large_resend_crosses_in_pieces() {
+fn so_is_one_that_a_large_retransmit_crosses_in_pieces() {
     finds_the_black_hole(|| wide(1400), false, ms(30), ms(50));
 }
 

@@ -59,7 +59,7 @@ impl Bench {
     /// Sends packets from one side, and gives the side of each that leaves.
     fn step(&mut self, side: Side, packets: impl IntoIterator<Item = Vec<u8>>) -> Vec<Side> {
         let (Self { tier, switch, worker }, mut left) = (self, Vec::new());
-        let sides = tier.ledger.table.config.edge.clone();
+        let sides = tier.cluster.table.config.edge.clone();
         for packet in packets {
             let mut datagram = Vec::new();
             edge::write_vxlan(&mut datagram, sides.vni(side), [2; 6], &packet);
@@ -86,7 +86,7 @@ impl Bench {
                 switch.handle_datagram(tier.now, of_worker, payload);
             }
             let packets = out.egress.iter().flat_map(|(_, datagram)| edge::packets(datagram).flatten());
-            // Markers and refusals of UDP are ICMP.
+            // Barrier pings and refusals of UDP are ICMP.
             left.extend(packets.filter(|(_, packet)| packet[9] != 1).filter_map(|(vni, _)| sides.side(vni)));
         }
         left

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use ferry_protocol::ring::{Memory, Offer, Ring};
 use ferry_protocol::{Machine, Outbox, Switch, Work};
+use ferry_wire::barrier_ping::BarrierPing;
 use ferry_wire::datagram::Header;
 use ferry_wire::log::Record;
-use ferry_wire::marker::Marker;
 use ferry_wire::message::{Message, Order, Progress};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::{NodeId, Side, Time, WorkerId, edge};
@@ -21,9 +21,9 @@ use crate::workers::*;
 const NEXT_HOPS: u32 = 1000;
 const FLOWS: u32 = 16_000;
 const PACKET_GAP: Duration = Duration::from_micros(50);
-/// A real worker sent a marker every 14 to 34 µs.
+/// A real worker sent a barrier ping every 14 to 34 µs.
 const DATAGRAM_TAKES: Duration = Duration::from_micros(20);
-const NAP: Duration = Duration::from_micros(250);
+const COALESCING_DELAY: Duration = Duration::from_micros(250);
 const RING_BYTES: usize = 1 << 20;
 
 struct Bench {
@@ -35,7 +35,7 @@ struct Bench {
     arrived: u32,
     longest_delay: Duration,
     is_installed: bool,
-    marker_takes: Duration,
+    barrier_ping_takes: Duration,
 }
 
 fn server(number: u32) -> Ipv4Addr {
@@ -58,7 +58,7 @@ impl Bench {
         let (tier, began) = (&workers.tier, workers.tier.now);
         tier.order(&mut switch, tier.table());
         let offer = Offer {
-            identity: tier.ledger.table.identity,
+            identity: tier.cluster.table.identity,
             switch: tier.life(NodeId::Switch(SWITCHES[0])),
             worker: tier.owner(A).into(),
             address: address(1),
@@ -79,7 +79,7 @@ impl Bench {
             arrived,
             longest_delay,
             is_installed,
-            marker_takes: DATAGRAM_TAKES,
+            barrier_ping_takes: DATAGRAM_TAKES,
         }
     }
 
@@ -97,7 +97,7 @@ impl Bench {
             let packet = Packet { source, destination, transport: Transport::Udp, payload }.to_vec();
             edge::write_vxlan(
                 &mut datagram,
-                tier.ledger.table.config.edge.vni(Side::Tenants),
+                tier.cluster.table.config.edge.vni(Side::Tenants),
                 [2; 6],
                 &packet,
             );
@@ -115,9 +115,10 @@ impl Bench {
         self.workers.machine(A).read_rings(began);
         self.workers.machine(A).work_off(began);
         let out = self.workers.renew(A);
-        let on_markers = self.marker_takes * out.marked.len() as u32;
-        let on_core = DATAGRAM_TAKES * (out.egress.iter().count() - out.marked.len()) as u32 + on_markers;
-        let on_moves = if out.marks_for_move { on_markers } else { Duration::ZERO };
+        let on_barrier_pings = self.barrier_ping_takes * out.marked.len() as u32;
+        let on_core =
+            DATAGRAM_TAKES * (out.egress.iter().count() - out.marked.len()) as u32 + on_barrier_pings;
+        let on_moves = if out.marks_for_move { on_barrier_pings } else { Duration::ZERO };
         let ended = began + on_core;
         self.workers.tier.now = ended;
         self.workers.machine(A).handle_work(Work { began, ended, on_core, on_moves, neighbours: ms(0) });
@@ -125,7 +126,7 @@ impl Bench {
         let out = self.workers.renew(B);
         self.deliver(B, out);
         if self.arrived == self.sent {
-            self.workers.tier.now = ended.max(began + NAP);
+            self.workers.tier.now = ended.max(began + COALESCING_DELAY);
         }
         self.workers.tier.now = self.workers.tier.now.max(began + DATAGRAM_TAKES);
     }
@@ -143,15 +144,15 @@ impl Bench {
             }
             // After the IP header comes the type, and 0 is a reply.
             packet[20] = 0;
-            let (key, mut answer) = (self.workers.tier.ledger.table.config.hash_key, Vec::new());
-            Header::Marker.write_with(&Marker::answered_by(key, &packet).unwrap(), &mut answer);
+            let (key, mut answer) = (self.workers.tier.cluster.table.config.hash_key, Vec::new());
+            Header::BarrierPing.write_with(&BarrierPing::answered_by(key, &packet).unwrap(), &mut answer);
             self.workers.machine(who).handle_datagram(now, switch, &answer);
         }
         for (.., message) in out.messages.iter().filter(|it| matches!(it.2, Message::Transfer { .. })) {
             self.workers.machine(other).handle_message(now, NodeId::Worker(who), message.clone());
         }
         for progress in Said::from(out).progress {
-            assert!(matches!(progress, Progress::Installed { .. }), "{progress:?}");
+            assert!(matches!(progress, Progress::PreCopied { .. }), "{progress:?}");
             self.is_installed = true;
         }
     }
@@ -164,12 +165,12 @@ impl Bench {
     }
 }
 
-/// The longest that a packet takes after the offer. The move is never granted, so nothing is held or kept back.
-fn delay_after_an_offer(marker_takes: Duration, within: Duration) -> Duration {
-    let mut bench = Bench { marker_takes, ..Bench::new() };
+/// The longest that a packet takes after the offer. The move is never granted, so nothing is held or held for order.
+fn delay_after_an_offer(barrier_ping_takes: Duration, within: Duration) -> Duration {
+    let mut bench = Bench { barrier_ping_takes, ..Bench::new() };
     bench.run_for(ms(1000));
     assert!(bench.arrived == bench.sent && bench.longest_delay < ms(1), "it is behind at rest");
-    let offer = bench.workers.order(A, Order::Install(bench.workers.of.clone()));
+    let offer = bench.workers.order(A, Order::PreCopy(bench.workers.of.clone()));
     bench.deliver(A, offer);
     bench.run_for(within);
     assert!(bench.is_installed && bench.arrived == bench.sent, "it has not caught up");
@@ -177,23 +178,23 @@ fn delay_after_an_offer(marker_takes: Duration, within: Duration) -> Duration {
 }
 
 #[test]
-fn the_markers_of_a_thousand_next_hops_delay_no_packet_by_over_50_ms() {
+fn the_barrier_pings_of_a_thousand_next_hops_delay_no_packet_by_over_50_ms() {
     let delay = delay_after_an_offer(DATAGRAM_TAKES, ms(1000));
     assert!(delay < ms(50), "a packet waited behind the offer's markers for {delay:?}");
 }
 
-/// With 32 in every turn, markers that take so long leave the packets less of the worker's time than they need.
+/// With 32 in every turn, barrier pings that take so long leave the packets less of the worker's time than they need.
 #[test]
-fn nor_do_markers_that_take_longer_than_packets() {
+fn nor_do_barrier_pings_that_take_longer_than_packets() {
     let delays = [34, 60].map(|us| delay_after_an_offer(Duration::from_micros(us), ms(2000)));
     assert!(delays.iter().all(|&it| it < ms(50)), "a packet waited behind the offer's markers: {delays:?}");
 }
 
 #[test]
-fn the_markers_of_an_offer_are_work_of_its_move() {
+fn the_barrier_pings_of_an_offer_are_work_of_its_move() {
     let mut bench = Bench::new();
     bench.run_for(ms(1000));
-    let offer = bench.workers.order(A, Order::Install(bench.workers.of.clone()));
+    let offer = bench.workers.order(A, Order::PreCopy(bench.workers.of.clone()));
     assert!(!offer.marked.is_empty() && offer.marks_for_move);
 }
 
@@ -210,7 +211,7 @@ fn probes_are_no_work_of_a_moves() {
     assert!((0..1100).map(turn).sum::<usize>() > 0);
 }
 
-/// So many next hops, of which the last few have a health check. They answer A's markers at once until the last few
+/// So many next hops, of which the last few have a health check. They answer A's barrier pings at once until the last few
 /// die, at this time. A's turns are so far apart. Returns how long it takes to find them all silent.
 fn time_to_find_dead(
     [next_hops, checked, dying]: [u16; 3],
@@ -231,11 +232,12 @@ fn time_to_find_dead(
             workers.tier.log(Record::Configured { config: config(&routes.join("\n")).into() });
             workers.send_table(A);
         }
-        let key = workers.tier.ledger.table.config.hash_key;
+        let key = workers.tier.cluster.table.config.hash_key;
         for (exit, datagram) in workers.renew(A).egress.iter() {
             if now - began < dies_after || exit.path.via.port() < 5000 + next_hops - dying {
                 let mut answer = Vec::new();
-                Header::Marker.write_with(&super::next_hops::marker_in(datagram, key), &mut answer);
+                Header::BarrierPing
+                    .write_with(&super::next_hops::barrier_ping_in(datagram, key), &mut answer);
                 workers.machine(A).handle_datagram(now, switch, &answer);
             }
         }

@@ -11,11 +11,11 @@ use crate::workers::*;
 
 const STALLED: [Transfer; 1] = [Transfer::Abort(Abort::Stalled)];
 
-/// B's confirmation of the hand-over is changed on its way: its number, its count of flows or its digest.
+/// B's confirmation of the final copy is changed on its way: its number, its count of flows or its digest.
 #[track_caller]
 fn source_resumes_if_confirmed_with(change: fn(&mut u32, &mut u64, &mut u64)) {
     let mut workers = Workers::new("");
-    let mut confirmed = workers.hand_over();
+    let mut confirmed = workers.final_copy();
     let Transfer::Confirm { number, flows, digest } = &mut confirmed[0] else { unreachable!() };
     change(number, flows, digest);
     let said = workers.tell(B, A, &confirmed);
@@ -42,7 +42,7 @@ fn a_source_releases_nothing_on_the_confirmation_of_a_part_that_it_never_sent() 
 #[test]
 fn a_source_takes_a_confirmation_only_from_the_moves_destination() {
     let mut workers = Workers::new("");
-    let confirmed = workers.hand_over();
+    let confirmed = workers.final_copy();
     assert_eq!(workers.tell(C, A, &confirmed), Said::default());
     assert_eq!(workers.tell(B, A, &confirmed).transfers, [Transfer::Release(Default::default())]);
 }
@@ -61,7 +61,7 @@ fn a_packet_that_overflows_the_buffer_aborts_only_its_own_move() {
 }
 
 #[test]
-fn a_hand_over_has_the_cursors_that_changed_since_the_install_and_no_other() {
+fn a_final_copy_has_the_cursors_that_changed_since_the_install_and_no_other() {
     let mut workers = Workers::new("");
     let early = workers.origin();
     let incarnation = workers.tier.life(NodeId::Switch(SWITCHES[1])).incarnation;
@@ -70,7 +70,7 @@ fn a_hand_over_has_the_cursors_that_changed_since_the_install_and_no_other() {
     assert!(workers.processes(A, late, label(SLOT, 0)));
 
     let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch))).transfers;
-    let [Transfer::HandOver { patches, .. }] = &handed[..] else { panic!("{handed:?}") };
+    let [Transfer::FinalCopy { patches, .. }] = &handed[..] else { panic!("{handed:?}") };
     assert!(matches!(patches[0].cursors[..], [(switch, _)] if switch == late.switch));
     workers.tell(A, B, &handed);
     workers.tell(A, B, &[Transfer::Release(Default::default())]);
@@ -89,8 +89,8 @@ fn a_catch_up_that_is_out_of_time_is_handed_over_behind_its_unconfirmed_parts() 
         workers.tier.now = workers.tier.now + ms(1);
         sent.extend(Said::from(workers.poll(A)).transfers);
     }
-    use Transfer::{HandOver, Part};
-    assert!(matches!(sent[..], [Part { .. }, Part { .. }, Part { .. }, HandOver { .. }]), "{}", sent.len());
+    use Transfer::{FinalCopy, Part};
+    assert!(matches!(sent[..], [Part { .. }, Part { .. }, Part { .. }, FinalCopy { .. }]), "{}", sent.len());
     let confirmed = workers.tell(A, B, &sent).transfers;
     assert!(matches!(workers.tell(B, A, &confirmed).progress[..], [Progress::Released { flows: 2000, .. }]));
 }
@@ -112,7 +112,7 @@ fn a_source_that_stalls_in_a_hold_until_its_deadline_exports_nothing() {
             sent = Said::from(out).transfers;
         }
         workers.tier.now = workers.tier.now + ms(stall_ms);
-        workers.tell(B, A, &confirmed).transfers.iter().any(|it| matches!(it, Transfer::HandOver { .. }))
+        workers.tell(B, A, &confirmed).transfers.iter().any(|it| matches!(it, Transfer::FinalCopy { .. }))
     });
     assert_eq!(hands_over, [true, false]);
 }
@@ -137,7 +137,7 @@ fn a_source_with_no_lease_hands_nothing_over() {
 #[test]
 fn a_source_keeps_its_flows_from_a_destination_that_it_knows_to_be_fenced() {
     let mut workers = Workers::new("");
-    let confirmed = workers.hand_over();
+    let confirmed = workers.final_copy();
     workers.tier.log(Record::Fenced { owner: workers.of.destination });
     workers.send_table(A);
     workers.tell(B, A, &confirmed);
@@ -157,7 +157,7 @@ fn a_source_sends_a_slot_in_one_move_at_a_time() {
     let mut workers = Workers::new("");
     workers.install();
     let rival = Move { destination: workers.tier.owner(C), ..workers.tier.a_move(3) };
-    assert_eq!(Said::from(workers.order(A, Order::Install(rival))).transfers, []);
+    assert_eq!(Said::from(workers.order(A, Order::PreCopy(rival))).transfers, []);
 }
 
 #[test]
@@ -187,7 +187,7 @@ fn a_destination_with_no_lease_takes_no_state() {
 }
 
 #[test]
-fn a_destination_whose_lease_has_lapsed_since_the_install_takes_no_hand_over() {
+fn a_destination_whose_lease_has_lapsed_since_the_install_takes_no_final_copy() {
     let mut workers = Workers::new("");
     workers.install();
     workers.wait(LEASE / 2);
@@ -264,7 +264,7 @@ fn the_oldest_move_is_installed_first_unless_another_has_waited_long() {
 }
 
 #[test]
-fn a_hand_over_is_confirmed_ahead_of_another_moves_parts() {
+fn a_final_copy_is_confirmed_ahead_of_another_moves_parts() {
     let mut workers = Workers::new("");
     workers.install();
     let first = workers.of.clone();
@@ -289,13 +289,13 @@ fn a_destination_does_not_begin_a_move_again_once_it_is_aborted() {
 #[test]
 fn only_the_source_can_release() {
     let mut workers = Workers::new("");
-    workers.hand_over();
+    workers.final_copy();
     workers.tell(C, B, &[Transfer::Release(Default::default())]);
     assert!(!workers.serves(B));
 }
 
 #[test]
-fn a_release_with_no_hand_over_before_it_starts_nothing() {
+fn a_release_with_no_final_copy_before_it_starts_nothing() {
     let mut workers = Workers::new("");
     workers.install();
     workers.tell(A, B, &[Transfer::Release(Default::default())]);
@@ -325,10 +325,10 @@ fn a_table_from_before_the_flip_does_not_undo_the_release() {
 #[test]
 fn word_that_a_move_has_closed_waits_for_the_table_that_says_how() {
     let mut workers = Workers::new("");
-    workers.hand_over();
+    workers.final_copy();
     workers.tier.log(Record::Planned(workers.of.clone()));
     workers.tier.log(Record::Flipped { epoch: workers.of.epoch, flows: 1, hold: Default::default() });
-    workers.order(B, Order::Closed { below: Epoch(3), version: workers.tier.ledger.table.version });
+    workers.order(B, Order::Closed { below: Epoch(3), version: workers.tier.cluster.table.version });
     workers.send_table(B);
     assert!(workers.serves(B));
 }
@@ -338,7 +338,7 @@ fn a_spare_that_may_be_released_to_does_not_exit_without_a_leader() {
     for in_move in [false, true] {
         let mut workers = Workers::new("");
         if in_move {
-            workers.hand_over();
+            workers.final_copy();
         }
         let now = workers.tier.now;
         workers.machine(B).leave(now);
@@ -357,12 +357,12 @@ fn earlier_tenures_go_ahead_of_the_pause() {
     workers.of = Move { source: there.destination, destination: there.source, ..there };
     let tenures = |said: &Said| -> Vec<_> {
         let patches = said.transfers.iter().flat_map(|transfer| match transfer {
-            Transfer::Part { patches, .. } | Transfer::HandOver { patches, .. } => &patches[..],
+            Transfer::Part { patches, .. } | Transfer::FinalCopy { patches, .. } => &patches[..],
             _ => &[],
         });
         patches.flat_map(|patch| &patch.tenures).map(|tenure| tenure.owner.worker).collect()
     };
-    let offer = Said::from(workers.order(B, Order::Install(workers.of.clone())));
+    let offer = Said::from(workers.order(B, Order::PreCopy(workers.of.clone())));
     let confirmed = workers.tell(B, A, &offer.transfers);
     workers.tell(A, B, &confirmed.transfers);
     let handed = Said::from(workers.order(B, Order::Grant(workers.of.epoch)));

@@ -3,11 +3,11 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ferry_protocol::{EgressPath, Machine, SCOUT_PORT};
+use ferry_protocol::{EgressPath, LIVENESS_PROBE_PORT, Machine};
+use ferry_wire::barrier_ping::BarrierPing;
 use ferry_wire::config::PublicAddress;
 use ferry_wire::datagram::{Header, Label, Strain};
 use ferry_wire::log::{Abort, Hold, Record};
-use ferry_wire::marker::Marker;
 use ferry_wire::message::{Message, News, Order, Progress, Report};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::{NodeId, Time, edge};
@@ -16,7 +16,7 @@ use crate::tier::*;
 use crate::workers::*;
 
 impl Workers {
-    /// A millisecond passes, and B hears A or does not. No marker is answered. Returns what A told the leader.
+    /// A millisecond passes, and B hears A or does not. No barrier ping is answered. Returns what A told the leader.
     fn tick(&mut self, b_hears: bool) -> Option<Progress> {
         self.tier.now = self.tier.now + ms(1);
         let mut said = Said::from(self.poll(A));
@@ -53,23 +53,23 @@ fn path() -> EgressPath {
     EgressPath { via: address(4790), port: 0 }
 }
 
-fn scouts_path() -> EgressPath {
-    EgressPath { port: SCOUT_PORT as u8, ..path() }
+fn liveness_probes_path() -> EgressPath {
+    EgressPath { port: LIVENESS_PROBE_PORT as u8, ..path() }
 }
 
-/// Takes a move as far as the confirmed hand-over. Its marker is still in the kernel of the source's host, or is not.
+/// Takes a move as far as the confirmed final copy. Its barrier ping is still in the kernel of the source's host, or is not.
 fn hold(workers: &mut Workers, is_on_host: bool) {
     assert!(workers.processes(A, workers.origin(), label(SLOT, 0)));
     let offer = workers.offer();
     let confirmed = workers.tell(A, B, &offer.transfers);
     workers.tell(B, A, &confirmed.transfers);
-    assert!(matches!(workers.progress(true), Progress::Installed { .. }));
+    assert!(matches!(workers.progress(true), Progress::PreCopied { .. }));
 
     assert!(workers.processes(A, workers.origin(), label(SLOT, 1)));
     let held = workers.order(A, Order::Grant(workers.of.epoch));
     assert!(held.marked.contains(&path()));
     let since = if is_on_host { workers.tier.now } else { Time::NEVER };
-    workers.machine(A).handle_unsent_markers(path(), Time::NEVER, since);
+    workers.machine(A).handle_unsent_barrier_pings(path(), Time::NEVER, since);
     let confirmed = workers.tell(A, B, &Said::from(held).transfers);
     workers.tell(B, A, &confirmed.transfers);
 }
@@ -97,7 +97,7 @@ fn a_destination_keeps_back_while_the_sources_last_packets_are_still_on_its_host
     for (workers, wait_ms) in [(with_a_mute_next_hop(), 530), (with_a_silent_next_hop(), 30)] {
         let mut workers = release(workers, true);
         assert_eq!(workers.keeps_back(2, 4000), 4000);
-        workers.machine(A).handle_unsent_markers(path(), Time::NEVER, Time::NEVER);
+        workers.machine(A).handle_unsent_barrier_pings(path(), Time::NEVER, Time::NEVER);
         assert!(workers.keeps_back(3, 4000).abs_diff(wait_ms) <= 1);
     }
 }
@@ -132,7 +132,7 @@ fn a_source_does_not_exit_while_its_last_packets_are_still_on_its_host() {
     let now = workers.tier.now;
     workers.machine(A).leave(now);
     assert!(says_it_sends(&mut workers));
-    workers.machine(A).handle_unsent_markers(path(), Time::NEVER, Time::NEVER);
+    workers.machine(A).handle_unsent_barrier_pings(path(), Time::NEVER, Time::NEVER);
     workers.wait(ms(40));
     assert!(!says_it_sends(&mut workers));
 }
@@ -147,10 +147,10 @@ fn both_parties_remember_that_a_move_went_unconfirmed() {
     }
 }
 
-/// Whether A's next hop does within 1.8 s, if A's own queue has had a marker for it since then, and no scout has left the host.
+/// Whether A's next hop does within 1.8 s, if A's own queue has had a barrier ping for it since then, and no liveness probe has left the host.
 fn falls_silent(workers: &mut Workers, queued_since: Time) -> bool {
-    workers.machine(A).handle_unsent_markers(path(), queued_since, queued_since);
-    workers.machine(A).handle_unsent_markers(scouts_path(), Time::NEVER, queued_since);
+    workers.machine(A).handle_unsent_barrier_pings(path(), queued_since, queued_since);
+    workers.machine(A).handle_unsent_barrier_pings(liveness_probes_path(), Time::NEVER, queued_since);
     (0..1800).any(|_| {
         workers.wait(ms(1));
         workers.count(A, "silent_next_hops") > 0
@@ -159,18 +159,22 @@ fn falls_silent(workers: &mut Workers, queued_since: Time) -> bool {
 
 /// With a health check its slots would take another next hop, and overtake what waits.
 #[test]
-fn a_next_hop_is_not_silent_while_its_markers_wait_behind_the_workers_own_backlog() {
+fn a_next_hop_is_not_silent_while_its_barrier_pings_wait_behind_the_workers_own_backlog() {
     let mut workers = with_a_mute_next_hop();
     let now = workers.tier.now;
     assert!(!falls_silent(&mut workers, now));
     assert!(falls_silent(&mut with_a_mute_next_hop(), Time::NEVER));
 }
 
-/// Whether A's next hop is silent after 1.8 s, if each marker leaves A's own queue after so long.
-fn falls_silent_behind(backlog: Duration, scouts_leave: bool) -> bool {
+/// Whether A's next hop is silent after 1.8 s, if each barrier ping leaves A's own queue after so long.
+fn falls_silent_behind(backlog: Duration, liveness_probes_leave: bool) -> bool {
     let (mut workers, path) = (with_a_mute_next_hop(), path());
-    let scouts_since = if scouts_leave { Time::NEVER } else { workers.tier.now };
-    workers.machine(A).handle_unsent_markers(scouts_path(), Time::NEVER, scouts_since);
+    let liveness_probes_since = if liveness_probes_leave { Time::NEVER } else { workers.tier.now };
+    workers.machine(A).handle_unsent_barrier_pings(
+        liveness_probes_path(),
+        Time::NEVER,
+        liveness_probes_since,
+    );
     let mut queued = VecDeque::new();
     for _ in 0..1800 {
         workers.tier.now = workers.tier.now + ms(1);
@@ -180,80 +184,80 @@ fn falls_silent_behind(backlog: Duration, scouts_leave: bool) -> bool {
         }
         while queued.pop_front_if(|since| now - *since >= backlog).is_some() {}
         let since = queued.front().copied().unwrap_or(Time::NEVER);
-        workers.machine(A).handle_unsent_markers(path, since, since);
+        workers.machine(A).handle_unsent_barrier_pings(path, since, since);
     }
     workers.count(A, "silent_next_hops") > 0
 }
 
 #[test]
 fn but_it_is_once_they_have_left_that_backlog_and_get_no_answer() {
-    for scouts_leave in [false, true] {
-        assert!(falls_silent_behind(ms(50), scouts_leave));
-        assert!(falls_silent_behind(ms(250), scouts_leave), "a backlog hides a dead next hop");
+    for liveness_probes_leave in [false, true] {
+        assert!(falls_silent_behind(ms(50), liveness_probes_leave));
+        assert!(falls_silent_behind(ms(250), liveness_probes_leave), "a backlog hides a dead next hop");
     }
 }
 
 #[test]
-fn a_dead_next_hop_is_found_in_time_though_a_burst_is_ahead_of_its_first_marker() {
+fn a_dead_next_hop_is_found_in_time_though_a_burst_is_ahead_of_its_first_barrier_ping() {
     assert!(falls_silent_behind(ms(2000), true), "a long burst hides a dead next hop");
 }
 
-pub fn marker_in(datagram: &[u8], key: [u64; 2]) -> Marker {
+pub fn barrier_ping_in(datagram: &[u8], key: [u64; 2]) -> BarrierPing {
     let mut echo = edge::packets(datagram).next().unwrap().unwrap().1.to_vec();
     // After the IP header comes the type, and 0 is a reply.
     echo[20] = 0;
-    Marker::answered_by(key, &echo).unwrap()
+    BarrierPing::answered_by(key, &echo).unwrap()
 }
 
-/// A's next hop has just been probed for the first time, and the marker stays in A's own queue. Scouts
+/// A's next hop has just been probed for the first time, and the barrier ping stays in A's own queue. Scouts
 /// stay in the kernel for so long, and are then answered, but no more often than this. Returns after how many milliseconds
-/// it is silent, if that is within five seconds, and how many markers there were.
-fn scout(in_kernel: Duration, answers_every: Duration) -> (Option<usize>, usize) {
-    let (mut workers, last) = (with_a_mute_next_hop(), scouts_path());
+/// it is silent, if that is within five seconds, and how many barrier pings there were.
+fn liveness_probe(in_kernel: Duration, answers_every: Duration) -> (Option<usize>, usize) {
+    let (mut workers, last) = (with_a_mute_next_hop(), liveness_probes_path());
     while workers.poll(A).marked.is_empty() {
         workers.tier.now = workers.tier.now + ms(1);
     }
     let (began, switch) = (workers.tier.now, workers.tier.life(NodeId::Switch(SWITCHES[0])));
-    workers.machine(A).handle_unsent_markers(path(), began, began);
-    let (mut on_host, mut answer_at, mut markers) = (VecDeque::<Marker>::new(), began, 0);
+    workers.machine(A).handle_unsent_barrier_pings(path(), began, began);
+    let (mut on_host, mut answer_at, mut barrier_pings) = (VecDeque::<BarrierPing>::new(), began, 0);
     let is_silent = |_| {
         workers.tier.now = workers.tier.now + ms(1);
         let (now, out) = (workers.tier.now, workers.renew(A));
-        markers += out.marked.len();
-        let key = workers.tier.ledger.table.config.hash_key;
-        let scouts = out.egress.iter().filter(|(exit, _)| exit.path == last);
-        on_host.extend(scouts.map(|(_, datagram)| marker_in(datagram, key)));
-        while let Some(marker) = on_host.pop_front_if(|it| now - it.sent_at >= in_kernel) {
+        barrier_pings += out.marked.len();
+        let key = workers.tier.cluster.table.config.hash_key;
+        let liveness_probes = out.egress.iter().filter(|(exit, _)| exit.path == last);
+        on_host.extend(liveness_probes.map(|(_, datagram)| barrier_ping_in(datagram, key)));
+        while let Some(barrier_ping) = on_host.pop_front_if(|it| now - it.sent_at >= in_kernel) {
             if now - answer_at >= answers_every || answer_at == began && answers_every < Duration::MAX {
                 let mut answer = Vec::new();
-                Header::Marker.write_with(&marker, &mut answer);
+                Header::BarrierPing.write_with(&barrier_ping, &mut answer);
                 workers.machine(A).handle_datagram(now, switch, &answer);
                 answer_at = now;
             }
         }
         let since = on_host.front().map_or(Time::NEVER, |it| it.sent_at);
-        workers.machine(A).handle_unsent_markers(last, Time::NEVER, since);
+        workers.machine(A).handle_unsent_barrier_pings(last, Time::NEVER, since);
         workers.count(A, "silent_next_hops") > 0
     };
-    ((0..5000).position(is_silent), markers)
+    ((0..5000).position(is_silent), barrier_pings)
 }
 
 /// As soon as with no burst.
 #[test]
-fn a_scout_that_passes_the_burst_finds_a_dead_next_hop() {
-    let (after_ms, _) = scout(Duration::ZERO, Duration::MAX);
+fn a_liveness_probe_that_passes_the_burst_finds_a_dead_next_hop() {
+    let (after_ms, _) = liveness_probe(Duration::ZERO, Duration::MAX);
     assert!(after_ms.is_some_and(|it| (500..=540).contains(&it)), "{after_ms:?}");
 }
 
 #[test]
-fn a_next_hop_that_answers_one_scout_a_second_is_not_silent_behind_a_burst() {
-    let (after_ms, markers) = scout(Duration::ZERO, ms(900));
-    assert!(after_ms.is_none() && markers < 150, "{after_ms:?}, {markers}");
+fn a_next_hop_that_answers_one_liveness_probe_a_second_is_not_silent_behind_a_burst() {
+    let (after_ms, barrier_pings) = liveness_probe(Duration::ZERO, ms(900));
+    assert!(after_ms.is_none() && barrier_pings < 150, "{after_ms:?}, {barrier_pings}");
 }
 
 #[test]
-fn nor_is_one_whose_scouts_wait_in_the_kernel() {
-    assert_eq!(scout(ms(800), Duration::ZERO).0, None);
+fn nor_is_one_whose_liveness_probes_wait_in_the_kernel() {
+    assert_eq!(liveness_probe(ms(800), Duration::ZERO).0, None);
 }
 
 #[test]
@@ -263,14 +267,17 @@ fn a_worker_tells_its_driver_when_its_lease_ends() {
 }
 
 #[test]
-fn the_markers_of_many_paths_go_a_few_in_each_turn() {
+fn the_barrier_pings_of_many_paths_go_a_few_in_each_turn() {
     let vias = Vec::from_iter((0..200).map(|port| address(5000 + port).to_string()));
     let mut workers = Workers::new(&ROUTE.replace("['127.0.0.1:4789']", &format!("{vias:?}")));
     // After a stall, all of the 80 that have been sent so far are due again.
     workers.wait(ms(400));
     workers.tier.now = workers.tier.now + ms(200);
-    let markers = Vec::from_iter((0..40).map(|_| workers.poll(A).marked.len()));
-    assert!(markers.iter().sum::<usize>() >= 50 && markers.iter().all(|&count| count <= 41), "{markers:?}");
+    let barrier_pings = Vec::from_iter((0..40).map(|_| workers.poll(A).marked.len()));
+    assert!(
+        barrier_pings.iter().sum::<usize>() >= 50 && barrier_pings.iter().all(|&count| count <= 41),
+        "{barrier_pings:?}"
+    );
 }
 
 /// A's slot has just used so many next hops, which are slow to answer.
@@ -298,24 +305,24 @@ fn with_next_hops(next_hops: u8) -> Workers {
 }
 
 #[test]
-fn a_worker_repeats_4000_markers_a_second_at_most_beyond_a_burst() {
+fn a_worker_repeats_4000_barrier_pings_a_second_at_most_beyond_a_burst() {
     let mut workers = with_next_hops(250);
     workers.offer();
-    let mut markers_in = |span_ms| -> usize {
+    let mut barrier_pings_in = |span_ms| -> usize {
         let turn = |_| {
             workers.tier.now = workers.tier.now + Duration::from_micros(50);
             workers.poll(A).marked.len()
         };
         (0..span_ms * 20).map(turn).sum()
     };
-    markers_in(20);
+    barrier_pings_in(20);
     // Each is due twice in these 40 ms. The burst has 128, and there are a few probes.
-    let repeats = markers_in(40);
+    let repeats = barrier_pings_in(40);
     assert!((200..320).contains(&repeats), "{repeats}");
 }
 
 #[test]
-fn a_markers_copies_count_among_those() {
+fn a_barrier_pings_copies_count_among_those() {
     let mut workers = with_next_hops(30);
     workers.offer();
     let turn = |_| {
@@ -323,15 +330,15 @@ fn a_markers_copies_count_among_those() {
         workers.poll(A).marked.len()
     };
     // Each is due five times in these 50 ms, which would be 1,200 with all the copies.
-    let markers: usize = (0..1000).map(turn).sum();
-    assert!((200..360).contains(&markers), "{markers}");
+    let barrier_pings: usize = (0..1000).map(turn).sum();
+    assert!((200..360).contains(&barrier_pings), "{barrier_pings}");
 }
 
 /// A next hop that rations its echoes may answer only the first of each, and that answer's switch may have stopped.
 #[test]
 fn each_repeat_begins_at_another_address() {
     let mut workers = with_a_mute_next_hop();
-    let mut config = workers.tier.ledger.table.config.clone();
+    let mut config = workers.tier.cluster.table.config.clone();
     let public = |host| PublicAddress { address: [203, 0, 113, host].into(), retired: false };
     config.public = [1, 2, 3, 4, 5].map(public).into();
     workers.tier.log(Record::Configured { config: config.into() });
@@ -356,13 +363,13 @@ fn time_to_install(next_hops: u8) -> Duration {
     let (began, offer) = (workers.tier.now, workers.offer());
     let confirmed = workers.tell(A, B, &offer.transfers);
     workers.tell(B, A, &confirmed.transfers);
-    assert!(matches!((0..1100).find_map(|_| workers.tick(true)), Some(Progress::Installed { .. })));
+    assert!(matches!((0..1100).find_map(|_| workers.tick(true)), Some(Progress::PreCopied { .. })));
     workers.tier.now - began
 }
 
-/// A hold's markers would queue behind them, and its packets would be kept back for the answers.
+/// A hold's barrier pings would queue behind them, and its packets would be held for order for the answers.
 #[test]
-fn a_move_lets_many_markers_be_answered_before_its_hold() {
+fn a_move_lets_many_barrier_pings_be_answered_before_its_hold() {
     let [few, many] = [100, 200].map(time_to_install);
     assert!(few < ms(50) && many > ms(400), "{few:?}, {many:?}");
 }

@@ -127,14 +127,14 @@ fn a_worker_keeps_its_edge_bundles_apart_only_while_its_input_queues() {
 }
 
 #[test]
-fn a_bundle_that_waits_for_its_gap_goes_ahead_of_a_marker() {
+fn a_bundle_that_waits_for_its_gap_goes_ahead_of_a_barrier_ping() {
     let (mut workers, sent) = stream_to_a_next_hop_that_takes_bundles(800);
     assert_eq!(sent.last(), Some(&0));
-    let out = workers.order(A, Order::Install(workers.of.clone()));
+    let out = workers.order(A, Order::PreCopy(workers.of.clone()));
     let first_bytes = |(_, datagram)| edge::packets(datagram).next().unwrap().unwrap().1.len();
-    let is_marker: Vec<_> = out.egress.iter().map(|it| first_bytes(it) != packet().len()).collect();
-    // This next hop has yet to answer, so the marker goes from eight addresses.
-    assert_eq!(is_marker, [&[false][..], &[true; 8]].concat());
+    let is_barrier_ping: Vec<_> = out.egress.iter().map(|it| first_bytes(it) != packet().len()).collect();
+    // This next hop has yet to answer, so the barrier ping goes from eight addresses.
+    assert_eq!(is_barrier_ping, [&[false][..], &[true; 8]].concat());
 }
 
 #[test]
@@ -211,17 +211,17 @@ fn a_late_table_does_not_replace_a_newer_one() {
     workers.tier.inherit(B, Epoch(2), &[SLOT]);
     workers.send_table(A);
     workers.order(A, old);
-    assert_eq!(workers.count(A, "table_version"), workers.tier.ledger.table.version);
+    assert_eq!(workers.count(A, "table_version"), workers.tier.cluster.table.version);
 }
 
 #[test]
 fn changes_that_come_twice_or_after_a_gap_are_not_applied() {
     let mut workers = Workers::new("");
-    let first = workers.tier.ledger.table.version;
+    let first = workers.tier.cluster.table.version;
     let [early, late] = [2, 3].map(|epoch| {
-        let after = workers.tier.ledger.table.version;
+        let after = workers.tier.cluster.table.version;
         workers.tier.inherit(B, Epoch(epoch), &[SLOT]);
-        Order::Changes { after, changes: workers.tier.ledger.changes_after(after).unwrap() }
+        Order::Changes { after, changes: workers.tier.cluster.changes_after(after).unwrap() }
     });
     let gained = [&late, &early, &early, &late].map(|order| {
         workers.order(A, order.clone());
@@ -232,10 +232,10 @@ fn changes_that_come_twice_or_after_a_gap_are_not_applied() {
 
 /// Once its flows have ended, nothing need route a retired address back to the tier.
 #[test]
-fn markers_come_from_a_retired_address_only_if_there_is_no_other() {
+fn barrier_pings_come_from_a_retired_address_only_if_there_is_no_other() {
     let sources = |second_is_retired: bool| {
         let mut workers = Workers::new(ROUTE);
-        let mut config = workers.tier.ledger.table.config.clone();
+        let mut config = workers.tier.cluster.table.config.clone();
         config.public = [(1, true), (2, second_is_retired)]
             .map(|(host, retired)| PublicAddress { address: [203, 0, 113, host].into(), retired })
             .into();
@@ -246,8 +246,8 @@ fn markers_come_from_a_retired_address_only_if_there_is_no_other() {
         for _ in 0..3000 {
             workers.tier.now = workers.tier.now + ms(1);
             for (_, datagram) in workers.renew(A).egress.iter() {
-                let (_, marker) = edge::packets(datagram).next().unwrap().unwrap();
-                hosts.insert(ipv4::split(marker).unwrap().0.source().octets()[3]);
+                let (_, barrier_ping) = edge::packets(datagram).next().unwrap().unwrap();
+                hosts.insert(ipv4::split(barrier_ping).unwrap().0.source().octets()[3]);
             }
         }
         Vec::from_iter(hosts)

@@ -52,7 +52,7 @@ impl Bench {
             self.coordinator.handle_message(
                 tier.now,
                 node,
-                Message::Report(tier.ledger.table.identity, report),
+                Message::Report(tier.cluster.table.identity, report),
             );
         }
     }
@@ -68,7 +68,7 @@ impl Bench {
         let reply = out.log.map(|request| match request {
             Request::Read { .. } => Reply::Read {
                 head: Head { index: 1, ..Head::default() },
-                snapshot: Some(Snapshot { index: 1, bytes: ferry_wire::encode(&self.tier.ledger) }),
+                snapshot: Some(Snapshot { index: 1, bytes: ferry_wire::encode(&self.tier.cluster) }),
                 batches: Vec::new(),
             },
             Request::Write { batch, .. } => {

@@ -3,11 +3,11 @@
 use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
-use ferry_protocol::{Ledger, Machine, Outbox};
+use ferry_protocol::{ClusterState, Machine, Outbox};
 use ferry_wire::log::{Move, Record};
 use ferry_wire::message::{Message, News, Order, Reach};
 use ferry_wire::packet::build::{Packet, Transport};
-use ferry_wire::table::{Applicant, Table};
+use ferry_wire::table::{Applicant, RoutingTable};
 use ferry_wire::{
     Config, ConfigFile, CoordinatorId, Epoch, InstanceId, NodeId, Owner, Peer, SlotId, SwitchId, Time,
     WorkerId,
@@ -59,33 +59,33 @@ pub fn counter(machine: &impl Machine, name: &str) -> u64 {
 }
 
 pub struct Tier {
-    pub ledger: Ledger,
+    pub cluster: ClusterState,
     pub now: Time,
 }
 
 impl Tier {
     /// Three switches and three workers have joined, and A has every slot.
     pub fn new(lines: &str) -> Self {
-        let mut tier = Self { ledger: Ledger::new(1, config(lines)), now: Time::ZERO + ms(60_000) };
+        let mut tier = Self { cluster: ClusterState::new(1, config(lines)), now: Time::ZERO + ms(60_000) };
         for node in [SWITCHES.map(NodeId::Switch), [A, B, C].map(NodeId::Worker)].concat() {
             tier.log(Record::Joined { node, applicant: applicant(0) });
         }
         tier.log(Record::VotersProposed { switches: SWITCHES.into() });
         tier.log(Record::VotersAdopted);
-        tier.inherit(A, Table::FIRST_EPOCH, &SLOTS);
+        tier.inherit(A, RoutingTable::FIRST_EPOCH, &SLOTS);
         tier
     }
 
     pub fn log(&mut self, record: Record) {
-        self.ledger.apply(&record, 0);
+        self.cluster.apply(&record, 0);
     }
 
-    pub fn inherit(&mut self, heir: WorkerId, epoch: Epoch, slots: &[SlotId]) {
-        self.log(Record::Inherited { epoch, heir: self.owner(heir), slots: slots.into() });
+    pub fn inherit(&mut self, successor: WorkerId, epoch: Epoch, slots: &[SlotId]) {
+        self.log(Record::Inherited { epoch, successor: self.owner(successor), slots: slots.into() });
     }
 
     pub fn life(&self, node: NodeId) -> Peer {
-        Peer { node, incarnation: self.ledger.table.members[&node].incarnation }
+        Peer { node, incarnation: self.cluster.table.members[&node].incarnation }
     }
 
     pub fn owner(&self, worker: WorkerId) -> Owner {
@@ -98,12 +98,12 @@ impl Tier {
     }
 
     pub fn table(&self) -> Order {
-        Order::Table(Box::new(self.ledger.table.clone()))
+        Order::RoutingTable(Box::new(self.cluster.table.clone()))
     }
 
     /// The report of a worker that has this table and a lease.
     pub fn worker_news(&self) -> News {
-        let Table { version, digest, .. } = self.ledger.table;
+        let RoutingTable { version, digest, .. } = self.cluster.table;
         News::Worker {
             version,
             digest,
@@ -116,7 +116,7 @@ impl Tier {
 
     /// The report of a switch that has this table, gives no age for any fence, and has lost these workers.
     pub fn switch_news(&self, silent: &[Owner]) -> News {
-        let Table { version, digest, .. } = self.ledger.table;
+        let RoutingTable { version, digest, .. } = self.cluster.table;
         News::Switch {
             version,
             digest,
@@ -129,7 +129,7 @@ impl Tier {
     }
 
     pub fn order(&self, machine: &mut impl Machine, order: Order) -> Outbox {
-        let message = Message::Order(self.ledger.table.identity, order);
+        let message = Message::Order(self.cluster.table.identity, order);
         machine.handle_message(self.now, NodeId::Coordinator(CoordinatorId(0)), message);
         self.poll(machine)
     }

@@ -7,7 +7,7 @@ use ferry_wire::api::{self, Awaited, Goal, Response};
 use ferry_wire::config::{Backend, Vip};
 use ferry_wire::log::{Abort, Head, Record, Reply, Request, Snapshot};
 use ferry_wire::message::{Message, News, Order, Progress, Report};
-use ferry_wire::table::{Table, Version};
+use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::{Config, CoordinatorId, NodeId, SwitchId, WorkerId, encode};
 
 use crate::tier::*;
@@ -29,7 +29,7 @@ impl Bench {
     fn new(tier: Tier) -> Self {
         let mut coordinator = Coordinator::new(CoordinatorId(0), 1, tier.now, 0);
         tier.poll(&mut coordinator);
-        let snapshot = Some(Snapshot { index: 1, bytes: encode(&tier.ledger) });
+        let snapshot = Some(Snapshot { index: 1, bytes: encode(&tier.cluster) });
         let head = Head { index: 1, ..Head::default() };
         coordinator.handle_log(tier.now, Reply::Read { head, snapshot, batches: Vec::new() });
         let mut bench = Self { tier, coordinator, orders: Vec::new(), responses: Vec::new(), log_bytes: 0 };
@@ -75,7 +75,7 @@ impl Bench {
 
     /// These nodes say that they have the latest table.
     fn spread_to(&mut self, switches: &[SwitchId], workers: &[WorkerId]) {
-        let Table { version, digest, .. } = self.coordinator.ledger().unwrap().table;
+        let RoutingTable { version, digest, .. } = self.coordinator.cluster().unwrap().table;
         let asked_at = self.tier.now;
         for &worker in workers {
             let news = News::Worker {
@@ -110,12 +110,12 @@ impl Bench {
 
     fn hear(&mut self, node: NodeId, news: News) {
         let report = Report::Member(self.tier.life(node).incarnation, news);
-        let message = Message::Report(self.tier.ledger.table.identity, report);
+        let message = Message::Report(self.tier.cluster.table.identity, report);
         self.coordinator.handle_message(self.tier.now, node, message);
     }
 
     fn version(&self) -> Version {
-        self.coordinator.ledger().unwrap().table.version
+        self.coordinator.cluster().unwrap().table.version
     }
 }
 
@@ -231,7 +231,7 @@ fn a_cancelled_move_is_closed_although_the_leader_does_not_hear_its_source() {
     let mut bench = Bench::new(tier);
     bench.ask(api::Request::Cancel { key: None });
     let until = bench.tier.now + ms(300_000);
-    while bench.tier.now < until && !bench.coordinator.ledger().unwrap().moves.is_empty() {
+    while bench.tier.now < until && !bench.coordinator.cluster().unwrap().moves.is_empty() {
         bench.commit();
         for (to, order) in std::mem::take(&mut bench.orders) {
             if let Order::PassOn(asked, of) = order {

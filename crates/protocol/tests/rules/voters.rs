@@ -35,5 +35,5 @@ fn a_proposal_that_is_displaced_must_expire_like_any_set() {
     for switch in &SWITCHES[..2] {
         tier.log(Record::VotersProposed { switches: [*switch].into() });
     }
-    assert!(tier.ledger.voter_sets().any(|set| set.switches == [SWITCHES[0]].into()));
+    assert!(tier.cluster.voter_sets().any(|set| set.switches == [SWITCHES[0]].into()));
 }

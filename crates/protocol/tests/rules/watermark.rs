@@ -72,7 +72,7 @@ fn idle_once(workers: &mut Workers, whom: &[WorkerId], round_trip: Duration) {
     workers.wait(ms(200));
     [A, B].into_iter().for_each(|who| _ = workers.renew(who));
     let (now, listed) =
-        (workers.tier.now, Vec::from_iter(workers.tier.ledger.table.switches().map(|it| it.0)));
+        (workers.tier.now, Vec::from_iter(workers.tier.cluster.table.switches().map(|it| it.0)));
     for switch in listed {
         let (asked_at, mut answer) = (Time::ZERO + (now - Time::ZERO - round_trip), Vec::new());
         Header::Lease { asked_at }.write_with(&Renewal { clock: now, ..Renewal::default() }, &mut answer);
@@ -107,7 +107,7 @@ fn with_a_flow() -> (Workers, Origin) {
 #[test]
 fn a_leader_that_lists_a_switch_does_not_speak_for_a_roster_that_lacks_it() {
     let (mut workers, _) = with_a_flow();
-    let mut table = workers.tier.ledger.table.clone();
+    let mut table = workers.tier.cluster.table.clone();
     table.apply(&Change::Forgot { switch: SWITCHES[0] });
     let (now, mut answer) = (workers.tier.now, Vec::new());
     let renewal = Renewal { clock: now, roster: Some(Roster::of(&table)), ..Renewal::default() };
@@ -184,7 +184,7 @@ fn so_is_one_that_comes_then_however_young_it_is() {
     assert!(!workers.processes(A, origin, label(SLOT, 1)));
 }
 
-/// B has heard nothing of what became of the switch. A learns of it before the offer, or after the install.
+/// B has heard nothing of what became of the switch. A learns of it before the offer, or after the pre-copy.
 #[test]
 fn a_packet_that_has_outlived_its_switch_opens_no_flow_at_its_slots_next_owner() {
     for (is_forgotten, is_installed) in [(false, false), (true, false), (false, true), (true, true)] {
@@ -326,5 +326,5 @@ fn an_offer_has_its_sources_roster() {
     let mut workers = Workers::new("");
     let offer = workers.offer().transfers;
     let Transfer::Offer { roster, .. } = &offer[0] else { panic!("{offer:?}") };
-    assert_eq!(*roster, Roster::of(&workers.tier.ledger.table));
+    assert_eq!(*roster, Roster::of(&workers.tier.cluster.table));
 }

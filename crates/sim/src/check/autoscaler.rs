@@ -7,15 +7,15 @@ use super::{Checker, Promise};
 
 impl Checker {
     pub(super) fn judge_autoscaler(&mut self, record: &Record) {
-        let (ledger, running) = (&self.ledger, self.ledger.running().map(|operation| &operation.goal));
+        let (cluster, running) = (&self.cluster, self.cluster.running().map(|operation| &operation.goal));
         let wrong = match *record {
-            Record::Began { goal: Goal::Autoscale { .. }, instances, .. } => match &ledger.wanted {
-                _ if ledger.config().autoscale.is_none() => "is off",
-                _ if running.is_some_and(|goal| !goal.is_autoscale()) || ledger.is_cancelled() => {
+            Record::Began { goal: Goal::Autoscale { .. }, instances, .. } => match &cluster.wanted {
+                _ if cluster.config().autoscale.is_none() => "is off",
+                _ if running.is_some_and(|goal| !goal.is_autoscale()) || cluster.is_cancelled() => {
                     "replaces an operator's operation"
                 }
                 Some(wanted)
-                    if wanted.by_operator && !(ledger.serving()..=wanted.instances).contains(&instances) =>
+                    if wanted.by_operator && !(cluster.serving()..=wanted.instances).contains(&instances) =>
                 {
                     "undoes an operator's command"
                 }
@@ -23,7 +23,7 @@ impl Checker {
             },
             Record::Planned(ref of)
                 if running.is_some_and(Goal::is_autoscale)
-                    && ledger.cordoned.contains_key(&of.destination.worker.instance()) =>
+                    && cluster.cordoned.contains_key(&of.destination.worker.instance()) =>
             {
                 "fills an instance that was drained"
             }

@@ -9,12 +9,12 @@ use crate::world::node::Node;
 
 impl Checker {
     pub(super) fn judge_departure(&mut self, record: &Record) {
-        let ledger = &self.ledger;
+        let cluster = &self.cluster;
         let (owner, wrong) = match *record {
-            Record::Planned(ref of) if ledger.leaving.contains(&of.destination) => {
+            Record::Planned(ref of) if cluster.leaving.contains(&of.destination) => {
                 (of.destination, "is a destination")
             }
-            Record::Left { owner } if ledger.holdings.contains_key(&owner) => (owner, "still has slots"),
+            Record::Left { owner } if cluster.holdings.contains_key(&owner) => (owner, "still has slots"),
             _ => return,
         };
         self.fail(Promise::Steps, format!("{} is leaving, and {wrong}", Life(owner)));
@@ -22,10 +22,10 @@ impl Checker {
 
     /// A worker's process ends of its own accord. It may own only what it inherited and never heard of.
     pub fn exits(&mut self, node: &Node) {
-        if let Some(me) = self.life_of(node).filter(|&me| self.ledger.is_member(me)) {
+        if let Some(me) = self.life_of(node).filter(|&me| self.cluster.is_member(me)) {
             let moved_here =
                 |placement: &Placement| placement.owner == me && placement.epoch > placement.lineage;
-            if self.ledger.table.slots.iter().any(moved_here)
+            if self.cluster.table.slots.iter().any(moved_here)
                 || node.counters().get("packets_total") > 0 && !self.troubles.on_data_path
             {
                 self.fail(Promise::NothingLost, format!("{} exits while the table lists it", Life(me)));

@@ -2,7 +2,7 @@
 //!
 //! The steps of a lost history are judged only until the next begins, since the numbers in them then come again.
 
-use ferry_protocol::Ledger;
+use ferry_protocol::ClusterState;
 use ferry_wire::{Identity, Owner, Time};
 
 use super::owners::Owners;
@@ -13,7 +13,7 @@ use crate::world::node::Node;
 
 #[derive(Default)]
 pub struct Histories {
-    /// Oldest first. The last is the ledger's.
+    /// Oldest first. The last is the cluster state's.
     all: Vec<Identity>,
     /// How many of them have lost their log.
     pub lost: usize,
@@ -34,32 +34,32 @@ impl Checker {
         self.allow_for_no_leader(nodes);
     }
 
-    pub fn history_begins(&mut self, ledger: Ledger, nodes: &[Node]) {
+    pub fn history_begins(&mut self, cluster: ClusterState, nodes: &[Node]) {
         if let Some(last) = self.histories.all.last() {
-            let is_restored = ledger.table.identity.history != ledger.table.identity.tier;
+            let is_restored = cluster.table.identity.history != cluster.table.identity.tier;
             if !is_restored {
                 self.branches.reach(Branch::FoundedOverLostTier);
-            } else if last.tier == ledger.table.identity.tier {
+            } else if last.tier == cluster.table.identity.tier {
                 self.branches.reach(Branch::Restored);
             }
             self.allow_for_a_bad_start(nodes);
         }
-        self.histories.all.push(ledger.table.identity);
-        (self.owners, self.ledger) = (Owners::new(ledger.table.config.slots), ledger);
+        self.histories.all.push(cluster.table.identity);
+        (self.owners, self.cluster) = (Owners::new(cluster.table.config.slots), cluster);
         self.follow_config();
     }
 
     pub(super) fn slots_are_dealt(&mut self) {
-        self.histories.serving = Some(self.ledger.table.identity);
+        self.histories.serving = Some(self.cluster.table.identity);
     }
 
-    /// Who a worker is to the ledger. None if it has no life, or has it in another history.
+    /// Who a worker is to the cluster state. None if it has no life, or has it in another history.
     pub(super) fn life_of(&self, node: &Node) -> Option<Owner> {
         node.owner().filter(|_| self.is_ours(node))
     }
 
     pub fn is_ours(&self, node: &Node) -> bool {
-        node.identity() == Some(self.ledger.table.identity)
+        node.identity() == Some(self.cluster.table.identity)
     }
 
     pub(super) fn look_at_foreign(&mut self, now: Time, node: &Node) {

@@ -1,6 +1,6 @@
 //! One owner, a move's steps in their order, and holds that end in time.
 //!
-//! A slot has one *rightful* owner, which changes only when the log names an heir or a source releases.
+//! A slot has one *rightful* owner, which changes only when the log names a successor or a source releases.
 //! No other worker may ever be willing to serve it. A worker becomes willing only in a step of its own,
 //! so it is enough to look at each after its steps, and at all when the log takes a right away.
 
@@ -10,7 +10,7 @@ use std::time::Duration;
 use ferry_wire::event::Event;
 use ferry_wire::log::{Abort, Move, Record};
 use ferry_wire::message::{Message, Order, Transfer};
-use ferry_wire::table::Table;
+use ferry_wire::table::RoutingTable;
 use ferry_wire::{Epoch, NodeId, Owner, SlotId, Time};
 
 use super::packets::LONGEST_PAUSE;
@@ -38,7 +38,7 @@ struct Right {
 
 struct Attempt {
     of: Move,
-    hand_over: Option<u32>,
+    final_copy: Option<u32>,
     confirmed: u32,
     granted: bool,
     held_at: Option<Time>,
@@ -75,7 +75,7 @@ impl Checker {
                 usurped = Some((slot, right.owner));
                 continue;
             }
-            self.packets.served(now, self.histories.position(self.ledger.table.identity), slot, me);
+            self.packets.served(now, self.histories.position(self.cluster.table.identity), slot, me);
             self.packets.note_serving(now, slot);
             self.quarantines.served(now, slot, right.awaited.is_some());
             if let (Some(_), Some(proof)) = (right.awaited.take(), proof) {
@@ -95,7 +95,7 @@ impl Checker {
 
     /// A worker has packets to send, or would have.
     pub fn sends(&mut self, node: &Node) {
-        if let Some(me) = self.life_of(node).filter(|&me| self.ledger.is_expired(me)) {
+        if let Some(me) = self.life_of(node).filter(|&me| self.cluster.is_expired(me)) {
             self.fail(Promise::OneOwner, format!("{} serves after its expiry", Life(me)));
         }
     }
@@ -114,11 +114,11 @@ impl Checker {
         match *transfer {
             Transfer::Part { .. } if attempt.granted => self.branches.reach(Branch::CaughtUp),
             Transfer::Part { number: 2.., .. } => self.branches.reach(Branch::InstalledInParts),
-            Transfer::HandOver { number, ref lineages, .. } => {
-                attempt.hand_over = Some(number);
+            Transfer::FinalCopy { number, ref lineages, .. } => {
+                attempt.final_copy = Some(number);
                 // A wrong lineage does harm only if a very late packet meets it, which is too rare to wait for.
                 let logged =
-                    attempt.of.slots.iter().map(|slot| self.ledger.table.slots[slot.index()].lineage);
+                    attempt.of.slots.iter().map(|slot| self.cluster.table.slots[slot.index()].lineage);
                 if !logged.eq(lineages.iter().copied()) {
                     self.fail(
                         Promise::Steps,
@@ -129,7 +129,7 @@ impl Checker {
             }
             Transfer::Confirm { number, .. } => {
                 attempt.confirmed = number;
-                return (attempt.hand_over == Some(number)).then_some((epoch, Cue::Confirming));
+                return (attempt.final_copy == Some(number)).then_some((epoch, Cue::Confirming));
             }
             _ => {}
         }
@@ -144,7 +144,7 @@ impl Checker {
                     self.fail(Promise::OneOwner, format!("{} took a lease of {:?}", Life(me), until - when));
                 }
                 let last = self.owners.leases.insert(me, until);
-                if last.is_some_and(|last| last < when) && self.ledger.is_member(me) {
+                if last.is_some_and(|last| last < when) && self.cluster.is_member(me) {
                     self.branches.reach(Branch::LeaseLapsedUnfenced);
                 }
             }
@@ -175,14 +175,14 @@ impl Checker {
     /// A hold ends by its deadline on its worker's own clock, or as soon as that worker thaws. Only once
     /// the destination has confirmed may the time that it took to send put that off.
     fn judge_hold(&mut self, node: &Node, when: Time, epoch: Epoch) {
-        let Some(&Attempt { held_at: Some(held_at), hand_over, confirmed, .. }) =
+        let Some(&Attempt { held_at: Some(held_at), final_copy, confirmed, .. }) =
             self.owners.moves.get(&epoch)
         else {
             return;
         };
         let sending = self.time_to_send(node.id, epoch, held_at);
         let longest =
-            self.loosest.hold_deadline + if hand_over == Some(confirmed) { sending } else { Duration::ZERO };
+            self.loosest.hold_deadline + if final_copy == Some(confirmed) { sending } else { Duration::ZERO };
         let thawed_at = node.process.as_ref().map_or(Time::ZERO, |process| process.thawed_at);
         // A turn's packets are paid for after its poll, and no timer fires until they have been.
         let turn = (self.last_turn(node.id) * 21 / 20).min(LONGEST_PAUSE.saturating_sub(longest));
@@ -197,7 +197,7 @@ impl Checker {
     fn judge_release(&mut self, by: Owner, epoch: Epoch) {
         let Some(attempt) = self.owners.moves.get_mut(&epoch) else { return };
         attempt.released = true;
-        let Attempt { ref of, granted, hand_over, confirmed, rolled_back, .. } = *attempt;
+        let Attempt { ref of, granted, final_copy, confirmed, rolled_back, .. } = *attempt;
         let mut rightful = by == of.source;
         for slot in &of.slots {
             let right = &mut self.owners.rights[slot.index()];
@@ -211,8 +211,8 @@ impl Checker {
         let wrong = match () {
             () if !rightful => "what was not its own",
             () if !granted => "before the grant",
-            () if hand_over != Some(confirmed) => "before the hand-over was confirmed",
-            () if rolled_back && self.ledger.is_member(by) => "after the rollback",
+            () if final_copy != Some(confirmed) => "before the hand-over was confirmed",
+            () if rolled_back && self.cluster.is_member(by) => "after the rollback",
             () => return,
         };
         self.fail(Promise::Steps, format!("{} released e{epoch} {wrong}", Life(by)));
@@ -221,7 +221,9 @@ impl Checker {
     pub(super) fn judge_step(&mut self, record: &Record) {
         let judged = match *record {
             Record::Planned(ref of) => self.judge_plan(of),
-            Record::Inherited { epoch, heir, ref slots } => self.judge_inheritance(epoch, heir, slots),
+            Record::Inherited { epoch, successor, ref slots } => {
+                self.judge_inheritance(epoch, successor, slots)
+            }
             Record::Granted { epoch } => self.open_attempt(epoch).and_then(|attempt| {
                 attempt.granted = true;
                 require(attempt.confirmed > 0, "the destination has confirmed nothing")
@@ -236,19 +238,19 @@ impl Checker {
     }
 
     fn open_attempt(&mut self, epoch: Epoch) -> Result<&mut Attempt, &'static str> {
-        let open = self.ledger.moves.contains_key(&epoch);
+        let open = self.cluster.moves.contains_key(&epoch);
         self.owners.moves.get_mut(&epoch).filter(|_| open).ok_or("no such move is open")
     }
 
     fn is_moving(&self, slot: &SlotId) -> bool {
-        self.ledger.moves.values().any(|open| open.of.slots.contains(slot))
+        self.cluster.moves.values().any(|open| open.of.slots.contains(slot))
     }
 
     fn judge_plan(&mut self, of: &Move) -> Judged {
         let last = std::mem::replace(&mut self.owners.last_epoch, of.epoch);
         let attempt = Attempt {
             of: of.clone(),
-            hand_over: None,
+            final_copy: None,
             confirmed: 0,
             granted: false,
             held_at: None,
@@ -259,21 +261,21 @@ impl Checker {
         self.owners.moves.insert(of.epoch, attempt);
         require(of.epoch > last, "that epoch is not new")?;
         require(!of.slots.iter().any(|slot| self.is_moving(slot)), "a slot is in another move")?;
-        let owns = |slot: &SlotId| self.ledger.table.slots[slot.index()].owner == of.source;
+        let owns = |slot: &SlotId| self.cluster.table.slots[slot.index()].owner == of.source;
         require(of.slots.iter().all(owns), "a slot is not the source's")
     }
 
-    fn judge_inheritance(&mut self, epoch: Epoch, heir: Owner, slots: &[SlotId]) -> Judged {
+    fn judge_inheritance(&mut self, epoch: Epoch, successor: Owner, slots: &[SlotId]) -> Judged {
         require(!self.owners.moves.contains_key(&epoch), "a move has that epoch")?;
         self.owners.last_epoch = self.owners.last_epoch.max(epoch);
         for slot in slots {
-            let old = self.ledger.table.slots[slot.index()];
+            let old = self.cluster.table.slots[slot.index()];
             require(old.epoch < epoch, "a slot's epoch does not rise")?;
-            require(self.ledger.is_expired(old.owner), "a slot's owner has not expired")?;
+            require(self.cluster.is_expired(old.owner), "a slot's owner has not expired")?;
             require(!self.is_moving(slot), "a slot is in an open move")?;
-            self.owners.rights[slot.index()] = Right { owner: Some(heir), ..Right::default() };
+            self.owners.rights[slot.index()] = Right { owner: Some(successor), ..Right::default() };
         }
-        if epoch != Table::FIRST_EPOCH {
+        if epoch != RoutingTable::FIRST_EPOCH {
             self.branches.reach(Branch::Inherited);
         }
         Ok(())
@@ -284,9 +286,12 @@ impl Checker {
         let (source, destination, slot) = (of.source, of.destination, of.slots[0]);
         for (reached, branch) in [
             (true, Branch::Flipped),
-            (!self.ledger.is_member(source), Branch::FlippedFromFenced),
-            (!self.ledger.is_member(destination), Branch::FlippedToFenced),
-            (self.ledger.table.slots[slot.index()].lineage != Table::FIRST_EPOCH, Branch::InheritanceMoved),
+            (!self.cluster.is_member(source), Branch::FlippedFromFenced),
+            (!self.cluster.is_member(destination), Branch::FlippedToFenced),
+            (
+                self.cluster.table.slots[slot.index()].lineage != RoutingTable::FIRST_EPOCH,
+                Branch::InheritanceMoved,
+            ),
         ] {
             if reached {
                 self.branches.reach(branch);
@@ -300,14 +305,17 @@ impl Checker {
         attempt.rolled_back = true;
         let (of, released, taken_over) = (attempt.of.clone(), attempt.released, attempt.taken_over);
         self.branches.reach(Branch::of_abort(why).ok_or("no fault damages state")?);
-        if !self.ledger.is_member(of.source) && !self.ledger.is_member(of.destination) {
+        if !self.cluster.is_member(of.source) && !self.cluster.is_member(of.destination) {
             self.branches.reach(Branch::BothPartiesFenced);
         }
         if released {
             self.branches.reach(Branch::ReleaseRolledBack);
             of.slots.iter().for_each(|slot| self.owners.rights[slot.index()].owner = None);
-            require(!self.ledger.is_member(of.source), "the source has released, and is not fenced")?;
-            require(!taken_over || self.ledger.is_expired(of.destination), "the destination has taken over")?;
+            require(!self.cluster.is_member(of.source), "the source has released, and is not fenced")?;
+            require(
+                !taken_over || self.cluster.is_expired(of.destination),
+                "the destination has taken over",
+            )?;
         }
         Ok(())
     }

@@ -22,7 +22,7 @@ impl Checker {
         }
     }
 
-    /// Forgets a hold, and says how much longer than the deadline it may have been if it waited only for markers.
+    /// Forgets a hold, and says how much longer than the deadline it may have been if it waited only for barrier pings.
     pub(super) fn time_to_send(&mut self, source: NodeId, epoch: Epoch, held_at: Time) -> Duration {
         let sent_at = self.holds.remove(&(source, epoch)).flatten();
         sent_at.map_or(Duration::ZERO, |sent_at| (sent_at - held_at).min(LONGEST_SENDING))

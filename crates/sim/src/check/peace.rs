@@ -9,22 +9,22 @@ use crate::world::node::{Node, Role};
 
 /// Nothing is under way, everyone agrees with the log, and every slot is served.
 pub fn settled(world: &World) -> Result<(), String> {
-    let ledger = world.ledger();
-    if let Some(operation) = ledger.running() {
+    let cluster = world.cluster();
+    if let Some(operation) = cluster.running() {
         return Err(format!("{:?} still runs", operation.goal));
     }
-    if let Some(epoch) = ledger.moves.keys().next() {
+    if let Some(epoch) = cluster.moves.keys().next() {
         return Err(format!("e{epoch} is still open"));
     }
-    if let Some(&owner) = ledger.fenced.keys().next() {
+    if let Some(&owner) = cluster.fenced.keys().next() {
         return Err(format!("{} has not expired", Life(owner)));
     }
     if let Some(&dead) =
-        ledger.holdings.keys().find(|&&owner| owner != Owner::NOBODY && !ledger.is_member(owner))
+        cluster.holdings.keys().find(|&&owner| owner != Owner::NOBODY && !cluster.is_member(owner))
     {
         return Err(format!("the slots of {} have no heir", Life(dead)));
     }
-    super::voters::are_settled(ledger, &world.nodes)?;
+    super::voters::are_settled(cluster, &world.nodes)?;
     world
         .nodes
         .iter()
@@ -32,20 +32,20 @@ pub fn settled(world: &World) -> Result<(), String> {
 }
 
 fn agrees(world: &World, node: &Node) -> Result<(), String> {
-    let table = &world.ledger().table;
+    let table = &world.cluster().table;
     let listed = table.members.get(&node.id).map(|member| member.incarnation);
     let Some(process) = &node.process else {
         let unfenced = listed.is_some() && matches!(node.id, NodeId::Worker(_));
         return if unfenced { Err("is dead, and not fenced".into()) } else { Ok(()) };
     };
     if let Role::Coordinator(coordinator) = &process.role {
-        let same = |ledger: &ferry_protocol::Ledger| {
-            ledger.table.identity == table.identity
-                && (&ledger.table.members, &ledger.table.slots) == (&table.members, &table.slots)
+        let same = |cluster: &ferry_protocol::ClusterState| {
+            cluster.table.identity == table.identity
+                && (&cluster.table.members, &cluster.table.slots) == (&table.members, &table.slots)
         };
         return coordinator
-            .ledger()
-            .filter(|ledger| same(ledger))
+            .cluster()
+            .filter(|cluster| same(cluster))
             .map(drop)
             .ok_or("has another table".into());
     }

@@ -7,16 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_protocol::SCOUT_PORT;
+use ferry_protocol::LIVENESS_PROBE_PORT;
+use ferry_wire::barrier_ping::BarrierPing;
 use ferry_wire::config::MIN_HOLD_DEADLINE;
-use ferry_wire::marker::Marker;
 use ferry_wire::message::Transfer;
 use ferry_wire::{Epoch, Owner, SlotId, Time};
 
 use super::Checker;
 use crate::ms;
 
-/// Half a second, and the time between repeats of a marker, by a slow clock.
+/// Half a second, and the time between repeats of a barrier ping, by a slow clock.
 const LONGEST_WAIT: Duration = ms(550);
 /// For a next hop that has answered both echoes of a call from the move's destination, sent since the wait began.
 const LONGEST_STALL: Duration = ms(6000);
@@ -43,7 +43,7 @@ impl Stragglers {
         self.note_late(via, until + LONGEST_REPEAT);
     }
 
-    pub fn note_marker(&mut self, via: SocketAddr, sent: Time, arrives: Time) {
+    pub fn note_barrier_ping(&mut self, via: SocketAddr, sent: Time, arrives: Time) {
         if arrives - sent >= MIN_HOLD_DEADLINE {
             self.note_late(via, arrives);
         }
@@ -59,11 +59,11 @@ impl Checker {
     pub fn note_answer(
         &mut self,
         now: Time,
-        Marker { from, via, port, .. }: Marker,
+        BarrierPing { from, via, port, .. }: BarrierPing,
         sent: Time,
         overrun: impl Fn(Duration) -> Duration,
     ) {
-        if usize::from(port) != SCOUT_PORT
+        if usize::from(port) != LIVENESS_PROBE_PORT
             || self.stragglers.called_at.insert((via, from), sent) != Some(sent)
         {
             return;
@@ -105,11 +105,17 @@ impl Checker {
     }
 
     /// For how much of its time in the tier, since it was accepted, a packet of this slot had to wait for this next hop.
-    pub(super) fn kept_back_for(&self, via: SocketAddr, slot: SlotId, accepted: Time, now: Time) -> Duration {
+    pub(super) fn held_for_order_for(
+        &self,
+        via: SocketAddr,
+        slot: SlotId,
+        accepted: Time,
+        now: Time,
+    ) -> Duration {
         let Stragglers { waits, late_until, .. } = &self.stragglers;
         let late_until = late_until.get(&via).map_or(Time::ZERO, |&until| until.min(now));
         // Answers to a source that is fenced are lost for good.
-        let has_died = |source| !self.ledger.is_member(source) && !self.stragglers.left.contains(&source);
+        let has_died = |source| !self.cluster.is_member(source) && !self.stragglers.left.contains(&source);
         let is_fenced = |epoch| self.move_of(epoch).is_some_and(|of| has_died(of.source));
         let is_unheard = |epoch| self.stragglers.prolonged.contains(&(via, epoch)) && is_fenced(epoch);
         let end = |epoch| if is_unheard(epoch) { now } else { late_until };

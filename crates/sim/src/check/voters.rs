@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ferry_protocol::Ledger;
+use ferry_protocol::ClusterState;
 use ferry_wire::log::Record;
 use ferry_wire::{NodeId, SwitchId, Time};
 
@@ -50,15 +50,15 @@ impl Checker {
     /// A switch's process ends of its own accord. That excuses nothing, unless its time had run out.
     pub fn switch_exits(&mut self, now: Time, id: SwitchId, nodes: &[Node]) {
         let node = nodes.iter().find(|node| node.id == NodeId::Switch(id)).expect("it is of the tier");
-        let patience = by_any_clock(DRAIN.timeout + self.setup.config.timing.lease * 5);
-        if self.packets.draining(id).is_some_and(|draining| now - draining.since >= patience) {
+        let timeout = by_any_clock(DRAIN.timeout + self.setup.config.timing.lease * 5);
+        if self.packets.draining(id).is_some_and(|draining| now - draining.since >= timeout) {
             self.branches.reach(Branch::SwitchGaveUp);
             if !self.troubles.on_data_path {
                 self.packets.owe_all(id);
             }
             self.fault(
                 now,
-                &Fault { victims: vec![node.id.into()], harm: Harm::Crash, lasts: patience },
+                &Fault { victims: vec![node.id.into()], harm: Harm::Crash, lasts: timeout },
                 nodes,
             );
         } else {
@@ -80,9 +80,9 @@ impl Checker {
     }
 
     pub(super) fn note_voters(&mut self, record: &Record) {
-        let changing = self.ledger.voter_sets().count() > 1;
+        let changing = self.cluster.voter_sets().count() > 1;
         match record {
-            Record::VotersProposed { .. } if self.ledger.table.next_voters.is_some() => {
+            Record::VotersProposed { .. } if self.cluster.table.next_voters.is_some() => {
                 self.branches.reach(Branch::ProposalReplaced)
             }
             Record::Expired { .. } if changing => self.branches.reach(Branch::ExpiredAmidChangeOfVoters),
@@ -93,13 +93,13 @@ impl Checker {
 }
 
 /// In a tier at peace, every switch that runs votes, and none that has left.
-pub fn are_settled(ledger: &Ledger, nodes: &[Node]) -> Result<(), String> {
-    let voters = &ledger.table.voters.switches;
+pub fn are_settled(cluster: &ClusterState, nodes: &[Node]) -> Result<(), String> {
+    let voters = &cluster.table.voters.switches;
     let runs = |id| nodes.iter().any(|node| node.id == NodeId::Switch(id) && node.process.is_some());
-    let listed: BTreeSet<_> = ledger.table.switches().map(|(id, _)| id).collect();
+    let listed: BTreeSet<_> = cluster.table.switches().map(|(id, _)| id).collect();
     let all_run = listed.iter().all(|&id| runs(id));
-    if all_run && (ledger.voter_sets().count() > 1 || *voters != listed) {
-        return Err(format!("{listed:?} run, and {:?} vote", Vec::from_iter(ledger.voter_sets())));
+    if all_run && (cluster.voter_sets().count() > 1 || *voters != listed) {
+        return Err(format!("{listed:?} run, and {:?} vote", Vec::from_iter(cluster.voter_sets())));
     }
     Ok(())
 }

@@ -14,18 +14,18 @@ pub enum Flaw {
     InheritDuringMove,
 
     // The source.
-    HandOverUngranted,
-    HandOverUnheld,
-    HandOverUnflushed,
-    HandOverWithoutChanges,
-    HandOverWithoutCursors,
+    FinalCopyUngranted,
+    FinalCopyUnheld,
+    FinalCopyUnflushed,
+    FinalCopyWithoutChanges,
+    FinalCopyWithoutCursors,
     ReleaseUnconfirmed,
     ResumeAfterRelease,
     AnswerWithoutAborting,
     SourceRulesNothingOut,
 
     // The destination.
-    ServeOnHandOver,
+    ServeOnFinalCopy,
     TakeAnyPacketAsProof,
     TakeAnyRelease,
     IgnoreFlipAsProof,
@@ -33,7 +33,7 @@ pub enum Flaw {
     DropCopyAheadOfTable,
     AnswerButKeepCopy,
     DestinationRulesNothingOut,
-    /// Its table may have missed an heir.
+    /// Its table may have missed a successor.
     LineageFromOwnTable,
 
     // Any worker.
@@ -49,5 +49,5 @@ pub enum Flaw {
     NumberOnInNewLineage,
     RenumberOnFlip,
     PassNothingOn,
-    TellNoHeir,
+    TellNoSuccessor,
 }

@@ -18,7 +18,7 @@ pub fn heals(protocol: &Protocol, world: &World) -> bool {
 
     let table = world.log.placement;
     for name in NAMES {
-        for input in [Input::Table(table.epoch), Input::Flush] {
+        for input in [Input::RoutingTable(table.epoch), Input::Flush] {
             tell(protocol, &mut world, name, input);
         }
     }
@@ -43,8 +43,8 @@ pub fn heals_behind_a_cut(protocol: &Protocol, world: &World) -> bool {
     }
     recover(protocol, &mut world);
     let table = world.log.placement;
-    if table.epoch == table.lineage && !protocol.has(Flaw::TellNoHeir) {
-        tell(protocol, &mut world, table.owner, Input::Table(table.epoch));
+    if table.epoch == table.lineage && !protocol.has(Flaw::TellNoSuccessor) {
+        tell(protocol, &mut world, table.owner, Input::RoutingTable(table.epoch));
     }
     world.log.open_move().is_none() && (table == before || world.worker(table.owner).serves())
 }
@@ -81,7 +81,7 @@ fn recovery(protocol: &Protocol, world: &World) -> Option<Record> {
 
 fn drains(protocol: &Protocol, world: &mut World, switch: usize) -> bool {
     let table = world.log.placement;
-    for input in [SwitchInput::Table(table.epoch), SwitchInput::Ingress] {
+    for input in [SwitchInput::RoutingTable(table.epoch), SwitchInput::Ingress] {
         world.apply(protocol, Action::Switch(switch as u8, input));
     }
     let store = world.switches[switch].store.clone();

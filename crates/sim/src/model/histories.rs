@@ -50,7 +50,7 @@ pub struct World {
 struct History {
     /// The position of the history that founded its tier.
     tier: usize,
-    starts_as_heir: bool,
+    starts_as_successor: bool,
     dealt: bool,
     /// What is left of its owner's lease.
     lease: u8,
@@ -192,7 +192,7 @@ impl Histories {
         let has_waited = world.wait == 0 || self.has(Flaw::DealAtOnce);
         require(world.has_log && has_waited && !self.is_waiting(world))?;
         let (last, earlier) = world.histories.split_last_mut()?;
-        world.remapped |= !last.starts_as_heir && earlier.iter().any(|history| history.dealt);
+        world.remapped |= !last.starts_as_successor && earlier.iter().any(|history| history.dealt);
         last.dealt = true;
         Some(())
     }
@@ -215,9 +215,9 @@ impl World {
         self.histories.len() - 1
     }
 
-    fn begin(&mut self, tier: usize, starts_as_heir: bool) -> Option<()> {
+    fn begin(&mut self, tier: usize, starts_as_successor: bool) -> Option<()> {
         require(!self.has_log && self.histories.len() < HISTORIES)?;
-        self.histories.push(History { tier, starts_as_heir, ..History::default() });
+        self.histories.push(History { tier, starts_as_successor, ..History::default() });
         (self.has_log, self.wait) = (true, LEASE_TICKS);
         self.switches.iter_mut().for_each(|switch| (switch.awaited, switch.in_reach) = (false, false));
         Some(())

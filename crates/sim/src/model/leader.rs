@@ -43,7 +43,7 @@ pub fn decisions(protocol: &Protocol, view: &Log, network: &Network, mut decide:
     let (owner, epoch, open) = (view.placement.owner, view.last_epoch + 1, view.open_move());
     let gone = view.expired(owner) || view.fenced(owner) && protocol.has(Flaw::InheritBeforeExpiry);
     if gone && (open.is_none() || protocol.has(Flaw::InheritDuringMove)) {
-        candidates().for_each(|heir| decide(Record::Inherited(epoch, heir)));
+        candidates().for_each(|successor| decide(Record::Inherited(epoch, successor)));
     }
     if let Some(open) = open {
         oversee(protocol, view, network, open, decide);
@@ -55,7 +55,7 @@ pub fn decisions(protocol: &Protocol, view: &Log, network: &Network, mut decide:
 fn oversee(protocol: &Protocol, view: &Log, network: &Network, of: Move, mut decide: impl FnMut(Record)) {
     let Move { epoch, source, destination, .. } = of;
     let says = |from: Name, progress| network.has(Message::News { epoch, from, progress });
-    if !of.granted && says(source, Progress::Installed) {
+    if !of.granted && says(source, Progress::PreCopied) {
         decide(Record::Granted(epoch));
     }
 

@@ -28,7 +28,7 @@ use stateright::{Model, Property};
 pub use self::flaw::Flaw;
 pub use self::world::{Action, World};
 
-/// Epoch 1 is the slot's first owner's. Each move and each heir takes the next.
+/// Epoch 1 is the slot's first owner's. Each move and each successor takes the next.
 type Epoch = u8;
 /// One more than the highest epoch that the arrays have room for.
 const EPOCHS: usize = 8;
@@ -62,7 +62,7 @@ pub struct Protocol {
     pub workers: usize,
     /// Attempts, whether they flip or roll back. With `fences`, at most five.
     pub moves: u8,
-    /// Fewer than `workers`, so that there is always an heir.
+    /// Fewer than `workers`, so that there is always a successor.
     pub fences: u8,
     /// With none, a record is decided and written in one step.
     pub elections: u8,

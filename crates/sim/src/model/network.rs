@@ -17,19 +17,19 @@ pub enum Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Transfer {
     /// The offer and all the parts.
-    Install {
+    PreCopy {
         source: Name,
         flows: Flows,
     },
-    ConfirmInstall,
-    HandOver(HandOver),
-    ConfirmHandOver,
+    ConfirmPreCopy,
+    FinalCopy(FinalCopy),
+    ConfirmFinalCopy,
     Release,
     Abort,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct HandOver {
+pub struct FinalCopy {
     pub changes: Flows,
     pub cursors: [Cursor; SWITCHES],
     pub lineage: Epoch,
@@ -43,7 +43,7 @@ pub struct Cursor {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Progress {
-    Installed,
+    PreCopied,
     Released,
     Aborted,
 }

@@ -111,7 +111,7 @@ pub fn situation(name: &'static str) -> Property<Protocol> {
         "a hand-over carries a change" => |_, world| {
             world.network.messages().any(|message| {
                 let Message::Transfer { transfer, .. } = message else { return false };
-                matches!(transfer, Transfer::HandOver(hand_over) if hand_over.changes != 0)
+                matches!(transfer, Transfer::FinalCopy(final_copy) if final_copy.changes != 0)
             })
         },
         "a whole copy outlives its rollback" => {
@@ -180,7 +180,8 @@ fn route(of: Move) -> (Name, Name) {
 }
 
 fn awaits_proof(world: &World, of: Move) -> bool {
-    world.worker(of.destination).receiving[usize::from(of.epoch)].is_some_and(|copy| copy.hand_over.is_some())
+    world.worker(of.destination).receiving[usize::from(of.epoch)]
+        .is_some_and(|copy| copy.final_copy.is_some())
 }
 
 /// The packets on their way to a worker that serves the slot.

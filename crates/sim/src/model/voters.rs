@@ -53,7 +53,7 @@ pub struct Changes {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct World {
-    tables: [Table; VERSIONS],
+    tables: [RoutingTable; VERSIONS],
     version: usize,
     /// Those that have yet to be proposed have no members.
     sets: [Set; SETS],
@@ -63,7 +63,7 @@ pub struct World {
 
 /// Sets are named by their positions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Table {
+struct RoutingTable {
     voters: usize,
     next: Option<usize>,
     fenced: bool,
@@ -111,7 +111,7 @@ pub enum Action {
     JoinAgain(usize),
 }
 
-impl Table {
+impl RoutingTable {
     fn has(&self, set: usize) -> bool {
         self.voters == set || self.next == Some(set)
     }
@@ -128,21 +128,21 @@ impl Set {
 }
 
 impl World {
-    fn log(&self) -> Table {
+    fn log(&self) -> RoutingTable {
         self.tables[self.version]
     }
 
-    fn write(&mut self, table: Table) {
+    fn write(&mut self, table: RoutingTable) {
         self.version += 1;
         self.tables[self.version] = table;
     }
 
-    fn those(&self, test: impl Fn(&Switch, Table) -> bool) -> Switches {
+    fn those(&self, test: impl Fn(&Switch, RoutingTable) -> bool) -> Switches {
         let passes = |&at: &usize| test(&self.switches[at], self.tables[self.switches[at].version]);
         (0..SWITCHES).filter(passes).fold(0, |bits, at| bits | 1 << at)
     }
 
-    fn is_voter(&self, switch: usize, table: Table) -> bool {
+    fn is_voter(&self, switch: usize, table: RoutingTable) -> bool {
         (0..SETS).any(|set| table.has(set) && self.sets[set].members >> switch & 1 == 1)
     }
 
@@ -183,7 +183,7 @@ impl Changes {
         let log = world.log();
         match action {
             Action::Tick => world.tick(),
-            Action::Fence => (!log.fenced).then(|| world.write(Table { fenced: true, ..log }))?,
+            Action::Fence => (!log.fenced).then(|| world.write(RoutingTable { fenced: true, ..log }))?,
             Action::Expire => world.expired |= log.fenced && self.has_waited(world),
             Action::Propose(members) => self.propose(world, members)?,
             Action::Adopt => {
@@ -192,7 +192,7 @@ impl Changes {
                 let anyway =
                     self.has(Flaw::AdoptUnheard) || has_it && self.has(Flaw::AdoptOnSwitchThatIsDone);
                 (anyway || world.is_at_work(next))
-                    .then(|| world.write(Table { voters: next, next: None, ..log }))?
+                    .then(|| world.write(RoutingTable { voters: next, next: None, ..log }))?
             }
             Action::SeeSetBlocked(set) => {
                 let stopped =
@@ -253,8 +253,8 @@ impl Changes {
             world.sets[displaced].end = Wait::Over;
         }
         world.write(match self.has(Flaw::ReplaceAtOnce) {
-            true => Table { voters: set, ..log },
-            false => Table { next: Some(set), ..log },
+            true => RoutingTable { voters: set, ..log },
+            false => RoutingTable { next: Some(set), ..log },
         });
         Some(())
     }

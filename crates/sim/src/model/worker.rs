@@ -5,7 +5,7 @@
 use std::cmp::Ordering;
 
 use super::log::Move;
-use super::network::{Cursor, Flows, HandOver, Message, Network, Packet, Progress, Transfer};
+use super::network::{Cursor, FinalCopy, Flows, Message, Network, Packet, Progress, Transfer};
 use super::promises::Witness;
 use super::{EPOCHS, Epoch, Flaw, Name, Placement, Protocol, SWITCHES};
 
@@ -39,8 +39,8 @@ pub struct Sending {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Stage {
-    Installing,
-    Installed,
+    PreCopying,
+    PreCopied,
     HandedOver,
 }
 
@@ -48,17 +48,17 @@ enum Stage {
 pub struct Receiving {
     source: Name,
     flows: Flows,
-    pub hand_over: Option<HandOver>,
+    pub final_copy: Option<FinalCopy>,
 }
 
 /// What a worker is told, or finds that it is time for.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Input {
-    Install(Move),
+    PreCopy(Move),
     Grant(Epoch),
     Ask(Move),
     /// The table in which the slot has this epoch.
-    Table(Epoch),
+    RoutingTable(Epoch),
     /// The move is closed, in a table that this worker has.
     Closed(Epoch),
     Transfer(Epoch, Transfer),
@@ -94,10 +94,10 @@ pub struct Turn<'a> {
 impl Turn<'_> {
     pub fn handle(&mut self, input: Input) {
         match input {
-            Input::Install(of) => self.begin(of),
-            Input::Grant(epoch) => self.hand_over(epoch),
+            Input::PreCopy(of) => self.begin(of),
+            Input::Grant(epoch) => self.final_copy(epoch),
             Input::Ask(of) => self.answer(of),
-            Input::Table(epoch) => self.follow(epoch),
+            Input::RoutingTable(epoch) => self.follow(epoch),
             Input::Closed(epoch) => {
                 if !self.protocol.has(Flaw::DropCopyAheadOfTable) {
                     self.follow(epoch);
@@ -118,10 +118,10 @@ impl Turn<'_> {
 
     fn handle_transfer(&mut self, epoch: Epoch, transfer: Transfer) {
         match transfer {
-            Transfer::Install { source, flows } => self.accept(epoch, source, flows),
-            Transfer::ConfirmInstall => self.report_install(epoch),
-            Transfer::HandOver(hand_over) => self.complete_copy(epoch, hand_over),
-            Transfer::ConfirmHandOver => self.release(epoch),
+            Transfer::PreCopy { source, flows } => self.accept(epoch, source, flows),
+            Transfer::ConfirmPreCopy => self.report_pre_copy(epoch),
+            Transfer::FinalCopy(final_copy) => self.complete_copy(epoch, final_copy),
+            Transfer::ConfirmFinalCopy => self.release(epoch),
             Transfer::Release if self.protocol.has(Flaw::TakeAnyRelease) => self.take_over_any(),
             Transfer::Release => self.take_over(epoch),
             Transfer::Abort => self.forget(epoch),
@@ -202,8 +202,8 @@ impl Turn<'_> {
             }
             return;
         };
-        self.worker.sending = Some(Sending { epoch, destination, stage: Stage::Installing, exported: flows });
-        self.tell(destination, epoch, Transfer::Install { source, flows });
+        self.worker.sending = Some(Sending { epoch, destination, stage: Stage::PreCopying, exported: flows });
+        self.tell(destination, epoch, Transfer::PreCopy { source, flows });
     }
 
     /// Takes the move from one stage to the next, if it is at the first.
@@ -213,29 +213,29 @@ impl Turn<'_> {
         Some(*sending)
     }
 
-    fn report_install(&mut self, epoch: Epoch) {
-        if self.advance(epoch, Stage::Installing, Stage::Installed).is_some() {
-            self.tell_leader(epoch, Progress::Installed);
-            if self.protocol.has(Flaw::HandOverUngranted) {
-                self.hand_over(epoch);
+    fn report_pre_copy(&mut self, epoch: Epoch) {
+        if self.advance(epoch, Stage::PreCopying, Stage::PreCopied).is_some() {
+            self.tell_leader(epoch, Progress::PreCopied);
+            if self.protocol.has(Flaw::FinalCopyUngranted) {
+                self.final_copy(epoch);
             }
         }
     }
 
-    fn hand_over(&mut self, epoch: Epoch) {
-        let Some(sending) = self.advance(epoch, Stage::Installed, Stage::HandedOver) else { return };
+    fn final_copy(&mut self, epoch: Epoch) {
+        let Some(sending) = self.advance(epoch, Stage::PreCopied, Stage::HandedOver) else { return };
         let has = |flaw| self.protocol.has(flaw);
         let Some(owned) = &mut self.worker.owned else { return };
-        owned.held = !has(Flaw::HandOverUnheld);
-        let hand_over = HandOver {
-            changes: if has(Flaw::HandOverWithoutChanges) { 0 } else { owned.flows & !sending.exported },
-            cursors: if has(Flaw::HandOverWithoutCursors) { Default::default() } else { owned.cursors },
+        owned.held = !has(Flaw::FinalCopyUnheld);
+        let final_copy = FinalCopy {
+            changes: if has(Flaw::FinalCopyWithoutChanges) { 0 } else { owned.flows & !sending.exported },
+            cursors: if has(Flaw::FinalCopyWithoutCursors) { Default::default() } else { owned.cursors },
             lineage: self.worker.placement.lineage,
         };
-        if !has(Flaw::HandOverUnflushed) {
+        if !has(Flaw::FinalCopyUnflushed) {
             self.flush();
         }
-        self.tell(sending.destination, epoch, Transfer::HandOver(hand_over));
+        self.tell(sending.destination, epoch, Transfer::FinalCopy(final_copy));
         if self.protocol.has(Flaw::ReleaseUnconfirmed) {
             self.release(epoch);
         }
@@ -266,17 +266,17 @@ impl Turn<'_> {
 impl Turn<'_> {
     fn accept(&mut self, epoch: Epoch, source: Name, flows: Flows) {
         if self.worker.receiving[usize::from(epoch)].is_none() && self.admit(epoch, source) {
-            self.worker.receiving[usize::from(epoch)] = Some(Receiving { source, flows, hand_over: None });
-            self.tell(source, epoch, Transfer::ConfirmInstall);
+            self.worker.receiving[usize::from(epoch)] = Some(Receiving { source, flows, final_copy: None });
+            self.tell(source, epoch, Transfer::ConfirmPreCopy);
         }
     }
 
-    fn complete_copy(&mut self, epoch: Epoch, hand_over: HandOver) {
+    fn complete_copy(&mut self, epoch: Epoch, final_copy: FinalCopy) {
         let Some(receiving) = &mut self.worker.receiving[usize::from(epoch)] else { return };
-        receiving.hand_over.get_or_insert(hand_over);
+        receiving.final_copy.get_or_insert(final_copy);
         let source = receiving.source;
-        self.tell(source, epoch, Transfer::ConfirmHandOver);
-        if self.protocol.has(Flaw::ServeOnHandOver) {
+        self.tell(source, epoch, Transfer::ConfirmFinalCopy);
+        if self.protocol.has(Flaw::ServeOnFinalCopy) {
             self.take_over(epoch);
         }
     }
@@ -284,9 +284,9 @@ impl Turn<'_> {
     /// Starts to serve, given proof of the release.
     fn take_over(&mut self, epoch: Epoch) {
         let receiving = self.worker.receiving[usize::from(epoch)];
-        let Some(Receiving { flows, hand_over: Some(hand_over), .. }) = receiving else { return };
+        let Some(Receiving { flows, final_copy: Some(final_copy), .. }) = receiving else { return };
         self.forget(epoch);
-        let HandOver { changes, cursors, mut lineage } = hand_over;
+        let FinalCopy { changes, cursors, mut lineage } = final_copy;
         if self.protocol.has(Flaw::LineageFromOwnTable) {
             lineage = self.worker.placement.lineage;
         }

@@ -33,7 +33,7 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum SwitchInput {
     Ingress,
-    Table(Epoch),
+    RoutingTable(Epoch),
     Ack(u8),
     Restart,
 }
@@ -95,7 +95,7 @@ impl World {
     fn orders(&self, protocol: &Protocol, actions: &mut Vec<Action>) {
         for of in self.log.moves() {
             let mut order = |to, input| actions.push(Action::Worker(to, input));
-            order(of.source, Input::Install(of));
+            order(of.source, Input::PreCopy(of));
             order(of.source, Input::Ask(of));
             if of.granted {
                 order(of.source, Input::Grant(of.epoch));
@@ -124,7 +124,7 @@ impl World {
         let mut step = |input| actions.push(Action::Worker(name, input));
         let worker = self.worker(name);
         for table in self.log.tables().filter(|table| table.epoch != worker.placement.epoch) {
-            step(Input::Table(table.epoch));
+            step(Input::RoutingTable(table.epoch));
         }
         step(Input::Deadline);
         if worker.serves() && self.witness.changes < protocol.changes {
@@ -139,7 +139,7 @@ impl World {
         let mut step = |input| actions.push(Action::Switch(id as u8, input));
         let switch = &self.switches[id];
         for table in self.log.tables().filter(|table| table.epoch > switch.route.epoch) {
-            step(SwitchInput::Table(table.epoch));
+            step(SwitchInput::RoutingTable(table.epoch));
         }
         if switch.accepted < protocol.packets[id] {
             step(SwitchInput::Ingress);
@@ -169,7 +169,7 @@ impl World {
                 let switch = &mut switches[usize::from(id)];
                 match input {
                     SwitchInput::Ingress => switch.accept(network),
-                    SwitchInput::Table(epoch) => {
+                    SwitchInput::RoutingTable(epoch) => {
                         let table = log.tables[usize::from(epoch)].unwrap_or(switch.route);
                         switch.follow(protocol, table, network);
                     }

@@ -1,6 +1,6 @@
 //! The founding of the log, its loss, and the restoring of a backup.
 
-use ferry_protocol::Ledger;
+use ferry_protocol::ClusterState;
 use ferry_wire::api::{OldTier, Request};
 use ferry_wire::log::Predecessor;
 use ferry_wire::{Config, ConfigFile, Identity, NodeId, SwitchId};
@@ -13,7 +13,7 @@ use crate::transcript::Detail;
 
 #[derive(Clone)]
 pub struct Backup {
-    pub ledger: Ledger,
+    pub cluster: ClusterState,
     index: u64,
 }
 
@@ -38,7 +38,7 @@ impl World {
     }
 
     pub fn back_up(&self) -> Backup {
-        Backup { ledger: self.ledger().clone(), index: self.store.head.index }
+        Backup { cluster: self.cluster().clone(), index: self.store.head.index }
     }
 
     /// Every member starts again on an empty disk. What was on its way to them is lost with their connections.
@@ -66,14 +66,14 @@ impl World {
         }
         self.say(Detail::Steps, format_args!("log: restored"));
         let history = match self.setup.defect {
-            Some(Defect::SharedHistory) => !backup.ledger.table.identity.tier,
+            Some(Defect::SharedHistory) => !backup.cluster.table.identity.tier,
             _ => self.dice.any(),
         };
         let since =
             Predecessor { switches: added.iter().map(|&id| (id, None)).collect(), ..Predecessor::default() };
-        let ledger = backup.ledger.clone().restore(history, &since, 0);
-        self.store.fill(&ledger, backup.index + 1);
-        self.checker.history_begins(ledger, &self.nodes);
+        let cluster = backup.cluster.clone().restore(history, &since, 0);
+        self.store.fill(&cluster, backup.index + 1);
+        self.checker.history_begins(cluster, &self.nodes);
     }
 
     /// The switches and workers that are running, each with the history that it has a life in.

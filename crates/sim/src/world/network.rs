@@ -14,7 +14,7 @@ use crate::fault::{Connections, Medium, Site, Storm};
 use crate::{Branch, ms, us};
 
 /// How long a store waits before it answers that it does not know.
-const LOG_PATIENCE: Duration = ms(2000);
+const LOG_TIMEOUT: Duration = ms(2000);
 const IPV4_UDP_AND_SEAL_BYTES: usize = 20 + 8 + 32;
 
 impl World {
@@ -124,13 +124,15 @@ impl World {
                 let at = self.position(to);
                 let node = &mut self.nodes[at];
                 let Some(process) = &mut node.process else { return };
-                let nap = match input {
-                    Input::Datagram { .. } | Input::Edge(..) | Input::Answer(_) => process.machine().nap(),
+                let coalescing_delay = match input {
+                    Input::Datagram { .. } | Input::Edge(..) | Input::Answer(_) => {
+                        process.machine().coalescing_delay()
+                    }
                     _ => Duration::ZERO,
                 };
                 process.queue(input, self.setup.socket_datagrams);
                 if !node.frozen {
-                    let woken = self.now + self.dice.up_to(nap + TURN * 4);
+                    let woken = self.now + self.dice.up_to(coalescing_delay + TURN * 4);
                     node.due = node.due.min(woken.max(process.busy_until));
                 }
             }
@@ -185,7 +187,7 @@ impl World {
     }
 
     pub(super) fn give_up(&mut self, coordinator: NodeId, ticket: u64) {
-        let at = self.now + self.dice.spread(ms(1), LOG_PATIENCE);
+        let at = self.now + self.dice.spread(ms(1), LOG_TIMEOUT);
         self.stragglers_until = self.stragglers_until.max(at);
         self.schedule(at, Happening::Arrive(coordinator, Input::Log(ticket, Reply::Unknown.into())));
     }

@@ -34,7 +34,7 @@ fn a_leader_that_wakes_rejects_no_change_for_old_reasons() {
 #[test]
 fn a_configuration_that_is_sent_again_does_not_undo_a_later_one() {
     let mut script = Script::new();
-    let old = Box::new(script.world.ledger().config().clone());
+    let old = Box::new(script.world.cluster().config().clone());
     let mut new = old.clone();
     new.limits.max_flows_per_instance += 1;
     let change =
@@ -44,7 +44,7 @@ fn a_configuration_that_is_sent_again_does_not_undo_a_later_one() {
     let token = script.world.request(script.world.leader(), change);
     script.wait(s(1));
     assert_eq!(script.world.responses[&token], Response::Config(new));
-    assert_eq!(*script.world.ledger().config(), *old);
+    assert_eq!(*script.world.cluster().config(), *old);
 }
 
 fn key() -> Option<String> {
@@ -57,7 +57,7 @@ fn ask(script: &mut Script, request: &Request) -> Response {
 }
 
 fn configuration(script: &Script, change: fn(&mut Config)) -> Request {
-    let mut config = Box::new(script.world.ledger().config().clone());
+    let mut config = Box::new(script.world.cluster().config().clone());
     change(&mut config);
     Request::Configure { expect: None, config, key: key() }
 }
@@ -69,7 +69,7 @@ fn a_configuration_that_changed_nothing_does_not_undo_a_later_one() {
     let first = ask(&mut script, &same);
     script.configure(|config| config.mtu = 1400).wait(s(1));
     assert_eq!(ask(&mut script, &same), first);
-    assert_eq!(script.world.ledger().config().mtu, 1400);
+    assert_eq!(script.world.cluster().config().mtu, 1400);
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn a_late_copy_of_a_refused_request_is_refused_too() {
     assert!(matches!(refusal, Response::Rejected(_)));
     script.now(&[B], Harm::Freeze, ms(500)).grow().wait(ms(100));
     assert_eq!(ask(&mut script, &cancel), refusal);
-    assert_eq!(script.wait(s(2)).world.ledger().serving(), 2);
+    assert_eq!(script.wait(s(2)).world.cluster().serving(), 2);
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn two_copies_that_meet_at_the_leader_count_once() {
     let other = Request::Begin { goal: Goal::Scale(2), force: true, key: key() };
     // The first request begins a write, and the other two wait for the next together.
     script.request(Request::Status).wait(us(100)).request(refused).request(other).wait(s(1));
-    assert_eq!(script.world.ledger().serving(), 1);
+    assert_eq!(script.world.cluster().serving(), 1);
 }
 
 #[test]
@@ -132,7 +132,7 @@ fn a_key_outlasts_the_leader_and_the_batch_that_had_it() {
     script.now(&COORDINATORS, Harm::Crash, ms(10)).wait(s(2));
     assert!(script.reached(Branch::SnapshotRead));
     assert_eq!(ask(&mut script, &same), first);
-    assert_eq!(script.world.ledger().config().mtu, 1470);
+    assert_eq!(script.world.cluster().config().mtu, 1470);
 }
 
 #[test]

@@ -123,7 +123,7 @@ fn a_backlog_of_twenty_seconds_leaves_no_faster_than_one_of_four() {
 
 /// Two workers are each so busy, and one is killed. Returns the longest delay in the slots that the other already had:
 /// in the second in which it inherits, and in the two after that, when it has the same load and no backlog.
-fn delays_at_an_heir(busy_percent: u64, is_word_lost: bool) -> [Duration; 2] {
+fn delays_at_a_successor(busy_percent: u64, is_word_lost: bool) -> [Duration; 2] {
     // Without the word the delay is longer on rings.
     let rings = is_word_lost.then_some(Rings::PLAIN);
     let mut script =
@@ -153,8 +153,8 @@ fn delays_at_an_heir(busy_percent: u64, is_word_lost: bool) -> [Duration; 2] {
 }
 
 #[test]
-fn what_an_heir_is_owed_delays_none_of_its_own_flows_by_over_50_ms() {
-    let [as_it_inherits, afterwards] = delays_at_an_heir(40, false);
+fn what_a_successor_is_owed_delays_none_of_its_own_flows_by_over_50_ms() {
+    let [as_it_inherits, afterwards] = delays_at_a_successor(40, false);
     assert!(afterwards < ms(25), "it cannot carry the load: {afterwards:?}");
     assert!(as_it_inherits < ms(50), "the heir's own packet waited for {as_it_inherits:?}");
 }
@@ -201,7 +201,8 @@ fn longest_delay(script: &mut Script, slots: &[SlotId], span: Duration) -> Durat
 // Known issue: journal/bug-heir-backlog.md
 #[test]
 #[should_panic(expected = "the heir's own packet waited")]
-fn an_heir_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms() {
-    let as_it_inherits = [35, 40, 45].map(|busy| delays_at_an_heir(busy, true)[0]).into_iter().max().unwrap();
+fn a_successor_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms() {
+    let as_it_inherits =
+        [35, 40, 45].map(|busy| delays_at_a_successor(busy, true)[0]).into_iter().max().unwrap();
     assert!(as_it_inherits < ms(50), "the heir's own packet waited for {as_it_inherits:?}");
 }

@@ -13,7 +13,7 @@ use ipnet::IpNet;
 use crate::script::*;
 
 fn retired(script: &Script) -> Vec<bool> {
-    script.world.ledger().table.config.public.iter().map(|public| public.retired).collect()
+    script.world.cluster().table.config.public.iter().map(|public| public.retired).collect()
 }
 
 fn backends_at(prefix: IpNet) -> EdgePeer {
@@ -57,7 +57,7 @@ fn a_dead_switch_can_be_forgotten_and_a_live_one_cannot() {
 #[test]
 fn backends_that_come_with_a_new_peer_wait_for_every_switch() {
     let mut script = Script::new();
-    let vips = |script: &Script| script.world.ledger().table.config.vips.clone();
+    let vips = |script: &Script| script.world.cluster().table.config.vips.clone();
     let before = vips(&script);
     script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(3)).configure(|config| {
         config.edge.peers.push(backends_at("10.9.0.0/16".parse().unwrap()));
@@ -73,7 +73,7 @@ fn so_do_those_that_come_with_a_new_route_through_an_old_next_hop() {
     let mut setup = Setup::plain(2);
     upkeep::narrow_routes(&mut setup.config);
     let mut script = Script::with(setup);
-    let vips = |script: &Script| script.world.ledger().table.config.vips.clone();
+    let vips = |script: &Script| script.world.cluster().table.config.vips.clone();
     let before = vips(&script);
     script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(3)).configure(upkeep::move_backends);
     assert_eq!(vips(script.wait(s(2))), before);
@@ -98,7 +98,7 @@ fn flows_do_not_move_to_a_worker_that_lacks_their_route() {
 /// Why a change is refused. Nodes would take in no invalid configuration, nor any table that came after
 /// it, so a move must still get through.
 fn refusal(script: &mut Script, change: impl FnOnce(&mut Config)) -> String {
-    let mut config = script.world.ledger().config().clone();
+    let mut config = script.world.cluster().config().clone();
     change(&mut config);
     let token = script.world.request(script.world.leader(), operator::configure(&script.world, config));
     script.skip(s(1)).grow().expect_of(&["ended"], s(5), &["log: ended Complete"]);

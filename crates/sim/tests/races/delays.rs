@@ -25,7 +25,7 @@ fn longest_delay(hold_deadline: Duration, strike: fn(&mut Script)) -> Duration {
         for instances in [3, 1] {
             strike(script.wait(ms(100)));
             script.begin(Goal::Scale(instances)).wait(hold_deadline * 30);
-            assert_eq!(script.world.ledger().serving(), instances);
+            assert_eq!(script.world.cluster().serving(), instances);
         }
         script.world.checker.longest_delay
     };
@@ -68,7 +68,7 @@ fn a_held_packet_whose_forward_is_lost_comes_again_within_the_bound_though_no_fl
     script.at(Cue::Released, A, mute(&[B], Severs::Datagrams), ms(1));
     script.silence_the_next_hop();
     script.grow();
-    while script.world.ledger().moves.values().all(|open| !open.granted) {
+    while script.world.cluster().moves.values().all(|open| !open.granted) {
         script.wait(us(100));
     }
     let delay = script.flood(20).wait(ms(300)).world.checker.longest_delay;
@@ -98,7 +98,7 @@ fn drain_a_slot_that_changes_faster_than_it_is_copied(flows: usize, next_hop: Op
 }
 
 #[test]
-fn a_hand_over_is_not_begun_with_more_changes_than_a_pause_has_time_for() {
+fn a_final_copy_is_not_begun_with_more_changes_than_a_pause_has_time_for() {
     let mut script = drain_a_slot_that_changes_faster_than_it_is_copied(12_000, None);
     assert!(script.world.checker.longest_delay < ms(50));
     assert_eq!(script.wait(s(10)).serving(), [1]);
@@ -176,7 +176,7 @@ fn a_worker_that_is_to_exit_hands_over_a_slot_though_packets_leave_too_little_ti
 #[test]
 fn no_hold_begins_after_a_hurry_that_was_in_vain() {
     let mut script = empty_a_busy_worker(12_000, us(110), s(16), drain);
-    assert!(!script.world.ledger().past_moves.is_empty(), "the copy is still hurried");
+    assert!(!script.world.cluster().past_moves.is_empty(), "the copy is still hurried");
     assert!(script.world.transcript.lines.iter().all(|(_, line)| !line.contains(" holds ")));
     script.end();
 }
@@ -207,23 +207,23 @@ fn but_a_long_pass_that_will_end_in_time_delays_no_packet() {
     script.end();
 }
 
-/// The source stalls just after its markers have left, with two parts of changes still to export.
+/// The source stalls just after its barrier pings have left, with two parts of changes still to export.
 #[test]
 fn a_hold_that_has_no_time_left_for_its_export_ends_without_it() {
     let mut script = empty_a_busy_worker(1200, us(110), s(2), |script| {
         drain(script.at(Cue::Held, A, Harm::Freeze, ms(35)))
     });
-    let held_us = script.world.ledger().past_moves.iter().map(|past| past.held_us).max().unwrap();
+    let held_us = script.world.cluster().past_moves.iter().map(|past| past.held_us).max().unwrap();
     assert!((35_000..36_000).contains(&held_us), "a hold lasted {held_us} µs");
     assert_eq!(script.serving(), [1]);
     script.end();
 }
 
-/// The export takes over 5 ms. After that, too little of the hold would be left to wait out a marker that nobody answers.
+/// The export takes over 5 ms. After that, too little of the hold would be left to wait out a barrier ping that nobody answers.
 #[test]
-fn a_hand_over_is_not_begun_with_more_changes_than_a_mute_next_hop_leaves_time_for() {
+fn a_final_copy_is_not_begun_with_more_changes_than_a_mute_next_hop_leaves_time_for() {
     let script = drain_a_slot_that_changes_faster_than_it_is_copied(1500, Some(Ailment::Mute));
-    let holds = script.world.ledger().past_moves.iter().filter(|past| past.held_us > 0).count();
+    let holds = script.world.cluster().past_moves.iter().filter(|past| past.held_us > 0).count();
     assert!(holds <= 1, "the slot was held in vain: {holds} holds");
 }
 
@@ -240,7 +240,7 @@ fn a_lost_forward_is_made_good_within_the_bound_in_a_large_tier() {
         script.at(Cue::Released, A, mute(&[B], Severs::Datagrams), ms(1));
         script.silence_the_next_hop();
         script.grow();
-        while script.world.ledger().moves.values().all(|open| !open.granted) {
+        while script.world.cluster().moves.values().all(|open| !open.granted) {
             script.wait(us(100));
         }
         script.flood(20).wait(ms(300)).world.checker.longest_delay
@@ -267,7 +267,7 @@ fn so_is_one_that_is_lost_soon_after_its_link_has_reordered() {
                 script.at(Cue::Released, coordinator, Harm::Freeze, ms(200));
             }
             script.at(Cue::Released, A, mute(&[B], Severs::Datagrams), ms(1)).grow();
-            while script.world.ledger().moves.values().all(|open| !open.granted) {
+            while script.world.cluster().moves.values().all(|open| !open.granted) {
                 script.wait(us(100));
             }
             (0..40).for_each(|_| _ = script.flood(1).wait(ms(1)));
@@ -286,7 +286,7 @@ fn begin_a_long_hold(script: &mut Script) -> [usize; 2] {
     while !script.world.transcript.to_string().contains(" holds ") {
         script.wait(us(100));
     }
-    let moving = script.world.ledger().moves.values().next().unwrap().of.slots[0].index();
+    let moving = script.world.cluster().moves.values().next().unwrap().of.slots[0].index();
     [flows[moving], flows[1 - moving]]
 }
 
@@ -299,7 +299,7 @@ fn a_burst_for_another_slot_does_not_prolong_a_hold() {
     let [_, flow] = begin_a_long_hold(&mut script);
     script.wait(ms(28));
     (0..300).for_each(|_| script.world.traffic.talk(flow, CLIENT));
-    let held_us = script.wait(ms(500)).world.ledger().past_moves[0].held_us;
+    let held_us = script.wait(ms(500)).world.cluster().past_moves[0].held_us;
     assert!((30_000..40_000).contains(&held_us), "{held_us}");
     script.end();
 }
@@ -381,7 +381,7 @@ fn a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms() {
         while script.world.transcript.to_string().matches(" holds ").count() < 2 {
             script.wait(us(100));
         }
-        let moves = script.world.ledger().moves.values();
+        let moves = script.world.cluster().moves.values();
         let held: Vec<_> = moves.map(|open| flows[open.of.slots[0].index()]).collect();
         let step =
             script.world.pace(170 * stepping, |traffic, nth| traffic.talk(held[nth % stepping], CLIENT));

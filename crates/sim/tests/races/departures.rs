@@ -34,9 +34,9 @@ fn a_spare_exits_at_once_and_a_spare_takes_the_place_of_one_that_serves() {
 fn a_tier_with_no_spare_returns_to_its_size_under_another_leader() {
     let mut script = three_serving();
     script.terminate(0, s(2)).terminate(1, s(4)).wait(s(1));
-    assert_eq!((script.world.ledger().serving(), script.world.terminated.len()), (1, 0));
+    assert_eq!((script.world.cluster().serving(), script.world.terminated.len()), (1, 0));
     script.now(&[LEADER], Harm::Crash, s(60)).wait(s(5));
-    assert_eq!((script.world.ledger().serving(), script.world.ledger().keep), (3, None));
+    assert_eq!((script.world.cluster().serving(), script.world.cluster().keep), (3, None));
     script.end();
 }
 
@@ -45,7 +45,7 @@ fn a_scale_that_needs_the_leaving_instance_waits_for_its_replacement() {
     let mut script = Script::with(Setup::plain(6));
     script.begin(Goal::Scale(3)).wait(ms(4)).terminate(0, s(1));
     script.expect_of(&STEPS, s(3), &["log: began Scale(3)", "log: left 0.0", "instance 0 exits", COMPLETE]);
-    assert_eq!(script.world.ledger().serving(), 3);
+    assert_eq!(script.world.cluster().serving(), 3);
     script.end();
 }
 
@@ -76,13 +76,13 @@ fn it_forwards_for_a_switch_that_is_cut_off_and_not_for_one_that_is_dead() {
 }
 
 #[test]
-fn an_instance_that_is_leaving_is_no_heir() {
+fn an_instance_that_is_leaving_is_no_successor() {
     let mut script = three_serving();
     // It cannot exit while this switch is late.
     script.now(&[SWITCHES[0]], cut(&COORDINATORS), s(60)).terminate(0, s(60)).skip(s(2));
     script.now(&[B], Harm::Crash, s(60)).wait(s(6));
     let owners: Vec<_> =
-        script.world.ledger().holdings.keys().map(|owner| owner.worker.instance().0).collect();
+        script.world.cluster().holdings.keys().map(|owner| owner.worker.instance().0).collect();
     assert_eq!((owners, script.world.terminated.len()), (vec![2], 1));
     script.end();
 }

@@ -7,7 +7,7 @@ use ferry_wire::api::{Goal, Outcome};
 use crate::script::*;
 
 fn holdings(script: &Script) -> Vec<u32> {
-    script.world.ledger().holdings.values().copied().collect()
+    script.world.cluster().holdings.values().copied().collect()
 }
 
 #[test]

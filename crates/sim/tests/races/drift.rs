@@ -176,7 +176,7 @@ fn with_an_answer_waiting_at_b() -> Script {
 }
 
 /// The other switches start again together, so B has no rate against their new lives when it hands over.
-fn hand_over_as_the_other_switches_start_again(mut script: Script, also: &[Site], after: Duration) {
+fn final_copy_as_the_other_switches_start_again(mut script: Script, also: &[Site], after: Duration) {
     script.now(&SWITCHES[1..], Harm::Crash, ms(10)).now(also, Harm::Crash, ms(10));
     script.wait(after).begin(Goal::Drain(InstanceId(1)));
     assert_eq!(script.wait(s(5)).serving(), [2]);
@@ -187,7 +187,7 @@ fn hand_over_as_the_other_switches_start_again(mut script: Script, also: &[Site]
 #[test]
 fn and_though_the_earlier_one_handed_over_as_the_other_switches_started_again() {
     for after in [30, 200, 400, 600].map(ms) {
-        hand_over_as_the_other_switches_start_again(with_an_answer_waiting_at_b(), &[], after);
+        final_copy_as_the_other_switches_start_again(with_an_answer_waiting_at_b(), &[], after);
     }
 }
 
@@ -199,7 +199,7 @@ fn an_answer_needs_no_rate_of_the_owners_after_the_one_that_it_came_to() {
     script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(60)).now(&[B], Harm::Crash, ms(10));
     script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
     assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(36)).serving(), [1]);
-    hand_over_as_the_other_switches_start_again(script, &[C], ms(30));
+    final_copy_as_the_other_switches_start_again(script, &[C], ms(30));
 }
 
 /// The coordinators start again too, so the last two owners have a rate against no clock in common.
@@ -221,7 +221,7 @@ fn nor_any_against_the_leader() {
 /// The two owners have a rate against no switch in common.
 #[test]
 fn and_though_the_last_one_started_with_them() {
-    hand_over_as_the_other_switches_start_again(with_an_answer_waiting_at_b(), &[C], ms(30));
+    final_copy_as_the_other_switches_start_again(with_an_answer_waiting_at_b(), &[C], ms(30));
 }
 
 /// Nor against any other clock.
@@ -244,7 +244,7 @@ fn and_though_the_coordinators_did_too() {
 
 /// These switches stop. A starts again, has the slot for 35 s, and hands it to C.
 /// The answer comes too long after A's first life for that one's last reading to date it.
-fn hand_over_from_an_owner_that_never_heard_the_switch(stopped: &[Site]) {
+fn final_copy_from_an_owner_that_never_heard_the_switch(stopped: &[Site]) {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.wait(s(1)).now(&SWITCHES[..1], Harm::Freeze, s(80)).now(&[B], Harm::Crash, ms(10));
     script.world.traffic.switches = vec![SwitchId(1)];
@@ -262,13 +262,13 @@ fn hand_over_from_an_owner_that_never_heard_the_switch(stopped: &[Site]) {
 
 #[test]
 fn an_answer_passes_though_an_earlier_owner_heard_only_the_other_switches() {
-    hand_over_from_an_owner_that_never_heard_the_switch(&[]);
+    final_copy_from_an_owner_that_never_heard_the_switch(&[]);
 }
 
 /// As in seed 70000509400001482. A has a rate against no clock but the leader's.
 #[test]
 fn and_though_it_heard_no_switch_at_all() {
-    hand_over_from_an_owner_that_never_heard_the_switch(&SWITCHES[1..]);
+    final_copy_from_an_owner_that_never_heard_the_switch(&SWITCHES[1..]);
 }
 
 /// Queries take half of the ports that the slot has for one resolver. Each is answered again just before its hold-down ends,
@@ -321,8 +321,8 @@ fn nor_does_one_that_came_after_its_hold_down_though_its_age_is_in_doubt() {
     assert_eq!(script.counter(C, "refused_total"), 15, "the others reached other tenants");
 }
 
-/// A dies with one flow. Its heir is B, whose clock is the fastest, and one switch freezes as its quarantine begins.
-fn with_a_fast_heir() -> (Script, usize) {
+/// A dies with one flow. Its successor is B, whose clock is the fastest, and one switch freezes as its quarantine begins.
+fn with_a_fast_successor() -> (Script, usize) {
     let mut script = with_clocks(Setup::plain(1), B, 104);
     let flow = script.world.traffic.open(SlotId(0), true, false);
     script.wait(ms(10)).now(&[A], Harm::Crash, FOR_GOOD);
@@ -333,7 +333,7 @@ fn with_a_fast_heir() -> (Script, usize) {
 
 #[test]
 fn a_packet_that_came_in_a_quarantine_is_refused_though_its_slot_moves_to_a_slower_clock() {
-    let (script, flow) = &mut with_a_fast_heir();
+    let (script, flow) = &mut with_a_fast_successor();
     script.wait(s(1)).world.traffic.talk_through(*flow, CLIENT, SwitchId(0));
     script.wait(s(35)).begin(Goal::Drain(InstanceId(1))).wait(s(6));
     assert_eq!(script.counter(C, "refused_total"), 1);
@@ -342,7 +342,7 @@ fn a_packet_that_came_in_a_quarantine_is_refused_though_its_slot_moves_to_a_slow
 /// The server sends every second, from the quarantine on, and all by the frozen switch. Its client only listens.
 #[test]
 fn a_stream_that_began_in_a_quarantine_is_an_orphan_though_its_slot_moves_to_a_slower_clock() {
-    let (script, flow) = &mut with_a_fast_heir();
+    let (script, flow) = &mut with_a_fast_successor();
     for second in 0..41 {
         if second == 35 {
             script.begin(Goal::Drain(InstanceId(1)));

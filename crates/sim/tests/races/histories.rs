@@ -54,7 +54,7 @@ impl Script {
     fn takes_over(&mut self, span: std::time::Duration) -> &mut Self {
         let world = &self.wait(span).world;
         let is_whole = world.lives().all(|(_, identity)| Some(identity) == world.identity());
-        assert!(is_whole && !world.ledger().has_orphans(), "{}", world.transcript);
+        assert!(is_whole && !world.cluster().has_orphans(), "{}", world.transcript);
         self.skip(ms(1))
     }
 }
@@ -89,7 +89,7 @@ fn a_coordinator_that_knew_the_lost_tier_founds_no_other_as_new() {
 }
 
 #[test]
-fn a_new_tier_deals_out_nothing_while_a_node_of_the_old_one_is_heard_and_then_starts_as_an_heir() {
+fn a_new_tier_deals_out_nothing_while_a_node_of_the_old_one_is_heard_and_then_starts_as_a_successor() {
     let mut script = Script::new();
     let stopped = all_but(&script, &[A]);
     script.lose_the_log().restart(&stopped).skip(s(1)).init(OldTier::Stopped);
@@ -171,7 +171,7 @@ fn an_old_switch_that_cannot_hear_is_waited_for_all_the_same() {
 }
 
 #[test]
-fn a_dead_owners_slots_get_no_heir_while_a_node_of_another_tier_is_heard() {
+fn a_dead_owners_slots_get_no_successor_while_a_node_of_another_tier_is_heard() {
     let mut script = Script::new();
     let others = all_but(&script, &[B]);
     script.now(&[B], Harm::Freeze, s(6)).lose_the_log().restart(&others).skip(s(1)).init(OldTier::Stopped);
@@ -182,7 +182,7 @@ fn a_dead_owners_slots_get_no_heir_while_a_node_of_another_tier_is_heard() {
 
 /// The operator was wrong that the old tier had stopped, and learns so when its cut heals. The new owner is then killed.
 #[test]
-fn no_heir_starts_beside_an_owner_of_another_tier_that_is_heard() {
+fn no_successor_starts_beside_an_owner_of_another_tier_that_is_heard() {
     let mut script = Script::silent(Setup::plain(1), 0);
     let old = [A, SWITCHES[0], SWITCHES[1]];
     let others = all_but(&script, &old);
@@ -196,7 +196,7 @@ fn no_heir_starts_beside_an_owner_of_another_tier_that_is_heard() {
 
 /// Only A is heard, and it loses its switches and its lease for six seconds, just as the new tier's owner is killed.
 #[test]
-fn no_heir_starts_beside_a_worker_of_another_tier_that_may_get_its_lease_back() {
+fn no_successor_starts_beside_a_worker_of_another_tier_that_may_get_its_lease_back() {
     let mut script = Script::silent(Setup::plain(1), 0);
     let others = all_but(&script, &[A, SWITCHES[0], SWITCHES[1]]);
     script.wait(s(1)).now(&SWITCHES[..2], cut(&COORDINATORS), FOR_GOOD).now(&[A], cut(&COORDINATORS), s(9));
@@ -213,7 +213,7 @@ fn no_heir_starts_beside_a_worker_of_another_tier_that_may_get_its_lease_back() 
 // Known issue: journal/bug-late-heirs.md
 #[test]
 #[should_panic(expected = "no heir serves beside a foreign node")]
-fn heirs_serve_within_five_seconds_though_a_node_of_another_tier_is_heard() {
+fn successors_serve_within_five_seconds_though_a_node_of_another_tier_is_heard() {
     let mut script = Script::new();
     let others = all_but(&script, &[B]);
     script.now(&[B], Harm::Freeze, s(6)).lose_the_log().restart(&others).skip(s(1)).init(OldTier::Stopped);
@@ -229,9 +229,9 @@ fn a_second_restore_takes_over_however_far_the_first_has_gone() {
     for round in 0..20 {
         script.begin(Goal::Scale(2 - round % 2)).wait(ms(100));
     }
-    let outrun = script.world.ledger().table.version;
+    let outrun = script.world.cluster().table.version;
     script.lose_the_log().restart(&[B, SWITCHES[0]]).restore(&backup).takes_over(s(4));
-    assert!(script.world.ledger().table.version < outrun);
+    assert!(script.world.cluster().table.version < outrun);
     script.grow().wait(s(3)).end();
 }
 
@@ -242,9 +242,9 @@ fn an_older_backup_takes_over_from_the_history_of_a_newer_one() {
     script.lose_the_log().restore(&older).takes_over(s(4)).grow().wait(s(1));
     let newer = script.world.back_up();
     script.lose_the_log().restore(&newer).takes_over(s(4));
-    assert_eq!(script.world.ledger().serving(), 2);
+    assert_eq!(script.world.cluster().serving(), 2);
     script.lose_the_log().restore(&older).takes_over(s(4));
-    assert_eq!(script.world.ledger().serving(), 1);
+    assert_eq!(script.world.cluster().serving(), 1);
     script.end();
 }
 
@@ -351,7 +351,9 @@ fn expect_udp_after_forgetting_a_listed_switch(times: usize) {
     let backup = script.skip(s(1)).world.back_up();
     script.now(&COORDINATORS, mute(&[SWITCHES[2]], STALLS), FOR_GOOD).lose_the_log().restore(&backup);
     script.restart(&[SWITCHES[2]]).wait(s(4)).now(&[SWITCHES[2]], Harm::Crash, FOR_GOOD).wait(s(4));
-    assert!(script.deals_nothing(s(1), "have joined: 2;").world.ledger().table.switch(SwitchId(2)).is_some());
+    assert!(
+        script.deals_nothing(s(1), "have joined: 2;").world.cluster().table.switch(SwitchId(2)).is_some()
+    );
     for _ in 0..times {
         let answer = script.answer_to(Request::Forget { switch: SwitchId(2), key: None });
         assert!(matches!(answer, Response::Status(_)), "{answer:?}");
@@ -379,15 +381,15 @@ fn such_a_switch_is_not_forgotten_by_half_a_moment_after_it_was_listed() {
     let (backup, id) = (script.skip(s(1)).world.back_up(), SwitchId(2));
     script.now(&[SWITCHES[2]], Harm::Crash, s(5)).lose_the_log().restore(&backup);
     script.now(&COORDINATORS, mute(&[SWITCHES[2]], STALLS), FOR_GOOD).wait(s(4));
-    assert!(script.world.ledger().table.switch(id).is_none());
-    while script.wait(ms(10)).world.ledger().table.switch(id).is_none() {}
+    assert!(script.world.cluster().table.switch(id).is_none());
+    while script.wait(ms(10)).world.cluster().table.switch(id).is_none() {}
     let forget = || Request::Forget { switch: id, key: None };
     assert!(
         refusal(script.now(&[SWITCHES[2]], Harm::Crash, FOR_GOOD).answer_to(forget()))
             .contains("a moment ago")
     );
     script.wait(s(2)).request(forget()).takes_over(s(8));
-    assert!(script.world.ledger().table.switch(id).is_none());
+    assert!(script.world.cluster().table.switch(id).is_none());
 }
 
 /// Its table comes from the lost log only after the new one has listed it.
@@ -399,9 +401,9 @@ fn a_switch_that_has_only_asked_to_join_may_yet_begin_a_life_in_the_lost_history
     script.now(&[old_leader], mute(&[late], STALLS), s(3)).world.add_switch(id);
     script.wait(ms(300)).now(&[old_leader], Harm::Crash, s(60)).now(&others, mute(&[late], STALLS), s(9));
     script.lose_the_log().world.restore(&backup, &[id]);
-    assert!(script.wait(s(2)).world.ledger().table.switch(id).is_some());
+    assert!(script.wait(s(2)).world.cluster().table.switch(id).is_some());
     script.now(&[late], cut(&others), s(7)).deals_nothing(s(6), "have joined: 3;");
-    let lost = backup.ledger.table.identity;
+    let lost = backup.cluster.table.identity;
     assert!(script.world.lives().any(|life| life == (NodeId::Switch(id), lost)));
     script.takes_over(s(6));
 }
@@ -412,7 +414,7 @@ fn a_restore_waits_out_the_longest_timeout_that_a_surviving_node_has_had() {
     let backup = script.world.back_up();
     script.configure(|config| config.timeouts.udp = s(7)).wait(s(1));
     script.lose_the_log().restore(&backup).takes_over(s(4));
-    assert!(matches!(script.world.ledger().table.longest, Connectionless { udp, .. } if udp == s(7)));
+    assert!(matches!(script.world.cluster().table.longest, Connectionless { udp, .. } if udp == s(7)));
     script.end();
 }
 

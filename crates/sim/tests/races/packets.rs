@@ -25,7 +25,7 @@ fn a_switch_may_miss_a_slot_going_there_and_back() {
     assert!(script.reached(Branch::ThereAndBack));
 }
 
-/// It misses the heir's word as well. A is sent nothing of the old lineage, unless copies come once it has inherited.
+/// It misses the successor's word as well. A is sent nothing of the old lineage, unless copies come once it has inherited.
 #[test]
 fn a_switch_may_miss_a_flip_and_the_new_owners_death() {
     for has_copies in [false, true] {
@@ -51,9 +51,9 @@ fn a_packet_too_large_for_the_buffer_aborts_the_move_at_once() {
 #[test]
 fn a_slot_that_overflows_the_buffer_in_every_hold_moves_at_the_second_try() {
     let mut script = Script::with(small_buffer());
-    let moves = &script.begin(Goal::Drain(InstanceId(0))).flood(10_000).world.ledger().past_moves;
+    let moves = &script.begin(Goal::Drain(InstanceId(0))).flood(10_000).world.cluster().past_moves;
     assert_eq!(moves.iter().filter(|past| past.aborted.is_some()).count(), 1, "{moves:?}");
-    assert!(script.world.ledger().running().is_none());
+    assert!(script.world.cluster().running().is_none());
     script.end();
 }
 
@@ -76,7 +76,7 @@ fn a_slot_moves_though_it_fills_half_a_store_in_every_hold() {
     let mut script = Script::silent(setup, 0);
     script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
     script.distance(A, ms(10)).wait(s(1)).begin(Goal::Drain(InstanceId(0))).flood(100_000);
-    let moves = &script.world.ledger().past_moves;
+    let moves = &script.world.cluster().past_moves;
     assert!(script.reached(Branch::AbortedForBuffer));
     assert!(script.servers(1) != [A], "the slot has not moved in {} tries", moves.len());
     assert_eq!(SWITCHES.map(|switch| script.counter(switch, "dropped_total")), [0; 3]);
@@ -215,7 +215,7 @@ fn a_store_that_is_made_smaller_during_a_hold_drops_nothing() {
     for change in changes {
         let mut script = Script::new();
         script.distance(A, ms(28)).grow();
-        while script.world.ledger().moves.values().all(|open| !open.granted) {
+        while script.world.cluster().moves.values().all(|open| !open.granted) {
             script.flood(1);
         }
         script.flood(220).configure(change).flood(100).end();
@@ -257,7 +257,7 @@ fn no_slot_is_handed_to_a_worker_whose_backlog_its_packets_would_wait_behind() {
         let mut script = Script::new();
         script.grow().skip(s(2)).now(&[B], harm, ms(800)).flood(100).skip(ms(810));
         script.begin(Goal::Drain(InstanceId(0))).expect_of(&["serves"], ms(100), &[]).wait(s(2));
-        assert_eq!(script.world.ledger().serving(), 1);
+        assert_eq!(script.world.cluster().serving(), 1);
         script.end();
     }
 }

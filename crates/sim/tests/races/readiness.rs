@@ -85,15 +85,15 @@ fn an_operation_turns_to_another_spare_when_its_destination_is_found_to_be_cut_o
     let mut script = Script::new();
     script.now(&[B], cut(&SWITCHES), s(60)).now(&[B], cut(&[A]), s(3)).grow().wait(s(5));
     assert_eq!(script.serving(), [0, 2]);
-    assert_eq!(script.world.ledger().operations.back().unwrap().outcome, Some(Outcome::Complete));
+    assert_eq!(script.world.cluster().operations.back().unwrap().outcome, Some(Outcome::Complete));
     script.end();
 }
 
 #[test]
-fn an_instance_that_no_switch_reaches_is_no_heir() {
+fn an_instance_that_no_switch_reaches_is_no_successor() {
     let mut script = Script::with(Setup::plain(6));
     script.begin(Goal::Scale(3)).wait(s(1)).now(&[B], cut(&SWITCHES), s(60)).now(&[A], Harm::Crash, s(60));
-    assert_eq!(Vec::from_iter(script.wait(s(4)).world.ledger().holdings.values().copied()), [2, 4]);
+    assert_eq!(Vec::from_iter(script.wait(s(4)).world.cluster().holdings.values().copied()), [2, 4]);
     script.end();
 }
 
@@ -129,9 +129,9 @@ fn a_new_instance_that_reaches_most_switches_is_filled_at_once() {
     assert_eq!(script.begin(Goal::Fill(InstanceId(1))).wait(ms(150)).serving(), [0, 1]);
 }
 
-/// B starts again just before the heirs are named.
+/// B starts again just before the successors are named.
 #[test]
-fn a_new_spare_that_reaches_no_switch_is_no_heir_in_its_first_second() {
+fn a_new_spare_that_reaches_no_switch_is_no_successor_in_its_first_second() {
     let mut script = Script::silent(Setup::plain(4), 0);
     script.wait(s(1)).now(&[B], cut(&SWITCHES), FOR_GOOD).now(&[A], Harm::Crash, FOR_GOOD).wait(ms(1700));
     assert_eq!(script.now(&[B], Harm::Crash, ms(10)).wait(s(1)).serving(), [2]);
@@ -145,7 +145,7 @@ fn as_many_serve_as_an_operation_says(size: u16, goal: Goal) {
     script.now(&[B], cut(&SWITCHES), s(2));
     assert!((0..40).any(|_| script.status().instances[1].cut_off.is_some()));
     script.begin(goal).wait(s(10));
-    let operation = script.world.ledger().operations.back().unwrap().clone();
+    let operation = script.world.cluster().operations.back().unwrap().clone();
     let (said, serving) = (usize::from(operation.instances), script.serving());
     let b = &script.status().instances[1];
     assert!(b.ready && b.incarnation == life);

@@ -130,7 +130,7 @@ fn such_a_flow_is_not_remapped_when_its_packets_turn_to_another_switch() {
     assert_not_silently_remapped(script.wait(ms(10)));
 }
 
-/// Nothing is short. The heir's quarantine ends while the only switch that has the flow's packets is still frozen.
+/// Nothing is short. The successor's quarantine ends while the only switch that has the flow's packets is still frozen.
 #[test]
 fn nor_is_a_dead_owners_flow_whose_packets_waited_in_a_frozen_switch_all_through_the_quarantine() {
     let (script, flow) = &mut with_a_flow();
@@ -151,7 +151,7 @@ fn the_checker_accepts_what_comes_out_after_a_death_beside_a_frozen_switch() {
 }
 
 #[test]
-fn an_heir_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_that_is_forgotten() {
+fn a_successor_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_that_is_forgotten() {
     let (script, _) = &mut with_a_flow();
     script.now(&[A, SWITCHES[0]], Harm::Crash, FOR_GOOD).wait(s(40)).world.traffic.switches =
         vec![SwitchId(1)];
@@ -164,9 +164,9 @@ fn an_heir_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_that_is_forgotten
     assert!(opens(script.wait(s(1)), false));
 }
 
-/// The switch hears of the heir only after its quarantine, and drops what it has kept for the dead owner.
+/// The switch hears of the successor only after its quarantine, and drops what it has kept for the dead owner.
 #[test]
-fn a_flow_is_refused_if_its_owner_dies_while_its_switch_can_hear_of_no_heir() {
+fn a_flow_is_refused_if_its_owner_dies_while_its_switch_can_hear_of_no_successor() {
     let (script, flow) = &mut with_a_flow();
     script.now(&SWITCHES[..1], cut(&[&COORDINATORS[..], &[B, C]].concat()), s(6)).now(
         &[A],
@@ -182,7 +182,7 @@ fn a_flow_is_refused_if_its_owner_dies_while_its_switch_can_hear_of_no_heir() {
 #[test]
 fn a_quarantine_runs_from_the_last_packet_that_a_late_switch_took_for_the_dead_owner() {
     let (script, flow) = &mut with_a_flow();
-    let owner = |script: &Script| script.world.ledger().table.slots[0].owner;
+    let owner = |script: &Script| script.world.cluster().table.slots[0].owner;
     let dead = owner(script);
     keep_alive(script.now(&[A], Harm::Crash, s(600)), *flow, s(2));
     let unheard = Harm::Cut { others: [&COORDINATORS[..], &[B, C]].concat(), way: Way::In, severs: STALLS };
@@ -209,7 +209,7 @@ fn such_a_quarantine_covers_the_last_moments_of_the_timeout() {
     }
 }
 
-/// The first SYN is lost beyond the tier, and its owner dies. The heir opens the connection, and a move then loses it.
+/// The first SYN is lost beyond the tier, and its owner dies. The successor opens the connection, and a move then loses it.
 #[test]
 fn a_connection_that_was_opened_twice_is_judged_again_once_it_has_shaken_hands() {
     let setup = Setup { defect: Some(Defect::ForgetState), ..Setup::plain(1) };

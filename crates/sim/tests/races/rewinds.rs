@@ -93,7 +93,7 @@ fn a_rewound_log_gives_no_second_owner_while_all_that_know_better_are_cut_off() 
     assert!(script.servers(0).len() < 2, "{:?} serve one slot of a rewound log", script.servers(0));
 }
 
-/// B wakes at any time from before the election until after A's heir would be named.
+/// B wakes at any time from before the election until after A's successor would be named.
 #[test]
 fn a_rewound_log_gives_no_second_owner_beside_one_that_wakes_late() {
     for frozen_ms in (0..5000).step_by(125) {
@@ -200,7 +200,7 @@ fn forget_a_fence(seed: u64, quiet: Duration, meanwhile: impl FnOnce(&mut Script
     script
 }
 
-fn part_switch_2_from_the_heir(script: &mut Script) {
+fn part_switch_2_from_the_successor(script: &mut Script) {
     script.now(&[SWITCHES[2]], cut(&[B, C]), FOR_GOOD);
 }
 
@@ -214,14 +214,14 @@ fn watch_the_owners(script: &mut Script, span: Duration, case: &str) {
     }
 }
 
-/// The heir is heard first, or while the lease that the earlier life gave it lasts, or after A's revival, or never.
+/// The successor is heard first, or while the lease that the earlier life gave it lasts, or after A's revival, or never.
 #[test]
-fn a_switch_that_forgot_a_fence_gives_no_second_owner_whenever_it_hears_the_heir() {
+fn a_switch_that_forgot_a_fence_gives_no_second_owner_whenever_it_hears_the_successor() {
     for (seed, late_ms) in (0..).zip((0..4500).step_by(250).chain([60_000])) {
         for harm in [cut(&SWITCHES[..1]), mute(&SWITCHES[..1], BREAKS), Harm::Freeze] {
             let case = format!("with {harm:?} for {late_ms} ms");
             let mut script = forget_a_fence(seed, s(3) + ms(seed * 30), |script| {
-                part_switch_2_from_the_heir(script);
+                part_switch_2_from_the_successor(script);
                 script.now(&[B], harm, ms(late_ms));
             });
             watch_the_owners(&mut script, s(8), &case);
@@ -229,13 +229,13 @@ fn a_switch_that_forgot_a_fence_gives_no_second_owner_whenever_it_hears_the_heir
     }
 }
 
-/// A is heard only once the heir has been, and has lost its lease or not.
+/// A is heard only once the successor has been, and has lost its lease or not.
 #[test]
 fn a_switch_that_forgot_a_fence_gives_no_second_owner_whenever_it_hears_the_old_one() {
     for (seed, late_ms) in (0..).zip((0..5000).step_by(500)) {
         for others in [&SWITCHES[..1], &SWITCHES[2..], &COORDINATORS] {
             let mut script = forget_a_fence(seed, s(3), |script| {
-                part_switch_2_from_the_heir(script);
+                part_switch_2_from_the_successor(script);
                 script.now(&[A], cut(others), ms(late_ms));
             });
             watch_the_owners(&mut script, s(8), &format!("with A cut from {others:?} for {late_ms} ms"));
@@ -248,7 +248,7 @@ fn a_switch_that_forgot_a_fence_gives_no_second_owner_whenever_it_hears_the_old_
 fn a_switch_that_forgets_a_fence_again_and_again_gives_no_second_owner() {
     for (seed, gap_ms) in (0..).zip((300..3500).step_by(400)) {
         for also in [&[][..], &SWITCHES[1..2], &SWITCHES[2..]] {
-            let mut script = forget_a_fence(seed, s(3), part_switch_2_from_the_heir);
+            let mut script = forget_a_fence(seed, s(3), part_switch_2_from_the_successor);
             for _ in 0..5 {
                 watch_the_owners(&mut script, ms(gap_ms), &format!("with {also:?} every {gap_ms} ms"));
                 script.now(&[&COORDINATORS, &SWITCHES[..1], also].concat(), Harm::Crash, ms(100));
@@ -258,7 +258,7 @@ fn a_switch_that_forgets_a_fence_again_and_again_gives_no_second_owner() {
     }
 }
 
-/// The heir has inherited again since, so the slot that it names is not A's.
+/// The successor has inherited again since, so the slot that it names is not A's.
 #[test]
 fn a_switch_that_forgot_two_fences_does_not_revive_the_owner_of_the_first() {
     let mut script = Script::silent(Setup::plain(3), 0);
@@ -267,9 +267,9 @@ fn a_switch_that_forgot_two_fences_does_not_revive_the_owner_of_the_first() {
     let (stale, island) = ([A, SWITCHES[2]], [B, C, SWITCHES[1]]);
     script.now(&stale, cut(&island), FOR_GOOD);
     script.now(&stale, cut(&[&COORDINATORS[..], &SWITCHES[..1]].concat()), s(12)).run_on(s(6));
-    let heir = script.servers(slot)[0];
-    script.now(&[if heir == B { C } else { B }], Harm::Crash, FOR_GOOD).run_on(s(6));
-    assert_eq!([0, 1, 2].map(|slot| script.servers(slot)), [[heir]; 3]);
+    let successor = script.servers(slot)[0];
+    script.now(&[if successor == B { C } else { B }], Harm::Crash, FOR_GOOD).run_on(s(6));
+    assert_eq!([0, 1, 2].map(|slot| script.servers(slot)), [[successor]; 3]);
     script.now(&island, cut(&COORDINATORS), FOR_GOOD);
     script.now(&[&COORDINATORS[..], &SWITCHES[..1]].concat(), Harm::Crash, ms(100));
     script.world.rewind_the_disks(disks);
@@ -281,7 +281,7 @@ fn a_switch_that_forgot_two_fences_does_not_revive_the_owner_of_the_first() {
 
 /// Switch 0 never hears B, which has its lease from the other two. So switch 2 is the one in both majorities.
 #[test]
-fn a_switch_that_missed_a_fence_does_not_revive_an_owner_whose_heir_it_has_heard() {
+fn a_switch_that_missed_a_fence_does_not_revive_an_owner_whose_successor_it_has_heard() {
     for seed in 0..8 {
         let mut script = forget_a_fence(seed, s(3) + ms(seed * 70), |script| {
             script.now(&[B, C], cut(&SWITCHES[..1]), FOR_GOOD);
@@ -293,7 +293,7 @@ fn a_switch_that_missed_a_fence_does_not_revive_an_owner_whose_heir_it_has_heard
 }
 
 /// Switch 2 votes for A until it hears B, `late` after switch 0 has started again. That never hears B.
-fn hear_the_heir_late(seed: u64, late: Duration) -> Script {
+fn hear_the_successor_late(seed: u64, late: Duration) -> Script {
     forget_a_fence(seed, s(3) + ms(seed * 37 % 500), |script| {
         script.now(&[B, C], cut(&SWITCHES[..1]), FOR_GOOD).now(&[B, C], cut(&SWITCHES[2..]), late);
         script.now(&[SWITCHES[2]], cut(&COORDINATORS), FOR_GOOD);
@@ -302,19 +302,19 @@ fn hear_the_heir_late(seed: u64, late: Duration) -> Script {
 
 /// B's lease has lapsed by then or not, and A has been revived or not.
 #[test]
-fn a_switch_that_has_just_voted_for_an_owner_gives_no_second_one_when_it_hears_the_heir() {
+fn a_switch_that_has_just_voted_for_an_owner_gives_no_second_one_when_it_hears_the_successor() {
     for (seed, late_ms) in (0..).zip((0..4000).step_by(40)) {
-        let mut script = hear_the_heir_late(seed, ms(late_ms));
+        let mut script = hear_the_successor_late(seed, ms(late_ms));
         watch_the_owners(&mut script, s(8), &format!("with the heir heard after {late_ms} ms"));
         assert_eq!(script.servers(0).len(), 1, "after {late_ms} ms");
     }
 }
 
-/// A has been revived, and the leader's answers are slow. So one is on its way whenever A is told of its heir.
+/// A has been revived, and the leader's answers are slow. So one is on its way whenever A is told of its successor.
 #[test]
 fn an_owner_that_has_given_up_its_lease_takes_no_renewal_that_it_asked_for_earlier() {
     for (seed, lateness_ms) in (0..).zip((200..1000).step_by(20)) {
-        let mut script = hear_the_heir_late(seed, s(4));
+        let mut script = hear_the_successor_late(seed, s(4));
         script.run_on(s(3));
         assert_eq!(script.servers(0), [A]);
         let slow = Storm { late_percent: 100, lateness: ms(lateness_ms), ..Storm::default() };
@@ -325,9 +325,9 @@ fn an_owner_that_has_given_up_its_lease_takes_no_renewal_that_it_asked_for_earli
 }
 
 /// Switch 2 has also missed a move from A, and the death of its destination, which gave the slot back to A.
-/// So A is itself the first heir that this switch hears of a slot that it takes for A's.
+/// So A is itself the first successor that this switch hears of a slot that it takes for A's.
 #[test]
-fn a_switch_that_hears_two_heirs_tells_an_owner_of_both() {
+fn a_switch_that_hears_two_successors_tells_an_owner_of_both() {
     let mut script = Script::silent(Setup::plain(2), 0);
     script.wait(s(1)).now(&SWITCHES[2..], cut(&COORDINATORS), FOR_GOOD).grow().wait(s(6));
     assert_eq!(script.servers(1), [B]);
@@ -349,7 +349,7 @@ fn a_switch_that_hears_two_heirs_tells_an_owner_of_both() {
 #[test]
 #[should_panic(expected = "serve one slot of a rewound log")]
 fn a_switch_that_has_just_voted_for_an_owner_and_loses_it_gives_no_second_one() {
-    let mut script = hear_the_heir_late(0, s(2));
+    let mut script = hear_the_successor_late(0, s(2));
     script.run_on(s(2));
     script.now(&[A], cut(&SWITCHES[2..]), FOR_GOOD);
     watch_the_owners(&mut script, s(6), "with A out of its reach");
@@ -357,7 +357,7 @@ fn a_switch_that_has_just_voted_for_an_owner_and_loses_it_gives_no_second_one() 
 
 /// Switch 2 hears B, but the first report of it that reaches the leader may have none of B's landmarks.
 #[test]
-fn a_leader_revives_no_owner_on_the_word_of_a_switch_that_has_heard_its_heir() {
+fn a_leader_revives_no_owner_on_the_word_of_a_switch_that_has_heard_its_successor() {
     for seed in 0..16 {
         let mut script = forget_a_fence(seed, s(3), |script| {
             script.now(&[B, C], cut(&SWITCHES[..1]), FOR_GOOD);
@@ -369,7 +369,7 @@ fn a_leader_revives_no_owner_on_the_word_of_a_switch_that_has_heard_its_heir() {
 
 /// B is frozen until A has been revived. Switch 2 knows no better than to vote for either, but it hears both.
 #[test]
-fn a_switch_that_missed_a_fence_does_not_revive_an_heir_beside_an_owner_that_it_hears() {
+fn a_switch_that_missed_a_fence_does_not_revive_a_successor_beside_an_owner_that_it_hears() {
     for seed in 0..8 {
         let mut script = forget_a_fence(seed, s(3), |script| {
             script.now(&[B, C], Harm::Freeze, s(4) + ms(seed * 70));
@@ -384,7 +384,7 @@ fn a_switch_that_missed_a_fence_does_not_revive_an_heir_beside_an_owner_that_it_
 // Known issue: journal/bug-rewound-log.md
 #[test]
 #[should_panic(expected = "serve one slot of a rewound log")]
-fn a_rewound_log_gives_no_second_owner_if_the_heir_wakes_among_switches_that_it_has_lost() {
+fn a_rewound_log_gives_no_second_owner_if_the_successor_wakes_among_switches_that_it_has_lost() {
     let mut script = forget_a_fence(0, s(3), |script| {
         script.now(&[B, C], Harm::Freeze, s(4)).now(&[SWITCHES[2]], cut(&COORDINATORS), FOR_GOOD);
     });
@@ -395,8 +395,8 @@ fn a_rewound_log_gives_no_second_owner_if_the_heir_wakes_among_switches_that_it_
     watch_the_owners(&mut script, s(5), "in two parts");
 }
 
-/// The heir is a life that the copy does not list, so switch 0 never hears it. Returns once that has started again.
-fn forget_a_fence_and_its_heir() -> Script {
+/// The successor is a life that the copy does not list, so switch 0 never hears it. Returns once that has started again.
+fn forget_a_fence_and_its_successor() -> Script {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.wait(s(1)).now(&[C], Harm::Crash, FOR_GOOD).now(&[B], Harm::Crash, s(8));
     let disks = script.wait(s(6)).world.copy_the_disks();
@@ -413,12 +413,12 @@ fn forget_a_fence_and_its_heir() -> Script {
 }
 
 #[test]
-fn a_switch_that_forgot_a_fence_waits_out_an_heir_that_the_copy_does_not_list() {
-    watch_the_owners(&mut forget_a_fence_and_its_heir(), s(10), "with an heir that is not listed");
+fn a_switch_that_forgot_a_fence_waits_out_a_successor_that_the_copy_does_not_list() {
+    watch_the_owners(&mut forget_a_fence_and_its_successor(), s(10), "with an heir that is not listed");
 }
 
 /// A, B and C serve a slot each. The disks lose a move from A to C that was released, and those two are cut off from
-/// `others` while B dies, whose heir would be given that move's epoch.
+/// `others` while B dies, whose successor would be given that move's epoch.
 fn lose_a_released_move(others: &[Site], cut_for: Duration) -> Script {
     let mut script = Script::silent(Setup { threads: vec![1; 4], ..Setup::plain(3) }, 0);
     let disks = script.begin(Goal::Scale(3)).wait(s(1)).world.copy_the_disks();

@@ -118,7 +118,7 @@ impl Script {
     }
 
     pub fn configure(&mut self, change: fn(&mut Config)) -> &mut Self {
-        let mut config = self.world.ledger().config().clone();
+        let mut config = self.world.cluster().config().clone();
         change(&mut config);
         self.request(operator::configure(&self.world, config))
     }
@@ -157,12 +157,12 @@ impl Script {
 
     /// The instances that have slots, by the log.
     pub fn serving(&self) -> Vec<u16> {
-        self.world.ledger().holdings.keys().map(|owner| owner.worker.instance().0).collect()
+        self.world.cluster().holdings.keys().map(|owner| owner.worker.instance().0).collect()
     }
 
     /// Of the last operation.
     pub fn outcome(&self) -> Option<Outcome> {
-        self.world.ledger().operations.back().unwrap().outcome
+        self.world.cluster().operations.back().unwrap().outcome
     }
 
     /// Sends large packets, in quick succession, in the slot that [`Self::grow`] moves.

@@ -26,7 +26,7 @@ fn refused(script: &mut Script) -> usize {
 }
 
 fn owner(script: &Script, slot: SlotId) -> InstanceId {
-    script.world.ledger().table.slots[slot.index()].owner.worker.instance()
+    script.world.cluster().table.slots[slot.index()].owner.worker.instance()
 }
 
 #[track_caller]
@@ -433,7 +433,7 @@ fn or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent() {
     script.request(Request::Forget { switch: SwitchId(3), key: None });
     script.wait(ms(200)).world.traffic.switches = vec![SwitchId(1)];
     let flow = script.world.traffic.open(SlotId(0), true, false);
-    let table = &script.wait(ms(1900)).world.ledger().table;
+    let table = &script.wait(ms(1900)).world.cluster().table;
     assert!(table.has_voter(SwitchId(3)) && table.switch(SwitchId(3)).is_none());
     script.now(&[A], mute(&[B], STALLS), ms(480)).begin(Goal::Drain(InstanceId(0)));
     script.wait(ms(50)).world.traffic.talk_through(flow, SERVER, SwitchId(3));
@@ -442,17 +442,17 @@ fn or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent() {
     end_with_no_refusal(script);
 }
 
-/// Every worker has died and been fenced. B starts again, and like the old switches hears no leader. It may be named heir
+/// Every worker has died and been fenced. B starts again, and like the old switches hears no leader. It may be named successor
 /// with no further fence, and so with none of them the wiser.
 #[test]
-fn a_new_switch_waits_for_a_spare_while_a_slot_needs_an_heir() {
+fn a_new_switch_waits_for_a_spare_while_a_slot_needs_a_successor() {
     let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
     let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
     script.wait(s(1)).now(&[A, C], Harm::Crash, FOR_GOOD).now(&[B], Harm::Crash, ms(8100)).wait(s(8));
     script.now(&[&SWITCHES[..], &[B]].concat(), unheard, s(2));
     script.wait(ms(400)).world.add_switch(SwitchId(3));
-    let ledger = script.wait(ms(500)).world.ledger();
-    assert!(ledger.has_orphans() && ledger.fenced.is_empty() && ledger.table.workers().count() == 1);
+    let cluster = script.wait(ms(500)).world.cluster();
+    assert!(cluster.has_orphans() && cluster.fenced.is_empty() && cluster.table.workers().count() == 1);
     assert_eq!(script.counter(switch(3), "table_version"), 0);
     assert!(opens_through(script.wait(s(15)), 3));
 }
@@ -563,7 +563,7 @@ fn flows_go_on_ending_under_a_leader_beside_a_switch_that_has_not_heard_of_a_dep
     script.world.traffic.switches = vec![SwitchId(1)];
     script.now(&SWITCHES[..1], Harm::Crash, s(600)).wait(s(3));
     script.request(Request::Forget { switch: SwitchId(0), key: None }).wait(s(1));
-    assert!(script.world.ledger().table.switch(SwitchId(0)).is_none());
+    assert!(script.world.cluster().table.switch(SwitchId(0)).is_none());
     assert_eq!(refused(script), 0, "of 60 new flows");
 }
 
@@ -574,14 +574,14 @@ fn or_since_one_was_forgotten_that_runs_on() {
     script.wait(s(1)).now(&[A], cut(&COORDINATORS), s(600));
     script.now(&SWITCHES[..1], cut(&[&COORDINATORS[..], &[B]].concat()), s(600));
     script.world.traffic.switches = vec![SwitchId(0)];
-    (0..script.world.ledger().table.config.slots).for_each(|slot| {
+    (0..script.world.cluster().table.config.slots).for_each(|slot| {
         if script.servers(slot) == [B] {
             script.world.traffic.open(SlotId(slot), true, false);
         }
     });
     script.run_on(s(3));
     script.request(Request::Forget { switch: SwitchId(0), key: None }).run_on(s(1));
-    assert!(script.world.ledger().table.switch(SwitchId(0)).is_none());
+    assert!(script.world.cluster().table.switch(SwitchId(0)).is_none());
     script.world.traffic.switches = vec![SwitchId(1)];
     assert_eq!(refused(script), 0, "of 60 new flows");
 }
@@ -610,7 +610,7 @@ fn flows_go_on_ending_though_the_leader_is_lost_just_after_a_switch_was_forgotte
     script.wait(s(1)).now(&SWITCHES[2..], Harm::Crash, FOR_GOOD).world.traffic.switches = vec![SwitchId(0)];
     script.wait(s(2)).at(Cue::VotersProposed, Site::Log, Harm::Crash, FOR_GOOD);
     script.request(Request::Forget { switch: SwitchId(2), key: None }).wait(s(1));
-    assert!(script.world.ledger().table.switch(SwitchId(2)).is_none());
+    assert!(script.world.cluster().table.switch(SwitchId(2)).is_none());
     let is_refused = |_: &u32| {
         let flow = script.world.traffic.open(SLOT, true, false);
         script.run_on(ms(200));

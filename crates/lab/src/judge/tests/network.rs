@@ -9,7 +9,7 @@ use crate::check::{Kind, SwitchCounts};
 use crate::report::Verdict;
 use crate::scenario::Edge;
 
-/// Ten packets are lost. A thousand datagrams went each way, besides 30 markers of which 20 came before the end.
+/// Ten packets are lost. A thousand datagrams went each way, besides 30 barrier pings of which 20 came before the end.
 fn lossy(reached_switch: u64, reached_traffic: u64, processed: u64) -> Stage {
     let mut stage = Stage::new("");
     stage.recording.scenario.traffic.edge = Edge::Bundled;
@@ -17,7 +17,7 @@ fn lossy(reached_switch: u64, reached_traffic: u64, processed: u64) -> Stage {
     stage.finds(Kind::Lost, 0, 500..=500, 10);
     let totals = &mut stage.recording.traffic.totals;
     (totals.datagrams_sent, totals.datagrams_received) = (1000, reached_traffic + 20);
-    totals.markers_received = 20;
+    totals.barrier_pings_received = 20;
     let edge = |name: &str, value| (name.into(), Some("edge".into()), value);
     stage.recording.trace.counters.extend([
         (NodeId::Switch(SwitchId(0)), vec![edge("datagrams_received_total", reached_switch)]),

@@ -82,9 +82,16 @@ impl Stage {
             );
         }
         let epoch = Epoch(1);
-        stage.log(1, [A, B].map(|heir| Record::Inherited { epoch, heir, slots: first_slots(heir) }));
-        for heir in [A, B] {
-            stage.says(heir, 1, Event::Serving { epoch, slots: first_slots(heir), inherited: true });
+        stage.log(
+            1,
+            [A, B].map(|successor| Record::Inherited { epoch, successor, slots: first_slots(successor) }),
+        );
+        for successor in [A, B] {
+            stage.says(
+                successor,
+                1,
+                Event::Serving { epoch, slots: first_slots(successor), inherited: true },
+            );
         }
         stage
     }
@@ -148,11 +155,11 @@ impl Stage {
         self.recording.trace.events.iter_mut().find(|(.., event)| which(event)).unwrap().0 = ms(at);
     }
 
-    pub fn inherit(&mut self, dead: Owner, heir: Owner, fenced_at: u64, at: u64) {
+    pub fn inherit(&mut self, dead: Owner, successor: Owner, fenced_at: u64, at: u64) {
         let (epoch, slots) = (Epoch(9), first_slots(dead));
         self.log(fenced_at, [Record::Fenced { owner: dead }]);
-        self.log(at, [Record::Inherited { epoch, heir, slots: slots.clone() }]);
-        self.says(heir, at, Event::Serving { epoch, slots, inherited: true });
+        self.log(at, [Record::Inherited { epoch, successor, slots: slots.clone() }]);
+        self.says(successor, at, Event::Serving { epoch, slots, inherited: true });
         self.apply(at + 10, at);
     }
 

@@ -26,7 +26,7 @@ use crate::series::Series;
 use crate::traffic::{Cue, Outcome};
 
 /// For a person to start every host, and for a host to fill or sweep millions of flows.
-const PATIENCE: Duration = Duration::from_mins(5);
+const TIMEOUT: Duration = Duration::from_mins(5);
 /// A host whose probes go unanswered for this long at the end of a run is not coming back.
 const GONE_AFTER: Duration = Duration::from_secs(2);
 
@@ -192,14 +192,14 @@ impl<'a> Roster<'a> {
 
     /// Until the host's latest life gives something.
     fn wait_for<T>(&self, host: IpAddr, what: &str, give: impl Fn(&mut Life) -> Option<T>) -> Result<T> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             if let Some(given) = self.state.lock().latest(host).and_then(&give) {
                 return Ok(given);
             }
             self.options.go_on()?;
             self.check()?;
-            ensure!(Instant::now() < deadline, "{} has not {what} in {PATIENCE:?}", self.hosts.names[&host]);
+            ensure!(Instant::now() < deadline, "{} has not {what} in {TIMEOUT:?}", self.hosts.names[&host]);
             thread::sleep(PROBE_EVERY);
         }
     }

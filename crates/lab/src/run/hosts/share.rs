@@ -22,7 +22,7 @@ use crate::series::Series;
 use crate::traffic::{Cue, Endpoints, Traffic};
 
 /// For a person to start the director.
-const PATIENCE: Duration = Duration::from_mins(5);
+const TIMEOUT: Duration = Duration::from_mins(5);
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 const MAX_WORDS: usize = 1024;
 
@@ -50,7 +50,7 @@ pub fn run(scenario: &Scenario, hosts: &Hosts, host: IpAddr, disk: &Path, option
 
 fn dial(hosts: &Hosts, options: &Options) -> Result<TcpStream> {
     (options.say)(&format!("Waiting for the director at {}", hosts.director));
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         options.go_on()?;
         match TcpStream::connect((hosts.director, ROSTER_PORT)) {

@@ -294,7 +294,7 @@ fn a_port_conflicts_with_an_open_flow_of_either_protocol_and_with_one_that_rests
     assert!(found(&resting).contains(&(PortConflict, 1)));
 }
 
-/// The judge tells by these times whether a flow is a dead owner's or its heir's.
+/// The judge tells by these times whether a flow is a dead owner's or its successor's.
 #[test]
 fn a_conflict_and_a_reset_say_when_the_packets_that_got_the_port_went_in_and_came_out() {
     let mut bench = Bench::new(|scenario| scenario.traffic.new_per_second = 1000).start();

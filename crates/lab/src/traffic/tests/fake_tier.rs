@@ -81,7 +81,7 @@ impl Parts {
 pub struct FakeTier {
     pub config: Config,
     pub max_flows: usize,
-    /// Like an heir: takes no UDP and hands out no ports.
+    /// Like a successor: takes no UDP and hands out no ports.
     pub wary: bool,
     /// Whether the port of a UDP flow that has timed out is kept from that flow's remote end, for good.
     pub holds_down_udp: bool,

@@ -60,7 +60,7 @@ fn a_shed_packet_between_two_others_does_not_hide_that_they_changed_places() {
         (scenario.traffic.reply_share, scenario.traffic.sizes) = (0.0, vec![(577, 1)]);
     })
     .start();
-    // The first of a flow's packets is kept back, the second is shed, and the third goes ahead of the first.
+    // The first of a flow's packets is held for order, the second is shed, and the third goes ahead of the first.
     let first = std::rc::Rc::new(std::cell::Cell::new(None));
     let (flow, mut kept, mut has_shed) = (first.clone(), None::<Parts>, false);
     bench.sheds = Box::new(move |packet| {

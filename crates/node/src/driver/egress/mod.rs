@@ -32,7 +32,7 @@ pub struct Egress<S = PathSocket> {
     /// Each holds a source port, and sends for the paths that could not have a socket of their own.
     ports: Vec<S>,
     paths: HashMap<EgressPath, Path<S>>,
-    /// The paths that have something to send, or a marker that may still be on this host.
+    /// The paths that have something to send, or a barrier ping that may still be on this host.
     busy: Vec<EgressPath>,
     tried_at: Time,
     /// The clock of the queues. It stands still while the worker is stalled or has no lease.
@@ -41,8 +41,8 @@ pub struct Egress<S = PathSocket> {
     judge_at: Time,
     counts: UdpCounts,
     dropped: u64,
-    /// How much of the last [`Self::send`] went on markers.
-    on_markers: Duration,
+    /// How much of the last [`Self::send`] went on barrier pings.
+    on_barrier_pings: Duration,
 }
 
 struct Path<S> {
@@ -50,8 +50,8 @@ struct Path<S> {
     socket: Option<S>,
     /// The positions of its datagrams in this turn's output.
     fresh: Vec<usize>,
-    /// How many of those are markers.
-    markers: u32,
+    /// How many of those are barrier pings.
+    barrier_pings: u32,
     queue: Queue,
     is_used: bool,
     is_busy: bool,
@@ -83,18 +83,18 @@ impl<S: Socket> Egress<S> {
             judge_at: Time::ZERO,
             counts: UdpCounts::default(),
             dropped: 0,
-            on_markers: Duration::ZERO,
+            on_barrier_pings: Duration::ZERO,
         }
     }
 
     /// Sends what each path will take. Returns when to call again if there is nothing new.
     pub fn send(&mut self, out: &Outbox, machine: &mut impl Machine, clock: impl Fn() -> Time) -> Time {
-        // The thread may stop anywhere, for so long that its slots have heirs. So this is asked before each system call.
+        // The thread may stop anywhere, for so long that its slots have successors. So this is asked before each system call.
         let is_leased = || clock() < out.leased_until;
         self.sort(out);
         self.advance_link_time(clock(), is_leased());
         self.judge();
-        self.on_markers = Duration::ZERO;
+        self.on_barrier_pings = Duration::ZERO;
         let (mut wake, mut queued_bytes) = (Time::NEVER, 0);
         let _stay = (!self.busy.is_empty()).then(|| S::stay(&self.ports));
         self.busy.retain(|&id| {
@@ -110,20 +110,21 @@ impl<S: Socket> Egress<S> {
                 let outgoing = datagrams.map(|(flow, bytes)| Outgoing::of_flow(id.via, flow, bytes));
                 socket.offer(outgoing, &is_leased, &mut self.counts)
             });
-            let (datagrams, markers) = (path.fresh.len() as u32, std::mem::take(&mut path.markers));
+            let (datagrams, barrier_pings) =
+                (path.fresh.len() as u32, std::mem::take(&mut path.barrier_pings));
             path.fresh.clear();
-            if markers > 0 {
+            if barrier_pings > 0 {
                 path.queue.mark(now);
             }
             // A worker with no lease is called again when it has one.
             if now < out.leased_until {
                 wake = wake.min(path.queue.wake_at(now));
             }
-            if let Some([queued, on_host]) = path.queue.find_markers(now, || socket.queued_bytes()) {
-                machine.handle_unsent_markers(id, queued, on_host);
+            if let Some([queued, on_host]) = path.queue.find_barrier_pings(now, || socket.queued_bytes()) {
+                machine.handle_unsent_barrier_pings(id, queued, on_host);
             }
-            if markers > 0 {
-                self.on_markers += (clock() - now) * markers / datagrams.max(markers);
+            if barrier_pings > 0 {
+                self.on_barrier_pings += (clock() - now) * barrier_pings / datagrams.max(barrier_pings);
             }
             queued_bytes += path.queue.bytes();
             path.is_busy = path.queue.is_busy();
@@ -143,7 +144,7 @@ impl<S: Socket> Egress<S> {
             self.path(exit.path).fresh.push(position);
         }
         for &id in &out.marked {
-            self.path(id).markers += 1;
+            self.path(id).barrier_pings += 1;
         }
     }
 
@@ -152,7 +153,7 @@ impl<S: Socket> Egress<S> {
         let path = self.paths.entry(id).or_insert_with(|| Path {
             socket: self.ports[id.source_port()].open_another(),
             fresh: Vec::new(),
-            markers: 0,
+            barrier_pings: 0,
             queue: Queue::default(),
             is_used: false,
             is_busy: false,
@@ -197,8 +198,8 @@ impl<S: Socket> Egress<S> {
         });
     }
 
-    pub fn on_markers(&self) -> Duration {
-        self.on_markers
+    pub fn on_barrier_pings(&self) -> Duration {
+        self.on_barrier_pings
     }
 
     pub fn counts(&self) -> UdpCounts {

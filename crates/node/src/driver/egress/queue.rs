@@ -22,7 +22,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// A full link drops what has waited this long, until it has dropped nothing for so long.
 const FULL_TIMEOUT: Duration = Duration::from_millis(20);
 const FULL_FOR: Duration = Duration::from_secs(1);
-/// How often the kernel is asked whether a marker has left.
+/// How often the kernel is asked whether a barrier ping has left.
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 /// With its [flow](Exit::flow).
@@ -40,8 +40,8 @@ pub struct Queue {
     growth: isize,
     strikes: u8,
     full_until: Time,
-    /// When each marker that may still be on this host was given, and how much of `total_bytes` goes no later.
-    markers: VecDeque<(Time, usize)>,
+    /// When each barrier ping that may still be on this host was given, and how much of `total_bytes` goes no later.
+    barrier_pings: VecDeque<(Time, usize)>,
     look_at: Time,
 }
 
@@ -57,12 +57,12 @@ impl Queue {
     }
 
     pub fn is_busy(&self) -> bool {
-        !(self.datagrams.is_empty() && self.markers.is_empty())
+        !(self.datagrams.is_empty() && self.barrier_pings.is_empty())
     }
 
     pub fn wake_at(&self, now: Time) -> Time {
         let retry_at = if self.datagrams.is_empty() { Time::NEVER } else { self.retry_at };
-        if self.markers.is_empty() { retry_at } else { retry_at.min(now + LOOK_EVERY) }
+        if self.barrier_pings.is_empty() { retry_at } else { retry_at.min(now + LOOK_EVERY) }
     }
 
     /// Offers what has waited, and then what is fresh. It keeps those whose positions `offer` returns.
@@ -133,8 +133,8 @@ impl Queue {
             let sent_bytes = self.total_bytes - self.bytes;
             let bytes: usize = self.datagrams.drain(..expired).map(|queued| queued.bytes.len()).sum();
             (self.bytes, self.total_bytes) = (self.bytes - bytes, self.total_bytes - bytes);
-            // A marker that is dropped still stands for what the kernel has from before it.
-            for (_, end) in self.markers.iter_mut().filter(|(_, end)| *end > sent_bytes) {
+            // A barrier ping that is dropped still stands for what the kernel has from before it.
+            for (_, end) in self.barrier_pings.iter_mut().filter(|(_, end)| *end > sent_bytes) {
                 *end = end.saturating_sub(bytes).max(sent_bytes);
             }
             self.take_for_full(link_time);
@@ -142,23 +142,26 @@ impl Queue {
         expired
     }
 
-    /// There is a marker among the last datagrams.
+    /// There is a barrier ping among the last datagrams.
     pub fn mark(&mut self, now: Time) {
-        self.markers.push_back((now, self.total_bytes));
+        self.barrier_pings.push_back((now, self.total_bytes));
     }
 
-    /// When the oldest marker that is in this queue was given, and the oldest that is here or in the kernel's.
+    /// When the oldest barrier ping that is in this queue was given, and the oldest that is here or in the kernel's.
     /// None if there were none to look for.
-    pub fn find_markers(&mut self, now: Time, in_kernel: impl FnOnce() -> usize) -> Option<[Time; 2]> {
-        self.markers.front()?;
+    pub fn find_barrier_pings(&mut self, now: Time, in_kernel: impl FnOnce() -> usize) -> Option<[Time; 2]> {
+        self.barrier_pings.front()?;
         let sent_bytes = self.total_bytes - self.bytes;
         if now >= self.look_at {
             self.look_at = now + LOOK_EVERY;
             let gone_bytes = sent_bytes.saturating_sub(in_kernel());
-            while self.markers.pop_front_if(|&mut (_, end)| end <= gone_bytes).is_some() {}
+            while self.barrier_pings.pop_front_if(|&mut (_, end)| end <= gone_bytes).is_some() {}
         }
-        let queued = self.markers.iter().find(|&&(_, end)| end > sent_bytes);
-        Some([queued, self.markers.front()].map(|marker| marker.map_or(Time::NEVER, |&(since, _)| since)))
+        let queued = self.barrier_pings.iter().find(|&&(_, end)| end > sent_bytes);
+        Some(
+            [queued, self.barrier_pings.front()]
+                .map(|barrier_ping| barrier_ping.map_or(Time::NEVER, |&(since, _)| since)),
+        )
     }
 
     pub fn shrink(&mut self) {

@@ -69,14 +69,14 @@ impl Socket for Fake {
     }
 }
 
-/// What the egress last said of its markers.
+/// What the egress last said of its barrier pings.
 #[derive(Default)]
 struct Told(Option<[bool; 2]>);
 
 impl Machine for Told {
     fn handle_message(&mut self, _: Time, _: NodeId, _: Message) {}
 
-    fn handle_unsent_markers(&mut self, _: EgressPath, queued_since: Time, on_host_since: Time) {
+    fn handle_unsent_barrier_pings(&mut self, _: EgressPath, queued_since: Time, on_host_since: Time) {
         self.0 = Some([queued_since, on_host_since].map(|since| since < Time::NEVER));
     }
 
@@ -269,15 +269,15 @@ fn nor_is_a_backlog_that_comes_soon_after_another() {
 
 /// Each call takes a millisecond here.
 #[test]
-fn the_time_of_markers_is_told_from_that_of_packets() {
-    let time_on_markers = |packets: usize, markers: usize| {
+fn the_time_of_barrier_pings_is_told_from_that_of_packets() {
+    let time_on_barrier_pings = |packets: usize, barrier_pings: usize| {
         let mut bench = Bench::new(&[0]);
         bench.host.freeze.set(ms(1));
-        (0..markers).for_each(|_| _ = bench.mark());
-        bench.run(TURN, packets + markers).egress.on_markers()
+        (0..barrier_pings).for_each(|_| _ = bench.mark());
+        bench.run(TURN, packets + barrier_pings).egress.on_barrier_pings()
     };
     assert_eq!(
-        [time_on_markers(4, 0), time_on_markers(0, 1), time_on_markers(3, 1)],
+        [time_on_barrier_pings(4, 0), time_on_barrier_pings(0, 1), time_on_barrier_pings(3, 1)],
         [ms(0), ms(1), ms(1) / 4]
     );
 }
@@ -324,7 +324,7 @@ fn a_lease_that_lapses_and_returns_loses_no_packet() {
 }
 
 #[test]
-fn a_marker_is_reported_until_it_has_left_the_queue_and_the_kernel() {
+fn a_barrier_ping_is_reported_until_it_has_left_the_queue_and_the_kernel() {
     let mut bench = Bench::new(&[0]);
     assert_eq!(bench.give(1000).mark().run(ms(5), 50).told.0, Some([true, true]));
     while bench.run(TURN, 50).told.0 == Some([true, true]) {}

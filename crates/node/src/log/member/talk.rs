@@ -16,8 +16,8 @@ use super::etcd::Etcd;
 use super::plan::Standing;
 use crate::keys::{Keys, Role};
 
-const PATIENCE: Duration = Duration::from_secs(2);
-pub const DISK_PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(2);
+pub const DISK_TIMEOUT: Duration = Duration::from_secs(120);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 const MAX_CALLERS: usize = 256;
 const MAX_STANDING_BYTES: u64 = 64 << 10;
@@ -28,13 +28,13 @@ const DISK: u8 = b'd';
 
 /// None if the supervisor there is dead, or out of reach.
 pub async fn ask(supervisor: SocketAddr, keys: Keys) -> Option<Standing> {
-    let standing = timeout(PATIENCE, hear(supervisor, keys)).await;
-    let standing = standing.inspect_err(|_| tracing::info!(%supervisor, "no answer in {PATIENCE:?}")).ok()?;
+    let standing = timeout(TIMEOUT, hear(supervisor, keys)).await;
+    let standing = standing.inspect_err(|_| tracing::info!(%supervisor, "no answer in {TIMEOUT:?}")).ok()?;
     standing.inspect_err(|error| tracing::debug!(%supervisor, "{error:#}")).ok()
 }
 
 pub async fn borrow_disk(supervisor: SocketAddr, keys: Keys) -> Result<impl AsyncRead + Unpin> {
-    timeout(PATIENCE, dial(supervisor, keys, DISK)).await?
+    timeout(TIMEOUT, dial(supervisor, keys, DISK)).await?
 }
 
 async fn dial(supervisor: SocketAddr, keys: Keys, question: u8) -> Result<impl AsyncRead + Unpin> {
@@ -63,10 +63,8 @@ pub async fn answer(listener: TcpListener, keys: Keys, standing: watch::Receiver
         };
         while callers.try_join_next().is_some() {}
         if callers.len() < MAX_CALLERS {
-            callers.spawn(timeout(
-                DISK_PATIENCE,
-                tell(stream, acceptor.clone(), standing.clone(), etcd.clone()),
-            ));
+            callers
+                .spawn(timeout(DISK_TIMEOUT, tell(stream, acceptor.clone(), standing.clone(), etcd.clone())));
         }
     }
 }
@@ -78,15 +76,15 @@ async fn tell(
     etcd: Arc<Etcd>,
 ) -> Result<()> {
     stream.set_nodelay(true)?;
-    let mut stream = timeout(PATIENCE, acceptor.accept(stream)).await??;
+    let mut stream = timeout(TIMEOUT, acceptor.accept(stream)).await??;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     ensure!(certificate.is_some_and(|certificate| Role::Log.holds(certificate)), "not a member of the log");
-    if timeout(PATIENCE, stream.read_u8()).await?? == DISK {
+    if timeout(TIMEOUT, stream.read_u8()).await?? == DISK {
         etcd.lend_disk(&mut stream).await?;
     } else {
         let mut standing = standing.borrow().clone();
         if let Standing::Active { unused, .. } = &mut standing {
-            *unused = timeout(PATIENCE, etcd.is_unused()).await??;
+            *unused = timeout(TIMEOUT, etcd.is_unused()).await??;
         }
         stream.write_all(&ferry_wire::encode(&standing)).await?;
     }

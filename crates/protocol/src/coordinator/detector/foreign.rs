@@ -7,12 +7,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_wire::api::ForeignNode;
-use ferry_wire::config::Timing;
+use ferry_wire::config::TimingConfig;
 use ferry_wire::event::Event;
 use ferry_wire::message::Introduction;
 use ferry_wire::{Identity, NodeId, Time};
 
-use crate::pace::with_drift;
+use crate::timing::with_drift;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
@@ -41,7 +41,7 @@ impl Foreign {
             confirmed: false,
             ask_at: now,
             address: None,
-            lease: Timing::default().lease,
+            lease: TimingConfig::default().lease,
         });
         sighting.heard_at = now;
         let is_due = sighting.confirmed && now >= sighting.ask_at;

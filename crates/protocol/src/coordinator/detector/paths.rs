@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ferry_wire::api::NarrowPaths;
 use ferry_wire::{InstanceId, NodeId, SwitchId, Time, WorkerId};
 
-use crate::pace::Pace;
+use crate::timing::Timing;
 
 /// The last report of each node that has lately made one.
 #[derive(Default)]
@@ -22,8 +22,8 @@ impl Paths {
         self.0.insert(from, Report { at, narrow: narrow.to_vec(), stalled: stalled.to_vec() });
     }
 
-    pub fn expire(&mut self, now: Time, pace: &Pace) {
-        self.0.retain(|_, report| now - report.at < pace.silence());
+    pub fn expire(&mut self, now: Time, timing: &Timing) {
+        self.0.retain(|_, report| now - report.at < timing.silence());
     }
 
     pub fn narrow_to(&self, instance: InstanceId) -> Vec<NarrowPaths> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 
 use ferry_wire::log::Record;
-use ferry_wire::table::Table;
+use ferry_wire::table::RoutingTable;
 
 /// How many probes in a row must contradict what the table says of a backend.
 const FAILURES: u8 = 3;
@@ -26,7 +26,7 @@ pub struct Health {
 }
 
 impl Health {
-    pub fn handle_round(&mut self, round: &BTreeMap<SocketAddrV4, Probe>, table: &Table) {
+    pub fn handle_round(&mut self, round: &BTreeMap<SocketAddrV4, Probe>, table: &RoutingTable) {
         let mut streaks = BTreeMap::new();
         let mut down = table.down.clone();
         for (backend, up) in evidence(round, table) {
@@ -45,7 +45,7 @@ impl Health {
         (self.streaks, self.verdict) = (streaks, Some(down));
     }
 
-    pub fn decide(&mut self, table: &Table, records: &mut Vec<Record>) {
+    pub fn decide(&mut self, table: &RoutingTable, records: &mut Vec<Record>) {
         records.extend(
             self.verdict.take().filter(|down| *down != table.down).map(|down| Record::Health { down }),
         );
@@ -54,7 +54,7 @@ impl Health {
 
 /// Whether each backend is up, where the round shows it. If most of a VIP's backends are silent, it is
 /// likelier that the checker is cut off from them, and then their silence shows nothing.
-fn evidence(round: &BTreeMap<SocketAddrV4, Probe>, table: &Table) -> BTreeMap<SocketAddrV4, bool> {
+fn evidence(round: &BTreeMap<SocketAddrV4, Probe>, table: &RoutingTable) -> BTreeMap<SocketAddrV4, bool> {
     let mut evidence = BTreeMap::new();
     for vip in table.config.vips.iter().filter(|vip| vip.health_check) {
         let probes = || vip.backends.iter().filter_map(|backend| round.get_key_value(&backend.address));
@@ -83,7 +83,8 @@ mod tests {
     fn down_after(rounds: &[[Probe; 4]]) -> Vec<u16> {
         let backends = (1..=4).map(|port| Backend { address: backend(port), weight: 1 }).collect();
         let vips = vec![Vip { address: backend(80), backends, health_check: true }];
-        let mut table = Table::new(0, ConfigFile { vips, ..ConfigFile::default() }.resolve([0; 2]).unwrap());
+        let mut table =
+            RoutingTable::new(0, ConfigFile { vips, ..ConfigFile::default() }.resolve([0; 2]).unwrap());
         let (mut health, mut records) = (Health::default(), Vec::new());
         for round in rounds {
             health.handle_round(&(1..).map(backend).zip(*round).collect(), &table);

@@ -1,6 +1,6 @@
 //! Which pairs of workers cannot complete a move, and through whom their slots can go instead.
 //!
-//! Two hosts may be too far apart for a hand-over to fit its deadline, or cut off from each other, while both
+//! Two hosts may be too far apart for a final copy to fit its deadline, or cut off from each other, while both
 //! are near to a third. The slots then make two moves, by way of that *relay*, and end up where the plan had them.
 
 use std::cmp::Reverse;

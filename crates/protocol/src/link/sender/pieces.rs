@@ -59,7 +59,7 @@ impl Link {
         }
         let sendings = pieces.marks.iter_mut().zip(&mut pieces.times);
         for (piece, (mark, time)) in all.zip(sendings).filter(|(_, (mark, _))| **mark == 0) {
-            if !self.may_send(turn.now, turn.pace) {
+            if !self.may_send(turn.now, turn.timing) {
                 break;
             }
             self.advance_mark(PIECE_BYTES + piece.range().len(), turn);

@@ -15,9 +15,9 @@ use std::time::Duration;
 use ferry_wire::Time;
 use ferry_wire::datagram::{Label, Strain};
 
-use super::{Bundle, IN_SOCKET, Link, PATIENCE, Turn, horizon_of};
-use crate::pace::{LONG_STALL, Pace, RESEND_SET_ASIDE};
+use super::{Bundle, IN_SOCKET, Link, TIMEOUT, Turn, horizon_of};
 use crate::ring::{Closed, Progress, Ring, Run, Writer};
+use crate::timing::{LONG_STALL, RETRANSMIT_SET_ASIDE, Timing};
 
 /// How soon a link whose ring was full looks for room again.
 const REFILL_AFTER: Duration = Duration::from_micros(200);
@@ -146,10 +146,10 @@ impl Link {
             turn.counts.closed_rings += 1;
             self.close_ring(now);
         }
-        let may_have_heir = self.succession.may_have_heir(now);
+        let may_have_successor = self.succession.may_have_successor(now);
         let may_resume = !self.has_ring()
-            && !may_have_heir
-            && !self.is_behind(now, turn.pace)
+            && !may_have_successor
+            && !self.is_behind(now, turn.timing)
             && !self.catch_up.is_under_way(now);
         let Some(ring) = &mut self.ring else { return Time::NEVER };
         let may_wait_for_room = ring.is_full || self.admission.is_saturated();
@@ -170,8 +170,8 @@ impl Link {
             ring.progress_at = now;
         }
         let (silent_since, is_silent) = (ring.progress_at, now >= ring.progress_at + LONG_STALL);
-        let is_troubled = is_silent || may_have_heir || self.catch_up.is_surging(now);
-        let horizon = self.backlog_horizon(now, turn.pace);
+        let is_troubled = is_silent || may_have_successor || self.catch_up.is_surging(now);
+        let horizon = self.backlog_horizon(now, turn.timing);
         let may_wait_for_room = may_wait_for_room || horizon != Time::NEVER;
         let is_full = !is_troubled && !self.fill_ring(from, horizon, turn);
         // A bundle may be longer than the whole ring.
@@ -193,16 +193,16 @@ impl Link {
         ring.writer.tell_pressed(is_pressed);
         ring.writer.publish(demand, waiting);
         let unpark_at = ring.parked.first_due;
-        let look_after = if is_full { REFILL_AFTER } else { PATIENCE };
+        let look_after = if is_full { REFILL_AFTER } else { TIMEOUT };
         if ring.writer.is_empty() { unpark_at } else { unpark_at.min(now + look_after) }
     }
 
     /// A worker reads its rings in the order in which they were written. So a backlog that is older than any overload's
     /// queue goes in a little at a time, as it would [by datagram](Self::horizon), or the other switches would wait behind it all.
-    fn backlog_horizon(&self, now: Time, pace: &Pace) -> Time {
+    fn backlog_horizon(&self, now: Time, timing: &Timing) -> Time {
         let unread = self.ring.as_ref().map_or(Time::NEVER, |ring| ring.writer.oldest_accepted());
         let oldest = self.stored().find(|it| it.suits_ring()).map_or(unread, |it| it.accepted_at.min(unread));
-        if now - oldest > LONG_STALL * 2 { horizon_of(oldest, now, pace) } else { Time::NEVER }
+        if now - oldest > LONG_STALL * 2 { horizon_of(oldest, now, timing) } else { Time::NEVER }
     }
 
     /// How many bundles, and of how many bytes. They may be far too many to go over at each poll.
@@ -223,7 +223,7 @@ impl Link {
         // A receipt wakes nobody, so its word may be as old as the last look.
         let unread_for = now - std::mem::replace(&mut ring.collected_at, now);
         // It may have been set aside just after the last look.
-        let due = ring.progress_at + RESEND_SET_ASIDE;
+        let due = ring.progress_at + RETRANSMIT_SET_ASIDE;
         let Progress { bytes, packets, admit } = ring.writer.collect(|run, wanted_at_once| {
             if run.pending != 0 {
                 is_wanted |= wanted_at_once;
@@ -234,11 +234,11 @@ impl Link {
         let has_parked = !ring.parked.bundles.is_empty();
         if bytes > 0 {
             self.succession.expect_releases(ring.writer.releases());
-            self.succession.handle_ack(ring.progress_at, ring.progress_at, turn.pace);
+            self.succession.handle_ack(ring.progress_at, ring.progress_at, turn.timing);
             ring.progress_at = now;
             (self.stored_bytes, self.queued_packets) =
                 (self.stored_bytes - bytes, self.queued_packets - packets);
-            self.admission.handle_word(now, admit, self.word_lasts(now, unread_for, turn.pace));
+            self.admission.handle_word(now, admit, self.word_lasts(now, unread_for, turn.timing));
         }
         if has_parked {
             // Only what has gone by datagram counts towards the call for an abort.
@@ -250,11 +250,11 @@ impl Link {
 
     /// A switch that wakes reads its acks before its backlog, but collects receipts only after a whole turn of that.
     #[cold]
-    pub fn look_for_word(&mut self, now: Time, pace: &Pace) {
+    pub fn look_for_word(&mut self, now: Time, timing: &Timing) {
         if let Some(ring) = &self.ring
             && let admit @ Some(_) = ring.writer.uncollected_word()
         {
-            self.admission.handle_word(now, admit, self.word_lasts(now, now - ring.collected_at, pace));
+            self.admission.handle_word(now, admit, self.word_lasts(now, now - ring.collected_at, timing));
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ferry_wire::Time;
 
-use crate::pace::{Pace, STALL};
+use crate::timing::{STALL, Timing};
 
 /// It grows by this part of what arrives.
 const GROWTH: u64 = 16;
@@ -72,8 +72,8 @@ impl Window {
         }
     }
 
-    pub fn bytes(&self, pace: &Pace) -> u64 {
-        self.bytes.min(pace.window_bytes)
+    pub fn bytes(&self, timing: &Timing) -> u64 {
+        self.bytes.min(timing.window_bytes)
     }
 
     /// How long it takes to carry so much.
@@ -82,21 +82,21 @@ impl Window {
     }
 
     /// A worker echoes a full window at once. But the probes of many switches must not fill the link.
-    pub fn echo_overdue_after(&self, pace: &Pace) -> Duration {
-        let usual = pace.probe_after();
+    pub fn echo_overdue_after(&self, timing: &Timing) -> Duration {
+        let usual = timing.probe_after();
         let early = (self.round_trip * 2 + usual / 3).max(EARLIEST_PROBE);
-        if self.bytes < pace.window_bytes { usual.min(early) } else { usual }
+        if self.bytes < timing.window_bytes { usual.min(early) } else { usual }
     }
 
     /// For a full window whose echo has been due since then. Never, unless it has been cut.
-    pub fn one_more_at(&self, quiet_since: Time, pace: &Pace) -> Time {
+    pub fn one_more_at(&self, quiet_since: Time, timing: &Timing) -> Time {
         let at = quiet_since.max(self.spent_at) + self.round_trip * 2 + ONE_MORE_AFTER;
-        if self.bytes < pace.window_bytes { at } else { Time::NEVER }
+        if self.bytes < timing.window_bytes { at } else { Time::NEVER }
     }
 
     /// So many bytes are sent. The mark is urgent if the worker is asked to echo it at once.
-    pub fn spend(&mut self, now: Time, bytes: usize, mark: u64, is_urgent: bool, pace: &Pace) {
-        if self.bytes < pace.window_bytes {
+    pub fn spend(&mut self, now: Time, bytes: usize, mark: u64, is_urgent: bool, timing: &Timing) {
+        if self.bytes < timing.window_bytes {
             self.timed = self.timed.or(is_urgent.then_some((mark, now)));
             self.bounding.get_or_insert((mark, now));
             // Somewhat faster than a window in a round trip, or it could not be filled.
@@ -110,9 +110,9 @@ impl Window {
         }
     }
 
-    pub fn handle_arrived(&mut self, now: Time, marks: Range<u64>, pace: &Pace) {
+    pub fn handle_arrived(&mut self, now: Time, marks: Range<u64>, timing: &Timing) {
         let bytes = marks.end - marks.start;
-        self.bytes = self.bytes(pace) + bytes.div_ceil(GROWTH);
+        self.bytes = self.bytes(timing) + bytes.div_ceil(GROWTH);
         self.missed_bytes = self.missed_bytes.saturating_sub(bytes / TOLERATED_LOSS);
         // A pace that is far too slow keeps the window from filling, and so no mark would be urgent enough to correct it.
         // Twice the time leaves room for the queue that a full window makes.
@@ -131,7 +131,13 @@ impl Window {
 
     /// A queue on the way may have overflowed. If all that is lost came again as fast, little else would ever get through.
     /// But a path that only loses a datagram now and then must keep its window, or it could not carry its traffic.
-    pub fn handle_missed(&mut self, marks: Range<u64>, last_mark: u64, datagram_bytes: usize, pace: &Pace) {
+    pub fn handle_missed(
+        &mut self,
+        marks: Range<u64>,
+        last_mark: u64,
+        datagram_bytes: usize,
+        timing: &Timing,
+    ) {
         self.timed.take_if(|(mark, _)| *mark <= marks.end);
         let tolerated_bytes = TOLERATED_DATAGRAMS * datagram_bytes as u64;
         let mut gap = Gap { bytes: marks.end - marks.start, marks, halved_bytes: 0 };
@@ -139,8 +145,8 @@ impl Window {
         self.late_bytes -= excused_bytes;
         self.missed_bytes = (self.missed_bytes + gap.bytes - excused_bytes).min(2 * tolerated_bytes);
         if self.missed_bytes > tolerated_bytes && gap.marks.end > self.halved_at {
-            gap.halved_bytes = self.bytes(pace);
-            (self.bytes, self.halved_at) = (pace.least_window_bytes.max(self.bytes(pace) / 2), last_mark);
+            gap.halved_bytes = self.bytes(timing);
+            (self.bytes, self.halved_at) = (timing.least_window_bytes.max(self.bytes(timing) / 2), last_mark);
         }
         if self.gaps.len() == KEPT_GAPS {
             self.gaps.pop_front();
@@ -150,12 +156,12 @@ impl Window {
 
     /// If this mark was reported missing, it was only late, and no sign of a full queue. What its gap cost the window is
     /// given back, and later losses are set against it, so that only those count that never come.
-    pub fn handle_late(&mut self, mark: u64, datagram_bytes: usize, pace: &Pace) {
+    pub fn handle_late(&mut self, mark: u64, datagram_bytes: usize, timing: &Timing) {
         let before = self.gaps.partition_point(|gap| gap.marks.start < mark);
         if let Some(gap) = self.gaps.range_mut(..before).next_back().filter(|gap| mark <= gap.marks.end) {
             let bytes = gap.bytes.min(datagram_bytes as u64);
             gap.bytes -= bytes;
-            self.late_bytes = (self.late_bytes + bytes).min(pace.window_bytes / 4);
+            self.late_bytes = (self.late_bytes + bytes).min(timing.window_bytes / 4);
             if gap.bytes == 0 {
                 self.bytes = self.bytes.max(std::mem::take(&mut gap.halved_bytes));
             }
@@ -166,7 +172,7 @@ impl Window {
 #[cfg(test)]
 mod tests {
     use ferry_wire::ConfigFile;
-    use ferry_wire::table::Table;
+    use ferry_wire::table::RoutingTable;
 
     use super::*;
 
@@ -174,12 +180,12 @@ mod tests {
 
     #[test]
     fn heavy_loss_halves_the_window_once_for_all_that_was_on_its_way() {
-        let pace = Pace::new(&Table::new(0, ConfigFile::default().resolve([1, 2]).unwrap()));
+        let timing = Timing::new(&RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap()));
         let mut window = Window::new();
         let mut after_losing = |datagrams: Range<u64>, sent: u64| {
             let marks = datagrams.start * DATAGRAM..datagrams.end * DATAGRAM;
-            window.handle_missed(marks, sent * DATAGRAM, DATAGRAM as usize, &pace);
-            pace.window_bytes / window.bytes(&pace)
+            window.handle_missed(marks, sent * DATAGRAM, DATAGRAM as usize, &timing);
+            timing.window_bytes / window.bytes(&timing)
         };
         assert_eq!(after_losing(0..2, 100), 1);
         assert_eq!(after_losing(10..20, 100), 2);

@@ -41,7 +41,7 @@ fn so_does_that_of_one_that_is_offered_three_times_what_a_small_share_carries() 
 fn a_worker_that_is_shed_for_on_a_shared_core_can_be_relieved() {
     let mut script = Script::with(setup());
     script.open_quiet_flows(22_000).share_core(A, 50).offer(0.7, EVEN).wait(s(1)).grow().wait(s(2));
-    assert!(script.world.ledger().running().is_none());
+    assert!(script.world.cluster().running().is_none());
     script.finish();
 }
 
@@ -51,7 +51,7 @@ fn a_rescale_that_crowds_its_sources_core_sheds_nothing() {
     let mut script = Script::with(setup());
     script.open_quiet_flows(22_000).offer(0.8, EVEN).wait(s(1));
     script.grow().wait(ms(20)).share_core(A, 50).wait(ms(450));
-    assert!(script.world.ledger().running().is_some());
+    assert!(script.world.cluster().running().is_some());
     // With nothing shed, no packet would have waited for 200 ms.
     script.share_core(A, 100).wait(s(2));
     assert_eq!(script.shed(), 0, "shed for a rescale that crowded its source's core");

@@ -62,7 +62,7 @@ pub fn weigh(items: &[Item], bins: usize) -> (Vec<Weight>, Vec<usize>) {
     (flows.into_iter().zip(load).map(|(flows, load)| Weight { flows, load }).collect(), giants)
 }
 
-/// A slot that an heir started empty will fill like any other. Weighed as it is, it would cost a bin nothing,
+/// A slot that a successor started empty will fill like any other. Weighed as it is, it would cost a bin nothing,
 /// and some would be left with far too many.
 fn expected_flows(items: &[Item]) -> Vec<f64> {
     let mut all: Vec<u64> = items.iter().map(|item| item.flows).collect();

@@ -5,16 +5,16 @@ use ferry_wire::api::Response;
 use ferry_wire::event::Event;
 use ferry_wire::log::Head;
 
-use crate::coordinator::detector::Watch;
-use crate::coordinator::state::Ledger;
+use crate::coordinator::detector::FailureDetector;
+use crate::coordinator::state::ClusterState;
 
 /// The coordinator around its leader.
-pub struct Office<'a> {
+pub struct LeaderContext<'a> {
     pub now: Time,
     pub unix_us: u64,
     pub head: Head,
-    pub ledger: &'a Ledger,
-    pub watch: &'a mut Watch,
+    pub cluster: &'a ClusterState,
+    pub detector: &'a mut FailureDetector,
     pub events: &'a mut Vec<(Time, Event)>,
     pub responses: &'a mut Vec<(u64, Response)>,
 }

@@ -1,4 +1,4 @@
-//! Heirs within five seconds of a death, whatever else is cut off.
+//! Successors within five seconds of a death, whatever else is cut off.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use ferry_sim::fault::{Cue, Harm, Medium, Severs, Site, Storm, Way};
 use ferry_sim::traffic::SERVER;
 use ferry_sim::{Detail, Dice, Rings, Setup, Transcript, Violation, World, ms, us};
 use ferry_wire::api::{Goal, Outcome};
-use ferry_wire::table::Table;
+use ferry_wire::table::RoutingTable;
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
@@ -24,8 +24,9 @@ fn two_serving() -> (Script, u32, usize) {
 /// A packet of the dead owner's connection enters at this switch, and must be reset at once.
 #[track_caller]
 fn expect_reset(script: &mut Script, flow: usize, switch: u16) {
-    let refused =
-        |script: &Script| [B, C].map(|heir| script.counter(heir, "refused_total")).iter().sum::<u64>();
+    let refused = |script: &Script| {
+        [B, C].map(|successor| script.counter(successor, "refused_total")).iter().sum::<u64>()
+    };
     let before = refused(script);
     script.world.traffic.talk_through(flow, SERVER, SwitchId(switch));
     assert!(refused(script.wait(ms(50))) > before, "there is no reset\n{}", script.world.transcript);
@@ -33,7 +34,7 @@ fn expect_reset(script: &mut Script, flow: usize, switch: u16) {
 
 /// The second time the other coordinators hear every instance.
 #[test]
-fn heirs_serve_within_five_seconds_though_the_leader_hears_no_instance() {
+fn successors_serve_within_five_seconds_though_the_leader_hears_no_instance() {
     for deaf in [&COORDINATORS[..], &[LEADER]] {
         let (mut script, _, flow) = two_serving();
         script.now(&[A], Harm::Freeze, FOR_GOOD).wait(ms(900)).now(&[A, B, C], cut(deaf), FOR_GOOD);
@@ -44,7 +45,7 @@ fn heirs_serve_within_five_seconds_though_the_leader_hears_no_instance() {
 
 /// B and C are both heard, and the leader knows that only C has the configuration.
 #[test]
-fn heirs_serve_within_five_seconds_though_one_has_missed_a_configuration() {
+fn successors_serve_within_five_seconds_though_one_has_missed_a_configuration() {
     let (mut script, _, flow) = two_serving();
     script.now(&COORDINATORS, mute(&[B], BREAKS), FOR_GOOD).configure(|config| config.timeouts.udp *= 2);
     expect_reset(script.wait(s(1)).now(&[A], Harm::Crash, FOR_GOOD).wait(ms(4950)), flow, 0);
@@ -53,7 +54,7 @@ fn heirs_serve_within_five_seconds_though_one_has_missed_a_configuration() {
 
 /// B is heard, and hears no coordinator. The change comes so late that C has it, but has not said so.
 #[test]
-fn heirs_serve_within_five_seconds_though_one_misses_a_configuration_just_before_they_are_named() {
+fn successors_serve_within_five_seconds_though_one_misses_a_configuration_just_before_they_are_named() {
     let death = || {
         let (mut script, _, flow) = two_serving();
         script.now(&COORDINATORS, mute(&[B], BREAKS), FOR_GOOD).now(&[A], Harm::Crash, FOR_GOOD);
@@ -74,7 +75,7 @@ fn heirs_serve_within_five_seconds_though_one_misses_a_configuration_just_before
 
 /// The dead owner cannot have had this configuration.
 #[test]
-fn an_heir_that_is_cut_off_is_told_though_the_configuration_changes_just_after_it_is_named() {
+fn a_successor_that_is_cut_off_is_told_though_the_configuration_changes_just_after_it_is_named() {
     let (mut script, _, flow) = two_serving();
     let died_at = script.now(&[A], Harm::Crash, FOR_GOOD).world.now;
     script.at(Cue::FenceLogged, B, cut(&COORDINATORS), FOR_GOOD);
@@ -88,10 +89,10 @@ fn an_heir_that_is_cut_off_is_told_though_the_configuration_changes_just_after_i
 
 /// The switches stop hearing the leader once they have the fence. They would hear either follower.
 #[test]
-fn heirs_serve_within_five_seconds_though_the_switches_stop_hearing_the_leader_after_the_fence() {
+fn successors_serve_within_five_seconds_though_the_switches_stop_hearing_the_leader_after_the_fence() {
     let (mut script, _, flow) = two_serving();
     let died_at = script.now(&[A], Harm::Crash, FOR_GOOD).world.now;
-    while script.world.ledger().fenced.is_empty() {
+    while script.world.cluster().fenced.is_empty() {
         script.wait(ms(1));
     }
     script.wait(ms(10)).now(&[LEADER], mute(&SWITCHES, BREAKS), FOR_GOOD);
@@ -99,12 +100,12 @@ fn heirs_serve_within_five_seconds_though_the_switches_stop_hearing_the_leader_a
     script.end();
 }
 
-/// The leader still hears everyone, and writes to the log. So it names heirs, and nobody learns of them.
+/// The leader still hears everyone, and writes to the log. So it names successors, and nobody learns of them.
 #[test]
-fn heirs_serve_within_five_seconds_though_nobody_hears_the_leader_after_the_fence() {
+fn successors_serve_within_five_seconds_though_nobody_hears_the_leader_after_the_fence() {
     let (mut script, _, flow) = two_serving();
     let died_at = script.now(&[A], Harm::Crash, FOR_GOOD).world.now;
-    while script.world.ledger().fenced.is_empty() {
+    while script.world.cluster().fenced.is_empty() {
         script.wait(ms(1));
     }
     script.wait(ms(10)).now(&[LEADER], mute(&[&SWITCHES[..], &[B, C]].concat(), BREAKS), FOR_GOOD);
@@ -114,11 +115,11 @@ fn heirs_serve_within_five_seconds_though_nobody_hears_the_leader_after_the_fenc
 
 /// Either follower may be the successor. The third coordinator would be heard.
 #[test]
-fn heirs_serve_within_five_seconds_though_nobody_hears_the_leader_or_its_successor_after_the_fence() {
+fn successors_serve_within_five_seconds_though_nobody_hears_the_leader_or_its_successor_after_the_fence() {
     for other in [COORDINATORS[1], COORDINATORS[2]] {
         let (mut script, _, flow) = two_serving();
         let died_at = script.now(&[A], Harm::Crash, FOR_GOOD).world.now;
-        while script.world.ledger().fenced.is_empty() {
+        while script.world.cluster().fenced.is_empty() {
             script.wait(ms(1));
         }
         script.wait(ms(10)).now(&[LEADER, other], mute(&[&SWITCHES[..], &[B, C]].concat(), BREAKS), FOR_GOOD);
@@ -129,11 +130,11 @@ fn heirs_serve_within_five_seconds_though_nobody_hears_the_leader_or_its_success
 
 /// They take turns for half a minute, since none can know that the others are mute too.
 #[test]
-fn heirs_serve_soon_after_any_one_of_three_mute_coordinators_is_heard_again() {
+fn successors_serve_soon_after_any_one_of_three_mute_coordinators_is_heard_again() {
     for heard in COORDINATORS {
         let (mut script, _, flow) = two_serving();
         script.now(&[A], Harm::Crash, FOR_GOOD);
-        while script.world.ledger().fenced.is_empty() {
+        while script.world.cluster().fenced.is_empty() {
             script.wait(ms(1));
         }
         script.wait(ms(10));
@@ -146,12 +147,12 @@ fn heirs_serve_soon_after_any_one_of_three_mute_coordinators_is_heard_again() {
     }
 }
 
-/// No coordinator can bring the switches the heirs, so the lead goes round. The heirs tell the switches themselves.
+/// No coordinator can bring the switches the successors, so the lead goes round. The successors tell the switches themselves.
 #[test]
 fn coordinators_that_take_turns_at_deaf_switches_fence_nobody_and_then_settle() {
     let (mut script, _, flow) = two_serving();
     script.now(&[A], Harm::Crash, FOR_GOOD);
-    while script.world.ledger().fenced.is_empty() {
+    while script.world.cluster().fenced.is_empty() {
         script.wait(ms(1));
     }
     script.skip(ms(10)).now(&COORDINATORS, mute(&SWITCHES, BREAKS), s(30));
@@ -164,7 +165,7 @@ fn coordinators_that_take_turns_at_deaf_switches_fence_nobody_and_then_settle() 
 
 /// It is one of three, it reaches every instance, and it goes on taking packets.
 #[test]
-fn heirs_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators() {
+fn successors_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators() {
     let (mut script, _, flow) = two_serving();
     script.now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD).now(&[A], Harm::Crash, FOR_GOOD);
     expect_reset(script.wait(ms(4950)), flow, 0);
@@ -186,18 +187,18 @@ fn a_live_flow_gets_through_a_switch_that_is_cut_off_from_the_coordinators_once_
 
 /// The switches reach B and the leader all along.
 #[test]
-fn a_dead_owner_has_an_heir_within_five_seconds_though_the_leader_hears_no_instance() {
+fn a_dead_owner_has_a_successor_within_five_seconds_though_the_leader_hears_no_instance() {
     let mut script = Script::new();
     script.begin(Goal::Scale(3)).wait(s(1));
-    let dead = script.world.ledger().table.slots[0].owner;
+    let dead = script.world.cluster().table.slots[0].owner;
     script.now(&[worker(dead.worker.instance().0)], Harm::Crash, s(60)).wait(ms(900));
     script.now(&[A, B, C], cut(&COORDINATORS), s(7)).wait(ms(4100));
-    assert_ne!(script.world.ledger().table.slots[0].owner, dead);
+    assert_ne!(script.world.cluster().table.slots[0].owner, dead);
 }
 
 /// Whichever of them leads first, the third has its turn.
 #[test]
-fn heirs_serve_within_five_seconds_though_the_switches_hear_only_one_coordinator() {
+fn successors_serve_within_five_seconds_though_the_switches_hear_only_one_coordinator() {
     for (other, phase) in [1, 2].into_iter().flat_map(|other| [0, 30, 60, 130, 410].map(|it| (other, ms(it))))
     {
         let (mut script, _, flow) = two_serving();
@@ -207,9 +208,9 @@ fn heirs_serve_within_five_seconds_though_the_switches_hear_only_one_coordinator
     }
 }
 
-/// The heir has its slots from the other switches, so its table is no newer than this one's.
+/// The successor has its slots from the other switches, so its table is no newer than this one's.
 #[test]
-fn heirs_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators_with_them() {
+fn successors_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators_with_them() {
     let (mut script, _, flow) = two_serving();
     script.now(&[SWITCHES[0], B, C], cut(&COORDINATORS), FOR_GOOD).now(&[A], Harm::Crash, FOR_GOOD);
     expect_reset(script.wait(ms(4950)), flow, 0);
@@ -235,7 +236,7 @@ fn expect_a_live_flows_packet_to_pass(harm: Harm, after: Duration) {
 }
 
 #[test]
-fn a_switch_that_is_cut_off_from_the_coordinators_passes_the_packets_of_the_heirs_flows() {
+fn a_switch_that_is_cut_off_from_the_coordinators_passes_the_packets_of_the_successors_flows() {
     [ms(10), ms(600)]
         .into_iter()
         .for_each(|after| expect_a_live_flows_packet_to_pass(cut(&COORDINATORS), after));
@@ -243,7 +244,7 @@ fn a_switch_that_is_cut_off_from_the_coordinators_passes_the_packets_of_the_heir
 
 /// Its next request for a lease would bring it word too, but up to half a second later.
 #[test]
-fn a_switch_that_is_cut_off_from_the_coordinators_does_not_delay_an_heirs_first_flow() {
+fn a_switch_that_is_cut_off_from_the_coordinators_does_not_delay_a_successors_first_flow() {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.wait(s(1)).world.traffic.switches = vec![SwitchId(0)];
     script.now(&[SWITCHES[0]], cut(&COORDINATORS), s(4)).now(&[A], Harm::Crash, FOR_GOOD);
@@ -256,18 +257,18 @@ fn a_switch_that_is_cut_off_from_the_coordinators_does_not_delay_an_heirs_first_
 }
 
 #[test]
-fn a_switch_that_was_frozen_passes_the_packets_of_the_heirs_flows_afterwards() {
+fn a_switch_that_was_frozen_passes_the_packets_of_the_successors_flows_afterwards() {
     expect_a_live_flows_packet_to_pass(Harm::Freeze, ms(600));
 }
 
 #[test]
-fn a_switch_that_was_cut_off_from_everyone_passes_the_packets_of_the_heirs_flows_afterwards() {
+fn a_switch_that_was_cut_off_from_everyone_passes_the_packets_of_the_successors_flows_afterwards() {
     expect_a_live_flows_packet_to_pass(cut(&[&COORDINATORS[..], &[B, C]].concat()), ms(600));
 }
 
 /// Switch 0 keeps a packet of the dead owner's connection from each tenth of a second, and has the table on time.
 #[test]
-fn an_heir_is_given_little_of_what_was_kept_for_the_dead_owner() {
+fn a_successor_is_given_little_of_what_was_kept_for_the_dead_owner() {
     let mut script = Script::silent(Setup::plain(1), 0);
     let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
     script.wait(ms(100)).now(&[A], Harm::Crash, FOR_GOOD);
@@ -280,9 +281,9 @@ fn an_heir_is_given_little_of_what_was_kept_for_the_dead_owner() {
     script.end();
 }
 
-/// Switch 0 has the table a moment before the heir's word.
+/// Switch 0 has the table a moment before the successor's word.
 #[test]
-fn an_heir_is_given_next_to_nothing_that_came_before_it_began() {
+fn a_successor_is_given_next_to_nothing_that_came_before_it_began() {
     for phase in 0..10 {
         let mut script = Script::silent(Setup::plain(1), 0);
         let flow = script.wait(s(1) + ms(50) * phase).world.traffic.open(SlotId(0), true, true);
@@ -297,9 +298,9 @@ fn an_heir_is_given_next_to_nothing_that_came_before_it_began() {
     }
 }
 
-/// The heir's datagrams to switch 0 are lost just as it begins.
+/// The successor's datagrams to switch 0 are lost just as it begins.
 #[test]
-fn a_switch_that_has_the_table_waits_only_a_moment_for_the_heirs_word() {
+fn a_switch_that_has_the_table_waits_only_a_moment_for_the_successors_word() {
     let mut script = Script::silent(Setup::plain(1), 0);
     let old = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
     script.wait(ms(100)).now(&[A], Harm::Crash, FOR_GOOD).world.traffic.talk_through(
@@ -318,9 +319,9 @@ fn a_switch_that_has_the_table_waits_only_a_moment_for_the_heirs_word() {
     script.end();
 }
 
-/// The switches have the table a moment before the heir.
+/// The switches have the table a moment before the successor.
 #[test]
-fn an_heir_is_given_all_that_came_after_the_table_named_it() {
+fn a_successor_is_given_all_that_came_after_the_table_named_it() {
     let mut script = Script::silent(Setup::plain(1), 0);
     let old = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
     script.wait(ms(100)).now(&[A], Harm::Crash, FOR_GOOD).world.traffic.talk_through(
@@ -328,10 +329,10 @@ fn an_heir_is_given_all_that_came_after_the_table_named_it() {
         SERVER,
         SwitchId(0),
     );
-    while script.world.ledger().table.slots[0].lineage == Table::FIRST_EPOCH {
+    while script.world.cluster().table.slots[0].lineage == RoutingTable::FIRST_EPOCH {
         script.wait(us(50));
     }
-    let version = script.now(&[B], Harm::Freeze, ms(20)).world.ledger().table.version;
+    let version = script.now(&[B], Harm::Freeze, ms(20)).world.cluster().table.version;
     while script.counter(SWITCHES[0], "table_version") < version {
         script.wait(us(50));
     }
@@ -346,7 +347,7 @@ fn move_switch_0_away(script: &mut Script, far: Duration) {
 
 /// A dies beside B, who has slots of its own. Switch 0 is cut off from the coordinators, and is so `far` away from so long
 /// `after` the death. Returns whether it passes a packet of B's first new flow, which comes as B begins.
-fn a_far_switch_passes_an_heirs_first_packet(far: Duration, after: Duration, phase: Duration) -> bool {
+fn a_far_switch_passes_a_successors_first_packet(far: Duration, after: Duration, phase: Duration) -> bool {
     let mut script = Script::silent(Setup { threads: vec![1; 2], ..Setup::plain(2) }, 0);
     script.grow().wait(s(1) + phase).world.traffic.switches = vec![SwitchId(1)];
     let slot = (0..2).find(|&slot| script.servers(slot) == [A]).unwrap();
@@ -366,23 +367,23 @@ fn a_far_switch_passes_an_heirs_first_packet(far: Duration, after: Duration, pha
 
 /// Whether it has long been far, or has only just become so.
 #[test]
-fn a_switch_that_is_80_ms_away_passes_the_packets_of_the_heirs_flows() {
+fn a_switch_that_is_80_ms_away_passes_the_packets_of_the_successors_flows() {
     for (after, phase) in (0..40).flat_map(|step| [ms(0), ms(1700)].map(|after| (after, ms(step * 125)))) {
-        assert!(a_far_switch_passes_an_heirs_first_packet(ms(80), after, phase), "{after:?}, {phase:?}");
+        assert!(a_far_switch_passes_a_successors_first_packet(ms(80), after, phase), "{after:?}, {phase:?}");
     }
 }
 
 #[test]
-fn a_switch_that_is_400_ms_away_passes_the_packets_of_the_heirs_flows() {
+fn a_switch_that_is_400_ms_away_passes_the_packets_of_the_successors_flows() {
     for phase in (0..40).map(|step| ms(step * 125)) {
-        let passes = a_far_switch_passes_an_heirs_first_packet(ms(400), ms(0), phase);
+        let passes = a_far_switch_passes_a_successors_first_packet(ms(400), ms(0), phase);
         assert!(passes, "a far switch dropped a packet of the heir's live flow");
     }
 }
 
 /// The delay grows no faster than a clock might drift, so the owner's own readings do not show it.
 #[test]
-fn a_switch_whose_delay_has_crept_up_to_seconds_passes_the_packets_of_the_heirs_flows() {
+fn a_switch_whose_delay_has_crept_up_to_seconds_passes_the_packets_of_the_successors_flows() {
     for (far_ms, phase) in
         [700, 1400, 2000].into_iter().flat_map(|far| (0..5).map(move |at| (far, ms(100) * at)))
     {
@@ -406,7 +407,7 @@ fn a_switch_whose_delay_has_crept_up_to_seconds_passes_the_packets_of_the_heirs_
 }
 
 /// Whether switch 0 passes B's first packet, with clocks that drift and any trouble that begins so long `before` B does.
-fn an_heir_gets_its_first_packet(trouble: fn(&mut Script), before: Duration, seed: u64) -> bool {
+fn a_successor_gets_its_first_packet(trouble: fn(&mut Script), before: Duration, seed: u64) -> bool {
     let kill = || {
         let mut script =
             Script::silent(Setup { threads: vec![1; 2], drift_percent: 4, ..Setup::plain(2) }, seed);
@@ -416,11 +417,11 @@ fn an_heir_gets_its_first_packet(trouble: fn(&mut Script), before: Duration, see
         script.now(&[SWITCHES[0]], cut(&COORDINATORS), s(4)).now(&[A], Harm::Crash, FOR_GOOD);
         (script, slot)
     };
-    let await_heir =
+    let await_successor =
         |script: &mut Script, slot| ms((1..5000).find(|_| script.wait(ms(1)).servers(slot) == [B]).unwrap());
     let ((mut rehearsal, slot), (mut script, _)) = (kill(), kill());
-    trouble(script.wait(await_heir(&mut rehearsal, slot) - before));
-    await_heir(&mut script, slot);
+    trouble(script.wait(await_successor(&mut rehearsal, slot) - before));
+    await_successor(&mut script, slot);
     let flow = script.wait(ms(2)).world.traffic.open(SlotId(slot as _), true, true);
     let passed = script.wait(ms(3)).counter(B, "packets_total");
     script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
@@ -428,29 +429,30 @@ fn an_heir_gets_its_first_packet(trouble: fn(&mut Script), before: Duration, see
 }
 
 #[test]
-fn a_switch_that_slows_or_freezes_just_before_an_heir_begins_passes_its_first_packet() {
+fn a_switch_that_slows_or_freezes_just_before_a_successor_begins_passes_its_first_packet() {
     let troubles: [fn(&mut Script); 2] = [
         |script| move_switch_0_away(script, ms(400)),
         |script| _ = script.now(&[SWITCHES[0]], Harm::Freeze, ms(700)),
     ];
     for (number, trouble) in troubles.into_iter().enumerate() {
         for (seed, before) in (0..20).flat_map(|seed| [30, 150, 400].map(|before| (seed, ms(before)))) {
-            assert!(an_heir_gets_its_first_packet(trouble, before, seed), "{number}, {before:?}, {seed}");
+            assert!(a_successor_gets_its_first_packet(trouble, before, seed), "{number}, {before:?}, {seed}");
         }
     }
 }
 
 #[test]
-fn a_switch_that_is_100_ms_away_passes_the_packets_of_the_heirs_flows_though_clocks_drift() {
+fn a_switch_that_is_100_ms_away_passes_the_packets_of_the_successors_flows_though_clocks_drift() {
     for seed in 0..100 {
-        let passes = an_heir_gets_its_first_packet(|script| move_switch_0_away(script, ms(100)), s(1), seed);
+        let passes =
+            a_successor_gets_its_first_packet(|script| move_switch_0_away(script, ms(100)), s(1), seed);
         assert!(passes, "a far switch dropped a packet of the heir's live flow");
     }
 }
 
 /// Switch 0 has missed the drain, and must not go on sending to A, who might be forwarding.
 #[test]
-fn a_switch_that_has_missed_a_flip_and_the_heirs_word_passes_the_packets_of_the_heirs_flows() {
+fn a_switch_that_has_missed_a_flip_and_the_successors_word_passes_the_packets_of_the_successors_flows() {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
     script.now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD).begin(Goal::Drain(InstanceId(0))).wait(s(2));
@@ -465,7 +467,7 @@ fn a_switch_that_has_missed_a_flip_and_the_heirs_word_passes_the_packets_of_the_
     assert!(dropped == 0, "a late switch dropped a packet of the heir's live flow");
 }
 
-/// A's slot goes to B while switch 0 suffers this, and B dies at once. The server of a connection that the heir has opened
+/// A's slot goes to B while switch 0 suffers this, and B dies at once. The server of a connection that the successor has opened
 /// writes by way of switch 0, whose trouble then ends.
 fn expect_a_packet_to_pass_after_a_move_and_a_death(harm: Harm, phase: Duration, lost_percent: u8) {
     pass_a_packet_after_a_move_and_a_death(Script::silent(Setup::plain(1), 0), harm, phase, lost_percent);
@@ -482,8 +484,9 @@ fn pass_a_packet_after_a_move_and_a_death(mut script: Script, harm: Harm, phase:
     while script.servers(0).iter().all(|&server| server == B) {
         script.wait(ms(1));
     }
-    let (heir, flow) = (script.servers(0)[0], script.wait(ms(5)).world.traffic.open(SlotId(0), true, true));
-    let before = script.wait(ms(10)).counter(heir, "packets_total");
+    let (successor, flow) =
+        (script.servers(0)[0], script.wait(ms(5)).world.traffic.open(SlotId(0), true, true));
+    let before = script.wait(ms(10)).counter(successor, "packets_total");
     script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
     script.now(
         &[SWITCHES[0]],
@@ -492,13 +495,13 @@ fn pass_a_packet_after_a_move_and_a_death(mut script: Script, harm: Harm, phase:
     );
     let dropped = script.wait(s(5)).counter(SWITCHES[0], "dropped_total");
     assert!(dropped == 0, "a late switch dropped a packet of the heir's live flow");
-    assert_eq!(script.counter(heir, "packets_total"), before + 1);
+    assert_eq!(script.counter(successor, "packets_total"), before + 1);
     script.end();
 }
 
 /// It hears A all along, or else first by the answer to a probe.
 #[test]
-fn a_switch_that_has_missed_a_move_sends_its_source_nothing_that_is_owed_to_an_heir() {
+fn a_switch_that_has_missed_a_move_sends_its_source_nothing_that_is_owed_to_a_successor() {
     for (others, phase) in [&[B, C][..], &[A, B, C]].into_iter().flat_map(|it| (0..5).map(move |at| (it, at)))
     {
         expect_a_packet_to_pass_after_a_move_and_a_death(cut(others), ms(100) * phase, 0);
@@ -526,20 +529,20 @@ fn passes_a_packet_after_a_second_release(before: Duration) -> bool {
 }
 
 #[test]
-fn a_source_that_releases_a_slot_again_draws_no_packet_that_is_owed_to_an_heir() {
+fn a_source_that_releases_a_slot_again_draws_no_packet_that_is_owed_to_a_successor() {
     let passes = [2000, 500, 400, 300, 200, 100].map(ms).map(passes_a_packet_after_a_second_release);
     assert!(passes == [true; 6], "a late switch dropped a packet of the heir's live flow: {passes:?}");
 }
 
 /// As the cut ends, A's word of the move is lost, and its answer to the probe is not.
 #[test]
-fn a_switch_that_has_missed_the_sources_word_too_passes_the_packets_of_the_heirs_flows() {
+fn a_switch_that_has_missed_the_sources_word_too_passes_the_packets_of_the_successors_flows() {
     (0..20).for_each(|at| expect_a_packet_to_pass_after_a_move_and_a_death(cut(&[A, B, C]), ms(25) * at, 50));
 }
 
 /// A loses the coordinators as it releases, so it never sees the flip.
 #[test]
-fn a_switch_whose_source_has_missed_the_flip_too_passes_the_packets_of_the_heirs_flows() {
+fn a_switch_whose_source_has_missed_the_flip_too_passes_the_packets_of_the_successors_flows() {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.at(Cue::Released, A, cut(&COORDINATORS), FOR_GOOD);
     pass_a_packet_after_a_move_and_a_death(script, cut(&[B, C]), Duration::ZERO, 0);
@@ -592,7 +595,7 @@ fn passes_a_packet_after_a_later_release(twist: Twist, heals_after: Duration) ->
 
 /// As in seed 30000000000710176.
 #[test]
-fn a_later_release_does_not_hide_from_a_switch_that_the_slot_has_had_an_heir() {
+fn a_later_release_does_not_hide_from_a_switch_that_the_slot_has_had_a_successor() {
     let twists = [Twist::None, Twist::RoundTrip, Twist::Unseen, Twist::Lossy];
     let cases = twists.into_iter().flat_map(|it| (0..30).map(move |at| (it, ms(20) * at)));
     let losses =
@@ -600,16 +603,16 @@ fn a_later_release_does_not_hide_from_a_switch_that_the_slot_has_had_an_heir() {
     assert!(losses.is_empty(), "a late switch dropped a packet of the heir's live flow: {losses:?}");
 }
 
-/// Switch 0 hears nobody while A dies, B is named its heir though frozen, and C inherits from B.
+/// Switch 0 hears nobody while A dies, B is named its successor though frozen, and C inherits from B.
 /// B wakes so long after that switch hears the workers again.
-fn passes_a_packet_though_an_earlier_heir_wakes(after: Duration) -> bool {
+fn passes_a_packet_though_an_earlier_successor_wakes(after: Duration) -> bool {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
     script.now(&SWITCHES[..1], cut(&COORDINATORS), FOR_GOOD).now(&SWITCHES[..1], cut(&[A, B, C]), s(8));
     let wakes_at = script.world.now + s(8) + after;
-    let first = script.world.ledger().table.slots[0].owner;
+    let first = script.world.cluster().table.slots[0].owner;
     script.now(&[A], Harm::Crash, FOR_GOOD);
-    assert!((0..8000).any(|_| !script.wait(ms(1)).world.ledger().is_member(first)));
+    assert!((0..8000).any(|_| !script.wait(ms(1)).world.cluster().is_member(first)));
     let left = wakes_at - script.world.now;
     script.now(&[B], Harm::Freeze, left);
     assert!((0..8000).any(|_| script.wait(ms(1)).servers(0) == [C]));
@@ -624,27 +627,27 @@ fn passes_a_packet_though_an_earlier_heir_wakes(after: Duration) -> bool {
 }
 
 #[test]
-fn an_earlier_heir_that_wakes_after_a_switch_has_heard_the_next_costs_no_packet() {
-    assert!(passes_a_packet_though_an_earlier_heir_wakes(s(1)));
+fn an_earlier_successor_that_wakes_after_a_switch_has_heard_the_next_costs_no_packet() {
+    assert!(passes_a_packet_though_an_earlier_successor_wakes(s(1)));
 }
 
 #[test]
 fn nor_does_one_that_wakes_just_before() {
-    let passes = passes_a_packet_though_an_earlier_heir_wakes(us(1));
+    let passes = passes_a_packet_though_an_earlier_successor_wakes(us(1));
     assert!(passes, "a late switch dropped a packet of the heir's live flow");
 }
 
 /// The same, but B wakes a second before it hears the leader, and asks for leases meanwhile. Switch 0 hears C last.
-fn passes_a_packet_though_an_earlier_heir_is_late_to_learn(switch_hears_its_requests: bool) -> bool {
+fn passes_a_packet_though_an_earlier_successor_is_late_to_learn(switch_hears_its_requests: bool) -> bool {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
     let learns_at = script.world.now + s(9);
     let unheard_for = if switch_hears_its_requests { s(8) } else { s(9) - us(1) };
     script.now(&SWITCHES[..1], cut(&COORDINATORS), FOR_GOOD).now(&SWITCHES[..1], cut(&[B]), unheard_for);
     script.now(&SWITCHES[..1], cut(&[A, C]), ms(9200));
-    let first = script.world.ledger().table.slots[0].owner;
+    let first = script.world.cluster().table.slots[0].owner;
     script.now(&[A], Harm::Crash, FOR_GOOD);
-    assert!((0..8000).any(|_| !script.wait(ms(1)).world.ledger().is_member(first)));
+    assert!((0..8000).any(|_| !script.wait(ms(1)).world.cluster().is_member(first)));
     let left = learns_at - script.world.now;
     script.now(&[B], Harm::Freeze, left - s(1));
     script.now(&[B], Harm::Cut { others: COORDINATORS.to_vec(), way: Way::Both, severs: STALLS }, left);
@@ -660,13 +663,13 @@ fn passes_a_packet_though_an_earlier_heir_is_late_to_learn(switch_hears_its_requ
 }
 
 #[test]
-fn an_earlier_heir_that_is_late_to_learn_costs_no_packet_if_its_requests_go_unheard() {
-    assert!(passes_a_packet_though_an_earlier_heir_is_late_to_learn(false));
+fn an_earlier_successor_that_is_late_to_learn_costs_no_packet_if_its_requests_go_unheard() {
+    assert!(passes_a_packet_though_an_earlier_successor_is_late_to_learn(false));
 }
 
 #[test]
-fn an_earlier_heir_that_is_late_to_learn_costs_no_packet_if_it_asks_for_a_lease_first() {
-    let passes = passes_a_packet_though_an_earlier_heir_is_late_to_learn(true);
+fn an_earlier_successor_that_is_late_to_learn_costs_no_packet_if_it_asks_for_a_lease_first() {
+    let passes = passes_a_packet_though_an_earlier_successor_is_late_to_learn(true);
     assert!(passes, "a late switch dropped a packet of the heir's live flow");
 }
 
@@ -722,7 +725,7 @@ fn passes_packets_after(
 
 /// Two deaths in a row, and a third tenure of which the switch knows the first or the second.
 #[test]
-fn a_later_release_hides_no_heir_however_many_the_slot_has_had() {
+fn a_later_release_hides_no_successor_however_many_the_slot_has_had() {
     let mut losses = Vec::new();
     for history in [["m", "mkk"], ["", "mkmk"], ["mk", "mk"], ["mk", "mkmk"]] {
         for (slots, lost_percent) in [(1, 0), (1, 50), (100, 0), (100, 50)] {
@@ -734,21 +737,22 @@ fn a_later_release_hides_no_heir_however_many_the_slot_has_had() {
     assert!(losses.is_empty(), "a late switch dropped a packet of the heir's live flow: {losses:?}");
 }
 
-/// The heir opens a connection as it begins, and its server writes by way of switch 0, whose troubles then end.
-fn passes_the_first_packet_of_the_heir_of_b(script: &mut Script) -> bool {
-    let heir = (0..8000)
+/// The successor opens a connection as it begins, and its server writes by way of switch 0, whose troubles then end.
+fn passes_the_first_packet_of_the_successor_of_b(script: &mut Script) -> bool {
+    let successor = (0..8000)
         .find_map(|_| script.wait(ms(1)).servers(0).into_iter().find(|&it| it != B))
         .expect("there is no heir");
     script.wait(ms(2)).world.traffic.switches = vec![SwitchId(1)];
     let flow = script.world.traffic.open(SlotId(0), true, true);
-    let passed = |it: &Script| it.counter(heir, "packets_total") - it.counter(heir, "refused_total");
+    let passed =
+        |it: &Script| it.counter(successor, "packets_total") - it.counter(successor, "refused_total");
     let before = passed(script.wait(ms(5)));
     script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
     script.wait(ms(50)).world.heal(None);
     passed(script.wait(s(5))) > before
 }
 
-/// B has been cut off from all who renew it, so its heir comes soon after the move. Switch 0 hears A for a part of that time.
+/// B has been cut off from all who renew it, so its successor comes soon after the move. Switch 0 hears A for a part of that time.
 #[test]
 fn a_source_draws_no_packet_for_a_destination_whose_lease_was_running_out() {
     let mut moves = 0;
@@ -759,7 +763,7 @@ fn a_source_draws_no_packet_for_a_destination_whose_lease_was_running_out() {
         if script.wait(ms(800)).begin(Goal::Drain(InstanceId(0))).wait(ms(20)).servers(0) == [B] {
             moves += 1;
             script.now(&[B], Harm::Crash, FOR_GOOD).wait(heard_for).now(&[SWITCHES[0]], cut(&[A]), FOR_GOOD);
-            assert!(passes_the_first_packet_of_the_heir_of_b(&mut script), "{phase:?}, {heard_for:?}");
+            assert!(passes_the_first_packet_of_the_successor_of_b(&mut script), "{phase:?}, {heard_for:?}");
         }
     }
     assert!(moves > 0);
@@ -783,10 +787,10 @@ fn a_switch_that_is_over_a_second_away_still_passes_packets() {
     }
 }
 
-/// A's release is never logged, and A dies. Switch 0 misses the heir's word, and sends B a packet of another slot after the
-/// heir's has come. Then it stops hearing B, and so parks the slot on B's link.
+/// A's release is never logged, and A dies. Switch 0 misses the successor's word, and sends B a packet of another slot after the
+/// successor's has come. Then it stops hearing B, and so parks the slot on B's link.
 #[test]
-fn a_packet_that_is_parked_on_a_busy_link_is_still_owed_to_the_sources_heir() {
+fn a_packet_that_is_parked_on_a_busy_link_is_still_owed_to_the_sources_successor() {
     let mut script = Script::silent(Setup { threads: vec![1; 2], ..Setup::plain(2) }, 0);
     script.grow().wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
     let [of_a, of_b] = [A, B].map(|owner| (0..2).find(|&slot| script.servers(slot) == [owner]).unwrap());
@@ -808,10 +812,10 @@ fn a_packet_that_is_parked_on_a_busy_link_is_still_owed_to_the_sources_heir() {
     script.end();
 }
 
-/// B's lease is running out. A stalls before its release and misses the closing of the move, so B's heir is due just after it.
+/// B's lease is running out. A stalls before its release and misses the closing of the move, so B's successor is due just after it.
 /// Switch 0 has A's request from just before it could tell of the release, and nothing later.
 #[test]
-fn a_late_release_draws_no_packet_that_is_owed_to_the_destinations_heir() {
+fn a_late_release_draws_no_packet_that_is_owed_to_the_destinations_successor() {
     let (mut moves, mut lost) = (0, Vec::new());
     for (phase, stall) in (0..10).flat_map(|it| [400, 550, 700, 900].map(|span| (ms(50) * it, ms(span)))) {
         let mut script = Script::silent(Setup::plain(1), 0);
@@ -822,13 +826,15 @@ fn a_late_release_draws_no_packet_that_is_owed_to_the_destinations_heir() {
         if script.wait(stall + ms(15)).servers(0) == [B] {
             moves += 1;
             script.now(&[B], Harm::Crash, FOR_GOOD).now(&[SWITCHES[0]], cut(&[A]), FOR_GOOD);
-            lost.extend((!passes_the_first_packet_of_the_heir_of_b(&mut script)).then_some((phase, stall)));
+            lost.extend(
+                (!passes_the_first_packet_of_the_successor_of_b(&mut script)).then_some((phase, stall)),
+            );
         }
     }
     assert!(moves > 0 && lost.is_empty(), "the heir's packet is lost after {lost:?}, of {moves}");
 }
 
-/// B dies with the hand-over confirmed, so that nobody ever sees it serve, and A never sees the flip.
+/// B dies with the final copy confirmed, so that nobody ever sees it serve, and A never sees the flip.
 #[test]
 fn a_switch_sends_a_source_nothing_for_a_destination_that_died_before_it_served() {
     for seed in 0..20 {
@@ -839,7 +845,7 @@ fn a_switch_sends_a_source_nothing_for_a_destination_that_died_before_it_served(
         script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, storm), FOR_GOOD);
         script.at(Cue::Released, A, cut(&COORDINATORS), FOR_GOOD).at(Cue::Released, B, Harm::Crash, FOR_GOOD);
         script.begin(Goal::Drain(InstanceId(0))).wait(ms(500));
-        assert!(passes_the_first_packet_of_the_heir_of_b(&mut script), "seed {seed}");
+        assert!(passes_the_first_packet_of_the_successor_of_b(&mut script), "seed {seed}");
         script.end();
     }
 }
@@ -888,18 +894,18 @@ fn a_ring_does_not_hide_that_its_worker_forwards_to_the_dead() {
         script.wait(ms(100)).now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD);
         script.now(&[A, B, C], mute(&SWITCHES[..1], Severs::Datagrams), FOR_GOOD);
         script.at(Cue::Released, B, Harm::Crash, FOR_GOOD).begin(Goal::Drain(InstanceId(0)));
-        while script.world.ledger().table.slots[0].lineage == Table::FIRST_EPOCH {
+        while script.world.cluster().table.slots[0].lineage == RoutingTable::FIRST_EPOCH {
             script.world.traffic.talk_through(old, SERVER, SwitchId(0));
             script.wait(ms(10));
         }
-        assert!(passes_the_first_packet_of_the_heir_of_b(&mut script), "the heir's packet is lost");
+        assert!(passes_the_first_packet_of_the_successor_of_b(&mut script), "the heir's packet is lost");
         script.end();
     }
 }
 
 /// A and switch 0 hear only each other. That one switch renews A's lease to the last, which is not enough.
 #[test]
-fn an_owner_that_one_switch_renews_draws_no_packet_that_is_owed_to_its_heir() {
+fn an_owner_that_one_switch_renews_draws_no_packet_that_is_owed_to_its_successor() {
     for phase in 0..5 {
         let mut script = Script::silent(Setup::plain(1), 0);
         script.wait(s(1) + ms(100) * phase).world.traffic.switches = vec![SwitchId(1)];
@@ -919,9 +925,9 @@ fn an_owner_that_one_switch_renews_draws_no_packet_that_is_owed_to_its_heir() {
 }
 
 /// Only switch 0 hears A after its release, and it has no packet by which B could learn of that. So the move rolls back once A is dead.
-/// Switch 0 then misses the table and the heir's word.
+/// Switch 0 then misses the table and the successor's word.
 #[test]
-fn a_release_that_rolls_back_draws_no_packet_that_is_owed_to_the_sources_heir() {
+fn a_release_that_rolls_back_draws_no_packet_that_is_owed_to_the_sources_successor() {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
     let others = [&COORDINATORS[..], &SWITCHES[1..], &[B, C]].concat();
@@ -933,20 +939,21 @@ fn a_release_that_rolls_back_draws_no_packet_that_is_owed_to_the_sources_heir() 
     while script.servers(0).is_empty() {
         script.wait(ms(1));
     }
-    let (heir, flow) = (script.servers(0)[0], script.wait(ms(5)).world.traffic.open(SlotId(0), true, true));
-    let before = script.wait(ms(10)).counter(heir, "packets_total");
+    let (successor, flow) =
+        (script.servers(0)[0], script.wait(ms(5)).world.traffic.open(SlotId(0), true, true));
+    let before = script.wait(ms(10)).counter(successor, "packets_total");
     script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
     script.wait(ms(50)).world.heal(None);
     let dropped = script.wait(s(5)).counter(SWITCHES[0], "dropped_total");
     assert!(dropped == 0, "a late switch dropped a packet of the heir's live flow");
-    assert_eq!(script.counter(heir, "packets_total"), before + 1);
+    assert_eq!(script.counter(successor, "packets_total"), before + 1);
     script.end();
 }
 
 /// Switch 0 has no table while slots go to and fro under traffic, so it follows redirects that are lost, doubled and stale.
 #[test]
 fn stale_redirects_in_a_chain_of_moves_double_and_reorder_nothing() {
-    // In the last two, on rings, packets that were sent are parked beside some that are owed to an heir.
+    // In the last two, on rings, packets that were sent are parked beside some that are owed to a successor.
     for seed in (0..20).chain([186, 329]) {
         let (mut script, mut dice) = (Script::silent(Setup::plain(4), seed), Dice::new(seed));
         script.world.talking = true;
@@ -985,7 +992,7 @@ fn stale_redirects_in_a_chain_of_moves_double_and_reorder_nothing() {
 /// Half of what A and switch 0 say to each other in A's last second is up to three seconds late. The switch hears nobody
 /// else. In one round it is idle, and in the other it has acks to wait for.
 #[test]
-fn the_late_words_of_a_dead_owner_draw_no_packet_that_is_owed_to_its_heir() {
+fn the_late_words_of_a_dead_owner_draw_no_packet_that_is_owed_to_its_successor() {
     for (seed, is_busy) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut script = Script::silent(Setup::plain(1), seed);
         let old = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
@@ -1015,7 +1022,7 @@ fn the_late_words_of_a_dead_owner_draw_no_packet_that_is_owed_to_its_heir() {
 
 /// A and switch 0 hear only each other, from so `far`. A acknowledges until its lease ends.
 /// Returns whether the switch passes what comes for a flow of B's in B's first half second.
-fn an_heir_gets_its_packets_despite_the_old_owners_acks(
+fn a_successor_gets_its_packets_despite_the_old_owners_acks(
     mut script: Script,
     far: Duration,
     phase: Duration,
@@ -1043,29 +1050,29 @@ fn an_heir_gets_its_packets_despite_the_old_owners_acks(
 
 /// The last acks are still on their way when B begins.
 #[test]
-fn the_late_acks_of_an_owner_that_is_cut_off_draw_no_packet_that_is_owed_to_its_heir() {
+fn the_late_acks_of_an_owner_that_is_cut_off_draw_no_packet_that_is_owed_to_its_successor() {
     for (far, phase) in (0..10).flat_map(|it| [100, 250, 350, 450].map(|far| (ms(far), ms(50) * it))) {
         let script = Script::silent(Setup::plain(1), 0);
-        let passes = an_heir_gets_its_packets_despite_the_old_owners_acks(script, far, phase);
+        let passes = a_successor_gets_its_packets_despite_the_old_owners_acks(script, far, phase);
         assert!(passes, "late acks drew an heir's packet: {far:?}, {phase:?}");
     }
 }
 
 /// Drift uses up most of the time between the end of A's lease and B's beginning.
 #[test]
-fn the_last_acks_of_an_owner_whose_clock_is_slow_draw_no_packet_that_is_owed_to_its_heir() {
+fn the_last_acks_of_an_owner_whose_clock_is_slow_draw_no_packet_that_is_owed_to_its_successor() {
     let is_lost = |&seed: &u64| {
         let script = Script::silent(Setup { drift_percent: 4, ..Setup::plain(1) }, seed);
-        !an_heir_gets_its_packets_despite_the_old_owners_acks(script, ms(0), ms(seed * 37 % 500))
+        !a_successor_gets_its_packets_despite_the_old_owners_acks(script, ms(0), ms(seed * 37 % 500))
     };
     let lost = Vec::from_iter((0..200).filter(is_lost));
     assert!(lost.is_empty(), "the last acks drew an heir's packet: {lost:?}");
 }
 
 /// As in seed 30000000000722405. While switch 0 is frozen a new life of B's inherits, says so, and dies. The switch wakes to
-/// that word, and hears neither the coordinators nor the next heir.
+/// that word, and hears neither the coordinators nor the next successor.
 #[test]
-fn a_dead_heirs_word_that_has_lain_unread_draws_no_packet_that_is_owed_to_the_next() {
+fn a_dead_successors_word_that_has_lain_unread_draws_no_packet_that_is_owed_to_the_next() {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
     script.now(&SWITCHES[..1], cut(&[&COORDINATORS[..], &[C]].concat()), FOR_GOOD);
@@ -1082,10 +1089,10 @@ fn a_dead_heirs_word_that_has_lain_unread_draws_no_packet_that_is_owed_to_the_ne
 
 /// Switch 0 starts again, and stalls for so long with its first table unread. A dies meanwhile. What A sends the switch takes
 /// so `long`, and the switch hears nothing more from the coordinators or from B. Returns whether it passes B's first packet.
-fn a_new_switch_passes_an_heirs_first_packet(stall: Duration, long: Duration) -> bool {
+fn a_new_switch_passes_a_successors_first_packet(stall: Duration, long: Duration) -> bool {
     let mut script = Script::silent(Setup::plain(1), 0);
     script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
-    let life = |script: &Script| script.world.ledger().table.switch(SwitchId(0)).unwrap().incarnation;
+    let life = |script: &Script| script.world.cluster().table.switch(SwitchId(0)).unwrap().incarnation;
     let old = life(&script);
     script.now(&[SWITCHES[0]], Harm::Storm(Medium::Datagrams, Storm::default()), FOR_GOOD);
     script.now(&[SWITCHES[0]], Harm::Crash, ms(100));
@@ -1100,10 +1107,10 @@ fn a_new_switch_passes_an_heirs_first_packet(stall: Duration, long: Duration) ->
         FOR_GOOD,
     );
     move_switch_0_away(&mut script, ms(0));
-    switch_0_passes_the_heirs_first_packet(script)
+    switch_0_passes_the_successors_first_packet(script)
 }
 
-fn switch_0_passes_the_heirs_first_packet(mut script: Script) -> bool {
+fn switch_0_passes_the_successors_first_packet(mut script: Script) -> bool {
     while script.servers(0) != [B] {
         script.wait(ms(1));
     }
@@ -1118,31 +1125,31 @@ fn switch_0_passes_the_heirs_first_packet(mut script: Script) -> bool {
 }
 
 #[test]
-fn a_new_switch_that_reads_its_table_a_little_late_passes_the_packets_of_the_heirs_flows() {
+fn a_new_switch_that_reads_its_table_a_little_late_passes_the_packets_of_the_successors_flows() {
     for (stall, long) in [(1, 0), (1, 2200), (500, 1800), (900, 0), (900, 1000)] {
-        assert!(a_new_switch_passes_an_heirs_first_packet(ms(stall), ms(long)), "{stall}, {long}");
+        assert!(a_new_switch_passes_a_successors_first_packet(ms(stall), ms(long)), "{stall}, {long}");
     }
 }
 
 #[test]
 fn so_does_one_that_is_then_reached_by_a_request_from_before_its_link() {
-    let passes = a_new_switch_passes_an_heirs_first_packet(ms(900), ms(1800));
+    let passes = a_new_switch_passes_a_successors_first_packet(ms(900), ms(1800));
     assert!(passes, "a request from before its link drew an heir's packet");
 }
 
 #[test]
 fn so_does_one_that_reads_its_table_over_half_a_lease_late() {
-    let passes = a_new_switch_passes_an_heirs_first_packet(ms(1500), ms(0));
+    let passes = a_new_switch_passes_a_successors_first_packet(ms(1500), ms(0));
     assert!(passes, "a link that a stale table made drew an heir's packet");
 }
 
 /// The table is fresh, and still lists A, which has been dead for over half a lease.
 #[test]
-fn so_does_one_that_starts_just_before_the_heir_does() {
+fn so_does_one_that_starts_just_before_the_successor_does() {
     for dead_for in [1300, 1500, 1700].map(ms) {
         let mut script = Script::silent(Setup::plain(1), 0);
         script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
-        let life = |script: &Script| script.world.ledger().table.switch(SwitchId(0)).unwrap().incarnation;
+        let life = |script: &Script| script.world.cluster().table.switch(SwitchId(0)).unwrap().incarnation;
         let old = life(&script);
         script.now(&[A], Harm::Crash, FOR_GOOD).wait(dead_for - ms(100));
         script.now(&[SWITCHES[0]], Harm::Crash, ms(100));
@@ -1152,15 +1159,15 @@ fn so_does_one_that_starts_just_before_the_heir_does() {
         script.wait(ms(20)).now(&[B, C], mute(&SWITCHES[..1], BREAKS), FOR_GOOD);
         script.now(&COORDINATORS, mute(&SWITCHES[..1], BREAKS), FOR_GOOD);
         assert!(
-            switch_0_passes_the_heirs_first_packet(script),
+            switch_0_passes_the_successors_first_packet(script),
             "a table drew an heir's packet: {dead_for:?}"
         );
     }
 }
 
-/// Switch 0 hears nobody, and misses the move to a new life of B's. That has an heir, and no lease, by when it redirects the switch.
+/// Switch 0 hears nobody, and misses the move to a new life of B's. That has a successor, and no lease, by when it redirects the switch.
 #[test]
-fn a_fenced_workers_redirect_draws_no_packet_that_is_owed_to_its_heir() {
+fn a_fenced_workers_redirect_draws_no_packet_that_is_owed_to_its_successor() {
     let mut script = Script::silent(Setup { threads: vec![1; 2], ..Setup::plain(1) }, 0);
     script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
     script.now(&SWITCHES[..1], cut(&[&COORDINATORS[..], &[A]].concat()), FOR_GOOD);
@@ -1179,7 +1186,7 @@ fn a_fenced_workers_redirect_draws_no_packet_that_is_owed_to_its_heir() {
 /// A has long been deaf, so nobody renews it. Too few switches say so as the first slots are due: switch 2 is not heard, and
 /// switch 0 has just started. That one then hears neither the coordinators nor B.
 #[test]
-fn a_switch_that_starts_as_the_slots_are_first_dealt_out_passes_the_packets_of_an_heirs_flows() {
+fn a_switch_that_starts_as_the_slots_are_first_dealt_out_passes_the_packets_of_a_successors_flows() {
     let setup = Setup { rings: on_rings().then_some(Rings::PLAIN), ..Setup::plain(1) };
     let mut script = Script { world: World::new(setup, Dice::new(0), Detail::Steps), stream: None };
     script.wait(s(3)).world.traffic.switches = vec![SwitchId(1)];
@@ -1189,13 +1196,14 @@ fn a_switch_that_starts_as_the_slots_are_first_dealt_out_passes_the_packets_of_a
     script.now(&SWITCHES[..1], Harm::Crash, s(6)).wait(ms(6100));
     script.begin(Goal::Scale(1));
     assert!(
-        (0..500).any(|_| script.wait(ms(10)).world.ledger().table.slots[0].epoch == Table::FIRST_EPOCH),
+        (0..500)
+            .any(|_| script.wait(ms(10)).world.cluster().table.slots[0].epoch == RoutingTable::FIRST_EPOCH),
         "{}",
         script.world.transcript
     );
     script.wait(ms(5));
     script.now(&[&COORDINATORS[..], &[B, C]].concat(), mute(&SWITCHES[..1], BREAKS), FOR_GOOD);
-    assert!(switch_0_passes_the_heirs_first_packet(script), "a first owner drew its heir's packet");
+    assert!(switch_0_passes_the_successors_first_packet(script), "a first owner drew its heir's packet");
 }
 
 /// Switch 0 hears no coordinator, nor these workers, from before the slots are first dealt out. A has a connection by way
@@ -1296,7 +1304,7 @@ fn a_switch_that_hears_no_worker_is_not_ready() {
 
 /// A dies as this strikes. Switch 0 is spared, and must reset its connection within five seconds.
 #[track_caller]
-fn expect_an_heir_despite(strike: impl FnOnce(&mut Script) -> &mut Script) {
+fn expect_a_successor_despite(strike: impl FnOnce(&mut Script) -> &mut Script) {
     let (mut script, _, flow) = two_serving();
     strike(&mut script).now(&[A], Harm::Crash, FOR_GOOD);
     expect_reset(script.wait(ms(4950)), flow, 0);
@@ -1305,8 +1313,8 @@ fn expect_an_heir_despite(strike: impl FnOnce(&mut Script) -> &mut Script) {
 // Known issue: journal/bug-late-heirs.md
 #[test]
 #[should_panic(expected = "there is no reset")]
-fn heirs_serve_within_five_seconds_though_all_are_cut_off_and_have_missed_a_configuration() {
-    expect_an_heir_despite(|script| {
+fn successors_serve_within_five_seconds_though_all_are_cut_off_and_have_missed_a_configuration() {
+    expect_a_successor_despite(|script| {
         script
             .now(&[B, C], cut(&COORDINATORS), FOR_GOOD)
             .configure(|config| config.timeouts.udp *= 2)
@@ -1317,22 +1325,22 @@ fn heirs_serve_within_five_seconds_though_all_are_cut_off_and_have_missed_a_conf
 // Known issue: journal/bug-late-heirs.md
 #[test]
 #[should_panic(expected = "there is no reset")]
-fn heirs_serve_within_five_seconds_though_most_switches_are_dead() {
-    expect_an_heir_despite(|script| script.now(&SWITCHES[1..], Harm::Crash, FOR_GOOD));
+fn successors_serve_within_five_seconds_though_most_switches_are_dead() {
+    expect_a_successor_despite(|script| script.now(&SWITCHES[1..], Harm::Crash, FOR_GOOD));
 }
 
 // Known issue: journal/bug-late-heirs.md
 #[test]
 #[should_panic(expected = "there is no reset")]
-fn heirs_serve_within_five_seconds_though_most_switches_have_the_fence_four_seconds_late() {
-    expect_an_heir_despite(|script| script.now(&COORDINATORS, mute(&SWITCHES[1..], STALLS), s(6)));
+fn successors_serve_within_five_seconds_though_most_switches_have_the_fence_four_seconds_late() {
+    expect_a_successor_despite(|script| script.now(&COORDINATORS, mute(&SWITCHES[1..], STALLS), s(6)));
 }
 
 // Known issue: journal/bug-late-heirs.md
 #[test]
 #[should_panic(expected = "there is no reset")]
-fn heirs_serve_within_five_seconds_though_the_log_is_very_slow() {
-    expect_an_heir_despite(|script| {
+fn successors_serve_within_five_seconds_though_the_log_is_very_slow() {
+    expect_a_successor_despite(|script| {
         script.world.setup.commit = s(2);
         script
     });
@@ -1341,18 +1349,18 @@ fn heirs_serve_within_five_seconds_though_the_log_is_very_slow() {
 // Known issue: journal/bug-late-heirs.md
 #[test]
 #[should_panic(expected = "there is no reset")]
-fn heirs_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down() {
-    expect_an_heir_despite(|script| script.now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD));
+fn successors_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down() {
+    expect_a_successor_despite(|script| script.now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD));
 }
 
 #[test]
-fn heirs_serve_within_five_seconds_though_one_switch_of_three_is_dead() {
-    expect_an_heir_despite(|script| script.now(&SWITCHES[2..], Harm::Crash, FOR_GOOD));
+fn successors_serve_within_five_seconds_though_one_switch_of_three_is_dead() {
+    expect_a_successor_despite(|script| script.now(&SWITCHES[2..], Harm::Crash, FOR_GOOD));
 }
 
-/// The heir's first word to the switch is lost.
+/// The successor's first word to the switch is lost.
 #[test]
-fn a_switch_that_is_cut_off_from_the_coordinators_asks_the_heirs_for_their_slots() {
+fn a_switch_that_is_cut_off_from_the_coordinators_asks_the_successors_for_their_slots() {
     let (mut script, _, flow) = two_serving();
     script.now(&[SWITCHES[0], B, C], cut(&COORDINATORS), FOR_GOOD).now(
         &[SWITCHES[0]],
@@ -1363,9 +1371,9 @@ fn a_switch_that_is_cut_off_from_the_coordinators_asks_the_heirs_for_their_slots
     script.end();
 }
 
-/// Switch 0 has only A's word of the move. It keeps the first packet for the heir, which resets both.
+/// Switch 0 has only A's word of the move. It keeps the first packet for the successor, which resets both.
 #[test]
-fn a_switch_that_has_missed_a_flip_and_a_death_and_the_heirs_word_asks_too() {
+fn a_switch_that_has_missed_a_flip_and_a_death_and_the_successors_word_asks_too() {
     let mut script = Script::silent(Setup::plain(1), 0);
     let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
     script.now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD).begin(Goal::Drain(InstanceId(0))).wait(s(2));
@@ -1420,7 +1428,7 @@ fn two_slow_readings_of_a_switchs_clock_prolong_no_quarantine() {
 }
 
 /// B has had a slot from A for some time, and dies. These coordinators restart every two seconds, from `first` on.
-fn heir_comes_though_they_keep_restarting(who: &[Site], first: Duration) -> bool {
+fn successor_comes_though_they_keep_restarting(who: &[Site], first: Duration) -> bool {
     let mut script = Script::silent(Setup::plain(2), 0);
     let slot = script.grow().wait(s(4)).servers(0).eq(&[A]).into();
     script.now(&SWITCHES[2..], cut(&COORDINATORS), FOR_GOOD).now(&[B], Harm::Crash, FOR_GOOD).wait(first);
@@ -1430,21 +1438,21 @@ fn heir_comes_though_they_keep_restarting(who: &[Site], first: Duration) -> bool
 
 /// The fence is logged first. No coordinator lives for a lease after that, but the switches know how old the fence is.
 #[test]
-fn heirs_serve_within_five_seconds_though_the_coordinators_keep_restarting_after_the_fence() {
+fn successors_serve_within_five_seconds_though_the_coordinators_keep_restarting_after_the_fence() {
     for first in [2100, 2400, 2700].map(ms) {
-        assert!(heir_comes_though_they_keep_restarting(&COORDINATORS, first), "no heir, from {first:?}");
+        assert!(successor_comes_though_they_keep_restarting(&COORDINATORS, first), "no heir, from {first:?}");
     }
 }
 
 // Known issue: journal/bug-late-heirs.md
 #[test]
 #[should_panic(expected = "no heir five seconds after")]
-fn heirs_serve_within_five_seconds_though_the_leader_keeps_restarting_before_the_fence() {
-    assert!(heir_comes_though_they_keep_restarting(&[LEADER], ms(1500)), "no heir five seconds after");
+fn successors_serve_within_five_seconds_though_the_leader_keeps_restarting_before_the_fence() {
+    assert!(successor_comes_though_they_keep_restarting(&[LEADER], ms(1500)), "no heir five seconds after");
 }
 
 /// A dies, and the only switch is down for a moment at these intervals.
-fn heir_comes_though_the_switch_restarts_every(gap: Duration) -> bool {
+fn successor_comes_though_the_switch_restarts_every(gap: Duration) -> bool {
     let mut setup = Setup::plain(1);
     setup.config.switches = 1;
     let mut script = Script::silent(setup, 0);
@@ -1457,20 +1465,20 @@ fn heir_comes_though_the_switch_restarts_every(gap: Duration) -> bool {
 }
 
 #[test]
-fn heirs_serve_within_five_seconds_though_the_only_switch_restarts_once() {
-    assert!(heir_comes_though_the_switch_restarts_every(s(5)));
+fn successors_serve_within_five_seconds_though_the_only_switch_restarts_once() {
+    assert!(successor_comes_though_the_switch_restarts_every(s(5)));
 }
 
 /// Each life takes half a lease to call A silent, and the leader's suspicion then starts afresh.
 // Known issue: journal/bug-late-heirs.md
 #[test]
 #[should_panic(expected = "no heir five seconds after")]
-fn heirs_serve_within_five_seconds_though_the_only_switch_keeps_restarting() {
-    assert!(heir_comes_though_the_switch_restarts_every(ms(1500)), "no heir five seconds after");
+fn successors_serve_within_five_seconds_though_the_only_switch_keeps_restarting() {
+    assert!(successor_comes_though_the_switch_restarts_every(ms(1500)), "no heir five seconds after");
 }
 
 /// What A tells the coordinators in its last two seconds is late by up to so much.
-fn heir_comes_though_last_reports_are_late_by(lateness: Duration) -> bool {
+fn successor_comes_though_last_reports_are_late_by(lateness: Duration) -> bool {
     let mut script = Script::silent(Setup::plain(1), 0);
     let storm = Storm { late_percent: 100, lateness, ..Storm::default() };
     script.wait(s(3)).now(&[A], Harm::Storm(Medium::Messages, storm), s(2)).wait(s(2));
@@ -1478,23 +1486,23 @@ fn heir_comes_though_last_reports_are_late_by(lateness: Duration) -> bool {
 }
 
 #[test]
-fn heirs_serve_within_five_seconds_though_the_dead_owners_reports_are_a_second_late() {
-    assert!(heir_comes_though_last_reports_are_late_by(s(1)));
+fn successors_serve_within_five_seconds_though_the_dead_owners_reports_are_a_second_late() {
+    assert!(successor_comes_though_last_reports_are_late_by(s(1)));
 }
 
 /// Each shows A alive when it is read, and the fence waits for a lease after the last.
 // Known issue: journal/bug-late-heirs.md
 #[test]
 #[should_panic(expected = "no heir five seconds after")]
-fn heirs_serve_within_five_seconds_though_the_dead_owners_reports_are_five_seconds_late() {
-    assert!(heir_comes_though_last_reports_are_late_by(s(5)), "no heir five seconds after");
+fn successors_serve_within_five_seconds_though_the_dead_owners_reports_are_five_seconds_late() {
+    assert!(successor_comes_though_last_reports_are_late_by(s(5)), "no heir five seconds after");
 }
 
 /// B has the configuration, and cannot leave until C hears a leader. C is named, since B is leaving.
 // Known issue: journal/bug-late-heirs.md
 #[test]
 #[should_panic(expected = "there is no reset")]
-fn heirs_serve_within_five_seconds_though_the_only_one_with_the_configuration_is_leaving() {
+fn successors_serve_within_five_seconds_though_the_only_one_with_the_configuration_is_leaving() {
     let (mut script, _, flow) = two_serving();
     script.now(&COORDINATORS, mute(&[C], BREAKS), FOR_GOOD).configure(|config| config.timeouts.udp *= 2);
     script.wait(s(1)).now(&[A], Harm::Crash, FOR_GOOD).wait(ms(100)).terminate(1, FOR_GOOD);

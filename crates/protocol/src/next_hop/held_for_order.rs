@@ -39,7 +39,7 @@ type Packet = (Line, Box<[u8]>);
 type WaitId = (SocketAddr, Epoch);
 
 #[derive(Default)]
-pub struct KeptBack {
+pub struct HeldForOrder {
     waits: BTreeMap<WaitId, Wait>,
     /// The slots of the moves that have a wait.
     slots: BTreeMap<SlotId, Epoch>,
@@ -65,7 +65,7 @@ struct Wait {
     bytes: usize,
 }
 
-impl KeptBack {
+impl HeldForOrder {
     /// For a move that is not served yet.
     pub fn begin(&mut self, now: Time, of: &Move, next_hops: impl Iterator<Item = SocketAddr>) {
         if self.waits.is_empty() {
@@ -210,7 +210,7 @@ mod tests {
     #[test]
     fn the_next_hop_that_fills_the_room_ends_no_other_ones_wait_and_loses_nothing() {
         let [heavy, light]: [SocketAddr; 2] = ["192.0.2.1:1", "192.0.2.2:1"].map(|it| it.parse().unwrap());
-        let (mut kept, slot, owner) = (KeptBack::default(), SlotId(0), Owner::default());
+        let (mut kept, slot, owner) = (HeldForOrder::default(), SlotId(0), Owner::default());
         let of = Move { epoch: Epoch(1), source: owner, destination: owner, slots: vec![slot] };
         kept.begin(Time::ZERO, &of, [heavy, light].into_iter());
         assert!(kept.keep(light, (Side::Tenants, slot, 2), &[0; 100]));

@@ -1,4 +1,4 @@
-//! A marker: an ICMP echo that a worker sends to a next hop, behind its packets and by the same path.
+//! A barrier ping: an ICMP echo that a worker sends to a next hop, behind its packets and by the same path.
 //!
 //! The next hop needs no code of ours to answer it. The answer comes back like any packet, to some switch,
 //! so the echo's data says whose it is.
@@ -20,19 +20,19 @@ const IDENTIFIER: u16 = 0;
 const KEY_TWEAK: u64 = u64::from_be_bytes(*b"a marker");
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marker {
+pub struct BarrierPing {
     pub from: Owner,
     pub via: SocketAddr,
     /// Which of the worker's source ports it was sent from.
     pub port: u8,
-    /// Rises with each marker that this life of the worker sends.
+    /// Rises with each barrier ping that this life of the worker sends.
     pub number: u64,
     pub sent_at: Time,
     /// Which of the tier's addresses it was sent from.
     pub source: u32,
 }
 
-impl Marker {
+impl BarrierPing {
     /// The echo request. Its TTL is 1, so nobody beyond the next hop can see it or answer it.
     pub fn request(&self, hash_key: [u64; 2], source: Ipv4Addr, destination: Ipv4Addr) -> Vec<u8> {
         let mut payload = crate::encode(self);
@@ -46,7 +46,7 @@ impl Marker {
         packet
     }
 
-    /// The marker that a packet answers, if it is an echo reply and a worker of this tier signed its data.
+    /// The barrier ping that a packet answers, if it is an echo reply and a worker of this tier signed its data.
     pub fn answered_by(hash_key: [u64; 2], packet: &[u8]) -> Option<Self> {
         let (_, _, message) =
             ipv4::split(packet).ok().filter(|(ip, ..)| ip.protocol == Protocol::Icmp as u8)?;
@@ -69,13 +69,20 @@ mod tests {
     const KEY: [u64; 2] = [1, 2];
     const ICMP_AT: usize = size_of::<ipv4::Header>();
 
-    fn marker() -> Marker {
+    fn barrier_ping() -> BarrierPing {
         let via = "192.0.2.11:4789".parse().unwrap();
-        Marker { from: Owner::default(), via, port: 1, number: 7, sent_at: Time::from_nanos(9), source: 3 }
+        BarrierPing {
+            from: Owner::default(),
+            via,
+            port: 1,
+            number: 7,
+            sent_at: Time::from_nanos(9),
+            source: 3,
+        }
     }
 
     fn request() -> Vec<u8> {
-        marker().request(KEY, Ipv4Addr::new(203, 0, 113, 1), Ipv4Addr::new(192, 0, 2, 11))
+        barrier_ping().request(KEY, Ipv4Addr::new(203, 0, 113, 1), Ipv4Addr::new(192, 0, 2, 11))
     }
 
     fn reply() -> Vec<u8> {
@@ -89,17 +96,17 @@ mod tests {
         let request = request();
         let (ip, options, message) = ipv4::split(&request).unwrap();
         assert!(ip.ttl == 1 && ip.checksum_is_right(options) && Sum::of(message).is_right());
-        assert_eq!(Marker::answered_by(KEY, &request), None);
-        assert_eq!(Marker::answered_by(KEY, &reply()), Some(marker()));
+        assert_eq!(BarrierPing::answered_by(KEY, &request), None);
+        assert_eq!(BarrierPing::answered_by(KEY, &reply()), Some(barrier_ping()));
     }
 
     #[test]
     fn an_answer_cannot_be_altered_or_made_without_the_key() {
-        assert_eq!(Marker::answered_by([1, 3], &reply()), None);
+        assert_eq!(BarrierPing::answered_by([1, 3], &reply()), None);
         for at in ICMP_AT + size_of::<icmp::Header>()..reply().len() {
             let mut forged = reply();
             forged[at] ^= 1;
-            assert_eq!(Marker::answered_by(KEY, &forged), None, "byte {at}");
+            assert_eq!(BarrierPing::answered_by(KEY, &forged), None, "byte {at}");
         }
     }
 }

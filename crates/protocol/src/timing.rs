@@ -3,23 +3,23 @@
 use std::time::Duration;
 
 use ferry_wire::datagram::ENVELOPE_BYTES;
-use ferry_wire::table::Table;
+use ferry_wire::table::RoutingTable;
 
 /// A shorter interruption leaves no backlog to speak of.
 pub const STALL: Duration = Duration::from_millis(50);
-/// The backlog of one this long puts off hand-overs. Hosts stall for less than this so often that among
+/// The backlog of one this long puts off final copies. Hosts stall for less than this so often that among
 /// hundreds of switches there might never be a calm moment.
 pub const LONG_STALL: Duration = Duration::from_millis(250);
 const ACK_GAP: Duration = Duration::from_micros(320);
 const LONGEST_ACK_DELAY: Duration = Duration::from_millis(64);
 /// A packet that a worker has held or forwarded is sent again after this, in a tier of any size. Any hold is over by then,
 /// and if the forward was lost, the packet still comes within the 50 ms of a pause.
-pub const RESEND_SET_ASIDE: Duration = Duration::from_millis(42);
+pub const RETRANSMIT_SET_ASIDE: Duration = Duration::from_millis(42);
 /// Longer than those take as a rule.
 const HOLD_AND_COMMIT: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Copy, Debug)]
-pub struct Pace {
+pub struct Timing {
     pub lease: Duration,
     /// The longest that a part-filled bundle waits at a switch, whatever [gap](crate::link::batching) its ends ask for.
     pub linger: Duration,
@@ -31,7 +31,7 @@ pub struct Pace {
     /// The same for a worker that is behind, whose acks carry the share to admit. In a small tier it is `ack_delay`.
     pub busy_ack_delay: Duration,
     /// What a switch may have on its way to one worker. With many switches the windows together exceed
-    /// the worker's socket: an overflow costs some resends, but a small window would throttle a heavy flow.
+    /// the worker's socket: an overflow costs some retransmits, but a small window would throttle a heavy flow.
     pub window_bytes: u64,
     /// What losses can cut that down to. Those of all switches together must fit a shallow queue.
     pub least_window_bytes: u64,
@@ -42,8 +42,8 @@ pub struct Pace {
     pub flip_takes: Duration,
 }
 
-impl Pace {
-    pub fn new(table: &Table) -> Self {
+impl Timing {
+    pub fn new(table: &RoutingTable) -> Self {
         let config = &table.config;
         let ack_delay = (ACK_GAP * u32::from(table.fan_in())).min(LONGEST_ACK_DELAY);
         Self {
@@ -98,7 +98,7 @@ impl Pace {
 
 /// The gap between two broadcasts of the table's changes: many times what one costs, so that a large tier gets fewer
 /// and larger deltas. A switch that hears late only has its packets forwarded.
-pub fn broadcast_gap(table: &Table) -> Duration {
+pub fn broadcast_gap(table: &RoutingTable) -> Duration {
     Duration::from_micros(250) * table.members.len() as u32
 }
 

@@ -66,7 +66,7 @@ impl Slot {
     /// Translates the packet that `guess` was made for, and gives the side on which it leaves; or does nothing.
     /// The packet must be one that [`Policy::steer`] accepts, and no older than [`Context::age_error`].
     #[inline(always)]
-    pub fn take_shortcut(&mut self, guess: Guess, packet: &mut [u8], cx: &Context) -> Option<Side> {
+    pub fn take_fast_path(&mut self, guess: Guess, packet: &mut [u8], cx: &Context) -> Option<Side> {
         let (ip, rest) = ipv4::Header::mut_from_prefix(packet).ok()?;
         if ip.header_bytes() != size_of::<ipv4::Header>() || ip.ttl <= 1 {
             return None;

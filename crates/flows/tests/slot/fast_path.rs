@@ -1,4 +1,4 @@
-//! The shortcut does what the long way would, or nothing.
+//! The fast path does what the long way would, or nothing.
 
 use std::time::Duration;
 
@@ -53,7 +53,7 @@ fn plain_packets_take_it_in_all_four_ways() {
     for (way, transport) in (0..4).flat_map(|way| [(way, Transport::Udp), (way, segment(ACK, 1, 1))]) {
         let (side, mut packet) = make(way, transport);
         assert!(
-            take_shortcut(&mut tier.slots[0], &tier.cx, side, &mut packet).is_some(),
+            take_fast_path(&mut tier.slots[0], &tier.cx, side, &mut packet).is_some(),
             "{way} {transport:?}"
         );
     }
@@ -66,9 +66,9 @@ fn a_guess_that_was_made_for_another_slot_finds_nothing() {
     let mut guess = tier.cx.policy.guess(side, &packet);
     tier.slots[0].prefetch_chunk(&mut guess);
     let mut other = Tier::new(&config(1));
-    assert_eq!(other.slots[0].take_shortcut(guess, &mut packet, &other.cx), None);
+    assert_eq!(other.slots[0].take_fast_path(guess, &mut packet, &other.cx), None);
     (0..4).for_each(|n| _ = other.maps(&udp(nth(TENANT, n), SERVER)));
-    assert_eq!(other.slots[0].take_shortcut(guess, &mut packet, &other.cx), None);
+    assert_eq!(other.slots[0].take_fast_path(guess, &mut packet, &other.cx), None);
 }
 
 proptest! {
@@ -84,15 +84,15 @@ proptest! {
             slot.export(tier.cx.now, usize::MAX, &mut Vec::new());
 
             let (mut twin, mut short) = (slot.clone(), long.clone());
-            let exit = take_shortcut(&mut twin, &tier.cx, side, &mut short);
-            let after_shortcut = (&short[..], twin.digest(tier.cx.now), twin.unexported());
+            let exit = take_fast_path(&mut twin, &tier.cx, side, &mut short);
+            let after_fast_path = (&short[..], twin.digest(tier.cx.now), twin.unexported());
             if exit.is_none() {
-                prop_assert_eq!(after_shortcut, (&long[..], slot.digest(tier.cx.now), 0));
+                prop_assert_eq!(after_fast_path, (&long[..], slot.digest(tier.cx.now), 0));
             }
             let verdict = slot.process(&tier.cx.policy.classify(side, &long).unwrap(), &mut long, &mut tier.cx);
             if let Some(exit) = exit {
                 prop_assert_eq!(verdict, Verdict::Forward(exit));
-                prop_assert_eq!(after_shortcut, (&long[..], slot.digest(tier.cx.now), slot.unexported()));
+                prop_assert_eq!(after_fast_path, (&long[..], slot.digest(tier.cx.now), slot.unexported()));
             }
         }
     }

@@ -13,13 +13,13 @@ const TICK: Duration = Duration::from_millis(20);
 /// Every slot is visited for expiry once in this many ticks.
 const TICKS_PER_LAP: usize = 16;
 const LOAD_WINDOW: Duration = Duration::from_millis(500);
-/// What a hand-over usually takes at most.
-const HAND_OVER: Duration = Duration::from_millis(1);
+/// What a final copy usually takes at most.
+const FINAL_COPY: Duration = Duration::from_millis(1);
 const LONGEST_PUT_OFF: Duration = Duration::from_millis(100);
 const FREE_AGAIN: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
-pub struct Chores {
+pub struct Housekeeping {
     not_before: Time,
     tick_at: Time,
     measure_at: Time,
@@ -29,25 +29,25 @@ pub struct Chores {
     census: Option<Time>,
 }
 
-impl Chores {
+impl Housekeeping {
     pub fn measure_now(&mut self, asked_at: Time) {
         (self.measure_at, self.census) = (Time::ZERO, Some(asked_at));
     }
 
-    /// Some chores take as long as a whole hand-over, so they make way for one, though not for ever.
+    /// Some housekeeping take as long as a whole final copy, so they make way for one, though not for ever.
     pub fn put_off(&mut self, now: Time) {
-        self.not_before = (now + HAND_OVER).min(self.tick_at + LONGEST_PUT_OFF);
+        self.not_before = (now + FINAL_COPY).min(self.tick_at + LONGEST_PUT_OFF);
     }
 }
 
 impl Life<'_> {
     /// Does those that are due, and returns when to look again.
-    pub fn do_chores(&mut self, out: &mut Outbox) -> Time {
+    pub fn do_housekeeping(&mut self, out: &mut Outbox) -> Time {
         let (
             now,
             State {
                 acks,
-                chores,
+                housekeeping,
                 directory,
                 lease,
                 destination,
@@ -59,47 +59,48 @@ impl Life<'_> {
                 forwards,
                 words,
                 fabric,
-                pace,
+                timing,
                 ..
             },
         ) = (self.now, &mut *self.state);
-        if now < chores.not_before {
-            return chores.tick_at.max(chores.not_before);
+        if now < housekeeping.not_before {
+            return housekeeping.tick_at.max(housekeeping.not_before);
         }
-        if now >= chores.tick_at {
-            chores.tick_at = now + TICK;
+        if now >= housekeeping.tick_at {
+            housekeeping.tick_at = now + TICK;
             if watermark.settled_at == Time::NEVER
                 && destination.open_moves() == 0
                 && slots.are_all_in(self.membership.table())
             {
                 watermark.settled_at = now;
             }
-            watermark.review(now, pace, directory);
+            watermark.review(now, timing, directory);
             slots.expire(self.membership.table(), acks, cx, slots.count().div_ceil(TICKS_PER_LAP));
             // Only the watermark can end it, and by now no switch waits for the ack of an earlier packet.
-            if slots.take_quarantine_end(Time::ZERO + (now - Time::ZERO).saturating_sub(pace.ack_delay * 2)) {
+            if slots.take_quarantine_end(Time::ZERO + (now - Time::ZERO).saturating_sub(timing.ack_delay * 2))
+            {
                 lease.ask_everyone(directory);
                 return now;
             }
         }
-        if (now >= chores.measure_at || slots.has_outgrown_measure()) && slots.count() > 0 {
-            chores.measure_at = now + LOAD_WINDOW;
+        if (now >= housekeeping.measure_at || slots.has_outgrown_measure()) && slots.count() > 0 {
+            housekeeping.measure_at = now + LOAD_WINDOW;
             let loads = slots.measure(now, self.counts.packet_cost.measure(now), overload.take_demand());
             self.membership.tell_coordinators(News::Load(loads));
         }
-        if let Some(asked_at) = chores.census.take() {
+        if let Some(asked_at) = housekeeping.census.take() {
             self.membership.tell_leader(News::Measured(asked_at));
         }
-        if now >= chores.report_at {
-            chores.report_at = now + pace.report();
+        if now >= housekeeping.report_at {
+            housekeeping.report_at = now + timing.report();
             fabric.report(Vec::new(), self.membership);
             let Counts { reporter, refused, dropped, .. } = self.counts;
             if let Some(news) = reporter.poll(now, [(Fate::Refused, refused), (Fate::Dropped, dropped)]) {
                 self.membership.tell_coordinators(news);
             }
         }
-        if now >= chores.shrink_at {
-            chores.shrink_at = now + SHRINK_EVERY;
+        if now >= housekeeping.shrink_at {
+            housekeeping.shrink_at = now + SHRINK_EVERY;
             egress.shrink();
             forwards.shrink();
             words.shrink();
@@ -109,6 +110,10 @@ impl Life<'_> {
         }
         // Giving one slot's pages back takes tens of microseconds, and a move frees dozens. So a turn frees only one.
         slots.retired.pop();
-        if slots.retired.is_empty() { chores.tick_at } else { chores.tick_at.min(now + FREE_AGAIN) }
+        if slots.retired.is_empty() {
+            housekeeping.tick_at
+        } else {
+            housekeeping.tick_at.min(now + FREE_AGAIN)
+        }
     }
 }

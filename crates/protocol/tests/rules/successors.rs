@@ -1,4 +1,4 @@
-//! When an heir translates queries again, after its slot's earlier deaths and its last owner's lost packets.
+//! When a successor translates queries again, after its slot's earlier deaths and its last owner's lost packets.
 
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ fn soon_takes_queries(deaths_before: u32, pause: Duration) -> bool {
     workers.send_table(B);
     workers.renew(B);
 
-    let (now, policy) = (workers.tier.now, Policy::of(&workers.tier.ledger.table));
+    let (now, policy) = (workers.tier.now, Policy::of(&workers.tier.cluster.table));
     let mut slot = workers.machine(B).serving(now, SLOT).unwrap().clone();
     let [source, destination] = ["10.0.0.1:1000", "192.0.2.1:53"].map(|end| end.parse().unwrap());
     let mut query = Packet { source, destination, transport: Transport::Udp, payload: &[] }.to_vec();
@@ -37,7 +37,7 @@ fn soon_takes_queries(deaths_before: u32, pause: Duration) -> bool {
 }
 
 #[test]
-fn the_fourth_heir_within_a_hold_down_refuses_queries() {
+fn the_fourth_successor_within_a_hold_down_refuses_queries() {
     assert_eq!([0, 2, 3].map(|deaths| soon_takes_queries(deaths, ms(0))), [true, true, false]);
 }
 
@@ -49,10 +49,10 @@ fn deaths_that_are_older_than_a_hold_down_cost_no_query() {
 #[test]
 fn the_first_owner_after_a_restore_takes_every_order_of_ports_to_be_in_use() {
     let mut tier = Tier::new("");
-    tier.ledger = tier.ledger.restore(2, &Predecessor::default(), 0);
+    tier.cluster = tier.cluster.restore(2, &Predecessor::default(), 0);
     tier.log(Record::Joined { node: NodeId::Worker(B), applicant: applicant(1) });
     tier.inherit(B, Epoch(9), &[SLOT]);
-    assert!(tier.ledger.table.deaths[SLOT.index()] > PORT_ORDERS);
+    assert!(tier.cluster.table.deaths[SLOT.index()] > PORT_ORDERS);
 }
 
 /// A stamp is the start of a tick of 134 ms, so the packet seems to have come up to that much sooner than it did.

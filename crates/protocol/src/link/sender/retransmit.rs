@@ -10,34 +10,39 @@ use std::time::Duration;
 use ferry_wire::datagram::HEADER_BYTES;
 use ferry_wire::{Peer, Time};
 
-use super::{Bundle, Link, PATIENCE, Turn};
-use crate::pace::{Pace, RESEND_SET_ASIDE};
+use super::{Bundle, Link, TIMEOUT, Turn};
+use crate::timing::{RETRANSMIT_SET_ASIDE, Timing};
 
-/// The longest between two resends of a bundle that waits behind one that is stuck.
+/// The longest between two retransmits of a bundle that waits behind one that is stuck.
 const LONGEST_BACK_OFF: Duration = Duration::from_secs(2);
 
 impl Link {
     /// Takes these bundles for lost, without waiting for the ack of a later mark.
-    pub fn handle_missed(&mut self, now: Time, after: u64, marks: u32, pace: &Pace) {
-        let datagram_bytes = self.payload_bytes.min(pace.payload_bytes);
-        self.window.handle_missed(after..after.saturating_add(marks.into()), self.mark, datagram_bytes, pace);
+    pub fn handle_missed(&mut self, now: Time, after: u64, marks: u32, timing: &Timing) {
+        let datagram_bytes = self.payload_bytes.min(timing.payload_bytes);
+        self.window.handle_missed(
+            after..after.saturating_add(marks.into()),
+            self.mark,
+            datagram_bytes,
+            timing,
+        );
         let is_missed = |mark: u64| mark > after && mark - after <= marks.into();
         for bundle in self.bundles.iter_mut().take(self.sent) {
             if bundle.pieces.as_mut().is_some_and(|pieces| pieces.miss(is_missed)) || is_missed(bundle.mark) {
                 bundle.mark = 0;
             }
         }
-        self.resend_at = now;
+        self.retransmit_at = now;
     }
 
     /// Makes all that it has sent due again, and starts the back-off afresh. That doubled all through the hold, and
     /// so many bundles at once may overflow a socket.
-    pub fn handle_resend(&mut self, now: Time) {
+    pub fn handle_retransmit(&mut self, now: Time) {
         for bundle in self.bundles.iter_mut().take(self.sent) {
             (bundle.mark, bundle.sent_at, bundle.first_sent_at) = (0, Time::ZERO, None);
             bundle.pieces = None;
         }
-        self.resend_at = now;
+        self.retransmit_at = now;
         self.want_parked();
     }
 
@@ -47,13 +52,13 @@ impl Link {
         self.echoes.in_doubt(now).map_or((self.arrived, Time::NEVER), |(gap, due)| (gap.start, due))
     }
 
-    pub(super) fn resend(&mut self, to: (Peer, SocketAddr), turn: &mut Turn) {
+    pub(super) fn retransmit(&mut self, to: (Peer, SocketAddr), turn: &mut Turn) {
         let settled;
-        (settled, self.resend_at) = self.settle_echoes(turn.now);
-        let horizon = self.horizon(turn.now, turn.pace);
+        (settled, self.retransmit_at) = self.settle_echoes(turn.now);
+        let horizon = self.horizon(turn.now, turn.timing);
         let mut is_behind_loss = false;
         for position in 0..self.sent {
-            let patience = self.patience(position, turn.pace);
+            let timeout = self.timeout(position, turn.timing);
             let bundle = &mut self.bundles[position];
             if bundle.pending == 0 {
                 continue;
@@ -65,11 +70,11 @@ impl Link {
             bundle.excused_until = match (is_lost, is_behind_loss) {
                 (true, _) => Time::ZERO,
                 (false, true) => Time::NEVER,
-                (false, false) => bundle.excused_until.min(turn.now + least_patience(turn.pace)),
+                (false, false) => bundle.excused_until.min(turn.now + least_timeout(turn.timing)),
             };
             is_behind_loss |= is_lost || is_on_its_way && bundle.repair_bytes.is_some();
             if is_on_its_way {
-                self.resend_at = self.resend_at.min(last_chance);
+                self.retransmit_at = self.retransmit_at.min(last_chance);
                 continue;
             }
             if let Some(pieces) = bundle.pieces.as_ref().filter(|_| is_lost)
@@ -78,12 +83,12 @@ impl Link {
                 turn.fabric.handle_repair(turn.now, to, pieces.bytes, sent_at, |it| self.window.time_for(it));
             }
             let excused_until = bundle.excused_until.min(bundle.sent_at + LONGEST_BACK_OFF);
-            let due = (bundle.sent_at + patience).max(excused_until).min(last_chance);
+            let due = (bundle.sent_at + timeout).max(excused_until).min(last_chance);
             let (due, is_in_reach) =
                 (due.max(self.window.next_at).max(self.catch_up.next_at), bundle.accepted_at <= horizon);
             if due > turn.now {
-                self.resend_at = self.resend_at.min(due);
-            } else if self.may_send(turn.now, turn.pace) && is_in_reach {
+                self.retransmit_at = self.retransmit_at.min(due);
+            } else if self.may_send(turn.now, turn.timing) && is_in_reach {
                 if let Bundle { repair_bytes: Some(bytes), mark: 0, sent_at, .. } = self.bundles[position] {
                     turn.fabric.handle_failed_repair(turn.now, to, bytes, sent_at);
                 }
@@ -94,7 +99,7 @@ impl Link {
                 if bundle.mark != 0 {
                     turn.counts.resent_packets += u64::from(bundle.pending.count_ones());
                 }
-                turn.fabric.handle_resend(turn.now, to, bytes);
+                turn.fabric.handle_retransmit(turn.now, to, bytes);
             }
         }
         self.send_staged(to, turn);
@@ -103,9 +108,9 @@ impl Link {
     /// How long after it was last sent a bundle is sent again, which doubles each time. One that is lost is left to the window.
     /// The oldest backs off little: if it is dropped just as a hold ends, it must still arrive within the bound on a pause. While it
     /// is stuck, the rest are likely to be waiting for it, and there may be a whole store of them: so they back off far.
-    fn patience(&self, position: usize, pace: &Pace) -> Duration {
+    fn timeout(&self, position: usize, timing: &Timing) -> Duration {
         let Bundle { mark, sent_at, first_sent_at, .. } = self.bundles[position];
-        let least = least_patience(pace);
+        let least = least_timeout(timing);
         let stuck_for = (sent_at - self.oldest.1).min(LONGEST_BACK_OFF);
         if mark == 0 {
             return least;
@@ -115,14 +120,14 @@ impl Link {
     }
 }
 
-fn least_patience(pace: &Pace) -> Duration {
-    PATIENCE + pace.short_ack_delay * 2
+fn least_timeout(timing: &Timing) -> Duration {
+    TIMEOUT + timing.short_ack_delay * 2
 }
 
 impl Bundle {
     /// When it must be sent again to come within a pause, whatever its back-off. Never, once it has been.
     fn last_chance(&self) -> Time {
-        let at = self.accepted_at + RESEND_SET_ASIDE;
+        let at = self.accepted_at + RETRANSMIT_SET_ASIDE;
         if self.set_aside && self.sent_at < at { at } else { Time::NEVER }
     }
 }

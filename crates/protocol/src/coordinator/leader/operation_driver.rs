@@ -10,11 +10,11 @@ use ferry_wire::api::{Operation, OperationId, Outcome};
 use ferry_wire::log::{Abort, Move, Record};
 use ferry_wire::{Epoch, NodeId, Owner, SlotId, Time};
 
-use crate::coordinator::detector::Watch;
+use crate::coordinator::detector::FailureDetector;
 use crate::coordinator::plan::detours::Detours;
 use crate::coordinator::plan::fleet::{Fleet, Transfers, least_instances};
 use crate::coordinator::plan::{MOVE_FLOWS, MOVE_SLOTS, MOVES_PER_WORKER};
-use crate::coordinator::state::{CANCELLED, Ledger};
+use crate::coordinator::state::{CANCELLED, ClusterState};
 
 /// The share of a worker that one move may take. A flip hands the destination that share of the source's queue at
 /// once, and until the switches have the flip they cannot shed for the destination.
@@ -30,7 +30,7 @@ const WAIT_FOR_CAPACITY: Duration = Duration::from_secs(5);
 /// How long it goes on trying without one slot moving.
 const WAIT_FOR_PROGRESS: Duration = Duration::from_secs(30);
 
-pub struct Course {
+pub struct OperationDriver {
     pub operation: OperationId,
     plan: Option<Plan>,
     pub detours: Detours,
@@ -47,7 +47,7 @@ struct Plan {
     stale: bool,
 }
 
-/// All that goes from one worker to another, a move at a time: so a hand-over never queues behind an install.
+/// All that goes from one worker to another, a move at a time: so a final copy never queues behind a pre-copy.
 struct Leg {
     source: Owner,
     destination: Owner,
@@ -69,7 +69,7 @@ struct Open {
     count: usize,
 }
 
-impl Course {
+impl OperationDriver {
     pub fn new(operation: OperationId, now: Time) -> Self {
         let detours = Detours::default();
         Self { operation, plan: None, detours, progress_at: now, short_since: None, plan_at: now }
@@ -90,23 +90,23 @@ impl Course {
         &mut self,
         now: Time,
         operation: &Operation,
-        ledger: &Ledger,
-        watch: &Watch,
+        cluster: &ClusterState,
+        detector: &FailureDetector,
         records: &mut Vec<Record>,
     ) {
         let ended = |outcome, reason| Record::Ended { operation: operation.id, outcome, reason };
-        if ledger.is_cancelled() {
-            if ledger.moves.is_empty() && watch.is_settled(now, ledger) {
+        if cluster.is_cancelled() {
+            if cluster.moves.is_empty() && detector.is_settled(now, cluster) {
                 records.push(ended(Outcome::RolledBack, Some(CANCELLED.into())));
             }
             return;
         }
-        let at_rest = ledger.moves.is_empty() && records.is_empty();
-        self.review_plan(now, ledger, watch, at_rest);
+        let at_rest = cluster.moves.is_empty() && records.is_empty();
+        self.review_plan(now, cluster, detector, at_rest);
 
         let mut end = None;
         if self.plan.is_none() && at_rest && now >= self.plan_at {
-            match self.make_plan(now, operation, watch, ledger, records) {
+            match self.make_plan(now, operation, detector, cluster, records) {
                 Ok(()) => self.short_since = None,
                 Err(reason) => {
                     self.plan_at = now + PLAN_RETRY;
@@ -118,13 +118,15 @@ impl Course {
         }
         match self.plan.as_mut().filter(|plan| !plan.stale) {
             Some(plan) if !plan.legs.is_empty() => {
-                plan.start_moves(now, &self.detours, ledger, watch, records)
+                plan.start_moves(now, &self.detours, cluster, detector, records)
             }
             // It has made do without an instance that is leaving, and waits for the replacement.
-            Some(plan) if at_rest && usize::from(ledger.serving()) < least_instances(&operation.goal) => {
+            Some(plan) if at_rest && usize::from(cluster.serving()) < least_instances(&operation.goal) => {
                 (plan.stale, self.plan_at) = (true, now + PLAN_RETRY);
             }
-            Some(_) if at_rest && watch.is_settled(now, ledger) => end = Some(ended(Outcome::Complete, None)),
+            Some(_) if at_rest && detector.is_settled(now, cluster) => {
+                end = Some(ended(Outcome::Complete, None))
+            }
             _ => {}
         }
         if end.is_none() && now - self.progress_at >= WAIT_FOR_PROGRESS {
@@ -136,12 +138,13 @@ impl Course {
     }
 
     /// A plan goes stale when a worker dies or leaves, or a destination is cut off. It is dropped once no move is open.
-    fn review_plan(&mut self, now: Time, ledger: &Ledger, watch: &Watch, at_rest: bool) {
+    fn review_plan(&mut self, now: Time, cluster: &ClusterState, detector: &FailureDetector, at_rest: bool) {
         if let Some(plan) = &mut self.plan {
-            let stays = |worker: &Owner| ledger.is_member(*worker) && !ledger.leaving.contains(worker);
-            plan.stale |= ledger.has_orphans() || !plan.workers.iter().all(stays);
-            let pace = ledger.pace();
-            plan.stale |= plan.legs.iter().any(|leg| watch.cut_off(now, leg.destination, &pace).is_some());
+            let stays = |worker: &Owner| cluster.is_member(*worker) && !cluster.leaving.contains(worker);
+            plan.stale |= cluster.has_orphans() || !plan.workers.iter().all(stays);
+            let timing = cluster.timing();
+            plan.stale |=
+                plan.legs.iter().any(|leg| detector.cut_off(now, leg.destination, &timing).is_some());
         }
         self.plan.take_if(|plan| plan.stale && at_rest);
     }
@@ -150,26 +153,27 @@ impl Course {
         &mut self,
         now: Time,
         operation: &Operation,
-        watch: &Watch,
-        ledger: &Ledger,
+        detector: &FailureDetector,
+        cluster: &ClusterState,
         records: &mut Vec<Record>,
     ) -> Result<(), String> {
-        let fleet = Fleet::new(now, ledger, watch);
+        let fleet = Fleet::new(now, cluster, detector);
         let workers = fleet.choose(&operation.goal, operation.instances)?;
-        if !ledger.is_dealt_out() {
-            if let Some(obstacle) = fleet.watch.obstacle(now, ledger) {
+        if !cluster.is_dealt_out() {
+            if let Some(obstacle) = fleet.detector.obstacle(now, cluster) {
                 return Err(obstacle.to_string());
             }
-            // A switch that has just started takes a first owner to have no heir for half a lease.
+            // A switch that has just started takes a first owner to have no successor for half a lease.
             let are_tried = workers.iter().all(|&worker| {
-                !watch.is_untried(now, worker, ledger) && watch.expiry.has_just_renewed(now, worker, ledger)
+                !detector.is_untried(now, worker, cluster)
+                    && detector.expiry.has_just_renewed(now, worker, cluster)
             });
             if are_tried && fleet.can_own(&workers) && fleet.can_lean_on_switches(now, now - self.progress_at)
             {
-                fleet.bequeath(&[Owner::NOBODY], &workers, ledger.dealing_epoch(), records);
+                fleet.bequeath(&[Owner::NOBODY], &workers, cluster.dealing_epoch(), records);
             }
-        } else if !ledger.has_orphans() {
-            self.plan = Some(Plan { legs: legs(fleet.plan(&workers)?, watch), workers, stale: false });
+        } else if !cluster.has_orphans() {
+            self.plan = Some(Plan { legs: legs(fleet.plan(&workers)?, detector), workers, stale: false });
         }
         Ok(())
     }
@@ -218,10 +222,10 @@ impl Course {
 
 /// What helps most goes first: the legs that take most off their sources, and in each the slots that take most
 /// for the flows that must be copied.
-fn legs(mut transfers: Transfers, watch: &Watch) -> Vec<Leg> {
-    let busy = |slot: &SlotId| u64::from(watch.load(*slot).busy_ppm);
+fn legs(mut transfers: Transfers, detector: &FailureDetector) -> Vec<Leg> {
+    let busy = |slot: &SlotId| u64::from(detector.load(*slot).busy_ppm);
     for slots in transfers.values_mut() {
-        slots.sort_by_key(|slot| (busy(slot) << 16) / (1 + u64::from(watch.load(*slot).flows)));
+        slots.sort_by_key(|slot| (busy(slot) << 16) / (1 + u64::from(detector.load(*slot).flows)));
     }
     let leg = |((source, destination), slots)| Leg::new(source, destination, slots);
     let mut legs: Vec<_> = transfers.into_iter().map(leg).collect();
@@ -234,27 +238,27 @@ impl Plan {
         &mut self,
         now: Time,
         detours: &Detours,
-        ledger: &Ledger,
-        watch: &Watch,
+        cluster: &ClusterState,
+        detector: &FailureDetector,
         records: &mut Vec<Record>,
     ) {
         let mut busy = BTreeMap::<Owner, u32>::new();
         for worker in self.legs.iter().filter_map(|leg| Some([leg.source, leg.open?.to])).flatten() {
             *busy.entry(worker).or_default() += 1;
         }
-        let (mut epoch, pace) = (ledger.next_epoch, ledger.pace());
+        let (mut epoch, timing) = (cluster.next_epoch, cluster.timing());
         for index in 0..self.legs.len() {
             let leg = &self.legs[index];
-            let is_heard = watch.is_reachable(now, NodeId::Worker(leg.source.worker), &pace);
-            if leg.open.is_some() || now < leg.not_before || !is_heard || watch.is_lost(leg.destination) {
+            let is_heard = detector.is_reachable(now, NodeId::Worker(leg.source.worker), &timing);
+            if leg.open.is_some() || now < leg.not_before || !is_heard || detector.is_lost(leg.destination) {
                 continue;
             }
-            let to = self.next_stop(now, leg, detours, ledger, watch);
-            let Some(to) = to.filter(|&to| !watch.is_untried(now, to, ledger)) else { continue };
+            let to = self.next_stop(now, leg, detours, cluster, detector);
+            let Some(to) = to.filter(|&to| !detector.is_untried(now, to, cluster)) else { continue };
             let parties = [leg.source, to];
             if parties.iter().all(|worker| busy.get(worker).is_none_or(|&moves| moves < MOVES_PER_WORKER)) {
                 parties.into_iter().for_each(|worker| *busy.entry(worker).or_default() += 1);
-                records.push(Record::Planned(self.legs[index].next_move(epoch, to, watch)));
+                records.push(Record::Planned(self.legs[index].next_move(epoch, to, detector)));
                 epoch.0 += 1;
             }
         }
@@ -267,8 +271,8 @@ impl Plan {
         now: Time,
         leg: &Leg,
         detours: &Detours,
-        ledger: &Ledger,
-        watch: &Watch,
+        cluster: &ClusterState,
+        detector: &FailureDetector,
     ) -> Option<Owner> {
         if leg.relays == MAX_RELAYS || !detours.is_failing(leg.source, leg.destination) {
             return Some(leg.destination);
@@ -276,8 +280,9 @@ impl Plan {
         if self.legs.iter().any(|other| other.destination == leg.destination && other.relays > leg.relays) {
             return None;
         }
-        let pace = ledger.pace();
-        let is_fit = |&worker: &Owner| !watch.is_lost(worker) && watch.cut_off(now, worker, &pace).is_none();
+        let timing = cluster.timing();
+        let is_fit =
+            |&worker: &Owner| !detector.is_lost(worker) && detector.cut_off(now, worker, &timing).is_none();
         let relay = detours.relay([leg.source, leg.destination], self.workers.iter().copied().filter(is_fit));
         Some(relay.unwrap_or(leg.destination))
     }
@@ -288,10 +293,10 @@ impl Leg {
         Self { source, destination, slots, open: None, relays: 0, failures: 0, not_before: Time::ZERO }
     }
 
-    fn next_move(&mut self, epoch: Epoch, to: Owner, watch: &Watch) -> Move {
+    fn next_move(&mut self, epoch: Epoch, to: Owner, detector: &FailureDetector) -> Move {
         let (mut flows, mut busy) = (0, 0.0);
         let fits = |slot: &&SlotId| {
-            let (first, load) = (flows == 0 && busy == 0.0, watch.load(**slot));
+            let (first, load) = (flows == 0 && busy == 0.0, detector.load(**slot));
             (flows, busy) = (flows + u64::from(load.flows), busy + load.busy());
             first || flows <= MOVE_FLOWS >> self.failures && busy <= MOVE_BUSY
         };
