@@ -16,7 +16,7 @@ const (
 	portsPerAddress = 64000
 )
 
-// Slot is a flow's slot, as docs/protocol.md defines it.
+// Slot is a flow's slot, as docs/design/ defines it.
 func (p *Plan) Slot(protocol uint8, balanced bool, client, server netip.AddrPort) int {
 	fields := appendEnd(nil, client)
 	if !balanced {

@@ -1,6 +1,6 @@
 # The pinned etcd, built from source. It needs Go, and no root.
 ETCD := target/etcd/etcd
-# The build uses a copy of this module, with one line added: see journal/bug-log-backoff.md.
+# The build uses a copy of this module, with one line added: see journal/bugs/log-backoff.md.
 ETCD_PKG := go.etcd.io/etcd/client/pkg/v3
 ETCD_MENDED = $(abspath $(dir $(ETCD)))/mended
 

@@ -1,7 +1,7 @@
 //! Real-time priority for a run that asks for it, for as long as the machine has room for it.
 //!
 //! The kernel completes writes to disk on ordinary threads. Once real-time ones fill the cores, those wait for
-//! up to a second, and each commit to the log waits with them: see `journal/sharing-a-machine.md`.
+//! up to a second, and each commit to the log waits with them: see `journal/decisions/sharing-a-machine.md`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -238,7 +238,7 @@ fn a_former_gateways_new_route_waits_for_every_switch() {
 }
 
 /// A tenant's gateway has taken another address that `edge.peers` lists.
-// Known issue: journal/bug-forged-source.md
+// Known issue: journal/bugs/forged-source.md
 #[test]
 #[should_panic(expected = "a spare address speaks for a routed tenant")]
 fn a_peer_that_is_no_next_hop_does_not_speak_for_the_hosts_of_one_that_is() {

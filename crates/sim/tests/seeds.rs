@@ -52,9 +52,9 @@ fn every_seed_that_ever_failed_passes() {
     }
 }
 
-/// Each has broken the bound on time, and any change may have it do so again or not: see journal/bug-stall-sheds.md.
+/// Each has broken the bound on time, and any change may have it do so again or not: see journal/bugs/stall-sheds.md.
 /// `a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog` shows that bug whatever the seed.
-// Known issue: journal/bug-stall-sheds.md
+// Known issue: journal/bugs/stall-sheds.md
 #[test]
 #[should_panic(expected = "a fault's backlog outlasted its recovery")]
 fn seeds_whose_faults_leave_a_long_backlog_pass() {
@@ -77,14 +77,14 @@ fn no_packet_waits_for_a_source_that_has_left(seed: u64) {
     }
 }
 
-// Known issue: journal/bug-stale-leave.md
+// Known issue: journal/bugs/stale-leave.md
 #[test]
 #[should_panic(expected = "it was kept back for a source that had left")]
 fn the_seed_in_which_a_source_leaves_before_its_barrier_ping_is_answered_passes() {
     no_packet_waits_for_a_source_that_has_left(8700014451);
 }
 
-// Known issue: journal/bug-unheard-leave.md
+// Known issue: journal/bugs/unheard-leave.md
 #[test]
 #[should_panic(expected = "it was kept back for a source that had left")]
 fn the_seed_in_which_a_source_leaves_before_the_end_of_its_wait_is_heard_passes() {
@@ -182,7 +182,7 @@ fn every_overloads_queue_is_short() {
     assert_eq!(failures, [[].into(), [].into()]);
 }
 
-/// Only the kinds that thousands of seeds have passed. The others meet open bugs, which journal/simulator.md lists.
+/// Only the kinds that thousands of seeds have passed. The others meet open bugs, which journal/decisions/simulator.md lists.
 #[test]
 fn a_sample_of_wider_seeds_passes() {
     use Wider::{Queries, ReusedPorts, TimedSuccessors};

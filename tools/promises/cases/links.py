@@ -185,7 +185,7 @@ def drain_beside_a_full_link():
             expect(aborted == 0, f"{aborted} moves aborted", "D30")
         sleep(2)
         out = passed(t.seen, OUTSIDE, UDP)
-        # A full link's packets queue for seconds before any is dropped: see journal/bug-slow-to-drop.md.
+        # A full link's packets queue for seconds before any is dropped: see journal/bugs/slow-to-drop.md.
         # Only those sent before the signal count, since a move can delay the others as much.
         trips = [(*struct.unpack("!d", s.data[4:12]), s.at) for s in out]
         longest_wait = max(at - sent for sent, at in trips if sent < signalled)

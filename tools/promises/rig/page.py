@@ -55,7 +55,7 @@ def line(*cells):
 
 
 def links(names):
-    return ", ".join(f"[{bug}](../journal/bug-{bug}.md)" for bug in names)
+    return ", ".join(f"[{bug}](../journal/bugs/{bug}.md)" for bug in names)
 
 
 def record_bugs():

@@ -160,7 +160,7 @@ fn a_roll_to_another_format_is_refused_before_anything_is_drained() {
     });
 }
 
-// Known issue: journal/bug-format-upgrade.md
+// Known issue: journal/bugs/format-upgrade.md
 #[test]
 #[should_panic(expected = "no upgrade keeps connections")]
 fn a_tier_of_the_last_format_can_be_rolled() {

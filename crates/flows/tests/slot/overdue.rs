@@ -114,7 +114,7 @@ fn an_established_connection_keeps_its_port_and_its_room_and_a_new_one_is_refuse
 }
 
 /// Its client gave up a day ago. But nothing tells that from an answer which waits in a frozen switch.
-// Known issue: journal/bug-kept-udp.md
+// Known issue: journal/bugs/kept-udp.md
 #[test]
 #[should_panic(expected = "an unanswered SYN kept its port")]
 fn tcp_goes_on_opening_beside_a_dead_switch() {

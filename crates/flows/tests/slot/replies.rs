@@ -127,7 +127,7 @@ fn what_comes_to_one_port_keeps_no_other_ports_server_from_being_told() {
     assert_eq!(answered(tier, Outside, |n| udp(nth(SERVER, n), port(n))), 999);
 }
 
-// Known issue: journal/bug-heir-reflects.md
+// Known issue: journal/bugs/heir-reflects.md
 #[test]
 #[should_panic(expected = "forged segments were answered")]
 fn nor_does_it_send_more_from_a_vip_than_a_dead_owner_had_room_for() {

@@ -457,7 +457,7 @@ fn a_forged_acknowledgement_does_not_tell_the_number_of_the_tiers_own_answer() {
     assert_eq!(tier.balances(&tcp(CLIENT, VIP, ACK, 1101, 6001)), down);
 }
 
-// Known issue: journal/bug-unheard-challenge.md
+// Known issue: journal/bugs/unheard-challenge.md
 #[test]
 #[should_panic(expected = "the port is still kept for a backend that takes no new connections")]
 fn the_very_first_connection_from_such_a_port_gets_another_backend() {

@@ -101,7 +101,7 @@ fn the_only_route_may_have_every_port_and_is_counted_anew_when_it_is_not_the_onl
 }
 
 /// The scanner shares a route with the honest host.
-// Known issue: journal/bug-port-scan.md
+// Known issue: journal/bugs/port-scan.md
 #[test]
 #[should_panic(expected = "one tenant keeps the others out")]
 fn a_scan_from_a_thousand_addresses_leaves_ports_too() {
@@ -178,7 +178,7 @@ fn with_a_resolver_asked_by(hosts: u16) -> Tier {
     tier
 }
 
-// Known issue: journal/bug-worn-out-server.md
+// Known issue: journal/bugs/worn-out-server.md
 #[test]
 #[should_panic(expected = "they have worn out the resolver")]
 fn thirty_two_hosts_that_ask_a_resolver_without_pause_do_not_keep_the_others_from_it() {
@@ -188,7 +188,7 @@ fn thirty_two_hosts_that_ask_a_resolver_without_pause_do_not_keep_the_others_fro
     assert!((0..200).all(passes), "they have worn out the resolver");
 }
 
-// Known issue: journal/bug-worn-out-server.md
+// Known issue: journal/bugs/worn-out-server.md
 #[test]
 #[should_panic(expected = "a lone host was refused")]
 fn a_host_that_is_alone_gets_as_many_ports_towards_a_resolver_as_many_hosts_do() {

@@ -119,7 +119,7 @@ fn a_resent_syn_does_not_carry_a_dead_owners_handshake_to_another_port_or_backen
 }
 
 /// They waited in one switch, while more than a window passed each way through the others.
-// Known issue: journal/bug-heir-straggler.md
+// Known issue: journal/bugs/heir-straggler.md
 #[test]
 #[should_panic(expected = "Discard(TcpWindow)\n right: Forward(Tenants)")]
 fn a_new_connections_own_late_segments_do_reach_its_client() {
@@ -210,7 +210,7 @@ fn a_quarantine_that_is_over_does_not_come_back_with_a_move() {
 }
 
 /// Nothing tells its first packet from the next one of a dead owner's flow.
-// Known issue: journal/bug-udp-after-death.md
+// Known issue: journal/bugs/udp-after-death.md
 #[test]
 #[should_panic(expected = "an empty heir refused a new flow")]
 fn a_successor_with_room_takes_new_udp_at_once() {

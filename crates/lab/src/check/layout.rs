@@ -1,4 +1,4 @@
-//! What `docs/protocol.md` says about where a flow belongs, worked out afresh.
+//! What `docs/design/` says about where a flow belongs, worked out afresh.
 
 use std::collections::{HashMap, HashSet};
 use std::net::{Ipv4Addr, SocketAddrV4};

@@ -276,7 +276,7 @@ fn a_few_newcomers_do_not_close_an_operators_connection_during_its_handshake() {
     assert!(an_operator_is_answered_though_its_handshake_is_overtaken_by(3));
 }
 
-// Known issue: journal/bug-crowded-handshake.md
+// Known issue: journal/bugs/crowded-handshake.md
 #[test]
 #[should_panic(expected = "closed before its token was read")]
 fn nor_does_a_flood_of_them() {

@@ -225,7 +225,7 @@ mod tests {
     }
 
     /// As when the whole machine is paused during the call.
-    // Known issue: journal/bug-woken-owner.md
+    // Known issue: journal/bugs/woken-owner.md
     #[test]
     #[should_panic(expected = "sent after the lease had ended")]
     fn nor_does_one_that_is_held_up_there_with_its_watchdog() {

@@ -161,7 +161,7 @@ fn the_machine_is_told_when_each_datagram_from_the_edge_reached_the_host() {
 }
 
 /// A switch sends to all its workers from one such socket. The slow link needs two seconds for its datagrams.
-// Known issue: journal/bug-slow-link.md
+// Known issue: journal/bugs/slow-link.md
 #[test]
 #[should_panic(expected = "the other link's datagram waited")]
 fn a_slow_link_holds_up_no_datagram_for_another() {

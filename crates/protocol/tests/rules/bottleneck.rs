@@ -342,7 +342,7 @@ fn so_does_a_busy_one_with_jumbo_frames_that_has_only_just_started() {
     gains_after_a_cut(bench, 85);
 }
 
-// Known issue: journal/bug-jammed-link.md
+// Known issue: journal/bugs/jammed-link.md
 #[test]
 #[should_panic(expected = "the link stays jammed")]
 fn so_does_a_busy_and_slow_one_that_many_switches_share() {
@@ -352,7 +352,7 @@ fn so_does_a_busy_and_slow_one_that_many_switches_share() {
     gains_on_its_backlog(bench, 85);
 }
 
-// Known issue: journal/bug-jammed-link.md
+// Known issue: journal/bugs/jammed-link.md
 #[test]
 #[should_panic(expected = "the link falls behind")]
 fn a_busy_and_slow_link_with_jumbo_frames_keeps_up_if_nothing_fails() {
@@ -511,14 +511,14 @@ fn so_is_one_that_a_large_retransmit_crosses_in_pieces() {
     finds_the_black_hole(|| wide(1400), false, ms(30), ms(50));
 }
 
-// Known issue: journal/bug-slow-search.md
+// Known issue: journal/bugs/slow-search.md
 #[test]
 #[should_panic(expected = "a packet waited")]
 fn so_is_one_in_a_tier_of_two_hundred_switches() {
     finds_the_black_hole(|| Bench::new(200, 8900, 10_000, 1500 << 10), false, ms(0), ms(50));
 }
 
-// Known issue: journal/bug-slow-search.md
+// Known issue: journal/bugs/slow-search.md
 #[test]
 #[should_panic(expected = "a packet waited")]
 fn so_is_one_on_a_far_path_with_a_short_queue() {
@@ -579,7 +579,7 @@ fn a_half_used_link_keeps_up_though_every_datagram_is_up_to_30_ms_late() {
     keeps_up(Bench { jitter: ms(30), ..Bench::new(3, 1500, 100, 150 << 10) }, 50);
 }
 
-// Known issue: journal/bug-reordered-link.md
+// Known issue: journal/bugs/reordered-link.md
 #[test]
 #[should_panic(expected = "the link falls behind")]
 fn so_does_a_lightly_used_one_with_up_to_40_ms() {

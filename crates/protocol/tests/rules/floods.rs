@@ -155,7 +155,7 @@ fn beside_a_silent_switch_it_keeps_out_none_but_that_vips_tcp() {
 }
 
 /// Any of the flood's handshakes may be a true one, whose next step waits in that switch.
-// Known issue: journal/bug-kept-udp.md
+// Known issue: journal/bugs/kept-udp.md
 #[test]
 #[should_panic(expected = "the kept handshakes keep others out")]
 fn nor_does_it_keep_out_that() {
@@ -188,7 +188,7 @@ fn a_flood_of_udp_is_refused_before_it_takes_of_the_reserve() {
     assert!(flooded(&[VIP], Transport::Udp).flows() <= u64::from(MAX_FLOWS) * 91 / 100);
 }
 
-// Known issue: journal/bug-syn-flood.md
+// Known issue: journal/bugs/syn-flood.md
 #[test]
 #[should_panic(expected = "the flood holds")]
 fn a_flood_of_udp_leaves_room_to_drain_one_instance_of_two() {
@@ -228,7 +228,7 @@ fn a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out() {
     assert_eq!(flooded_and_answered().honest(), [100; 3], "the answered flood keeps others out");
 }
 
-// Known issue: journal/bug-syn-flood.md
+// Known issue: journal/bugs/syn-flood.md
 #[test]
 #[should_panic(expected = "the answered flood holds")]
 fn it_leaves_room_for_a_drain_too() {

@@ -11,7 +11,7 @@ fn idle_tier() -> Bench {
     Bench::new(3, 1500, 1000, 1500 << 10)
 }
 
-// Known issue: journal/bug-order-across-switches.md
+// Known issue: journal/bugs/order-across-switches.md
 #[test]
 #[should_panic(expected = "overtaken by way of another switch")]
 fn a_flow_that_changes_switches_keeps_its_order() {
@@ -27,7 +27,7 @@ fn a_flow_that_changes_switches_keeps_its_order() {
     assert_eq!(bench.left, [100, 200], "overtaken by way of another switch");
 }
 
-// Known issue: journal/bug-dead-switch.md
+// Known issue: journal/bugs/dead-switch.md
 #[test]
 #[should_panic(expected = "died with its switch")]
 fn a_packet_outlives_the_switch_that_accepted_it() {

@@ -1,7 +1,7 @@
 //! The one case in which time gives way to order: a destination keeps packets back for a next hop that is late to answer.
 //!
 //! That excuses a delay only after the release, only while the source asks for it, and only if the next hop really was
-//! far, or its answers really were lost. It is a known issue all the same: see journal/bug-late-answer.md.
+//! far, or its answers really were lost. It is a known issue all the same: see journal/bugs/late-answer.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;

@@ -1,4 +1,4 @@
-//! An exhaustive model of `docs/protocol.md`, for `stateright`. It has one file for each party.
+//! An exhaustive model of `docs/design/`, for `stateright`. It has one file for each party.
 //!
 //! It follows one slot, since slots share nothing but the moves that carry them. There is no clock: any
 //! deadline may pass at any moment. A message, once sent, stays in the network and may be delivered any

@@ -29,7 +29,7 @@ fn what_piled_up_in_a_frozen_workers_socket_is_spread_out_though_its_switch_had_
 }
 
 /// The switch has seen too short a silence to spill the ring.
-// Known issue: journal/bug-backlog-burst.md
+// Known issue: journal/bugs/backlog-burst.md
 #[test]
 #[should_panic(expected = "they left in a burst")]
 fn what_piled_up_in_a_ring_late_in_a_freeze_is_spread_out() {
@@ -81,7 +81,7 @@ fn a_larger_backlog_delays_no_packet_of_another_switch_by_over_50_ms_on_udp() {
     }
 }
 
-// Known issue: journal/bug-backlog-delays-others.md
+// Known issue: journal/bugs/backlog-delays-others.md
 #[test]
 #[should_panic(expected = "a healthy switch's packet waited")]
 fn a_larger_backlog_delays_no_packet_of_another_switch_by_over_50_ms_on_rings() {
@@ -109,7 +109,7 @@ fn speed_up_after_a_cut(cut_for: Duration) -> u64 {
     (script.wait(ms(200)).counter(A, "packets_total") - before) / 100
 }
 
-// Known issue: journal/bug-long-backlog.md
+// Known issue: journal/bugs/long-backlog.md
 #[test]
 #[should_panic(expected = "the long backlog left")]
 fn a_backlog_of_twenty_seconds_leaves_no_faster_than_one_of_four() {
@@ -171,7 +171,7 @@ fn delay_beside_a_moved_backlog(cut_for: Duration) -> Duration {
     delay
 }
 
-// Known issue: journal/bug-moved-backlog.md
+// Known issue: journal/bugs/moved-backlog.md
 #[test]
 #[should_panic(expected = "the destination's own packet waited")]
 fn a_backlog_that_moves_with_its_slots_delays_none_of_the_destinations_flows_by_over_50_ms() {
@@ -198,7 +198,7 @@ fn longest_delay(script: &mut Script, slots: &[SlotId], span: Duration) -> Durat
     longest.expect("none of its packets passed")
 }
 
-// Known issue: journal/bug-heir-backlog.md
+// Known issue: journal/bugs/heir-backlog.md
 #[test]
 #[should_panic(expected = "the heir's own packet waited")]
 fn a_successor_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms() {

@@ -106,7 +106,7 @@ fn a_final_copy_is_not_begun_with_more_changes_than_a_pause_has_time_for() {
 }
 
 /// The copy needs exactly the time that packets leave, just to keep up.
-// Known issue: journal/bug-large-hand-over.md
+// Known issue: journal/bugs/large-hand-over.md
 #[test]
 #[should_panic(expected = "the slot moves only once it is quieter")]
 fn a_slot_moves_though_it_changes_faster_than_it_is_copied() {
@@ -181,7 +181,7 @@ fn no_hold_begins_after_a_hurry_that_was_in_vain() {
     script.end();
 }
 
-// Known issue: journal/bug-large-hand-over.md
+// Known issue: journal/bugs/large-hand-over.md
 #[test]
 #[should_panic(expected = "the rescue delayed a packet by")]
 fn the_rescue_of_a_worker_that_is_to_exit_delays_no_packet_by_over_50_ms() {
@@ -305,7 +305,7 @@ fn a_burst_for_another_slot_does_not_prolong_a_hold() {
 }
 
 /// All that the hold gathers reaches the destination at once, and is more than it can work off in the rest of the pause.
-// Known issue: journal/bug-long-turn.md
+// Known issue: journal/bugs/long-turn.md
 #[test]
 #[should_panic(expected = "a step in a hold: BoundedPause")]
 fn a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms() {
@@ -340,7 +340,7 @@ fn a_deadline_of_40_ms_keeps_a_pause_within_the_bound() {
 }
 
 /// The path from the source may be as long as the deadline, and nothing shows that it is not.
-// Known issue: journal/bug-deadline-40.md
+// Known issue: journal/bugs/deadline-40.md
 #[test]
 #[should_panic(expected = "a deadline of 60 ms delayed a packet")]
 fn so_does_a_longer_one_towards_a_silent_next_hop() {
@@ -352,7 +352,7 @@ fn so_does_a_longer_one_towards_a_silent_next_hop() {
 
 /// Just before its deadline the source gets 64 packets at once, as when it is also a destination and is sent what was
 /// held for it. A turn may always take that many. Without them the hold just fits.
-// Known issue: journal/bug-long-turn.md
+// Known issue: journal/bugs/long-turn.md
 #[test]
 #[should_panic(expected = "a late release delayed a packet")]
 fn one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms() {
@@ -369,7 +369,7 @@ fn one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms(
 }
 
 /// Both slots were quiet when they were installed, so the leader granted both moves. Either step alone would fit.
-// Known issue: journal/bug-long-turn.md
+// Known issue: journal/bugs/long-turn.md
 #[test]
 #[should_panic(expected = "two holds for one destination delayed a packet")]
 fn a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms() {
@@ -393,7 +393,7 @@ fn a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms() {
 }
 
 /// A machine that is full makes each of them wait for 12 ms, which is a few time slices. To the tier that is a freeze.
-// Known issue: journal/bug-core-wait.md
+// Known issue: journal/bugs/core-wait.md
 #[test]
 #[should_panic(expected = "waits for a core delayed a packet")]
 fn a_pause_is_within_the_bound_though_both_parties_wait_for_a_core_at_its_end() {

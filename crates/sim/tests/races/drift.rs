@@ -225,7 +225,7 @@ fn and_though_the_last_one_started_with_them() {
 }
 
 /// Nor against any other clock.
-// Known issue: journal/bug-drifting-ages.md
+// Known issue: journal/bugs/drifting-ages.md
 #[test]
 #[should_panic(expected = "an answer that came at once was refused")]
 fn and_though_the_coordinators_did_too() {
@@ -409,7 +409,7 @@ fn nor_though_its_owners_clock_does() {
 }
 
 /// Every node sees just what it would if the clocks were true, and these were the new queries' own answers.
-// Known issue: journal/bug-drifting-ages.md
+// Known issue: journal/bugs/drifting-ages.md
 #[test]
 #[should_panic(expected = "the others reached other tenants")]
 fn nor_does_one_that_came_after_its_hold_down_though_a_clock_changes_its_rate() {
@@ -469,7 +469,7 @@ fn an_answer_to_a_port_that_was_just_reused_passes_after_a_silence_of_eight_seco
     }
 }
 
-// Known issue: journal/bug-drifting-ages.md
+// Known issue: journal/bugs/drifting-ages.md
 #[test]
 #[should_panic(expected = "an answer that came at once was refused")]
 fn and_after_a_longer_one() {

@@ -210,7 +210,7 @@ fn no_successor_starts_beside_a_worker_of_another_tier_that_may_get_its_lease_ba
 }
 
 /// B is frozen as the log is lost, and lives on in the old tier.
-// Known issue: journal/bug-late-heirs.md
+// Known issue: journal/bugs/late-heirs.md
 #[test]
 #[should_panic(expected = "no heir serves beside a foreign node")]
 fn successors_serve_within_five_seconds_though_a_node_of_another_tier_is_heard() {

@@ -118,14 +118,14 @@ fn nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share() {
     }
 }
 
-// Known issue: journal/bug-late-abort.md
+// Known issue: journal/bugs/late-abort.md
 #[test]
 #[should_panic(expected = "the move has cost packets")]
 fn nor_if_the_datagram_that_wakes_the_worker_takes_as_long() {
     abort_from_afar(256, 1600, Some(Rings::PLAIN));
 }
 
-// Known issue: journal/bug-late-abort.md
+// Known issue: journal/bugs/late-abort.md
 #[test]
 #[should_panic(expected = "the move has cost packets")]
 fn nor_at_any_distance_between_those() {
@@ -193,7 +193,7 @@ fn a_hold_that_has_borrowed_leaves_room_for_a_neighbours_stall() {
     }
 }
 
-// Known issue: journal/bug-heavy-slot.md
+// Known issue: journal/bugs/heavy-slot.md
 #[test]
 #[should_panic(expected = "the slot has not moved")]
 fn a_slot_moves_though_it_fills_all_that_a_switch_may_store_in_every_hold() {
@@ -288,7 +288,7 @@ fn a_packet_that_has_waited_for_a_far_worker_does_not_wait_for_ever() {
 }
 
 /// The traffic takes half of B's link. All that the hold has gathered is forwarded at once.
-// Known issue: journal/bug-move-burst.md
+// Known issue: journal/bugs/move-burst.md
 #[test]
 #[should_panic(expected = "a move's burst overflowed a queue")]
 fn a_move_to_a_link_with_a_short_queue_delays_no_packet_by_over_50_ms() {

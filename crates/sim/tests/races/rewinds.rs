@@ -111,7 +111,7 @@ fn a_rewound_log_gives_no_second_owner_beside_one_that_wakes_late() {
 }
 
 /// The copy is from before four of the seven switches had joined. Those keep B leased, out of everybody else's reach.
-// Known issue: journal/bug-rewound-log.md
+// Known issue: journal/bugs/rewound-log.md
 #[test]
 #[should_panic(expected = "serve one slot of a rewound log")]
 fn a_rewound_log_gives_no_second_owner_beside_a_part_of_the_tier_that_it_never_knew() {
@@ -345,7 +345,7 @@ fn a_switch_that_hears_two_successors_tells_an_owner_of_both() {
 }
 
 /// Switch 2 loses A just as it hears B, so A is never told. Its last vote revives A, and the leader keeps that lease going.
-// Known issue: journal/bug-rewound-log.md
+// Known issue: journal/bugs/rewound-log.md
 #[test]
 #[should_panic(expected = "serve one slot of a rewound log")]
 fn a_switch_that_has_just_voted_for_an_owner_and_loses_it_gives_no_second_one() {
@@ -381,7 +381,7 @@ fn a_switch_that_missed_a_fence_does_not_revive_a_successor_beside_an_owner_that
 
 /// B is frozen until A has been revived. Then B and switches 1 and 2 hear only each other, as if the coordinators
 /// were down, and the others hear only each other, as if those three had died.
-// Known issue: journal/bug-rewound-log.md
+// Known issue: journal/bugs/rewound-log.md
 #[test]
 #[should_panic(expected = "serve one slot of a rewound log")]
 fn a_rewound_log_gives_no_second_owner_if_the_successor_wakes_among_switches_that_it_has_lost() {
@@ -532,7 +532,7 @@ fn a_rewound_log_hides_no_switch_that_it_never_knew_though_it_has_passed_every_r
 }
 
 /// Switch 2 dies unheard and is forgotten, so only switch 4 itself knows that it has joined.
-// Known issue: journal/bug-rewound-log.md
+// Known issue: journal/bugs/rewound-log.md
 #[test]
 #[should_panic(expected = "a flow has ended whose packet waits")]
 fn a_rewound_log_hides_no_switch_that_alone_remembers_its_join() {

@@ -1261,7 +1261,7 @@ fn and_follows_them_to_their_next_owners() {
     }
 }
 
-// Known issue: journal/bug-missed-deal.md
+// Known issue: journal/bugs/missed-deal.md
 #[test]
 #[should_panic(expected = "a live flow's packet was turned away")]
 fn one_that_does_not_hear_the_owner_either_keeps_its_packets() {
@@ -1310,7 +1310,7 @@ fn expect_a_successor_despite(strike: impl FnOnce(&mut Script) -> &mut Script) {
     expect_reset(script.wait(ms(4950)), flow, 0);
 }
 
-// Known issue: journal/bug-late-heirs.md
+// Known issue: journal/bugs/late-heirs.md
 #[test]
 #[should_panic(expected = "there is no reset")]
 fn successors_serve_within_five_seconds_though_all_are_cut_off_and_have_missed_a_configuration() {
@@ -1322,21 +1322,21 @@ fn successors_serve_within_five_seconds_though_all_are_cut_off_and_have_missed_a
     });
 }
 
-// Known issue: journal/bug-late-heirs.md
+// Known issue: journal/bugs/late-heirs.md
 #[test]
 #[should_panic(expected = "there is no reset")]
 fn successors_serve_within_five_seconds_though_most_switches_are_dead() {
     expect_a_successor_despite(|script| script.now(&SWITCHES[1..], Harm::Crash, FOR_GOOD));
 }
 
-// Known issue: journal/bug-late-heirs.md
+// Known issue: journal/bugs/late-heirs.md
 #[test]
 #[should_panic(expected = "there is no reset")]
 fn successors_serve_within_five_seconds_though_most_switches_have_the_fence_four_seconds_late() {
     expect_a_successor_despite(|script| script.now(&COORDINATORS, mute(&SWITCHES[1..], STALLS), s(6)));
 }
 
-// Known issue: journal/bug-late-heirs.md
+// Known issue: journal/bugs/late-heirs.md
 #[test]
 #[should_panic(expected = "there is no reset")]
 fn successors_serve_within_five_seconds_though_the_log_is_very_slow() {
@@ -1346,7 +1346,7 @@ fn successors_serve_within_five_seconds_though_the_log_is_very_slow() {
     });
 }
 
-// Known issue: journal/bug-late-heirs.md
+// Known issue: journal/bugs/late-heirs.md
 #[test]
 #[should_panic(expected = "there is no reset")]
 fn successors_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down() {
@@ -1444,7 +1444,7 @@ fn successors_serve_within_five_seconds_though_the_coordinators_keep_restarting_
     }
 }
 
-// Known issue: journal/bug-late-heirs.md
+// Known issue: journal/bugs/late-heirs.md
 #[test]
 #[should_panic(expected = "no heir five seconds after")]
 fn successors_serve_within_five_seconds_though_the_leader_keeps_restarting_before_the_fence() {
@@ -1470,7 +1470,7 @@ fn successors_serve_within_five_seconds_though_the_only_switch_restarts_once() {
 }
 
 /// Each life takes half a lease to call A silent, and the leader's suspicion then starts afresh.
-// Known issue: journal/bug-late-heirs.md
+// Known issue: journal/bugs/late-heirs.md
 #[test]
 #[should_panic(expected = "no heir five seconds after")]
 fn successors_serve_within_five_seconds_though_the_only_switch_keeps_restarting() {
@@ -1491,7 +1491,7 @@ fn successors_serve_within_five_seconds_though_the_dead_owners_reports_are_a_sec
 }
 
 /// Each shows A alive when it is read, and the fence waits for a lease after the last.
-// Known issue: journal/bug-late-heirs.md
+// Known issue: journal/bugs/late-heirs.md
 #[test]
 #[should_panic(expected = "no heir five seconds after")]
 fn successors_serve_within_five_seconds_though_the_dead_owners_reports_are_five_seconds_late() {
@@ -1499,7 +1499,7 @@ fn successors_serve_within_five_seconds_though_the_dead_owners_reports_are_five_
 }
 
 /// B has the configuration, and cannot leave until C hears a leader. C is named, since B is leaving.
-// Known issue: journal/bug-late-heirs.md
+// Known issue: journal/bugs/late-heirs.md
 #[test]
 #[should_panic(expected = "there is no reset")]
 fn successors_serve_within_five_seconds_though_the_only_one_with_the_configuration_is_leaving() {

@@ -7,7 +7,7 @@ use ferry_sim::{Setup, ms, us};
 use crate::script::*;
 
 /// No fault, and a tier of the defaults. Traffic steps from a third of what the worker carries to four times it.
-// Known issue: journal/bug-many-switches.md
+// Known issue: journal/bugs/many-switches.md
 #[test]
 #[should_panic(expected = "a step in traffic: Bounded")]
 fn a_step_in_traffic_delays_no_accepted_packet_by_over_250_ms() {

@@ -363,7 +363,7 @@ fn a_new_switch_takes_packets_though_the_others_and_a_spare_are_dead_and_not_for
     assert!(opens_through(script.wait(s(30)), 3), "the only switch that runs takes no packet");
 }
 
-// Known issue: journal/bug-kept-udp.md
+// Known issue: journal/bugs/kept-udp.md
 #[test]
 #[should_panic(expected = "the only switch that runs takes no packet")]
 fn or_the_others_and_an_instance_that_serves() {
@@ -479,7 +479,7 @@ fn flows_go_on_ending_with_no_leader() {
     assert_eq!([before, refused(script), refused(script)], [0; 3], "of 60 new flows");
 }
 
-// Known issue: journal/bug-kept-udp.md
+// Known issue: journal/bugs/kept-udp.md
 #[test]
 #[should_panic(expected = "of 60 new flows")]
 fn udp_flows_go_on_opening_beside_a_dead_switch() {
@@ -602,7 +602,7 @@ fn a_flow_is_kept_for_a_reply_at_a_new_switch_though_older_rosters_keep_coming()
 }
 
 /// The forgotten switch is still a voter, and so could come back with no other knowing.
-// Known issue: journal/bug-kept-udp.md
+// Known issue: journal/bugs/kept-udp.md
 #[test]
 #[should_panic(expected = "a forgotten voter keeps flows from ending")]
 fn flows_go_on_ending_though_the_leader_is_lost_just_after_a_switch_was_forgotten() {

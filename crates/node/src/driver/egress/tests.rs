@@ -225,7 +225,7 @@ fn a_link_that_is_full_soon_keeps_a_short_queue_and_later_takes_bursts_again() {
     }
 }
 
-// Known issue: journal/bug-slow-to-drop.md
+// Known issue: journal/bugs/slow-to-drop.md
 #[test]
 #[should_panic(expected = "a full link's packets waited")]
 fn a_link_that_has_just_become_full_keeps_a_short_queue_too() {
@@ -234,7 +234,7 @@ fn a_link_that_has_just_become_full_keeps_a_short_queue_too() {
 }
 
 /// It gets a fifth too much, but for 50 ms in each second.
-// Known issue: journal/bug-slow-to-drop.md
+// Known issue: journal/bugs/slow-to-drop.md
 #[test]
 #[should_panic(expected = "a full link's packets waited")]
 fn and_so_does_one_whose_traffic_pauses_now_and_then() {

@@ -66,7 +66,7 @@ fn an_overload_that_follows_a_stall_soon_has_a_short_queue() {
 }
 
 /// Nothing is shed below 95%, so the queue shrinks only by the tenth that the worker has to spare.
-// Known issue: journal/bug-stall-sheds.md
+// Known issue: journal/bugs/stall-sheds.md
 #[test]
 #[should_panic(expected = "three seconds after a stall")]
 fn the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short() {
@@ -80,7 +80,7 @@ fn the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short() {
 
 /// Nothing may be shed for a worker that is cut off, so it has 6 s of work when the cut ends, and may drop none of that.
 /// The few packets that come later are accepted too, and wait behind it.
-// Known issue: journal/bug-stall-sheds.md
+// Known issue: journal/bugs/stall-sheds.md
 #[test]
 #[should_panic(expected = "behind a fault's backlog: BoundedPause")]
 fn a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog() {
@@ -92,7 +92,7 @@ fn a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog() {
 }
 
 /// Each gap ends the overload, so all is admitted until the worker has been busy for a tenth of a second again.
-// Known issue: journal/bug-stall-sheds.md
+// Known issue: journal/bugs/stall-sheds.md
 #[test]
 #[should_panic(expected = "in an overload with gaps")]
 fn a_worker_that_keeps_stalling_in_a_steep_overload_has_a_bounded_queue() {
@@ -104,7 +104,7 @@ fn a_worker_that_keeps_stalling_in_a_steep_overload_has_a_bounded_queue() {
 }
 
 /// Nothing is shed for a queue that 15 ms of a core would clear, and this worker takes 300 ms to get those.
-// Known issue: journal/bug-stall-sheds.md
+// Known issue: journal/bugs/stall-sheds.md
 #[test]
 #[should_panic(expected = "on a twentieth of a core")]
 fn the_queue_of_a_worker_that_has_a_sliver_of_a_core_stays_short() {

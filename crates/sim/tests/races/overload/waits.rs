@@ -28,7 +28,7 @@ fn so_does_that_of_one_that_is_offered_twice_what_its_whole_core_carries() {
 }
 
 /// No packet is sure to be late until three times as much has queued.
-// Known issue: journal/bug-shared-core.md
+// Known issue: journal/bugs/shared-core.md
 #[test]
 #[should_panic(expected = "on a small share of a core: BoundedPause")]
 fn so_does_that_of_one_that_is_offered_three_times_what_a_small_share_carries() {
@@ -85,7 +85,7 @@ fn the_queue_of_a_source_that_stays_crowded_is_bounded() {
     assert!(longest < s(2), "{longest:?}");
 }
 
-// Known issue: journal/bug-crowded-rescale.md
+// Known issue: journal/bugs/crowded-rescale.md
 #[test]
 #[should_panic(expected = "shed for a rescale that crowded")]
 fn a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing() {
@@ -93,7 +93,7 @@ fn a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing() {
 }
 
 /// The same crowding keeps the bound if there is no move. With one, the delay depends on the moment at which it begins.
-// Known issue: journal/bug-crowded-rescale.md
+// Known issue: journal/bugs/crowded-rescale.md
 #[test]
 #[should_panic(expected = "a core was crowded during a move")]
 fn a_core_that_is_crowded_during_a_move_delays_no_packet_by_over_250_ms() {
@@ -155,7 +155,7 @@ fn shedding_goes_on_through_a_hold() {
 }
 
 /// The same drains keep the bound if the next hop answers, so the hold is what breaks it.
-// Known issue: journal/bug-overloaded-hold.md
+// Known issue: journal/bugs/overloaded-hold.md
 #[test]
 #[should_panic(expected = "a hold came on top of an overload's queue")]
 fn a_hold_that_waits_out_its_deadline_in_an_overload_delays_no_packet_by_over_250_ms() {
@@ -187,7 +187,7 @@ fn an_overload_that_moves_to_a_shared_core_delays_no_packet_by_over_250_ms() {
 }
 
 /// A whole core would carry this, so it cannot be told from a rescale that crowds a machine for a while.
-// Known issue: journal/bug-shared-destination.md
+// Known issue: journal/bugs/shared-destination.md
 #[test]
 #[should_panic(expected = "a move handed a slighter overload to a shared core")]
 fn nor_does_one_that_a_whole_core_would_carry() {

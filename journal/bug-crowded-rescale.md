@@ -1,38 +1,0 @@
-# crowded-rescale: a rescale on a machine whose cores are full sheds packets
-
-**Partly mended.**
-
-## How it showed
-A tier grew from three instances to six, with its switches and the runner, on three cores of a busy machine. Two runs of three shed 14,729 and 20,239 packets, until seconds after the rescale had ended, and delayed none by over 156 ms.
-At 2514181 three runs shed nothing, and their longest delays were 111 to 442 ms. In the simulator, a source that has half its core for 450 ms of a move sheds 855 to 1,353 packets.
-
-## Cause
-It came with the fix of [shared-core](bug-shared-core.md). A worker sheds once packets have waited 110 ms, whoever has taken its core, and the new workers take time from the old.
-
-## Fix
-If a worker's queue began during a move, waits for a core lead to shedding only once packets have waited 450 ms, and not 110. That covers the delays that were seen at 2514181. The move has long since given way, down to 2% of the worker's time.
-
-Once the crowding was over, the source worked off its queue without a rest, and so gave the move a quarter of its time as if it were overloaded. At 90% that made it shed. Now only a worker that has been shed for gives that quarter, so moves are slower on one that catches up.
-
-A crowding that lasts longer still sheds, since without that packets waited for up to 20 s. Until it ends, a short one cannot be told from a long one, so no rule can both spare the first and keep 250 ms in the second. Time is the promise that gives way.
-
-## Cost
-If a worker loses part of its core during a move, for whatever reason, its packets may wait 450 ms times its overload before shedding shortens the queue.
-That breaks the 250 ms where they held before this fix. A source at 80% that loses half its core for good delays packets by 531 ms and then sheds, against 190 ms with no move.
-
-## Tests
-`a_rescale_that_crowds_its_sources_core_sheds_nothing`, `nor_does_one_whose_source_is_nearly_full` and `the_queue_of_a_source_that_stays_crowded_is_bounded` in `crates/sim/tests/races/overload/waits.rs`. Still failing there: `a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing` and `a_core_that_is_crowded_during_a_move_delays_no_packet_by_over_250_ms`.
-The real runs were not repeated.
-
-## Known issue
-If workers share cores that are already nearly full, growing the tier on that machine can delay packets by half a second or more, because the new workers take time from the old. So can anything else that takes a worker's core while slots are moving. If that goes on, the switches shed packets. No accepted packet is lost and no connection is reset. Give each worker a core of its own.
-
-## Review
-The fix trades one promise for another, and the broken 250 ms now has its marked test. It was kept, since a packet that a move causes to be shed is lost, and that ranks above time. For a crowding that lasts it only does harm.
-The test that such a move gets no fixed share has a longer queue, so that it still sheds. It asserts what it did, and its mutant fails it.
-
-The marked test of the 250 ms now takes the worst of three moments, 10, 20 and 30 ms into the move, because at 20 ms alone the bound had come to hold by luck: 215 ms, against 372 at 25 and 599 at 30.
-A second reader found it stricter than before. It keeps the old moment and the limit, and the run with no move must keep the bound at all three.
-
-Moves do not starve without the fixed quarter, but they are slower. With 60,000 flows on a worker at 60 to 97%, some runs just after a freeze, a drain took 4 to 8 s where it had taken 3 to 5.
-SIGTERM took 4 to 12 s where it had taken 3 to 4. Two runs of ten shed, where seven had.

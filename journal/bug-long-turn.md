@@ -1,35 +1,0 @@
-# long-turn: a worker with dear packets paused a flow for over 50 ms
-
-**Partly mended.**
-
-## How it showed
-In the simulator, where a packet may cost 100 µs. Seed 1999003503 held a slot for 54.9 ms. Seeds 1900060939, 1000001900060939 and 1900111854 delayed a packet by 50.3 to 56.9 ms.
-Any change sends a seed elsewhere, so these pass or fail by chance, and races stand for them. When last run, 1900060939 still failed, with 55.6 ms, and its twin on rings passed by chance.
-At ef4bd4e, seed 1000001920001497 delayed a packet by 53.2 ms: a hold waited out a mute next hop, and its destination came to the packet 30 ms after the release. That is the second cause, going by its transcript. It too now passes by chance.
-
-## Cause
-There are two.
-
-1. A hold's deadline is looked at only between turns, and a turn took a whole datagram or more. One that began 28 ms into a hold took 27 ms.
-2. All that a hold has gathered reaches the destination at once. If traffic steps up during the hold, or the destination has other work of the kind, that is more than it can do in the
-   20 ms that are left. The leader's limit on what it grants together goes by the load before the hold.
-
-## Fix
-The first is mended unless a packet costs over 78 µs. During a hold, a turn takes 5 ms of packets, or 64 if that is more, and the rest wait for the next. In seed 1900111854 those 64 were the long turn.
-
-For the second, it was tried to have a source abort a hold, once for each slot, as soon as its age and the most by which its gathered work had outrun that came to 10 ms more than `hold_deadline`. All three races below then passed.
-But it aborts a move just when the load calls for it: `a_source_sheds_most_of_its_queue_before_it_hands_the_rest_on` failed, since an overloaded source's slot moved too late. To spare a source that is saturated was not tried, and no seeds were run.
-
-## Cost
-One comparison for each packet, not measured. At the shipped program's cost of a packet, 5 ms is over 10,000 of them, so the limit is not reached.
-
-## Tests
-In `crates/sim/tests/races/delays.rs`: `a_burst_for_another_slot_does_not_prolong_a_hold` for the first cause, and `a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms`, which is expected to fail, for the second.
-So are `one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms`, in which a burst stands for what a source is sent as another move's destination, and
-`a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms`.
-
-## Known issue
-If traffic for the moving slots surges to more than a worker can carry while a move waits out its whole `hold_deadline`, packets can be delayed by over 50 ms: about 60 ms in the simulator. None is lost. Nearby next hops that answer the tier's echo requests keep holds far too short for that.
-
-## Review
-An independent review replayed the four seeds, added the last two races, and read the limit on a turn for a packet that it could strand or reorder. It found none.

@@ -1,25 +1,0 @@
-# unheard-leave: a source leaves before its destination has heard that a wait is over
-
-**Open.**
-
-## How it showed
-In seed 1000008700085187, at a841be38, a SYN took 236 ms, four seconds after the faults had ended. It came at the end of a wait of 6.25 s, and left with the packets that had been kept back for all of that.
-
-## Cause
-A source that was leaving had asked its destination for [the long wait](bug-unanswered-release.md#fix). A cut then stopped its words to that one. 72 ms later it told the leader that it waited for nothing, and was let go.
-The destination never heard that the wait was over, and sat out 6 s by a slow clock. It asks every 20 ms, but the source had exited a second before the cut healed.
-
-## Fix
-None has been tried. A source could count as sending until its destination has acknowledged the end of its waits, or they have run out.
-
-## Cost
-None, as nothing has changed.
-
-## Tests
-Expected to fail: `the_seed_in_which_a_source_leaves_before_the_end_of_its_wait_is_heard_passes` in `crates/sim/tests/seeds.rs`. Any change may send that seed on another course, so its passing would prove no fix. No race has been written.
-
-## Known issue
-If an instance that has had SIGTERM is cut off from the one that took its flows, while that keeps packets back for a next hop that is late to answer, it can exit without its word that the wait is over being heard. Those packets then wait for up to 6 s, as if it had died. The wait loses and reorders nothing.
-
-## Review
-None yet.

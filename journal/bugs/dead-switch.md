@@ -1,0 +1,40 @@
++++
+status = "open"
+severity = "medium"
+breaks = ["B8"]
+when = "A switch crashes."
+effect = "It loses the packets that it had not yet delivered, as a router would. No flow ends."
+remedy = "Stop switches with SIGTERM."
++++
+
+# dead-switch: the packets that a switch has accepted die with it
+
+## How it showed
+Whenever a switch is killed under traffic. What was in its socket is lost, and so is what it stored that no worker has. Both checkers excuse that.
+
+## Cause
+A switch's memory has the only copy of a packet until a worker has received it.
+
+## Fix
+None was tried, since none can be whole. A packet first reaches one host, and nothing at the edge acknowledges it or sends it again. If that host dies before it has passed on a copy, no node knows that the packet ever was.
+To call a packet accepted only once a second host has it would lose the same packets under another name, and the quickest way to a second host is the one that it already takes, to its worker.
+A copy at a second switch would save only what waits for a worker that is cut off, frozen or overloaded. That is a second fault, and the copy would double the traffic between nodes.
+
+Nor were the packets saved that a worker has when it [gives up on their switch](outlived-switch.md). This is reasoned, and nothing was built. Once the watermark has moved on, their flows may have ended, so they are safe only until then.
+At that instant a worker could step over the gaps and process what it has set aside. But it drops those after half a second of the switch's silence, and the shipped unit takes a second to start it again.
+To keep them longer would let a dead switch take the room that moves and other switches need. To step over a gap sooner would lose or reorder a packet of a switch that is only frozen.
+
+## Cost
+None. But the fix for [outlived-switch](outlived-switch.md) drops a few more.
+
+## Tests
+Expected to fail: `a_packet_outlives_the_switch_that_accepted_it` in `crates/protocol/tests/rules/ingress.rs`.
+
+## Known issue
+A switch that crashes loses the packets that it had not yet got to a worker, as a router would: the last few milliseconds' as a rule, and more if a worker was behind or out of reach. It also loses any that a worker has yet to process when the switch is unlisted or starts again. No flow ends. Stop a switch with SIGTERM, which loses none.
+
+## Review
+An independent review only read the argument and the test, and found no fault in them.
+
+## The conditions in full
+A switch that crashes loses the packets that it had not yet got to a worker, as a router would: the last few milliseconds' as a rule, and more if a worker was behind or out of reach. It also loses any that a worker has yet to process when the switch is unlisted or starts again. No flow ends. Stop a switch with SIGTERM, which loses none.

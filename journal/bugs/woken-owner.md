@@ -1,0 +1,58 @@
++++
+status = "open"
+severity = "medium"
+breaks = ["B4"]
+when = "A machine is paused, and resumed after its slots have failed over."
+effect = "It can send packets that it had queued, under its old mappings."
+remedy = "Kill a paused machine instead of resuming it."
++++
+
+# woken-owner: a fenced instance that wakes sends under its old mappings, beside its heir
+
+Part of it is mended. 
+
+## How it showed
+A busy instance was frozen for 4 s. When it woke it sent 29 to 112 packets, 1.8 s after its heir had begun, in 10 tries of 12. No harm to a client was seen.
+
+## Cause
+The lease was checked once a turn, before a batch that took many system calls to send. What waited for a full link was sent with no check at all.
+
+## Fix
+The worker tells its driver when its lease ends, and the driver reads the clock just before each `sendmmsg`. What may not go stays in its path's queue, whose clock stands
+still meanwhile. It leaves if the lease returns, and is dropped when the life ends.
+
+A thread can stop after that reading. But the kernel reads each message of a call only as it comes to it, so at the lease's end the call is spoilt by a write to its headers (`sys/alarm.rs`).
+A timer's signal has the thread do that itself before it runs another instruction, which covers a process that is stopped or frozen. A watchdog thread, free to run on another core, does it for a worker that is held up inside the call.
+
+The audit now excuses one call for each waking: 256 datagrams, from one source port. The runner excuses one path. It cannot count datagrams, since its next hops take bundles.
+The simulator runs no driver, and still sends a frozen node's whole turn.
+
+**The rest cannot be closed in the sender.** Some instruction decides last, in Ferry or in the kernel, and the machine can stop between that one and the one that gives the datagram to the card.
+Nothing runs on a paused machine, and when it resumes, the next instruction sends. To the receiver that is a packet which the network has delayed. Only a next hop that knew of fences could refuse it, and next hops are stock hosts.
+`SO_TXTIME` only moves the last decision into the `etf` queueing discipline, which root must set up on each device, and which holds each datagram *until* its time. It was not run: the kernel at hand has no `etf`.
+A filter in BPF or nftables needs root too, and has the same gap behind it. `io_uring` tries a send before it looks at a linked timeout.
+
+## Cost
+Two readings of the clock a turn, and one reading and two uncontended locks for each call. A thread and a timer for each worker, which each renewal of the lease sets again. `SIGRTMIN` is taken. Not measured.
+
+## Tests
+- `a_thread_that_wakes_with_no_lease_finishes_one_call_and_keeps_the_rest` in `crates/node/src/sys/udp.rs`.
+- `a_worker_that_wakes_with_no_lease_sends_nothing_more_of_that_life` and `a_lease_that_lapses_and_returns_loses_no_packet` in `crates/node/src/driver/egress/tests.rs`.
+- `a_worker_tells_its_driver_when_its_lease_ends` in `crates/protocol/tests/rules/next_hops.rs`.
+- `a_thread_that_wakes_with_no_lease_sends_nothing` in `crates/node/src/sys/udp.rs`.
+- `a_process_that_wakes_with_no_lease_sends_nothing` and `nor_does_a_thread_that_is_held_up_as_it_enters_the_kernel` in `crates/node/src/sys/alarm.rs`.
+- Expected to fail: `nor_does_one_that_is_held_up_there_with_its_watchdog` in `crates/node/src/sys/alarm.rs`.
+
+The first reproduction, run again on the shipped program: no packet in 12 tries of 12. The case `woken-owner:in-a-call`, in which strace holds the thread as it enters the call, now holds too, on a debug build.
+
+## Known issue
+If a whole machine is paused while a worker is inside a call that sends, that call goes on when it resumes, even if the worker has been fenced: up to 256 datagrams to one next hop. So does the one message that the kernel has begun on, if the worker is held up just then.
+They were translated under its lease, and look like packets that the network has delayed. Kill a machine that was paused, rather than resume it, to rule this out.
+
+## Review
+An independent review only read the code, and found no other way to send without a lease, nor for a queue to outlive its life. The audit's and the runner's excuses are both narrower than they were.
+A second review read the signal and the watchdog, and found no way to lose a packet by them. A spoilt call counts as a full socket, and the kernel reports a spoilt message only if it is the first, so what did not go stays in its queue, also if the lease is renewed a moment later.
+They also spoil a call to a switch that is under way just then. That is tried once more, and is at worst a datagram lost on the fabric, which the protocol allows for.
+
+## The conditions in full
+If a whole machine is paused while a worker is inside a call that sends, that call goes on when it resumes, even if the worker has been fenced: up to 256 datagrams to one next hop. So does the one message that the kernel has begun on, if the worker is held up just then. They were translated under its lease, and look like packets that the network has delayed. Kill a machine that was paused, rather than resume it, to rule this out.
