@@ -258,6 +258,8 @@ pub struct Status {
     pub failing_pairs: Vec<[InstanceId; 2]>,
     /// None unless the tier sizes itself.
     pub autoscale: Option<AutoscaleStatus>,
+    /// None unless some instance is out of reach, and the leader is holding its failover back.
+    pub failover_held: Option<crate::failover::FailoverHold>,
     /// The nodes of other tiers or histories that have been heard within a lease.
     pub foreign: Vec<ForeignNode>,
     /// Why no slot would be dealt out just now, to a first owner or to a successor.

@@ -58,6 +58,9 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
             "full link\tinstance {id} drops packets for {next_hops}: its host's link is the limit, and not its workers"
         )?;
     }
+    if let Some(hold) = &status.failover_held {
+        writeln!(out, "waiting\t{hold}")?;
+    }
     if let Some(obstacle) = &status.obstacle {
         writeln!(out, "waiting\t{obstacle}")?;
     }

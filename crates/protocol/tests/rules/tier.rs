@@ -121,6 +121,7 @@ impl Tier {
             version,
             digest,
             landmarks: Vec::new(),
+            awaited: Vec::new(),
             doubted: Vec::new(),
             silent: silent.into(),
             fences: Vec::new(),

@@ -93,6 +93,7 @@ impl Bench {
                 version,
                 digest,
                 landmarks: Vec::new(),
+                awaited: Vec::new(),
                 doubted: Vec::new(),
                 silent: Vec::new(),
                 fences: Vec::new(),

@@ -36,7 +36,7 @@ impl Script {
     }
 
     #[track_caller]
-    fn leaders_view(&mut self) -> Status {
+    pub fn leaders_view(&mut self) -> Status {
         let Response::Status(status) = self.answer_to(Request::Status) else { panic!("there is no status") };
         *status
     }

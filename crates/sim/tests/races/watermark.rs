@@ -442,13 +442,15 @@ fn or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent() {
     end_with_no_refusal(script);
 }
 
-/// Every worker has died and been fenced. B starts again, and like the old switches hears no leader. It may be named successor
+/// A and C have died and been fenced, and B left before it could inherit. B starts again, and like the old switches hears no leader. It may be named successor
 /// with no further fence, and so with none of them the wiser.
 #[test]
 fn a_new_switch_waits_for_a_spare_while_a_slot_needs_a_successor() {
     let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
     let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
-    script.wait(s(1)).now(&[A, C], Harm::Crash, FOR_GOOD).now(&[B], Harm::Crash, ms(8100)).wait(s(8));
+    script.wait(s(1)).now(&[A, C], Harm::Crash, FOR_GOOD);
+    while !script.wait(ms(1)).world.cluster().has_orphans() {}
+    script.terminate(1, ms(6100)).wait(s(6));
     script.now(&[&SWITCHES[..], &[B]].concat(), unheard, s(2));
     script.wait(ms(400)).world.add_switch(SwitchId(3));
     let cluster = script.wait(ms(500)).world.cluster();

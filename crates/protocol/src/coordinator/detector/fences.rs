@@ -1,0 +1,157 @@
+//! When the leader fences a worker. A fence is final and ends the worker's flows, so it is logged only when all of these hold:
+//!
+//! 1. The switches and the leader have both lost the worker.
+//! 2. They did not lose it in an [outage](crate::outage), or the wait for it is over.
+//! 3. If it has flows, another worker can take its slots now.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ferry_wire::failover::{FailoverHold, HoldReason};
+use ferry_wire::log::Record;
+use ferry_wire::{NodeId, Owner, Time, WorkerId};
+
+use super::{Contact, FailureDetector};
+use crate::coordinator::state::ClusterState;
+use crate::outage::{Census, Sighting};
+
+/// A worker asks eight times a lease, so from the first of these to the last is about three quarters of one. They are
+/// counted, and not timed, since a slow log makes them few.
+const DEAF_AFTER_RENEWALS: u8 = 7;
+
+#[derive(Default)]
+pub struct Fences {
+    /// When this coordinator's own census last showed an outage, or it had just started or woken and could not know.
+    outage_seen_at: Time,
+    /// When a new process last asked for each worker's place. One at another address cannot join until the old one is fenced.
+    applicants: BTreeMap<WorkerId, Time>,
+}
+
+/// Why a worker that is lost is not fenced.
+#[derive(Clone, Copy)]
+struct Reprieve {
+    /// For how much longer the switches ask the leader to wait.
+    awaited_for: Option<Duration>,
+    lacks_successor: bool,
+}
+
+impl FailureDetector {
+    /// The fences and expiries that are due.
+    pub fn decide(&self, now: Time, cluster: &ClusterState, records: &mut Vec<Record>) {
+        let due = self.lost_workers(now, cluster).filter(|&it| self.reprieve(now, it, cluster).is_none());
+        records.extend(due.map(|owner| Record::Fenced { owner }));
+        let expired = cluster.fenced.keys().filter(|&&owner| self.expiry.is_due(now, owner, cluster));
+        records.extend(expired.map(|&owner| Record::Expired { owner }));
+    }
+
+    /// Which instances are lost and not failed over, and why.
+    pub fn failover_hold(&self, now: Time, cluster: &ClusterState) -> Option<FailoverHold> {
+        let held =
+            self.lost_workers(now, cluster).filter_map(|it| Some((it, self.reprieve(now, it, cluster)?)));
+        let (workers, reprieves): (Vec<_>, Vec<_>) = held.unzip();
+        let awaited_for = reprieves.iter().map(|it| it.awaited_for).max()?;
+        let has_end = !reprieves.iter().any(|it| it.lacks_successor);
+        let instances: BTreeSet<_> = workers.iter().map(|it| it.worker.instance()).collect();
+        Some(FailoverHold {
+            instances: instances.into_iter().collect(),
+            reason: if awaited_for.is_some() { HoldReason::Outage } else { HoldReason::NoSuccessor },
+            remaining_s: awaited_for.filter(|_| has_end).map(|left| left.as_secs_f64().ceil() as u64),
+        })
+    }
+
+    /// Takes a request to join from a process whose id the table lists at another address.
+    pub fn note_applicant(&mut self, now: Time, node: NodeId) {
+        if let NodeId::Worker(worker) = node {
+            self.fences.applicants.insert(worker, now);
+        }
+    }
+
+    pub(super) fn look_for_outage(&mut self, now: Time, cluster: &ClusterState) {
+        let silence = cluster.timing().silence();
+        let sighting = |(worker, _)| Sighting {
+            worker,
+            has_slots: cluster.holdings.contains_key(&worker),
+            is_silent: self.contact_of(worker).is_none_or(|it| now - it.leased_at >= silence),
+        };
+        if self.stalled_for >= silence || Census::new(cluster.table.workers().map(sighting)).shows_outage() {
+            self.fences.outage_seen_at = now;
+        }
+        self.fences.applicants.retain(|_, &mut asked_at| now - asked_at < silence);
+    }
+
+    fn contact_of(&self, worker: Owner) -> Option<&Contact> {
+        self.contacts.get(&NodeId::Worker(worker.worker))
+    }
+
+    /// The members that neither the switches nor this coordinator can keep leased.
+    fn lost_workers(&self, now: Time, cluster: &ClusterState) -> impl Iterator<Item = Owner> {
+        let timing = cluster.timing();
+        let lost = move |contact: &Contact| {
+            self.listened(now, contact.heard_at) >= timing.lease
+                || contact.vain_renewals.max(contact.late_renewals) >= DEAF_AFTER_RENEWALS
+        };
+        self.suspects.keys().copied().filter(move |&owner| {
+            // The suspicion must last, since the switches' reports are a little older than the worker's own.
+            let lasting = self.is_lost_for_long(now, owner, &timing);
+            lasting && cluster.is_member(owner) && self.contact_of(owner).is_some_and(lost)
+        })
+    }
+
+    fn reprieve(&self, now: Time, worker: Owner, cluster: &ClusterState) -> Option<Reprieve> {
+        // Whoever runs the tier has replaced the process, so it will not be back.
+        if self.fences.applicants.contains_key(&worker.worker) {
+            return None;
+        }
+        let may_have_flows = cluster.holdings.contains_key(&worker)
+            || cluster.moves.values().any(|open| open.of.destination == worker);
+        let awaited_for = self.awaited_for(now, worker, cluster);
+        let lacks_successor = may_have_flows && !self.has_successor(now, worker, cluster);
+        (awaited_for.is_some() || lacks_successor).then_some(Reprieve { awaited_for, lacks_successor })
+    }
+
+    /// None if the worker was lost alone or with a few others, or if enough switches have stopped waiting for it.
+    fn awaited_for(&self, now: Time, worker: Owner, cluster: &ClusterState) -> Option<Duration> {
+        // If this coordinator has heard most instances all along, then the outage was only the switches' own.
+        if self.contact_of(worker)?.leased_at > self.fences.outage_seen_at {
+            return None;
+        }
+        let timing = cluster.timing();
+        // Each worker asks a switch once a round, so an earlier report may have only the first that fell silent.
+        let complete_at = *self.suspects.get(&worker)? + timing.lease_round();
+        let reports = cluster.table.switches().filter_map(|(id, _)| {
+            let report = self.heard_from(NodeId::Switch(id), cluster)?;
+            (now - report.heard_at < timing.silence() && report.silent.contains(&worker))
+                .then_some((id, report))
+        });
+        let (mut given_up, mut longest) = (BTreeSet::new(), Duration::ZERO);
+        for (id, report) in reports {
+            match report.awaited.iter().find(|(awaited, _)| *awaited == worker) {
+                Some(&(_, left)) => longest = longest.max(left),
+                None if report.heard_at >= complete_at => _ = given_up.insert(id),
+                None => {}
+            }
+        }
+        (given_up.is_empty() || !cluster.is_blocked_by(|id| given_up.contains(&id))).then_some(longest)
+    }
+
+    /// Whether another worker could be given this one's slots at once.
+    fn has_successor(&self, now: Time, of: Owner, cluster: &ClusterState) -> bool {
+        let timing = cluster.timing();
+        let can_inherit = |other: Owner| {
+            let Some(contact) = self.heard_from(NodeId::Worker(other.worker), cluster) else { return false };
+            // The workers of one host come back together, but are not heard again in the same instant.
+            let is_settled = other.worker.instance() != of.worker.instance()
+                || contact.suspected_at.is_none_or(|at| now - at >= timing.lease);
+            let serves = cluster.holdings.contains_key(&other);
+            let is_leased = now - contact.leased_at < timing.silence();
+            is_settled
+                && if self.is_lost(other) {
+                    serves && is_leased
+                } else {
+                    serves || !cluster.leaving.contains(&other)
+                }
+        };
+        self.obstacle(now, cluster).is_none()
+            && cluster.table.workers().any(|(other, _)| other != of && can_inherit(other))
+    }
+}

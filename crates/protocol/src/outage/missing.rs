@@ -1,0 +1,105 @@
+//! A switch's list of the workers that it lost in an outage, and for how long it asks the leader to wait for each.
+//!
+//! The switches keep this, and not the leader, because they watch an outage from its start to its end. A leader may be
+//! elected, or even started, just as the links come back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ferry_wire::{Owner, Time};
+
+use super::{Census, GRACE_LEASES, LONGEST_HOLD_LEASES, Sighting};
+use crate::timing::Timing;
+
+#[derive(Default)]
+pub struct Missing {
+    /// How much of the longest hold each has left.
+    workers: BTreeMap<Owner, Duration>,
+    /// Never, while the outage lasts.
+    grace_ends_at: Time,
+    reviewed_at: Option<Time>,
+}
+
+impl Missing {
+    /// Takes every worker that the switch's table lists.
+    pub fn review(&mut self, now: Time, workers: &[Sighting], timing: &Timing) {
+        let elapsed = self.reviewed_at.replace(now).map_or(Duration::ZERO, |at| now - at);
+        let census = Census::new(workers.iter().copied());
+        // A switch that has been paused may have slept through one.
+        let was_paused = elapsed > timing.silence();
+        let is_outage = census.shows_outage() || was_paused;
+        // While nobody is heard, nobody could inherit, so there is nothing to gain by giving up.
+        let spent = if census.hears_any() && !was_paused { elapsed } else { Duration::ZERO };
+
+        let before = std::mem::take(&mut self.workers);
+        let mut has_any_returned = false;
+        for &Sighting { worker, is_silent, .. } in workers {
+            match before.get(&worker) {
+                Some(left) if is_silent => _ = self.workers.insert(worker, left.saturating_sub(spent)),
+                Some(_) => has_any_returned = true,
+                None if is_silent && is_outage => {
+                    _ = self.workers.insert(worker, timing.lease * LONGEST_HOLD_LEASES)
+                }
+                None => {}
+            }
+        }
+        if is_outage {
+            self.grace_ends_at = Time::NEVER;
+        } else if has_any_returned || self.grace_ends_at == Time::NEVER {
+            self.grace_ends_at = now + timing.lease * GRACE_LEASES;
+        }
+        debug_assert!(before.iter().all(|(it, left)| self.workers.get(it).is_none_or(|now| now <= left)));
+    }
+
+    /// The workers that the leader should not fence yet, each with the time that it has left as things stand.
+    pub fn awaited(&self, now: Time) -> Vec<(Owner, Duration)> {
+        let left = self.workers.iter().map(|(&worker, &left)| (worker, left.min(self.grace_ends_at - now)));
+        left.filter(|(_, left)| !left.is_zero()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::ConfigFile;
+    use ferry_wire::table::RoutingTable;
+
+    use super::super::tests::tier;
+    use super::*;
+
+    /// Each step is a [`tier`] and for how many seconds it stays so. Returns the instances that are awaited at the end.
+    fn awaited_after(steps: &[(&str, u32)]) -> Vec<u16> {
+        let timing = Timing::new(&RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap()));
+        let (mut missing, mut now) = (Missing::default(), Time::ZERO);
+        for &(letters, seconds) in steps {
+            for _ in 0..seconds {
+                now = now + Duration::from_secs(1);
+                missing.review(now, &tier(letters), &timing);
+            }
+        }
+        missing.awaited(now).iter().map(|(it, _)| it.worker.instance().0).collect()
+    }
+
+    #[test]
+    fn the_hold_runs_only_while_some_worker_is_heard() {
+        assert_eq!(awaited_after(&[("SSSS", 600), ("sSSS", 29)]), [1, 2, 3]);
+        assert_eq!(awaited_after(&[("SSSS", 600), ("sSSS", 30)]), [0; 0]);
+    }
+
+    #[test]
+    fn the_grace_counts_from_the_last_return() {
+        assert_eq!(awaited_after(&[("SSSS", 3), ("ssSS", 9), ("sssS", 10)]), [3]);
+        assert_eq!(awaited_after(&[("SSSS", 3), ("ssSS", 9), ("sssS", 11)]), [0; 0]);
+    }
+
+    #[test]
+    fn a_worker_that_came_back_and_fails_alone_is_not_awaited() {
+        assert_eq!(awaited_after(&[("SSSS", 3), ("sssS", 1), ("SssS", 1)]), [3]);
+    }
+
+    #[test]
+    fn outages_that_recur_do_not_renew_the_hold_of_a_dead_worker() {
+        let blip = [("SSSS", 2), ("sssS", 5)];
+        assert_eq!(awaited_after(&blip.repeat(5)), [3]);
+        assert_eq!(awaited_after(&blip.repeat(6)), [0; 0]);
+    }
+}

@@ -1,0 +1,219 @@
+//! A network outage ends no connection, and a death is still failed over.
+
+use std::time::Duration;
+
+use ferry_sim::fault::{Cue, Harm, Site, Way};
+use ferry_sim::{Setup, ms};
+use ferry_wire::InstanceId;
+use ferry_wire::api::Goal;
+use ferry_wire::failover::{FailoverHold, HoldReason};
+
+use crate::script::*;
+
+/// So many instances serve under traffic, with two slots each.
+fn tier(serving: u16, spares: u16) -> Script {
+    tier_of(serving, vec![1; usize::from(serving + spares)])
+}
+
+fn tier_of(serving: u16, threads: Vec<u16>) -> Script {
+    let mut script = Script::with(Setup { threads, ..Setup::plain(2 * u32::from(serving)) });
+    script.begin(Goal::Scale(serving)).skip(s(2));
+    assert_eq!(
+        script.serving().len(),
+        usize::from(script.world.setup.threads[..serving.into()].iter().sum::<u16>())
+    );
+    script
+}
+
+fn workers(instances: std::ops::Range<u16>) -> Vec<Site> {
+    instances.map(worker).collect()
+}
+
+impl Script {
+    fn sites(&self) -> Vec<Site> {
+        self.world.nodes.iter().map(|node| node.id.into()).chain([Site::Log]).collect()
+    }
+
+    /// Takes down the link of each of these hosts.
+    fn unplug(&mut self, hosts: &[Site], lasts: Duration) -> &mut Self {
+        let harm = Harm::Cut { others: self.sites(), way: Way::Both, severs: STALLS };
+        hosts.iter().for_each(|&host| _ = self.now(&[host], harm.clone(), lasts));
+        self
+    }
+
+    /// The checker sees to it that no flow is reset or remapped, and no accepted packet lost, unless a worker is fenced.
+    #[track_caller]
+    fn keeps_every_flow(&mut self, span: Duration) {
+        let owners = self.world.cluster().holdings.clone();
+        self.expect_of(&["fenced"], span, &[]);
+        assert_eq!(self.world.cluster().holdings, owners);
+        assert_eq!(self.hold(), None);
+        assert!(self.world.setup.busy_slots.iter().all(|slot| self.servers(slot.0).len() == 1));
+        self.end();
+    }
+
+    fn hold(&mut self) -> Option<FailoverHold> {
+        self.leaders_view().failover_held
+    }
+}
+
+#[test]
+fn every_instance_is_cut_off_and_no_flow_ends() {
+    for (instances, seconds) in [(1, 3), (1, 60), (2, 3), (2, 60), (4, 20)] {
+        tier(instances, 0).unplug(&workers(0..instances), s(seconds)).keeps_every_flow(s(seconds + 3));
+    }
+}
+
+#[test]
+fn forty_instances_are_cut_off_and_forty_serve_afterwards() {
+    for seconds in [3, 20] {
+        tier(40, 0).unplug(&workers(0..40), s(seconds)).keeps_every_flow(s(seconds + 3));
+    }
+}
+
+#[test]
+fn most_instances_are_cut_off_for_twenty_seconds() {
+    tier(4, 0).unplug(&workers(1..4), s(20)).keeps_every_flow(s(23));
+    tier(3, 4).unplug(&workers(0..3), s(20)).keeps_every_flow(s(23));
+}
+
+#[test]
+fn every_instance_can_send_and_not_receive() {
+    let mut script = tier(3, 0);
+    let deaf = Harm::Cut { others: script.sites(), way: Way::In, severs: BREAKS };
+    script.now(&[A], deaf.clone(), s(6)).now(&[B, C], deaf, s(9)).keeps_every_flow(s(12));
+}
+
+#[test]
+fn the_whole_network_is_cut_and_its_links_return_in_any_order() {
+    let groups = [CONTROL_PLANE.to_vec(), SWITCHES.to_vec(), vec![A, B, C], vec![D]];
+    for seconds in
+        [[5, 5, 6, 6], [5, 5, 5, 12], [8, 5, 6, 11], [5, 8, 6, 11], [9, 9, 5, 12], [45, 45, 50, 46]]
+    {
+        let mut script = tier(4, 0);
+        groups.iter().zip(seconds).for_each(|(hosts, lasts)| _ = script.unplug(hosts, s(lasts)));
+        script.keeps_every_flow(s(seconds.into_iter().max().unwrap() + 4));
+    }
+}
+
+#[test]
+fn a_spare_that_is_back_before_the_only_owner_does_not_inherit() {
+    tier(1, 1).unplug(&[A], s(9)).unplug(&[B], s(4)).keeps_every_flow(s(12));
+}
+
+#[test]
+fn the_workers_of_the_only_instance_do_not_inherit_from_each_other() {
+    let mut script = tier_of(1, vec![2]);
+    let threads: Vec<_> = script.sites().into_iter().filter(|site| site.is_worker()).collect();
+    script.unplug(&threads[..1], s(5)).unplug(&threads[1..], s(6)).keeps_every_flow(s(9));
+}
+
+#[test]
+fn a_leader_that_starts_as_the_outage_ends_waits_for_the_last_instance() {
+    let mut script = tier(4, 0);
+    script.unplug(&[A, B, C], s(5)).unplug(&[D], s(13)).now(&COORDINATORS, Harm::Crash, s(6));
+    script.keeps_every_flow(s(16));
+}
+
+#[test]
+fn a_leader_that_is_elected_during_the_outage_holds_failover_back_too() {
+    let mut script = tier(4, 0);
+    script.unplug(&[A, B, C], s(12)).wait(s(3)).now(&[LEADER], Harm::Crash, s(5)).keeps_every_flow(s(12));
+}
+
+#[test]
+fn every_host_is_paused_and_one_instance_wakes_last() {
+    let mut script = tier(4, 0);
+    script.now(&[A, B, C], Harm::Freeze, s(4)).now(&[D], Harm::Freeze, s(9));
+    script.now(&SWITCHES, Harm::Freeze, s(5)).now(&COORDINATORS, Harm::Freeze, s(5)).keeps_every_flow(s(12));
+}
+
+#[test]
+fn outages_that_recur_end_no_flow() {
+    let mut script = tier(4, 0);
+    for round in 0..12 {
+        let (first, rest) = (worker(round % 4), workers(0..4));
+        let rest: Vec<_> = rest.into_iter().filter(|&it| it != first).collect();
+        script.unplug(&[first], s(2)).unplug(&rest, s(5)).wait(ms(5500 + 100 * u64::from(round)));
+    }
+    script.keeps_every_flow(s(3));
+}
+
+#[test]
+fn an_outage_at_any_step_of_a_move_ends_no_flow() {
+    for cue in [Cue::Held, Cue::HandingOver, Cue::Confirming, Cue::Released, Cue::TakenOver] {
+        let mut script = Script::new();
+        let harm = Harm::Cut { others: script.sites(), way: Way::Both, severs: STALLS };
+        for (host, seconds) in [(A, 6), (B, 8), (C, 4)] {
+            script.at(cue, host, harm.clone(), s(seconds));
+        }
+        script.grow().expect_of(&["fenced"], s(12), &[]).end();
+    }
+}
+
+#[test]
+fn one_death_or_a_racks_is_failed_over_within_five_seconds() {
+    for (serving, spares, dead) in [(1, 1, 1), (2, 0, 1), (3, 0, 2), (6, 0, 3), (40, 0, 8)] {
+        let mut script = tier(serving, spares);
+        script.now(&workers(0..dead), Harm::Crash, FOR_GOOD).now(
+            &[LEADER, SWITCHES[0]],
+            Harm::Crash,
+            FOR_GOOD,
+        );
+        script.wait(s(5));
+        assert!((0..2 * u32::from(serving)).all(|slot| script.servers(slot).len() == 1), "{serving}");
+    }
+}
+
+#[test]
+fn a_death_just_after_an_outage_is_failed_over_within_five_seconds() {
+    let mut script = tier(4, 0);
+    script.unplug(&workers(0..4), s(3)).wait(s(5)).now(&[A], Harm::Crash, FOR_GOOD).wait(s(5));
+    assert_eq!(script.serving(), [1, 2, 3]);
+}
+
+#[test]
+fn an_outage_of_the_switches_alone_does_not_put_off_a_failover() {
+    let mut script = tier(4, 0);
+    script.now(&SWITCHES, cut(&workers(0..4)), s(2)).now(&[A], Harm::Crash, FOR_GOOD).wait(s(5));
+    assert_eq!(script.serving(), [1, 2, 3]);
+}
+
+#[test]
+fn an_instance_that_dies_in_an_outage_is_failed_over_after_the_grace() {
+    let mut script = tier(4, 0);
+    script.unplug(&workers(0..4), s(3)).now(&[A], Harm::Crash, FOR_GOOD).expect_of(&["fenced"], s(12), &[]);
+    script.wait(s(3));
+    assert_eq!(script.serving(), [1, 2, 3]);
+    script.end();
+}
+
+#[test]
+fn most_instances_die_and_the_survivors_inherit_after_thirty_seconds() {
+    let mut script = tier(5, 0);
+    script.now(&workers(0..3), Harm::Crash, FOR_GOOD).wait(s(11));
+    let hold = script.hold().unwrap();
+    assert_eq!((hold.instances, hold.reason), ((0..3).map(InstanceId).collect(), HoldReason::Outage));
+    assert!(matches!(hold.remaining_s, Some(20 | 21)), "{:?}", hold.remaining_s);
+    script.expect_of(&["fenced"], s(19), &[]).wait(s(2));
+    assert_eq!((script.serving(), script.hold()), (vec![3, 4], None));
+    script.end();
+}
+
+#[test]
+fn the_status_says_that_the_only_instance_has_no_successor() {
+    let hold = tier(1, 0).unplug(&[A], s(10)).wait(s(4)).hold().unwrap();
+    assert_eq!(
+        hold.to_string(),
+        "failover is held back for instance 0; no other instance can take the slots"
+    );
+}
+
+#[test]
+fn every_instance_dies_and_is_replaced_at_another_address() {
+    let mut script = tier(2, 0);
+    script.world.setup.other_port_percent = 100;
+    script.now(&[A, B], Harm::Crash, s(4)).wait(s(6));
+    assert!((0..4).all(|slot| script.servers(slot).len() == 1));
+    script.end();
+}

@@ -1,0 +1,42 @@
+//! What the status says while the leader holds a failover back.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::InstanceId;
+
+/// Instances that are out of reach, and keep their slots and flows for now.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FailoverHold {
+    pub instances: Vec<InstanceId>,
+    pub reason: HoldReason,
+    /// How long until they fail over, if nothing changes. None while no other instance could take their slots.
+    pub remaining_s: Option<u64>,
+}
+
+/// Why a failover is held back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldReason {
+    /// Most instances fell silent together, so the network is the likelier cause.
+    Outage,
+    /// No other instance can take their slots.
+    NoSuccessor,
+}
+
+impl fmt::Display for FailoverHold {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ids = self.instances.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+        let noun = if self.instances.len() == 1 { "instance" } else { "instances" };
+        write!(f, "failover is held back for {noun} {ids}")?;
+        if self.reason == HoldReason::Outage {
+            write!(f, ": most instances fell silent together, so the network is the likelier cause")?;
+        }
+        match self.remaining_s {
+            Some(seconds) => write!(f, "; it goes ahead in {seconds} s"),
+            None => write!(f, "; no other instance can take the slots"),
+        }
+    }
+}
