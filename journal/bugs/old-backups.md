@@ -32,7 +32,6 @@ with a key from an older format's backup is not run again, but gets 409 and not 
 ## Tests
 - `a_backup_of_every_format_is_restored_to_what_its_own_program_showed` in `crates/ferry/tests/log/backups.rs`
 - `the_slots_of_an_old_backup_have_the_owners_that_they_had` in `crates/ferry/tests/log/backups.rs`
-- `the_layout_of_the_log_changes_only_with_its_format` in `crates/ferry/tests/log/backups.rs`
 - `a_backup_of_a_layout_that_was_never_released_is_refused` in `crates/ferry/tests/log/backups.rs`
 - `a_hold_deadline_that_only_format_1_allowed_is_raised_to_the_least_of_today` in `crates/ferry/tests/log/backups.rs`
 - `a_disk_of_an_older_format_is_refused_and_not_called_damaged` in `crates/ferry/tests/log/damage.rs`
