@@ -244,6 +244,18 @@ fn recovers(mut bench: Bench, cut: Duration) {
     );
 }
 
+/// No later datagram shows the worker that one is missing, and with 200 switches it gathers acks for 64 ms.
+#[test]
+fn the_loss_of_the_last_datagram_before_a_lull_is_made_good_within_35_ms() {
+    let mut bench = Bench::new(200, 1500, 1000, 1500 << 10);
+    bench.offer_at(7, 0, PACKET_BYTES);
+    bench.run(ms(1), 0, false);
+    bench.run(ms(10), 0, true);
+    assert_eq!(bench.waiting(), 1, "the datagram was not lost");
+    bench.run(ms(24), 0, true);
+    assert_eq!(bench.waiting(), 0, "the packet is still waiting");
+}
+
 #[test]
 fn a_gigabit_link_with_a_queue_of_a_thousand_packets_recovers_from_a_short_cut() {
     recovers(Bench::new(3, 1500, 1000, 1500 << 10), ms(100));
