@@ -32,7 +32,7 @@ In `crates/sim/tests/races/histories.rs`:
 - `nothing_waits_for_a_forgotten_switch_that_a_restored_history_has_listed_and_never_heard` and `such_a_switch_is_not_forgotten_by_half_a_moment_after_it_was_listed` fail without the fix.
 - `nothing_waits_for_such_a_switch_once_it_is_forgotten_twice` shows that a second request does no harm.
 
-`a_switch_that_runs_at_a_new_address_stays_listed_when_its_old_one_is_forgotten` is in `crates/protocol/src/coordinator/leader/requests.rs`. It has not been run on the shipped program.
+`a_switch_that_runs_at_a_new_address_stays_listed_when_its_old_one_is_forgotten` is in `crates/protocol/src/coordinator/leader/changes.rs`. It has not been run on the shipped program.
 
 ## Review
 

@@ -1,0 +1,132 @@
+//! Turns an operator's request for a change into records, or refuses it.
+
+use ferry_wire::api::Request;
+use ferry_wire::log::{Record, Verdict};
+use ferry_wire::{Config, NodeId, SwitchId};
+
+use super::admission::begin;
+use super::context::LeaderContext;
+use super::rollout;
+use crate::coordinator::state::ClusterState;
+
+/// The records that carry out a change, if it needs any, or else why it is refused.
+type Decision = Result<Vec<Record>, String>;
+
+/// Decides a request for a change, and adds its records to a batch.
+pub fn decide(context: &LeaderContext, request: &Request, records: &mut Vec<Record>) -> Verdict {
+    let cluster = context.cluster;
+    let decision = match request {
+        Request::Init { .. } => Err(format!("the log already holds {}", cluster.table.identity)),
+        Request::Begin { goal, force, key } => begin(context, goal, *force, key.clone()),
+        Request::Cancel { .. } => cancel(cluster),
+        Request::Configure { expect, config, .. } => configure(context, expect.as_deref(), config),
+        Request::Forget { switch, .. } => forget(context, *switch),
+        _ => unreachable!("what changes nothing has been answered"),
+    };
+    let verdict = match decision.as_deref() {
+        Ok([Record::Began { .. }]) => Verdict::Operation(cluster.last_operation() + 1),
+        Ok([Record::Cancelled]) => Verdict::Operation(cluster.last_operation()),
+        Ok([]) => Verdict::Needless,
+        Ok(_) => Verdict::Done,
+        Err(reason) => Verdict::Refused(reason.clone()),
+    };
+    records.extend(decision.unwrap_or_default());
+    verdict
+}
+
+fn cancel(cluster: &ClusterState) -> Decision {
+    cluster.running().ok_or("no operation is running")?;
+    Ok(vec![Record::Cancelled])
+}
+
+fn configure(context: &LeaderContext, expect: Option<&Config>, config: &Config) -> Decision {
+    let cluster = context.cluster;
+    if config == cluster.config() {
+        return Ok(Vec::new());
+    }
+    cluster.validate_change(config).map_err(|error| error.to_string())?;
+    rollout::check_vnis(config, cluster, context.detector)?;
+    if expect.is_some_and(|expect| expect != cluster.config()) {
+        return Err("the configuration has changed since it was read; try again".into());
+    }
+    Ok(vec![Record::Configured { config: config.clone().into() }])
+}
+
+/// Ends a takeover's wait for the switch, and takes it out of the table. One that died as it joined needs both.
+fn forget(context: &LeaderContext, switch: SwitchId) -> Decision {
+    let LeaderContext { now, cluster, ref detector, .. } = *context;
+    let (node, mut records) = (NodeId::Switch(switch), Vec::new());
+    let is_awaited = detector.awaited_switches(cluster).contains(&switch);
+    let last = cluster.last_switch.0.max(cluster.table.config.switches - 1);
+    if is_awaited {
+        if detector.foreign.confirmed().any(|(foreign, ..)| foreign == node) {
+            return Err(format!("{node} is running in another history, or was a moment ago; stop it first"));
+        }
+        records.push(Record::Stopped { switch });
+    } else if switch.0 > last {
+        return Err(format!("there is no switch {switch}; this tier's are numbered from 0 to {last}"));
+    }
+    if cluster.table.members.contains_key(&node) {
+        // If it has spoken here and is awaited all the same, the operator means the one at its old address.
+        let has_moved = is_awaited && detector.has_heard(node, cluster);
+        if !detector.is_reachable(now, node, &cluster.timing()) {
+            records.push(Record::Forgot { switch });
+        } else if !has_moved {
+            return Err(format!("{node} is running, or was a moment ago; stop it, and then try again"));
+        }
+    }
+    Ok(records)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use ferry_wire::log::{Head, Predecessor};
+    use ferry_wire::message::News;
+    use ferry_wire::table::Applicant;
+    use ferry_wire::{ConfigFile, Peer, Time};
+
+    use super::*;
+    use crate::coordinator::detector::FailureDetector;
+
+    #[test]
+    fn a_switch_that_runs_at_a_new_address_stays_listed_when_its_old_one_is_forgotten() {
+        let (switch, formats) = (SwitchId(0), ferry_flows::FORMATS);
+        let node = NodeId::Switch(switch);
+        let joined = |port| {
+            let address = ([10, 0, 0, 1], port).into();
+            Record::Joined {
+                node,
+                applicant: Applicant { nonce: 0, process: 0, address, threads: 1, formats },
+            }
+        };
+        let mut backup = ClusterState::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        backup.apply(&joined(1), 0);
+        let (mut cluster, mut detector) =
+            (backup.restore(1, &Predecessor::default(), 0), FailureDetector::default());
+        cluster.apply(&joined(2), 0);
+        let news = News::Switch {
+            version: cluster.table.version,
+            digest: cluster.table.digest,
+            landmarks: vec![],
+            doubted: vec![],
+            silent: vec![],
+            fences: vec![],
+            departure: None,
+        };
+        let from = Peer { node, incarnation: cluster.table.members[&node].incarnation };
+        detector.handle_news(Time::ZERO, from, &news, &cluster);
+        let mut after = |silence| {
+            let (now, head, cluster, detector) =
+                (Time::ZERO + silence, Head::default(), &cluster, &mut detector);
+            let (events, responses) = (&mut Vec::new(), &mut Vec::new());
+            forget(&LeaderContext { now, unix_us: 0, head, cluster, detector, events, responses }, switch)
+        };
+        assert_eq!(after(Duration::ZERO), Ok(vec![Record::Stopped { switch }]));
+        assert_eq!(
+            after(cluster.timing().lease),
+            Ok(vec![Record::Stopped { switch }, Record::Forgot { switch }])
+        );
+    }
+}
