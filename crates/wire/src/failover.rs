@@ -28,9 +28,10 @@ pub enum HoldReason {
 
 impl fmt::Display for FailoverHold {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let ids = self.instances.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
-        let noun = if self.instances.len() == 1 { "instance" } else { "instances" };
-        write!(f, "failover is held back for {noun} {ids}")?;
+        match self.instances[..] {
+            [id] => write!(f, "failover is held back for instance {id}")?,
+            _ => write!(f, "failover is held back for {} instances", self.instances.len())?,
+        }
         if self.reason == HoldReason::Outage {
             write!(f, ": most instances fell silent together, so the network is the likelier cause")?;
         }
