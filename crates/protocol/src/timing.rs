@@ -21,8 +21,6 @@ const HOLD_AND_COMMIT: Duration = Duration::from_millis(40);
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     pub lease: Duration,
-    /// The longest that the router goes on sending to a switch that is silent or not ready.
-    pub router_hold_time: Duration,
     /// The longest that a part-filled bundle waits at a switch, whatever [gap](crate::link::batching) its ends ask for.
     pub linger: Duration,
     /// The longest that a worker gathers acks. Only a loss waits for an ack, and a gap draws one at once.
@@ -50,7 +48,6 @@ impl Timing {
         let ack_delay = (ACK_GAP * u32::from(table.fan_in())).min(LONGEST_ACK_DELAY);
         Self {
             lease: config.timing.lease,
-            router_hold_time: config.timing.router_hold_time,
             linger: table.linger(),
             ack_delay: ack_delay.max(Duration::from_millis(1)),
             short_ack_delay: ack_delay / 8,
@@ -91,14 +88,6 @@ impl Timing {
     /// How long what a switch tells a worker of its load counts, if no more comes.
     pub fn word_lasts(&self) -> Duration {
         STALL + self.ack_delay
-    }
-
-    /// For how long after a switch was last heard the router may still send to it.
-    ///
-    /// The router's clock may be a tenth slower than this one. And a switch that is only cut off runs on, and takes up
-    /// to a lease and a half to become unready, so the margin is never less than that.
-    pub fn router_leaves_within(&self) -> Duration {
-        with_drift(self.router_hold_time).max(self.router_hold_time + self.lease * 3 / 2)
     }
 
     /// How long a node must go unheard to count as out of reach.
