@@ -217,3 +217,13 @@ fn every_instance_dies_and_is_replaced_at_another_address() {
     assert!((0..4).all(|slot| script.servers(slot).len() == 1));
     script.end();
 }
+
+/// TCP has backed off, so only the switches can tell the leader in time that the worker is back.
+#[test]
+fn one_instance_that_is_cut_off_for_a_second_and_a_half_keeps_its_flows() {
+    for phase in (0..500).step_by(25).map(ms) {
+        let mut script = Script::new();
+        let harm = Harm::Cut { others: COORDINATORS.into(), way: Way::Both, severs: STALLS };
+        script.wait(phase).now(&[A], harm, s(3)).unplug(&[A], ms(1500)).keeps_every_flow(s(4));
+    }
+}

@@ -14,6 +14,7 @@ use ferry_wire::{NodeId, Owner, Time, WorkerId};
 use super::{Contact, FailureDetector};
 use crate::coordinator::state::ClusterState;
 use crate::outage::{Census, Sighting};
+use crate::timing::with_drift;
 
 /// A worker asks eight times a lease, so from the first of these to the last is about three quarters of one. They are
 /// counted, and not timed, since a slow log makes them few.
@@ -86,8 +87,9 @@ impl FailureDetector {
     /// The members that neither the switches nor this coordinator can keep leased.
     fn lost_workers(&self, now: Time, cluster: &ClusterState) -> impl Iterator<Item = Owner> {
         let timing = cluster.timing();
+        // No successor could start sooner, so an earlier fence would only end the flows of a worker that is just coming back.
         let lost = move |contact: &Contact| {
-            self.listened(now, contact.heard_at) >= timing.lease
+            self.listened(now, contact.heard_at) >= with_drift(timing.lease)
                 || contact.vain_renewals.max(contact.late_renewals) >= DEAF_AFTER_RENEWALS
         };
         self.suspects.keys().copied().filter(move |&owner| {
