@@ -1,10 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["B14"]
-when = "The leader stalls just as an instance that has had SIGTERM is given slots."
-effect = "Packets for a slow next hop wait half a second, and can be reordered."
-remedy = "None."
+status = "mended"
 +++
 
 # stale-leave: a leader lets a worker go on an old word, and moved packets wait half a second
@@ -20,20 +15,15 @@ This worker said that it was not sending while it had no slots. The commit that 
 It moved the slots on, and let the worker go by the first word, 0.7 ms after its release and before its next report. So nobody was left to tell the destination of an answer.
 
 ## Fix
-None has been tried. The leader could forget a worker's word that it is not sending whenever that worker owns a slot.
+The worker's report now carries the version of its table, and the leader lets it go only on a report from no earlier than the version in which it lost its last slot.
+To forget the report whenever the worker owns a slot would not do: the flip may come on the destination's word, while an old report is still on its way.
 
 ## Cost
-None, as nothing has changed.
+The source leaves one round trip later, since it must first hear of the flip. One that cannot hear the leader stays until it can, or until its drain times out.
 
 ## Tests
-Expected to fail: `the_seed_in_which_a_source_leaves_before_its_barrier_ping_is_answered_passes` in `crates/sim/tests/seeds.rs`. Any change may send that seed on another course, so its passing would prove no fix. No race has been written.
-The reordering is reasoned from [unanswered-release](unanswered-release.md#known-issue), and was not seen.
-
-## Known issue
-If the leader stands still just as an instance that has had SIGTERM is given slots, it can later let that instance go before a next hop has answered its last marker. The moved flows' packets for that next hop then wait for half a second, as if the instance had died. If its path to that next hop stalls for longer than that, they can be reordered.
+- `nor_one_whose_last_report_is_from_before_it_had_slots` in `crates/protocol/tests/rules/coordinator.rs`
+- `the_seed_in_which_a_source_leaves_before_its_barrier_ping_is_answered_passes` in `crates/sim/tests/seeds.rs`. It proves little, since any change may send a seed on another course.
 
 ## Review
 None yet.
-
-## The conditions in full
-If the leader stands still just as an instance that has had SIGTERM is given slots, it can later let that instance go before a next hop has answered its last barrier ping. The moved flows' packets for that next hop then wait for half a second, as if the instance had died. If its path to that next hop stalls for longer than that, they can be reordered.

@@ -1,10 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["B14"]
-when = "A leaving instance is cut off from its successor while a next hop is slow."
-effect = "That next hop's packets wait up to 6 s."
-remedy = "None."
+status = "mended"
 +++
 
 # unheard-leave: a source leaves before its destination has heard that a wait is over
@@ -17,19 +12,15 @@ A source that was leaving had asked its destination for [the long wait](unanswer
 The destination never heard that the wait was over, and sat out 6 s by a slow clock. It asks every 20 ms, but the source had exited a second before the cut healed.
 
 ## Fix
-None has been tried. A source could count as sending until its destination has acknowledged the end of its waits, or they have run out.
+The destination acknowledges the end of a move's waits. Until then the source counts as sending, and if it is leaving it repeats the news every 20 ms. It gives up when the longest wait that it asked for has run out, or the destination is fenced.
 
 ## Cost
-None, as nothing has changed.
+One more message for each move that met a late next hop. A source that is cut off from its destination leaves up to 6 s later.
 
 ## Tests
-Expected to fail: `the_seed_in_which_a_source_leaves_before_the_end_of_its_wait_is_heard_passes` in `crates/sim/tests/seeds.rs`. Any change may send that seed on another course, so its passing would prove no fix. No race has been written.
-
-## Known issue
-If an instance that has had SIGTERM is cut off from the one that took its flows, while that keeps packets back for a next hop that is late to answer, it can exit without its word that the wait is over being heard. Those packets then wait for up to 6 s, as if it had died. The wait loses and reorders nothing.
+- `nor_until_its_destination_has_heard_that_the_wait_is_over` in `crates/protocol/tests/rules/next_hops.rs`
+- `a_destination_that_never_hears_of_it_keeps_the_source_only_until_the_wait_has_run_out` in `crates/protocol/tests/rules/next_hops.rs`
+- `the_seed_in_which_a_source_leaves_before_the_end_of_its_wait_is_heard_passes` in `crates/sim/tests/seeds.rs`. It proves little, since any change may send a seed on another course.
 
 ## Review
 None yet.
-
-## The conditions in full
-If an instance that has had SIGTERM is cut off from the one that took its flows, while that keeps packets back for a next hop that is late to answer, it can exit without its word that the wait is over being heard. Those packets then wait for up to 6 s, as if it had died. The wait loses and reorders nothing.

@@ -69,26 +69,14 @@ fn seeds_whose_faults_leave_a_long_backlog_pass() {
     assert!(late.is_empty(), "a fault's backlog outlasted its recovery: {late:#?}");
 }
 
-fn no_packet_waits_for_a_source_that_has_left(seed: u64) {
-    if let Err(violation) = run(seed, None, Detail::Nothing).verdict {
-        assert_eq!(violation.promise, Promise::BoundedPause);
-        assert!(!violation.what.contains("; also "), "{violation}");
-        panic!("it was kept back for a source that had left: {violation}");
-    }
-}
-
-// Known issue: journal/bugs/stale-leave.md
 #[test]
-#[should_panic(expected = "it was kept back for a source that had left")]
 fn the_seed_in_which_a_source_leaves_before_its_barrier_ping_is_answered_passes() {
-    no_packet_waits_for_a_source_that_has_left(8700014451);
+    assert_eq!(run(8700014451, None, Detail::Nothing).verdict, Ok(()));
 }
 
-// Known issue: journal/bugs/unheard-leave.md
 #[test]
-#[should_panic(expected = "it was kept back for a source that had left")]
 fn the_seed_in_which_a_source_leaves_before_the_end_of_its_wait_is_heard_passes() {
-    no_packet_waits_for_a_source_that_has_left(ON_RINGS + 8700085187);
+    assert_eq!(run(ON_RINGS + 8700085187, None, Detail::Nothing).verdict, Ok(()));
 }
 
 #[test]

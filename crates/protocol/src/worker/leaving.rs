@@ -3,13 +3,14 @@
 use ferry_wire::Time;
 use ferry_wire::event::Event;
 use ferry_wire::message::{Delay, News};
+use ferry_wire::table::Version;
 
 use super::Worker;
 
 pub struct Leaving {
     ask_at: Time,
-    /// As it last told the leader.
-    is_sending: bool,
+    /// What it last told the leader: the version of its table, or None if it was still sending.
+    done_as_of: Option<Version>,
     /// The leader's last answer.
     delay: Option<Delay>,
     /// When that came or, until there is one, when the worker first asked.
@@ -20,7 +21,7 @@ impl Worker {
     /// Asks to leave the tier. There is no way back.
     pub fn leave(&mut self, now: Time) {
         self.membership.join_no_more();
-        self.leaving.get_or_insert(Leaving { ask_at: now, is_sending: false, delay: None, answered_at: now });
+        self.leaving.get_or_insert(Leaving { ask_at: now, done_as_of: None, delay: None, answered_at: now });
     }
 
     /// Whether it was asked to leave and can now exit, at no cost to any flow.
@@ -43,13 +44,16 @@ impl Worker {
         // With no leader, only a worker to which no switch can be sending may go. It is fenced later.
         let unused = !state.slots.ever_owned && state.destination.open_moves() == 0;
         let is_sending = state.slots.count() > 0 || state.source.has_stragglers();
+        let version = self.membership.version();
+        let done_as_of = (!is_sending).then_some(version);
         if unused && now - leaving.answered_at >= state.timing.silence() {
             self.state = None;
-        } else if now >= leaving.ask_at || is_sending != leaving.is_sending {
-            (leaving.ask_at, leaving.is_sending) = (now + state.timing.report(), is_sending);
+        } else if now >= leaving.ask_at || done_as_of != leaving.done_as_of {
+            (leaving.ask_at, leaving.done_as_of) = (now + state.timing.report(), done_as_of);
             self.membership.tell_coordinators(News::Leaving {
                 silent: state.lease.silent_switches(now, &state.directory),
                 is_sending,
+                version,
             });
         }
     }

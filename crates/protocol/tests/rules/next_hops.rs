@@ -114,18 +114,19 @@ fn a_source_resumes_unless_its_destination_agrees_to_keep_back() {
     assert!(matches!(workers.progress(false), Progress::Aborted { why: Abort::Deadline, .. }));
 }
 
-#[test]
-fn a_source_does_not_exit_while_its_last_packets_are_still_on_its_host() {
-    let says_it_sends = |workers: &mut Workers| {
-        let next_word = |_| {
-            workers.tier.now = workers.tier.now + ms(1);
-            workers.poll(A).messages.into_iter().find_map(|(.., message)| match message {
-                Message::Report(_, Report::Member(_, News::Leaving { is_sending, .. })) => Some(is_sending),
-                _ => None,
-            })
-        };
-        (0..1000).find_map(next_word).unwrap()
+fn says_it_sends(workers: &mut Workers) -> bool {
+    let next_word = |_| {
+        workers.tier.now = workers.tier.now + ms(1);
+        workers.poll(A).messages.into_iter().find_map(|(.., message)| match message {
+            Message::Report(_, Report::Member(_, News::Leaving { is_sending, .. })) => Some(is_sending),
+            _ => None,
+        })
     };
+    (0..1000).find_map(next_word).unwrap()
+}
+
+/// A has released every slot and asked to leave, and its last packets have only now left its host.
+fn with_a_leaving_source() -> Workers {
     let mut workers = with_a_silent_next_hop();
     workers.of.slots = SLOTS.into();
     let mut workers = release(workers, true);
@@ -133,7 +134,30 @@ fn a_source_does_not_exit_while_its_last_packets_are_still_on_its_host() {
     workers.machine(A).leave(now);
     assert!(says_it_sends(&mut workers));
     workers.machine(A).handle_unsent_barrier_pings(path(), Time::NEVER, Time::NEVER);
-    workers.wait(ms(40));
+    workers
+}
+
+#[test]
+fn a_source_does_not_exit_while_its_last_packets_are_still_on_its_host() {
+    let mut workers = with_a_leaving_source();
+    (0..40).for_each(|_| _ = workers.tick(true));
+    assert!(!says_it_sends(&mut workers));
+}
+
+#[test]
+fn nor_until_its_destination_has_heard_that_the_wait_is_over() {
+    let mut workers = with_a_leaving_source();
+    (0..500).for_each(|_| _ = workers.tick(false));
+    assert!(says_it_sends(&mut workers));
+    (0..21).for_each(|_| _ = workers.tick(true));
+    assert!(!says_it_sends(&mut workers));
+    assert_eq!(workers.keeps_back(2, 100), 0);
+}
+
+#[test]
+fn a_destination_that_never_hears_of_it_keeps_the_source_only_until_the_wait_has_run_out() {
+    let mut workers = with_a_leaving_source();
+    (0..6000).for_each(|_| _ = workers.tick(false));
     assert!(!says_it_sends(&mut workers));
 }
 
