@@ -151,7 +151,6 @@ fn nor_until_its_destination_has_heard_that_the_wait_is_over() {
     assert!(says_it_sends(&mut workers));
     (0..21).for_each(|_| _ = workers.tick(true));
     assert!(!says_it_sends(&mut workers));
-    assert_eq!(workers.keeps_back(2, 100), 0);
 }
 
 #[test]

@@ -217,7 +217,7 @@ fn a_flow_is_kept_for_a_reply_that_waits_for_a_source_which_was_fenced_after_its
     let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, false);
     let stalled = mute(&[B], STALLS);
     script.wait(ms(1500)).at(Cue::Released, A, cut(&[COORDINATORS, SWITCHES].concat()), s(10));
-    script.at(Cue::Released, A, stalled, ms(2050)).at(Cue::TakenOver, Site::Log, Harm::Freeze, s(1));
+    script.at(Cue::Released, A, stalled, ms(2250)).at(Cue::TakenOver, Site::Log, Harm::Freeze, s(1));
     script.begin(Goal::Drain(InstanceId(0))).wait(ms(100));
     script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
     assert!(script.wait(s(6)).reached(Branch::FlippedFromFenced));
