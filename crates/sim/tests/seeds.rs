@@ -104,6 +104,7 @@ fn each_planted_defect_breaks_the_promise_that_it_should() {
         (Defect::DoubleEgress, Promise::Once),
         (Defect::SharedHistory, Promise::OneOwner),
         (Defect::InitAsNew, Promise::Stable),
+        (Defect::OneSuspectAtATime, Promise::Available),
     ] {
         let caught = |batch: u64| {
             let survey = survey(batch * 100..(batch + 1) * 100, Some(defect), threads());

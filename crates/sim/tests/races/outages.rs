@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferry_sim::fault::{Cue, Harm, Site, Way};
-use ferry_sim::{Setup, ms};
+use ferry_sim::{Defect, Promise, Setup, ms};
 use ferry_wire::InstanceId;
 use ferry_wire::api::Goal;
 use ferry_wire::failover::{FailoverHold, HoldReason};
@@ -226,4 +226,11 @@ fn one_instance_that_is_cut_off_for_a_second_and_a_half_keeps_its_flows() {
         let harm = Harm::Cut { others: COORDINATORS.into(), way: Way::Both, severs: STALLS };
         script.wait(phase).now(&[A], harm, s(3)).unplug(&[A], ms(1500)).keeps_every_flow(s(4));
     }
+}
+
+#[test]
+fn a_tier_that_takes_an_outage_for_deaths_breaks_the_budget_for_availability() {
+    let mut script = Script::with(Setup { defect: Some(Defect::OneSuspectAtATime), ..Setup::plain(2) });
+    let broken = script.unplug(&[B, C], s(4)).wait(ms(750)).unplug(&[A], s(3)).run_on(s(3));
+    assert_eq!(broken.iter().map(|it| it.promise).collect::<Vec<_>>(), [Promise::Available]);
 }
