@@ -8,61 +8,71 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use ferry_node::BadInput;
-use ferry_node::nat_log::{Doubt, Ending, Gap, History, Holding, Verdict};
+use ferry_node::nat_log::{Doubt, Ending, Gap, History, Holding, Verdict, Window};
 use humantime::format_rfc3339_millis;
 
 use crate::print::Format;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exit codes:\n  0  a flow had it\n  1  nobody had it\n  2  bad input\n  3  the logs have a gap that matters, their clocks or contents are in doubt, or it may have been a dead owner's flow"
+    after_help = "Exit codes:\n  0  one flow had it, and no other\n  1  nobody had it\n  2  bad input\n  3  it is not certain: the candidates are listed, with the reason"
 )]
 pub struct Args {
     /// A public address and port.
     #[arg(value_name = "ADDRESS:PORT")]
     port: SocketAddrV4,
-    /// In UTC, like 2027-01-31T18:04:05Z.
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
-    at: SystemTime,
+    /// Like 2027-01-31T18:04:05Z, which stands for that whole second. With no offset it is in UTC.
+    #[arg(long, value_name = "TIME")]
+    at: Window,
+    /// Also look this long before and after, as when the reporter's clock may have been wrong.
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_margin)]
+    within: Duration,
     /// A folder with the NAT logs of all the instances, in folders of their own or not.
     #[arg(long, env = "FERRY_NAT_LOG", value_name = "DIR")]
     nat_log: PathBuf,
     /// The most that any host's clock was wrong by, in place of what its time service told its logs.
-    #[arg(long, env = "FERRY_CLOCK_ERROR", value_name = "DURATION", value_parser = parse_clock_error)]
+    #[arg(long, env = "FERRY_CLOCK_ERROR", value_name = "DURATION", value_parser = parse_margin)]
     clock_error: Option<Duration>,
     #[command(flatten)]
     format: Format,
 }
 
-fn parse_clock_error(text: &str) -> Result<Duration> {
-    let error = humantime::parse_duration(text)?;
-    ensure!(error <= Duration::from_hours(24), "give a day at most");
-    Ok(error)
+fn parse_margin(text: &str) -> Result<Duration> {
+    let margin = humantime::parse_duration(text)?;
+    ensure!(margin <= Duration::from_hours(24), "give a day at most");
+    Ok(margin)
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let history =
         History::read(&args.nat_log, args.port, args.clock_error).context("--nat-log").map_err(BadInput)?;
-    let verdict = history.at(args.at);
+    let verdict = history.during(args.at.widened(args.within));
     args.format.print(&verdict, print_verdict)?;
-    let is_certain = verdict.gaps.is_empty() && verdict.dead.is_empty();
-    Ok(ExitCode::from(if is_certain { u8::from(verdict.holding.is_none()) } else { 3 }))
+    Ok(ExitCode::from(if verdict.is_certain() { u8::from(verdict.holding.is_none()) } else { 3 }))
 }
 
 fn print_verdict(out: &mut dyn Write, verdict: &Verdict) -> io::Result<()> {
-    match verdict.holding {
-        Some(holding) => print_holding(out, holding)?,
-        None if verdict.gaps.is_empty() => writeln!(out, "Nobody had it.")?,
-        None => writeln!(out, "Nobody is known to have had it.")?,
+    verdict.candidates.iter().try_for_each(|&holding| print_holding(out, holding))?;
+    match verdict.candidates[..] {
+        [] if verdict.gaps.is_empty() => writeln!(out, "Nobody had it.")?,
+        [] => writeln!(out, "Nobody is known to have had it.")?,
+        _ => {}
     }
-    for &holding in &verdict.dead {
+    for &holding in verdict.dead.iter().filter(|dead| !verdict.candidates.contains(dead)) {
         writeln!(out, "A packet of that time may instead be of this flow. Its remote end may tell:")?;
         print_holding(out, holding)?;
     }
-    verdict.gaps.iter().try_for_each(|&Gap { from, until }| {
+    if !verdict.dead.is_empty() {
+        writeln!(
+            out,
+            "This is not certain: the port's owner had just died, and its last flow's packets may have been late."
+        )?;
+    }
+    let trouble = if verdict.doubts.is_empty() { "no log speaks for" } else { "the logs do not settle" };
+    for &Gap { from, until } in &verdict.gaps {
         let from = if from == SystemTime::UNIX_EPOCH { "the beginning".into() } else { text(from) };
-        writeln!(out, "This is not certain: no log speaks for the time from {from} to {}.", text(until))
-    })?;
+        writeln!(out, "This is not certain: {trouble} the time from {from} to {}.", text(until))?;
+    }
     verdict.doubts.iter().try_for_each(|&doubt| writeln!(out, "{}", explain(doubt)))
 }
 
@@ -78,6 +88,9 @@ fn explain(doubt: Doubt) -> &'static str {
         Doubt::CloseCall => {
             "The port or its slot changed hands within what the clocks may have been wrong by."
         }
+        Doubt::SeveralFlows => {
+            "Several flows had the port in that time. Compare their remote ends with the report."
+        }
     }
 }
 
@@ -87,7 +100,7 @@ fn print_holding(out: &mut dyn Write, Holding { flow, from, until, ending }: Hol
     let until = until.map(text).unwrap_or_default();
     match ending {
         Ending::Freed => writeln!(out, "  until\t{until}, when the port was free again"),
-        Ending::OwnerDied => writeln!(out, "  until\tits owner died; an heir took the slot at {until}"),
+        Ending::OwnerDied => writeln!(out, "  until\tits owner died; a successor took the slot at {until}"),
         Ending::Unknown => writeln!(out, "  until\tthe logs do not say; it may still be open"),
     }
 }

@@ -1,6 +1,7 @@
 //! Logs written by hand, to be read; and a recorder whose disk does not keep up.
 
 use std::fs;
+use std::io::Write;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -9,6 +10,8 @@ use ferry_flows::PortNote;
 use ferry_wire::Time;
 use ferry_wire::event::Event;
 use ferry_wire::packet::Protocol;
+use flate2::Compression;
+use flate2::write::GzEncoder;
 
 use super::chain::Chain;
 use super::scribe::Scribe;
@@ -69,8 +72,9 @@ fn ask_assuming(clock_error: Option<Duration>, files: &[&String], at: u64) -> St
     for (number, text) in files.iter().enumerate() {
         fs::write(dir.path().join(format!("{number}.{EXTENSION}")), text).unwrap();
     }
-    let Verdict { holding, dead, gaps, .. } =
-        History::read(dir.path(), PORT.parse().unwrap(), clock_error).unwrap().at(second(at));
+    let Verdict { holding, dead, gaps, .. } = History::read(dir.path(), PORT.parse().unwrap(), clock_error)
+        .unwrap()
+        .during(Window::instant(second(at)));
     let show = |time: SystemTime| time.duration_since(second(0)).unwrap().as_secs().to_string();
     let holding = holding.map_or("nobody".into(), |Holding { flow, from, until, ending }| {
         let [from, until] = [from, until].map(|time| time.map(show).unwrap_or_default());
@@ -268,7 +272,8 @@ fn nothing_is_certain_by_a_clock_that_was_wrong_all_along() {
 fn an_answer_by_clocks_that_have_no_time_service_says_so() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join(format!("0.{EXTENSION}")), file(&two_holders())).unwrap();
-    let verdict = History::read(dir.path(), PORT.parse().unwrap(), None).unwrap().at(second(20));
+    let verdict =
+        History::read(dir.path(), PORT.parse().unwrap(), None).unwrap().during(Window::instant(second(20)));
     assert!(!verdict.gaps.is_empty() && verdict.doubts == [Doubt::UnknownClock].into());
 }
 
@@ -357,6 +362,53 @@ fn a_holder_is_not_certain_once_another_flow_has_freed_its_port() {
     let first_hour = file(&[(1, took(1, true)), (10, opened(1)), (20, has(&[SLOT], 0))]);
     let third_hour = file(&[(40, has(&[SLOT], 0)), (50, freed(2)), (99, Entry::Alive)]);
     assert_eq!(ask(&[&first_hour, &third_hour], 60), "1 10.. Unknown, gap 20..40");
+}
+
+/// The clients that are named for a window, the likeliest first, and whether that is certain.
+fn candidates(clock_error: Option<Duration>, log: &str, from: u64, until: u64) -> (Vec<u8>, bool) {
+    let dir = tempfile::tempdir().unwrap();
+    let mut packed =
+        GzEncoder::new(fs::File::create(dir.path().join("0.jsonl.gz")).unwrap(), Compression::fast());
+    packed.write_all(log.as_bytes()).unwrap();
+    packed.finish().unwrap();
+    let history = History::read(dir.path(), PORT.parse().unwrap(), clock_error).unwrap();
+    let verdict = history.during(Window { from: second(from), until: second(until) });
+    (verdict.candidates.iter().map(|it| it.flow.client.ip().octets()[3]).collect(), verdict.is_certain())
+}
+
+#[test]
+fn every_flow_of_a_window_is_named_and_only_a_single_one_is_certain() {
+    let ask = |from, until| candidates(Some(Duration::ZERO), &file(&two_holders()), from, until);
+    assert_eq!([ask(5, 11), ask(29, 39), ask(5, 35)], [(); 3].map(|()| (vec![1], true)));
+    assert_eq!([ask(2, 9), ask(30, 39)], [(); 2].map(|()| (vec![], true)));
+    assert_eq!([ask(20, 41), ask(29, 50)], [(vec![1, 2], false), (vec![2, 1], false)]);
+}
+
+#[test]
+fn a_flow_that_opens_in_the_window_needs_no_logs_from_before_it() {
+    let hour = file(&[(35, has(&[SLOT], 0)), (40, opened(2)), (99, Entry::Alive)]);
+    assert_eq!(candidates(Some(Duration::ZERO), &hour, 39, 41), (vec![2], true));
+    assert_eq!(candidates(Some(Duration::ZERO), &hour, 34, 41), (vec![2], false));
+}
+
+#[test]
+fn a_flow_that_is_within_the_clocks_error_of_the_window_is_a_candidate() {
+    let ask = |from, until| candidates(Some(Duration::from_secs(3)), &file(&two_holders()), from, until);
+    assert_eq!(
+        [ask(32, 33), ask(32, 38), ask(39, 50)],
+        [(vec![1], false), (vec![2, 1], false), (vec![2], true)]
+    );
+}
+
+#[test]
+fn with_no_time_service_the_nearest_flows_are_named() {
+    assert_eq!(candidates(None, &file(&two_holders()), 37, 38), (vec![2], false));
+}
+
+#[test]
+fn a_time_service_that_claims_no_error_is_not_believed() {
+    let log = file(&[&[(0, clock(Some(0)))][..], &two_holders()].concat());
+    assert_eq!(candidates(None, &log, 30, 30), (vec![1], false));
 }
 
 fn at(seconds: u64) -> Time {
@@ -455,7 +507,9 @@ fn a_new_file_leaves_no_gap() {
 
     let later = SystemTime::now() + hour;
     let Verdict { holding, gaps, .. } =
-        History::read(dir.path(), PORT.parse().unwrap(), Some(Duration::ZERO)).unwrap().at(later);
+        History::read(dir.path(), PORT.parse().unwrap(), Some(Duration::ZERO))
+            .unwrap()
+            .during(Window::instant(later));
     let opened = holding.unwrap().from.unwrap();
     assert!(
         matches!(gaps[..], [Gap { from, until }] if until == later && from > opened + Duration::from_millis(400))

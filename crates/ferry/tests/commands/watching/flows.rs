@@ -99,3 +99,15 @@ fn the_nat_log_says_who_had_a_port_across_a_move_and_a_death() {
         scene.shell.fails(&format!("who {lasting} --at {unknown} --nat-log .ferry/keys"), 2, "no NAT logs");
     });
 }
+
+/// An abuse report gives the second in which a connection opened.
+#[test]
+fn who_names_a_flow_by_the_whole_second_of_its_opening() {
+    let scene = Scene::new("");
+    let public = scene.hosts.open(tenant(1));
+    let opened = scene.who(public, SystemTime::now()).holding.unwrap().from.unwrap();
+    let line = format!("who {public} --at {} --nat-log nat", humantime::format_rfc3339_seconds(opened));
+    // Whether that is certain depends on this host's time service.
+    let said = String::from_utf8(scene.shell.command(&line).output().unwrap().stdout).unwrap();
+    assert!(said.starts_with(&format!("udp from {}", tenant(1))), "{said}");
+}
