@@ -35,6 +35,11 @@ tests:
       - {series: 'ferry_worker_refused_total{worker="1.0", reason="no_flow"}', values: 0+9x15}
       - {series: 'ferry_worker_refused_total{worker="1.0", reason="ports_full"}', values: 0x5 9+9x9}
       - {series: 'ferry_worker_nat_log_lost_total{worker="1.0"}', values: 0x5 9x9}
+      - {series: 'ferry_worker_refused_total{worker="1.0", reason="quarantine"}', values: 0x5 9+9x9}
+      - {series: 'ferry_switch_socket_drops_total{switch="1", reason="edge"}', values: 0x5 9+9x9}
+      - {series: 'etcd_server_has_leader{job="ferry-log"}', values: 1x5 0x9}
+      - {series: 'etcd_mvcc_db_total_size_in_bytes{job="ferry-log"}', values: 1x5 60x9}
+      - {series: 'etcd_server_quota_backend_bytes{job="ferry-log"}', values: 100x15}
     alert_rule_test:
       - alertname: FerryForeignNode
         eval_time: 14m
@@ -46,4 +51,15 @@ tests:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 5m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 14m
-        exp_samples: [{labels: "{}", value: 22}]
+        exp_samples: [{labels: "{}", value: 26}]
+
+  # Prometheus scrapes once a minute by default, and not at the instant at which it evaluates.
+  - interval: 30s
+    input_series:
+      - series: 'ferry_switch_shed_total{switch="0"}'
+        values: &between _ 0 _ 1 _ 2 _ 3 _ 4 _ 5 _ 6 _ 7 _ 8 _ 9 _ 10 _ 11 _ 12
+      - {series: 'ferry_switch_packets_total{switch="0"}', values: *between}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FerryShedding", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: "{}", value: 1}]

@@ -1,5 +1,6 @@
 # Prometheus rules for one tier. They expect scrape jobs whose names begin with `ferry-`.
 # "page" means that connections are being harmed, or that the next fault will go unmended.
+# Rates are taken over five minutes, so scrape at least once a minute.
 groups:
   - name: ferry
     rules:
@@ -15,7 +16,21 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: No coordinator leads, or the log holds no tier. Traffic goes on, but nothing can move, and a dead instance gets no heirs.
+          summary: No coordinator leads, or the log holds no tier. Traffic goes on, but nothing can move, and a dead instance gets no successors.
+
+      - alert: FerryLogWithoutLeader
+        expr: etcd_server_has_leader{job=~"ferry-.+"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The log's member at {{ $labels.instance }} reaches too few others to elect a leader."
+
+      - alert: FerryLogFilling
+        expr: etcd_mvcc_db_total_size_in_bytes{job=~"ferry-.+"} > 0.5 * etcd_server_quota_backend_bytes{job=~"ferry-.+"}
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The database of the log's member at {{ $labels.instance }} has half its quota, so it is not being compacted. Restart that member."
 
       - alert: FerryForeignNode
         expr: max by (node, identity) (ferry_coordinator_foreign_nodes) > 0
@@ -75,25 +90,32 @@ groups:
 
       # Bulk TCP fills any bottleneck, and finds its rate by losing a little. So only heavy shedding that lasts is a fault.
       - alert: FerryShedding
-        expr: sum(rate(ferry_switch_shed_total[1m])) / (sum(rate(ferry_switch_shed_total[1m])) + sum(rate(ferry_switch_packets_total[1m]))) > 0.05
+        expr: sum(rate(ferry_switch_shed_total[5m])) / (sum(rate(ferry_switch_shed_total[5m])) + sum(rate(ferry_switch_packets_total[5m]))) > 0.05
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "The switches shed {{ $value | humanizePercentage }} of all packets, because a worker is overloaded. Scale up, or rebalance."
 
       - alert: FerrySwitchDropping
-        expr: rate(ferry_switch_dropped_total{reason="store_full"}[2m]) > 0
+        expr: rate(ferry_switch_dropped_total{reason="store_full"}[5m]) > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "Switch {{ $labels.switch }} drops packets, because a worker does not keep up."
 
       - alert: FerryWorkerDropping
-        expr: rate(ferry_worker_full_link_drops_total[2m]) > 0 or rate(ferry_worker_send_errors_total{reason="edge"}[2m]) > 0
+        expr: rate(ferry_worker_full_link_drops_total[5m]) > 0 or rate(ferry_worker_send_errors_total{reason="edge"}[5m]) > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "Worker {{ $labels.worker }} drops packets on their way out: its link is full, or its host will not send them."
+
+      - alert: FerrySocketDropping
+        expr: rate(ferry_switch_socket_drops_total{reason="edge"}[5m]) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The kernel drops packets before switch {{ $labels.switch }} reads them. It is short of CPU, or `net.core.rmem_max` is too low."
 
       - alert: FerryLinkStalled
         expr: ferry_switch_stalled_links > 0
@@ -147,11 +169,19 @@ groups:
           summary: An instance is over 85% busy, and the autoscaler may add no more. Raise `max`.
 
       - alert: FerryRefusingConnections
-        expr: sum by (reason) (rate(ferry_worker_refused_total{reason=~"table_full|ports_full|no_backend"}[2m])) > 0
+        expr: sum by (reason) (rate(ferry_worker_refused_total{reason=~"table_full|ports_full|no_backend"}[5m])) > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "New connections are being refused: {{ $labels.reason }}."
+
+      # After a failover, new UDP flows are refused for one timeout. That should be over in two minutes.
+      - alert: FerryQuarantineLasting
+        expr: sum(rate(ferry_worker_refused_total{reason="quarantine"}[5m])) > 0
+        for: 8m
+        labels: {severity: page}
+        annotations:
+          summary: New UDP flows are still being refused long after a failover, or instances keep failing. `ferry history` lists the failovers.
 
       - alert: FerryNatLogFailing
         expr: increase(ferry_worker_nat_log_lost_total[10m]) > 0 or increase(ferry_worker_nat_log_errors_total[10m]) > 0

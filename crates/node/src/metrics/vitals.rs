@@ -7,6 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use ferry_flows::Discard;
+use ferry_protocol::Counter;
 use ferry_wire::event::Event;
 use ferry_wire::{Epoch, NodeId, Time};
 
@@ -125,7 +127,7 @@ impl Vitals {
             NodeId::Switch(id) => ("switch", id),
             NodeId::Worker(id) => ("worker", id),
         };
-        for counter in self.counters.latest() {
+        for counter in with_zeros(self.node, self.counters.latest()) {
             match counter.reason {
                 // Counters are whole numbers, and Prometheus wants seconds.
                 Some(on) if counter.name == "busy_microseconds_total" => {
@@ -161,4 +163,19 @@ impl Vitals {
             );
         }
     }
+}
+
+/// Adds the reasons that have yet to occur. A rate cannot see the burst with which a series begins, so no alert would.
+fn with_zeros(node: NodeId, mut counters: Vec<Counter>) -> Vec<Counter> {
+    let (name, reasons) = match node {
+        NodeId::Switch(_) => ("dropped_total", vec!["store_full"]),
+        NodeId::Worker(_) => ("refused_total", Discard::ALL.map(Discard::name).into()),
+        NodeId::Coordinator(_) => return counters,
+    };
+    for reason in reasons {
+        if !counters.iter().any(|counter| (counter.name, counter.reason) == (name, Some(reason))) {
+            counters.push(Counter { name, reason: Some(reason), value: 0 });
+        }
+    }
+    counters
 }

@@ -77,11 +77,18 @@ fn prometheus_scrapes_a_tier_and_sees_what_happens_to_it() {
         output(Command::new("promtool").args(["check", "metrics"]).stdin(scrape));
     }
 
-    // A rule on a metric that does not exist would never fire. Those with a reason appear once there is one.
+    // A rule on a series that does not exist would never fire, and one that begins with its first event would miss that.
     let rules = include_str!("../../../../../deploy/alerts.yml");
-    let words = rules.split_inclusive(|c: char| !c.is_alphanumeric() && c != '_');
-    for word in words.filter(|word| word.starts_with("ferry_") && !word.ends_with("_total{")) {
-        shows(&word[..word.len() - 1]);
+    for (at, _) in rules.match_indices("ferry_").chain(rules.match_indices("etcd_")) {
+        let (name, rest) =
+            rules[at..].split_at(rules[at..].find(|c: char| !c.is_alphanumeric() && c != '_').unwrap());
+        let reasons = rest.strip_prefix("{reason=").and_then(|rest| rest.split('"').nth(1));
+        match reasons {
+            Some(reasons) => {
+                reasons.split('|').for_each(|reason| shows(&format!(r#"{name}{{reason="{reason}"}}"#)))
+            }
+            None => shows(name),
+        }
     }
 }
 
