@@ -57,16 +57,19 @@ impl Target {
         }
     }
 
-    pub fn client(self) -> Result<Client> {
+    pub fn client(&self) -> Result<Client> {
         if self.local.dir.is_some() && !self.api.is_empty() {
             bail!(BadInput(anyhow!(
                 "--dir and --api name two tiers; leave one out, or unset FERRY_DIR or FERRY_API"
             )));
         }
         let keys = self.keys()?;
-        let apis =
-            if self.api.is_empty() { Folder::new(self.local.path())?.layout()?.apis() } else { self.api };
-        let token = match self.token {
+        let apis = if self.api.is_empty() {
+            Folder::new(self.local.path())?.layout()?.apis()
+        } else {
+            self.api.clone()
+        };
+        let token = match self.token.clone() {
             Some(token) => token,
             None if Token::Operator.path(&keys).exists() => Token::Operator.load(&keys)?,
             None => Token::Viewer.load(&keys)?,

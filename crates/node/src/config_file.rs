@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ferry_wire::config::Connectionless;
 use ferry_wire::{Config, ConfigError, ConfigFile};
 
@@ -11,9 +11,21 @@ use crate::{BadInput, keys};
 
 /// With no path, every key has its default.
 pub fn read(path: Option<&Path>) -> Result<ConfigFile> {
-    let Some(path) = path else { return Ok(ConfigFile::default()) };
-    let parse = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
-    Ok(parse().context(path.display().to_string()).map_err(BadInput)?)
+    path.map_or(Ok(ConfigFile::default()), |path| parse(path, |text| Ok(toml::from_str(text)?)))
+}
+
+/// A file that is to replace a live tier's configuration. One with no key at all is more likely lost than meant.
+pub fn read_change(path: &Path) -> Result<ConfigFile> {
+    parse(path, |text| {
+        let is_empty = text.parse::<toml::Table>()?.is_empty();
+        ensure!(!is_empty, "it has no keys; `ferry config > FILE` writes the live ones, for you to edit");
+        Ok(toml::from_str(text)?)
+    })
+}
+
+fn parse(path: &Path, parse: impl FnOnce(&str) -> Result<ConfigFile>) -> Result<ConfigFile> {
+    let file = std::fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text));
+    Ok(file.context(path.display().to_string()).map_err(BadInput)?)
 }
 
 /// The configuration of a new tier. Its hash key is random, unless the file gives one.

@@ -5,6 +5,7 @@
 use std::fmt;
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::Write;
+use std::net::IpAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -194,6 +195,19 @@ impl Keys {
         let certificate = read_pem(&path)?;
         ensure!(role.holds(&certificate), "{} is not the certificate of the {role} role", path.display());
         Ok((certificate, read_pem(&role.key_path(dir))?))
+    }
+
+    /// Fails unless this role's certificate is valid for the address at which it is reached.
+    pub fn check_host(dir: &Path, role: Role, host: IpAddr) -> Result<()> {
+        let (certificate, _) = Self::identity(dir, role)?;
+        let parsed = ParsedCertificate::try_from(&certificate)?;
+        rustls::client::verify_server_name(&parsed, &host.into()).with_context(|| {
+            let path = role.certificate_path(dir);
+            format!(
+                "the certificate {} is not for {host}, which must be among the --hosts of `ferry keys`",
+                path.display()
+            )
+        })
     }
 
     pub fn authority_path(dir: &Path) -> PathBuf {

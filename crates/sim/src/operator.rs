@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_wire::api::{Goal, Outcome, Request, Response};
+use ferry_wire::api::{ChangeTerms, Goal, Outcome, Request, Response};
 use ferry_wire::{Config, CoordinatorId, InstanceId};
 
 use crate::check::{Violation, settled};
@@ -57,11 +57,8 @@ fn changed_config(world: &World, dice: &mut Dice) -> Config {
 }
 
 pub fn configure(world: &World, config: Config) -> Request {
-    Request::Configure {
-        expect: Some(world.cluster().config().clone().into()),
-        config: config.into(),
-        key: None,
-    }
+    let terms = ChangeTerms { revision: Some(world.cluster().config().revision()), ..ChangeTerms::forced() };
+    Request::Configure { config: config.into(), terms, key: None }
 }
 
 /// Repeats a request until a leader has carried it out.

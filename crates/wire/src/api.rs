@@ -1,5 +1,6 @@
 //! What an operator can ask of a coordinator, and the answers.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::{SocketAddr, SocketAddrV4};
 
@@ -9,6 +10,7 @@ use utoipa::ToSchema;
 
 use crate::config::Connectionless;
 use crate::log::{Abort, Move};
+use crate::problems::Problem;
 use crate::survey::{Answer, Query};
 use crate::table::Version;
 use crate::view::{Overview, SlotMap};
@@ -53,10 +55,10 @@ pub enum Request {
     /// Passed on to that worker. If it does not answer, nobody does.
     Query(WorkerId, Query),
     Config,
-    /// Replaces the configuration, if it is still `expect`.
+    /// Replaces the configuration.
     Configure {
-        expect: Option<Box<Config>>,
         config: Box<Config>,
+        terms: ChangeTerms,
         key: Option<String>,
     },
     /// Takes a switch out of the table, on the operator's word that it is not running. Answers with the status.
@@ -64,6 +66,23 @@ pub enum Request {
         switch: SwitchId,
         key: Option<String>,
     },
+}
+
+/// The conditions on which a configuration is replaced, and who asks for that.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct ChangeTerms {
+    /// If given, nothing changes unless the configuration still has this [revision](Config::revision).
+    pub revision: Option<String>,
+    /// Even if the change would drop live traffic.
+    pub force: bool,
+    pub author: Option<String>,
+}
+
+impl ChangeTerms {
+    /// Whatever the configuration is now, and whatever the change does to traffic.
+    pub fn forced() -> Self {
+        Self { force: true, ..Self::default() }
+    }
 }
 
 impl Request {
@@ -224,6 +243,15 @@ pub struct PlannedTransfer {
 /// The tier as its leader sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    /// What is wrong with the tier, worst first. It is empty if all is well.
+    #[serde(default)]
+    pub problems: Vec<Problem>,
+    /// The leader's clock.
+    #[serde(default)]
+    pub unix_us: u64,
+    /// Those of the last hour, oldest first.
+    #[serde(default)]
+    pub failovers: Vec<Failover>,
     /// The format of its messages and its log. Only nodes of one format work together. Before 4 it was not given.
     #[serde(default)]
     pub format: u8,
@@ -428,11 +456,36 @@ pub struct Quorum {
     pub can_fail_over: bool,
 }
 
-/// The most recent operations and moves, oldest first.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+/// The most recent operations, moves, failovers and changes of configuration, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct History {
     pub operations: Vec<Operation>,
     pub moves: Vec<PastMove>,
+    #[serde(default)]
+    pub failovers: Vec<Failover>,
+    #[serde(default)]
+    pub config_changes: Vec<ConfigChange>,
+}
+
+/// An instance failed, and others took its slots without their flows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Failover {
+    pub instance: InstanceId,
+    pub unix_us: u64,
+    pub slots: u32,
+    pub successors: BTreeSet<InstanceId>,
+}
+
+/// One change of the configuration.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ConfigChange {
+    pub unix_us: u64,
+    /// Who made it, as the request said.
+    pub author: Option<String>,
+    /// The revision that it replaced.
+    pub replaced: String,
+    /// What it added, removed and changed, one line for each. A long list is cut short.
+    pub differences: Vec<String>,
 }
 
 /// A move that has closed, by a flip or a rollback.

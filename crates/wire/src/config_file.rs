@@ -13,6 +13,10 @@ use crate::{Config, ConfigError, WorkerId};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ConfigFile {
+    /// The [revision](Config::revision) that `ferry config` read this from. The file may replace only that one, so that it
+    /// undoes nobody's change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub revision: Option<String>,
     /// By default, [`Config::default_slots`].
     pub slots: Option<u32>,
     pub switches: u16,
@@ -23,12 +27,13 @@ pub struct ConfigFile {
     pub public: Vec<String>,
     /// Those of `public` that take no new flows.
     pub retired: Vec<String>,
-    pub edge: Edge,
     pub vips: Vec<Vip>,
     pub timeouts: Timeouts,
     pub limits: Limits,
     pub timing: TimingConfig,
     pub autoscale: Option<Autoscale>,
+    /// It is written last, so that a file which is cut short loses a route, and is refused for that.
+    pub edge: Edge,
     /// Only a tier on one machine has a use for it.
     #[serde(skip_serializing)]
     pub local: Shape,
@@ -37,6 +42,7 @@ pub struct ConfigFile {
 impl Default for ConfigFile {
     fn default() -> Self {
         Self {
+            revision: None,
             slots: None,
             switches: 3,
             hash_key: None,
@@ -97,6 +103,7 @@ impl From<&Config> for ConfigFile {
     fn from(config: &Config) -> Self {
         let [high, low] = config.hash_key;
         Self {
+            revision: None,
             slots: Some(config.slots),
             switches: config.switches,
             hash_key: Some(format!("{high:016x}{low:016x}")),

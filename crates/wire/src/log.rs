@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use utoipa::ToSchema;
 
-use crate::api::{Goal, OperationId, Outcome};
+use crate::api::{ConfigChange, Goal, OperationId, Outcome};
 use crate::config::Connectionless;
 use crate::table::{Applicant, Digest, RoutingTable, Version};
 use crate::{Config, CoordinatorId, Epoch, Identity, NodeId, Owner, SlotId, SwitchId};
@@ -162,6 +162,8 @@ pub enum Record {
     Stopped {
         switch: SwitchId,
     },
+    /// For the history: what the [`Record::Configured`] in the same batch changes, and who asked for it.
+    Revised(ConfigChange),
 }
 
 /// What is known of the histories that came before this one.

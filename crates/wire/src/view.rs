@@ -38,6 +38,9 @@ pub struct Overview {
     /// The leader's clock, which the other times here are on too.
     pub unix_us: u64,
     pub status: Status,
+    /// The address of each coordinator's API.
+    #[serde(default)]
+    pub coordinators: Vec<String>,
     /// The instance of each slot, if it has a living owner.
     pub owners: Vec<Option<InstanceId>>,
     /// The most ports that one slot has in use. It refuses flows when it has used its share of the pool.

@@ -43,11 +43,13 @@ struct Settings {
 pub fn run(args: Args) -> Result<ExitCode> {
     let client = args.target.client()?;
     if args.off || args.settings != Settings::default() {
-        let old = client.config()?;
-        let autoscale = (!args.off).then(|| args.settings.applied_to(old.autoscale.clone())).transpose()?;
-        let config = Config { autoscale, ..old.clone() };
-        config.validate()?;
-        client.configure(&old, &config)?;
+        client.edit_config(|old| {
+            let autoscale =
+                (!args.off).then(|| args.settings.applied_to(old.autoscale.clone())).transpose()?;
+            let config = Config { autoscale, ..old.clone() };
+            config.validate()?;
+            Ok(config)
+        })?;
     }
     let status = client.status()?;
     args.format.print(&status.autoscale, |out, _| print::autoscale(out, &status))

@@ -6,9 +6,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use ferry_node::api::Client;
+use anyhow::{Result, bail, ensure};
+use ferry_node::api::{Client, Error};
 use ferry_node::config_file;
+use ferry_wire::api::ConfigChange;
 use ferry_wire::config::{Backend, Vip};
 use ferry_wire::{Config, ConfigError, ConfigFile};
 
@@ -27,6 +28,12 @@ pub struct Args {
     /// Check the change against the tier, and change nothing.
     #[arg(long, global = true)]
     dry_run: bool,
+    /// Likewise, but print only what would change.
+    #[arg(long, global = true, conflicts_with = "dry_run")]
+    diff: bool,
+    /// Make the change even if it would drop live traffic, or undo what was changed since the file was read.
+    #[arg(long, global = true)]
+    force: bool,
     /// How long to wait until the change is in force everywhere. It goes on spreading after that.
     #[arg(long, global = true, default_value = "30s", value_parser = humantime::parse_duration)]
     wait: Duration,
@@ -37,7 +44,7 @@ pub struct Args {
 }
 
 /// None of these harms an open connection.
-#[derive(clap::Subcommand)]
+#[derive(Clone, clap::Subcommand)]
 enum Edit {
     /// Add public addresses, prefixes or ranges to the pool, or put retired ones back to use.
     AddPublic {
@@ -77,25 +84,57 @@ enum Edit {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let client = args.target.client()?;
-    let old = client.config()?;
-    let mut config = match &args.set {
-        Some(path) => config_file::read(Some(path))?.resolve_change(&old)?,
-        None => old.clone(),
-    };
-    let edited = args.edit.map(|edit| edit.apply(&mut config)).transpose()?.is_some();
-    config.validate_change(&old)?;
-    print::warnings([config.warnings(), config.withdrawals(&old)].concat());
-    if (edited || args.set.is_some()) && !args.dry_run {
-        client.configure(&old, &config)?;
-        wait_until_in_force(&client, args.wait)?;
-        if !args.format.json {
-            println!("The configuration is in force everywhere.");
-            return Ok(ExitCode::SUCCESS);
+    // A subcommand names the one thing that it changes, so it cannot do more than was meant, as a file can.
+    let is_forced = args.force || args.set.is_none();
+    let client = args.target.client()?.with_force(is_forced);
+    let file = args.set.as_deref().map(config_file::read_change).transpose()?;
+    let change = |old: &Config| {
+        let mut config = old.clone();
+        if let Some(file) = &file {
+            config = file.clone().resolve_change(old)?;
+            let stale = file.revision.as_ref().filter(|&read| *read != old.revision());
+            if let Some(read) = stale.filter(|_| !args.force && config != *old) {
+                bail!(Error::Rejected(ConfigChange::stale(read, &client.history()?.config_changes)));
+            }
         }
+        args.edit.clone().map(|edit| edit.apply(&mut config)).transpose()?;
+        config.validate_change(old)?;
+        Ok(config)
+    };
+
+    let applies = (args.edit.is_some() || file.is_some()) && !args.dry_run && !args.diff;
+    let (old, config) = match applies {
+        true => client.edit_config(change)?,
+        false => client.config().map_err(Into::into).and_then(|old| change(&old).map(|new| (old, new)))?,
+    };
+    let differences = config.differences(&old);
+    if args.diff {
+        args.format
+            .print(&differences, |out, lines| lines.iter().try_for_each(|it| writeln!(out, "{it}")))?;
+    } else {
+        differences.iter().for_each(|line| eprintln!("{line}"));
+    }
+    print::warnings(config.warnings());
+    if !differences.is_empty() {
+        let most_flows = client.status()?.instances.iter().map(|instance| instance.flows).max().unwrap_or(0);
+        if !applies && !is_forced {
+            config.check_harmless(&old, most_flows).map_err(Error::Rejected)?;
+        }
+        print::warnings(config.harms(&old, most_flows));
+    }
+    if applies {
+        wait_until_in_force(&client, args.wait)?;
+    }
+    if args.diff {
+        return Ok(ExitCode::SUCCESS);
+    } else if applies && !args.format.json {
+        println!("The configuration is in force everywhere.");
+        return Ok(ExitCode::SUCCESS);
     }
     args.format.print(&ConfigFile::from(&config), |out, file| {
-        write!(out, "{}", toml::to_string(file).map_err(io::Error::other)?)
+        // What a dry run prints is a change to the revision that is in force, so that too can be given to --set.
+        let file = ConfigFile { revision: Some(old.revision()), ..file.clone() };
+        write!(out, "{}", toml::to_string(&file).map_err(io::Error::other)?)
     })
 }
 

@@ -1,11 +1,11 @@
-//! `ferry history` lists recent operations and moves.
+//! `ferry history` lists recent operations, failovers, changes of configuration and moves.
 
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
-use ferry_wire::api::{History, PastMove};
+use ferry_wire::api::{ConfigChange, Failover, History, PastMove};
 use humantime::format_rfc3339_millis;
 use indicatif::HumanCount;
 
@@ -25,7 +25,30 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let history = args.target.client()?.history()?;
-    args.format.print(&history, if args.moves { print_moves } else { print_operations })
+    args.format.print(&history, if args.moves { print_moves } else { print_events })
+}
+
+fn print_events(out: &mut dyn Write, history: &History) -> io::Result<()> {
+    print_operations(out, history)?;
+    if !history.failovers.is_empty() {
+        writeln!(out, "\nFAILED OVER\tINSTANCE\tSLOTS\tSUCCESSORS")?;
+    }
+    for Failover { instance, unix_us, slots, successors } in &history.failovers {
+        writeln!(
+            out,
+            "{}\t{instance}\t{slots}\t{}",
+            date(*unix_us),
+            print::list(&Vec::from_iter(successors))
+        )?;
+    }
+    if !history.config_changes.is_empty() {
+        writeln!(out, "\nCONFIGURED\tBY\tCHANGE")?;
+    }
+    for ConfigChange { unix_us, author, differences, .. } in &history.config_changes {
+        let author = author.as_deref().unwrap_or("-");
+        writeln!(out, "{}\t{author}\t{}", date(*unix_us), differences.join("\n\t\t"))?;
+    }
+    Ok(())
 }
 
 fn print_operations(out: &mut dyn Write, history: &History) -> io::Result<()> {

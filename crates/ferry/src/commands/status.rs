@@ -5,7 +5,8 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use ferry_wire::api::{Discarded, Fate, InstanceStatus, NarrowPaths, Quorum, Status, SwitchStatus};
+use ferry_wire::api::{Discarded, Fate, InstanceStatus, Quorum, Status, SwitchStatus};
+use ferry_wire::problems::Problem;
 use indicatif::HumanCount;
 
 use crate::print::{self, Format};
@@ -40,28 +41,9 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     if !status.awaited.is_empty() {
         writeln!(out, "configuration\twaits for {}", print::awaited(&status.awaited))?;
     }
-    if !status.unbound_peers.is_empty() {
-        let peers = print::list(&status.unbound_peers);
-        writeln!(out, "unbound peers\t{peers} may use any VNI; give each a side in edge.peers")?;
+    for Problem { topic, message, .. } in &status.problems {
+        writeln!(out, "{topic}\t{message}")?;
     }
-    if !status.down.is_empty() {
-        writeln!(out, "backends down\t{}", print::list(&status.down))?;
-    }
-    status.instances.iter().try_for_each(|instance| print_paths(out, instance))?;
-    print_silent_next_hops(out, status)?;
-    for InstanceStatus { id, full_links, .. } in
-        status.instances.iter().filter(|it| !it.full_links.is_empty())
-    {
-        let next_hops = print::list(full_links);
-        writeln!(
-            out,
-            "full link\tinstance {id} drops packets for {next_hops}: its host's link is the limit, and not its workers"
-        )?;
-    }
-    if let Some(obstacle) = &status.obstacle {
-        writeln!(out, "waiting\t{obstacle}")?;
-    }
-    print::foreign(out, &status.foreign)?;
     writeln!(out, "\nINSTANCE\tSTATE\tSLOTS\tFLOWS\tPACKETS/S\tBUSY\tADDRESS")?;
     for instance in &status.instances {
         let InstanceStatus { id, slots, address, .. } = instance;
@@ -76,12 +58,6 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     if let Some(operation) = &status.operation {
         writeln!(out)?;
         print::operation(out, operation)?;
-    }
-    for [a, b] in &status.failing_pairs {
-        writeln!(
-            out,
-            "  moves between instances {a} and {b} kept aborting; check the round trip between them"
-        )?;
     }
     Ok(())
 }
@@ -109,11 +85,7 @@ fn print_discarded(out: &mut dyn Write, discarded: &[Discarded]) -> io::Result<(
 fn print_switches(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     let is_current = |switch: &&SwitchStatus| switch.reachable && switch.version >= status.version;
     let (current, listed) = (status.switches.iter().filter(is_current).count(), status.switches.len());
-    write!(out, "switches\t{current} of {listed} have table {}", status.version)?;
-    if listed < status.expected_switches.into() {
-        write!(out, "; the configuration expects {}", status.expected_switches)?;
-    }
-    writeln!(out)?;
+    writeln!(out, "switches\t{current} of {listed} have table {}", status.version)?;
     for switch in &status.switches {
         let state = match switch {
             SwitchStatus { reachable: false, .. } => "unreachable",
@@ -128,67 +100,9 @@ fn print_switches(out: &mut dyn Write, status: &Status) -> io::Result<()> {
             switch.id, switch.address, switch.version
         )?;
     }
-    if status.switches.iter().any(|switch| !switch.reachable) {
-        writeln!(
-            out,
-            "\tWARNING: while a switch is silent no UDP flow ends, so new UDP and DNS will be refused, and in time TCP"
-        )?;
-        writeln!(out, "\tstart it, or `ferry forget` it if it is surely not running")?;
-    }
-    print_quorum(out, &status.quorum)
-}
-
-fn print_quorum(out: &mut dyn Write, quorum: &Quorum) -> io::Result<()> {
-    let Quorum { voters, majority, reachable, changing, can_fail_over } = *quorum;
+    let Quorum { voters, majority, reachable, changing, .. } = status.quorum;
     let change = if changing { "; the voters are changing" } else { "" };
-    writeln!(out, "quorum\t{reachable} of {voters} voters in reach, and {majority} needed{change}")?;
-    if reachable < majority {
-        writeln!(out, "\tWARNING: traffic may stop if the coordinators or the log do")?;
-    }
-    if !can_fail_over {
-        writeln!(
-            out,
-            "\tWARNING: a dead instance would get no heirs, and one whose lease lapses would stay stopped"
-        )?;
-    }
-    if reachable < voters && (reachable < majority || !can_fail_over) {
-        writeln!(out, "\tstart the dead switches, or `ferry forget` them")?;
-    }
-    Ok(())
-}
-
-fn print_paths(out: &mut dyn Write, instance: &InstanceStatus) -> io::Result<()> {
-    let InstanceStatus { id, narrow_paths, stalled_at, .. } = instance;
-    if let Some(cut_off) = instance.cut_off {
-        let advice = if instance.slots > 0 { format!(", or `ferry drain {id}`") } else { String::new() };
-        writeln!(out, "not ready\tinstance {id} is {cut_off}, and gets no slots; mend its network{advice}")?;
-    }
-    for NarrowPaths { mtu, from_switches, from_instances } in narrow_paths {
-        let from = [("switches", print::list(from_switches)), ("instances", print::list(from_instances))];
-        let from = from.iter().filter(|(_, ids)| !ids.is_empty()).map(|(role, ids)| format!("{role} {ids}"));
-        let from = from.collect::<Vec<_>>().join(" and ");
-        writeln!(out, "narrow path\tMTU {mtu} to instance {id} from {from}")?;
-    }
-    if !stalled_at.is_empty() {
-        writeln!(
-            out,
-            "stalled\tpackets for instance {id} are stuck at switches {}",
-            print::list(stalled_at)
-        )?;
-    }
-    Ok(())
-}
-
-fn print_silent_next_hops(out: &mut dyn Write, status: &Status) -> io::Result<()> {
-    let mut unanswered = BTreeMap::<_, Vec<_>>::new();
-    for instance in &status.instances {
-        instance.silent_next_hops.iter().for_each(|via| unanswered.entry(via).or_default().push(instance.id));
-    }
-    unanswered.iter().try_for_each(|(via, instances)| match &instances[..] {
-        all if all.len() == status.instances.len() => writeln!(out, "next hop\t{via} answers no instance"),
-        [one] => writeln!(out, "next hop\t{via} does not answer instance {one}"),
-        some => writeln!(out, "next hop\t{via} does not answer instances {}", print::list(some)),
-    })
+    writeln!(out, "quorum\t{reachable} of {voters} voters in reach, and {majority} needed{change}")
 }
 
 fn state(instance: &InstanceStatus, autoscales: bool) -> &'static str {

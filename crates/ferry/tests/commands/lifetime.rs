@@ -92,3 +92,11 @@ fn commands_ride_out_a_frozen_leader_and_restarts() {
     drop(tier);
     assert_eq!(shell.processes(), 0);
 }
+
+/// It would also send Raft through any `HTTPS_PROXY`, but only between hosts.
+#[test]
+fn etcd_takes_no_setting_from_the_environment() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let output = shell.command("up").env("ETCD_QUOTA_BACKEND_BYTES", "not a number").output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}

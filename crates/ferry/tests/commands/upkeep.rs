@@ -143,7 +143,10 @@ fn with_a_tier_of_the_last_format(act: impl FnOnce(&Shell, &str)) {
             _ => Response::Rejected("the roll has begun".into()),
         })
     };
-    Server::new(&tier.folder().keys(), &[address], answer).unwrap().spawn(listener).unwrap();
+    Server::new(&tier.folder().keys(), &[address], Default::default(), answer)
+        .unwrap()
+        .spawn(listener)
+        .unwrap();
     act(&shell, &format!("--api {address} --keys .ferry/keys"));
 }
 

@@ -5,4 +5,5 @@ mod contract;
 mod damage;
 mod disks;
 mod members;
+mod trouble;
 mod writer;

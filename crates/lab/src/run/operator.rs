@@ -58,5 +58,5 @@ fn make(client: &Client, step: usize, call: Call) -> Option<Notice> {
 
 fn configure(client: &Client, Config { vips, public, .. }: Config) -> Result<(), Error> {
     let old = client.config()?;
-    client.configure(&old, &Config { vips, public, ..old.clone() }).map(drop)
+    client.clone().with_force(true).configure(&old, &Config { vips, public, ..old.clone() }).map(drop)
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, ensure};
 use ferry_wire::api::{Goal, History, OldTier, Operation, OperationId, Plan, Status};
 use ferry_wire::config::Connectionless;
+use ferry_wire::config_change::STALE;
 use ferry_wire::survey::{Survey, Wanted};
 use ferry_wire::view::SlotMap;
 use ferry_wire::{Config, ConfigFile, SlotId, SwitchId, VERSION};
@@ -89,7 +90,8 @@ impl Client {
         self.begin_as(goal, "")
     }
 
-    /// Whether its operations begin even if they would overload the tier.
+    /// Whether its operations begin even if they would overload the tier, and its configurations apply even if they
+    /// would drop live traffic.
     pub fn with_force(self, force: bool) -> Self {
         Self { force, ..self }
     }
@@ -193,8 +195,25 @@ impl Client {
 
     /// Replaces the configuration, if it is still `expect`.
     pub fn configure(&self, expect: &Config, config: &Config) -> Result<Config, Error> {
-        let change = Reconfiguration { expect: Some(expect.into()), config: config.into() };
+        let (expect, config) = (Some(expect.into()), config.into());
+        let change = Reconfiguration { expect, config, force: self.force, author: author() };
         self.call(Method::PUT, "/v1/config", Some(&change)).and_then(resolve)
+    }
+
+    /// Reads the configuration, and replaces it with what `edit` makes of it. If somebody else changes it meanwhile, this
+    /// starts again from theirs, so edits that are made at once all succeed. Gives the old configuration and the new.
+    pub fn edit_config(
+        &self,
+        edit: impl Fn(&Config) -> anyhow::Result<Config>,
+    ) -> anyhow::Result<(Config, Config)> {
+        let mut old = self.config()?;
+        loop {
+            match self.configure(&old, &edit(&old)?) {
+                Ok(new) => return Ok((old, new)),
+                Err(Error::Rejected(why)) if why.starts_with(STALE) => old = self.config()?,
+                Err(error) => return Err(error.into()),
+            }
+        }
     }
 
     /// Takes a switch that is not running out of the table.
@@ -254,6 +273,10 @@ async fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result
         StatusCode::BAD_REQUEST | StatusCode::CONFLICT => Ok(Err(Error::Rejected(error))),
         _ => Err(anyhow!(error)),
     }
+}
+
+fn author() -> Option<String> {
+    ["SUDO_USER", "USER"].into_iter().find_map(|variable| std::env::var(variable).ok())
 }
 
 /// A coordinator always gives the hash key, so the one offered here goes unused.

@@ -1,10 +1,12 @@
 //! The endpoints that look at slots and flows. None changes anything, so a viewer may use them all.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
 
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use ferry_wire::SlotId;
 use ferry_wire::api::{Request, Response};
 use ferry_wire::survey::{Purpose, Survey, Wanted};
@@ -16,6 +18,10 @@ use super::failure::{Failure, NotLeading};
 use super::routes::{Answer, Body, ask};
 use super::server::Asker;
 use super::survey::survey;
+
+/// The addresses of all the coordinators' APIs.
+#[derive(Clone)]
+pub struct Coordinators(pub Arc<[SocketAddr]>);
 
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -60,8 +66,9 @@ async fn slots(asker: Asker) -> Answer<SlotMap> {
 
 /// Get all that the page shows.
 #[utoipa::path(get, path = "/v1/overview", responses((status = 200, body = Overview, description = "The leader's view")))]
-async fn overview(asker: Asker) -> Answer<Overview> {
-    ask!(asker, Request::Overview => Overview).map(|overview| Json(*overview))
+async fn overview(asker: Asker, Extension(Coordinators(apis)): Extension<Coordinators>) -> Answer<Overview> {
+    let coordinators = apis.iter().map(ToString::to_string).collect();
+    ask!(asker, Request::Overview => Overview).map(|overview| Json(Overview { coordinators, ..*overview }))
 }
 
 /// Find live flows by an address.

@@ -56,11 +56,18 @@ struct Founding {
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Reconfiguration {
-    /// If given, nothing changes unless this is still the configuration.
+    /// If given, nothing changes unless this is still the configuration. A `revision` in `config` does the same.
     #[schema(value_type = Option<Object>)]
     expect: Option<ConfigFile>,
     #[schema(value_type = Object)]
     config: ConfigFile,
+    /// Make the change even if it would drop live traffic. Without this, that gets 409.
+    #[serde(default)]
+    force: bool,
+    /// Who makes the change, for the history. It is not checked.
+    #[serde(default)]
+    #[schema(max_length = 64)]
+    author: Option<String>,
 }
 
 /// The way to one coordinator's API. Whatever its address, it must show a coordinator's certificate.

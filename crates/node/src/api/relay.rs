@@ -15,15 +15,18 @@ use tokio::time::{sleep, timeout};
 use super::failure::{Failure, NotLeading};
 use super::server::{MAX_BODY_BYTES, READ_TIMEOUT};
 use super::{ELECTION_TIMEOUT, Endpoint, IDEMPOTENCY_KEY, fresh_key};
+use crate::log::Trouble;
 
 /// Marks a request that has been passed on once, so that two followers cannot bounce it between them.
 const RELAYED: &str = "ferry-relayed";
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// A leader that takes longer is probably frozen, and about to be replaced.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
+/// If the log is failing, no election is about to end. The caller is told why before `ferry` would try the next coordinator.
+const EXPLAIN_AFTER: Duration = Duration::from_millis(1500);
 
 pub async fn to_leader(
-    State(coordinators): State<Arc<[Endpoint]>>,
+    State((coordinators, log)): State<(Arc<[Endpoint]>, Trouble)>,
     request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
@@ -46,7 +49,16 @@ pub async fn to_leader(
             sleep(RETRY_AFTER).await;
         }
     };
-    timeout(ELECTION_TIMEOUT, attempts).await.map_err(|_| Failure::NotLeading(NotLeading(None)))
+    let give_up = async {
+        sleep(EXPLAIN_AFTER).await;
+        if log.current().is_none() {
+            sleep(ELECTION_TIMEOUT - EXPLAIN_AFTER).await;
+        }
+    };
+    tokio::select! {
+        answer = attempts => Ok(answer),
+        () = give_up => Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, log.no_leader())),
+    }
 }
 
 async fn read(body: Body) -> Result<Bytes, Failure> {

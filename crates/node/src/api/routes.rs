@@ -5,7 +5,7 @@ use axum::extract::{Path, Query};
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use ferry_wire::api::{Goal, History, Operation, OperationId, Plan, Request, Response, Status};
+use ferry_wire::api::{ChangeTerms, Goal, History, Operation, OperationId, Plan, Request, Response, Status};
 use ferry_wire::{ConfigFile, SwitchId};
 use serde::Deserialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -17,6 +17,7 @@ use super::server::Asker;
 use super::{Founding, IDEMPOTENCY_KEY, Reconfiguration, looking};
 
 const MAX_KEY_BYTES: usize = 128;
+const MAX_AUTHOR_CHARACTERS: usize = 64;
 
 pub type Answer<T> = Result<Json<T>, Failure>;
 pub type Body<T> = Result<Json<T>, JsonRejection>;
@@ -172,15 +173,22 @@ async fn configure(
     headers: HeaderMap,
     change: Body<Reconfiguration>,
 ) -> Result<(StatusCode, Json<ConfigFile>), Failure> {
-    let (key, Json(Reconfiguration { expect, mut config })) = (key(&headers)?, change?);
+    let (key, Json(Reconfiguration { expect, mut config, force, author })) = (key(&headers)?, change?);
     let running = ask!(asker, Request::Config => Config)?;
     // Whether it can follow the running one is for the leader to say, since this may be a second try.
     config.slots.get_or_insert(running.slots);
+    let expect = expect.map(|expect| expect.resolve(running.hash_key)).transpose()?;
+    let revision = expect.map(|expect| expect.revision()).or(config.revision.take());
     let config = Box::new(config.resolve(running.hash_key)?);
-    let expect = expect.map(|expect| expect.resolve(running.hash_key)).transpose()?.map(Box::new);
-    let logged = ask!(asker, Request::Configure { expect, config, key } => Config)?;
+    let terms = ChangeTerms { revision, force, author: author.map(printable) };
+    let logged = ask!(asker, Request::Configure { config, terms, key } => Config)?;
     let in_force = ask!(asker, Request::Status => Status)?.awaited.is_empty();
     Ok((if in_force { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(ConfigFile::from(&*logged))))
+}
+
+/// A name that can be shown in a terminal, and is short enough to keep.
+fn printable(name: String) -> String {
+    name.chars().take(MAX_AUTHOR_CHARACTERS).map(|it| if it.is_control() { '?' } else { it }).collect()
 }
 
 /// Take a switch out of the table. It must not be running anywhere, even out of the coordinators' reach.

@@ -28,8 +28,10 @@ use tokio_rustls::TlsAcceptor;
 
 use super::auth::{self, Caller, Tokens};
 use super::failure::Failure;
+use super::looking::Coordinators;
 use super::{Endpoint, page, relay, routes};
 use crate::keys::{self, Keys, Role, Token};
+use crate::log::Trouble;
 
 /// For each of a handshake, a request's head, and its body.
 pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -83,6 +85,7 @@ impl Server {
     pub fn new(
         keys: &Path,
         coordinators: &[SocketAddr],
+        log: Trouble,
         deliver: impl Fn(Question) + Send + Sync + 'static,
     ) -> Result<Self> {
         let (certificate, key) = Keys::identity(keys, Role::Coordinator)?;
@@ -93,8 +96,12 @@ impl Server {
         let endpoints = coordinators.iter().map(|&address| Endpoint::new(address, keys));
         let asker = Asker { deliver: Arc::new(deliver), shown: Token::Viewer, turns: Arc::default() };
         let router = routes::router(asker)
+            .route_layer(Extension(Coordinators(coordinators.into())))
             .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-            .route_layer(from_fn_with_state(endpoints.collect::<Result<Arc<[_]>>>()?, relay::to_leader))
+            .route_layer(from_fn_with_state(
+                (endpoints.collect::<Result<Arc<[_]>>>()?, log),
+                relay::to_leader,
+            ))
             .route_layer(from_fn_with_state(Arc::new(Tokens::load(keys)?), auth::check))
             .route("/openapi.json", get(async || Json(routes::document())))
             .merge(page::router())

@@ -40,7 +40,10 @@ impl Rig {
                 question.answer.send(answer(id, asked.len())).ok();
                 asked.push((id, question.request));
             };
-            Server::new(rig.keys.path(), &rig.addresses, deliver).unwrap().spawn(listener).unwrap();
+            Server::new(rig.keys.path(), &rig.addresses, Default::default(), deliver)
+                .unwrap()
+                .spawn(listener)
+                .unwrap();
         }
         rig
     }
@@ -65,7 +68,7 @@ impl Rig {
 }
 
 fn no_history(_: u8, _: usize) -> Response {
-    Response::History(History { operations: Vec::new(), moves: Vec::new() })
+    Response::History(History::default())
 }
 
 #[test]
@@ -217,7 +220,9 @@ impl SlowLeader {
         Keys::generate(keys.path(), &[]).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, (deliver, questions)) = (listener.local_addr().unwrap(), mpsc::channel());
-        let server = Server::new(keys.path(), &[address], move |question| _ = deliver.send(question));
+        let server = Server::new(keys.path(), &[address], Default::default(), move |question| {
+            _ = deliver.send(question)
+        });
         server.unwrap().spawn(listener).unwrap();
         Self { keys, address, questions }
     }

@@ -43,6 +43,11 @@ impl Cluster {
         self.members.iter().cloned()
     }
 
+    /// What last went wrong with each member.
+    pub fn complaints(&self) -> String {
+        self.members.iter().map(Connection::complaint).collect::<Vec<_>>().join("; ")
+    }
+
     /// Asks all members at once, and picks the leader. If that is out of reach, a follower can forward to it.
     pub async fn survey(&self) -> Option<Contact> {
         let mut asked: JoinSet<_> = self.members.iter().cloned().enumerate().map(ask).collect();
@@ -66,7 +71,7 @@ async fn ask((member, connection): (usize, Connection)) -> Contact {
     loop {
         match connection.clone().status().await {
             Ok(Status { leader: 0, .. }) => {}
-            Ok(Status { leader, header }) => {
+            Ok(Status { leader, header, .. }) => {
                 return Contact { term: header.raft_term, leads: leader == header.member_id, member };
             }
             Err(error) => tracing::debug!(member, "{error:#}"),

@@ -6,6 +6,8 @@ pub mod member;
 pub mod rpc;
 pub mod schema;
 mod store;
+mod trouble;
 
 pub use self::cluster::leader;
 pub use self::store::Store;
+pub use self::trouble::Trouble;

@@ -9,11 +9,12 @@ use ferry_wire::view::Overview;
 
 use super::Sheet;
 use crate::driver::Remote;
+use crate::log::Trouble;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Fails unless this coordinator leads, or knows who does, and so can answer at its API.
-pub fn gather(coordinator: &Remote<Coordinator>, sheet: &mut Sheet) -> Result<(), String> {
+pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Sheet) -> Result<(), String> {
     let (answer, answered) = mpsc::sync_channel(1);
     coordinator.try_call(move |machine, now| {
         _ = answer.send((machine.overview(now), machine.awaits_founding(now), machine.foreign()));
@@ -29,9 +30,7 @@ pub fn gather(coordinator: &Remote<Coordinator>, sheet: &mut Sheet) -> Result<()
     }
     match overview {
         Ok(overview) => write(&overview, sheet),
-        Err(None) if !awaits_founding => {
-            return Err("no coordinator leads; check that a majority of the log is up".into());
-        }
+        Err(None) if !awaits_founding => return Err(log.no_leader()),
         Err(_) => {}
     }
     Ok(())

@@ -65,7 +65,11 @@ impl Bench {
     }
 
     fn propose(&mut self, config: Config) -> Response {
-        self.ask(api::Request::Configure { expect: None, config: config.into(), key: None })
+        self.ask(api::Request::Configure {
+            config: config.into(),
+            terms: api::ChangeTerms::forced(),
+            key: None,
+        })
     }
 
     fn configure(&mut self, config: Config) {

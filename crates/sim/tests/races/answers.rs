@@ -3,7 +3,7 @@
 use ferry_sim::fault::Harm;
 use ferry_sim::{Branch, Setup, ms, us};
 
-use ferry_wire::api::{Goal, Request, Response};
+use ferry_wire::api::{ChangeTerms, Goal, Request, Response};
 use ferry_wire::{Config, CoordinatorId, SwitchId};
 
 use crate::script::{B, COORDINATORS, LEADER, SWITCHES, Script, cut, s};
@@ -37,8 +37,8 @@ fn a_configuration_that_is_sent_again_does_not_undo_a_later_one() {
     let old = Box::new(script.world.cluster().config().clone());
     let mut new = old.clone();
     new.limits.max_flows_per_instance += 1;
-    let change =
-        Request::Configure { expect: Some(old.clone()), config: new.clone(), key: Some("once".into()) };
+    let terms = ChangeTerms { revision: Some(old.revision()), ..ChangeTerms::default() };
+    let change = Request::Configure { config: new.clone(), terms, key: Some("once".into()) };
     script.request(change.clone()).wait(s(1));
     script.configure(|config| config.limits.max_flows_per_instance -= 1).wait(s(1));
     let token = script.world.request(script.world.leader(), change);
@@ -59,7 +59,7 @@ fn ask(script: &mut Script, request: &Request) -> Response {
 fn configuration(script: &Script, change: fn(&mut Config)) -> Request {
     let mut config = Box::new(script.world.cluster().config().clone());
     change(&mut config);
-    Request::Configure { expect: None, config, key: key() }
+    Request::Configure { config, terms: ChangeTerms::default(), key: key() }
 }
 
 #[test]

@@ -69,7 +69,8 @@ fn the_page_and_the_status_show_refusals_for_as_long_as_they_last() {
     let scene = Scene::new("[limits]\nmax_flows_per_instance = 100");
     let browser = Browser::start(scene.layout.host);
     browser.open(scene.greeting.split_whitespace().find(|word| word.starts_with("http://")).unwrap());
-    let steady = "$('#state.good')?.textContent.startsWith('Steady')";
+    // The scene's next hops answer no ping, and nothing else is wrong.
+    let steady = "$('#state.busy')?.textContent.endsWith('answers no instance') && !$('#problems .bad')";
     browser.wait_until(steady);
     scene.hosts.under_load(|| {
         browser.wait_until("$('#state.bad')?.textContent.startsWith('Losing packets')");
@@ -83,4 +84,38 @@ fn the_page_and_the_status_show_refusals_for_as_long_as_they_last() {
     });
     browser.wait_until(steady);
     assert_eq!(browser.errors(), serde_json::json!([]));
+}
+
+#[test]
+fn the_page_and_the_status_name_dead_nodes_and_say_why_nobody_leads() {
+    let scene = Scene::new("");
+    scene.shell.write("no-routes.toml", "switches = 3");
+    scene.shell.ok("config --set no-routes.toml --force");
+    let browser = Browser::start(scene.layout.host);
+    let says = |selector: &str, text: &str| {
+        browser.wait_until(&format!("$('{selector}')?.textContent.includes('{text}')"))
+    };
+    let address = scene.greeting.split_whitespace().find(|word| word.starts_with("http://")).unwrap();
+    let (page, token) = address.split_once('#').unwrap();
+    browser.open(page);
+    for (typed, headline) in [(format!("“{token}”"), "not this tier"), (token.into(), "Steady")] {
+        browser.wait_until("!$('#sign-in').hidden");
+        browser.evaluate(&format!("($('#token').value = '{typed}', $('#sign-in button').click())"));
+        says("#state", headline);
+    }
+
+    scene.signal("instance-0", Signal::SIGKILL);
+    says("#state.busy", "but instance 0 failed");
+    says("#problems", "slots went to instance");
+    assert!(scene.shell.ok("status").contains("instance 0 failed"));
+    assert!(scene.shell.ok("history").contains("FAILED OVER"));
+
+    (0..3).for_each(|id| scene.signal(&format!("switch-{id}"), Signal::SIGKILL));
+    says("#state.bad", "Out of reach: switches 0 1 2");
+    browser.photograph("page-problems.png");
+
+    (0..2).for_each(|id| scene.signal(&format!("log-{id}"), Signal::SIGKILL));
+    says("#state.bad", "reaches too few other members");
+    says("#leader", "The coordinators are at");
+    scene.shell.fails("status --patience 8s", 1, "Connection refused");
 }

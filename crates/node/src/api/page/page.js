@@ -5,7 +5,9 @@ import { showPauses } from "./pauses.js";
 import { ago, clock, count, goal, percent, roughly, span } from "./words.js";
 
 const ASK_EVERY_MS = 200;
-const PATIENCE_MS = 2000;
+// A coordinator looks for a leader for five seconds before it says why there is none.
+const TIMEOUT_MS = 6000;
+const STALE_AFTER_MS = 2000;
 // Most operations take less time than it takes to read of them.
 const LINGER_US = 4e6;
 const SHOWN_OPERATIONS = 6;
@@ -14,8 +16,16 @@ const PROMISED_PAUSE_US = 50_000;
 const $ = (selector) => document.querySelector(selector);
 const sum = (items, field) => items.reduce((total, item) => total + item[field], 0);
 
-function say(selector, text, tone = "") {
-  Object.assign($(selector), { textContent: text, className: tone });
+// Text that has not changed is left alone, so that a reader can select it.
+function say(selector, textContent, className = "") {
+  const shown = $(selector);
+  if (shown.textContent !== textContent) shown.textContent = textContent;
+  shown.className = className;
+}
+
+function fill(selector, children) {
+  const [shown, html] = [$(selector), (nodes) => [...nodes].map((node) => node.outerHTML).join("")];
+  if (html(shown.children) !== html(children)) shown.replaceChildren(...children);
 }
 
 function element(tag, properties) {
@@ -27,31 +37,34 @@ function harms({ discarded }) {
   return Object.entries(Object.groupBy(discarded.filter((it) => !it.stray), (it) => it.fate));
 }
 
+const sentence = (text) => text[0].toUpperCase() + text.slice(1);
+const toneOf = (problem) => (problem.severity === "critical" ? "bad" : "busy");
+
+// The leader says what is wrong. A problem's first clause names it, and the list below has the rest.
 function state({ status, unix_us }) {
-  const { operation, orphaned_slots, instances } = status;
-  const unreachable = instances.filter((instance) => !instance.reachable).map((instance) => instance.id);
-  if (status.obstacle) return [status.obstacle[0].toUpperCase() + status.obstacle.slice(1), "bad"];
-  if (orphaned_slots > 0) return [`${count(orphaned_slots)} slots have no living owner`, "bad"];
-  if (unreachable.length > 0) return [`Out of reach: instance ${unreachable.join(", ")}`, "bad"];
-  const cutOff = instances.filter((instance) => instance.cut_off).map((instance) => instance.id);
-  if (cutOff.length > 0) return [`Cut off from its traffic: instance ${cutOff.join(", ")}`, "bad"];
-  const stalled = instances.filter((instance) => instance.stalled_at.length > 0).map((instance) => instance.id);
-  if (stalled.length > 0) return [`Packets are stuck on their way to instance ${stalled.join(", ")}`, "bad"];
-  const harm = harms(status).map(([fate, kinds]) => `${count(sum(kinds, "per_s"))} ${fate}`).join(", ");
+  const { operation, instances, problems: [worst] } = status;
+  const trouble = worst?.message.split(";")[0];
+  if (worst?.severity === "critical") return [sentence(trouble), "bad"];
   if (operation && !operation.outcome) {
     const { slots_moved, slots_left } = operation;
-    const settling = slots_left === 0 && status.switches.some((it) => it.reachable && it.version < status.version);
-    const progress = settling ? "slots moved, waiting for switches" : `of ${count(slots_moved + slots_left)} slots moved`;
-    return [`${goal(operation.goal)}: ${count(slots_moved)} ${progress}`, harm ? "bad" : "busy"];
+    const progress = slots_left === 0 ? "slots moved, and not yet finished" : `of ${count(slots_moved + slots_left)} slots moved`;
+    return [`${goal(operation.goal)}: ${count(slots_moved)} ${progress}`, "busy"];
   }
-  if (harm) return [`Losing packets: ${harm} a second`, "bad"];
   if (operation && unix_us - operation.ended_unix_us < LINGER_US) {
     const took = span(operation.ended_unix_us - operation.began_unix_us);
     const [outcome, tone] = ending(operation);
-    return [`${goal(operation.goal)} ${outcome}: ${count(operation.flows_moved)} flows moved in ${took}`, tone];
+    const result = operation.reason ?? `${count(operation.flows_moved)} flows moved in ${took}`;
+    return [`${goal(operation.goal)} ${outcome}: ${result}`, tone];
   }
   const serving = instances.filter((instance) => instance.slots > 0).length;
-  return [`Steady: ${serving} serving, ${instances.length - serving} spare`, "good"];
+  const size = `${serving} serving, ${instances.length - serving} spare`;
+  return trouble ? [`${size}, but ${trouble}`, "busy"] : [`Steady: ${size}`, "good"];
+}
+
+function showProblems({ status: { problems } }) {
+  $("#problems").hidden = problems.length === 0;
+  const line = (it) => element("li", { className: toneOf(it), textContent: `${sentence(it.topic)}: ${it.message}` });
+  fill("#problems ul", problems.map(line));
 }
 
 function ending({ outcome }) {
@@ -68,10 +81,11 @@ function showLoad({ status }) {
   }
 }
 
-function showPause({ operations }) {
-  const last = operations.findLast((operation) => operation.longest_hold_us > 0);
-  say("#pause", last ? span(last.longest_hold_us) : "–", last?.longest_hold_us > PROMISED_PAUSE_US ? "bad" : "");
-  say("#pause-note", last ? `in ${goal(last.goal)}, at ${clock(last.began_unix_us)}` : "nothing has moved lately");
+// Of the same moves as the chart.
+function showPause({ moves }) {
+  const longest = moves.reduce((most, move) => (move.held_us > (most?.held_us ?? 0) ? move : most), null);
+  say("#pause", longest ? span(longest.held_us) : "–", longest?.held_us > PROMISED_PAUSE_US ? "bad" : "");
+  say("#pause-note", longest ? `of the last ${moves.length} moves, at ${clock(longest.closed_unix_us)}` : "nothing has moved lately");
 }
 
 function showPool({ status: { ports, ports_used, slots }, most_ports_in_a_slot }) {
@@ -83,16 +97,17 @@ function showPool({ status: { ports, ports_used, slots }, most_ports_in_a_slot }
   $("#pool-bar i").style.width = percent(Math.min(used, 1));
 }
 
-function showSwitches({ status: { switches, version, quorum } }) {
+function showSwitches({ status: { switches, version, quorum, expected_switches } }) {
   const tone = (it) => (!it.reachable ? "bad" : it.version < version ? "busy" : "good");
   const trouble = (it) => (!it.reachable ? "is out of reach" : it.version < version ? `is ${version - it.version} behind` : "is up to date");
   const late = switches.filter((it) => tone(it) !== "good").sort((a, b) => a.reachable - b.reachable || a.version - b.version);
+  const missing = Math.max(expected_switches - switches.length, 0);
   const more = late.length > 1 ? `, +${late.length - 1} more` : "";
-  say("#current", `${switches.length - late.length} of ${switches.length}`, late.length > 0 ? tone(late[0]) : "");
+  say("#current", `${switches.length - late.length} of ${switches.length + missing}`, missing > 0 ? "bad" : late.length > 0 ? tone(late[0]) : "");
   const lost = quorum.reachable < quorum.majority ? "no quorum: " : "";
-  say("#switches-note", lost + (late.length > 0 ? `switch ${late[0].id} ${trouble(late[0])}${more}` : "none lags"));
+  say("#switches-note", lost + (late.length > 0 ? `switch ${late[0].id} ${trouble(late[0])}${more}` : missing > 0 ? `${missing} missing` : "none lags"));
   $("#switches").className = switches.length > 32 ? "many" : "";
-  $("#switches").replaceChildren(...switches.map((it) => element("i", { className: tone(it), title: `Switch ${it.id} ${trouble(it)}` })));
+  fill("#switches", switches.map((it) => element("i", { className: tone(it), title: `Switch ${it.id} ${trouble(it)}` })));
 }
 
 function showDiscarded({ status }) {
@@ -104,7 +119,7 @@ function showDiscarded({ status }) {
   };
   const lines = harms(status).map(([fate, kinds]) => line(fate, kinds, "bad"));
   if (strays.length > 0) lines.push(line("strays", strays, ""));
-  $("#discarded div").replaceChildren(...(lines.length > 0 ? lines : [element("p", { textContent: "none" })]));
+  fill("#discarded div", lines.length > 0 ? lines : [element("p", { textContent: "none" })]);
 }
 
 function showAutoscale({ status: { autoscale } }) {
@@ -129,55 +144,74 @@ function showOperations({ operations, unix_us }) {
       operation.longest_hold_us > 0 ? span(operation.longest_hold_us) : "–",
       count(operation.aborted_moves),
     ].map((textContent) => element("td", { textContent }));
-    Object.assign(cells[2], { className: tone, title: operation.reason ?? "" });
+    cells[2].className = tone;
     const line = element("tr");
     line.append(...cells);
-    if (!operation.goal.autoscale) return [line];
+    const reasons = [operation.goal.autoscale?.why, operation.reason].filter(Boolean);
+    if (reasons.length === 0) return [line];
     const why = element("tr", { className: "why" });
-    why.append(element("td"), element("td", { colSpan: cells.length - 1, textContent: operation.goal.autoscale.why }));
+    why.append(element("td"), element("td", { colSpan: cells.length - 1, textContent: reasons.join("; ") }));
     return [line, why];
   };
-  $("#operations").replaceChildren(...operations.slice(-SHOWN_OPERATIONS).reverse().flatMap(row));
+  fill("#operations", operations.slice(-SHOWN_OPERATIONS).reverse().flatMap(row));
 }
 
 function show(overview) {
   const { leader, term, version, slots } = overview.status;
   say("#state", ...state(overview));
   say("#leader", `coordinator ${leader} leads · term ${term} · table ${count(version)} · ${count(slots)} slots`);
-  for (const part of [showLoad, showPause, showPool, showSwitches, showDiscarded, showAutoscale, showOperations, showHarbour]) part(overview);
+  for (const part of [showProblems, showLoad, showPause, showPool, showSwitches, showDiscarded, showAutoscale, showOperations, showHarbour]) part(overview);
   showPauses(overview, PROMISED_PAUSE_US);
+}
+
+function refuseToken() {
+  delete sessionStorage.token;
+  $("main").hidden = true;
+  say("#state", "That token is not this tier’s", "bad");
+}
+
+let answeredAt;
+let coordinators = [];
+
+function showFailure(why) {
+  $("main").classList.add("stale");
+  say("#state", why, "bad");
+  const age = answeredAt ? `What is shown is from ${clock(answeredAt * 1000)}. ` : "";
+  say("#leader", age + (coordinators.length > 1 ? `The coordinators are at ${coordinators.join(", ")}.` : ""));
 }
 
 async function refresh() {
   const headers = { Authorization: `Bearer ${sessionStorage.token}` };
-  const response = await fetch("v1/overview", { headers, signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => null);
-  const overview = response?.ok && (await response.json().catch(() => null));
-  $("main").classList.toggle("stale", !overview);
-  if (overview) {
-    $("main").hidden = false;
-    show(overview);
-  } else if (response?.status === 401) {
-    delete sessionStorage.token;
-    $("main").hidden = true;
-    say("#state", "That token is not this tier’s", "bad");
-  } else {
-    say("#state", "No answer: this coordinator is down, or none leads", "bad");
-  }
+  const silence = () => showFailure("No answer from this coordinator");
+  // A failure that is on show stays until there is a new answer.
+  const slow = setTimeout(() => $("main").classList.contains("stale") || silence(), STALE_AFTER_MS);
+  const response = await fetch("v1/overview", { headers, signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(() => null);
+  const answer = await response?.json().catch(() => null);
+  clearTimeout(slow);
+  if (response?.status === 401) return refuseToken();
+  if (!answer) return silence();
+  if (!response.ok) return showFailure(sentence(answer.error));
+  $("main").classList.remove("stale");
+  $("main").hidden = false;
+  [answeredAt, coordinators] = [Date.now(), answer.coordinators];
+  show(answer);
 }
 
 // The token comes after the `#`, and is taken out of the address so that it stays out of bookmarks.
 function takeToken(token) {
-  if (token) sessionStorage.token = token;
   history.replaceState(null, "", location.pathname);
+  // A browser sends no request at all if a header has other characters, such as curly quotes.
+  if (/^[!-~]+$/.test(token)) sessionStorage.token = token;
+  else if (token) refuseToken();
 }
 
+if (!sessionStorage.token) say("#state", "Not signed in");
 takeToken(location.hash.slice(1));
 addEventListener("hashchange", () => takeToken(location.hash.slice(1)));
 $("#sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   takeToken($("#token").value.trim());
 });
-if (!sessionStorage.token) say("#state", "Not signed in");
 for (;;) {
   $("#sign-in").hidden = Boolean(sessionStorage.token);
   if (sessionStorage.token && !document.hidden) await refresh();

@@ -2,11 +2,11 @@
 
 use ferry_wire::api::Request;
 use ferry_wire::log::{Record, Verdict};
-use ferry_wire::{Config, NodeId, SwitchId};
+use ferry_wire::{NodeId, SwitchId};
 
 use super::admission::begin;
+use super::configure;
 use super::context::LeaderContext;
-use super::rollout;
 use crate::coordinator::state::ClusterState;
 
 /// The records that carry out a change, if it needs any, or else why it is refused.
@@ -19,7 +19,7 @@ pub fn decide(context: &LeaderContext, request: &Request, records: &mut Vec<Reco
         Request::Init { .. } => Err(format!("the log already holds {}", cluster.table.identity)),
         Request::Begin { goal, force, key } => begin(context, goal, *force, key.clone()),
         Request::Cancel { .. } => cancel(cluster),
-        Request::Configure { expect, config, .. } => configure(context, expect.as_deref(), config),
+        Request::Configure { config, terms, .. } => configure::decide(context, config, terms),
         Request::Forget { switch, .. } => forget(context, *switch),
         _ => unreachable!("what changes nothing has been answered"),
     };
@@ -37,19 +37,6 @@ pub fn decide(context: &LeaderContext, request: &Request, records: &mut Vec<Reco
 fn cancel(cluster: &ClusterState) -> Decision {
     cluster.running().ok_or("no operation is running")?;
     Ok(vec![Record::Cancelled])
-}
-
-fn configure(context: &LeaderContext, expect: Option<&Config>, config: &Config) -> Decision {
-    let cluster = context.cluster;
-    if config == cluster.config() {
-        return Ok(Vec::new());
-    }
-    cluster.validate_change(config).map_err(|error| error.to_string())?;
-    rollout::check_vnis(config, cluster, context.detector)?;
-    if expect.is_some_and(|expect| expect != cluster.config()) {
-        return Err("the configuration has changed since it was read; try again".into());
-    }
-    Ok(vec![Record::Configured { config: config.clone().into() }])
 }
 
 /// Ends a takeover's wait for the switch, and takes it out of the table. One that died as it joined needs both.

@@ -1,0 +1,130 @@
+//! Going from one configuration to another: which one a change starts from, what it changes, and what it would harm.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::Hasher;
+
+use serde_json::Value;
+use siphasher::sip::SipHasher13;
+
+use crate::api::ConfigChange;
+use crate::config::Vip;
+use crate::{Config, ConfigFile};
+
+/// The keys that tell the entries of a list apart, such as one VIP or one route from the next.
+const NAMING_KEYS: [&str; 3] = ["address", "side", "prefix"];
+
+/// How the refusal of a change that starts from an old revision begins.
+pub const STALE: &str = "the configuration has changed since it was read";
+/// A refusal lists no more than this. The log keeps each refusal, so it must be short.
+const SHOWN_LINES: usize = 8;
+
+impl Config {
+    /// Names this configuration, as an ETag does. It depends on nothing else, so it survives a restore of the log.
+    pub fn revision(&self) -> String {
+        let mut hasher = SipHasher13::new();
+        hasher.write(self.keys().to_string().as_bytes());
+        format!("{:016x}", hasher.finish())
+    }
+
+    /// One line for each key or entry that is added (`+`), removed (`-`) or changed (`~`) since `old`.
+    pub fn differences(&self, old: &Self) -> Vec<String> {
+        let mut lines = Vec::new();
+        compare("", &old.keys(), &self.keys(), &mut lines);
+        lines
+    }
+
+    /// The ways in which going from `old` to this would drop live traffic, or refuse all new connections of some kind.
+    /// `most_flows` is the number that the fullest instance has now.
+    pub fn harms(&self, old: &Self, most_flows: u64) -> Vec<String> {
+        let mut harms = self.withdrawals(old);
+        let serves = |vip: &&Vip| vip.backends.iter().any(|backend| backend.weight > 0);
+        let serving: BTreeSet<_> = self.vips.iter().filter(serves).map(|vip| vip.address).collect();
+        let lost = old.vips.iter().filter(serves).filter(|vip| !serving.contains(&vip.address));
+        harms.extend(lost.map(|vip| format!("vips: {} would refuse every new connection", vip.address)));
+
+        let translates = |config: &Self| config.public.iter().any(|public| !public.retired);
+        if translates(old) && !translates(self) {
+            harms.push("public: with every address retired, no tenant could open a connection".into());
+        }
+        let limit = self.limits.max_flows_per_instance;
+        if limit < old.limits.max_flows_per_instance && limit <= most_flows {
+            harms.push(format!(
+                "limits.max_flows_per_instance: an instance has {most_flows} flows, and would refuse every new one"
+            ));
+        }
+        harms
+    }
+
+    /// Refuses a change that has any [harms](Self::harms).
+    pub fn check_harmless(&self, old: &Self, most_flows: u64) -> Result<(), String> {
+        let harms = self.harms(old, most_flows);
+        if harms.is_empty() {
+            return Ok(());
+        }
+        let remedy = "If that is what you mean, give --force, or \"force\": true in the API";
+        Err(format!("this change would drop live traffic:{}\n{remedy}", indented(harms.iter())))
+    }
+
+    /// The file's keys, but for the secret.
+    fn keys(&self) -> Value {
+        let file = ConfigFile { hash_key: None, ..ConfigFile::from(self) };
+        serde_json::to_value(file).expect("a configuration has only strings for keys")
+    }
+}
+
+impl ConfigChange {
+    /// Says why a change that starts from the revision `read` is refused, and what it would undo, as far as `history` knows.
+    pub fn stale<'a>(read: &str, history: impl IntoIterator<Item = &'a Self>) -> String {
+        let history = Vec::from_iter(history);
+        let since =
+            history.iter().rposition(|change| change.replaced == read).map_or(&[][..], |at| &history[at..]);
+        let lines: Vec<_> = since.iter().flat_map(|change| &change.differences).collect();
+        format!(
+            "{STALE}, and this would undo that:{}\n\
+             Read it again and repeat your edit. To replace it all the same, remove `revision`, or give --force",
+            indented(lines.into_iter())
+        )
+    }
+}
+
+fn indented<'a>(lines: impl ExactSizeIterator<Item = &'a String>) -> String {
+    let more = (lines.len() > SHOWN_LINES).then(|| format!("\n  and {} more", lines.len() - SHOWN_LINES));
+    lines.take(SHOWN_LINES).map(|line| format!("\n  {line}")).chain(more).collect()
+}
+
+fn compare(path: &str, old: &Value, new: &Value, lines: &mut Vec<String>) {
+    match (old, new) {
+        _ if old == new => {}
+        (Value::Null, _) => lines.push(format!("+ {path} = {new}")),
+        (_, Value::Null) => lines.push(format!("- {path} = {old}")),
+        _ => match parts(path, old).zip(parts(path, new)).filter(|(old, new)| old != new) {
+            Some((old, new)) => {
+                for path in old.keys().chain(new.keys()).collect::<BTreeSet<_>>() {
+                    let [old, new] =
+                        [&old, &new].map(|parts| parts.get(path).copied().unwrap_or(&Value::Null));
+                    compare(path, old, new, lines);
+                }
+            }
+            None if parts(path, old).is_some_and(|parts| !parts.is_empty()) => {
+                lines.push(format!("~ {path}: in another order"))
+            }
+            None => lines.push(format!("~ {path}: {old} -> {new}")),
+        },
+    }
+}
+
+/// The keys of a table, or the entries of a list of tables, by their paths.
+fn parts<'a>(path: &str, value: &'a Value) -> Option<BTreeMap<String, &'a Value>> {
+    let dot = if path.is_empty() { "" } else { "." };
+    match value {
+        Value::Object(keys) => Some(keys.iter().map(|(key, it)| (format!("{path}{dot}{key}"), it)).collect()),
+        Value::Array(entries) => {
+            let named = entries.iter().map(|entry| {
+                let name: Vec<_> = NAMING_KEYS.iter().filter_map(|key| entry.get(key)?.as_str()).collect();
+                (!name.is_empty()).then(|| (format!("{path}[{}]", name.join(" ")), entry))
+            });
+            named.collect::<Option<BTreeMap<_, _>>>().filter(|named| named.len() == entries.len())
+        }
+        _ => None,
+    }
+}

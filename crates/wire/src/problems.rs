@@ -1,0 +1,214 @@
+//! What is wrong with a tier, in words. The leader makes one list, which `ferry status`, the API and the page all show.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::api::{Failover, Fate, ForeignNode, InstanceStatus, NarrowPaths, Status};
+
+/// One thing that needs an operator's attention.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[schema(as = TierProblem)]
+pub struct Problem {
+    pub severity: Severity,
+    /// A few words that say which part it is about, such as `switches` or `next hop`.
+    pub topic: String,
+    /// What is wrong, and what to do about it.
+    pub message: String,
+}
+
+/// How urgent a problem is. The most urgent sorts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// A node is lost, or traffic is being harmed.
+    Critical,
+    /// Traffic passes, but the tier is not as it should be.
+    Warning,
+}
+
+/// The problems that a status shows, worst first.
+pub fn of(status: &Status) -> Vec<Problem> {
+    let mut found = Found::default();
+    found.slots(status);
+    found.switches(status);
+    found.quorum(status);
+    status.instances.iter().for_each(|instance| found.instance(instance));
+    found.losses(status);
+    status.failovers.iter().rev().for_each(|failover| found.failover(failover, status.unix_us));
+    found.next_hops(status);
+    found.configuration(status);
+    found.size(status);
+    found.0.sort_by_key(|problem| problem.severity);
+    found.0
+}
+
+#[derive(Default)]
+struct Found(Vec<Problem>);
+
+impl Found {
+    fn critical(&mut self, topic: &str, message: String) {
+        self.0.push(Problem { severity: Severity::Critical, topic: topic.into(), message });
+    }
+
+    fn warning(&mut self, topic: &str, message: String) {
+        self.0.push(Problem { severity: Severity::Warning, topic: topic.into(), message });
+    }
+
+    fn slots(&mut self, status: &Status) {
+        if status.orphaned_slots > 0 {
+            self.critical("slots", format!("{} slots have no living owner", status.orphaned_slots));
+        }
+        if let Some(obstacle) = &status.obstacle {
+            // It harms traffic only while some slot is waiting for an owner.
+            let add = if status.orphaned_slots > 0 { Self::critical } else { Self::warning };
+            add(self, "waiting", obstacle.clone());
+        }
+        for ForeignNode { node, identity, address } in &status.foreign {
+            let at = address.map(|address| format!(" at {address}")).unwrap_or_default();
+            self.critical("foreign", format!("{node}{at} is of {identity}"));
+        }
+    }
+
+    fn switches(&mut self, status: &Status) {
+        let silent: Vec<_> = status.switches.iter().filter(|it| !it.reachable).map(|it| it.id).collect();
+        if !silent.is_empty() {
+            let message = format!(
+                "out of reach: {}; while a switch is silent no UDP flow ends, so new UDP and DNS will be refused; \
+                 start it, or `ferry forget` it if it is surely not running",
+                named("switch", "switches", &silent)
+            );
+            self.critical("switches", message);
+        }
+        let (listed, expected) = (status.switches.len(), status.expected_switches);
+        if listed < expected.into() {
+            let add = if listed == 0 { Self::critical } else { Self::warning };
+            add(
+                self,
+                "switches",
+                format!("the tier has {listed} switches, and the configuration expects {expected}"),
+            );
+        }
+    }
+
+    fn quorum(&mut self, Status { quorum, .. }: &Status) {
+        let remedy = "start the dead switches, or `ferry forget` them";
+        if quorum.reachable < quorum.majority {
+            let harm = "too few voters are in reach, so traffic may stop if the coordinators or the log do";
+            self.critical("quorum", format!("{harm}; {remedy}"));
+        }
+        if !quorum.can_fail_over {
+            let harm =
+                "a dead instance would get no successors, and one whose lease lapses would stay stopped";
+            self.critical("quorum", format!("{harm}; {remedy}"));
+        }
+    }
+
+    fn instance(&mut self, instance: &InstanceStatus) {
+        let InstanceStatus { id, narrow_paths, stalled_at, full_links, .. } = instance;
+        if !instance.reachable {
+            self.critical("instance", format!("instance {id} is out of reach"));
+        }
+        if let Some(cut_off) = instance.cut_off {
+            let advice = if instance.slots > 0 { format!(", or `ferry drain {id}`") } else { String::new() };
+            let message = format!("instance {id} is {cut_off}, and gets no slots; mend its network{advice}");
+            self.critical("not ready", message);
+        }
+        if !stalled_at.is_empty() {
+            let switches = list(stalled_at);
+            self.critical("stalled", format!("packets for instance {id} are stuck at switches {switches}"));
+        }
+        if !full_links.is_empty() {
+            let cause = "its host's link is the limit, and not its workers";
+            self.critical(
+                "full link",
+                format!("instance {id} drops packets for {}: {cause}", list(full_links)),
+            );
+        }
+        for NarrowPaths { mtu, from_switches, from_instances } in narrow_paths {
+            let from = [("switches", list(from_switches)), ("instances", list(from_instances))];
+            let from =
+                from.iter().filter(|(_, ids)| !ids.is_empty()).map(|(role, ids)| format!("{role} {ids}"));
+            let from = from.collect::<Vec<_>>().join(" and ");
+            self.warning("narrow path", format!("MTU {mtu} to instance {id} from {from}"));
+        }
+    }
+
+    /// Unsolicited and malformed packets are no sign of trouble.
+    fn losses(&mut self, status: &Status) {
+        let mut rates = BTreeMap::<_, u64>::new();
+        for discarded in status.discarded.iter().filter(|it| !it.stray) {
+            let fate = match discarded.fate {
+                Fate::Shed => "shed",
+                Fate::Refused => "refused",
+                Fate::Dropped => "dropped",
+            };
+            *rates.entry(fate).or_default() += discarded.per_s;
+        }
+        let rates: Vec<_> = rates.iter().map(|(fate, per_s)| format!("{per_s} {fate}")).collect();
+        if !rates.is_empty() {
+            self.critical("traffic", format!("losing packets: {} a second", rates.join(", ")));
+        }
+    }
+
+    fn next_hops(&mut self, status: &Status) {
+        let mut unanswered = BTreeMap::<_, Vec<_>>::new();
+        for instance in &status.instances {
+            instance
+                .silent_next_hops
+                .iter()
+                .for_each(|via| unanswered.entry(via).or_default().push(instance.id));
+        }
+        for (via, instances) in unanswered {
+            let message = if instances.len() == status.instances.len() {
+                format!("{via} answers no instance")
+            } else {
+                format!("{via} does not answer {}", named("instance", "instances", &instances))
+            };
+            self.warning("next hop", message);
+        }
+    }
+
+    fn configuration(&mut self, status: &Status) {
+        if !status.down.is_empty() {
+            self.warning(
+                "backends down",
+                format!("these backends fail their health checks: {}", list(&status.down)),
+            );
+        }
+        if !status.unbound_peers.is_empty() {
+            let peers = list(&status.unbound_peers);
+            self.warning("unbound peers", format!("{peers} may use any VNI; give each a side in edge.peers"));
+        }
+    }
+
+    fn size(&mut self, status: &Status) {
+        for [a, b] in &status.failing_pairs {
+            let remedy = "check the round trip between them";
+            self.warning("moves", format!("moves between instances {a} and {b} kept aborting; {remedy}"));
+        }
+    }
+
+    fn failover(&mut self, failover: &Failover, now_unix_us: u64) {
+        let Failover { instance, slots, successors, unix_us } = failover;
+        let age = match now_unix_us.saturating_sub(*unix_us) / 60_000_000 {
+            0 => "less than a minute".into(),
+            minutes => format!("{minutes} min"),
+        };
+        let successors = named("instance", "instances", &Vec::from_iter(successors));
+        let message = format!(
+            "instance {instance} failed {age} ago; its flows ended, and its {slots} slots went to {successors}"
+        );
+        self.warning("failover", message);
+    }
+}
+
+fn list(items: &[impl Display]) -> String {
+    items.iter().map(ToString::to_string).collect::<Vec<_>>().join(" ")
+}
+
+fn named(one: &str, many: &str, ids: &[impl Display]) -> String {
+    format!("{} {}", if ids.len() == 1 { one } else { many }, list(ids))
+}
