@@ -51,6 +51,8 @@ fn the_page_shows_a_rescale_a_late_switch_and_a_lost_coordinator() {
     says("#state", "No answer");
     scene.signal(&format!("coordinator-{follower}"), Signal::SIGCONT);
     browser.open(address);
+    says("#state.bad", "Out of reach: switch 2");
+    scene.signal("switch-2", Signal::SIGCONT);
     says("#state", "3 serving, 2 spare");
     assert_eq!(browser.evaluate("location.hash"), "");
 
@@ -117,5 +119,5 @@ fn the_page_and_the_status_name_dead_nodes_and_say_why_nobody_leads() {
     (0..2).for_each(|id| scene.signal(&format!("log-{id}"), Signal::SIGKILL));
     says("#state.bad", "reaches too few other members");
     says("#leader", "The coordinators are at");
-    scene.shell.fails("status --patience 8s", 1, "Connection refused");
+    scene.shell.fails("status --patience 8s", 3, "Connection refused");
 }
