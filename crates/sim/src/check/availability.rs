@@ -55,8 +55,13 @@ impl Checker {
 
     /// For a worker that still runs as the log fences it.
     pub(super) fn judge_availability(&mut self, now: Time, fenced: Owner) {
-        let reach = self.availability.review(now, fenced, self.setup.config.timing.lease);
-        if reach.is_some_and(|it| !it.was_left_behind) && self.cluster.holdings.contains_key(&fenced) {
+        let lease = self.setup.config.timing.lease;
+        // A deposed leader may have renewed it after it lost everyone else, so it is enough that another is in reach now.
+        let mut others = self.availability.workers.iter().filter(|(other, _)| **other != fenced);
+        let is_another_in_reach = others.any(|(_, other)| other.leased_until - now >= lease / 2);
+        let is_unjustified =
+            self.availability.review(now, fenced, lease).is_some_and(|it| !it.was_left_behind);
+        if is_unjustified && !is_another_in_reach && self.cluster.holdings.contains_key(&fenced) {
             let what = format!(
                 "{} lost its flows, though no other worker was in reach while it was not",
                 Life(fenced)

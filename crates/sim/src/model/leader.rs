@@ -23,7 +23,8 @@ impl Coordinator {
     }
 }
 
-/// Every record that a leader with this view might write next. It may fence anyone, dead or not.
+/// Every record that a leader with this view might write next. It may fence anyone, dead or not, or put that off for
+/// any time, as the real leader does in an outage. Like that one, it never fences the last worker that could inherit.
 pub fn decisions(protocol: &Protocol, view: &Log, network: &Network, mut decide: impl FnMut(Record)) {
     let workers = || NAMES.into_iter().take(protocol.workers);
     // Workers that have played no part are alike, so it is enough to try the first of them.

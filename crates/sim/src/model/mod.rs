@@ -8,7 +8,8 @@
 //! Leases need time, so they have a model of their own in [`lease`]. It shows that a worker has no lease once
 //! the log says `expired`, and [`voters`] shows the same while switches come and go.
 //! [`histories`] shows that no owner outlives a lost log into the next one.
-//! This model assumes just that, and lets a worker serve at any moment until then.
+//! This model assumes just that, and lets a worker serve at any moment until then. So it covers a worker that keeps its
+//! flows through an outage of any length: `lease` shows that the switches alone can revive a lease that was never fenced.
 
 mod flaw;
 mod heal;
