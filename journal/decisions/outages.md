@@ -1,0 +1,60 @@
+# Keeping flows through a network outage
+
+## The problem
+At 8a53ebb8, forty instances whose links were down for 3 s lost all 4,000 open connections, and one instance served afterwards. No process had died.
+The leader judged each silent worker alone, and a fence is final. Every checker passed this, since each excused the fence of any worker that had lost both the leader and the switches.
+
+## The options
+Only the last was built. The others were rejected by reasoning.
+
+| option | for | against |
+| --- | --- | --- |
+| A longer lease | One number. | It delays every real failover, and only moves the cliff. |
+| A fence that can be taken back | A worker would lose its flows only once a successor is in the log. | The rules of a move rest on a fence being final: once the source is fenced, the destination may discard its copy. Switches close the link, and expiry assumes that renewals have stopped for good. It gains nothing by itself either, since the first instance to return would still inherit from all the rest. |
+| The leader counts silent workers | No new message. | A leader that starts as the network heals has seen no outage, and fences the last instance to return. One that was itself cut off sees an outage that never was. |
+| The switches alone count | They watch from start to end. | When only the switches are cut off, a real death waits 10 s, though the leader heard everyone else. |
+| **The switches keep the timers, and the leader can overrule them** | Both of the above. | One more list in a switch's report. |
+
+The fence stays final, and is logged as late as it usefully can be: when the lease is over and a successor is in reach. What is left of the second option's gain is the time from the fence to the successors.
+That is a few commits as a rule, but it is longer if the log fails just then, or for a worker that can send and not receive.
+
+## The numbers
+- **A majority, and more than two.** Kubernetes slows evictions when over 55% of a zone's nodes are unhealthy, which is where the idea comes from. A rack in our scenarios has two instances, and a small tier may have only three, so two never count unless they are the whole tier.
+- **30 s.** It must outlast a 20 s outage that spares one instance. It runs only while some instance is heard. Otherwise a long outage would use it up, and the first link to return would inherit everything.
+- **10 s of grace**, counted afresh at each return. It was first a fixed time. 18 of 7,500 seeds, whose leases are mostly 0.5 to 1.2 s, then failed to settle in their 10 s, so both timers are now counted in leases like all the others.
+
+## What each part gains
+Each has a rule in `tools/mutants/outages.toml`, with the race that fails without it.
+
+| part | without it |
+| --- | --- |
+| No fence without a successor | A tier of one loses its flows after 2 s. |
+| The hold | Three instances of four that are cut off lose theirs. |
+| The grace | So does the last link to return. |
+| A pause of the switch counts as an outage | When a hypervisor pauses every host, the last instance to wake is fenced. |
+| An applicant waives both | Instances that all come back at new addresses could never join, since nobody is left to inherit. |
+| Fence at 2.2 s and not 2.0, ask every switch after a cut, and report a return at once | A cut of 1.5 s ended one of two instances on real processes, before and after the hold was built. Its link was back, but TCP had backed off and the switches' reports were old. |
+
+## On real processes
+Each host had its own network namespace, on four cores in all, with the dev profile. Each ran once.
+
+| scenario | at 8a53ebb8 | now |
+| --- | --- | --- |
+| 40 instances cut off for 3 s | 4,000 reset, 1 serves | none reset, no accepted packet lost, 40 serve |
+| the same for 20 s | not run | the same |
+| the whole network down for 5 s, and the instances 1 s longer | all reset | none reset |
+| one instance of four killed | | successors after 2.2 s |
+| a rack: 2 instances, 2 switches of 7, and the leader | | the scale that it interrupted completed after 2.8 s |
+
+## The budget for availability
+A connection may be reset only if its owner died, or was out of reach while others were not.
+
+- **The simulator** judges by leases. To judge by faults would have proved little, since in most seeds some fault has touched every worker. The planted defect is a switch that reports one silent worker at a time.
+- **The lab and the audit** judge by the faults that they struck, and demand the grace too.
+
+The first version in the simulator failed 19 of 15,000 seeds. It had forgotten that a worker which joins is in reach. The second failed 3 of 21,000, in which the fenced worker still had a fresh lease from a deposed leader, or had only just come back.
+The checker now accepts a fence while another worker is in reach. So it does not catch a fence on reports that are a moment out of date.
+
+## What failed
+- **Asking the switches twice as often while unanswered.** A worker 900 ms away then got scraps of a lease, and was never replaced. It now asks them all once, at the first fresh answer.
+- **A longer time to settle for seeds with the default lease.** An operation that waited for the fence still overran with a lease of 1.2 s. The time now stands still only while the status says that failover is held back, for 5.5 leases at most.
