@@ -52,8 +52,9 @@ A connection may be reset only if its owner died, or was out of reach while othe
 - **The simulator** judges by leases. To judge by faults would have proved little, since in most seeds some fault has touched every worker. The planted defect is a switch that reports one silent worker at a time.
 - **The lab and the audit** judge by the faults that they struck, and demand the grace too.
 
-The first version in the simulator failed 19 of 15,000 seeds. It had forgotten that a worker which joins is in reach. The second failed 3 of 21,000, in which the fenced worker still had a fresh lease from a deposed leader, or had only just come back.
-The checker now accepts a fence while another worker is in reach. So it does not catch a fence on reports that are a moment out of date.
+The first version in the simulator failed 19 of 15,000 seeds. It had forgotten that a worker which joins is in reach. The second failed 3 of 21,000, and in two of those the fenced worker still had a fresh lease from a deposed leader.
+The checker now accepts a fence while another worker is in reach. In the third, seed 500000000227, it was right: a worker that had been back for 0.3 s was fenced on old reports the instant that a spare joined.
+So a successor must now have been in reach for half a lease.
 
 ## What failed
 - **Asking the switches twice as often while unanswered.** A worker 900 ms away then got scraps of a lease, and was never replaced. It now asks them all once, at the first fresh answer.

@@ -141,17 +141,15 @@ impl FailureDetector {
         let timing = cluster.timing();
         let can_inherit = |other: Owner| {
             let Some(contact) = self.heard_from(NodeId::Worker(other.worker), cluster) else { return false };
-            // The workers of one host come back together, but are not heard again in the same instant.
-            let is_settled = other.worker.instance() != of.worker.instance()
-                || contact.suspected_at.is_none_or(|at| now - at >= timing.lease);
-            let serves = cluster.holdings.contains_key(&other);
-            let is_leased = now - contact.leased_at < timing.silence();
-            is_settled
-                && if self.is_lost(other) {
-                    serves && is_leased
-                } else {
-                    serves || !cluster.leaving.contains(&other)
-                }
+            let (serves, is_sibling) =
+                (cluster.holdings.contains_key(&other), other.worker.instance() == of.worker.instance());
+            if self.is_lost(other) {
+                // One switch of two is enough to make suspects of all.
+                return serves && !is_sibling && now - contact.leased_at < timing.silence();
+            }
+            // Whatever brought this one into reach may have brought the other too, above all if they share a host.
+            let settles_in = if is_sibling { timing.lease } else { timing.silence() };
+            now - contact.in_reach_since >= settles_in && (serves || !cluster.leaving.contains(&other))
         };
         self.obstacle(now, cluster).is_none()
             && cluster.table.workers().any(|(other, _)| other != of && can_inherit(other))
