@@ -63,8 +63,7 @@ fn main() {
 }
 
 fn config(flows: u32, slots: u32) -> Config {
-    let backend =
-        |host| Backend { address: SocketAddrV4::new(Ipv4Addr::new(172, 16, 0, host), 80), weight: 1 };
+    let backend = |host| Backend::new(SocketAddrV4::new(Ipv4Addr::new(172, 16, 0, host), 80), 1);
     let public = |n| PublicAddress { address: Ipv4Addr::from_bits(0x6440_0000 + n), retired: false };
     Config {
         slots,

@@ -52,7 +52,7 @@ reasons! {
     NoVip = "no_vip",
     /// The service has no backend that takes new connections.
     NoBackend = "no_backend",
-    /// The client's address and port reach every backend of this service through other VIPs, or lately did in UDP.
+    /// The client's address and port reach every backend of this service through other VIPs, and no other port was found for it.
     BackendClash = "backend_clash",
     TableFull = "table_full",
     /// The slot has no public port that is free towards this remote end.
@@ -65,6 +65,8 @@ reasons! {
     TcpWindow = "tcp_window",
     /// It would begin a connection on the ports of one that it may not replace. Its sender is asked to reset that first.
     OldConnection = "old_connection",
+    /// It is from a tenant whose route has been removed.
+    RouteRemoved = "route_removed",
 }
 
 impl From<packet::Error> for Discard {

@@ -23,7 +23,7 @@ pub struct TokenBucket {
 }
 
 impl TokenBucket {
-    fn take(&mut self, now: Time, tokens_per_s: u32) -> bool {
+    pub fn take(&mut self, now: Time, tokens_per_s: u32) -> bool {
         const DEPTH: Duration = Duration::from_secs(1);
         let Some(refill) = DEPTH.checked_div(tokens_per_s) else { return false };
         let full_at = self.full_at.max(now) + refill;
@@ -47,8 +47,10 @@ impl Context {
         may_be_old: bool,
     ) -> Verdict {
         let key = &lookup.key;
-        // These may be about a live flow, which an answer would end.
-        if lookup.is_error || matches!(reason, Discard::TcpWindow | Discard::WrongSlot) {
+        // These may be about a live flow, which an answer would end, or else have no route for one.
+        if lookup.is_error
+            || matches!(reason, Discard::TcpWindow | Discard::WrongSlot | Discard::RouteRemoved)
+        {
             return Verdict::Discard(reason);
         }
         if key.way.entry() == Side::Outside && !self.policy.has_address(*key.tuple.destination.ip()) {
@@ -87,6 +89,11 @@ fn is_stray(key: &Key, reason: Discard, policy: &Policy) -> bool {
 }
 
 impl Policy {
+    /// The address from which the tier answers such a packet with an ICMP error.
+    pub(crate) fn error_source(&self, way: Way, sent: Tuple) -> Option<Ipv4Addr> {
+        if way.entry() == Side::Outside { Some(*sent.destination.ip()) } else { self.router_address }
+    }
+
     /// Whether the address is in the pool, or is or was a VIP's.
     fn has_address(&self, address: Ipv4Addr) -> bool {
         let ports = SocketAddrV4::new(address, 0)..=SocketAddrV4::new(address, u16::MAX);
@@ -112,7 +119,7 @@ fn answer<'a>(
             payload: &packet[..ip.header_bytes() + payload.len().min(icmp::QUOTED_PAYLOAD_BYTES)],
         })
     };
-    let ours = if key.way.entry() == Side::Outside { Some(*back.source.ip()) } else { policy.router_address };
+    let ours = policy.error_source(key.way, key.tuple);
     Ok(match (reason, key.kind.protocol()) {
         (Discard::TtlExceeded, _) => error(policy.router_address, icmp::TIME_EXCEEDED, 0),
         (_, Protocol::Tcp) => reset(key.way, payload)?.map(|transport| Packet {

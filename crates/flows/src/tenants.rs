@@ -30,6 +30,10 @@ impl Tenants {
         tenants
     }
 
+    pub fn has_route(&self, host: Ipv4Addr) -> bool {
+        self.routes.iter().any(|(mask, networks)| networks.contains_key(&(host & mask)))
+    }
+
     /// A host's longest route, and that one's next hops. The only route, or gateway, is no party: what was kept from it would
     /// be kept for nobody.
     pub fn parties_of(&self, host: Party) -> impl Iterator<Item = Party> {

@@ -26,7 +26,7 @@ pub fn move_backends(config: &mut Config) {
     let prefix = backend_network(routes.len() as u8);
     routes.push(Route { side: Side::Backends, prefix, ..routes[0].clone() });
     let address = SocketAddrV4::new(prefix.hosts().next().expect("it has hosts"), 8080);
-    config.vips[0].backends = vec![Backend { address, weight: 1 }];
+    config.vips[0].backends = vec![Backend::new(address, 1)];
 }
 
 /// Sends all new translated connections to a new address, and the first.

@@ -1,4 +1,4 @@
-//! Looking into live workers, to find a flow or to audit the tier: what they are asked, and what comes of it.
+//! Looking into live workers, to find or kill flows or to audit the tier: what they are asked, and what comes of it.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -10,10 +10,11 @@ use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use crate::api::ForeignNode;
 use crate::packet::Protocol;
+use crate::selector::Selector;
 use crate::table::Version;
 use crate::{Incarnation, Owner, SlotId};
 
-/// From a coordinator to a worker. Each takes microseconds to answer, and changes nothing.
+/// From a coordinator to a worker. Each takes microseconds to answer, and only a kill changes anything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     /// Which slots do you take for your own?
@@ -26,6 +27,32 @@ pub enum Query {
 pub enum Purpose {
     Find(Wanted),
     CheckPorts,
+    /// Count the selected flows, and describe so many of them at most.
+    List(Selector, u32),
+    /// End the selected flows.
+    Kill(Selector),
+}
+
+/// Why the tier ended a flow that had neither closed nor been idle for its timeout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// By `ferry flow kill`, or by the removal of its backend or VIP.
+    Killed,
+    BackendGone,
+    RouteRemoved,
+    /// Its backend was draining, and had stopped answering.
+    Unanswered,
+}
+
+impl Cause {
+    /// Every cause, in order, with the label that it is counted under.
+    pub const ALL: [(Self, &str); 4] = [
+        (Self::Killed, "killed"),
+        (Self::BackendGone, "backend_gone"),
+        (Self::RouteRemoved, "route_removed"),
+        (Self::Unanswered, "unanswered"),
+    ];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -60,6 +87,8 @@ pub struct Step {
     /// Where to go on, unless the slot has no more records.
     pub next: Option<u32>,
     pub records: u32,
+    /// How many flows were selected.
+    pub matched: u32,
     pub flows: Vec<FlowState>,
     pub conflicts: Vec<Conflict>,
 }
@@ -126,6 +155,9 @@ pub enum Phase {
     Closing,
     /// By two acknowledged FINs, or a reset.
     Closed,
+    /// The client has sent a reset after data that the server has yet to acknowledge.
+    ClientReset,
+    ServerReset,
 }
 
 /// A broken promise.
@@ -162,8 +194,11 @@ pub struct FoundFlow {
 /// What a search or an audit came to.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Survey {
-    /// What a search found, up to a thousand.
+    /// What a search found, up to a thousand, or as many as a listing asked for.
     pub flows: Vec<FoundFlow>,
+    /// How many flows a listing selected or a kill ended, whether or not they are in `flows`.
+    #[serde(default)]
+    pub matched: u64,
     /// What an audit found, up to a thousand.
     pub conflicts: BTreeSet<Conflict>,
     pub slots_seen: u32,
@@ -176,15 +211,31 @@ pub struct Survey {
     pub foreign: BTreeSet<ForeignNode>,
 }
 
+impl Purpose {
+    /// How many flows its survey describes at most.
+    pub fn most_flows(self) -> usize {
+        if let Self::List(_, most) = self { most as usize } else { Survey::MAX_FINDINGS }
+    }
+
+    /// Whether its survey goes through every slot, however much it has found.
+    pub fn is_exhaustive(self) -> bool {
+        matches!(self, Self::List(..) | Self::Kill(_))
+    }
+}
+
 impl Survey {
     pub const MAX_FINDINGS: usize = 1000;
 
+    /// The most flows that one listing describes.
+    pub const MAX_LISTED: u32 = 100_000;
+
     pub fn add_findings(
         &mut self,
+        purpose: Purpose,
         flows: impl IntoIterator<Item = FoundFlow>,
         conflicts: impl IntoIterator<Item = Conflict>,
     ) {
-        self.flows.extend(flows.into_iter().take(Self::MAX_FINDINGS.saturating_sub(self.flows.len())));
+        self.flows.extend(flows.into_iter().take(purpose.most_flows().saturating_sub(self.flows.len())));
         self.conflicts
             .extend(conflicts.into_iter().take(Self::MAX_FINDINGS.saturating_sub(self.conflicts.len())));
     }

@@ -10,8 +10,10 @@ use anyhow::{Result, ensure};
 use ferry_node::api::Client;
 use ferry_node::config_file;
 use ferry_wire::config::{Backend, Vip};
+use ferry_wire::selector::Selector;
 use ferry_wire::{Config, ConfigError, ConfigFile};
 
+use super::flow;
 use crate::print::{self, Format};
 use crate::target::Target;
 
@@ -36,7 +38,7 @@ pub struct Args {
     target: Target,
 }
 
-/// None of these harms an open connection.
+/// Only those that remove something end open connections.
 #[derive(clap::Subcommand)]
 enum Edit {
     /// Add public addresses, prefixes or ranges to the pool, or put retired ones back to use.
@@ -74,6 +76,14 @@ enum Edit {
         #[arg(required = true)]
         backends: Vec<SocketAddrV4>,
     },
+    /// Take these backends out, retired or not, and end their open connections.
+    RemoveBackend {
+        vip: SocketAddrV4,
+        #[arg(required = true)]
+        backends: Vec<SocketAddrV4>,
+    },
+    /// Take a VIP out, retired or not, and end its open connections.
+    RemoveVip { vip: SocketAddrV4 },
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -83,12 +93,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(path) => config_file::read(Some(path))?.resolve_change(&old)?,
         None => old.clone(),
     };
+    let removed: Vec<_> = args.edit.iter().flat_map(Edit::removed).collect();
     let edited = args.edit.map(|edit| edit.apply(&mut config)).transpose()?.is_some();
     config.validate_change(&old)?;
     print::warnings([config.warnings(), config.withdrawals(&old)].concat());
     if (edited || args.set.is_some()) && !args.dry_run {
         client.configure(&old, &config)?;
         wait_until_in_force(&client, args.wait)?;
+        if let Some(failure) = flow::end_removed(&client, removed)? {
+            return Ok(failure);
+        }
         if !args.format.json {
             println!("The configuration is in force everywhere.");
             return Ok(ExitCode::SUCCESS);
@@ -117,7 +131,7 @@ fn wait_until_in_force(client: &Client, patience: Duration) -> Result<()> {
 
 impl Edit {
     fn apply(self, config: &mut Config) -> Result<(), ConfigError> {
-        let weighing = |weight| move |address| Backend { address, weight };
+        let weighing = |weight| move |address| Backend::new(address, weight);
         match self {
             Self::AddPublic { addresses } => config.add_public(&addresses)?,
             Self::RetirePublic { addresses } => config.retire_public(&addresses)?,
@@ -149,8 +163,26 @@ impl Edit {
                 }
                 known.retain(|backend| !backends.contains(&backend.address));
             }
+            Self::RemoveBackend { vip, backends } => {
+                let vips = config.vips.iter_mut().filter(|known| known.address == vip);
+                vips.for_each(|vip| vip.backends.retain(|backend| !backends.contains(&backend.address)));
+            }
+            Self::RemoveVip { vip } => config.vips.retain(|known| known.address != vip),
         }
         Ok(())
+    }
+
+    /// The flows that are to end once the change is in force.
+    fn removed(&self) -> Vec<Selector> {
+        let of =
+            |vip: SocketAddrV4, backend| Selector { vip: Some(vip.into()), backend, ..Selector::default() };
+        match self {
+            Self::RemoveBackend { vip, backends } => {
+                backends.iter().map(|&it| of(*vip, Some(it.into()))).collect()
+            }
+            Self::RemoveVip { vip } => vec![of(*vip, None)],
+            _ => Vec::new(),
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! `ferry flow` finds a connection in the live slots, by one of its addresses.
+//! `ferry flow` finds a connection in the live slots by one of its addresses, lists flows, or kills them.
 
 use std::io::{self, Write};
 use std::net::SocketAddrV4;
@@ -6,20 +6,30 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use ferry_node::BadInput;
+use ferry_node::api::Client;
+use ferry_wire::packet::Protocol;
+use ferry_wire::selector::{Endpoint, Selector};
 use ferry_wire::survey::{FoundFlow, Phase, Survey, Wanted};
 
 use crate::print::{self, Format};
 use crate::target::Target;
 
+/// The exit code if some slots were not reached.
+const INCOMPLETE: u8 = 3;
+
 #[derive(clap::Args)]
 #[command(
+    subcommand_negates_reqs = true,
     after_help = "Exit codes:\n  0  found\n  1  no such flow\n  2  bad input\n  3  not found, but some slots could not be searched"
 )]
 pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
     /// The flow's private or public address, or that of a VIP's client or backend.
-    #[arg(value_name = "ADDRESS:PORT")]
-    address: SocketAddrV4,
+    #[arg(value_name = "ADDRESS:PORT", required = true)]
+    address: Option<SocketAddrV4>,
     /// The other end's, to leave out other flows.
     remote: Option<SocketAddrV4>,
     #[command(flatten)]
@@ -28,34 +38,148 @@ pub struct Args {
     target: Target,
 }
 
-pub fn run(Args { address, remote, format, target }: Args) -> Result<ExitCode> {
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Count and list the open flows that meet every condition given.
+    #[command(
+        after_help = "Exit codes:\n  0  every slot was searched\n  2  bad input\n  3  some slots could not be searched"
+    )]
+    List {
+        #[command(flatten)]
+        select: Select,
+        /// How many flows to show. All are counted.
+        #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(..=i64::from(Survey::MAX_LISTED)))]
+        limit: u32,
+    },
+    /// End the open flows that meet every condition given, with a reset or an ICMP error to both ends.
+    #[command(
+        group = clap::ArgGroup::new("which").args(["host", "port", "vip", "backend"]).required(true).multiple(true),
+        after_help = "Exit codes:\n  0  no such flow is left\n  2  bad input\n  3  some slots were not reached, so run it again"
+    )]
+    Kill {
+        #[command(flatten)]
+        select: Select,
+    },
+}
+
+#[derive(clap::Args)]
+struct Select {
+    /// An address, ADDRESS:PORT or a prefix that is any end of the flow: client, server, VIP, public address or backend.
+    #[arg(long)]
+    host: Option<Endpoint>,
+    /// A port of any of those ends.
+    #[arg(long)]
+    port: Option<u16>,
+    /// A VIP, with or without its port.
+    #[arg(long)]
+    vip: Option<Endpoint>,
+    /// A backend, with or without its port.
+    #[arg(long)]
+    backend: Option<Endpoint>,
+    /// Only flows of this protocol.
+    #[arg(long, value_parser = PossibleValuesParser::new(["tcp", "udp", "icmp"]).try_map(|name| serde_json::from_value::<Protocol>(name.into())))]
+    protocol: Option<Protocol>,
+}
+
+impl From<Select> for Selector {
+    fn from(Select { host, port, vip, backend, protocol }: Select) -> Self {
+        Self { host, port, vip, backend, protocol }
+    }
+}
+
+pub fn run(Args { action, address, remote, format, target }: Args) -> Result<ExitCode> {
     // Any other error would exit with 1, which is an answer here.
-    let survey = target.client().map_err(BadInput)?.find(Wanted { address, remote })?;
-    format.print(&survey, print_flows)?;
+    let client = target.client().map_err(BadInput)?;
+    match (action, address) {
+        (None, Some(address)) => find(&client, Wanted { address, remote }, &format),
+        (Some(Action::List { select, limit }), None) => list(&client, select.into(), limit, &format),
+        (Some(Action::Kill { select }), None) => {
+            let survey = client.kill_flows(select.into())?;
+            format.print(&survey, print_killed)?;
+            Ok(exit_code(&survey))
+        }
+        _ => Err(BadInput(anyhow::anyhow!("give either an address, or `list` or `kill` with --host")).into()),
+    }
+}
+
+fn find(client: &Client, wanted: Wanted, format: &Format) -> Result<ExitCode> {
+    let survey = client.find(wanted)?;
+    format.print(&survey, |out, survey| {
+        if survey.flows.is_empty() {
+            writeln!(out, "No such flow in the {} slots that were searched.", survey.slots_seen)?;
+        }
+        print_flows(out, &survey.flows)?;
+        if survey.flows.len() == Survey::MAX_FINDINGS {
+            return writeln!(out, "There may be more. Give the other end's address too.");
+        }
+        print::unseen(out, survey)
+    })?;
     Ok(ExitCode::from(match (survey.flows.is_empty(), survey.unseen.is_empty()) {
         (false, _) => 0,
         (true, true) => 1,
-        (true, false) => 3,
+        (true, false) => INCOMPLETE,
     }))
 }
 
-fn print_flows(out: &mut dyn Write, survey: &Survey) -> io::Result<()> {
-    if survey.flows.is_empty() {
-        writeln!(out, "No such flow in the {} slots that were searched.", survey.slots_seen)?;
+fn list(client: &Client, select: Selector, limit: u32, format: &Format) -> Result<ExitCode> {
+    let mut survey = client.list_flows(select, limit)?;
+    survey.flows.sort_by_key(|found| found.flow.ends);
+    format.print(&survey, |out, survey| {
+        print_flows(out, &survey.flows)?;
+        match survey.flows.len() as u64 {
+            shown if shown == survey.matched => writeln!(out, "{}.", flows(shown))?,
+            shown => {
+                writeln!(out, "{shown} of {} are shown. Raise --limit for more.", flows(survey.matched))?
+            }
+        }
+        print::unseen(out, survey)
+    })?;
+    Ok(exit_code(&survey))
+}
+
+/// Ends the flows of backends or a VIP that have just left the configuration. Gives an exit code if some may be left.
+pub fn end_removed(client: &Client, removed: impl IntoIterator<Item = Selector>) -> Result<Option<ExitCode>> {
+    let mut code = None;
+    for select in removed {
+        let survey = client.kill_flows(select)?;
+        print_killed(&mut io::stderr(), &survey)?;
+        if !survey.unseen.is_empty() {
+            code = Some(INCOMPLETE.into());
+        }
+    }
+    Ok(code)
+}
+
+fn exit_code(survey: &Survey) -> ExitCode {
+    if survey.unseen.is_empty() { ExitCode::SUCCESS } else { INCOMPLETE.into() }
+}
+
+fn print_killed(out: &mut dyn Write, survey: &Survey) -> io::Result<()> {
+    writeln!(out, "Ended {}.", flows(survey.matched))?;
+    print::unseen(out, survey)?;
+    if survey.unseen.is_empty() {
+        Ok(())
     } else {
+        writeln!(out, "Some flows may be left there. Run the command again.")
+    }
+}
+
+fn flows(count: u64) -> String {
+    format!("{count} {}", if count == 1 { "flow" } else { "flows" })
+}
+
+fn print_flows(out: &mut dyn Write, flows: &[FoundFlow]) -> io::Result<()> {
+    if !flows.is_empty() {
         writeln!(out, "PROTOCOL\tCLIENT\tSERVER\tMAPPING\tSTATE\tEXPIRES IN\tSLOT\tWORKER")?;
     }
-    for FoundFlow { owner, slot, flow } in &survey.flows {
+    for FoundFlow { owner, slot, flow } in flows {
         let (ends, state) = (flow.ends, state(flow.phase));
         let kind = if flow.balanced { "backend" } else { "public" };
         let left = humantime::format_duration(Duration::from_secs(flow.expires_in_ms.div_ceil(1000)));
         write!(out, "{}\t{}\t{}\t", ends.protocol, ends.client, ends.server)?;
         writeln!(out, "{kind} {}\t{state}\t{left}\t{slot}\t{}", ends.mapping, owner.worker)?;
     }
-    if survey.flows.len() == Survey::MAX_FINDINGS {
-        return writeln!(out, "There may be more. Give the other end's address too.");
-    }
-    print::unseen(out, survey)
+    Ok(())
 }
 
 fn state(phase: Option<Phase>) -> &'static str {
@@ -68,5 +192,7 @@ fn state(phase: Option<Phase>) -> &'static str {
         Some(Phase::ServerFinished) => "server finished",
         Some(Phase::Closing) => "both finished",
         Some(Phase::Closed) => "closed",
+        Some(Phase::ClientReset) => "client reset",
+        Some(Phase::ServerReset) => "server reset",
     }
 }

@@ -33,26 +33,28 @@ impl Slot {
 
     /// Whether a new flow's backend may still send to its client for another VIP.
     pub(super) fn meets_other_vips_stream(&self, flow: &Flow, now_ns: u64, cx: &Context) -> bool {
-        let (Tuple { source: client, destination: vip }, backend) = (flow.client_key().tuple, flow.mapping());
+        let (client, vip, backend) = (flow.client_at_backend(), flow.server(), flow.mapping());
         let (policy, watermark_ns) = (&cx.policy, cx.watermark_ns(now_ns));
         let is_noted = |digest| self.ports.streams.contains(digest, watermark_ns);
         // A flow that is due may not have been removed yet.
         let is_unnoted = |old: &Record| {
-            old.flow.server() != vip && old.may_stream_until().is_some_and(|it| !it.has_passed(watermark_ns))
+            old.flow != *flow && old.may_stream_until().is_some_and(|it| !it.has_passed(watermark_ns))
         };
         flow.client_key().class() != Class::Tcp
             && (self.table.find(&flow.server_key()).is_some_and(|old| is_unnoted(self.table.get(old)))
                 || of_pair(client, backend, policy).into_iter().all(is_noted)
-                    && !is_noted(of_vip(client, vip, backend, policy)))
+                    && (flow.is_renumbered() || !is_noted(of_vip(client, vip, backend, policy))))
     }
 }
 
 /// For a balanced flow that has ended.
 pub(super) fn note(ports: &mut Ports, record: &Record, policy: &Policy) {
     let Some(until) = record.may_stream_until() else { return };
-    let Tuple { source: client, destination: vip } = record.flow.client_key().tuple;
-    let backend = record.flow.mapping();
-    for digest in of_pair(client, backend, policy).into_iter().chain([of_vip(client, vip, backend, policy)]) {
+    let flow = &record.flow;
+    let (client, backend) = (flow.client_at_backend(), flow.mapping());
+    // The stream to a renumbered port is not for whoever has that port at the client.
+    let owner = (!flow.is_renumbered()).then(|| of_vip(client, flow.server(), backend, policy));
+    for digest in of_pair(client, backend, policy).into_iter().chain(owner) {
         ports.streams.insert(digest, until);
     }
 }

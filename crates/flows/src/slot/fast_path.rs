@@ -68,7 +68,10 @@ impl Slot {
     #[inline(always)]
     pub fn take_fast_path(&mut self, guess: Guess, packet: &mut [u8], cx: &Context) -> Option<Side> {
         let (ip, rest) = ipv4::Header::mut_from_prefix(packet).ok()?;
-        if ip.header_bytes() != size_of::<ipv4::Header>() || ip.ttl <= 1 {
+        if ip.header_bytes() != size_of::<ipv4::Header>()
+            || ip.ttl <= 1
+            || self.has_removals_to_apply(&cx.policy)
+        {
             return None;
         }
         let payload =
@@ -108,6 +111,10 @@ impl Slot {
                 if protocol == Protocol::Udp && record.is_listener_after(way, now_ns) != record.is_listener()
                 {
                     return None;
+                }
+                if protocol == Protocol::Udp && record.counts_queries() {
+                    // Another query may be for another backend.
+                    (way == Way::FromBackend).then(|| record.tcp.note_query(false, now_ns))?;
                 }
                 record.renew(protocol, way, now_ns, &cx.policy.waits);
                 Some(record.flow.leaving(way))

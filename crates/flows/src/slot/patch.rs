@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 
 use ferry_wire::config::FIRST_PORT;
 use ferry_wire::packet::Protocol;
-use ferry_wire::table::Formats;
+use ferry_wire::table::{Formats, Version};
 use ferry_wire::{SlotId, Time};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
@@ -37,6 +37,7 @@ struct Header {
     whole_ports: u32,
     /// Of each of the four lists.
     lengths: [u32; 4],
+    removals_applied: Version,
 }
 
 /// Why a patch was refused.
@@ -89,6 +90,7 @@ impl Slot {
             quarantine: self.quarantine,
             answered_ns: self.answered_ns,
             deaths: self.deaths,
+            removals_applied: self.removals_applied,
             whole_records: self.table.counts().records,
             whole_ports: self.table.counts().ports,
             lengths: [removed.len(), places.len(), hold_downs.len(), streams.len()]
@@ -115,6 +117,7 @@ impl Slot {
         self.clock = Clock::set(header.clock_ns, now);
         (self.quarantine, self.answered_ns, self.deaths) =
             (header.quarantine, header.answered_ns, header.deaths);
+        self.removals_applied = header.removals_applied;
         self.table.reserve(header.whole_records, header.whole_ports);
         // While the table is empty one step is the whole count, and records are then counted as they come.
         if is_short_of_ports(header.whole_ports.into(), &policy.pool) {

@@ -46,10 +46,16 @@ impl Slot {
                 Ok(())
             }
             _ if may_share => Ok(()),
-            Restart::Accepted | Restart::Resent if tcp.seems_live() => Err(self.challenge(place, lookup, cx)),
+            // Both ends are asked at once, since the client would otherwise wait a second before it tries again.
+            Restart::Accepted if tcp.seems_live() => {
+                cx.prompt_client(self.id, self.table.get(place));
+                Err(self.challenge(place, lookup, cx))
+            }
+            Restart::Resent if tcp.seems_live() => Err(self.challenge(place, lookup, cx)),
             _ if cx.policy.would_choose(flow) => Ok(()),
             // The server is reset, like any that has no flow.
             Restart::Accepted => {
+                cx.prompt_client(self.id, self.table.get(place));
                 self.remove(place, now_ns, cx);
                 Err(Discard::NoFlow)
             }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use ferry_wire::packet::Protocol;
-use ferry_wire::survey::{Conflict, FlowState, Purpose, Step, Wanted};
+use ferry_wire::selector::Selector;
+use ferry_wire::survey::{Cause, Conflict, FlowState, Purpose, Step, Wanted};
 
 use super::{Slot, has_successors_port};
 use crate::Context;
@@ -16,21 +17,46 @@ use crate::timeouts::Class;
 /// each port up, which misses the cache.
 const SEARCH_CHUNKS: u32 = 64;
 const CHECK_CHUNKS: u32 = 16;
+/// About how many flows one step describes or kills.
+const MOST_PER_STEP: u32 = 256;
 
 impl Slot {
     /// Takes one step of a walk that began `from` 0. A record never changes its place, so a walk sees
     /// every flow that lasts as long as it does.
-    pub fn walk(&self, from: u32, purpose: Purpose, cx: &Context) -> Step {
+    pub fn walk(&mut self, from: u32, purpose: Purpose, cx: &mut Context) -> Step {
         let chunks = if purpose == Purpose::CheckPorts { CHECK_CHUNKS } else { SEARCH_CHUNKS };
         let (places, next) = self.table.places(from, chunks);
         let (mut step, now_ns) = (Step { next, ..Step::default() }, self.clock.read_ns(cx.now));
+        let (mut killed, mut last_chunk) = (Vec::new(), 0);
         for place in places {
-            step.records += 1;
+            // A step ends early once it has a lot to do or to say.
+            if step.matched.min(purpose.most_flows() as u32) >= MOST_PER_STEP && last_chunk != place.chunk() {
+                step.next = Some(place.chunk() as u32);
+                break;
+            }
+            (step.records, last_chunk) = (step.records + 1, place.chunk());
+            let record = self.table.get(place);
+            // A flow that is past its timeout still passes the packets that were waiting for it.
+            let is_selected = |selector: Selector| {
+                selector.selects(&record.flow.ends(), !record.flow.kind.is_nat())
+                    && self.is_open(place, cx.due(now_ns))
+            };
             match purpose {
-                Purpose::Find(wanted) => step.flows.extend(describe(self.table.get(place), wanted, now_ns)),
-                Purpose::CheckPorts => step.conflicts.extend(self.check_port(place, &cx.policy.pool)),
+                Purpose::Find(wanted) if is_wanted(record, wanted, now_ns) => {}
+                Purpose::List(selector, _) if is_selected(selector) => {}
+                Purpose::Kill(selector) if is_selected(selector) => killed.push(place),
+                Purpose::CheckPorts => {
+                    step.conflicts.extend(self.check_port(place, &cx.policy.pool));
+                    continue;
+                }
+                _ => continue,
+            }
+            step.matched += 1;
+            if step.flows.len() < purpose.most_flows() {
+                step.flows.push(describe(record, now_ns));
             }
         }
+        killed.into_iter().for_each(|place| self.end(place, Cause::Killed, now_ns, cx));
         step
     }
 
@@ -70,16 +96,22 @@ impl Slot {
     }
 }
 
-fn describe(record: &Record, Wanted { address, remote }: Wanted, now_ns: u64) -> Option<FlowState> {
-    let (ends, kind) = (record.flow.ends(), record.flow.kind);
-    let is_wanted = (address == ends.client || address == ends.mapping)
-        && remote.is_none_or(|remote| [ends.server, ends.client, ends.mapping].contains(&remote));
-    (is_wanted && !record.deadline.has_passed(now_ns)).then(|| FlowState {
-        ends,
+fn is_wanted(record: &Record, Wanted { address, remote }: Wanted, now_ns: u64) -> bool {
+    let ends = record.flow.ends();
+    (address == ends.client || address == ends.mapping || address == record.flow.client_at_backend())
+        && remote.is_none_or(|remote| [ends.server, ends.client, ends.mapping].contains(&remote))
+        && !record.deadline.has_passed(now_ns)
+}
+
+fn describe(record: &Record, now_ns: u64) -> FlowState {
+    let kind = record.flow.kind;
+    FlowState {
+        ends: record.flow.ends(),
         balanced: !kind.is_nat(),
         phase: (kind.protocol() == Protocol::Tcp).then(|| record.tcp.phase()),
-        expires_in_ms: Duration::from_nanos(record.deadline.as_ns() - now_ns).as_millis() as u64,
-    })
+        expires_in_ms: Duration::from_nanos(record.deadline.as_ns().saturating_sub(now_ns)).as_millis()
+            as u64,
+    }
 }
 
 #[cfg(test)]
@@ -95,27 +127,28 @@ mod tests {
     /// No packet and no patch can bring this about, so the records are put in by hand.
     #[test]
     fn a_check_finds_two_flows_on_one_port_however_far_apart_they_are() {
-        let cx = Context::new(Policy::new(&ConfigFile::default().resolve([1, 2]).unwrap()), [0; 32]);
-        let (id, pool) = (SlotId(0), &cx.policy.pool);
+        let mut cx = Context::new(Policy::new(&ConfigFile::default().resolve([1, 2]).unwrap()), [0; 32]);
+        let (id, pool) = (SlotId(0), cx.policy.pool.clone());
         let mut slot = Slot::new(id, Start::Fresh, &cx.policy, Time::ZERO);
         let flow = |client, port| {
             let source = SocketAddrV4::new([10, 0, 0, 1].into(), client);
             let opening = Tuple { source, destination: "192.0.2.1:53".parse().unwrap() };
             Flow::new(Kind::NatUdp, opening, pool.offer(id, port).unwrap())
         };
-        let check = |slot: &Slot| {
-            let walk = |from| slot.walk(from, Purpose::CheckPorts, &cx);
-            let steps: Vec<_> = std::iter::successors(Some(walk(0)), |last| last.next.map(walk)).collect();
+        let mut check = |slot: &mut Slot| {
+            let mut walk = |from| slot.walk(from, Purpose::CheckPorts, &mut cx);
+            let steps: Vec<_> =
+                std::iter::successors(Some(walk(0)), |last| last.next.map(&mut walk)).collect();
             assert!(steps.len() > 1);
             steps.into_iter().flat_map(|step| step.conflicts).collect::<Vec<_>>()
         };
         for number in 0..900 {
             slot.table.insert(&Record::new(flow(number, number.into()), Default::default()));
         }
-        assert_eq!(check(&slot), []);
+        assert_eq!(check(&mut slot), []);
 
         slot.table.insert(&Record::new(flow(5000, 7), Default::default()));
-        let [Conflict::SharedPort { flow, other: Some(other), .. }] = check(&slot)[..] else { panic!() };
+        let [Conflict::SharedPort { flow, other: Some(other), .. }] = check(&mut slot)[..] else { panic!() };
         assert!(flow.mapping == other.mapping && flow.client.port() + other.client.port() == 5007);
     }
 }

@@ -4,6 +4,8 @@ use ferry_flows::{Discard, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::{Backend, PublicAddress, Timeouts};
+use ferry_wire::packet::build::Transport;
+use ferry_wire::packet::icmp;
 
 use crate::tier::*;
 
@@ -45,7 +47,7 @@ fn shares_follow_weights_and_a_removal_moves_only_its_own_share() {
     };
     let backends = [backend(1, 1), backend(2, 3), backend(3, 6), backend(4, 0)];
     let before = choices(&backends);
-    for Backend { address, weight } in backends {
+    for Backend { address, weight, .. } in backends {
         let share = before.iter().filter(|&&chosen| chosen == address).count();
         assert!(
             share.abs_diff(2000 * usize::from(weight)) <= 100 * usize::from(weight),
@@ -81,13 +83,36 @@ fn one_client_port_on_two_vips_gets_two_backends() {
 }
 
 #[test]
-fn a_shared_last_backend_is_refused_until_the_first_flow_closes() {
+fn a_shared_last_backend_sees_the_clients_own_port_once_the_first_flow_has_closed() {
     let mut tier = Tier::new(&config(64));
     tier.balances(&tcp(CLIENT, VIP, SYN, 0, 0));
-    tier.answers(Outside, &tcp(CLIENT, OTHER_VIP, SYN, 9, 0), Discard::BackendClash).reset();
     tier.balances(&tcp(CLIENT, VIP, RST, 1, 0));
     tier.balances(&tcp(CLIENT, OTHER_VIP, SYN, 9, 0));
     assert_eq!(tier.forwards(Backends, &tcp(BACKEND, CLIENT, SYN_ACK, 0, 10), Outside).source, OTHER_VIP);
+}
+
+/// The client's kernel uses each port towards both VIPs, and so also takes ports that the tier has given to other flows.
+#[test]
+fn two_vips_with_one_backend_refuse_no_connection_and_mix_none_up() {
+    for (slots, is_tcp) in [(1, true), (64, true), (64, false), (1024, true)] {
+        let (config, mut seen) = (config(slots), std::collections::BTreeMap::new());
+        let mut tier = Tier::new(&config);
+        let send = |from, to, flags, ack| if is_tcp { tcp(from, to, flags, 0, ack) } else { udp(from, to) };
+        for (client, vip) in (0..4000).map(|n| (nth(CLIENT, n / 2), [VIP, OTHER_VIP][n as usize % 2])) {
+            tier.wait(MILLISECOND);
+            let at_backend = tier.forwards(Outside, &send(client, vip, SYN, 0), Backends).source;
+            assert_eq!((at_backend.ip(), seen.insert(at_backend, (vip, client))), (client.ip(), None));
+        }
+        let mut tier = crate::moving::moved(tier, &config, Default::default());
+        for (at_backend, (vip, client)) in seen {
+            let answer = tier.forwards(Backends, &send(BACKEND, at_backend, SYN_ACK, 1), Outside);
+            assert_eq!((answer.source, answer.destination), (vip, client));
+            let too_big = Transport::IcmpError { kind: icmp::UNREACHABLE, code: icmp::FRAGMENTATION_NEEDED };
+            let error = tier.forwards(Outside, &packet(SERVER, vip, too_big, &answer.bytes), Backends);
+            assert_eq!(Seen::read(&error.payload).destination, at_backend);
+            assert_eq!(tier.forwards(Outside, &send(client, vip, ACK, 1), Backends).source, at_backend);
+        }
+    }
 }
 
 #[test]

@@ -140,7 +140,7 @@ fn one_at_a_vip_keeps_its_backend_too() {
     (tier.cx.wants_room, tier.cx.is_crowded) = (true, true);
     tier.balances(&tcp(SERVER, VIP, SYN, 0, 0));
     tier.expire();
-    tier.answers(Outside, &tcp(CLIENT, OTHER_VIP, SYN, 0, 0), Discard::BackendClash);
+    assert_ne!(tier.forwards(Outside, &tcp(CLIENT, OTHER_VIP, SYN, 0, 0), Backends).source, CLIENT);
     tier.cx.age = tier.cx.lag;
     assert_eq!(tier.balances(&tcp(CLIENT, VIP, ACK, 1, 1)), BACKEND);
 }
@@ -166,7 +166,7 @@ fn a_flooded_vip_refuses_new_handshakes_and_forgets_none_until_the_switch_has_sp
     let forged = |n| tcp(nth(SERVER, n), VIP, SYN, 0, 0);
     (0..100).for_each(|n| _ = tier.balances(&forged(n)));
     tier.answers(Outside, &forged(100), Discard::TableFull).reset();
-    tier.answers(Outside, &tcp(CLIENT, OTHER_VIP, SYN, 0, 0), Discard::BackendClash);
+    assert_ne!(tier.forwards(Outside, &tcp(CLIENT, OTHER_VIP, SYN, 0, 0), Backends).source, CLIENT);
     tier.balances(&tcp(nth(CLIENT, 1), OTHER_VIP, SYN, 0, 0));
 
     tier.wait(HOUR);

@@ -168,6 +168,49 @@ fn either_end_that_has_forgotten_a_connection_frees_its_port_for_the_next() {
     }
 }
 
+/// The number that the tier has just given a client to reset. Linux does so, and sends its SYN again within milliseconds.
+#[track_caller]
+fn prompted(tier: &mut Tier, side: Side, client: SocketAddrV4) -> u32 {
+    let [(to, prompt)] = &tier.notices()[..] else { panic!("the client must wait for its timer") };
+    let segment = prompt.transport.clone().tcp().unwrap();
+    assert!((*to, prompt.destination) == (side, client) && segment.ack && !segment.rst && !segment.syn);
+    segment.acknowledgment_number
+}
+
+#[test]
+fn a_client_that_comes_back_from_the_port_of_a_lost_connection_does_not_wait_for_its_timer() {
+    let (mut tier, syn) = (Tier::new(&config(1)), tcp(TENANT, SERVER, SYN, NEW, 0));
+    let port = connect(&mut tier, 1000, 5000);
+    tier.maps(&syn);
+    challenged(&mut tier, Outside, &tcp(SERVER, port, SYN_ACK, 1 << 29, NEW + 1));
+    let number = prompted(&mut tier, Tenants, TENANT);
+    tier.maps(&tcp(TENANT, SERVER, RST, number, 0));
+    assert_eq!(connect(&mut tier, NEW, 1 << 29), port);
+
+    let ((mut tier, down), syn) = (established_and_down(), tcp(CLIENT, VIP, SYN, NEW, 0));
+    tier.balances(&syn);
+    challenged(&mut tier, Backends, &tcp(down, CLIENT, SYN_ACK, 0, NEW + 1));
+    let number = prompted(&mut tier, Outside, CLIENT);
+    tier.balances(&tcp(CLIENT, VIP, RST, number, 0));
+    assert_ne!(tier.balances(&syn), down);
+}
+
+/// The client is told none of the old connection's numbers, since that may have been another's.
+#[test]
+fn nor_does_one_whose_server_has_the_port_in_time_wait() {
+    for (inside, client, target, other) in
+        [(Tenants, TENANT, SERVER, Outside), (Outside, CLIENT, VIP, Backends)]
+    {
+        let (mut tier, syn) = (Tier::new(&config(1)), tcp(client, target, SYN, NEW, 0));
+        let Seen { source, destination, .. } = tier.forwards(inside, &syn, other);
+        tier.answers(other, &tcp(destination, source, ACK, 5002, 1002), Discard::NoFlow).reset();
+        assert_eq!(prompted(&mut tier, inside, client), NEW);
+        tier.forwards(inside, &tcp(client, target, RST, NEW, 0), other);
+        assert_eq!(tier.forwards(inside, &syn, other).source, source);
+        tier.forwards(other, &tcp(destination, source, SYN_ACK, 9000, NEW + 1), inside);
+    }
+}
+
 /// Both ends have lost the old connection without a word, and the firewalls of both drop the challenges.
 #[test]
 fn a_port_is_freed_though_neither_end_hears_its_challenge() {

@@ -30,7 +30,7 @@ pub fn vip(number: u32, backends: u32) -> Vip {
 
 pub fn backend(vip: u32, number: u32) -> Backend {
     let address = nth(BACKENDS, vip.wrapping_mul(MAX_BACKENDS).wrapping_add(number));
-    Backend { address: SocketAddrV4::new(address, 8443), weight: 1 }
+    Backend::new(SocketAddrV4::new(address, 8443), 1)
 }
 
 /// A client of the NAT.

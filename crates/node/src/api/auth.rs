@@ -48,7 +48,7 @@ impl Tokens {
 fn open_to_viewers(request: &Request) -> bool {
     match request.uri().path() {
         "/v1/config" => false,
-        "/v1/plans" | "/v1/flows" | "/v1/audit" => true,
+        "/v1/plans" | "/v1/flows" | "/v1/flows/list" | "/v1/audit" => true,
         _ => request.method() == Method::GET,
     }
 }

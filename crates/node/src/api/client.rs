@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, ensure};
 use ferry_wire::api::{Goal, History, OldTier, Operation, OperationId, Plan, Status};
 use ferry_wire::config::Connectionless;
-use ferry_wire::survey::{Survey, Wanted};
+use ferry_wire::selector::Selector;
+use ferry_wire::survey::{Purpose, Survey, Wanted};
 use ferry_wire::view::SlotMap;
 use ferry_wire::{Config, ConfigFile, SlotId, SwitchId, VERSION};
 use reqwest::{Method, RequestBuilder, StatusCode};
@@ -19,7 +20,7 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 
 use super::failure::Problem;
-use super::looking::{Audit, Search};
+use super::looking::{Audit, Kill, Listing, Search};
 use super::{Endpoint, Founding, IDEMPOTENCY_KEY, Reconfiguration, fresh_key};
 
 /// How long one coordinator has to answer. One that is frozen still accepts connections.
@@ -151,22 +152,40 @@ impl Client {
     }
 
     pub fn find(&self, wanted: Wanted) -> Result<Survey, Error> {
-        self.survey(|slots| self.call(Method::POST, "/v1/flows", Some(&Search { wanted, slots })))
+        self.survey(Purpose::Find(wanted), |slots| {
+            self.call(Method::POST, "/v1/flows", Some(&Search { wanted, slots }))
+        })
+    }
+
+    /// Counts the selected flows, and describes up to `limit` of them.
+    pub fn list_flows(&self, select: Selector, limit: u32) -> Result<Survey, Error> {
+        let listing = |slots| Listing { select, limit: Some(limit), slots };
+        self.survey(Purpose::List(select, limit), |slots| {
+            self.call(Method::POST, "/v1/flows/list", Some(&listing(slots)))
+        })
+    }
+
+    /// Ends the selected flows. Some may be left in the slots that are `unseen`.
+    pub fn kill_flows(&self, select: Selector) -> Result<Survey, Error> {
+        self.survey(Purpose::Kill(select), |slots| {
+            self.call(Method::POST, "/v1/flows/kill", Some(&Kill { select, slots }))
+        })
     }
 
     pub fn audit(&self) -> Result<Survey, Error> {
-        self.survey(|slots| self.call(Method::POST, "/v1/audit", Some(&Audit { slots })))
+        self.survey(Purpose::CheckPorts, |slots| self.call(Method::POST, "/v1/audit", Some(&Audit { slots })))
     }
 
     /// Asks again for the slots that were not seen. It gives up once it has seen no more of them for `timeout`.
     fn survey(
         &self,
+        purpose: Purpose,
         ask: impl Fn(Option<BTreeSet<SlotId>>) -> Result<Survey, Error>,
     ) -> Result<Survey, Error> {
         let (mut whole, mut progress_at) = (ask(None)?, Instant::now());
         while !whole.unseen.is_empty()
             && whole.foreign.is_empty()
-            && whole.flows.len() < Survey::MAX_FINDINGS
+            && (whole.flows.len() < Survey::MAX_FINDINGS || purpose.is_exhaustive())
             && progress_at.elapsed() < self.timeout
         {
             std::thread::sleep(POLL_EVERY);
@@ -178,7 +197,8 @@ impl Client {
             if more.slots_seen > 0 {
                 progress_at = Instant::now();
             }
-            whole.add_findings(more.flows, more.conflicts);
+            whole.add_findings(purpose, more.flows, more.conflicts);
+            whole.matched += more.matched;
             whole.foreign.extend(more.foreign);
             whole.slots_seen += more.slots_seen;
             whole.records_seen += more.records_seen;

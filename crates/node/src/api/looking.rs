@@ -1,4 +1,4 @@
-//! The endpoints that look at slots and flows. None changes anything, so a viewer may use them all.
+//! The endpoints that look at slots and flows. A viewer may use all but the one that kills.
 
 use std::collections::BTreeSet;
 
@@ -7,6 +7,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use ferry_wire::SlotId;
 use ferry_wire::api::{Request, Response};
+use ferry_wire::selector::Selector;
 use ferry_wire::survey::{Purpose, Survey, Wanted};
 use ferry_wire::view::{Overview, SlotMap};
 use serde::{Deserialize, Serialize};
@@ -34,8 +35,29 @@ pub struct Audit {
     pub slots: Option<BTreeSet<SlotId>>,
 }
 
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Listing {
+    #[serde(default)]
+    pub select: Selector,
+    /// How many flows to describe, up to 100,000. By default, 1,000. All are counted.
+    pub limit: Option<u32>,
+    /// Only in these. By default, in all.
+    #[schema(value_type = Option<Vec<SlotId>>)]
+    pub slots: Option<BTreeSet<SlotId>>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Kill {
+    pub select: Selector,
+    /// Only in these. By default, in all.
+    #[schema(value_type = Option<Vec<SlotId>>)]
+    pub slots: Option<BTreeSet<SlotId>>,
+}
+
 #[derive(OpenApi)]
-#[openapi(paths(slots, overview, flows, audit))]
+#[openapi(paths(slots, overview, flows, list_flows, kill_flows, audit))]
 pub struct Document;
 
 pub fn router() -> Router<Asker> {
@@ -43,6 +65,8 @@ pub fn router() -> Router<Asker> {
         .route("/v1/slots", get(slots))
         .route("/v1/overview", get(overview))
         .route("/v1/flows", post(flows))
+        .route("/v1/flows/list", post(list_flows))
+        .route("/v1/flows/kill", post(kill_flows))
         .route("/v1/audit", post(audit))
 }
 
@@ -72,6 +96,35 @@ async fn overview(asker: Asker) -> Answer<Overview> {
 async fn flows(asker: Asker, search: Body<Search>) -> Answer<Survey> {
     let Json(Search { wanted, slots }) = search?;
     survey(&asker, Purpose::Find(wanted), slots).await.map(Json)
+}
+
+/// Count and list open flows by host, port, VIP or backend.
+#[utoipa::path(
+    post, path = "/v1/flows/list", request_body = Listing,
+    responses((status = 200, body = Survey, description = "It is whole only if no slot is `unseen`")),
+)]
+async fn list_flows(asker: Asker, listing: Body<Listing>) -> Answer<Survey> {
+    let Json(Listing { select, limit, slots }) = listing?;
+    let limit = limit.unwrap_or(Survey::MAX_FINDINGS as u32);
+    if limit > Survey::MAX_LISTED {
+        let error = format!("limit: {limit} is too many; ask for {} at most", Survey::MAX_LISTED);
+        return Err(Failure::new(StatusCode::BAD_REQUEST, error));
+    }
+    survey(&asker, Purpose::List(select, limit), slots).await.map(Json)
+}
+
+/// End open flows by host, port, VIP or backend. Both ends of each get a reset or an ICMP error.
+#[utoipa::path(
+    post, path = "/v1/flows/kill", request_body = Kill,
+    responses((status = 200, body = Survey, description = "It is complete only if no slot is `unseen`. Ask again for those")),
+)]
+async fn kill_flows(asker: Asker, kill: Body<Kill>) -> Answer<Survey> {
+    let Json(Kill { select, slots }) = kill?;
+    if !select.is_specific() {
+        let error = "select: this would end every flow; give a host, a port, a VIP or a backend";
+        return Err(Failure::new(StatusCode::BAD_REQUEST, error));
+    }
+    survey(&asker, Purpose::Kill(select), slots).await.map(Json)
 }
 
 /// Check that each slot has one owner, and each public port one flow.

@@ -1,9 +1,12 @@
-//! Finding a flow, and auditing: both walk through live slots, by way of their owners.
+//! Finding, listing and killing flows, and auditing: all walk through live slots, by way of their owners.
 //!
 //! Workers answer at different times, so a slot on the move may seem to have two owners, or none.
 //! A survey therefore reads the log before and after, and speaks only of the slots that stood still.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ferry_wire::api::{Request, Response};
@@ -27,6 +30,8 @@ type Claims = BTreeMap<Owner, (Version, BTreeSet<SlotId>)>;
 /// What one slot's walk came to.
 #[derive(Default)]
 struct Walked {
+    /// Whether it got to the slot's end.
+    is_whole: bool,
     records: u64,
     findings: Survey,
 }
@@ -56,20 +61,26 @@ pub async fn survey(
     let auditing = purpose == Purpose::CheckPorts;
     survey.foreign.extend(after.foreign.iter().filter(|_| auditing).cloned());
     for slot in slots {
+        // What was killed stays so, even if the slot has to be gone through again.
+        if let (Purpose::Kill(_), Some(Walked { findings, .. })) = (purpose, walks.get_mut(&slot)) {
+            survey.matched += std::mem::take(&mut findings.matched);
+            survey.add_findings(purpose, findings.flows.drain(..), []);
+        }
         let Some(owner) = steady_owner(slot, &before, &after) else {
             survey.unseen.push(slot);
             continue;
         };
         let disputes = if auditing { disputes(slot, owner, &claims, &before, &after) } else { Vec::new() };
         let is_unserved = disputes.contains(&Conflict::Unserved { slot, owner });
-        survey.add_findings([], disputes);
+        survey.add_findings(purpose, [], disputes);
         // A silent worker could be a second owner of any slot.
-        let walked = walks.remove(&slot).or(is_unserved.then(Walked::default));
+        let walked = walks.remove(&slot).filter(|it| it.is_whole).or(is_unserved.then(Walked::default));
         match walked.filter(|_| !auditing || survey.silent.is_empty()) {
-            Some(Walked { records, findings }) => {
+            Some(Walked { records, findings, .. }) => {
                 survey.slots_seen += 1;
                 survey.records_seen += records;
-                survey.add_findings(findings.flows, findings.conflicts);
+                survey.matched += findings.matched;
+                survey.add_findings(purpose, findings.flows, findings.conflicts);
             }
             None => survey.unseen.push(slot),
         }
@@ -111,7 +122,7 @@ async fn gather_claims(asker: &Asker, workers: &[Owner]) -> Claims {
     workers.iter().map(ask).collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect()
 }
 
-/// All workers at once, each through its slots in turn. Slots that were not finished are left out.
+/// All workers at once, each through its slots in turn.
 async fn walk_all(
     asker: &Asker,
     map: &SlotMap,
@@ -123,18 +134,24 @@ async fn walk_all(
     for (owner, slot) in slots.iter().filter_map(|&slot| Some((steady_owner(slot, map, map)?, slot))) {
         shares.entry(owner).or_default().push(slot);
     }
+    // Once a listing has enough, the workers only count.
+    let room = Arc::new(AtomicU32::new(purpose.most_flows() as u32));
     let walk_share = |(owner, slots): (Owner, Vec<SlotId>)| {
-        let asker = asker.clone();
+        let (asker, room) = (asker.clone(), room.clone());
         async move {
             let (mut walks, mut findings) = (Vec::new(), 0);
             for slot in slots {
-                let Ok(walked) = timeout_at(deadline, walk(&asker, owner, slot, purpose)).await else {
-                    break;
+                let purpose = match purpose {
+                    Purpose::List(selector, _) => Purpose::List(selector, room.load(Relaxed)),
+                    other => other,
                 };
-                findings +=
-                    walked.as_ref().map_or(0, |it| it.findings.flows.len() + it.findings.conflicts.len());
-                walks.extend(walked.map(|walked| (slot, walked)));
-                if findings >= Survey::MAX_FINDINGS {
+                let walked = walk(&asker, owner, slot, purpose, deadline).await;
+                let found = walked.findings.flows.len();
+                room.fetch_update(Relaxed, Relaxed, |room| Some(room.saturating_sub(found as u32))).ok();
+                findings += found + walked.findings.conflicts.len();
+                walks.push((slot, walked));
+                if Instant::now() >= deadline || findings >= Survey::MAX_FINDINGS && !purpose.is_exhaustive()
+                {
                     break;
                 }
             }
@@ -152,19 +169,20 @@ async fn walk_all(
         .collect()
 }
 
-async fn walk(asker: &Asker, owner: Owner, slot: SlotId, purpose: Purpose) -> Option<Walked> {
+async fn walk(asker: &Asker, owner: Owner, slot: SlotId, purpose: Purpose, deadline: Instant) -> Walked {
     let (mut walked, mut next) = (Walked::default(), Some(0));
-    while let Some(from) = next {
-        let Sight::Walked(step) = query(asker, owner, Query::Walk { slot, from, purpose }).await?.sight
-        else {
-            return None;
-        };
+    while let Some(from) = next
+        && Instant::now() < deadline
+        && let Some(Answer { sight: Sight::Walked(step), .. }) =
+            query(asker, owner, Query::Walk { slot, from, purpose }).await
+    {
         let flows = step.flows.into_iter().map(|flow| FoundFlow { owner, slot, flow });
-        walked.findings.add_findings(flows, step.conflicts);
+        walked.findings.add_findings(purpose, flows, step.conflicts);
+        walked.findings.matched += u64::from(step.matched);
         walked.records += u64::from(step.records);
         next = step.next;
     }
-    Some(walked)
+    Walked { is_whole: next.is_none(), ..walked }
 }
 
 async fn query(asker: &Asker, of: Owner, query: Query) -> Option<Answer> {

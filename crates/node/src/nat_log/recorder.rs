@@ -96,8 +96,11 @@ impl Recorder {
         slots_in_tier: u32,
     ) {
         events.iter().for_each(|(at, event)| self.follow(*at, event));
-        for PortNote { at, slot, flow, opened } in notes {
-            self.send(at, if opened { Entry::Opened { slot, flow } } else { Entry::Freed { slot, flow } });
+        for PortNote { at, slot, flow, opened, cause } in notes {
+            self.send(
+                at,
+                if opened { Entry::Opened { slot, flow } } else { Entry::Freed { slot, flow, cause } },
+            );
         }
         if now < self.alive_at || now >= self.leased_until {
             return;

@@ -28,7 +28,7 @@ fn opened(client: u8) -> Entry {
 }
 
 fn freed(client: u8) -> Entry {
-    Entry::Freed { slot: SLOT, flow: flow(client) }
+    Entry::Freed { slot: SLOT, flow: flow(client), cause: None }
 }
 
 fn took(epoch: u32, inherited: bool) -> Entry {
@@ -375,7 +375,7 @@ fn recorded(turns: &[(u64, &[Event], Option<PortNote>)]) -> String {
 }
 
 fn note(seconds: u64, opened: bool) -> Option<PortNote> {
-    Some(PortNote { at: at(seconds), slot: SLOT, flow: flow(1), opened })
+    Some(PortNote { at: at(seconds), slot: SLOT, flow: flow(1), opened, cause: None })
 }
 
 fn leased(until: u64) -> Event {
@@ -423,8 +423,15 @@ fn a_lease_that_lapses_and_is_renewed_leaves_no_gap() {
 fn a_full_queue_keeps_no_worker_waiting_and_the_log_says_what_it_lost() {
     let (queue, entries) = mpsc::sync_channel(2);
     let mut recorder = Recorder::new(queue, Arc::default());
-    let notes =
-        |count| (0..count).map(|client| PortNote { at: at(0), slot: SLOT, flow: flow(client), opened: true });
+    let notes = |count| {
+        (0..count).map(|client| PortNote {
+            at: at(0),
+            slot: SLOT,
+            flow: flow(client),
+            opened: true,
+            cause: None,
+        })
+    };
     let drain = || entries.try_iter().map(|(_, entry)| entry).collect::<Vec<_>>();
     recorder.record(at(0), &[(at(0), leased(99))], notes(5), 1);
     assert_eq!(drain(), [opened(0), opened(1)]);

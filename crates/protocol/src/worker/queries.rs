@@ -2,7 +2,7 @@
 
 use ferry_flows::PortNote;
 use ferry_wire::CoordinatorId;
-use ferry_wire::survey::{Answer, Query, Sight};
+use ferry_wire::survey::{Answer, Purpose, Query, Sight};
 
 use super::{Life, Worker};
 
@@ -21,13 +21,19 @@ impl Worker {
 
 impl Life<'_> {
     pub fn handle_query(&mut self, from: CoordinatorId, token: u64, query: Query) {
-        let state = &*self.state;
+        let state = &mut *self.state;
         let sight = match query {
             Query::Claims => Sight::Claims(state.slots.owned().collect()),
+            Query::Walk { purpose: Purpose::Kill(_), slot, .. }
+                // A held slot's copy is final. Without a lease, another worker may have the slot.
+                if state.slots.get(slot).is_some_and(|it| it.held) || !state.lease.holds(self.now) =>
+            {
+                Sight::NotHere
+            }
             Query::Walk { slot, from, purpose } => state
                 .slots
-                .get(slot)
-                .map_or(Sight::NotHere, |owned| Sight::Walked(owned.flows.walk(from, purpose, &state.cx))),
+                .change(slot, |flows| flows.walk(from, purpose, &mut state.cx))
+                .map_or(Sight::NotHere, Sight::Walked),
         };
         let answer = Answer { incarnation: state.me.incarnation, version: self.membership.version(), sight };
         self.membership.answer(from, token, answer);

@@ -123,7 +123,7 @@ impl Bench {
 fn many_vips(weight: u16) -> Config {
     let vip = |number: u32| {
         let at = |network: u32| SocketAddrV4::new((network << 16 | number).into(), 443);
-        let backends = (0..8).map(|backend| Backend { address: at(0xAC10 + backend), weight: 1 }).collect();
+        let backends = (0..8).map(|backend| Backend::new(at(0xAC10 + backend), 1)).collect();
         Vip { address: at(0xC612), backends, health_check: false }
     };
     let mut config = Config { vips: (0..1000).map(vip).collect(), ..config("") };

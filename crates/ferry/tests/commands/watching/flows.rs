@@ -14,7 +14,7 @@ use super::Scene;
 use super::hosts::{SERVER, VIP, tenant};
 use crate::rig::eventually;
 
-const SYN: Transport =
+pub const SYN: Transport =
     Transport::Tcp { flags: Flags::SYN, sequence: 1, acknowledgement: 0, window: 1000, window_scale: None };
 
 impl Scene {

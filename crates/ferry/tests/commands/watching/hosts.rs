@@ -1,5 +1,6 @@
 //! One socket that plays every tenant, server and backend.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -77,6 +78,23 @@ impl Hosts {
             }
         }
         panic!("nothing from {source} came out");
+    }
+
+    /// The destinations of the TCP resets that come out, until there are `count` or none has come for some seconds.
+    pub fn resets(&self, count: usize) -> BTreeSet<SocketAddrV4> {
+        let (mut buffer, mut reset) = ([0; 256], BTreeSet::new());
+        for _ in 0..50 {
+            while reset.len() < count
+                && let Ok(length) = self.socket.recv(&mut buffer)
+            {
+                let packet = &buffer[edge::VXLAN_OVERHEAD..length];
+                let transport = SlicedPacket::from_ip(packet).ok().and_then(|it| it.transport);
+                if matches!(transport, Some(TransportSlice::Tcp(tcp)) if tcp.rst()) {
+                    reset.insert(ends(packet)[1]);
+                }
+            }
+        }
+        reset
     }
 
     /// Opens a UDP flow through the NAT, and gives its public port.

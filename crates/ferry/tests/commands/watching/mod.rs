@@ -3,6 +3,7 @@
 mod api;
 mod audit;
 mod browser;
+mod ending;
 mod flows;
 mod hosts;
 mod lost_log;

@@ -1,0 +1,101 @@
+//! Packets that the tier sends of its own accord: the resets and ICMP errors that tell both ends that it has ended their flow.
+//!
+//! One command can end millions of flows. So these wait in a queue, from which the worker takes a few at a time.
+
+use std::collections::VecDeque;
+use std::net::SocketAddrV4;
+
+use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::packet::{Protocol, icmp};
+use ferry_wire::survey::Cause;
+use ferry_wire::{Side, SlotId};
+
+use crate::Context;
+use crate::record::{Record, Tuple, Way};
+
+/// About 50 MB. An end that finds no room is told when it next sends.
+const MOST_NOTICES: usize = 1 << 20;
+
+#[derive(Clone, Debug, Default)]
+pub struct Notices(VecDeque<Notice>);
+
+#[derive(Clone, Copy, Debug)]
+struct Notice {
+    slot: SlotId,
+    /// The way and the addresses of the packets that its receiver sends.
+    way: Way,
+    sent: Tuple,
+    /// A TCP segment, or else the protocol of the packet that an ICMP error quotes.
+    transport: Transport,
+}
+
+impl Context {
+    /// Tells both ends of a flow that it is over.
+    pub(crate) fn announce_end(&mut self, slot: SlotId, record: &Record, cause: Cause) {
+        if record.is_closed() {
+            return;
+        }
+        self.count_ended(cause);
+        for key in [record.flow.client_key(), record.flow.server_key()] {
+            // Whoever has that address next must learn nothing of its last holder's connections.
+            if cause == Cause::RouteRemoved && key.way.entry() != Side::Outside {
+                continue;
+            }
+            let notice = |transport| Notice { slot, way: key.way, sent: key.tuple, transport };
+            match key.kind.protocol() {
+                _ if self.notices.0.len() >= MOST_NOTICES => {}
+                Protocol::Tcp => {
+                    self.notices.0.extend(record.tcp.resets(key.way.is_from_client()).map(notice))
+                }
+                Protocol::Udp => self.notices.0.push_back(notice(Transport::Udp)),
+                Protocol::Icmp => {}
+            }
+        }
+    }
+
+    pub(crate) fn count_ended(&mut self, cause: Cause) {
+        self.ended[cause as usize] += 1;
+    }
+
+    /// Has a client that is opening a connection send its SYN again now, because the tier has kept the answer from it.
+    pub(crate) fn prompt_client(&mut self, slot: SlotId, record: &Record) {
+        let key = record.flow.client_key();
+        if self.notices.0.len() < MOST_NOTICES {
+            self.notices.0.push_front(Notice {
+                slot,
+                way: key.way,
+                sent: key.tuple,
+                transport: record.tcp.keep_alive(true),
+            });
+        }
+    }
+
+    pub fn has_notices(&self) -> bool {
+        !self.notices.0.is_empty()
+    }
+
+    /// The next packet that the tier sends of its own accord, with its flow's slot and the side on which it leaves.
+    pub fn take_notice(&mut self) -> Option<(SlotId, Side, Vec<u8>)> {
+        loop {
+            let Some(Notice { slot, way, sent, transport }) = self.notices.0.pop_front() else {
+                self.notices.0.shrink_to(64);
+                return None;
+            };
+            let Tuple { source, destination } = sent.reversed();
+            if !matches!(transport, Transport::Udp) {
+                return Some((
+                    slot,
+                    way.entry(),
+                    Packet { source, destination, transport, payload: &[] }.to_vec(),
+                ));
+            }
+            let Some(ours) = self.policy.error_source(way, sent) else { continue };
+            let quoted =
+                Packet { source: destination, destination: source, transport, payload: &[] }.to_vec();
+            let transport = Transport::IcmpError { kind: icmp::UNREACHABLE, code: icmp::PORT_UNREACHABLE };
+            let error =
+                Packet { source: SocketAddrV4::new(ours, 0), destination, transport, payload: &quoted };
+            return Some((slot, way.entry(), error.to_vec()));
+        }
+    }
+}

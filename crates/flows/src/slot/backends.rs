@@ -1,0 +1,179 @@
+//! Which backend a new flow gets, and how long an open one stays with a backend that takes no new connections.
+//!
+//! A draining backend keeps its connections for as long as it serves them. But a backend is as often retired because it has
+//! died, and its address may then go to another service. So it keeps no flow that has nothing to lose, and none that it has
+//! stopped answering.
+
+use std::net::SocketAddrV4;
+
+use ferry_wire::SlotId;
+use ferry_wire::packet::icmp;
+
+use super::Slot;
+use crate::clock::Deadline;
+use crate::hash::scale;
+use crate::record::{Flow, Key, Kind, Record, Tuple, Way};
+use crate::table::Place;
+use crate::tcp::{Phase, Segment};
+use crate::timeouts::Class;
+use crate::{Cause, Context, Discard, Lookup, balance};
+
+/// How long a draining backend may leave a client's retransmissions unanswered. Linux sends five in that time.
+const RETRANSMISSIONS_LAST_NS: u64 = 7_000_000_000;
+/// How long it may leave DNS or NTP queries unanswered. Resolvers try again after a second at the soonest.
+const QUERIES_LAST_NS: u64 = 900_000_000;
+
+/// A renumbered port is never a privileged one, which a backend might trust.
+const FIRST_RENUMBERED_PORT: u16 = 1024;
+const RENUMBERED_PORTS: u32 = (1 << 16) - FIRST_RENUMBERED_PORT as u32;
+/// A client's ports come in runs, so the search leaps. This has no factor in common with the number of ports.
+const STRIDE: u32 = 39_871;
+/// How many ports of its slot a flow may find taken before it is refused.
+const PORTS_TRIED: usize = 16;
+/// To find one port takes a hash for each slot of the tier. A worker spends about 2% of its time on that at most.
+const HASHES_PER_S: u32 = 2_000_000;
+
+impl Slot {
+    /// A backend sees the client's address and port, and not the VIP. If those already reach it through another VIP, neither
+    /// it nor we could tell the two flows apart, so the next best backend is taken. So it is if the backend still sends UDP to
+    /// them for a flow that was lost, or for another VIP's that has ended. If no backend is left, a closed flow gives way, or
+    /// else the best backend is shown another port.
+    pub(super) fn choose_backend(
+        &self,
+        key: &Key,
+        replaced: Option<Place>,
+        may_be_orphan: bool,
+        now_ns: u64,
+        cx: &mut Context,
+    ) -> Result<Flow, Discard> {
+        let backends = cx.policy.vips.get(&key.tuple.destination).ok_or(Discard::NoVip)?;
+        let to = |backend| Flow::new(key.kind, key.tuple, backend);
+        let best = |usable: &dyn Fn(Flow) -> bool| {
+            balance::choose(backends, key.tuple, &cx.policy.hasher, |backend| usable(to(backend))).map(to)
+        };
+        let is_free = |flow, gives_way: fn(&Record) -> bool| {
+            self.rival(&flow, replaced, now_ns, cx).is_none_or(gives_way)
+                && !self.meets_stream(&flow, may_be_orphan, now_ns, cx)
+        };
+        let unchanged =
+            best(&|flow| is_free(flow, |_| false)).or_else(|| best(&|flow| is_free(flow, Record::is_closed)));
+        match unchanged {
+            Some(flow) => Ok(flow),
+            None => {
+                let flow = best(&|_| true).ok_or(Discard::NoBackend)?;
+                // A lost flow's client must not go on with its backend under another port.
+                let is_orphan = may_be_orphan && self.has_orphan(&flow, now_ns, cx);
+                (!is_orphan).then(|| self.renumber(flow, now_ns, cx)).flatten().ok_or(Discard::BackendClash)
+            }
+        }
+    }
+
+    /// The flow that the backend would confuse with this one.
+    fn rival(&self, flow: &Flow, replaced: Option<Place>, now_ns: u64, cx: &Context) -> Option<&Record> {
+        let found = self.table.find(&flow.server_key()).filter(|&found| Some(found) != replaced)?;
+        Some(self.table.get(found)).filter(|record| !record.is_due(cx.due(now_ns)))
+    }
+
+    fn meets_stream(&self, flow: &Flow, may_be_orphan: bool, now_ns: u64, cx: &Context) -> bool {
+        may_be_orphan && self.has_orphan(flow, now_ns, cx) || self.meets_other_vips_stream(flow, now_ns, cx)
+    }
+
+    fn has_orphan(&self, flow: &Flow, now_ns: u64, cx: &Context) -> bool {
+        self.ports.has_stream(flow.client_at_backend(), flow.mapping(), cx.watermark_ns(now_ns), &cx.policy)
+    }
+
+    /// Finds a port that the backend does not yet see from this client. The backend's answers are steered by that port, so
+    /// it must be one that hashes to this slot.
+    #[cold]
+    fn renumber(&self, flow: Flow, now_ns: u64, cx: &mut Context) -> Option<Flow> {
+        let (opening, host) = (flow.client_key(), *flow.client().ip());
+        let first =
+            scale(cx.policy.hasher.draw(opening.tuple, flow.mapping()), RENUMBERED_PORTS.into()) as u32;
+        let mut clients = (0..RENUMBERED_PORTS).map(|nth| {
+            SocketAddrV4::new(
+                host,
+                FIRST_RENUMBERED_PORT + ((first + nth * STRIDE) % RENUMBERED_PORTS) as u16,
+            )
+        });
+        let searches_per_s = HASHES_PER_S / cx.policy.slots().min(RENUMBERED_PORTS);
+        for _ in 0..PORTS_TRIED {
+            cx.port_searches.take(cx.now, searches_per_s).then_some(())?;
+            let source = clients.find(|&client| cx.policy.slot_of_client(client) == self.id)?;
+            let flow = flow.with_port_at_backend(source.port());
+            let seen = Key { tuple: Tuple { source, ..opening.tuple }, ..opening };
+            if self.rival(&flow, None, now_ns, cx).is_none()
+                && !self.may_be_orphan(&seen, seen.class(), cx.watermark_ns(now_ns), &cx.policy)
+                && !self.meets_other_vips_stream(&flow, now_ns, cx)
+            {
+                return Some(flow);
+            }
+        }
+        None
+    }
+
+    /// Whether a client's packet should open a flow afresh, because this one's backend takes no new connections and has
+    /// nothing of it: it never answered the SYN, or the flow is DNS or NTP, no answer is on its way, and another backend can take over.
+    pub(super) fn has_nothing_to_drain(
+        &self,
+        place: Place,
+        lookup: &Lookup,
+        payload: &[u8],
+        now_ns: u64,
+        cx: &Context,
+    ) -> bool {
+        let Record { flow, tcp, .. } = self.table.get(place);
+        let is_between_exchanges = || match lookup.key.class() {
+            Class::Tcp => tcp.phase() == Phase::SynSent && Segment::read(payload).is_ok_and(|it| it.opens()),
+            Class::DnsNtp => {
+                tcp.queries_open_since_ns().is_none_or(|since| now_ns >= since + QUERIES_LAST_NS)
+                    && cx.policy.vips.get(&flow.server()).is_some_and(|others| !others.is_empty())
+            }
+            Class::Udp | Class::Echo => false,
+        };
+        lookup.key.way == Way::ToVip
+            && !lookup.is_error
+            && is_between_exchanges()
+            && !cx.policy.would_choose(flow)
+    }
+
+    /// When a flow ends if its backend stays silent after this segment of the client's, if that is a retransmission to a
+    /// draining backend. Anything from the backend gives the flow its whole timeout again.
+    pub(super) fn deadline_for_answer(
+        &self,
+        place: Place,
+        way: Way,
+        segment: &Segment,
+        now_ns: u64,
+        cx: &Context,
+    ) -> Option<Deadline> {
+        let Record { flow, tcp, deadline, .. } = self.table.get(place);
+        (way == Way::ToVip && tcp.is_retransmitted_by_client(segment) && cx.policy.is_draining(flow)).then(
+            || Deadline::after(now_ns, deadline.as_ns().saturating_sub(now_ns).min(RETRANSMISSIONS_LAST_NS)),
+        )
+    }
+
+    /// Ends a UDP flow once its draining backend's side has said that nothing is there. That error goes on to the client.
+    pub(super) fn heed_unreachable(
+        &mut self,
+        place: Place,
+        key: &Key,
+        error: &[u8],
+        now_ns: u64,
+        cx: &mut Context,
+    ) {
+        if (key.way, key.kind) == (Way::FromBackend, Kind::BalancedUdp)
+            && matches!(*error, [icmp::UNREACHABLE, code, ..] if code != icmp::FRAGMENTATION_NEEDED)
+            && cx.policy.is_draining(&self.table.get(place).flow)
+        {
+            cx.count_ended(Cause::Unanswered);
+            self.remove(place, now_ns, cx);
+        }
+    }
+}
+
+/// Tells the client of a connection that has timed out because its draining backend left it waiting.
+pub(super) fn reset_if_unanswered(slot: SlotId, record: &Record, cx: &mut Context) {
+    if record.tcp.has_unanswered_retransmission() {
+        cx.announce_end(slot, record, Cause::Unanswered);
+    }
+}

@@ -1,0 +1,346 @@
+//! Flows that outlive their reason: draining and gone backends, removed routes, and kills.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use ferry_flows::{Cause, Discard, Policy, Verdict};
+use ferry_wire::Side::{self, Backends, Outside, Tenants};
+use ferry_wire::config::{BackendState, Route, Timeouts};
+use ferry_wire::packet::build::Transport;
+use ferry_wire::packet::icmp;
+use ferry_wire::selector::Selector;
+use ferry_wire::survey::Purpose;
+use ferry_wire::{Config, SlotId};
+
+use crate::moving::moved;
+use crate::tier::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const DNS: SocketAddrV4 = end([192, 0, 2, 1], 53);
+const NEXT_BACKEND: SocketAddrV4 = backend(2, 1).address;
+const UNREACHABLE: [u8; 2] = [icmp::UNREACHABLE, icmp::PORT_UNREACHABLE];
+
+fn route(side: Side, prefix: &str, host: u8) -> Route {
+    let route = format!(
+        "side = '{side}'\nprefix = '{prefix}'\nvia = ['10.9.0.{host}:4789']\nmac = '02:00:00:00:00:01'"
+    );
+    toml::from_str(&route).unwrap()
+}
+
+/// One backend serves both VIPs, of which the second is for DNS.
+fn before() -> Config {
+    let mut config = config(1);
+    config.vips[1].address = DNS;
+    config.edge.routes = vec![route(Tenants, "10.0.0.0/16", 1), route(Backends, "172.16.0.0/24", 2)];
+    config
+}
+
+/// Another backend has come, and the first is in this state, or else is no longer listed.
+fn replaced(state: Option<BackendState>) -> Config {
+    let mut config = before();
+    for vip in &mut config.vips {
+        vip.backends.retain_mut(|old| state.inspect(|&state| old.state = state).is_some());
+        vip.backends.push(backend(2, 1));
+    }
+    config
+}
+
+fn draining() -> [Config; 2] {
+    [None, Some(BackendState::Draining)].map(replaced)
+}
+
+fn with_routes(routes: &[Route]) -> Config {
+    let mut config = before();
+    config.edge.routes = routes.to_vec();
+    config
+}
+
+/// The client's next number is 1001, and the backend's 5001.
+fn connect(tier: &mut Tier, client: SocketAddrV4) {
+    let backend = tier.balances(&tcp(client, VIP, SYN, 1000, 0));
+    tier.forwards(Backends, &tcp(backend, client, SYN_ACK, 5000, 1001), Outside);
+    tier.balances(&tcp(client, VIP, ACK, 1001, 5001));
+}
+
+fn connect_out(tier: &mut Tier, tenant: SocketAddrV4) -> SocketAddrV4 {
+    let port = tier.maps(&tcp(tenant, SERVER, SYN, 1000, 0));
+    tier.forwards(Outside, &tcp(SERVER, port, SYN_ACK, 5000, 1001), Tenants);
+    tier.maps(&tcp(tenant, SERVER, ACK, 1001, 5001))
+}
+
+fn request() -> Vec<u8> {
+    packet(CLIENT, VIP, segment(ACK, 1001, 5001), b"request")
+}
+
+fn sweep(tier: &mut Tier) {
+    while tier.slots[0].has_removals_to_apply(&tier.cx.policy) {
+        tier.slots[0].apply_removals(&mut tier.cx);
+    }
+}
+
+/// Who is sent a reset, from whom, and with which number.
+fn resets(tier: &mut Tier) -> Vec<(Side, SocketAddrV4, SocketAddrV4, u32)> {
+    tier.notices().into_iter().map(|(side, it)| (side, it.destination, it.source, it.reset().0)).collect()
+}
+
+/// How many flows were selected, and the most in one step.
+fn walk(tier: &mut Tier, purpose: Purpose) -> (u32, u32) {
+    let (mut next, mut matched) = (Some(0), (0, 0));
+    while let Some(from) = next {
+        let step = tier.slots[0].walk(from, purpose, &mut tier.cx);
+        (next, matched) = (step.next, (matched.0 + step.matched, matched.1.max(step.matched)));
+    }
+    matched
+}
+
+#[test]
+fn a_retransmitted_syn_does_not_follow_the_first_to_a_backend_that_takes_no_new_connections() {
+    for config in draining() {
+        let (mut tier, syn) = (Tier::new(&before()), tcp(CLIENT, VIP, SYN, 1000, 0));
+        assert_eq!([tier.balances(&syn), tier.balances(&syn)], [BACKEND; 2]);
+        tier.configure(&config);
+        assert_eq!(tier.balances(&syn), NEXT_BACKEND);
+        tier.answers(Backends, &tcp(BACKEND, CLIENT, SYN_ACK, 5000, 1001), Discard::NoFlow).reset();
+    }
+}
+
+#[test]
+fn nor_to_one_whose_vip_is_retired() {
+    let (mut tier, syn) = (Tier::new(&before()), tcp(CLIENT, VIP, SYN, 1000, 0));
+    tier.balances(&syn);
+    tier.follow(&[&before(), &Config { vips: Vec::new(), ..before() }]);
+    tier.answers(Outside, &syn, Discard::NoVip).reset();
+}
+
+#[test]
+fn a_draining_backend_keeps_every_connection_that_it_answers() {
+    for config in draining() {
+        let (mut tier, opening) = (Tier::new(&before()), nth(CLIENT, 1));
+        connect(&mut tier, CLIENT);
+        tier.balances(&udp(CLIENT, VIP));
+        tier.balances(&tcp(opening, VIP, SYN, 1000, 0));
+        tier.forwards(Backends, &tcp(BACKEND, opening, SYN_ACK, 5000, 1001), Outside);
+        tier.follow(&[&before(), &config]);
+        assert_eq!(tier.balances(&tcp(opening, VIP, SYN, 1000, 0)), BACKEND);
+        for _ in 0..7 {
+            assert_eq!([tier.balances(&request()), tier.balances(&udp(CLIENT, VIP))], [BACKEND; 2]);
+            tier.wait(SECOND);
+        }
+        tier.forwards(Backends, &tcp(BACKEND, CLIENT, ACK, 5001, 1008), Outside);
+        // Neither a late copy nor a keep-alive asks for more.
+        tier.balances(&request());
+        tier.balances(&tcp(CLIENT, VIP, ACK, 1007, 5001));
+        tier.wait(Timeouts::default().tcp_established - SECOND);
+        tier.expire();
+        assert_eq!(tier.balances(&tcp(CLIENT, VIP, ACK, 1008, 5001)), BACKEND);
+        assert!(tier.notices().is_empty());
+    }
+}
+
+#[test]
+fn a_connection_that_a_draining_backend_leaves_unanswered_is_reset_wherever_it_has_moved() {
+    for config in draining() {
+        let mut tier = Tier::new(&before());
+        connect(&mut tier, CLIENT);
+        tier.configure(&config);
+        for wait_ms in [200, 400, 800, 1600, 3200, 1000] {
+            assert!(tier.notices().is_empty());
+            assert_eq!(tier.balances(&request()), BACKEND);
+            tier = moved(tier, &config, Duration::ZERO);
+            tier.wait(MILLISECOND * wait_ms);
+            tier.expire();
+        }
+        assert_eq!(resets(&mut tier)[0], (Outside, CLIENT, VIP, 5001));
+        assert_eq!(tier.counts(), (0, 0));
+    }
+}
+
+#[test]
+fn but_one_that_serves_or_only_fails_its_checks_may_be_silent_for_longer() {
+    for down in [vec![], vec![BACKEND]] {
+        let (mut tier, mut config) = (Tier::new(&before()), replaced(Some(BackendState::Serving)));
+        connect(&mut tier, CLIENT);
+        config.vips[0].health_check = true;
+        tier.configure(&config);
+        tier.cx.policy.avoid(&down.into_iter().collect(), &config);
+        for _ in 0..10 {
+            assert_eq!(tier.balances(&request()), BACKEND);
+            tier.wait(SECOND * 60);
+        }
+    }
+}
+
+#[test]
+fn a_dns_client_leaves_a_draining_backend_between_queries_or_once_it_is_silent() {
+    for is_answered in [true, false] {
+        let (mut tier, query) = (Tier::new(&before()), udp(CLIENT, DNS));
+        tier.balances(&query);
+        tier.configure(&replaced(None));
+        assert_eq!(tier.balances(&query), BACKEND, "the first answer would be lost");
+        tier.forwards(Backends, &udp(BACKEND, CLIENT), Outside);
+        assert_eq!(tier.balances(&query), BACKEND, "so would the second");
+        match is_answered {
+            true => (0..2).for_each(|_| _ = tier.forwards(Backends, &udp(BACKEND, CLIENT), Outside)),
+            false => tier.wait(SECOND),
+        }
+        assert_eq!(tier.balances(&query), NEXT_BACKEND);
+    }
+}
+
+#[test]
+fn a_udp_flow_ends_with_its_draining_backends_word_that_the_port_is_closed() {
+    let mut tier = Tier::new(&before());
+    let sent = tier.forwards(Outside, &udp(CLIENT, VIP), Backends).bytes;
+    let error = |code| packet(BACKEND, CLIENT, Transport::IcmpError { kind: icmp::UNREACHABLE, code }, &sent);
+    for (config, code, next) in [
+        (replaced(Some(BackendState::Serving)), icmp::PORT_UNREACHABLE, BACKEND),
+        (replaced(None), icmp::FRAGMENTATION_NEEDED, BACKEND),
+        (replaced(None), icmp::PORT_UNREACHABLE, NEXT_BACKEND),
+    ] {
+        tier.configure(&config);
+        tier.forwards(Backends, &error(code), Outside);
+        assert_eq!(tier.balances(&udp(CLIENT, VIP)), next);
+    }
+}
+
+#[test]
+fn both_ends_of_an_idle_connection_are_reset_when_its_backend_is_gone_or_loses_its_route() {
+    let mut tier = Tier::new(&before());
+    connect(&mut tier, CLIENT);
+    connect_out(&mut tier, TENANT);
+    tier.follow(&[&before(), &replaced(Some(BackendState::Gone))]);
+    sweep(&mut tier);
+    assert_eq!(resets(&mut tier), [(Outside, CLIENT, VIP, 5001), (Backends, BACKEND, CLIENT, 1001)]);
+    assert_eq!(tier.counts(), (1, 1));
+
+    let mut tier = Tier::new(&before());
+    connect(&mut tier, CLIENT);
+    tier.follow(&[&before(), &with_routes(&before().edge.routes[..1])]);
+    sweep(&mut tier);
+    assert_eq!(resets(&mut tier), [(Outside, CLIENT, VIP, 5001)]);
+}
+
+/// The worker sees only the last of the three configurations, and a packet comes before the sweep.
+#[test]
+fn a_backends_address_that_is_given_away_at_once_gets_no_old_connection_and_keeps_its_new_ones() {
+    let mut tier = Tier::new(&before());
+    (0..1000).for_each(|n| connect(&mut tier, nth(CLIENT, n)));
+    tier.follow(&[&before(), &replaced(Some(BackendState::Gone)), &before()]);
+    tier.answers(Outside, &tcp(nth(CLIENT, 999), VIP, ACK, 1001, 5001), Discard::NoFlow).reset();
+    connect(&mut tier, CLIENT);
+    sweep(&mut tier);
+    assert_eq!((tier.counts().0, resets(&mut tier).len()), (1, 2000));
+    assert_eq!(tier.balances(&request()), BACKEND);
+}
+
+#[test]
+fn a_removed_tenants_stream_does_not_reach_the_next_holder_of_its_range_however_the_slot_moves() {
+    let history = [&before(), &with_routes(&[]), &with_routes(&[route(Tenants, "10.0.0.0/16", 7)])];
+    for steps in 0..6 {
+        let mut tier = Tier::new(&before());
+        let ports: Vec<_> = (0..1000).map(|n| tier.maps(&udp(nth(TENANT, n), SERVER))).collect();
+        tier.follow(&history);
+        let policy: Policy = tier.cx.policy.clone();
+        (0..steps).for_each(|_| tier.slots[0].apply_removals(&mut tier.cx));
+        assert!(tier.notices().iter().all(|(side, _)| *side == Outside));
+        let mut tier = moved(tier, &before(), Duration::ZERO);
+        tier.cx.policy = policy;
+        assert_eq!(tier.delivers(SERVER, &ports[500..]), 0);
+        let new = tier.maps(&udp(nth(TENANT, 0), SERVER));
+        assert_eq!((tier.delivers(SERVER, &ports), tier.delivers(SERVER, &[new])), (0, 1));
+    }
+}
+
+#[test]
+fn a_removed_tenant_opens_no_flow_for_the_next_holder_to_find() {
+    let mut tier = Tier::new(&before());
+    tier.follow(&[&before(), &with_routes(&[])]);
+    tier.discards(Tenants, &udp(TENANT, SERVER), Discard::RouteRemoved);
+}
+
+#[test]
+fn a_tenant_keeps_its_flows_for_as_long_as_its_route_only_changes() {
+    let other = end([10, 0, 200, 1], 40_000);
+    for (routes, kept) in [
+        (vec![("10.0.0.0/16", 7)], [1, 1]),
+        (vec![("10.0.0.0/8", 1)], [1, 1]),
+        (vec![("10.0.0.0/17", 1), ("10.0.128.0/17", 7)], [1, 1]),
+        (vec![("10.0.0.0/24", 1)], [1, 0]),
+        (vec![("10.0.0.0/8", 7)], [0, 0]),
+    ] {
+        let mut tier = Tier::new(&before());
+        let ports = [TENANT, other].map(|tenant| tier.maps(&udp(tenant, SERVER)));
+        let new: Vec<_> = routes.iter().map(|&(prefix, host)| route(Tenants, prefix, host)).collect();
+        tier.follow(&[&before(), &with_routes(&new)]);
+        sweep(&mut tier);
+        assert_eq!(ports.map(|port| tier.delivers(SERVER, &[port])), kept, "{routes:?}");
+    }
+}
+
+#[test]
+fn a_kill_resets_each_end_with_the_numbers_that_it_may_expect_and_is_noted_with_the_port() {
+    let mut tier = Tier::new(&before());
+    let port = connect_out(&mut tier, TENANT);
+    tier.maps(&packet(TENANT, SERVER, segment(ACK, 1001, 5001), b"lost?"));
+    tier.cx.port_notes = Some(Vec::new());
+    assert_eq!(
+        walk(&mut tier, Purpose::Kill(Selector { host: Some(TENANT.into()), ..Default::default() })).0,
+        1
+    );
+    let to_server = |number| (Outside, SERVER, port, number);
+    assert_eq!(resets(&mut tier), [(Tenants, TENANT, SERVER, 5001), to_server(1006), to_server(1001)]);
+    let [note] = tier.cx.port_notes.take().unwrap()[..] else { panic!() };
+    assert_eq!((note.slot, note.flow.mapping, note.cause), (SlotId(0), port, Some(Cause::Killed)));
+    tier.answers(Outside, &tcp(SERVER, port, ACK, 5001, 1001), Discard::NoFlow).reset();
+}
+
+#[test]
+fn both_ends_of_a_killed_udp_flow_get_an_error_about_their_own_packets() {
+    let mut tier = Tier::new(&before());
+    let port = tier.maps(&udp(TENANT, SERVER));
+    tier.balances(&udp(CLIENT, VIP));
+    assert_eq!(walk(&mut tier, Purpose::Kill(Selector::default())).0, 2);
+    let told = tier.notices().into_iter().map(|(side, error)| {
+        let quoted = Seen::read(&error.payload);
+        assert_eq!(error.destination.ip(), quoted.source.ip());
+        assert_eq!(error.icmp(), UNREACHABLE);
+        (side, quoted.source, quoted.destination)
+    });
+    assert_eq!(
+        told.collect::<Vec<_>>(),
+        [
+            (Tenants, TENANT, SERVER),
+            (Outside, SERVER, port),
+            (Outside, CLIENT, VIP),
+            (Backends, BACKEND, CLIENT)
+        ]
+    );
+    assert_ne!(tier.send(Outside, &udp(SERVER, port)).0, Verdict::Forward(Tenants));
+}
+
+#[test]
+fn a_selector_takes_the_flows_that_meet_all_its_conditions_a_few_at_a_time() {
+    let mut tier = Tier::new(&before());
+    (0..3000).for_each(|n| connect(&mut tier, nth(CLIENT, n)));
+    (0..20).for_each(|n| _ = tier.balances(&udp(nth(CLIENT, n), DNS)));
+    (0..100).for_each(|n| _ = tier.maps(&udp(nth_of_many(TENANT, n), SERVER)));
+    let select = |text: &str| toml::from_str::<Selector>(text).unwrap();
+    for (text, count) in [
+        ("", 3120),
+        ("host = '10.0.0.1'", 1),
+        ("host = '10.0.0.0/20'", 16),
+        ("host = '203.0.113.1'", 100),
+        ("host = '198.51.100.2:1030'", 2),
+        ("port = 53", 20),
+        ("vip = '192.0.2.1'", 3020),
+        ("vip = '192.0.2.1:80'", 3000),
+        ("vip = '198.51.100.1'", 0),
+        ("backend = '172.16.0.1'\nprotocol = 'udp'", 20),
+        ("backend = '203.0.113.1'", 0),
+    ] {
+        assert_eq!(walk(&mut tier, Purpose::List(select(text), 1000)).0, count, "{text}");
+    }
+    let (killed, in_one_step) = walk(&mut tier, Purpose::Kill(select("vip = '192.0.2.1:80'")));
+    assert!(killed == 3000 && in_one_step < 300, "{killed}, {in_one_step}");
+    assert_eq!(tier.counts(), (120, 100));
+}

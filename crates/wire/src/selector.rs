@@ -1,0 +1,96 @@
+//! Which flows an operator means, for listing them or ending them.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::str::FromStr;
+
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::packet::Protocol;
+use crate::survey::Ends;
+
+/// A flow is selected if it meets every condition that is given.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Selector {
+    /// An address or a prefix, with or without a port, that is any of the flow's ends: its client, its server or VIP, its
+    /// public address or its backend.
+    #[schema(value_type = Option<String>, example = "10.1.0.0/24")]
+    pub host: Option<Endpoint>,
+    /// A port of any of those ends. With `host`, it need not be that host's.
+    pub port: Option<u16>,
+    /// Only flows to this VIP.
+    #[schema(value_type = Option<String>, example = "198.51.100.1:80")]
+    pub vip: Option<Endpoint>,
+    /// Only flows through a VIP to this backend.
+    #[schema(value_type = Option<String>, example = "172.16.0.3")]
+    pub backend: Option<Endpoint>,
+    pub protocol: Option<Protocol>,
+}
+
+impl Selector {
+    /// `balanced` says whether the flow is one to a VIP.
+    pub fn selects(&self, ends: &Ends, balanced: bool) -> bool {
+        let all = [ends.client, ends.server, ends.mapping];
+        self.host.is_none_or(|host| all.into_iter().any(|end| host.covers(end)))
+            && self.port.is_none_or(|port| all.iter().any(|end| end.port() == port))
+            && self.vip.is_none_or(|vip| balanced && vip.covers(ends.server))
+            && self.backend.is_none_or(|backend| balanced && backend.covers(ends.mapping))
+            && self.protocol.is_none_or(|protocol| protocol == ends.protocol)
+    }
+
+    /// Whether it names a host, a port, a VIP or a backend. Nothing less may be killed, so that no slip ends every flow.
+    pub fn is_specific(&self) -> bool {
+        Self { protocol: None, ..*self } != Self::default()
+    }
+}
+
+/// One or more addresses, and one port or all: `10.0.0.2`, `10.0.0.2:443` or `10.0.0.0/24`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Endpoint {
+    hosts: Ipv4Net,
+    port: Option<u16>,
+}
+
+impl Endpoint {
+    fn covers(self, end: SocketAddrV4) -> bool {
+        self.hosts.contains(end.ip()) && self.port.is_none_or(|port| port == end.port())
+    }
+}
+
+impl From<SocketAddrV4> for Endpoint {
+    fn from(end: SocketAddrV4) -> Self {
+        Self { hosts: (*end.ip()).into(), port: Some(end.port()) }
+    }
+}
+
+impl FromStr for Endpoint {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let bad = || format!("{text:?} is no address; write it like 10.0.0.2, 10.0.0.2:443 or 10.0.0.0/24");
+        let (hosts, port) = text.split_once(':').map_or((text, None), |(hosts, port)| (hosts, Some(port)));
+        let hosts: Ipv4Net =
+            hosts.parse::<Ipv4Addr>().map(Into::into).or_else(|_| hosts.parse()).map_err(|_| bad())?;
+        if hosts != hosts.trunc() {
+            return Err(format!("{hosts} has host bits set; write {} or {}", hosts.trunc(), hosts.addr()));
+        }
+        Ok(Self { hosts, port: port.map(str::parse).transpose().map_err(|_| bad())? })
+    }
+}
+
+impl TryFrom<String> for Endpoint {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Endpoint> for String {
+    fn from(Endpoint { hosts, port }: Endpoint) -> Self {
+        port.map_or(hosts.to_string(), |port| format!("{hosts}:{port}"))
+    }
+}
