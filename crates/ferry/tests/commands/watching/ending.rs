@@ -86,7 +86,7 @@ fn idle_flows_end_when_their_backend_is_gone_or_their_route_is_removed() {
     let others = 40 - ends.len() as u64;
     scene.hosts.pass(Side::Tenants, tenant(1), SERVER, SYN);
 
-    let client = scene.folder.client().unwrap();
+    let client = scene.folder.client().unwrap().with_force(true);
     let old = client.config().unwrap();
     let mut new = old.clone();
     new.edge.routes.retain(|route| route.side != Side::Tenants);
