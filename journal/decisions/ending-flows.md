@@ -13,7 +13,7 @@ The runbook promises that `retire-backend` leaves connections alone, and operato
 | `retire-backend` ends all flows | It breaks every rolling restart. |
 | Only a new command ends them | Old scripts and habits still leave clients hanging. It is there too, as `remove-backend`. |
 | Health checks of retired backends | The coordinators often have no route to the backends, and a draining server closes its listener on purpose. |
-| **Judge each flow by its backend's answers** | Chosen. A retransmission cuts the deadline to 7 s, and any answer restores it, so it takes no field and no timer. |
+| **Judge each flow by its backend's answers** | Chosen. A repeated retransmission cuts the deadline to 7 s, and any answer restores it, so it takes no field and no timer. |
 
 We first took 4 s. Linux retransmits at about 0.2, 0.6, 1.4, 3 and 6.2 s, so an outage of three seconds would then have ended the connection. With 7 s the next retransmission comes after 12 s, which is why the tier sends the reset itself.
 
@@ -48,5 +48,5 @@ A route whose next hops change keeps its flows. A new gateway for the same tenan
 | reconnect from the same port | 1.0 s | 12 to 16 ms |
 
 ## What the simulator found
-A retransmitted SYN that was sent to another backend was refused in a full table, though it needed no more room: 3 seeds in 2,000. And the first version reset every connection of a draining backend that timed out with data in flight,
-retransmitted or not: 5 seeds in 9,000.
+A retransmitted SYN that was sent to another backend was refused in a full table, though it needed no more room: 3 seeds in 2,000. And a segment that was overtaken on its way through another switch looked like a retransmission, so a connection
+whose backend did not acknowledge it was reset: 5 seeds in 9,000. We first blamed ordinary timeouts. Now only the second copy starts the wait.

@@ -18,7 +18,7 @@ use crate::tcp::{Phase, Segment};
 use crate::timeouts::Class;
 use crate::{Cause, Context, Discard, Lookup, balance};
 
-/// How long a draining backend may leave a client's retransmissions unanswered. Linux sends five in that time.
+/// How long a draining backend may leave a client's retransmissions unanswered. Linux sends three more in that time.
 const RETRANSMISSIONS_LAST_NS: u64 = 7_000_000_000;
 /// How long it may leave DNS or NTP queries unanswered. Resolvers try again after a second at the soonest.
 const QUERIES_LAST_NS: u64 = 900_000_000;
@@ -136,8 +136,8 @@ impl Slot {
             && !cx.policy.would_choose(flow)
     }
 
-    /// When a flow ends if its backend stays silent after this segment of the client's, if that is a retransmission to a
-    /// draining backend. Anything from the backend gives the flow its whole timeout again.
+    /// When a flow ends if its backend stays silent, if this segment is a retransmission to a draining backend and not the
+    /// first. Anything from the backend gives the flow its whole timeout again.
     pub(super) fn deadline_for_answer(
         &self,
         place: Place,
@@ -173,7 +173,7 @@ impl Slot {
 
 /// Tells the client of a connection that has timed out because its draining backend left it waiting.
 pub(super) fn reset_if_unanswered(slot: SlotId, record: &Record, cx: &mut Context) {
-    if record.tcp.has_unanswered_retransmission() {
+    if record.tcp.retransmits_in_vain() {
         cx.announce_end(slot, record, Cause::Unanswered);
     }
 }

@@ -143,7 +143,7 @@ fn a_connection_that_a_draining_backend_leaves_unanswered_is_reset_wherever_it_h
         let mut tier = Tier::new(&before());
         connect(&mut tier, CLIENT);
         tier.configure(&config);
-        for wait_ms in [200, 400, 800, 1600, 3200, 1000] {
+        for wait_ms in [200, 400, 800, 1600, 3200, 1400] {
             assert!(tier.notices().is_empty());
             assert_eq!(tier.balances(&request()), BACKEND);
             tier = moved(tier, &config, Duration::ZERO);
@@ -153,6 +153,18 @@ fn a_connection_that_a_draining_backend_leaves_unanswered_is_reset_wherever_it_h
         assert_eq!(resets(&mut tier)[0], (Outside, CLIENT, VIP, 5001));
         assert_eq!(tier.counts(), (0, 0));
     }
+}
+
+#[test]
+fn a_segment_that_was_overtaken_is_not_taken_for_a_sign_of_that() {
+    let mut tier = Tier::new(&before());
+    connect(&mut tier, CLIENT);
+    tier.configure(&replaced(None));
+    tier.balances(&packet(CLIENT, VIP, segment(ACK, 1008, 5001), b"more"));
+    tier.balances(&request());
+    tier.wait(SECOND * 60);
+    tier.expire();
+    assert_eq!(tier.counts(), (1, 0));
 }
 
 #[test]

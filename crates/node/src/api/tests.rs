@@ -159,6 +159,7 @@ fn every_documented_endpoint_needs_a_token_and_every_change_the_operators() {
         [
             "GET /v1/config",
             "POST /v1/cancel",
+            "POST /v1/flows/kill",
             "POST /v1/init",
             "POST /v1/operations",
             "POST /v1/switches/{id}/forget",
