@@ -70,6 +70,8 @@ type timeline struct {
 	slow   [plan.Switches][plan.Instances]spans
 	apart  [plan.Instances][plan.Instances]spans
 	perils []peril
+	// outages is when so many instances may be silent that failover is held back.
+	outages spans
 	// For each switch: when it may say nothing to any worker.
 	silent [plan.Switches]spans
 	// For each switch: when it had SIGTERM, and may have finished draining.
@@ -105,6 +107,7 @@ func newTimeline(faults []record.Fault, doubt time.Duration, notes []record.Note
 	for instance := range plan.Instances {
 		t.traceInstance(instance)
 	}
+	t.traceOutages()
 	for instance := range plan.Instances {
 		t.tracePaths(instance)
 	}
@@ -277,7 +280,7 @@ func (t *timeline) traceInstance(instance int) {
 		t.perils = append(t.perils, peril{s, instance, true, s.begin + t.doubt})
 	}
 	for _, s := range union(t.leaseless(name, moment.cut), t.blind) {
-		if s.length() < fencedAfter {
+		if s.length() < fencedAfter || !t.leftBehind(s) {
 			continue
 		}
 		p := peril{s, instance, false, s.begin + t.doubt}
@@ -298,7 +301,7 @@ func (t *timeline) tracePaths(instance int) {
 		slow = append(slow, t.passedOver(name, id)...)
 		for _, p := range t.perils {
 			if p.instance == instance {
-				slow = append(slow, span{p.begin, t.noHeirs[id].after(p.since, heirsWithin)})
+				slow = append(slow, span{p.begin, t.withoutSuccessors(p, id).after(p.since, heirsWithin)})
 			}
 		}
 		t.slow[id][instance] = slow.extended(mendsWithin)
@@ -379,11 +382,11 @@ func (t *timeline) passedOver(instance string, switchID int) (list spans) {
 // heirsDue is when a switch must know the heirs of an instance that died in the peril. Nothing public names an heir before
 // it serves, so any other instance that may die meanwhile may have been the heir, and starts the clock again.
 func (t *timeline) heirsDue(p peril, switchID int) instant {
-	due := t.noHeirs[switchID].after(p.since, heirsWithin)
+	due := t.withoutSuccessors(p, switchID).after(p.since, heirsWithin)
 	for extended := true; extended; {
 		extended = false
 		for _, other := range t.perils {
-			if later := t.noHeirs[switchID].after(other.since, heirsWithin); other.begin <= due && later > due {
+			if later := t.withoutSuccessors(other, switchID).after(other.since, heirsWithin); other.begin <= due && later > due {
 				due, extended = later, true
 			}
 		}

@@ -119,6 +119,12 @@ fn every_kind_of_step_works() {
     assert!(report["excused"]["flows"].as_u64() > Some(0));
 }
 
+#[test]
+fn a_network_outage_ends_no_flow() {
+    let report = Bench::new().run("faults/network-outage.toml", &[], 0);
+    assert_eq!((&report["deaths"], &report["excused"]["flows"]), (&Value::Array(Vec::new()), &0.into()));
+}
+
 /// Runs a tier that sizes itself, which must keep every promise, and act for each of these causes.
 fn assert_acts_for(scenario: &str, expected: &[&str]) {
     let report = Bench::new().run(scenario, &[], 0);

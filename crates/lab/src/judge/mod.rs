@@ -1,6 +1,7 @@
 //! From a [`Recording`] to a [`Report`]. Nothing here touches a process, a socket or a clock.
 
 mod accounts;
+mod availability;
 mod cost;
 mod deaths;
 mod excuses;

@@ -1,10 +1,12 @@
 //! What the steps took away: the owners that died, and the times with no coordinator or log.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use ferry_node::local::Process;
 use ferry_wire::{CoordinatorId, Owner, SlotId, SwitchId, Time};
 
+use super::availability::Reach;
 use super::service::{Life, Service};
 use super::timeline::Timeline;
 use crate::check::Span;
@@ -17,10 +19,15 @@ pub struct Death {
     /// When the step that brought it about took effect; with no such step, when it was fenced.
     pub at: Time,
     pub by_step: bool,
+    /// False if it was fenced though it had not been out of reach while others were. Its flows were then owed their lives.
+    pub is_justified: bool,
+    /// For how long its failover may be held back, since most instances fell silent with it.
+    pub hold: Duration,
     pub slots: BTreeSet<SlotId>,
 }
 
 pub fn deaths(recording: &Recording, timeline: &Timeline, service: &Service) -> Vec<Death> {
+    let reach = Reach::new(recording, timeline, service);
     let death = |(&owner, life): (&Owner, &Life)| {
         let fenced = timeline.history.fenced.get(&owner).copied();
         let (at, by_step) = match (life.killed, fenced) {
@@ -29,7 +36,10 @@ pub fn deaths(recording: &Recording, timeline: &Timeline, service: &Service) -> 
                 cause_of_fence(recording, owner, fenced?).map_or((fenced?, false), |at| (at, true))
             }
         };
-        Some(Death { owner, at, by_step, slots: slots_lost(owner, timeline, recording.config.slots) })
+        let slots = slots_lost(owner, timeline, recording.config.slots);
+        let is_justified =
+            life.killed == Some(at) || fenced.is_some_and(|at| reach.justifies_fence(owner, at));
+        Some(Death { owner, at, by_step, is_justified, hold: reach.hold_after(at), slots })
     };
     service.lives.iter().filter_map(death).collect()
 }

@@ -1,5 +1,6 @@
 //! Each test plants one defect in the recording of a good run, and the judge must find it.
 
+mod availability;
 mod network;
 mod overload;
 mod stage;
