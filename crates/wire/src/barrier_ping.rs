@@ -35,7 +35,7 @@ pub struct BarrierPing {
 impl BarrierPing {
     /// The echo request. Its TTL is 1, so nobody beyond the next hop can see it or answer it.
     pub fn request(&self, hash_key: [u64; 2], source: Ipv4Addr, destination: Ipv4Addr) -> Vec<u8> {
-        let mut payload = crate::encode(self);
+        let mut payload = crate::fixed::encode(self);
         payload.extend(signature(hash_key, &payload));
         let [source, destination] = [source, destination].map(|ip| SocketAddrV4::new(ip, IDENTIFIER));
         let mut packet =
@@ -54,7 +54,7 @@ impl BarrierPing {
         let (signed, claimed) = data.split_last_chunk()?;
         let is_ours = (echo.kind, echo.identifier.get()) == (icmp::ECHO_REPLY, IDENTIFIER)
             && u64::from_ne_bytes(*claimed) == u64::from_ne_bytes(signature(hash_key, signed));
-        is_ours.then(|| crate::decode(signed).ok())?
+        is_ours.then(|| crate::fixed::decode(signed).ok())?
     }
 }
 

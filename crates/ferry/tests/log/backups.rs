@@ -204,7 +204,7 @@ fn the_slots_of_an_old_backup_have_the_owners_that_they_had() {
 
 #[test]
 fn a_backup_of_a_layout_that_was_never_released_is_refused() {
-    for (format, claims) in [(1, 2), (2, 1), (RELEASED, VERSION + 1)] {
+    for (format, claims) in [(1, 2), (2, 1), (RELEASED, VERSION), (RELEASED, VERSION + 1)] {
         let mut body = fs::read(golden(format, "busy.backup")).unwrap().split_off(DIGEST_BYTES);
         body[0] = claims;
         assert!(Backup::decode(&body).is_err());

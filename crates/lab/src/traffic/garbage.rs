@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use ferry_node::sys;
-use ferry_wire::{Time, VERSION, edge};
+use ferry_wire::{ENCODING, Time, edge};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -71,7 +71,7 @@ fn malformed(rng: &mut SmallRng) -> Vec<u8> {
     let (mut datagram, vni) = (Vec::new(), rng.random_range(0..5));
     match rng.random_range(0..7) {
         0 => datagram = noise,
-        1 => datagram = [&[VERSION], &noise[..]].concat(),
+        1 => datagram = [&[ENCODING], &noise[..]].concat(),
         2 => datagram = [&[0x16, 3, 1], &noise[..]].concat(),
         3 => datagram = [&edge::BUNDLE_HEADER, &noise[..]].concat(),
         4 => edge::write_vxlan(&mut datagram, vni, MAC, &noise),

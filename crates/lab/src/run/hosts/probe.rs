@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ferry_node::sys::now;
-use ferry_wire::{Time, decode, encode};
+use ferry_wire::Time;
+use ferry_wire::fixed::{decode, encode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 

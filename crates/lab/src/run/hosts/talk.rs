@@ -28,7 +28,7 @@ pub enum ToDirector {
     /// Answers [`Cue::StopMeasuring`], with its instances' memory, and the share of its processor time that was not idle.
     Used(Vec<Usage>, Series, f64),
     /// Answers [`ToHost::Sweep`], with the times when the life of some other host was out of reach.
-    Swept(Box<Outcome>, Vec<(u64, Span)>),
+    Swept(#[serde(with = "ferry_wire::fixed")] Box<Outcome>, Vec<(u64, Span)>),
     /// The host cannot go on.
     Trouble(String),
 }

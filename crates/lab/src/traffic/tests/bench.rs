@@ -98,7 +98,7 @@ impl Bench {
         let mut merged = Outcome::default();
         for shard in self.shards {
             // As if it came from another host.
-            merged.merge(ferry_wire::decode(&ferry_wire::encode(&shard.finish())).unwrap());
+            merged.merge(ferry_wire::fixed::decode(&ferry_wire::fixed::encode(&shard.finish())).unwrap());
         }
         merged
     }

@@ -128,6 +128,7 @@ pub struct RoutingTable {
     pub members: BTreeMap<NodeId, Member>,
     pub voters: Voters,
     pub next_voters: Option<Voters>,
+    #[serde(serialize_with = "ferry_wire::fixed::serialize")]
     pub slots: Vec<Placement>,
     pub deaths: Vec<u8>,
     pub longest: Connectionless,
