@@ -11,7 +11,7 @@ use ferry_wire::edge::{self, VXLAN_OVERHEAD};
 use ferry_wire::log::{Abort, Move};
 use ferry_wire::message::{Message, News, Order, Progress, Report};
 use ferry_wire::table::{Change, Legacy};
-use ferry_wire::{Epoch, SlotId, Time, decode, encode};
+use ferry_wire::{Epoch, SlotId, Time, VERSION, decode, encode};
 
 use crate::Target;
 use crate::packet::{mend, openings};
@@ -192,7 +192,9 @@ fn message_seeds() -> Vec<Vec<u8>> {
     let messages = record().messages;
     let step = |sent: &Sent<Message>| (choice(sent), encode(&sent.what));
     let kind = |sent: &Sent<Message>| match &sent.what {
-        Message::Order(_, Order::Changes { changes, .. }) => (None, None, changes.last().map(discriminant)),
+        Message::Order(_, Order::Changes { changes, .. }) => {
+            (None, None, changes.last().map(|(change, _)| discriminant(change)))
+        }
         Message::Order(_, order) => (Some(discriminant(order)), None, None),
         Message::Report(_, Report::Member(_, news)) => (None, Some(discriminant(news)), None),
         _ => (None, None, None),
@@ -221,10 +223,12 @@ fn message_seeds() -> Vec<Vec<u8>> {
     }
     let (mut table, after) = (cluster().table.clone(), cluster().table.version);
     table.version += 1;
-    let changes = vec![Change::Configured { config: Box::new(config()) }];
+    let changes = vec![(Change::Configured { config: Box::new(config()) }, 0)];
     // This once failed.
-    let stray = vec![Change::Flipped { slots: vec![SlotId(99)], owner: owner(WORKERS[1]), epoch: Epoch(2) }];
-    let orders = [changes, stray].map(|changes| Order::Changes { after, changes });
+    let stray =
+        vec![(Change::Flipped { slots: vec![SlotId(99)], owner: owner(WORKERS[1]), epoch: Epoch(2) }, 0)];
+    let finalized = [VERSION, VERSION + 1].map(|format| (Change::Finalized { format }, 0)).into();
+    let orders = [changes, stray, finalized].map(|changes| Order::Changes { after, changes });
     for order in orders.into_iter().chain([Order::RoutingTable(Box::new(table))]) {
         for to in [SWITCH, WORKERS[0]] {
             let (choice, bytes) =

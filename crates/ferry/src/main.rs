@@ -66,6 +66,8 @@ enum Command {
     Autoscale(commands::autoscale::Args),
     /// Replace every instance in turn: drain it, wait for its new process, and fill that.
     Roll(commands::roll::Args),
+    /// Show which nodes speak a newer format, or finalize the upgrade to it.
+    Upgrade(commands::upgrade::Args),
     /// Stop the running operation. What has moved stays moved.
     Cancel(commands::cancel::Args),
     /// List recent operations and moves.
@@ -115,6 +117,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Rebalance(args) => operation::run(Goal::Rebalance, args),
         Command::Autoscale(args) => commands::autoscale::run(args),
         Command::Roll(args) => commands::roll::run(args),
+        Command::Upgrade(args) => commands::upgrade::run(args),
         Command::Cancel(args) => commands::cancel::run(args),
         Command::History(args) => commands::history::run(args),
         Command::Flow(args) => commands::flow::run(args),

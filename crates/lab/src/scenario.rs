@@ -265,6 +265,7 @@ pub enum Action {
     Replace {
         by: Means,
     },
+    Upgrade,
     Terminate {
         target: Target,
         restart_after: Option<Duration>,
@@ -324,6 +325,7 @@ impl Action {
             Self::Reroute { .. } => "reroute",
             Self::Backends { .. } => "backends",
             Self::Addresses { .. } => "addresses",
+            Self::Upgrade => "upgrade",
             Self::Replace { .. } => "replace",
             Self::Terminate { .. } => "terminate",
             Self::Switches { .. } => "switches",

@@ -48,7 +48,11 @@ impl Bench {
 
     /// Runs to the end, which must come with this exit code and leave nothing behind.
     fn run(&self, scenario: &str, flags: &[&str], code: i32) -> Value {
-        let output = self.command(scenario).args(flags).output().unwrap();
+        self.finish(self.command(scenario).args(flags), code)
+    }
+
+    fn finish(&self, command: &mut Command, code: i32) -> Value {
+        let output = command.output().unwrap();
         let said = [output.stderr, output.stdout].concat();
         assert_eq!(output.status.code(), Some(code), "{}", String::from_utf8_lossy(&said));
         assert_eq!(self.left_behind(), Vec::<String>::new());
@@ -204,6 +208,21 @@ fn a_step_that_needs_one_machine_is_refused_on_many() {
 #[test]
 fn instances_are_replaced_and_the_configuration_changes_under_load() {
     let report = Bench::new().run("upkeep.toml", &[], 0);
+    assert_eq!(report["excused"]["packets"], 0);
+}
+
+/// The run is directed by a pretended next release, and begins with this build's nodes.
+#[test]
+fn every_node_is_upgraded_rolled_back_and_upgraded_again_under_load() {
+    let bench = Bench::new();
+    // With the same profile and workspace, only Ferry's own crates are compiled again.
+    let build = "build --quiet --locked --workspace --features ferry-lab/next-format --example next";
+    assert!(Command::new(env!("CARGO")).args(build.split(' ')).status().unwrap().success());
+
+    let mut next = Command::new(Path::new(env!("CARGO_TARGET_TMPDIR")).join("../debug/examples/next"));
+    next.args(["run", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade.toml"), "--previous", &program()]);
+    next.arg("--report").arg(bench.report()).env("TMPDIR", bench.scratch.path());
+    let report = bench.finish(&mut next, 0);
     assert_eq!(report["excused"]["packets"], 0);
 }
 

@@ -30,7 +30,3 @@ pub struct BadInput(pub anyhow::Error);
 pub fn one_thread_runtime() -> std::io::Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()
 }
-
-/// Ends each error that two formats cause.
-const UPGRADE: &str = "no upgrade keeps connections across formats. Keep the program that the tier has, or take a backup \
-    with that, stop the whole tier, and restore it with the other: see \"An upgrade\" in docs/runbook.md";

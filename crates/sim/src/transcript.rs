@@ -78,6 +78,7 @@ impl Transcript {
             Record::Founded { .. } => step(format_args!("founded")),
             Record::Configured { config, .. } => step(format_args!("configured {:?}", config.limits)),
             Record::Revised(change) => step(format_args!("revised {} keys", change.differences.len())),
+            Record::Finalized { format } => step(format_args!("finalized format {format}")),
             Record::Cancelled => step(format_args!("cancelled")),
             Record::Answered(receipt) => step(format_args!("answered {:?}", receipt.verdict)),
             Record::Wanted { instances, why } => step(format_args!("wanted {instances}: {why}")),

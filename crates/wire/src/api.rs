@@ -47,6 +47,12 @@ pub enum Request {
     Cancel {
         key: Option<String>,
     },
+    /// Makes a newer format the active one. Answers with the status.
+    Finalize {
+        format: u8,
+        key: Option<String>,
+    },
+    Upgrade,
     Operation(OperationId),
     Status,
     History,
@@ -91,10 +97,12 @@ impl Request {
             Self::Init { key, .. }
             | Self::Begin { key, .. }
             | Self::Cancel { key }
+            | Self::Finalize { key, .. }
             | Self::Configure { key, .. }
             | Self::Forget { key, .. } => key.as_deref(),
             Self::DryRun(_)
             | Self::Operation(_)
+            | Self::Upgrade
             | Self::Status
             | Self::History
             | Self::Slots
@@ -109,6 +117,7 @@ impl Request {
 pub enum Response {
     Operation(Operation),
     Plan(Plan),
+    Upgrade(crate::format::Upgrade),
     Status(Box<Status>),
     History(History),
     Slots(SlotMap),

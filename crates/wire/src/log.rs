@@ -25,7 +25,12 @@ pub struct Move {
 impl Move {
     /// Tells apart two moves that a rewound log gave one epoch.
     pub fn digest(&self) -> Digest {
-        SipHasher13::new().hash(&crate::encode(self)) as Digest
+        SipHasher13::new().hash(&crate::fixed::encode(&(
+            self.epoch,
+            self.source,
+            self.destination,
+            &self.slots,
+        ))) as Digest
     }
 }
 
@@ -156,6 +161,10 @@ pub enum Record {
         why: Abort,
         held_us: u32,
     },
+    /// Every node speaks this [format](crate::format), which is the active one from now on.
+    Finalized {
+        format: u8,
+    },
     /// This history is not the first to serve these addresses. It adds to what was known of the others.
     Preceded(Predecessor),
     /// An operator says that this switch of an earlier history is not running.
@@ -164,6 +173,21 @@ pub enum Record {
     },
     /// For the history: what the [`Record::Configured`] in the same batch changes, and who asked for it.
     Revised(ConfigChange),
+}
+
+impl Record {
+    /// Of its bytes as this build logs them.
+    pub fn digest(&self) -> Digest {
+        SipHasher13::new().hash(&crate::encode(self)) as Digest
+    }
+
+    /// The format that the last of these records makes active, if any does.
+    pub fn finalized(records: &[Self]) -> Option<u8> {
+        records.iter().rev().find_map(|record| match *record {
+            Self::Finalized { format } => Some(format),
+            _ => None,
+        })
+    }
 }
 
 /// What is known of the histories that came before this one.
@@ -236,6 +260,20 @@ pub struct Batch {
     /// The leader's wall clock, for people. Nothing is decided by it.
     pub unix_us: u64,
     pub records: Vec<Record>,
+    /// Of each record, as its writer encoded it. A reader takes these as they are: it may be another build, which
+    /// would encode the same record differently.
+    digests: Box<[Digest]>,
+}
+
+impl Batch {
+    pub fn new(unix_us: u64, records: Vec<Record>) -> Self {
+        Self { unix_us, digests: records.iter().map(Record::digest).collect(), records }
+    }
+
+    /// Each record, with the digest that was logged for it.
+    pub fn logged(&self) -> impl Iterator<Item = (&Record, Digest)> {
+        self.records.iter().zip(self.digests.iter().copied().chain(std::iter::repeat(0)))
+    }
 }
 
 /// The one value that every write compares and replaces. The default stands for an empty store.
@@ -255,6 +293,8 @@ pub struct Head {
     pub deaf: bool,
     /// The leader hears a foreign node, and no slot has been dealt out. If only a follower does, that takes over.
     pub wary: bool,
+    /// The active [format](crate::format), once there is a tier. A build that does not speak it reads no further.
+    pub format: Option<u8>,
 }
 
 /// The state that the batches up to `index` lead to. It stands in for them.

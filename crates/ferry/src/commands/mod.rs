@@ -16,4 +16,5 @@ pub mod keys;
 pub mod roll;
 pub mod status;
 pub mod up;
+pub mod upgrade;
 pub mod who;

@@ -9,5 +9,6 @@ mod operating;
 mod rig;
 mod shipped;
 mod units;
+mod upgrade;
 mod upkeep;
 mod watching;

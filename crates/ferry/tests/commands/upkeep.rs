@@ -7,7 +7,7 @@ use std::time::Duration;
 use ferry_node::api::{Question, Server};
 use ferry_node::local::{Disk, Options, Process, Shape, Tier};
 use ferry_wire::api::{Goal, History, InstanceStatus, Request, Response, Status};
-use ferry_wire::{ConfigFile, InstanceId, SwitchId, VERSION};
+use ferry_wire::{ConfigFile, FORMATS, InstanceId, SwitchId, VERSION};
 
 use crate::rig::{FERRY, Shell, eventually, take_turn};
 
@@ -131,12 +131,11 @@ fn a_roll_does_not_wait_for_an_instance_that_the_autoscaler_has_given_up() {
 }
 
 /// A stand-in answers for a tier of another format, with what a real one said. `act` gets the flags that reach it.
-fn with_a_tier_of_the_last_format(act: impl FnOnce(&Shell, &str)) {
+fn with_a_tier_of_format(format: u8, act: impl FnOnce(&Shell, &str)) {
     let (_turn, shell) = (take_turn(), Shell::new());
     let tier = start(&shell, 2, 0);
     let listener = TcpListener::bind((tier.layout().host, 0)).unwrap();
-    let (address, status) =
-        (listener.local_addr().unwrap(), Status { format: VERSION - 1, ..status(&shell) });
+    let (address, status) = (listener.local_addr().unwrap(), Status { format, ..status(&shell) });
     let answer = move |Question { request, answer, .. }| {
         _ = answer.send(match request {
             Request::Status => Response::Status(status.clone().into()),
@@ -152,22 +151,16 @@ fn with_a_tier_of_the_last_format(act: impl FnOnce(&Shell, &str)) {
 
 #[test]
 fn a_roll_to_another_format_is_refused_before_anything_is_drained() {
-    let saying = format!(
-        "the tier has format {}, and this build {VERSION}; no upgrade keeps connections",
-        VERSION - 1
-    );
-    with_a_tier_of_the_last_format(|shell, flags| {
-        for how in ["--restart true", "--dry-run", "--resume"] {
-            shell.fails(&format!("roll {how} {flags}"), 2, &saying);
-        }
-    });
-}
-
-// Known issue: journal/bugs/format-upgrade.md
-#[test]
-#[should_panic(expected = "no upgrade keeps connections")]
-fn a_tier_of_the_last_format_can_be_rolled() {
-    with_a_tier_of_the_last_format(|shell, flags| _ = shell.ok(&format!("roll --dry-run {flags}")));
+    for (format, why) in
+        [(6, "no upgrade keeps connections"), (VERSION + 1, "a finalized upgrade cannot be rolled back")]
+    {
+        let saying = format!("the tier has format {format}, and this build speaks {FORMATS}; {why}");
+        with_a_tier_of_format(format, |shell, flags| {
+            for how in ["--restart true", "--dry-run", "--resume"] {
+                shell.fails(&format!("roll {how} {flags}"), 2, &saying);
+            }
+        });
+    }
 }
 
 #[test]

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 
 use crate::damage::damage;
 use crate::members::{ALL, CLIENT, FERRY, Members, eventually, settle};
-use crate::writer::{append, head};
+use crate::writer::{append, batch, head};
 
 /// Backups that each released format's own program took. `tools/pin-format` makes them.
 pub const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/log/golden");
@@ -63,8 +63,7 @@ async fn a_backup_fills_an_empty_log_and_no_other() {
     let config = ConfigFile::default().resolve([1, 2]).unwrap();
     let snapshot = Snapshot { index: 2, bytes: ferry_wire::encode(&ClusterState::new(9, config.clone())) };
     let config = Config { mtu: 1500, ..config };
-    let batch =
-        Some(Batch { unix_us: 0, records: vec![Record::Configured { config: config.clone().into() }] });
+    let batch = Some(Batch::new(0, vec![Record::Configured { config: config.clone().into() }]));
     let founded = Head { identity: Some(Identity::at_founding(9)), ..head(4) };
     let last = Request::Write { expect: head(3), head: founded, batch, snapshot: None };
     let mut store = old.store();
@@ -200,6 +199,21 @@ fn the_slots_of_an_old_backup_have_the_owners_that_they_had() {
         let cluster = Backup::decode(&file[DIGEST_BYTES..]).unwrap().cluster().unwrap().unwrap();
         assert!(!cluster.has_orphans(), "format {format}");
     }
+}
+
+#[tokio::test]
+async fn a_log_or_a_backup_of_a_later_format_is_refused_with_the_reason() {
+    let (members, later) = (Members::start(), Head { format: Some(VERSION + 1), ..head(1) });
+    let write =
+        Request::Write { expect: Head::default(), head: later, batch: Some(batch(1)), snapshot: None };
+    members.read_from(0).await;
+    members.store().call(write).await;
+    let said = run("", "backup", &members.keys().join("backup"), &members, 0).unwrap_err();
+    assert!(said.contains("a finalized upgrade cannot be rolled back"), "{said}");
+    assert_eq!(members.store().call(Request::Read { after: 0 }).await, Reply::Unknown);
+
+    let backup = ferry_wire::encode(&Backup { head: later, snapshot: None, batches: Vec::new() });
+    assert!(Backup::decode(&backup).unwrap_err().to_string().contains("newer than this build's"));
 }
 
 #[test]

@@ -17,7 +17,7 @@ pub fn head(index: u64) -> Head {
 }
 
 pub fn batch(index: u64) -> Batch {
-    Batch { unix_us: index, records: Vec::new() }
+    Batch::new(index, Vec::new())
 }
 
 pub fn append(index: u64, snapshot: Option<Snapshot>) -> Request {

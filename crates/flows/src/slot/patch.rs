@@ -1,16 +1,17 @@
 //! Moving a slot while it serves. The pre-copy and the final copy are both patches: the first ones carry
 //! every record, and later ones what has changed since.
 
+use std::borrow::Cow;
 use std::net::SocketAddrV4;
 
 use ferry_wire::config::FIRST_PORT;
 use ferry_wire::packet::Protocol;
-use ferry_wire::table::Formats;
-use ferry_wire::{SlotId, Time};
+use ferry_wire::{ENCODING, SlotId, Time, VERSION};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
+use super::layout::{Column, FLOW, RECORD};
 use super::shares::is_short_of_ports;
 use super::{Quarantine, Slot, free_port, take_port};
 use crate::Policy;
@@ -18,12 +19,8 @@ use crate::clock::{Clock, Deadline};
 use crate::expiring::Entry;
 use crate::record::{Flow, Record};
 
-/// The first byte of a patch.
-const VERSION: u8 = 4;
-/// A build that brings a new format must keep the one before, or no live tier can be upgraded to it.
-pub const FORMATS: Formats = Formats { oldest: VERSION, newest: VERSION };
-
-/// After it come the flows that were removed, the records, the hold-downs and the streams, each as it lies in memory.
+/// A patch is the byte [`ENCODING`], the length of this header in two bytes, and the header with tagged fields.
+/// After it come four lists: the flows that were removed, the records, the hold-downs and the streams.
 /// They name flows and never places, so the two tables need not be laid out alike.
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -37,6 +34,9 @@ struct Header {
     whole_ports: u32,
     /// Of each of the four lists.
     lengths: [u32; 4],
+    /// What each item of the first list has, and of the second.
+    flow_fields: Vec<Column>,
+    record_fields: Vec<Column>,
 }
 
 /// Why a patch was refused.
@@ -79,6 +79,11 @@ impl Slot {
 
     /// Appends a patch with at most `max_records` of those to `out`.
     pub fn export(&mut self, now: Time, max_records: usize, out: &mut Vec<u8>) {
+        self.export_as(VERSION, now, max_records, out);
+    }
+
+    /// The same, without the fields that came after `format`.
+    pub fn export_as(&mut self, format: u8, now: Time, max_records: usize, out: &mut Vec<u8>) {
         let (removed, places) = self.table.take_changes(max_records);
         let mut left = max_records - removed.len() - places.len();
         let hold_downs = self.ports.hold_downs.take_changes(&mut left);
@@ -93,14 +98,18 @@ impl Slot {
             whole_ports: self.table.counts().ports,
             lengths: [removed.len(), places.len(), hold_downs.len(), streams.len()]
                 .map(|length| length as u32),
+            flow_fields: FLOW.columns(format),
+            record_fields: RECORD.columns(format),
         };
         let lists = [removed.as_bytes(), hold_downs.as_bytes(), streams.as_bytes()];
         let list_bytes: usize = lists.iter().map(|list| list.len()).sum();
-        out.reserve(size_of::<Header>() + list_bytes + places.len() * size_of::<Record>());
-        out.push(VERSION);
-        append(&header, out);
-        out.extend_from_slice(removed.as_bytes());
-        places.into_iter().for_each(|place| out.extend_from_slice(self.table.get(place).as_bytes()));
+        let encoded = ferry_wire::encode(&header);
+        out.reserve(3 + encoded.len() + list_bytes + places.len() * size_of::<Record>());
+        out.push(ENCODING);
+        out.extend((encoded.len() as u16).to_le_bytes());
+        out.extend(encoded);
+        FLOW.write(format, removed.iter().map(IntoBytes::as_bytes), out);
+        RECORD.write(format, places.into_iter().map(|place| self.table.get(place).as_bytes()), out);
         out.extend_from_slice(hold_downs.as_bytes());
         out.extend_from_slice(streams.as_bytes());
     }
@@ -120,14 +129,14 @@ impl Slot {
         if is_short_of_ports(header.whole_ports.into(), &policy.pool) {
             self.table.count_on(&policy.tenants, policy.pool.live_ports_per_slot());
         }
-        for flow in read::<Flow>(removed) {
+        for flow in read::<Flow>(&removed) {
             if let Some(place) = self.table.find(&flow?.client_key()) {
                 free_port(&mut self.ports, &self.table.remove(place).flow, &policy.pool);
             }
         }
-        read(records).try_for_each(|record| self.import_record(record?, policy))?;
-        read(hold_downs).try_for_each(|entry| entry.map(|entry| self.ports.hold_downs.import(*entry)))?;
-        read(streams).try_for_each(|entry| entry.map(|entry| self.ports.streams.import(*entry)))
+        read(&records).try_for_each(|record| self.import_record(record?, policy))?;
+        read(&hold_downs).try_for_each(|entry| entry.map(|entry| self.ports.hold_downs.import(*entry)))?;
+        read(&streams).try_for_each(|entry| entry.map(|entry| self.ports.streams.import(*entry)))
     }
 
     /// The record is read where it lies in the patch, and copied once.
@@ -162,8 +171,8 @@ impl Slot {
     /// Sums up the slot's state, whatever its layout and its node's clock, so that tests can compare two.
     /// It reads every record.
     pub fn digest(&self, now: Time) -> u64 {
-        let (mut header, now_ns) = (Vec::new(), self.clock.read_ns(now));
-        append(&(self.id, self.quarantine, self.deaths), &mut header);
+        let now_ns = self.clock.read_ns(now);
+        let header = ferry_wire::fixed::encode(&(self.id, self.quarantine, self.deaths));
         let hash = |bytes: &[u8]| SipHasher13::new().hash(bytes);
         let entries = self.ports.hold_downs.entries().chain(self.ports.streams.entries());
         let hold_downs = entries.filter(|entry| !entry.is_due(now_ns));
@@ -173,21 +182,27 @@ impl Slot {
     }
 }
 
-/// The header, and the bytes of each list.
-fn split(patch: &[u8]) -> Result<(Header, [&[u8]; 4]), PatchError> {
-    const ITEM_BYTES: [usize; 4] =
-        [size_of::<Flow>(), size_of::<Record>(), size_of::<Entry<4>>(), size_of::<Entry<4>>()];
-    let (header, mut rest): (Header, _) = match *patch {
-        [VERSION, ref body @ ..] => postcard::take_from_bytes(body).map_err(|_| PatchError::Malformed)?,
-        [other, ..] => return Err(PatchError::Version(other)),
-        [] => return Err(PatchError::Malformed),
+/// The bytes of each list, as its items lie in this build's memory.
+type Lists<'a> = [Cow<'a, [u8]>; 4];
+
+fn split(patch: &[u8]) -> Result<(Header, Lists<'_>), PatchError> {
+    let split_body = |body| {
+        let (&length, mut rest) = <[u8]>::split_first_chunk(body)?;
+        let header: Header = ferry_wire::decode(rest.split_off(..u16::from_le_bytes(length).into())?).ok()?;
+        let [removed, records, hold_downs, streams] = header.lengths;
+        let lists = [
+            FLOW.read(&header.flow_fields, removed, &mut rest)?,
+            RECORD.read(&header.record_fields, records, &mut rest)?,
+            rest.split_off(..hold_downs as usize * size_of::<Entry<4>>())?.into(),
+            rest.split_off(..streams as usize * size_of::<Entry<4>>())?.into(),
+        ];
+        (rest.is_empty() && header.clock_ns < Deadline::LAST_NS).then_some((header, lists))
     };
-    let mut lists = [&[][..]; 4];
-    for (list, (length, item_bytes)) in lists.iter_mut().zip(header.lengths.into_iter().zip(ITEM_BYTES)) {
-        *list = rest.split_off(..length as usize * item_bytes).ok_or(PatchError::Malformed)?;
+    match *patch {
+        [ENCODING, ref body @ ..] => split_body(body).ok_or(PatchError::Malformed),
+        [other, ..] => Err(PatchError::Version(other)),
+        [] => Err(PatchError::Malformed),
     }
-    let is_sound = rest.is_empty() && header.clock_ns < Deadline::LAST_NS;
-    is_sound.then_some((header, lists)).ok_or(PatchError::Malformed)
 }
 
 fn read<'a, T: TryFromBytes + KnownLayout + Immutable + 'a>(
@@ -195,8 +210,4 @@ fn read<'a, T: TryFromBytes + KnownLayout + Immutable + 'a>(
 ) -> impl Iterator<Item = Result<&'a T, PatchError>> {
     list.chunks_exact(size_of::<T>())
         .map(|item| T::try_ref_from_bytes(item).map_err(|_| PatchError::Malformed))
-}
-
-fn append(value: &impl Serialize, out: &mut Vec<u8>) {
-    *out = postcard::to_extend(value, std::mem::take(out)).expect("our own types always serialize");
 }

@@ -61,6 +61,7 @@ impl Args {
     pub fn options(self, interrupted: &AtomicBool) -> Result<Options<'_>> {
         Ok(Options {
             binary: std::env::current_exe()?,
+            previous: None,
             logs: self.logs,
             forget_state: false,
             start_at: None,

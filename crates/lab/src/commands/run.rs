@@ -41,6 +41,9 @@ pub struct Args {
     /// Leave the packet threads to the kernel, as on a machine that the run must share. They then sleep, and do not poll.
     #[arg(long)]
     no_pinning: bool,
+    /// Start the tier with this `ferry-lab` of the last release, for a scenario that has an `upgrade` step.
+    #[arg(long, value_name = "PROGRAM")]
+    previous: Option<PathBuf>,
     /// Have destinations throw away the flows that they are sent, to show that a run can fail.
     #[arg(long, hide = true)]
     forget_state: bool,
@@ -55,7 +58,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (forget_state, start_at) = (args.forget_state, args.start_at.map(Into::into));
     let placement = if args.no_pinning || hosts.is_some() { None } else { Placement::begin()? };
     let cores = placement.as_ref().map(|placement| placement.cores.to_string());
-    let options = Options { forget_state, start_at, placement, ..args.input.options(&interrupted)? };
+    let options = Options {
+        forget_state,
+        start_at,
+        placement,
+        previous: args.previous,
+        ..args.input.options(&interrupted)?
+    };
     // Spread over hosts, this only directs, and each host's own set-up decides its priorities.
     let real_time = (args.real_time && hosts.is_none()).then(RealTime::ask);
     let report = match ferry_lab::run::run(&scenario, hosts.as_ref(), &options) {

@@ -222,7 +222,11 @@ pub fn local_options(
         },
         log_relays: scenario.steps.iter().any(|step| step.action.harms_the_logs_links()),
         share,
-        ..local::Options::new(scratch.path(), &options.binary, config.clone())
+        ..local::Options::new(
+            scratch.path(),
+            options.previous.as_ref().unwrap_or(&options.binary),
+            config.clone(),
+        )
     }
 }
 

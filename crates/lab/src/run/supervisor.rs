@@ -101,7 +101,7 @@ impl Supervisor<'_> {
         })
     }
 
-    fn until(&self, complaint: &str, holds: impl Fn(&Status) -> bool) -> Result<()> {
+    pub(super) fn until(&self, complaint: &str, holds: impl Fn(&Status) -> bool) -> Result<()> {
         let deadline = Instant::now() + TIMEOUT;
         while !holds(&self.0.client.status()?) {
             self.0.options.go_on()?;

@@ -90,6 +90,7 @@ enum Verb {
     Backends,
     Addresses,
     Replace,
+    Upgrade,
     Terminate,
     Switches,
     SynFlood,
@@ -186,6 +187,7 @@ impl StepKeys {
                 add: self.add.take().unwrap_or(0),
                 retire: self.retire.take().unwrap_or(0),
             },
+            Verb::Upgrade => Action::Upgrade,
             Verb::Replace => Action::Replace { by: need(&mut self.by, "by", "\"sigterm\"")? },
             Verb::Terminate => Action::Terminate {
                 target: self.take_target()?,

@@ -128,7 +128,11 @@ fn validate_action(action: &Action, tier: &Tier) -> Result<(), Flaw> {
     match *action {
         // Whether a scale fits is for the tier to say.
         Action::Scale { .. } => Ok(()),
-        Action::Rebalance | Action::Cancel | Action::ShiftHotFlows | Action::Replace { .. } => Ok(()),
+        Action::Rebalance
+        | Action::Cancel
+        | Action::ShiftHotFlows
+        | Action::Upgrade
+        | Action::Replace { .. } => Ok(()),
         Action::Addresses { add, retire } => {
             within("add", add, 0..=4096).and(within("retire", retire, 0..=4096))
         }

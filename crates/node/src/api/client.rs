@@ -11,9 +11,10 @@ use anyhow::{Context, anyhow, ensure};
 use ferry_wire::api::{Goal, History, OldTier, Operation, OperationId, Plan, Status};
 use ferry_wire::config::Connectionless;
 use ferry_wire::config_change::STALE;
+use ferry_wire::format::Upgrade;
 use ferry_wire::survey::{Survey, Wanted};
 use ferry_wire::view::SlotMap;
-use ferry_wire::{Config, ConfigFile, SlotId, SwitchId, VERSION};
+use ferry_wire::{Config, ConfigFile, FORMATS, SlotId, SwitchId};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,6 +22,7 @@ use tokio::runtime::Runtime;
 
 use super::failure::Problem;
 use super::looking::{Audit, Search};
+use super::upgrade::Finalization;
 use super::{Endpoint, Founding, IDEMPOTENCY_KEY, Reconfiguration, fresh_key};
 
 /// How long one coordinator has to answer. One that is frozen still accepts connections.
@@ -133,15 +135,21 @@ impl Client {
     /// Fails unless this build's nodes could join the tier. It reads no more of the status than every format has.
     pub(super) fn check_format(&self) -> Result<(), Error> {
         let status: serde_json::Value = self.call(Method::GET, "/v1/status", NO_BODY)?;
-        let theirs = match status["format"].as_u64() {
-            Some(format) if format == u64::from(VERSION) => return Ok(()),
-            Some(format) => format.to_string(),
-            None => "3 or older".into(),
-        };
-        Err(Error::Rejected(format!(
-            "the tier has format {theirs}, and this build {VERSION}; {}",
-            crate::UPGRADE
-        )))
+        // Formats 1 to 3 did not show theirs.
+        let active = status["format"].as_u64().and_then(|format| format.try_into().ok()).unwrap_or(3);
+        FORMATS.check(active).map_err(Error::Rejected)
+    }
+
+    /// The active format, and those that each node speaks.
+    pub fn upgrade(&self) -> Result<Upgrade, Error> {
+        self.check_format()?;
+        self.call(Method::GET, "/v1/upgrade", NO_BODY)
+    }
+
+    /// Makes a format the active one. [With force](Self::with_force) it does not wait for a silent coordinator.
+    pub fn finalize(&self, format: u8) -> Result<Upgrade, Error> {
+        self.check_format()?;
+        self.call(Method::POST, "/v1/upgrade/finalize", Some(&Finalization { format, force: self.force }))
     }
 
     pub fn history(&self) -> Result<History, Error> {

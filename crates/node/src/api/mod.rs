@@ -12,6 +12,7 @@ mod server;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 use std::net::SocketAddr;
 use std::path::Path;

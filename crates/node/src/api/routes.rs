@@ -14,7 +14,7 @@ use utoipa::{IntoParams, OpenApi};
 
 use super::failure::{Failure, NotLeading, Problem};
 use super::server::Asker;
-use super::{Founding, IDEMPOTENCY_KEY, Reconfiguration, looking};
+use super::{Founding, IDEMPOTENCY_KEY, Reconfiguration, looking, upgrade};
 
 const MAX_KEY_BYTES: usize = 128;
 const MAX_AUTHOR_CHARACTERS: usize = 64;
@@ -47,6 +47,7 @@ pub fn router(asker: Asker) -> Router {
         .route("/v1/config", get(config).put(configure))
         .route("/v1/switches/{id}/forget", post(forget))
         .merge(looking::router())
+        .merge(upgrade::router())
         .with_state(asker)
 }
 
@@ -94,14 +95,14 @@ struct Forcing {
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
 #[expect(dead_code, reason = "it is only described")]
-struct Keyed {
+pub struct Keyed {
     /// A request that comes again with this key gets the same verdict, even a refusal, and changes nothing
     /// more. Any other request with this key gets 409.
     #[param(rename = "Idempotency-Key", min_length = 1, max_length = 128, nullable = false)]
     key: Option<String>,
 }
 
-fn key(headers: &HeaderMap) -> Result<Option<String>, Failure> {
+pub fn key(headers: &HeaderMap) -> Result<Option<String>, Failure> {
     let key = headers.get(IDEMPOTENCY_KEY).and_then(|key| key.to_str().ok());
     key.filter(|key| (1..=MAX_KEY_BYTES).contains(&key.len())).map(|key| Some(key.to_owned())).ok_or_else(
         || {
@@ -230,7 +231,8 @@ pub fn document() -> openapi::OpenApi {
         let response = ResponseBuilder::new().description(meaning).content("application/json", problem);
         (status.to_owned(), response.build().into())
     });
-    let mut document = Document::openapi().merge_from(looking::Document::openapi());
+    let mut document =
+        Document::openapi().merge_from(looking::Document::openapi()).merge_from(upgrade::Document::openapi());
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
     for path in document.paths.paths.values_mut() {

@@ -94,14 +94,13 @@ impl Server {
             .with_no_client_auth()
             .with_single_cert(vec![certificate], key)?;
         let endpoints = coordinators.iter().map(|&address| Endpoint::new(address, keys));
+        let endpoints: Arc<[_]> = endpoints.collect::<Result<_>>()?;
         let asker = Asker { deliver: Arc::new(deliver), shown: Token::Viewer, turns: Arc::default() };
         let router = routes::router(asker)
             .route_layer(Extension(Coordinators(coordinators.into())))
+            .route_layer(Extension(endpoints.clone()))
             .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-            .route_layer(from_fn_with_state(
-                (endpoints.collect::<Result<Arc<[_]>>>()?, log),
-                relay::to_leader,
-            ))
+            .route_layer(from_fn_with_state((endpoints, log), relay::to_leader))
             .route_layer(from_fn_with_state(Arc::new(Tokens::load(keys)?), auth::check))
             .route("/openapi.json", get(async || Json(routes::document())))
             .merge(page::router())

@@ -13,7 +13,7 @@ use std::fs::{self, File};
 use std::net::{IpAddr, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
@@ -113,6 +113,8 @@ pub struct Tier {
     /// Those that have had SIGTERM since they last started. No others may exit, even with success.
     terminating: Mutex<BTreeSet<Process>>,
     spawner: Spawner,
+    /// What the next process to start will run.
+    program: Mutex<PathBuf>,
     /// Every child has it as its standard input, so the address stays claimed until the last is gone.
     claim: UdpSocket,
     _folder_lock: File,
@@ -128,7 +130,8 @@ impl Tier {
         let folder = Folder::new(&options.dir)?;
         let _folder_lock = folder.create(&layout, &options.config, options.share.as_ref())?;
         let (children, terminating, spawner) = (Mutex::default(), Mutex::default(), Spawner::new()?);
-        Ok(Self { options, layout, folder, children, terminating, spawner, claim, _folder_lock })
+        let program = options.binary.clone().into();
+        Ok(Self { options, layout, folder, children, terminating, spawner, program, claim, _folder_lock })
     }
 
     pub fn layout(&self) -> &Layout {
@@ -294,6 +297,11 @@ impl Tier {
         copy().and(self.thaw(process))
     }
 
+    /// Has each process run this program from its next start on.
+    pub fn install(&self, program: &Path) {
+        *self.program.lock() = program.into();
+    }
+
     /// Starts a killed process again, at the same addresses, or a spare switch.
     pub fn restart(&self, process: Process, disk: Disk) -> Result<()> {
         ensure!(self.pid(process).is_none(), "{process} is still running");
@@ -312,7 +320,7 @@ impl Tier {
     fn spawn(&self, process: Process) -> Result<()> {
         self.terminating.lock().remove(&process);
         let output = folder::append_to(&self.folder.output(process))?;
-        let mut command = Command::new(&self.options.binary);
+        let mut command = Command::new(&*self.program.lock());
         command.args(self.arguments(process)).process_group(0);
         command.stdin(OwnedFd::from(self.claim.try_clone()?)).stdout(output.try_clone()?).stderr(output);
         if self.options.detached {

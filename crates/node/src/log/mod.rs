@@ -3,6 +3,7 @@
 pub mod backup;
 mod cluster;
 pub mod member;
+mod migration;
 pub mod rpc;
 pub mod schema;
 mod store;

@@ -21,7 +21,10 @@ pub enum Failure {
     Role,
     #[error("another node answers there; list the coordinators in the order of their ids")]
     WrongNode,
-    #[error("the peer has format {0}, and this build {ours}; {how}", ours = ferry_wire::VERSION, how = crate::UPGRADE)]
+    #[error(
+        "the peer has format {0}, and this build speaks {ours}; see \"An upgrade\" in docs/runbook.md",
+        ours = ferry_wire::FORMATS
+    )]
     Version(u8),
     #[error("a frame could not be read")]
     Malformed,

@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 
 use ferry_wire::message::Message;
-use ferry_wire::{NodeId, VERSION};
+use ferry_wire::{FORMATS, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::Failure;
@@ -59,7 +59,7 @@ pub struct Hello {
 
 impl Hello {
     pub fn new(node: NodeId, address: Option<SocketAddr>) -> Self {
-        Self { lowest_version: VERSION, highest_version: VERSION, node, address }
+        Self { lowest_version: FORMATS.oldest, highest_version: FORMATS.newest, node, address }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -69,7 +69,7 @@ impl Hello {
     /// Reads the hello of a peer that speaks a version that we do.
     pub fn decode(frame: &[u8]) -> Result<Self, Failure> {
         let hello: Self = postcard::from_bytes(frame).map_err(|_| Failure::Malformed)?;
-        let shared = (hello.lowest_version..=hello.highest_version).contains(&VERSION);
+        let shared = (hello.lowest_version..=hello.highest_version).any(|format| FORMATS.contains(format));
         if shared { Ok(hello) } else { Err(Failure::Version(hello.highest_version)) }
     }
 }
@@ -91,6 +91,8 @@ pub fn read_message(frame: &[u8], from: NodeId, to: NodeId) -> Result<Message, F
 
 #[cfg(test)]
 mod tests {
+    use ferry_wire::VERSION;
+
     use super::*;
 
     #[test]

@@ -3,7 +3,7 @@
 use ferry_sim::fault::Harm;
 use ferry_sim::{Setup, ms};
 use ferry_wire::InstanceId;
-use ferry_wire::api::{Goal, Request, Response};
+use ferry_wire::api::Goal;
 use ferry_wire::config::Autoscale;
 
 use crate::script::*;
@@ -96,20 +96,6 @@ fn with_no_leader_only_an_unused_spare_exits() {
         .expect(s(4), &["instance 2 exits"])
         .expect_of(&["exits"], s(5), &["instance 0 exits"])
         .end();
-}
-
-#[test]
-fn a_build_that_cannot_read_the_state_is_given_none_and_the_operator_is_told_why() {
-    let mut script = Script::with(Setup { foreign_builds: vec![InstanceId(1)], ..Setup::plain(2) });
-    let fill = Request::Begin { goal: Goal::Fill(InstanceId(1)), force: true, key: None };
-    let token = script.world.request(script.world.leader(), fill);
-    script.expect(s(1), &[]);
-    let Response::Rejected(why) = &script.world.responses[&token] else { panic!("it was accepted") };
-    assert!(
-        why.starts_with("instance 1 reads state in formats 5 to 6, and instance 0 writes format 4"),
-        "{why}"
-    );
-    script.end();
 }
 
 /// B has room for all, so A could leave without it.

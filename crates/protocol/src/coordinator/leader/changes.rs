@@ -18,6 +18,7 @@ pub fn decide(context: &LeaderContext, request: &Request, records: &mut Vec<Reco
     let decision = match request {
         Request::Init { .. } => Err(format!("the log already holds {}", cluster.table.identity)),
         Request::Begin { goal, force, key } => begin(context, goal, *force, key.clone()),
+        Request::Finalize { format, .. } => super::upgrade::finalize(&cluster.table, *format),
         Request::Cancel { .. } => cancel(cluster),
         Request::Configure { config, terms, .. } => configure::decide(context, config, terms),
         Request::Forget { switch, .. } => forget(context, *switch),

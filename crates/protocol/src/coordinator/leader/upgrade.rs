@@ -1,0 +1,35 @@
+//! Raising the active format. Every member of the table speaks the active format: the leader raises it only when they
+//! all speak the next, and lets no node join that does not speak it.
+
+use ferry_wire::NodeId;
+use ferry_wire::format::{NodeFormats, Upgrade};
+use ferry_wire::log::Record;
+use ferry_wire::table::{Member, RoutingTable};
+
+/// The formats of the switches and the instances. The API adds those of the coordinators.
+pub fn progress(table: &RoutingTable) -> Upgrade {
+    let formats = |(node, member): (&NodeId, &Member)| {
+        let node = match node {
+            NodeId::Worker(worker) => format!("instance {}", worker.instance()),
+            other => other.to_string(),
+        };
+        NodeFormats { node, formats: Some(member.applicant.formats) }
+    };
+    let mut nodes: Vec<_> = table.members.iter().map(formats).collect();
+    nodes.dedup();
+    Upgrade { active: table.format, nodes }
+}
+
+/// The record that makes `format` the active one, unless it is already.
+pub fn finalize(table: &RoutingTable, format: u8) -> Result<Vec<Record>, String> {
+    if format == table.format {
+        return Ok(Vec::new());
+    }
+    if format < table.format {
+        return Err(format!("the tier has format {}, and cannot go back to {format}", table.format));
+    }
+    let mut upgrade = progress(table);
+    upgrade.nodes.push(NodeFormats { node: "the leader".into(), formats: Some(ferry_wire::FORMATS) });
+    upgrade.check(format)?;
+    Ok(vec![Record::Finalized { format }])
+}

@@ -1,0 +1,126 @@
+//! Which formats this build speaks, and what an operator is shown of an upgrade.
+//!
+//! A format is the set of fields, variants and configuration keys that nodes may write. The log names the *active*
+//! one, and every member of the tier speaks that. A build also speaks the format before its own, so it can join a tier
+//! of the last release, and write nothing that the last release could not read until the upgrade is *finalized*.
+//!
+//! The feature `next-format` makes this a build of a pretended next release, with one more configuration key and one
+//! more field in a flow. The upgrade test runs it. It also shows what a real addition needs: search for its name.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Config, ConfigError, ENCODING};
+
+/// The newest format that this build speaks. Raise it with the first addition after a release.
+pub const VERSION: u8 = 7 + cfg!(feature = "next-format") as u8;
+
+/// The first format with tagged fields. No build speaks an earlier one together with a later one.
+pub const FIRST_TAGGED: u8 = ENCODING;
+
+/// The formats that this build speaks.
+pub const FORMATS: Formats =
+    Formats { oldest: if VERSION > FIRST_TAGGED { VERSION - 1 } else { VERSION }, newest: VERSION };
+
+/// The formats that a build speaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Formats {
+    pub oldest: u8,
+    pub newest: u8,
+}
+
+impl Formats {
+    pub fn contains(self, format: u8) -> bool {
+        (self.oldest..=self.newest).contains(&format)
+    }
+
+    /// Says why a build with these formats cannot work in a tier whose active format is `active`, if it cannot.
+    pub fn check(self, active: u8) -> Result<(), String> {
+        let fix = match active {
+            _ if self.contains(active) => return Ok(()),
+            ..FIRST_TAGGED => {
+                "no upgrade keeps connections from a format before 7. Stop the whole tier, and start it with this build"
+            }
+            _ if active > self.newest => {
+                "a finalized upgrade cannot be rolled back, so install the newer build"
+            }
+            _ => "upgrade by one release at a time, and run `ferry upgrade finalize` after each",
+        };
+        Err(format!(
+            "the tier has format {active}, and this build speaks {self}; {fix}: see \"An upgrade\" in docs/runbook.md"
+        ))
+    }
+}
+
+impl fmt::Display for Formats {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.oldest == self.newest {
+            true => write!(f, "format {}", self.newest),
+            false => write!(f, "formats {} to {}", self.oldest, self.newest),
+        }
+    }
+}
+
+/// How far an upgrade has got.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Upgrade {
+    /// The format that every node writes.
+    pub active: u8,
+    /// The coordinators, switches and instances.
+    pub nodes: Vec<NodeFormats>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeFormats {
+    /// Such as `switch 2`.
+    pub node: String,
+    /// None for a coordinator that does not answer.
+    pub formats: Option<Formats>,
+}
+
+impl Upgrade {
+    /// The names of the nodes that are not known to speak this format.
+    pub fn lacking(&self, format: u8) -> Vec<&str> {
+        let lacks = |it: &&NodeFormats| it.formats.is_none_or(|formats| !formats.contains(format));
+        self.nodes.iter().filter(lacks).map(|it| &*it.node).collect()
+    }
+
+    /// Fails unless every node is known to speak this format.
+    pub fn check(&self, format: u8) -> Result<(), String> {
+        match self.lacking(format).join(", ") {
+            names if names.is_empty() => Ok(()),
+            names => Err(format!(
+                "format {format} is not yet spoken by {names}; restart each with the new build, or \
+                 `ferry forget` a switch that is gone for good"
+            )),
+        }
+    }
+}
+
+/// For `#[serde(default, skip_serializing_if = "is_default")]`, which every field needs that is added after a release.
+/// Until it is set, the value that has it is then encoded exactly as the last release encoded it.
+pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+impl Config {
+    /// Refuses a key that came with a later format than the active one, unless it has its default.
+    pub fn validate_format(&self, active: u8) -> Result<(), ConfigError> {
+        // Each key since the first tagged format, with the format that brought it, and whether it is set.
+        let keys: &[(&str, u8, bool)] = &[
+            #[cfg(feature = "next-format")]
+            ("limits.rehearsal", 8, !is_default(&self.limits.rehearsal)),
+        ];
+        match keys.iter().find(|&&(_, since, is_set)| is_set && since > active) {
+            Some(&(key, since, _)) => Err(ConfigError::new(
+                key,
+                format!(
+                    "needs format {since}, and the tier has {active}; run `ferry upgrade finalize` first"
+                ),
+            )),
+            None => Ok(()),
+        }
+    }
+}
