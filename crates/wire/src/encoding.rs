@@ -30,14 +30,9 @@ fn malformed(why: impl ToString) -> DecodeError {
 /// Encodes a message or a log entry, with tagged fields.
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);
-    append(value, &mut bytes);
+    bytes.push(ENCODING);
+    rmp_serde::encode::write_named(&mut bytes, value).expect("our own types always serialize");
     bytes
-}
-
-/// The same, at the end of a buffer.
-pub fn append<T: Serialize>(value: &T, out: &mut Vec<u8>) {
-    out.push(ENCODING);
-    rmp_serde::encode::write_named(out, value).expect("our own types always serialize");
 }
 
 /// The inverse of [`encode`]. It refuses bytes that follow the value.
@@ -73,12 +68,24 @@ pub mod fixed {
     use super::{DecodeError, ENCODING, body, malformed};
 
     pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
-        postcard::to_extend(value, vec![ENCODING]).expect("our own types always serialize")
+        let mut bytes = Vec::new();
+        append(value, &mut bytes);
+        bytes
+    }
+
+    pub fn append<T: Serialize>(value: &T, out: &mut Vec<u8>) {
+        out.push(ENCODING);
+        *out = postcard::to_extend(value, std::mem::take(out)).expect("our own types always serialize");
     }
 
     /// Ignores any bytes that follow the value.
     pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-        postcard::from_bytes(body(bytes)?).map_err(malformed)
+        take(bytes).map(|(value, _)| value)
+    }
+
+    /// The value, and the bytes that follow it.
+    pub fn take<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+        postcard::take_from_bytes(body(bytes)?).map_err(malformed)
     }
 
     pub fn serialize<T: Serialize, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {

@@ -40,10 +40,11 @@ fn the_disks_of_format_6_are_migrated_and_the_tier_comes_back_at_its_size() {
     let then = unpack(&shell);
     let (members, nodes): (Vec<_>, Vec<_>) = tier.processes().partition(|it| matches!(it, Process::Log(_)));
 
-    // Two members are enough, and the new program can save the log before any coordinator has changed it.
+    // The new program can save the log before a coordinator has changed it, and two members are enough to migrate it.
     members.iter().for_each(|&member| tier.restart(member, Disk::Kept).unwrap());
-    let log = [0, 1, 2].map(|member| tier.layout().log(member).to_string()).join(",");
-    shell.ok(&format!("backup saved --log {log} --keys .ferry/keys"));
+    for member in 0..3 {
+        shell.ok(&format!("backup saved-{member} --log {} --keys .ferry/keys", tier.layout().log(member)));
+    }
     tier.freeze(Process::Log(2)).unwrap();
 
     nodes.iter().for_each(|&node| tier.restart(node, Disk::Kept).unwrap());

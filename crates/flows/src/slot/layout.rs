@@ -1,7 +1,7 @@
 //! How flow records travel between builds whose records differ.
 //!
 //! A tag in front of each field of each record would make a move slower and half as long again. So a patch names the
-//! fields once, in its header, and its records follow with no tags. When those are the reader's own fields, as they are
+//! fields once, in its header (format 7's go without saying), and its records follow with no tags. When those are the reader's own fields, as they are
 //! outside an upgrade, records are copied as they lie in memory. Otherwise they are rearranged field by field.
 
 use std::borrow::Cow;
@@ -57,6 +57,10 @@ impl Layout {
         Self(fields)
     }
 
+    fn width(&self) -> usize {
+        self.0.iter().map(|field| field.bytes).sum()
+    }
+
     fn fields_of(&self, format: u8) -> impl Iterator<Item = &Field> {
         self.0.iter().filter(move |field| field.since <= format)
     }
@@ -79,8 +83,14 @@ impl Layout {
     }
 
     /// Takes `count` items with these columns from the front of `bytes`, and gives them as they lie in this build's memory.
-    /// None if the bytes are too few, or a field that every format has is missing, or one has another size.
+    /// No columns stand for those of format 7. None if the bytes are too few, or a field that every format has is missing, or one has another size.
     pub fn read<'a>(&self, columns: &[Column], count: u32, bytes: &mut &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        if columns.is_empty() {
+            return match self.0.iter().all(|field| field.since == FIRST_TAGGED) {
+                true => bytes.split_off(..self.width().checked_mul(count as usize)?).map(Cow::from),
+                false => self.read(&self.columns(FIRST_TAGGED), count, bytes),
+            };
+        }
         let width = |columns: &[Column]| columns.iter().map(|&(_, bytes)| usize::from(bytes)).sum::<usize>();
         let list = bytes.split_off(..width(columns).checked_mul(count as usize)?)?;
         if self.0.iter().map(Field::column).eq(columns.iter().copied()) {
@@ -96,9 +106,8 @@ impl Layout {
                 _ => return None,
             }
         }
-        let own_width = self.0.iter().map(|field| field.bytes).sum();
-        let mut own = vec![0; count as usize * own_width];
-        for (to, from) in own.chunks_exact_mut(own_width).zip(list.chunks_exact(width(columns))) {
+        let mut own = vec![0; count as usize * self.width()];
+        for (to, from) in own.chunks_exact_mut(self.width()).zip(list.chunks_exact(width(columns))) {
             for &(source, field) in &sources {
                 to[field.offset..][..field.bytes].copy_from_slice(&from[source..][..field.bytes]);
             }
@@ -136,6 +145,7 @@ mod tests {
         assert_eq!(carry(&OLD, 7, &[&[1, 2, 3], &[4, 5, 6]], &NEW), [1, 2, 0, 3, 4, 5, 0, 6]);
         assert_eq!(carry(&NEW, 7, &new, &OLD), [1, 2, 3, 4, 5, 6]);
         assert_eq!(carry(&NEW, 7, &new, &NEW), [1, 2, 0, 3, 4, 5, 0, 6]);
+        assert_eq!(NEW.read(&[], 1, &mut &[1, 2, 3][..]).unwrap()[..], [1, 2, 0, 3]);
         assert_eq!(carry(&NEW, 8, &new, &NEW), new.concat());
         assert_eq!(carry(&NEW, 8, &new, &OLD), [1, 2, 3, 4, 5, 6]);
     }
@@ -143,7 +153,7 @@ mod tests {
     #[test]
     fn a_list_that_lacks_a_field_or_gives_it_another_size_is_refused() {
         for columns in
-            [&[][..], &[(1, 2)], &[(1, 1), (2, 2)], &[(1, 2), (3, 2), (2, 1)], &[(1, 2), (2, 1), (9, 99)]]
+            [&[(1, 2)][..], &[(1, 1), (2, 2)], &[(1, 2), (3, 2), (2, 1)], &[(1, 2), (2, 1), (9, 99)]]
         {
             assert_eq!(NEW.read(columns, 1, &mut &[0; 9][..]), None, "{columns:?}");
         }

@@ -5,8 +5,10 @@ use std::borrow::Cow;
 use std::net::SocketAddrV4;
 
 use ferry_wire::config::FIRST_PORT;
+use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::packet::Protocol;
-use ferry_wire::{ENCODING, SlotId, Time, VERSION};
+use ferry_wire::table::Version;
+use ferry_wire::{DecodeError, SlotId, Time, VERSION, decode, encode, fixed};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
@@ -19,8 +21,7 @@ use crate::clock::{Clock, Deadline};
 use crate::expiring::Entry;
 use crate::record::{Flow, Record};
 
-/// A patch is the byte [`ENCODING`], the length of this header in two bytes, and the header with tagged fields.
-/// After it come four lists: the flows that were removed, the records, the hold-downs and the streams.
+/// A patch is this header and then four lists: the flows that were removed, the records, the hold-downs and the streams.
 /// They name flows and never places, so the two tables need not be laid out alike.
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -34,6 +35,16 @@ struct Header {
     whole_ports: u32,
     /// Of each of the four lists.
     lengths: [u32; 4],
+    removals_applied: Version,
+    /// The encoded [`Additions`], or nothing in format 7. The fields above have a fixed layout, which never changes.
+    additions: Vec<u8>,
+}
+
+/// What the formats after 7 add to a header, with tagged fields. Most final copies are only a few records long, and
+/// tags for the whole header would cost more than those.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Additions {
     /// What each item of the first list has, and of the second.
     flow_fields: Vec<Column>,
     record_fields: Vec<Column>,
@@ -94,20 +105,23 @@ impl Slot {
             quarantine: self.quarantine,
             answered_ns: self.answered_ns,
             deaths: self.deaths,
+            removals_applied: self.removals_applied,
             whole_records: self.table.counts().records,
             whole_ports: self.table.counts().ports,
             lengths: [removed.len(), places.len(), hold_downs.len(), streams.len()]
                 .map(|length| length as u32),
-            flow_fields: FLOW.columns(format),
-            record_fields: RECORD.columns(format),
+            additions: match format {
+                FIRST_TAGGED => Vec::new(),
+                _ => encode(&Additions {
+                    flow_fields: FLOW.columns(format),
+                    record_fields: RECORD.columns(format),
+                }),
+            },
         };
         let lists = [removed.as_bytes(), hold_downs.as_bytes(), streams.as_bytes()];
         let list_bytes: usize = lists.iter().map(|list| list.len()).sum();
-        let encoded = ferry_wire::encode(&header);
-        out.reserve(3 + encoded.len() + list_bytes + places.len() * size_of::<Record>());
-        out.push(ENCODING);
-        out.extend((encoded.len() as u16).to_le_bytes());
-        out.extend(encoded);
+        out.reserve(size_of::<Header>() + list_bytes + places.len() * size_of::<Record>());
+        fixed::append(&header, out);
         FLOW.write(format, removed.iter().map(IntoBytes::as_bytes), out);
         RECORD.write(format, places.into_iter().map(|place| self.table.get(place).as_bytes()), out);
         out.extend_from_slice(hold_downs.as_bytes());
@@ -124,6 +138,7 @@ impl Slot {
         self.clock = Clock::set(header.clock_ns, now);
         (self.quarantine, self.answered_ns, self.deaths) =
             (header.quarantine, header.answered_ns, header.deaths);
+        self.removals_applied = header.removals_applied;
         self.table.reserve(header.whole_records, header.whole_ports);
         // While the table is empty one step is the whole count, and records are then counted as they come.
         if is_short_of_ports(header.whole_ports.into(), &policy.pool) {
@@ -172,7 +187,7 @@ impl Slot {
     /// It reads every record.
     pub fn digest(&self, now: Time) -> u64 {
         let now_ns = self.clock.read_ns(now);
-        let header = ferry_wire::fixed::encode(&(self.id, self.quarantine, self.deaths));
+        let header = fixed::encode(&(self.id, self.quarantine, self.deaths));
         let hash = |bytes: &[u8]| SipHasher13::new().hash(bytes);
         let entries = self.ports.hold_downs.entries().chain(self.ports.streams.entries());
         let hold_downs = entries.filter(|entry| !entry.is_due(now_ns));
@@ -186,23 +201,26 @@ impl Slot {
 type Lists<'a> = [Cow<'a, [u8]>; 4];
 
 fn split(patch: &[u8]) -> Result<(Header, Lists<'_>), PatchError> {
-    let split_body = |body| {
-        let (&length, mut rest) = <[u8]>::split_first_chunk(body)?;
-        let header: Header = ferry_wire::decode(rest.split_off(..u16::from_le_bytes(length).into())?).ok()?;
+    let (header, mut rest) = fixed::take::<Header>(patch).map_err(|error| match error {
+        DecodeError::Version(other) => PatchError::Version(other),
+        DecodeError::Malformed(_) => PatchError::Malformed,
+    })?;
+    let mut lists = || {
+        let Additions { flow_fields, record_fields } = if header.additions.is_empty() {
+            Additions::default()
+        } else {
+            decode(&header.additions).ok()?
+        };
         let [removed, records, hold_downs, streams] = header.lengths;
         let lists = [
-            FLOW.read(&header.flow_fields, removed, &mut rest)?,
-            RECORD.read(&header.record_fields, records, &mut rest)?,
+            FLOW.read(&flow_fields, removed, &mut rest)?,
+            RECORD.read(&record_fields, records, &mut rest)?,
             rest.split_off(..hold_downs as usize * size_of::<Entry<4>>())?.into(),
             rest.split_off(..streams as usize * size_of::<Entry<4>>())?.into(),
         ];
-        (rest.is_empty() && header.clock_ns < Deadline::LAST_NS).then_some((header, lists))
+        (rest.is_empty() && header.clock_ns < Deadline::LAST_NS).then_some(lists)
     };
-    match *patch {
-        [ENCODING, ref body @ ..] => split_body(body).ok_or(PatchError::Malformed),
-        [other, ..] => Err(PatchError::Version(other)),
-        [] => Err(PatchError::Malformed),
-    }
+    lists().map(|lists| (header, lists)).ok_or(PatchError::Malformed)
 }
 
 fn read<'a, T: TryFromBytes + KnownLayout + Immutable + 'a>(
