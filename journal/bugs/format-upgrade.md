@@ -1,10 +1,5 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["D69"]
-when = "The tier is upgraded to a build with another format."
-effect = "Every connection ends."
-remedy = "Back up and restore at a quiet time."
+status = "mended"
 +++
 
 # format-upgrade: no upgrade from one format to the next keeps connections
@@ -20,19 +15,15 @@ A build speaks one format on the wire, and this one's is not that of 2514181.
 Nor is it that of a2a8ebea. Format 6 gave [a roster its digest](kept-udp.md#cost), [the hand-over a roster](outlived-switch.md#cost), and [a leader's renewal a reading of its clock](drifting-ages.md#cost). The log's layout is that of formats 4 and 5, whose backups it restores.
 
 ## Fix
-None was tried. The new program refuses such a roll, and the runbook has another way, which ends every connection. To keep them, a build would have to speak the last format too, until every node was new.
+From format 7 on, a build speaks its own format and the one before, and the log names the active one: see [the decision](../decisions/encoding.md).
+**The upgrade from format 6 or earlier still ends every connection**, once. Those builds cannot be changed, and this one does not speak their layouts.
 
 ## Cost
-None, as nothing has changed.
+Control messages and log records are about four times as long. A patch is one byte longer.
 
 ## Tests
-Expected to fail: `a_tier_of_the_last_format_can_be_rolled` in `crates/ferry/tests/commands/upkeep.rs`.
-
-## Known issue
-No upgrade from one format to another keeps connections, and this build's format is new. `ferry roll` refuses it. Use the runbook's backup and restore at a quiet time, and never restart the instances one by one.
+- `every_node_is_upgraded_rolled_back_and_upgraded_again_under_load` in `crates/lab/tests/scenarios.rs`
+- `the_disks_of_format_6_are_migrated_and_the_tier_comes_back_at_its_size` in `crates/ferry/tests/commands/upgrade.rs`
 
 ## Review
 Found by the check from outside. A review agreed that it is open: in that case the old program and systemd make the stop, and the new one cannot refuse it. The runbook now rolls only if its dry run has passed.
-
-## The conditions in full
-No upgrade from one format to another keeps connections, and this build's format is new. `ferry roll` refuses it. Use the runbook's backup and restore at a quiet time, and never restart the instances one by one.

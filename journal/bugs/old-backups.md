@@ -4,7 +4,7 @@ status = "mended"
 
 # old-backups: a backup of an earlier format cannot be restored, and the runbook's upgrade across formats ends every connection
 
-That is so of the backups. The upgrade is [a bug of its own](format-upgrade.md), and is open.
+That is so of the backups. The upgrade is [a bug of its own](format-upgrade.md).
 
 ## How it showed
 `ferry restore` refused a backup of format 1. By the runbook's restarts, the first new instance never joined, the last old one could not drain, and 0 of 200 flows passed once
