@@ -244,7 +244,7 @@ def upgrade_by_restarts():
     """The upgrade that the runbook had at 2514181, which restarts one instance at a time, keeps every flow."""
     with Tier(spares=0, program=os.environ["OLD_FERRY"], env={"FERRY_ETCD": os.environ["OLD_FERRY_ETCD"]}) as t:
         require(len(flows := t.ask(range(1, 201))) == 200, "the old tier does not work")
-        require(t.status().get("format", 0) >= 7, "no upgrade keeps connections from a format before 7")
+        require(t.json("status").get("format", 0) >= 7, "no upgrade keeps connections from a format before 7")
         for name in "instance-0", "instance-1":
             t.signal("TERM", name)
             if not eventually(lambda: not t.is_alive(name), 20):
