@@ -1,5 +1,12 @@
 //! The datagrams of the edge: standard VXLAN (RFC 7348), or edge bundles of many packets.
 
+use std::net::SocketAddr;
+
+use zerocopy::IntoBytes;
+
+use crate::packet::arp;
+use crate::packet::ecn::Ecn;
+
 /// Begins an edge bundle: a mark that VXLAN's flags never have, and a version.
 pub const BUNDLE_HEADER: [u8; 4] = [0xF0, 1, 0, 0];
 /// What an edge bundle adds to each packet: its length and its VNI.
@@ -9,8 +16,17 @@ pub const VXLAN_OVERHEAD: usize = 22;
 
 const VNI_PRESENT: u8 = 0x08;
 const ETHERTYPE_IPV4: [u8; 2] = [0x08, 0x00];
-/// The inner Ethernet source of all that a tier sends; locally administered.
-const OUR_MAC: [u8; 6] = [0x02, 0xFE, 0, 0, 0, 0x01];
+const ETHERTYPE_ARP: [u8; 2] = [0x08, 0x06];
+/// What a tier gives as the gateway's address when it answers ARP. It takes frames for any other too.
+pub const GATEWAY_MAC: [u8; 6] = [0x02, 0xFE, 0, 0, 0, 0x01];
+/// The inner Ethernet source of all that a tier sends. It is not the gateway's, or a host that learns addresses would
+/// send its packets to the instance that it last heard from, and not to a switch.
+const SOURCE_MAC: [u8; 6] = [0x02, 0xFE, 0x53, 0x52, 0x43, 0x00];
+
+/// The outer IP and UDP headers of a datagram for this next hop.
+pub fn outer_header_bytes(via: SocketAddr) -> usize {
+    if via.ip().to_canonical().is_ipv4() { 20 + 8 } else { 40 + 8 }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EdgeError {
@@ -25,17 +41,41 @@ pub enum EdgeError {
 /// The VNI and the IP bytes of each packet in a datagram. An error is the last item.
 pub fn packets(datagram: &[u8]) -> impl Iterator<Item = Result<(u32, &[u8]), EdgeError>> {
     let bundle = datagram.strip_prefix(&BUNDLE_HEADER);
-    let mut single = bundle.is_none().then(|| read_vxlan(datagram));
+    let mut single = bundle.is_none().then(|| read_vxlan(datagram, ETHERTYPE_IPV4));
     let mut rest = bundle.unwrap_or_default();
     std::iter::from_fn(move || if rest.is_empty() { single.take() } else { Some(read_bundled(&mut rest)) })
 }
 
-fn read_vxlan(datagram: &[u8]) -> Result<(u32, &[u8]), EdgeError> {
+/// The IP bytes of a datagram that is plain VXLAN.
+#[inline]
+pub fn vxlan_packet(datagram: &[u8]) -> Option<&[u8]> {
+    read_vxlan(datagram, ETHERTYPE_IPV4).ok().map(|(_, packet)| packet)
+}
+
+/// Whether a datagram's outer header should let routers mark it, because its packet's sender will heed the mark.
+#[inline]
+pub fn is_ecn_capable(datagram: &[u8]) -> bool {
+    vxlan_packet(datagram).and_then(|packet| packet.get(1)).is_some_and(|&it| Ecn::of(it) != Ecn::NotCapable)
+}
+
+/// The VNI and the request, if the datagram is an ARP request.
+pub fn arp_request(datagram: &[u8]) -> Option<(u32, &arp::Message)> {
+    let (vni, message) = read_vxlan(datagram, ETHERTYPE_ARP).ok()?;
+    Some((vni, arp::Message::read_request(message)?))
+}
+
+/// Appends a whole VXLAN datagram which says that the address asked for is the gateway.
+pub fn write_arp_reply(out: &mut Vec<u8>, vni: u32, request: &arp::Message) {
+    write_frame(out, vni, request.sender_mac, ETHERTYPE_ARP, request.reply(GATEWAY_MAC).as_bytes());
+}
+
+#[inline]
+fn read_vxlan(datagram: &[u8], ethertype: [u8; 2]) -> Result<(u32, &[u8]), EdgeError> {
     let (header, packet) = datagram.split_first_chunk::<VXLAN_OVERHEAD>().ok_or(EdgeError::Truncated)?;
     if header[0] & VNI_PRESENT == 0 {
         return Err(EdgeError::UnknownFormat);
     }
-    if header[20..] != ETHERTYPE_IPV4 {
+    if header[20..] != ethertype {
         return Err(EdgeError::NotIpv4);
     }
     Ok((u32::from_be_bytes([0, header[4], header[5], header[6]]), packet))
@@ -52,11 +92,16 @@ fn read_bundled<'a>(rest: &mut &'a [u8]) -> Result<(u32, &'a [u8]), EdgeError> {
 
 /// Appends a whole VXLAN datagram.
 pub fn write_vxlan(out: &mut Vec<u8>, vni: u32, mac: [u8; 6], packet: &[u8]) {
+    write_frame(out, vni, mac, ETHERTYPE_IPV4, packet);
+}
+
+#[inline]
+fn write_frame(out: &mut Vec<u8>, vni: u32, mac: [u8; 6], ethertype: [u8; 2], packet: &[u8]) {
     out.extend_from_slice(&[VNI_PRESENT, 0, 0, 0]);
     out.extend_from_slice(&(vni << 8).to_be_bytes());
     out.extend_from_slice(&mac);
-    out.extend_from_slice(&OUR_MAC);
-    out.extend_from_slice(&ETHERTYPE_IPV4);
+    out.extend_from_slice(&SOURCE_MAC);
+    out.extend_from_slice(&ethertype);
     out.extend_from_slice(packet);
 }
 

@@ -24,6 +24,7 @@ pub fn of(name: &str) -> Option<&'static str> {
         "ring_spills_total" => "Times that a link went over to datagrams, for a backlog or a full ring.",
         "rings_closed_total" => "Rings that a worker let go of, or wrote nonsense to.",
         "leaving" => "1 once the node has had SIGTERM.",
+        "least_route_mtu_bytes" => "The largest inner packet that fits every route.",
         "dropped_total" => "Packets dropped with no answer.",
         "datagrams_received_total" => "Datagrams read from the sockets.",
         "datagrams_sent_total" => "Datagrams written to the sockets.",

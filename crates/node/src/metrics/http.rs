@@ -1,4 +1,4 @@
-//! Just enough HTTP to be scraped: one GET a connection. It spares each instance an asynchronous runtime.
+//! Just enough HTTP to be scraped: one request a connection. It spares each instance an asynchronous runtime.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::thread;
@@ -19,6 +19,12 @@ impl Reply {
         let head = format!("HTTP/1.1 {status}\r\nContent-Type: {kind}\r\nContent-Length: {}\r\n", body.len());
         Self(format!("{head}Connection: close\r\n\r\n{body}").into_bytes())
     }
+
+    fn without_body(mut self) -> Self {
+        let head_bytes = self.0.windows(4).position(|it| it == b"\r\n\r\n").map_or(0, |at| at + 4);
+        self.0.truncate(head_bytes);
+        self
+    }
 }
 
 struct Visit {
@@ -28,7 +34,7 @@ struct Visit {
     reply: Option<Reply>,
 }
 
-/// Answers each GET with what `answer` makes of its path, for as long as the process lives.
+/// Answers each GET, HEAD or OPTIONS with what `answer` makes of its path, for as long as the process lives.
 pub fn spawn(
     listener: std::net::TcpListener,
     answer: impl Fn(&str) -> Reply + Send + 'static,
@@ -73,9 +79,11 @@ impl Visit {
                 return Ok(());
             }
             self.request.extend_from_slice(&bytes[..length]);
-            self.reply = self.request.ends_with(b"\r\n\r\n").then(|| match path(&self.request) {
-                Some(path) => answer(path),
-                None => Reply::new("405 Method Not Allowed", "use GET\n"),
+            self.reply = self.request.ends_with(b"\r\n\r\n").then(|| match method_and_path(&self.request) {
+                // Health checkers use all three. HAProxy's default is OPTIONS.
+                Some(("GET" | "OPTIONS", path)) => answer(path),
+                Some(("HEAD", path)) => answer(path).without_body(),
+                _ => Reply::new("405 Method Not Allowed", "use GET\n"),
             });
         }
         while let Some(Reply(rest)) = self.reply.as_mut().filter(|reply| !reply.0.is_empty()) {
@@ -86,9 +94,9 @@ impl Visit {
     }
 }
 
-fn path(request: &[u8]) -> Option<&str> {
-    let target = request.strip_prefix(b"GET ")?.split(|byte| b" ?".contains(byte)).next()?;
-    str::from_utf8(target).ok()
+fn method_and_path(request: &[u8]) -> Option<(&str, &str)> {
+    let mut words = request.split(|byte| b" ?".contains(byte)).map(|word| str::from_utf8(word).ok());
+    words.next()?.zip(words.next()?)
 }
 
 #[cfg(test)]
@@ -96,6 +104,20 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
+
+    #[test]
+    fn head_gets_the_status_and_headers_of_get_and_no_body() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        spawn(listener, |path| Reply::new("503 Service Unavailable", path)).unwrap();
+        let [get, head, options, post] = ["GET", "HEAD", "OPTIONS", "POST"].map(|method| {
+            let mut stream = TcpStream::connect(address).unwrap();
+            write!(stream, "{method} /readyz HTTP/1.1\r\n\r\n").unwrap();
+            io::read_to_string(stream).unwrap()
+        });
+        assert_eq!([&format!("{head}/readyz"), &options], [&get; 2]);
+        assert!(get.starts_with("HTTP/1.1 503") && post.starts_with("HTTP/1.1 405"));
+    }
 
     #[test]
     fn idle_and_babbling_connections_keep_no_scrape_waiting() {

@@ -29,6 +29,10 @@ pub enum Transport {
         kind: u8,
         code: u8,
     },
+    /// Likewise.
+    FragmentationNeeded {
+        mtu: u16,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -68,9 +72,12 @@ impl Packet<'_> {
                 );
             }
             Transport::Udp => self.write_udp(out),
-            Transport::EchoRequest => self.write_icmp(icmp::ECHO_REQUEST, 0, source_port, out),
-            Transport::EchoReply => self.write_icmp(icmp::ECHO_REPLY, 0, destination_port, out),
-            Transport::IcmpError { kind, code } => self.write_icmp(kind, code, 0, out),
+            Transport::EchoRequest => self.write_icmp(icmp::ECHO_REQUEST, 0, [source_port, 0], out),
+            Transport::EchoReply => self.write_icmp(icmp::ECHO_REPLY, 0, [destination_port, 0], out),
+            Transport::IcmpError { kind, code } => self.write_icmp(kind, code, [0; 2], out),
+            Transport::FragmentationNeeded { mtu } => {
+                self.write_icmp(icmp::UNREACHABLE, icmp::FRAGMENTATION_NEEDED, [0, mtu], out)
+            }
         }
         out.extend_from_slice(self.payload);
     }
@@ -97,8 +104,9 @@ impl Packet<'_> {
         out.extend_from_slice(header.as_bytes());
     }
 
-    fn write_icmp(&self, kind: u8, code: u8, identifier: u16, out: &mut Vec<u8>) {
-        let mut header = icmp::Header { kind, code, identifier: identifier.into(), ..Default::default() };
+    fn write_icmp(&self, kind: u8, code: u8, words: [u16; 2], out: &mut Vec<u8>) {
+        let [identifier, sequence] = words.map(Into::into);
+        let mut header = icmp::Header { kind, code, identifier, sequence, ..Default::default() };
         self.write_ip(Protocol::Icmp, size_of_val(&header), out);
         header.checksum = (Sum::of(header.as_bytes()) + Sum::of(self.payload)).checksum();
         out.extend_from_slice(header.as_bytes());

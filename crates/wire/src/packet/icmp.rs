@@ -15,6 +15,8 @@ pub const PARAMETER_PROBLEM: u8 = 12;
 /// A code of [`UNREACHABLE`].
 pub const PORT_UNREACHABLE: u8 = 3;
 /// A code of [`UNREACHABLE`].
+pub const FRAGMENTATION_NEEDED: u8 = 4;
+/// A code of [`UNREACHABLE`].
 pub const PROHIBITED: u8 = 13;
 
 /// How much of a packet's payload every error quotes.

@@ -1,6 +1,7 @@
 //! IPv4 (RFC 791).
 
 use std::net::Ipv4Addr;
+use std::ops::Range;
 
 use zerocopy::network_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
@@ -9,8 +10,13 @@ use super::Error;
 use super::checksum::{Checksum, Sum};
 
 pub const DONT_FRAGMENT: u16 = 0x4000;
-const MORE_FRAGMENTS: u16 = 0x2000;
-const FRAGMENT_OFFSET: u16 = 0x1fff;
+pub const MORE_FRAGMENTS: u16 = 0x2000;
+pub const FRAGMENT_OFFSET: u16 = 0x1fff;
+
+const OPTION_END: u8 = 0;
+pub const OPTION_PADDING: u8 = 1;
+const OPTION_LOOSE_SOURCE_ROUTE: u8 = 131;
+const OPTION_STRICT_SOURCE_ROUTE: u8 = 137;
 
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -59,7 +65,44 @@ pub fn is_one_host(address: Ipv4Addr) -> bool {
     !(address.is_unspecified() || address.is_multicast() || address.is_broadcast())
 }
 
+/// Whether no router may forward a packet from or to this address: 0/8, loopback, link-local, multicast or reserved
+/// (RFC 1812, section 5.3.7, and RFC 3927, section 2.7).
+#[inline]
+pub fn is_martian(address: Ipv4Addr) -> bool {
+    matches!(address.octets(), [0 | 127 | 224.., ..] | [169, 254, ..])
+}
+
+/// The kind and the place of each option, up to the first that is malformed. TCP's options have the same form.
+pub fn options(bytes: &[u8]) -> impl Iterator<Item = (u8, Range<usize>)> {
+    let mut at = 0;
+    std::iter::from_fn(move || {
+        let (kind, length) = match bytes[at..] {
+            [OPTION_PADDING, ..] => (OPTION_PADDING, 1),
+            [kind, length @ 2..=u8::MAX, ..] if kind != OPTION_END => (kind, usize::from(length)),
+            _ => return None,
+        };
+        let place = at..at + length;
+        at = place.end.min(bytes.len());
+        (place.end == at).then_some((kind, place))
+    })
+}
+
+/// Whether a header's options choose the packet's route, which could take it past a filter (RFC 7126, section 4.3).
+#[cold]
+pub fn has_source_route(option_bytes: &[u8]) -> bool {
+    options(option_bytes)
+        .any(|(kind, _)| matches!(kind, OPTION_LOOSE_SOURCE_ROUTE | OPTION_STRICT_SOURCE_ROUTE))
+}
+
 impl Header {
+    /// Writes this over the start of a header whose options are in place, with the checksum of both.
+    pub fn write_with_checksum(mut self, header: &mut [u8]) {
+        let (fixed, options) = header.split_at_mut(size_of::<Self>());
+        self.checksum = Checksum::default();
+        self.checksum = (Sum::of(self.as_bytes()) + Sum::of(options)).checksum();
+        fixed.copy_from_slice(self.as_bytes());
+    }
+
     /// With the options.
     #[inline]
     pub fn header_bytes(&self) -> usize {
@@ -114,6 +157,7 @@ impl Header {
     }
 
     /// What TCP's and UDP's checksums cover besides their own bytes.
+    #[inline]
     pub fn pseudo_header(&self, payload_bytes: u16) -> Sum {
         Sum::of(self.source.as_bytes())
             + Sum::of(self.destination.as_bytes())

@@ -3,10 +3,14 @@
 //! Each protocol's `split` checks the lengths once, and returns the fixed header and what follows it.
 //! Nothing can panic after that.
 
+pub mod arp;
 pub mod build;
 pub mod checksum;
+pub mod ecn;
+pub mod fragment;
 pub mod icmp;
 pub mod ipv4;
+pub mod offload;
 pub mod tcp;
 pub mod udp;
 

@@ -5,14 +5,14 @@ use std::ops::BitOr;
 use zerocopy::network_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::Error;
-use super::checksum::Checksum;
+use super::checksum::{Checksum, Sum};
+use super::{Error, ipv4};
 
 /// RFC 7323, section 2.3.
 pub const MAX_WINDOW_SCALE: u8 = 14;
 
-const OPTION_END: u8 = 0;
 const OPTION_PADDING: u8 = 1;
+const OPTION_MSS: u8 = 2;
 const OPTION_WINDOW_SCALE: u8 = 3;
 
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -38,7 +38,9 @@ impl Flags {
     pub const FIN: Self = Self(0x01);
     pub const SYN: Self = Self(0x02);
     pub const RST: Self = Self(0x04);
+    pub const PSH: Self = Self(0x08);
     pub const ACK: Self = Self(0x10);
+    pub const CWR: Self = Self(0x80);
 
     /// Whether any of `flags` is set.
     #[inline]
@@ -75,14 +77,37 @@ impl Header {
 }
 
 /// The window scale that a SYN's options offer.
-pub fn window_scale(mut options: &[u8]) -> Option<u8> {
-    loop {
-        options = match *options {
-            [OPTION_WINDOW_SCALE, 3, scale, ..] => return Some(scale.min(MAX_WINDOW_SCALE)),
-            [OPTION_PADDING, ref rest @ ..] => rest,
-            [kind, bytes @ 2..=u8::MAX, ..] if kind != OPTION_END => options.get(usize::from(bytes)..)?,
-            _ => return None,
-        }
+pub fn window_scale(options: &[u8]) -> Option<u8> {
+    option_value(options, OPTION_WINDOW_SCALE, 1).map(|at| options[at].min(MAX_WINDOW_SCALE))
+}
+
+/// Where the value is of the first option of this kind and size.
+fn option_value(options: &[u8], kind: u8, bytes: usize) -> Option<usize> {
+    let mut found = ipv4::options(options).filter(|(it, place)| *it == kind && place.len() == 2 + bytes);
+    found.next().map(|(_, place)| place.start + 2)
+}
+
+/// Where in a SYN its maximum segment size is.
+#[inline]
+fn mss_offset(segment: &[u8]) -> Option<usize> {
+    let (_, options, _) = split(segment).ok().filter(|(header, ..)| header.flags.any(Flags::SYN))?;
+    Some(size_of::<Header>() + option_value(options, OPTION_MSS, 2)?)
+}
+
+/// The maximum segment size that a SYN announces.
+#[inline]
+pub fn mss(segment: &[u8]) -> Option<u16> {
+    mss_offset(segment).map(|at| u16::from_be_bytes([segment[at], segment[at + 1]]))
+}
+
+/// Makes a SYN announce no larger segments than `most`.
+pub fn lower_mss(segment: &mut [u8], most: u16) {
+    let (Some(at), Some(old)) = (mss_offset(segment), mss(segment).filter(|&old| old > most)) else { return };
+    segment[at..][..2].copy_from_slice(&most.to_be_bytes());
+    // At an odd offset, each byte counts in the other half of the sum.
+    let [old, new] = [old, most].map(|it| if at % 2 == 0 { it.to_be_bytes() } else { it.to_le_bytes() });
+    if let Ok((header, _)) = Header::mut_from_prefix(segment) {
+        header.checksum = Sum::change(old, new).update(header.checksum);
     }
 }
 
@@ -94,6 +119,19 @@ pub const fn window_scale_option(scale: u8) -> [u8; 4] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn lowering_the_segment_size_keeps_the_checksum_right_at_odd_and_even_offsets() {
+        for options in [[2, 4, 5, 180, 1, 1, 1, 1], [1, 2, 4, 5, 180, 1, 1, 1]] {
+            let mut header = Header { data_offset: 7 << 4, flags: Flags::SYN, ..Default::default() };
+            header.checksum = (Sum::of(header.as_bytes()) + Sum::of(&options)).checksum();
+            let mut segment = [header.as_bytes(), &options].concat();
+            for (most, expected) in [(9000, 1460), (1410, 1410)] {
+                lower_mss(&mut segment, most);
+                assert!(mss(&segment) == Some(expected) && Sum::of(&segment).is_right());
+            }
+        }
+    }
 
     #[test]
     fn finds_the_scale_among_the_options_of_a_linux_syn() {

@@ -13,7 +13,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use ferry_protocol::{Counter, EgressPath, Machine, Outbox, SOURCE_PORTS};
-use ferry_wire::Time;
+use ferry_wire::{Time, edge};
 use foldhash::HashMap;
 
 use self::queue::{Datagram, Queue};
@@ -26,6 +26,9 @@ const JUDGE_EVERY: Duration = Duration::from_millis(250);
 const OWN_STALL: Duration = Duration::from_millis(50);
 /// With more than this in all queues together, the longest one's link counts as full.
 const MOST_BYTES: usize = 256 << 20;
+/// How often the kernel is asked for a next hop's MTU, and how often while it refuses datagrams.
+const ASK_MTU_EVERY: Duration = Duration::from_secs(1);
+const ASK_MTU_AFTER_ERROR: Duration = Duration::from_millis(10);
 const PORT_NAMES: [&str; SOURCE_PORTS] = ["0", "1", "2", "3"];
 
 pub struct Egress<S = PathSocket> {
@@ -53,6 +56,7 @@ struct Path<S> {
     /// How many of those are barrier pings.
     barrier_pings: u32,
     queue: Queue,
+    asked_mtu_at: Option<Time>,
     is_used: bool,
     is_busy: bool,
 }
@@ -102,14 +106,35 @@ impl<S: Socket> Egress<S> {
             let dropped = path.queue.drop_if_full(self.link_time);
             if dropped > 0 {
                 self.dropped += dropped as u64;
-                machine.handle_full_link(now, id.via);
+                if !path.socket.as_ref().is_some_and(S::awaits_neighbour) {
+                    machine.handle_full_link(now, id.via);
+                }
             }
+            path.socket
+                .iter_mut()
+                .for_each(|it| it.doubt_neighbour_if(|| machine.is_next_hop_silent(id.via)));
+            let errors = self.counts.send_errors;
             let socket = path.socket.as_mut().unwrap_or(&mut self.ports[id.source_port()]);
             let fresh = path.fresh.iter().map(|&at| out.egress.get(at));
             path.queue.send(now, self.link_time, fresh, |datagrams: &mut dyn Iterator<Item = Datagram>| {
-                let outgoing = datagrams.map(|(flow, bytes)| Outgoing::of_flow(id.via, flow, bytes));
+                let outgoing = datagrams.map(|(flow, bytes)| Outgoing {
+                    is_ecn_capable: edge::is_ecn_capable(bytes),
+                    ..Outgoing::of_flow(id.via, flow, bytes)
+                });
                 socket.offer(outgoing, &is_leased, &mut self.counts)
             });
+            // A next hop's first path is never idle for long, since it carries the probes.
+            let has_failed = self.counts.send_errors > errors;
+            let every = if has_failed { ASK_MTU_AFTER_ERROR } else { ASK_MTU_EVERY };
+            if (has_failed || id.port == 0) && path.asked_mtu_at.is_none_or(|at| now - at >= every) {
+                path.asked_mtu_at = Some(now);
+                socket.path_mtu(id.via).into_iter().for_each(|mtu| machine.handle_next_hop_mtu(id.via, mtu));
+            }
+            // What waits for a link address says nothing of the link's rate, and its wait counts against the next hop.
+            let awaits_neighbour = socket.awaits_neighbour();
+            if awaits_neighbour {
+                path.queue.acquit();
+            }
             let (datagrams, barrier_pings) =
                 (path.fresh.len() as u32, std::mem::take(&mut path.barrier_pings));
             path.fresh.clear();
@@ -121,7 +146,11 @@ impl<S: Socket> Egress<S> {
                 wake = wake.min(path.queue.wake_at(now));
             }
             if let Some([queued, on_host]) = path.queue.find_barrier_pings(now, || socket.queued_bytes()) {
-                machine.handle_unsent_barrier_pings(id, queued, on_host);
+                machine.handle_unsent_barrier_pings(
+                    id,
+                    if awaits_neighbour { Time::NEVER } else { queued },
+                    on_host,
+                );
             }
             if barrier_pings > 0 {
                 self.on_barrier_pings += (clock() - now) * barrier_pings / datagrams.max(barrier_pings);
@@ -155,6 +184,7 @@ impl<S: Socket> Egress<S> {
             fresh: Vec::new(),
             barrier_pings: 0,
             queue: Queue::default(),
+            asked_mtu_at: None,
             is_used: false,
             is_busy: false,
         });
@@ -187,7 +217,7 @@ impl<S: Socket> Egress<S> {
 
     /// Drops all that waits. It is of flows that have ended with the worker's life.
     pub fn end_life(&mut self) {
-        self.paths.values_mut().for_each(|path| path.queue = Queue::default());
+        self.paths.values_mut().for_each(|path| (path.queue, path.asked_mtu_at) = (Queue::default(), None));
     }
 
     /// Closes the paths that have not been used since the last call.

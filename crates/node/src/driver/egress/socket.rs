@@ -29,6 +29,19 @@ pub trait Socket: Sized {
 
     /// See [`Udp::queued_bytes`].
     fn queued_bytes(&self) -> usize;
+
+    /// See [`sys::path_mtu`].
+    fn path_mtu(&self, _to: SocketAddr) -> Option<usize> {
+        None
+    }
+
+    /// See [`Udp::doubt_neighbour`]. `is_silent` is asked only if the answer matters.
+    fn doubt_neighbour_if(&mut self, _is_silent: impl FnOnce() -> bool) {}
+
+    /// See [`Udp::awaits_neighbour`].
+    fn awaits_neighbour(&self) -> bool {
+        false
+    }
 }
 
 pub struct PathSocket {
@@ -70,6 +83,20 @@ impl Socket for PathSocket {
 
     fn queued_bytes(&self) -> usize {
         self.udp.queued_bytes()
+    }
+
+    fn path_mtu(&self, to: SocketAddr) -> Option<usize> {
+        sys::path_mtu(self.from, to).ok()
+    }
+
+    fn doubt_neighbour_if(&mut self, is_silent: impl FnOnce() -> bool) {
+        if self.udp.minds_its_core() && is_silent() {
+            self.udp.doubt_neighbour();
+        }
+    }
+
+    fn awaits_neighbour(&self) -> bool {
+        self.udp.awaits_neighbour()
     }
 }
 
