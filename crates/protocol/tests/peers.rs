@@ -3,12 +3,14 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use ferry_protocol::{ClusterState, Machine, Switch};
+use ferry_protocol::{ClusterState, Machine, Outbox, Switch};
 use ferry_wire::config::{Edge, Route};
 use ferry_wire::edge_peer::EdgePeer;
 use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::message::{Message, Order};
 use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::packet::ipv4;
+use ferry_wire::sources::Sources;
 use ferry_wire::table::Applicant;
 use ferry_wire::{ConfigFile, CoordinatorId, Epoch, NodeId, Side, SlotId, SwitchId, Time, WorkerId, edge};
 
@@ -28,8 +30,7 @@ fn switch(peers: &[(&str, Option<Side>)], routes: Vec<Route>) -> Switch {
 fn cluster(peers: &[(&str, Option<Side>)], routes: Vec<Route>) -> ClusterState {
     let mut config = ConfigFile::default().resolve([1, 2]).unwrap();
     config.edge.routes = routes;
-    config.edge.peers =
-        peers.iter().map(|&(at, side)| EdgePeer { prefix: at.parse().unwrap(), side }).collect();
+    config.edge.peers = peers.iter().map(|&(at, side)| EdgePeer::new(at.parse().unwrap(), side)).collect();
     let (applicant, slots) = (applicant(), (0..config.slots).map(SlotId).collect());
     let mut cluster = ClusterState::new(0, config);
     for node in [NodeId::Switch(SwitchId(0)), NodeId::Worker(WorkerId(0))] {
@@ -135,6 +136,7 @@ fn routed() -> ClusterState {
         bundled: false,
         gateway: None,
         health_check: false,
+        mtu: None,
     });
     cluster(&[("192.0.2.0/24", None)], routes.into())
 }
@@ -151,8 +153,8 @@ fn a_next_hop_speaks_only_for_the_tenants_and_backends_that_are_routed_through_i
 }
 
 #[test]
-fn a_shared_gateway_speaks_for_all_behind_it_and_a_peer_that_is_no_next_hop_for_anyone() {
-    for (host, source) in [("192.0.2.3", "10.1.0.1"), ("192.0.2.3", "10.9.0.1"), ("192.0.2.4", "11.0.0.1")] {
+fn a_shared_gateway_speaks_for_all_behind_it() {
+    for (host, source) in [("192.0.2.3", "10.1.0.1"), ("192.0.2.3", "10.9.0.1")] {
         assert_eq!(fates_of(&mut routed_switch(), host, &udp(&format!("{source}:1000"), SERVER))[0], TAKEN);
     }
 }
@@ -187,14 +189,31 @@ fn a_gateway_whose_last_route_is_removed_speaks_for_nobody() {
 }
 
 #[test]
-fn one_whose_routes_go_to_a_floating_address_keeps_its_hosts_and_gains_none_until_it_is_listed_anew() {
+fn one_whose_routes_go_to_a_floating_address_speaks_only_for_the_hosts_that_are_listed_for_it() {
     let cluster = &mut routed();
-    let (floating, peers) = ("192.0.2.9:4789".parse().unwrap(), cluster.config().edge.peers.clone());
+    let floating = "192.0.2.9:4789".parse().unwrap();
     change(cluster, true, |edge| edge.routes[1..3].iter_mut().for_each(|route| route.via = vec![floating]));
+    assert_eq!(fates_of_second(cluster), [FORGED; 3]);
+    change(cluster, true, |edge| edge.peers.push(speaker("192.0.2.2/32", "10.2.0.0/16")));
     assert_eq!(fates_of_second(cluster), [FORGED, TAKEN, FORGED]);
-    change(cluster, true, |edge| edge.peers[0].prefix = "192.0.2.0/31".parse().unwrap());
-    change(cluster, true, |edge| edge.peers = peers);
-    assert_eq!(fates_of_second(cluster), [TAKEN; 3]);
+}
+
+fn speaker(prefix: &str, hosts: &str) -> EdgePeer {
+    EdgePeer {
+        prefix: prefix.parse().unwrap(),
+        side: Some(Side::Tenants),
+        speaks_for: vec![hosts.parse().unwrap()],
+    }
+}
+
+#[test]
+fn speaks_for_adds_to_a_peers_routes_on_its_own_side_and_gives_other_peers_nothing() {
+    let cluster = &mut routed();
+    change(cluster, true, |edge| edge.peers.push(speaker("192.0.2.2/32", "11.0.0.0/8")));
+    assert_eq!(fates_of_second(cluster), [FORGED, TAKEN, TAKEN]);
+    let (switch, packet) = (&mut following(cluster.clone()), udp("11.0.0.1:1000", SERVER));
+    assert_eq!(fates_of(switch, SECOND, &packet), [TAKEN, TAKEN, FORGED]);
+    assert_eq!(fates_of(switch, "192.0.2.4", &packet), [FORGED, TAKEN, FORGED]);
 }
 
 #[test]
@@ -202,20 +221,25 @@ fn a_restore_gives_a_former_gateway_nothing() {
     let mut cluster = routed();
     change(&mut cluster, true, |edge| _ = edge.routes.drain(1..4));
     let restored = cluster.clone().restore(2, &Predecessor::default(), 0);
-    assert_eq!(restored.table.announced, cluster.table.announced);
+    assert!(restored.table.announced.is_empty());
+    assert!(
+        !Sources::new(&restored.config().edge, &[])
+            .behind(SECOND.parse().unwrap())
+            .admits(Side::Tenants, "10.2.0.1/32".parse().unwrap())
+    );
 }
 
-/// There are more of these routes than the table keeps.
 #[test]
 fn routers_that_hand_a_thousand_routes_to_a_floating_address_lose_none_of_their_hosts() {
     let (cluster, hop) = (&mut routed(), |host| SocketAddrV4::new([192, 0, 2, host].into(), 4789).into());
     let like = cluster.config().edge.routes[0].clone();
     let prefix = |n: u32| format!("10.{}.{}.0/24", n / 100, n % 100 * 2).parse().unwrap();
+    change(cluster, true, |edge| edge.peers.push(speaker("192.0.2.4/30", "10.0.0.0/12")));
     for via in [vec![hop(5), hop(6)], vec![hop(9)]] {
         let routes = (0..1000).map(|n| Route { prefix: prefix(n), via: via.clone(), ..like.clone() });
         change(cluster, true, |edge| edge.routes = routes.collect());
     }
-    assert!(cluster.table.announced.len() <= 1024);
+    assert!(cluster.table.announced.is_empty());
     let switch = &mut following(cluster.clone());
     for (router, host) in ["192.0.2.5", "192.0.2.6"].into_iter().zip(["10.0.0.1:1000", "10.0.2.1:1000"]) {
         assert_eq!(fates_of(switch, router, &udp(host, SERVER))[0], TAKEN);
@@ -234,13 +258,11 @@ fn a_former_gateways_new_route_waits_for_every_switch() {
         assert_eq!(cluster.table.config.edge.routes.contains(&route), is_used);
         assert_eq!(fates_of_second(cluster), [FORGED, TAKEN, FORGED]);
     }
-    assert_eq!(cluster.table.announced.len(), 1, "only the third peer is without a route");
+    assert!(cluster.table.announced.is_empty());
 }
 
 /// A tenant's gateway has taken another address that `edge.peers` lists.
-// Known issue: journal/bugs/forged-source.md
 #[test]
-#[should_panic(expected = "a spare address speaks for a routed tenant")]
 fn a_peer_that_is_no_next_hop_does_not_speak_for_the_hosts_of_one_that_is() {
     let [fate, ..] = fates_of(&mut routed_switch(), "192.0.2.4", &udp("10.1.0.1:1000", SERVER));
     assert_eq!(fate, FORGED, "a spare address speaks for a routed tenant");
@@ -261,5 +283,50 @@ fn an_icmp_error_speaks_for_the_host_that_it_is_about() {
     assert_eq!(
         [fate([100, 64, 0, 1], "10.1.0.1:1000"), fate([10, 1, 0, 1], "10.2.0.1:1000")],
         [TAKEN, FORGED]
+    );
+}
+
+#[test]
+fn martians_and_source_routes_are_dropped_and_counted() {
+    let switch = &mut switch(&[("192.0.2.1/32", None)], Vec::new());
+    let mut fates = |packet: &[u8]| fates_of(switch, "192.0.2.1", packet);
+    for martian in ["127.0.0.1:9", "0.1.2.3:9", "169.254.0.9:9", "240.0.0.1:9"] {
+        assert_eq!(fates(&udp("10.0.0.1:1000", martian)), ["martian"; 3]);
+        assert_eq!(fates(&udp(martian, SERVER)), ["martian", "martian", TAKEN]);
+    }
+    for (kind, fate) in [(131, "source_route"), (137, "source_route"), (7, TAKEN)] {
+        let mut packet = udp("10.0.0.1:1000", SERVER);
+        let mut ip = *ipv4::split(&packet).unwrap().0;
+        packet.splice(20..20, [1, kind, 7, 4, 192, 0, 2, 7]);
+        (ip.version_and_words, ip.total_bytes) = (0x47, 36.into());
+        ip.write_with_checksum(&mut packet[..28]);
+        assert_eq!(fates(&packet), [fate; 3]);
+    }
+}
+
+/// Where the answer goes, if a peer's request for this address gets one.
+fn arp_answer(cluster: &ClusterState, peer: &str, sender: [u8; 4], target: [u8; 4]) -> Option<String> {
+    let (mut switch, mut out) = (following(cluster.clone()), Outbox::default());
+    let frame =
+        [&[8, 0, 0, 0, 0, 0, 1, 0][..], &[0xFF; 6], &[2; 6], &[8, 6, 0, 1, 8, 0, 6, 4, 0, 1], &[2; 6]];
+    let request = [&frame.concat()[..], &sender, &[0; 6], &target].concat();
+    switch.handle_edge(Time::ZERO, Time::ZERO, format!("{peer}:50000").parse().unwrap(), &request);
+    switch.poll(Time::ZERO, &mut out);
+    let (to, reply) = out.edge_replies.iter().next()?;
+    assert_eq!(reply[28..], [&[0, 2][..], &edge::GATEWAY_MAC, &target, &[2; 6], &sender].concat());
+    Some(to.to_string())
+}
+
+#[test]
+fn arp_is_answered_for_peers_at_the_port_of_their_route_but_never_about_the_askers_own_address() {
+    let (cluster, host, gateway, neighbour) = (&mut routed(), [10, 1, 0, 2], [10, 1, 0, 1], [10, 1, 0, 3]);
+    assert_eq!(arp_answer(cluster, "192.0.2.1", host, gateway).unwrap(), "192.0.2.1:4789");
+    assert_eq!(arp_answer(cluster, "192.0.2.4", host, gateway).unwrap(), "192.0.2.4:0");
+    assert_eq!(arp_answer(cluster, "198.51.100.1", host, gateway), None);
+    assert_eq!([[0; 4], host].map(|sender| arp_answer(cluster, "192.0.2.1", sender, host)), [None, None]);
+    change(cluster, true, |edge| edge.gateways = vec![gateway.into()]);
+    assert_eq!(
+        [gateway, neighbour].map(|it| arp_answer(cluster, "192.0.2.1", host, it).is_some()),
+        [true, false]
     );
 }

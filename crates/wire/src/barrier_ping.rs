@@ -34,9 +34,18 @@ pub struct BarrierPing {
 
 impl BarrierPing {
     /// The echo request. Its TTL is 1, so nobody beyond the next hop can see it or answer it.
-    pub fn request(&self, hash_key: [u64; 2], source: Ipv4Addr, destination: Ipv4Addr) -> Vec<u8> {
+    /// Zeros before its data bring it up to `least_bytes`.
+    pub fn request(
+        &self,
+        hash_key: [u64; 2],
+        source: Ipv4Addr,
+        destination: Ipv4Addr,
+        least_bytes: usize,
+    ) -> Vec<u8> {
         let mut payload = crate::encode(self);
         payload.extend(signature(hash_key, &payload));
+        let bytes = size_of::<ipv4::Header>() + size_of::<icmp::Header>() + payload.len();
+        payload.splice(..0, std::iter::repeat_n(0, least_bytes.saturating_sub(bytes)));
         let [source, destination] = [source, destination].map(|ip| SocketAddrV4::new(ip, IDENTIFIER));
         let mut packet =
             Packet { source, destination, transport: Transport::EchoRequest, payload: &payload }.to_vec();
@@ -51,7 +60,8 @@ impl BarrierPing {
         let (_, _, message) =
             ipv4::split(packet).ok().filter(|(ip, ..)| ip.protocol == Protocol::Icmp as u8)?;
         let (echo, data) = icmp::split(message).ok()?;
-        let (signed, claimed) = data.split_last_chunk()?;
+        // An encoding begins with its version, which is not zero.
+        let (signed, claimed) = data[data.iter().position(|&byte| byte != 0)?..].split_last_chunk()?;
         let is_ours = (echo.kind, echo.identifier.get()) == (icmp::ECHO_REPLY, IDENTIFIER)
             && u64::from_ne_bytes(*claimed) == u64::from_ne_bytes(signature(hash_key, signed));
         is_ours.then(|| crate::decode(signed).ok())?
@@ -82,7 +92,7 @@ mod tests {
     }
 
     fn request() -> Vec<u8> {
-        barrier_ping().request(KEY, Ipv4Addr::new(203, 0, 113, 1), Ipv4Addr::new(192, 0, 2, 11))
+        barrier_ping().request(KEY, Ipv4Addr::new(203, 0, 113, 1), Ipv4Addr::new(192, 0, 2, 11), 0)
     }
 
     fn reply() -> Vec<u8> {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::net::IpAddr;
 
-use ipnet::IpNet;
+use ipnet::{IpNet, Ipv4Net};
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -11,11 +11,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::Side;
 
 /// Written `{ side = "tenants", prefix = "192.0.2.0/24" }`, or as a bare prefix if it is *unbound*.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EdgePeer {
     pub prefix: IpNet,
     /// None if it may use the VNI of any side.
     pub side: Option<Side>,
+    /// The tenants or backends that it may send for, besides those of the routes that name it.
+    pub speaks_for: Vec<Ipv4Net>,
 }
 
 /// A set of sides.
@@ -23,14 +25,21 @@ pub struct EdgePeer {
 pub struct Sides(u8);
 
 impl EdgePeer {
+    /// One that speaks only for the hosts of its routes.
+    pub fn new(prefix: IpNet, side: Option<Side>) -> Self {
+        Self { prefix, side, speaks_for: Vec::new() }
+    }
+
     /// One entry for each side, for a host that really is on all three.
     pub fn on_every_side(prefix: IpNet) -> [Self; 3] {
-        Side::ALL.map(|side| Self { prefix, side: Some(side) })
+        Side::ALL.map(|side| Self::new(prefix, Some(side)))
     }
 
     /// Whether this admits all that `other` does.
     pub fn covers(&self, other: &Self) -> bool {
-        self.prefix.contains(&other.prefix) && (self.side.is_none() || self.side == other.side)
+        self.prefix.contains(&other.prefix)
+            && (self.side.is_none() || self.side == other.side)
+            && other.speaks_for.iter().all(|hosts| self.speaks_for.iter().any(|it| it.contains(hosts)))
     }
 }
 
@@ -57,13 +66,22 @@ impl Sides {
 struct Bound {
     side: Side,
     prefix: IpNet,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    speaks_for: Vec<Ipv4Net>,
 }
+
+/// The form in messages and in the log.
+#[derive(Serialize, Deserialize)]
+struct Stored(IpNet, Option<Side>, #[serde(default)] Vec<Ipv4Net>);
 
 impl Serialize for EdgePeer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let speaks_for = self.speaks_for.clone();
         match self.side {
-            _ if !serializer.is_human_readable() => (self.prefix, self.side).serialize(serializer),
-            Some(side) => Bound { side, prefix: self.prefix }.serialize(serializer),
+            _ if !serializer.is_human_readable() => {
+                Stored(self.prefix, self.side, speaks_for).serialize(serializer)
+            }
+            Some(side) => Bound { side, prefix: self.prefix, speaks_for }.serialize(serializer),
             None => self.prefix.serialize(serializer),
         }
     }
@@ -74,7 +92,11 @@ impl<'de> Deserialize<'de> for EdgePeer {
         if deserializer.is_human_readable() {
             deserializer.deserialize_any(EitherForm)
         } else {
-            Deserialize::deserialize(deserializer).map(|(prefix, side)| Self { prefix, side })
+            Deserialize::deserialize(deserializer).map(|Stored(prefix, side, speaks_for)| Self {
+                prefix,
+                side,
+                speaks_for,
+            })
         }
     }
 }
@@ -90,11 +112,11 @@ impl<'de> Visitor<'de> for EitherForm {
     }
 
     fn visit_str<E: Error>(self, text: &str) -> Result<EdgePeer, E> {
-        Ok(EdgePeer { prefix: text.parse().map_err(E::custom)?, side: None })
+        Ok(EdgePeer::new(text.parse().map_err(E::custom)?, None))
     }
 
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<EdgePeer, A::Error> {
-        let Bound { side, prefix } = Bound::deserialize(MapAccessDeserializer::new(map))?;
-        Ok(EdgePeer { prefix, side: Some(side) })
+        let Bound { side, prefix, speaks_for } = Bound::deserialize(MapAccessDeserializer::new(map))?;
+        Ok(EdgePeer { prefix, side: Some(side), speaks_for })
     }
 }

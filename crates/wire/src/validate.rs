@@ -124,6 +124,22 @@ impl Edge {
         }
         require(!self.peers.is_empty(), "peers", "is empty; list the hosts that may send VXLAN")?;
         at_most("peers", self.peers.len(), MAX_PEERS, "prefixes")?;
+        at_most(
+            "peers",
+            self.peers.iter().map(|peer| peer.speaks_for.len()).sum(),
+            MAX_ROUTES,
+            "prefixes in speaks_for",
+        )?;
+        for (index, peer) in self.peers.iter().enumerate() {
+            let fix = "means nothing on the outside, whose peers speak for any host; leave it out";
+            require(
+                peer.speaks_for.is_empty() || peer.side != Some(Side::Outside),
+                format!("peers[{index}].speaks_for"),
+                fix,
+            )?;
+        }
+        at_most("gateways", self.gateways.len(), MAX_ROUTES, "addresses")?;
+        self.gateways.iter().try_for_each(|&gateway| unicast("gateways", gateway))?;
         at_most("routes", self.routes.len(), MAX_ROUTES, "routes")?;
         at_most("routes", self.routes.iter().map(|route| route.via.len()).sum(), MAX_NEXT_HOPS, "next hops")?;
         let mut seen = BTreeSet::new();
@@ -140,6 +156,7 @@ impl Route {
     fn validate(&self) -> Checked {
         require(!self.via.is_empty(), "via", "is empty; give at least one next hop, as address:port")?;
         self.gateway.map_or(Ok(()), |gateway| unicast("gateway", gateway))?;
+        self.mtu.map_or(Ok(()), |mtu| within("mtu", mtu, 576..=u16::MAX))?;
         self.via.iter().try_for_each(|hop| {
             let usable = hop.port() != 0 && !hop.ip().is_unspecified();
             require(usable, "via", format!("nothing can be sent to {hop}; give a host's address and port"))

@@ -1,12 +1,10 @@
 //! What is allowed in a configuration, or in a change to one, and yet may not be what the operator meant.
 
-use std::collections::BTreeSet;
-
 use ipnet::IpNet;
 
 use crate::config::{Edge, LONGEST_HOLD};
 use crate::edge_peer::EdgePeer;
-use crate::sources::{Sources, former_routes};
+use crate::sources::Sources;
 use crate::{Config, Side};
 
 impl Config {
@@ -38,21 +36,14 @@ impl Config {
         let routes = lost
             .iter()
             .map(|was| format!("edge.routes: {} loses its route on the side {}", was.prefix, was.side));
-        let sources = Sources::new(&new.routes);
+        let sources = Sources::new(new, &[]);
         let hops = kept.into_iter().flat_map(|was| was.via.iter().map(move |hop| (hop.ip(), was)));
         let hops = hops
             .filter(|&(hop, was)| !sources.behind(hop).admits(was.side, was.prefix))
             .map(|(hop, was)| format!("edge.routes: {hop} may no longer send for all of {}", was.prefix));
-        let former = former_routes(&old.routes, new).into_iter().map(|was| (was.via[0].ip(), was.side));
-        let former = BTreeSet::from_iter(former).into_iter().map(|(hop, side)| {
-            format!(
-                "edge.routes: {hop} loses its last route on the side {side}, \
-                 and may send for no new hosts until it has one or has been off edge.peers"
-            )
-        });
         let peers = old.peers.iter().filter_map(|was| {
             let sides = Side::ALL.into_iter().filter(|&side| {
-                let bound = EdgePeer { side: Some(side), ..*was };
+                let bound = EdgePeer { side: Some(side), ..was.clone() };
                 was.covers(&bound) && !new.peers.iter().any(|peer| peer.covers(&bound))
             });
             let sides = sides.map(|side| side.to_string()).collect::<Vec<_>>().join(" or ");
@@ -61,7 +52,6 @@ impl Config {
         });
         vnis.chain(routes)
             .chain(hops)
-            .chain(former)
             .chain(peers)
             .map(|what| what + ", which harms any connection that depends on it")
             .collect()

@@ -7,6 +7,7 @@ mod next_hops;
 mod operating;
 mod rig;
 mod shipped;
+mod tunnel;
 mod units;
 mod upkeep;
 mod watching;

@@ -54,16 +54,21 @@ impl Scene {
 
     /// Sends an IP packet of this size in each of some flows, and sees it come out whole.
     pub fn passes(&self, flows: u16, bytes: usize) {
-        let destination = "192.0.2.1:9".parse().unwrap();
         for flow in 0..flows {
-            let payload: Vec<_> = (28..bytes).map(|at| (at % 251) as u8 ^ flow as u8).collect();
-            let source = SocketAddrV4::new([10, 0, 0, 1].into(), 2000 + flow);
-            let (packet, mut datagram) =
-                (Packet { source, destination, transport: Transport::Udp, payload: &payload }, Vec::new());
-            edge::write_vxlan(&mut datagram, 1, [2; 6], &packet.to_vec());
-            self.host.send_to(&datagram, self.switch).unwrap();
-            assert!(self.next_udp_payload() == payload);
+            assert!(self.send(flow, bytes) == self.next_udp_payload());
         }
+    }
+
+    /// Returns the packet's payload.
+    fn send(&self, flow: u16, bytes: usize) -> Vec<u8> {
+        let destination = "192.0.2.1:9".parse().unwrap();
+        let payload: Vec<_> = (28..bytes).map(|at| (at % 251) as u8 ^ flow as u8).collect();
+        let source = SocketAddrV4::new([10, 0, 0, 1].into(), 2000 + flow);
+        let (packet, mut datagram) =
+            (Packet { source, destination, transport: Transport::Udp, payload: &payload }, Vec::new());
+        edge::write_vxlan(&mut datagram, 1, [2; 6], &packet.to_vec());
+        self.host.send_to(&datagram, self.switch).unwrap();
+        payload
     }
 
     /// Workers also send their next hop barrier pings, which this one ignores.
@@ -121,10 +126,11 @@ fn nothing_between_nodes_is_ip_fragmented_even_if_the_device_is_narrower_than_co
     scene.shell.ok("config --set ferry.toml");
     scene.passes(100, 1450);
     eventually("the path is shown", || scene.shell.ok("status").contains("MTU 1500 to instance 0"));
-    assert_eq!(ip_fragments_made(), 0);
 
-    // What leaves the tier is still the kernel's to fragment.
-    scene.passes(1, 4000);
+    // Nor is what leaves the tier. This packet forbids fragments, so it is refused and the next one passes.
+    scene.send(0, 4000);
+    scene.passes(1, 1450);
+    assert_eq!(ip_fragments_made(), 0);
 }
 
 #[test]

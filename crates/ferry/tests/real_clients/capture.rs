@@ -14,6 +14,8 @@ const TIER: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 const VXLAN_BYTES: usize = 22;
 const ETHERTYPE_IPV4: [u8; 2] = [8, 0];
 const ICMP_UNREACHABLE: u8 = 3;
+const TUNNEL_MSS: u16 = 1450 - 40;
+const TCP_SYN: u8 = 2;
 const TCP_RST: u8 = 4;
 
 /// One direction of one connection, on one side of the tier.
@@ -64,7 +66,7 @@ impl Capture {
                 let packet;
                 (packet, rest) =
                     inner.split_at(Ipv4HeaderSlice::from_slice(inner).unwrap().total_len().into());
-                let (flow, packet) = describe(packet);
+                let (flow, packet) = describe(&if enters { clamped(packet) } else { packet.to_vec() });
                 // A barrier ping and its answer are between the tier and the next hop, and belong to no flow.
                 let (own, next_hop) = if enters {
                     (flow.from, ip.header().source_addr())
@@ -97,6 +99,18 @@ impl Capture {
         let invented = unclaimed.iter().map(|(flow, left)| format!("{flow:?}: {} only came out", left.len()));
         differences.into_iter().chain(invented).collect()
     }
+}
+
+/// The packet as it must leave: a SYN announces no larger segments than fit the tunnels. Linux puts that option first.
+fn clamped(packet: &[u8]) -> Vec<u8> {
+    let mut packet = packet.to_vec();
+    if packet[9] == IpNumber::TCP.0
+        && packet[33] & TCP_SYN != 0
+        && let [2, 4, high, low, ..] = &mut packet[40..]
+    {
+        [*high, *low] = u16::from_be_bytes([*high, *low]).min(TUNNEL_MSS).to_be_bytes();
+    }
+    packet
 }
 
 fn describe(packet: &[u8]) -> (Flow, Packet) {

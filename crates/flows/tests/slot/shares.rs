@@ -68,7 +68,16 @@ fn an_honest_host_gets_what_a_scan_from_up_to_sixteen_addresses_leaves() {
 
 fn route(prefix: &str, gateway: u8) -> Route {
     let (prefix, via) = (prefix.parse().unwrap(), vec![end([192, 0, 2, gateway], 4789).into()]);
-    Route { side: Tenants, prefix, via, mac: [2; 6], bundled: false, gateway: None, health_check: false }
+    Route {
+        side: Tenants,
+        prefix,
+        via,
+        mac: [2; 6],
+        bundled: false,
+        gateway: None,
+        health_check: false,
+        mtu: None,
+    }
 }
 
 #[test]

@@ -41,7 +41,7 @@ impl ShardId {
 #[inline]
 fn first_of_round(round: u32, count: u32) -> u32 {
     let mixed = round.wrapping_mul(0x9E37_79B1);
-    ((u64::from((mixed ^ mixed >> 15).wrapping_mul(0x85EB_CA6B)) * u64::from(count)) >> 32) as u32
+    ((u64::from((mixed ^ mixed >> 15).wrapping_mul(0x7FF7_54B1)) * u64::from(count)) >> 32) as u32
 }
 
 /// A slot's position among those of its shard.

@@ -239,6 +239,10 @@ pub fn config(scenario: &Scenario, hosts: Option<&Hosts>, routes: Vec<Route>) ->
             .map(ipnet::IpNet::from)
             .flat_map(EdgePeer::on_every_side),
     );
+    // A thread of traffic may send from another address than the one at which it is a next hop.
+    for peer in edge.peers.iter_mut().filter(|peer| peer.side != Some(ferry_wire::Side::Outside)) {
+        peer.speaks_for = vec![Default::default()];
+    }
     Config {
         slots: Config::default_slots(tier.public_ips as usize).max(least_slots),
         switches: tier.switches,

@@ -49,10 +49,11 @@ fn deal(number: u32, among: StrengthReducedU32) -> (u32, u32) {
     (round, position.min(position.wrapping_sub(among.get())))
 }
 
+/// The second multiplier was picked so that small tiers use all their paths too, which a test checks.
 #[inline(always)]
 fn scaled_hash(number: u32, below: u32) -> u32 {
     let mixed = number.wrapping_mul(0x9E37_79B1);
-    let mixed = (mixed ^ mixed >> 15).wrapping_mul(0x85EB_CA6B);
+    let mixed = (mixed ^ mixed >> 15).wrapping_mul(0x7FF7_54B1);
     ((u64::from(mixed) * u64::from(below)) >> 32) as u32
 }
 
@@ -72,6 +73,23 @@ mod tests {
                     let used = BTreeSet::from_iter(slots.map(|slot| spread.choose(slot)));
                     assert_eq!(used.len(), paths, "worker {worker} of {workers}, {next_hops} next hops");
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn so_it_does_in_a_small_tier_with_sixteen_slots_for_each_worker() {
+        for (slots, next_hops) in [64, 128, 256].into_iter().flat_map(|slots| [1, 2, 4].map(|it| (slots, it)))
+        {
+            for (workers, worker) in (1..=slots / 16).flat_map(|all| (0..all).map(move |one| (all, one))) {
+                let paths = (worker..slots)
+                    .step_by(workers as usize)
+                    .map(|slot| Spread::new(next_hops).choose(SlotId(slot)));
+                assert_eq!(
+                    BTreeSet::from_iter(paths).len(),
+                    4,
+                    "worker {worker} of {workers}, {slots} slots"
+                );
             }
         }
     }

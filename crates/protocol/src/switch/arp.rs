@@ -11,12 +11,12 @@ impl Life {
     /// False unless the datagram is a request that the tier answers.
     ///
     /// The tier has no address inside the tunnel, and a host may call its gateway anything. So this is proxy ARP
-    /// (RFC 1027).
+    /// (RFC 1027), unless `edge.gateways` names the addresses.
     #[cold]
     pub(super) fn answer_arp(&mut self, sides: Sides, from: SocketAddr, datagram: &[u8]) -> bool {
         let Some((vni, request)) = edge::arp_request(datagram) else { return false };
         let Some(side) = self.edge.side(vni).filter(|&side| sides.contains(side)) else { return false };
-        if request.is_about_its_sender() {
+        if request.is_about_its_sender() || !self.edge.is_gateway(request.target.into()) {
             return false;
         }
         // A VXLAN endpoint does not listen on the port that it sends from.

@@ -15,7 +15,7 @@ fn a_restore_in_the_middle_of_a_rollout_retires_the_vips_that_it_removes() {
     let mut cluster = ClusterState::new(1, config(VIP));
     let mut wanted = cluster.config().clone();
     let removed = wanted.vips.pop().unwrap().address;
-    wanted.edge.peers.push(EdgePeer { prefix: "192.0.2.0/24".parse().unwrap(), side: None });
+    wanted.edge.peers.push(EdgePeer::new("192.0.2.0/24".parse().unwrap(), None));
     cluster.apply(&Record::Configured { config: wanted.into() }, 0);
     assert_eq!(cluster.restore(2, &Predecessor::default(), 0).table.retired_vips, [removed]);
 }

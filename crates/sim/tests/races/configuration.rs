@@ -17,7 +17,7 @@ fn retired(script: &Script) -> Vec<bool> {
 }
 
 fn backends_at(prefix: IpNet) -> EdgePeer {
-    EdgePeer { prefix, side: Some(Side::Backends) }
+    EdgePeer::new(prefix, Some(Side::Backends))
 }
 
 fn replace_the_address(config: &mut Config) {
@@ -148,7 +148,7 @@ fn a_retired_vips_connections_go_on_when_its_address_joins_the_pool() {
 fn a_peer_that_is_new_only_to_its_side_waits_for_every_switch_too() {
     let prefix = "10.9.0.0/16".parse().unwrap();
     let mut setup = Setup::plain(2);
-    setup.config.edge.peers.push(EdgePeer { prefix, side: Some(Side::Outside) });
+    setup.config.edge.peers.push(EdgePeer::new(prefix, Some(Side::Outside)));
     let mut script = Script::with(setup);
     script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(3)).configure(|config| {
         config.edge.peers.push(backends_at("10.9.0.0/16".parse().unwrap()));

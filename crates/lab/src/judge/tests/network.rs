@@ -79,6 +79,7 @@ fn a_reordering_fails_a_run_and_is_put_down_to_a_long_path_only_if_its_own_next_
             bundled: true,
             gateway: None,
             health_check: false,
+            mtu: None,
         }];
         stage.says(A, 1021, Event::Unconfirmed { epoch: Epoch(2), next_hops: vec![via[silent]] });
         stage.finds(Kind::Reordered, slot, sent..=sent, 1);

@@ -96,6 +96,7 @@ mod tests {
             bundled: false,
             gateway: None,
             health_check: false,
+            mtu: None,
         };
         let edge = Edge { routes: (0..=100).map(route).collect(), ..Edge::default() };
         let worker = |id| Owner { incarnation: Incarnation(id), ..Owner::default() };

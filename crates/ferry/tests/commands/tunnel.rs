@@ -1,0 +1,83 @@
+//! The edge as a tunnel endpoint, between Linux's own VXLAN devices. `tools/tunnel-cases` has the cases.
+
+use std::process::Command;
+
+use crate::rig::{FERRY, take_turn};
+
+fn passes(middle: &str, case: &str) {
+    let _turn = take_turn();
+    let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/tunnel-cases"));
+    let run = script.args([middle, case]).env("FERRY", FERRY).output().unwrap();
+    assert!(run.status.success(), "{middle} {case}: {}", String::from_utf8_lossy(&run.stderr));
+}
+
+/// The kernel's VXLAN and NAT pass it too, so the case asks for nothing unusual.
+fn matches_the_kernel(case: &str) {
+    ["kernel", "ferry"].into_iter().for_each(|middle| passes(middle, case));
+}
+
+#[test]
+fn a_host_that_learns_mac_addresses_keeps_sending_to_its_switch() {
+    matches_the_kernel("learning");
+}
+
+#[test]
+fn a_host_finds_its_gateway_by_arp() {
+    matches_the_kernel("arp");
+}
+
+#[test]
+fn checksums_and_segmentation_that_were_left_to_a_card_are_done() {
+    matches_the_kernel("offload");
+}
+
+#[test]
+fn hosts_with_no_settings_carry_tcp_on_a_network_of_1500() {
+    matches_the_kernel("stock-hosts");
+}
+
+#[test]
+fn congestion_marks_cross_the_tunnels() {
+    matches_the_kernel("ecn");
+}
+
+#[test]
+fn a_large_packet_is_fragmented_inside_the_tunnel_or_quoted_to_its_sender() {
+    matches_the_kernel("mtu");
+}
+
+#[test]
+fn tcp_fits_the_mtu_though_its_hosts_drop_icmp() {
+    matches_the_kernel("mss");
+}
+
+/// The kernel would let the router fragment the outer packet.
+#[test]
+fn a_narrow_link_further_on_is_reported_to_the_sender() {
+    passes("ferry", "mtu-far");
+}
+
+#[test]
+fn a_route_can_be_given_a_smaller_mtu() {
+    matches_the_kernel("route-mtu");
+}
+
+#[test]
+fn vxlan_over_ipv6_needs_no_checksum() {
+    passes("ferry", "ipv6-zero-checksum");
+}
+
+#[test]
+fn two_instances_use_all_their_source_ports() {
+    passes("ferry", "outer-ports");
+}
+
+#[test]
+fn a_narrow_link_that_sends_no_icmp_is_found_by_probes() {
+    passes("ferry", "black-hole");
+}
+
+#[test]
+fn fragments_are_reassembled_translated_and_cut_up_again() {
+    matches_the_kernel("fragments");
+}

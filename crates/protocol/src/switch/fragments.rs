@@ -1,0 +1,280 @@
+//! Reassembly of the IPv4 fragments that reach a switch (RFC 791, section 3.2).
+//!
+//! Only a first fragment has ports, so a packet must be whole before it can be steered. Fragments wait here before they
+//! are accepted, and anyone can send them. So memory and time are bounded, and the oldest packet gives way. A packet's
+//! fragments are sent back to back, so a flood must fill the whole buffer between two of them to harm it.
+//!
+//! Invariants: a packet's pieces never overlap, and `bytes` is the sum of the packets' costs.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use ferry_wire::Time;
+use ferry_wire::packet::ecn::Ecn;
+use ferry_wire::packet::ipv4::{self, FRAGMENT_OFFSET, MORE_FRAGMENTS};
+
+use crate::tally::Tally;
+
+/// Short, so that a leftover is gone before its sender uses the same identification again (RFC 4963).
+const TIMEOUT: Duration = Duration::from_secs(1);
+const MOST_BYTES: usize = 16 << 20;
+/// What a piece is charged beside its own bytes. It covers the packet's entries too.
+const OVERHEAD_BYTES: usize = 512;
+/// Enough for the largest packet at an MTU of 576.
+const MOST_PIECES: usize = 128;
+/// What a fragment that never became part of a packet is counted under.
+const REASON: &str = "fragment";
+
+/// The peer and its VNI, so that nobody can add to another's packet; then the source, destination, protocol and identification.
+type Key = (IpAddr, u32, u32, u32, u8, u16);
+
+#[derive(Default)]
+pub(super) struct Fragments {
+    /// Each waiting packet's serial number.
+    serials: BTreeMap<Key, u64>,
+    /// By serial number, and so oldest first.
+    waiting: BTreeMap<u64, Partial>,
+    next_serial: u64,
+    bytes: usize,
+}
+
+struct Partial {
+    key: Key,
+    began: Time,
+    /// That of the first fragment, with its options.
+    header: Vec<u8>,
+    /// Each with its offset, in order.
+    pieces: Vec<(usize, Box<[u8]>)>,
+    received_bytes: usize,
+    /// The payload's length, once the last fragment has come.
+    end: Option<usize>,
+    is_congested: bool,
+    is_not_ecn_capable: bool,
+}
+
+/// A fragment contradicts the others, or itself. An overlap could show a filter one packet and a host another (RFC 1858).
+struct Inconsistent;
+
+impl Fragments {
+    /// Takes a fragment whose header is sound. Returns the whole packet if it was the last to be missing.
+    pub fn add(
+        &mut self,
+        now: Time,
+        (peer, vni): (IpAddr, u32),
+        fragment: &[u8],
+        dropped: &mut Tally,
+    ) -> Option<Vec<u8>> {
+        let Some((ip, _, payload)) = ipv4::split(fragment).ok().filter(|(ip, ..)| ip.is_fragment()) else {
+            dropped.count(REASON);
+            return None;
+        };
+        self.expire(now, dropped);
+        let key = (peer, vni, ip.source.get(), ip.destination.get(), ip.protocol, ip.identification.get());
+        let serial = *self.serials.entry(key).or_insert(self.next_serial);
+        self.next_serial += 1;
+        let partial = self.waiting.entry(serial).or_insert_with(|| Partial::new(key, now));
+        let before = partial.cost();
+        let added = partial.add(ip, &fragment[..ip.header_bytes()], payload);
+        self.bytes += partial.cost() - before;
+        if added.is_ok() && partial.end != Some(partial.received_bytes) {
+            return None;
+        }
+        let partial = self.remove(serial)?;
+        let whole = added.as_ref().ok().and_then(|()| partial.join());
+        if whole.is_none() {
+            (0..partial.pieces.len() + usize::from(added.is_err())).for_each(|_| dropped.count(REASON));
+        }
+        whole
+    }
+
+    /// Drops the packets that have waited too long, or that there is no room for.
+    pub fn expire(&mut self, now: Time, dropped: &mut Tally) {
+        while let Some((&serial, oldest)) = self.waiting.first_key_value()
+            && (now - oldest.began >= TIMEOUT || self.bytes > MOST_BYTES)
+        {
+            oldest.pieces.iter().for_each(|_| dropped.count(REASON));
+            self.remove(serial);
+        }
+        debug_assert!(
+            self.serials.len() == self.waiting.len() && (self.bytes == 0) == self.waiting.is_empty()
+        );
+    }
+
+    fn remove(&mut self, serial: u64) -> Option<Partial> {
+        let partial = self.waiting.remove(&serial)?;
+        self.serials.remove(&partial.key);
+        self.bytes -= partial.cost();
+        Some(partial)
+    }
+}
+
+impl Partial {
+    fn new(key: Key, began: Time) -> Self {
+        let (header, pieces) = Default::default();
+        Self {
+            key,
+            began,
+            header,
+            pieces,
+            received_bytes: 0,
+            end: None,
+            is_congested: false,
+            is_not_ecn_capable: false,
+        }
+    }
+
+    fn cost(&self) -> usize {
+        self.received_bytes + self.pieces.len() * OVERHEAD_BYTES
+    }
+
+    fn add(&mut self, ip: &ipv4::Header, header: &[u8], payload: &[u8]) -> Result<(), Inconsistent> {
+        let start = usize::from(ip.fragment.get() & FRAGMENT_OFFSET) * 8;
+        let (end, is_last) = (start + payload.len(), ip.fragment.get() & MORE_FRAGMENTS == 0);
+        let at = self.pieces.partition_point(|(offset, _)| *offset < start);
+        let (earlier, later) = (self.pieces[..at].last(), self.pieces.get(at));
+        // The network has doubled it.
+        if later.is_some_and(|(offset, bytes)| *offset == start && **bytes == *payload) {
+            return Ok(());
+        }
+        let overlaps = earlier.is_some_and(|(offset, bytes)| offset + bytes.len() > start)
+            || later.is_some_and(|(offset, _)| *offset < end);
+        let fits = match is_last {
+            true => self.end.is_none() && later.is_none(),
+            false => payload.len().is_multiple_of(8) && self.end.is_none_or(|last| end < last),
+        };
+        if overlaps || !fits || payload.is_empty() || self.pieces.len() == MOST_PIECES {
+            return Err(Inconsistent);
+        }
+        if start == 0 {
+            self.header = header.to_vec();
+        }
+        self.pieces.insert(at, (start, payload.into()));
+        self.received_bytes += payload.len();
+        self.end = self.end.or(is_last.then_some(end));
+        self.is_congested |= Ecn::of(ip.traffic_class) == Ecn::Congested;
+        self.is_not_ecn_capable |= Ecn::of(ip.traffic_class) == Ecn::NotCapable;
+        Ok(())
+    }
+
+    /// None if it is longer than IP allows, or has a congestion mark that its sender would not heed (RFC 3168, section 5.3).
+    fn join(&self) -> Option<Vec<u8>> {
+        let mut packet = self.header.clone();
+        self.pieces.iter().for_each(|(_, bytes)| packet.extend_from_slice(bytes));
+        let mut ip = *ipv4::split_quoted(&packet).ok()?.0;
+        ip.total_bytes.set(packet.len().try_into().ok()?);
+        // Without "don't fragment", so that it can be cut up again on its way out.
+        ip.fragment.set(0);
+        if self.is_congested {
+            ip.traffic_class |= Ecn::Congested as u8;
+        }
+        ip.write_with_checksum(&mut packet[..self.header.len()]);
+        (!(self.is_congested && self.is_not_ecn_capable)).then_some(packet)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::packet::build::{Packet, Transport};
+    use ferry_wire::packet::fragment;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const PEER: (IpAddr, u32) = (IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+
+    fn edited(mut packet: Vec<u8>, edit: impl FnOnce(&mut ipv4::Header)) -> Vec<u8> {
+        let mut ip = *ipv4::split_quoted(&packet).unwrap().0;
+        edit(&mut ip);
+        ip.write_with_checksum(&mut packet[..20]);
+        packet
+    }
+
+    fn packet(identification: u16, bytes: usize) -> Vec<u8> {
+        let [source, destination] = ["10.0.0.1:9", "192.0.2.1:9"].map(|end| end.parse().unwrap());
+        let payload = Vec::from_iter((28..bytes).map(|at| (at % 251) as u8));
+        let packet = Packet { source, destination, transport: Transport::Udp, payload: &payload }.to_vec();
+        edited(packet, |ip| (ip.fragment, ip.identification) = (0.into(), identification.into()))
+    }
+
+    fn pieces(packet: &[u8], mtu: usize) -> Vec<Vec<u8>> {
+        let mut pieces = Vec::new();
+        fragment::split(packet, mtu, |piece| pieces.push(piece.to_vec()));
+        assert!(pieces.iter().all(|piece| piece.len() <= mtu));
+        pieces
+    }
+
+    /// The whole packets, and how many fragments were dropped once the timeout had passed.
+    fn reassemble<'a>(pieces: impl IntoIterator<Item = &'a Vec<u8>>) -> (Vec<Vec<u8>>, u64) {
+        let (mut fragments, mut dropped) = (Fragments::default(), Tally::default());
+        let add = |piece: &Vec<u8>| {
+            assert!(fragments.bytes <= MOST_BYTES + (1 << 17));
+            fragments.add(Time::ZERO, PEER, piece, &mut dropped)
+        };
+        let whole = pieces.into_iter().filter_map(add).collect();
+        fragments.expire(Time::ZERO + TIMEOUT, &mut dropped);
+        assert_eq!(fragments.bytes, 0);
+        (whole, dropped.get(REASON))
+    }
+
+    proptest! {
+        #[test]
+        fn fragments_in_any_order_make_the_packet_again(
+            (whole, pieces) in (1501..65_535usize, 576..1500usize).prop_flat_map(|(bytes, mtu)| {
+                (Just(packet(1, bytes)), Just(pieces(&packet(1, bytes), mtu)).prop_shuffle())
+            })
+        ) {
+            prop_assert_eq!(reassemble(pieces[..1].iter().chain(&pieces)), (vec![whole], 0));
+        }
+
+        /// Each byte is its own offset, so a packet with a hole or a shifted piece shows.
+        #[test]
+        fn arbitrary_fragments_make_only_packets_with_every_byte_in_its_place(
+            shapes in prop::collection::vec((0..4u16, 0..25usize, any::<bool>()), 0..40)
+        ) {
+            let piece = |(offset, bytes, more): (u16, usize, bool)| {
+                let mut piece = packet(1, 28)[..20].to_vec();
+                piece.extend((offset as u8 * 8..).take(bytes));
+                let field = offset | if more { MORE_FRAGMENTS } else { 0 };
+                edited(piece, |ip| (ip.fragment, ip.total_bytes) = (field.into(), (20 + bytes as u16).into()))
+            };
+            for whole in reassemble(&Vec::from_iter(shapes.into_iter().map(piece))).0 {
+                let (ip, options, payload) = ipv4::split(&whole).unwrap();
+                prop_assert!(ip.checksum_is_right(options) && payload.iter().copied().eq(0..payload.len() as u8));
+            }
+        }
+    }
+
+    #[test]
+    fn an_overlap_drops_the_whole_packet() {
+        let [large, small] = [1500, 1000].map(|mtu| pieces(&packet(1, 2000), mtu));
+        assert_eq!(reassemble([&large[0], &small[1], &large[1]]), (vec![], 3));
+    }
+
+    #[test]
+    fn another_peer_cannot_add_to_a_packet() {
+        let (pieces, mut fragments, dropped) =
+            (pieces(&packet(1, 2000), 1500), Fragments::default(), &mut Tally::default());
+        fragments.add(Time::ZERO, PEER, &pieces[0], dropped);
+        assert_eq!(fragments.add(Time::ZERO, ([127, 0, 0, 2].into(), 1), &pieces[1], dropped), None);
+        assert!(fragments.add(Time::ZERO, PEER, &pieces[1], dropped).is_some());
+    }
+
+    #[test]
+    fn a_flood_of_first_fragments_takes_bounded_memory_and_stops_no_other_packet() {
+        let (first, honest) = (pieces(&packet(0, 2000), 1500).remove(0), pieces(&packet(0, 2000), 1500));
+        let mut flood =
+            Vec::from_iter((1..=20_000).map(|id| edited(first.clone(), |ip| ip.identification.set(id))));
+        flood.insert(15_000, honest[0].clone());
+        flood.insert(16_000, honest[1].clone());
+        assert_eq!(reassemble(&flood), (vec![packet(0, 2000)], 20_000));
+    }
+
+    #[test]
+    fn a_mark_on_any_fragment_marks_the_packet() {
+        let marked = |packet, ecn: Ecn| edited(packet, |ip| ip.traffic_class = ecn as u8);
+        let mut pieces = pieces(&marked(packet(1, 2000), Ecn::Capable0), 1500);
+        pieces[1] = marked(pieces[1].clone(), Ecn::Congested);
+        assert_eq!(reassemble(&pieces).0, [marked(packet(1, 2000), Ecn::Congested)]);
+    }
+}
