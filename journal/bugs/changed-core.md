@@ -1,15 +1,10 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["B9", "D29"]
-when = "Packets wait for a next hop's link address, on a host with IPv6 or without the settings of `deploy/ferry.sysctl`."
-effect = "Later packets can overtake them."
-remedy = "Use IPv4, and apply those settings."
+status = "mended"
 +++
 
 # changed-core: a worker that changes cores overtakes its own packets
 
-Part of it is mended. 
+It was mended in two steps. The last section has the second, and those before it tell how things stood after the first.
 
 ## How it showed
 On a device with two slow transmit queues, one for each core (XPS), a socket like a path's sent ten datagrams from one core and then ten from the other. They came out interleaved. A connected socket kept their order.
@@ -54,9 +49,9 @@ Against that, any change of core could reorder a busy path, with no fault at all
 - `a_thread_goes_back_to_the_core_whose_packets_the_shared_socket_still_has` in `crates/node/src/driver/egress/socket.rs`.
 - `a_thread_follows_its_cpuset_as_far_as_its_operator_allows`, on a model of the kernel, and `it_keeps_the_cores_that_it_is_given_between_stays_or_during_one` in `crates/node/src/sys/core.rs`.
 - In `make links`: `so_does_such_a_one_if_it_is_connected` in `crates/ferry/tests/links.rs`, for what has waited for ARP.
-- Expected to fail, in `make links`: `so_does_one_whose_packets_have_waited_for_arp` in `crates/ferry/tests/links.rs`.
+- In `make links`: `so_does_one_whose_packets_have_waited_for_arp` in `crates/ferry/tests/links.rs`.
 
-## Known issue
+## What was left
 If an instance listens on an IPv6 address, its loopback is down, or `net.core.txq_reselection_ms` is not 0 as in `deploy/ferry.sysctl`, packets that have waited in the kernel for a next hop's link address can be overtaken by later ones. The core that learns the address sends them. That takes a next hop that is new or has just come back, and a card that picks a transmit queue by the core (XPS), as most do. `FERRY_CORES` does not help. With IPv4, set that to 0 in the instance's own network namespace before it starts.
 
 ## Review
@@ -69,5 +64,9 @@ If the kernel refuses to confine the thread, it only looks at its core, as befor
 `make links` passed. Its tiers are on loopback, where sockets stay connected, so it was also run with none connected. Nothing was lost or reordered, but `a_move_with_many_next_hops_keeps_its_bound` missed its 50 ms on a swamped machine.
 In turns with the unchanged program it then missed it in three runs of four, and that one in four of four. So the delay of unconnected sockets is not known.
 
-## The conditions in full
-If an instance listens on an IPv6 address, its loopback is down, or `net.core.txq_reselection_ms` is not 0 as in `deploy/ferry.sysctl`, packets that have waited in the kernel for a next hop's link address can be overtaken by later ones. The core that learns the address sends them. That takes a next hop that is new or has just come back, and a card that picks a transmit queue by the core (XPS), as most do. `FERRY_CORES` does not help. With IPv4, set that to 0 in the instance's own network namespace before it starts.
+## The rest of the fix
+A path's socket that is not connected gives the kernel one datagram when it is new, and again for each burst while its next hop is silent. The rest wait in the worker
+until that one has left, so there is never a backlog behind ARP for another core to send. The kernel gives up a neighbour entry only after seconds without an answer, and by then the next hop is silent.
+That wait counts against the next hop and not against the link, or a dead host would never be found silent.
+
+Two cases are not covered: the socket that paths share when descriptors run out, and an entry that is deleted under a busy path, as by `ip neighbour flush`.

@@ -1,15 +1,10 @@
 +++
-status = "open"
-severity = "high"
-breaks = []
-when = "An address in `edge.peers` is no route's next hop."
-effect = "It can send in the name of any tenant or backend."
-remedy = "List each gateway by its own address, and remove it with its last route."
+status = "mended"
 +++
 
 # forged-source: a tenant's peer could use any source address
 
-Part of it is mended. 
+It was mended in two steps. The last section has the second, and those before it tell how things stood after the first.
 
 ## How it showed
 
@@ -44,22 +39,22 @@ The layout is the same, but one log now gives other tables and other versions. S
 ## Tests
 
 - `a_next_hop_speaks_only_for_the_tenants_and_backends_that_are_routed_through_it` in `crates/protocol/tests/peers.rs`
-- `a_shared_gateway_speaks_for_all_behind_it_and_a_peer_that_is_no_next_hop_for_anyone` in `crates/protocol/tests/peers.rs`
+- `a_shared_gateway_speaks_for_all_behind_it` in `crates/protocol/tests/peers.rs`
 - `an_icmp_error_speaks_for_the_host_that_it_is_about` in `crates/protocol/tests/peers.rs`
 - `so_do_those_that_come_with_a_new_route_through_an_old_next_hop` in `crates/sim/tests/races/configuration.rs`
 - `a_change_that_takes_hosts_from_a_next_hop_that_keeps_others_says_so` in `crates/wire/tests/config.rs`
 - `a_gateway_whose_last_route_is_removed_speaks_for_nobody` in `crates/protocol/tests/peers.rs`
-- `one_whose_routes_go_to_a_floating_address_keeps_its_hosts_and_gains_none_until_it_is_listed_anew` in `crates/protocol/tests/peers.rs`
+- `one_whose_routes_go_to_a_floating_address_speaks_only_for_the_hosts_that_are_listed_for_it` in `crates/protocol/tests/peers.rs`
 - `a_former_gateways_new_route_waits_for_every_switch` in `crates/protocol/tests/peers.rs`
 - `a_restore_gives_a_former_gateway_nothing` in `crates/protocol/tests/peers.rs`
 - `routers_that_hand_a_thousand_routes_to_a_floating_address_lose_none_of_their_hosts` in `crates/protocol/tests/peers.rs`
 - `so_does_one_that_takes_the_last_route_from_a_peer_that_stays_listed` in `crates/wire/tests/config.rs`
-- `a_peer_that_is_no_next_hop_does_not_speak_for_the_hosts_of_one_that_is` in `crates/protocol/tests/peers.rs`, expected to fail
+- `a_peer_that_is_no_next_hop_does_not_speak_for_the_hosts_of_one_that_is` in `crates/protocol/tests/peers.rs`
 
 The same run again: 0 of the 600 passed, and 200 of 200 both from that peer's own hosts and through the shared gateway.
 In the case `peers:former`, a gateway that had lost its last route got 200 of 200 forged packets through, and now gets 0.
 
-## Known issue
+## What was left
 
 An address in `edge.peers` that has never been a route's next hop may still send in any tenant's or backend's name. So may a gateway that takes a spare address of a listed prefix. One whose last route has gone to another next hop may still send for the hosts that it had. List each gateway by its own address, and take it off the list with its last route.
 
@@ -73,5 +68,6 @@ and silence every such router that is listed by a prefix until its operator had 
 A review of the former routes found two faults, both mended. A restore forgot them. And past the bound a peer lost only some of its routes, so two routers that had handed 1,000 routes to a floating address had half of their hosts' packets dropped.
 Such a router still cannot send for hosts that are routed to the floating address later, and only the first change warns of that.
 
-## The conditions in full
-An address in `edge.peers` that has never been a route's next hop may still send in any tenant's or backend's name. So may a gateway that takes a spare address of a listed prefix. One whose last route has gone to another next hop may still send for the hosts that it had. List each gateway by its own address, and take it off the list with its last route.
+## The rest of the fix
+A peer speaks only for the hosts of its routes and of its `speaks_for` list, so a spare address speaks for nobody. The former routes are gone from the table.
+A router behind a floating address now needs that list, and the changelog says so. A side with no routes is not checked, since it has no hosts.

@@ -287,6 +287,18 @@ fn an_icmp_error_speaks_for_the_host_that_it_is_about() {
 }
 
 #[test]
+fn an_unbound_local_socket_speaks_for_the_next_hops_on_loopback_and_no_others() {
+    let cluster = &mut routed();
+    change(cluster, true, |edge| {
+        edge.peers.push(EdgePeer::new("127.0.0.0/8".parse().unwrap(), None));
+        edge.routes[0].via = vec!["127.0.0.5:4789".parse().unwrap()];
+    });
+    let fate = |(peer, host)| fates_of(&mut following(cluster.clone()), peer, &udp(host, SERVER))[0];
+    let cases = [("127.0.0.1", "10.1.0.1:9"), ("127.0.0.1", "10.2.0.1:9"), ("127.0.0.2", "10.1.0.1:9")];
+    assert_eq!(cases.map(fate), [TAKEN, FORGED, FORGED]);
+}
+
+#[test]
 fn martians_and_source_routes_are_dropped_and_counted() {
     let switch = &mut switch(&[("192.0.2.1/32", None)], Vec::new());
     let mut fates = |packet: &[u8]| fates_of(switch, "192.0.2.1", packet);

@@ -176,7 +176,7 @@ fn a_change_that_takes_hosts_from_a_next_hop_that_keeps_others_says_so() {
 
 #[test]
 fn so_does_one_that_takes_the_last_route_from_a_peer_that_stays_listed() {
-    let new = read(&EXAMPLE.replacen("127.0.0.1:4789", "127.0.0.2:4789", 1)).unwrap();
+    let new = read(&EXAMPLE.replacen("127.0.0.1:4789", "192.0.2.2:4789", 1)).unwrap();
     let said = new.withdrawals(&read(EXAMPLE).unwrap());
     assert!(matches!(&said[..], [one] if one.contains("127.0.0.1 may no longer send for all of")));
 }

@@ -62,7 +62,7 @@ def in_force():
     """A peer is struck off while one switch cannot hear the coordinators. The command does not call that done."""
     sides = "".join(f'{{ side = "{side}", prefix = "HOST/32" }}, ' for side in ("tenants", "outside", "backends"))
     routes = ROUTES + route("tenants", "10.0.0.0/16", host="127.0.0.66")
-    with Tier(f'edge.peers = [{sides}{{ side = "tenants", prefix = "127.0.0.66/32" }}]', routes=routes, vips="") as t:
+    with Tier(f'edge.peers = [{sides}{{ side = "tenants", prefix = "127.0.0.66/32", speaks_for = ["10.0.0.0/8"] }}]', routes=routes, vips="") as t:
         peer, cut = udp_socket(("127.0.0.66", 0)), behind_relays(t, "switch-2")
         require(len(t.ask(range(1000, 1100), switch=2, through=peer)) == 100, "the peer was never let in")
         cut()

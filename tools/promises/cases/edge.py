@@ -24,7 +24,7 @@ def wrong_ends():
 
 @case("strays", "D8 D20 D22 D23", 12, "unanswered-strays")
 def strays():
-    """A packet with no flow gets one answer, if it is for the tier. Fragments are dropped and counted."""
+    """A packet with no flow gets one answer, if it is for the tier. Fragments with a gap are dropped and counted."""
     free, backend, third = (PUBLIC, 60001), ("172.16.0.1", 8080), ("192.0.2.77", 9)
     answered = {
         "UDP": udp(SERVER, free),
@@ -75,7 +75,7 @@ def strays():
 
         sleep(1)  # the counters lag
         before = dropped()
-        fragments = [udp(tenant(1), SERVER, bytes(16), fragment=field) for field in (0x2000, 3)]
+        fragments = [udp(tenant(1), SERVER, bytes(16), fragment=field) for field in (0x2000, 4)]
         out = t.burst(TENANTS, [*fragments, udp(tenant(2), ("192.0.2.1", 9), 1)], wait=1.5)
         counted = dropped() - before
         expect(not passed(out, OUTSIDE) and counted == 3, f"two fragments, one with no route: {counted} counted", "D20")

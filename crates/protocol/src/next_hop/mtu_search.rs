@@ -1,9 +1,10 @@
 //! The MTU towards one next hop, also where routers send no ICMP (after RFC 8899).
 //!
 //! The host's figure covers its own link and what routers have reported, so it is an upper bound and usually exact. To
-//! find a link that drops large packets in silence, the echo that probes the next hop each second is sometimes made as
-//! large as the largest packet that was sent there. If it goes unanswered and its small retransmission is answered,
-//! that counts against the size. So no echo is added, and a next hop that is dead or answers none counts against nothing.
+//! find a link that drops large packets in silence, the echo that probes the next hop each second is sometimes made
+//! full-size. If it goes unanswered and its small retransmission is answered, that counts against the size. So no echo is
+//! added, and a next hop that is dead counts against nothing. Probes lower the MTU only to a size that has been answered, so
+//! neither does a firewall that drops all large echoes.
 
 use std::time::Duration;
 
@@ -11,26 +12,34 @@ use ferry_wire::Time;
 
 /// Echoes come about once a second. Those that come sooner are retransmissions.
 const PROBE_EVERY: Duration = Duration::from_millis(900);
-/// How often a size that is in use is confirmed again, and a larger one is tried.
+/// How often the size in use is confirmed again, and a larger one is tried.
 const RECHECK_EVERY: Duration = Duration::from_secs(30);
-/// A size is given up when this many probes in a row count against it.
+/// Smaller sizes are tried when this many probes in a row count against the one in use.
 const MAX_LOSSES: u8 = 4;
-/// What fits an Ethernet of 1,500 bytes, and what is taken to fit any path. All sizes here are of outer IP packets.
-const USUAL_BYTES: usize = 1500;
-const BASE_BYTES: usize = 1280;
+/// Those sizes: what fits an Ethernet, and what fits nearly any path. All sizes here are of outer IP packets.
+const FALLBACKS: [usize; 2] = [1500, 1280];
+/// A path that takes more than a jumbo frame is inside one host. It has no router, and gets no probes.
+const LARGEST_FRAME_BYTES: usize = 9216;
 
 pub struct MtuSearch {
     /// What the host last said.
     host: usize,
     mtu: usize,
-    /// The largest size that has been answered, and the smallest that has not, since the last recheck.
-    confirmed: usize,
-    too_big: usize,
-    largest_sent: usize,
+    step: Step,
     probe: Option<Probe>,
-    losses: u8,
     probe_at: Time,
     recheck_at: Time,
+}
+
+/// What the next probe is for.
+#[derive(Clone, Copy)]
+enum Step {
+    /// The size in use, which has been lost so many times.
+    Confirm { losses: u8 },
+    /// The first of the [`FALLBACKS`] that is less than this.
+    FallBack { below: usize },
+    /// A size above the one in use, and less than this.
+    Raise { below: usize },
 }
 
 struct Probe {
@@ -43,65 +52,48 @@ struct Probe {
 
 impl MtuSearch {
     pub fn new(host: usize) -> Self {
-        Self {
-            host,
-            mtu: host,
-            confirmed: BASE_BYTES,
-            too_big: host + 1,
-            largest_sent: 0,
-            probe: None,
-            losses: 0,
-            probe_at: Time::ZERO,
-            recheck_at: Time::ZERO,
-        }
+        let step = Step::Confirm { losses: 0 };
+        Self { host, mtu: host, step, probe: None, probe_at: Time::ZERO, recheck_at: Time::ZERO }
     }
 
     pub fn mtu(&self) -> usize {
         self.mtu
     }
 
-    /// A lower figure holds at once. A higher one must be confirmed, since the host forgets what routers have said,
-    /// unless the next hop is silent and so can confirm nothing.
+    /// A lower figure holds at once. A higher one must be confirmed if it can be, since the host forgets what routers
+    /// have said.
     pub fn note_host(&mut self, host: usize, is_silent: bool) {
-        if is_silent {
-            self.mtu = host;
-        }
         if host != self.host {
-            (self.host, self.mtu, self.too_big) = (host, self.mtu.min(host), host + 1);
-            self.confirmed = self.confirmed.min(host);
+            (self.host, self.step, self.probe) = (host, Step::Confirm { losses: 0 }, None);
         }
+        self.mtu = if is_silent || host > LARGEST_FRAME_BYTES { host } else { self.mtu.min(host) };
     }
 
-    /// Call it for each echo on the next hop's first path, with the largest packet sent since the last call. Returns the
-    /// size to give the echo, if it is to be a probe. During a move none is, since a hold may wait for the answer.
-    pub fn note_echo(
-        &mut self,
-        now: Time,
-        number: u64,
-        largest_sent: usize,
-        is_moving: bool,
-    ) -> Option<usize> {
-        self.largest_sent = self.largest_sent.max(largest_sent);
+    /// Call it for each echo on the next hop's first path. Returns the size to give the echo, if it is to be a probe.
+    /// During a move none is, since a hold may wait for the answer.
+    pub fn note_echo(&mut self, now: Time, number: u64, is_moving: bool) -> Option<usize> {
         if let Some(probe) = &mut self.probe {
             probe.control.get_or_insert(number);
         }
-        if now < self.probe_at || is_moving {
+        if now < self.probe_at || is_moving || self.host > LARGEST_FRAME_BYTES {
             return None;
         }
         self.probe_at = now + PROBE_EVERY;
         self.judge_unanswered();
-        let needed = self.largest_sent.min(self.mtu);
-        if now >= self.recheck_at && self.losses == 0 {
+        if !matches!(self.step, Step::Raise { .. }) {
             self.recheck_at = now + RECHECK_EVERY;
-            (self.confirmed, self.too_big, self.largest_sent) = (BASE_BYTES, self.host + 1, largest_sent);
+        } else if now >= self.recheck_at {
+            self.step = Step::Confirm { losses: 0 };
         }
-        let bytes = if needed > self.confirmed {
-            self.largest_sent = self.largest_sent.max(needed);
-            needed
-        } else if self.too_big > self.mtu + 1 {
-            if self.too_big > self.host { self.host } else { self.mtu.midpoint(self.too_big) }
-        } else {
-            return None;
+        let bytes = match self.step {
+            Step::Confirm { .. } => self.mtu,
+            Step::FallBack { below } => FALLBACKS.into_iter().find(|&bytes| bytes < below).or_else(|| {
+                self.step = Step::Raise { below: self.mtu };
+                None
+            })?,
+            Step::Raise { below } if below <= self.mtu + 1 => return None,
+            Step::Raise { below } if below > self.host => self.host,
+            Step::Raise { below } => self.mtu.midpoint(below),
         };
         self.probe = Some(Probe { bytes, number, control: None, is_control_answered: false });
         Some(bytes)
@@ -109,28 +101,25 @@ impl MtuSearch {
 
     pub fn note_answer(&mut self, number: u64) {
         if let Some(Probe { bytes, .. }) = self.probe.take_if(|probe| probe.number == number) {
-            (self.confirmed, self.losses) = (self.confirmed.max(bytes), 0);
-            self.mtu = self.mtu.max(bytes).min(self.host);
-            self.largest_sent = 0;
+            self.mtu = bytes;
+            if !matches!(self.step, Step::Raise { .. }) {
+                self.step = Step::Raise { below: self.host + 1 };
+            }
         } else if let Some(probe) = &mut self.probe {
             probe.is_control_answered |= probe.control == Some(number);
         }
+        debug_assert!(self.mtu <= self.host);
     }
 
     fn judge_unanswered(&mut self) {
         let Some(Probe { bytes, is_control_answered, .. }) = self.probe.take() else { return };
-        if !is_control_answered {
-            self.losses = 0;
-        } else if bytes > self.mtu {
-            self.too_big = self.too_big.min(bytes);
-        } else {
-            self.losses += 1;
-        }
-        if self.losses == MAX_LOSSES {
-            let fallback = if bytes > USUAL_BYTES { USUAL_BYTES } else { BASE_BYTES };
-            (self.mtu, self.too_big, self.losses) =
-                (fallback.max(self.confirmed).min(self.mtu), self.host + 1, 0);
-        }
+        self.step = match self.step {
+            // Small echoes are lost too, so size says nothing until the next recheck.
+            _ if !is_control_answered => Step::Raise { below: self.mtu },
+            Step::Confirm { losses } if losses + 1 < MAX_LOSSES => Step::Confirm { losses: losses + 1 },
+            Step::Confirm { .. } | Step::FallBack { .. } => Step::FallBack { below: bytes },
+            Step::Raise { .. } => Step::Raise { below: bytes },
+        };
     }
 }
 
@@ -138,13 +127,13 @@ impl MtuSearch {
 mod tests {
     use super::*;
 
-    /// The MTU after each second in which full packets are sent. `answers` is given the second and the echo's size.
+    /// The MTU after each second. `answers` is given the second and the echo's size.
     fn mtus(host: usize, seconds: u64, answers: impl Fn(u64, usize) -> bool) -> Vec<usize> {
         let mut search = MtuSearch::new(host);
         let second = |second| {
             let now = Time::ZERO + Duration::from_secs(second);
             for number in [2 * second, 2 * second + 1] {
-                let bytes = search.note_echo(now, number, search.mtu(), false);
+                let bytes = search.note_echo(now, number, false);
                 if answers(second, bytes.unwrap_or(100)) {
                     search.note_answer(number);
                     break;
@@ -157,7 +146,7 @@ mod tests {
 
     #[test]
     fn a_link_that_drops_large_packets_in_silence_is_found_and_then_measured_exactly() {
-        for (host, path, fits_after_s) in [(9000, 1500, 4), (9000, 4470, 4), (9000, 1400, 8), (1500, 1492, 4)]
+        for (host, path, fits_after_s) in [(9000, 1500, 4), (9000, 4470, 4), (9000, 1400, 5), (1500, 1492, 4)]
         {
             let mtus = mtus(host, 200, |_, bytes| bytes <= path);
             assert!(mtus[fits_after_s..].iter().all(|&mtu| mtu <= path), "{mtus:?}");
@@ -173,16 +162,25 @@ mod tests {
 
     #[test]
     fn an_outage_or_a_few_lost_probes_lower_nothing() {
+        assert_eq!(mtus(9000, 99, |second, bytes| second >= 4 && bytes <= 1500 && second < 30)[29], 9000);
         assert_eq!(mtus(9000, 99, |_, _| false), [9000; 99]);
         assert_eq!(mtus(9000, 99, |second, bytes| bytes < 200 || second % 4 == 3), [9000; 99]);
+    }
+
+    #[test]
+    fn nor_does_a_firewall_that_drops_all_large_echoes() {
+        assert_eq!(mtus(9000, 99, |_, bytes| bytes <= 1024), [9000; 99]);
     }
 
     #[test]
     fn what_the_host_forgets_is_kept_until_a_probe_gets_through() {
         let mut search = MtuSearch::new(1500);
         search.note_host(9000, false);
-        assert_eq!((search.note_echo(Time::ZERO, 1, 0, false), search.mtu()), (Some(9000), 1500));
-        search.note_answer(1);
+        for (second, bytes) in [(0, 1500), (1, 9000)] {
+            let probe = search.note_echo(Time::ZERO + Duration::from_secs(second), second, false);
+            assert_eq!((probe, search.mtu()), (Some(bytes), 1500));
+            search.note_answer(second);
+        }
         assert_eq!(search.mtu(), 9000);
     }
 }

@@ -26,8 +26,7 @@ const JUDGE_EVERY: Duration = Duration::from_millis(250);
 const OWN_STALL: Duration = Duration::from_millis(50);
 /// With more than this in all queues together, the longest one's link counts as full.
 const MOST_BYTES: usize = 256 << 20;
-/// How often the kernel is asked for a next hop's MTU, and how often while it refuses datagrams.
-const ASK_MTU_EVERY: Duration = Duration::from_secs(1);
+/// How often the kernel is asked for the MTU of a path whose datagrams it refuses.
 const ASK_MTU_AFTER_ERROR: Duration = Duration::from_millis(10);
 const PORT_NAMES: [&str; SOURCE_PORTS] = ["0", "1", "2", "3"];
 
@@ -123,10 +122,12 @@ impl<S: Socket> Egress<S> {
                 });
                 socket.offer(outgoing, &is_leased, &mut self.counts)
             });
-            // A next hop's first path is never idle for long, since it carries the probes.
+            // Each probe of a next hop is an occasion to ask. If a router has refused one, its retransmission is the next.
+            let is_probed = id.port == 0
+                && path.barrier_pings > 0
+                && (!out.marks_for_move || path.asked_mtu_at.is_none());
             let has_failed = self.counts.send_errors > errors;
-            let every = if has_failed { ASK_MTU_AFTER_ERROR } else { ASK_MTU_EVERY };
-            if (has_failed || id.port == 0) && path.asked_mtu_at.is_none_or(|at| now - at >= every) {
+            if is_probed || has_failed && path.asked_mtu_at.is_none_or(|at| now - at >= ASK_MTU_AFTER_ERROR) {
                 path.asked_mtu_at = Some(now);
                 socket.path_mtu(id.via).into_iter().for_each(|mtu| machine.handle_next_hop_mtu(id.via, mtu));
             }
