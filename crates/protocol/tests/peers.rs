@@ -298,6 +298,27 @@ fn an_unbound_local_socket_speaks_for_the_next_hops_on_loopback_and_no_others() 
     assert_eq!(cases.map(fate), [TAKEN, FORGED, FORGED]);
 }
 
+/// What becomes of a packet for the first peer's host, from an IPv6 address that is listed like this.
+fn fate_from_ipv6(peer: EdgePeer) -> &'static str {
+    let cluster = &mut routed();
+    change(cluster, true, |edge| edge.peers.push(peer));
+    fates_of(&mut following(cluster.clone()), "[2001:db8::2]", &udp("10.1.0.1:1000", SERVER))[0]
+}
+
+#[test]
+fn an_ipv6_peer_is_bound_by_speaks_for_and_a_spare_address_of_a_prefix_speaks_for_nobody() {
+    let prefix = EdgePeer::new("2001:db8::/64".parse().unwrap(), Some(Side::Tenants));
+    assert_eq!([speaker("2001:db8::2/128", "10.2.0.0/16"), prefix].map(fate_from_ipv6), [FORGED; 2]);
+}
+
+// Known issue: journal/bugs/second-address.md
+#[test]
+#[should_panic(expected = "a second address speaks for any tenant")]
+fn so_does_an_exact_ipv6_address_that_no_route_names() {
+    let fate = fate_from_ipv6(EdgePeer::new("2001:db8::2/128".parse().unwrap(), Some(Side::Tenants)));
+    assert_eq!(fate, FORGED, "a second address speaks for any tenant");
+}
+
 #[test]
 fn martians_and_source_routes_are_dropped_and_counted() {
     let switch = &mut switch(&[("192.0.2.1/32", None)], Vec::new());

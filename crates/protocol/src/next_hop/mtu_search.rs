@@ -80,10 +80,11 @@ impl MtuSearch {
         }
         self.probe_at = now + PROBE_EVERY;
         self.judge_unanswered();
+        if matches!(self.step, Step::Raise { .. }) && now >= self.recheck_at {
+            self.step = Step::Confirm { losses: 0 };
+        }
         if !matches!(self.step, Step::Raise { .. }) {
             self.recheck_at = now + RECHECK_EVERY;
-        } else if now >= self.recheck_at {
-            self.step = Step::Confirm { losses: 0 };
         }
         let bytes = match self.step {
             Step::Confirm { .. } => self.mtu,

@@ -28,6 +28,8 @@ const OWN_STALL: Duration = Duration::from_millis(50);
 const MOST_BYTES: usize = 256 << 20;
 /// How often the kernel is asked for the MTU of a path whose datagrams it refuses.
 const ASK_MTU_AFTER_ERROR: Duration = Duration::from_millis(10);
+/// Each question takes a few system calls, and a configuration may bring thousands of next hops.
+const NEW_NEXT_HOPS_PER_TURN: usize = 32;
 const PORT_NAMES: [&str; SOURCE_PORTS] = ["0", "1", "2", "3"];
 
 pub struct Egress<S = PathSocket> {
@@ -90,6 +92,14 @@ impl<S: Socket> Egress<S> {
         }
     }
 
+    /// Tells the machine the MTUs of its new next hops.
+    pub fn measure_new_next_hops(&self, machine: &mut impl Machine) {
+        for _ in 0..NEW_NEXT_HOPS_PER_TURN {
+            let Some(via) = machine.take_new_next_hop() else { return };
+            self.ports[0].path_mtu(via).into_iter().for_each(|mtu| machine.handle_next_hop_mtu(via, mtu));
+        }
+    }
+
     /// Sends what each path will take. Returns when to call again if there is nothing new.
     pub fn send(&mut self, out: &Outbox, machine: &mut impl Machine, clock: impl Fn() -> Time) -> Time {
         // The thread may stop anywhere, for so long that its slots have successors. So this is asked before each system call.
@@ -123,9 +133,7 @@ impl<S: Socket> Egress<S> {
                 socket.offer(outgoing, &is_leased, &mut self.counts)
             });
             // Each probe of a next hop is an occasion to ask. If a router has refused one, its retransmission is the next.
-            let is_probed = id.port == 0
-                && path.barrier_pings > 0
-                && (!out.marks_for_move || path.asked_mtu_at.is_none());
+            let is_probed = id.port == 0 && path.barrier_pings > 0 && !out.marks_for_move;
             let has_failed = self.counts.send_errors > errors;
             if is_probed || has_failed && path.asked_mtu_at.is_none_or(|at| now - at >= ASK_MTU_AFTER_ERROR) {
                 path.asked_mtu_at = Some(now);
@@ -218,7 +226,7 @@ impl<S: Socket> Egress<S> {
 
     /// Drops all that waits. It is of flows that have ended with the worker's life.
     pub fn end_life(&mut self) {
-        self.paths.values_mut().for_each(|path| (path.queue, path.asked_mtu_at) = (Queue::default(), None));
+        self.paths.values_mut().for_each(|path| path.queue = Queue::default());
     }
 
     /// Closes the paths that have not been used since the last call.
