@@ -72,14 +72,19 @@ struct Bound {
 
 /// The form in messages and in the log.
 #[derive(Serialize, Deserialize)]
-struct Stored(IpNet, Option<Side>, #[serde(default)] Vec<Ipv4Net>);
+struct Stored {
+    prefix: IpNet,
+    side: Option<Side>,
+    #[serde(default)]
+    speaks_for: Vec<Ipv4Net>,
+}
 
 impl Serialize for EdgePeer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let speaks_for = self.speaks_for.clone();
         match self.side {
             _ if !serializer.is_human_readable() => {
-                Stored(self.prefix, self.side, speaks_for).serialize(serializer)
+                Stored { prefix: self.prefix, side: self.side, speaks_for }.serialize(serializer)
             }
             Some(side) => Bound { side, prefix: self.prefix, speaks_for }.serialize(serializer),
             None => self.prefix.serialize(serializer),
@@ -92,7 +97,7 @@ impl<'de> Deserialize<'de> for EdgePeer {
         if deserializer.is_human_readable() {
             deserializer.deserialize_any(EitherForm)
         } else {
-            Deserialize::deserialize(deserializer).map(|Stored(prefix, side, speaks_for)| Self {
+            Deserialize::deserialize(deserializer).map(|Stored { prefix, side, speaks_for }| Self {
                 prefix,
                 side,
                 speaks_for,

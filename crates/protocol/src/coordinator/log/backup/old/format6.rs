@@ -26,7 +26,12 @@ pub type InstanceId = u16;
 pub type OperationId = u64;
 /// A switch's id, and its address if that is known.
 pub type KnownSwitch = (SwitchId, Option<SocketAddr>);
-pub type EdgePeer = (IpNet, Option<Side>);
+
+#[derive(Serialize, Deserialize)]
+pub struct EdgePeer {
+    pub prefix: IpNet,
+    pub side: Option<Side>,
+}
 
 #[derive(Deserialize)]
 pub struct Backup {
