@@ -23,7 +23,7 @@ None has been tried. A source could count as sending until its destination has a
 None, as nothing has changed.
 
 ## Tests
-Expected to fail: `a_source_stays_until_the_end_of_its_wait_has_been_heard` in `crates/sim/tests/races/next_hops.rs`. The seed took another course when slots were spread over source ports by a hash.
+Expected to fail: `a_source_stays_until_the_end_of_its_wait_has_been_heard` in `crates/sim/tests/races/next_hops.rs`. So is `the_seed_in_which_a_source_leaves_before_the_end_of_its_wait_is_heard_passes` in `crates/sim/tests/seeds.rs`.
 
 ## Known issue
 If an instance that has had SIGTERM is cut off from the one that took its flows, while that keeps packets back for a next hop that is late to answer, it can exit without its word that the wait is over being heard. Those packets then wait for up to 6 s, as if it had died. The wait loses and reorders nothing.

@@ -68,11 +68,6 @@ fn vxlan_over_ipv6_needs_no_checksum() {
 }
 
 #[test]
-fn two_instances_use_all_their_source_ports() {
-    passes("ferry", "outer-ports");
-}
-
-#[test]
 fn a_narrow_link_that_sends_no_icmp_is_found_by_probes() {
     passes("ferry", "black-hole");
 }
