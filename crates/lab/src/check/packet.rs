@@ -21,8 +21,8 @@ const TTL: u8 = 64;
 const DONT_FRAGMENT: u32 = 0x4000;
 /// Two no-operations, and the head of the timestamps option.
 const TIMESTAMPS: u32 = 0x0101_080A;
-/// The largest segment size, and the window scale.
-const SYN_OPTIONS: [u8; 8] = [2, 4, 0xFF, 0xCB, 1, 3, 3, WINDOW_SCALE];
+/// A segment size of 536, which no route makes the tier clamp, and the window scale.
+const SYN_OPTIONS: [u8; 8] = [2, 4, 0x02, 0x18, 1, 3, 3, WINDOW_SCALE];
 /// How many different payloads there are of each length.
 const FILLER_STARTS: usize = 1024;
 
