@@ -8,6 +8,7 @@ mod next_hops;
 mod operating;
 mod rig;
 mod shipped;
+mod tunnel;
 mod units;
 mod upgrade;
 mod upkeep;
