@@ -1,5 +1,6 @@
 //! Sockets, threads, TLS, etcd and the API: runs the state machines.
 
+mod address;
 pub mod api;
 pub mod config_file;
 pub mod coordinator;
@@ -20,6 +21,7 @@ pub mod seal;
 pub mod streams;
 pub mod switch;
 pub mod sys;
+mod tier_metrics;
 
 /// Marks an error as the fault of a command's options or files. Nothing has been changed.
 #[derive(Debug, thiserror::Error)]

@@ -1,6 +1,6 @@
 //! What starting a switch and starting an instance have in common.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -8,6 +8,7 @@ use ferry_wire::NodeId;
 use ferry_wire::table::Applicant;
 use tracing::{info, warn};
 
+use crate::address::{cannot_bind, resolve};
 use crate::cores::Cores;
 use crate::driver::{Fabric, Setup, Sockets};
 use crate::keys::{self, FabricSecret, Keys, Role};
@@ -115,12 +116,6 @@ impl Member {
     }
 }
 
-/// Of a name's addresses, an IPv4 one is preferred.
-pub(crate) fn resolve(flag: &str, text: &str) -> Result<SocketAddr> {
-    let advice = || format!("{flag}: cannot resolve `{text}`; write HOST:PORT");
-    text.to_socket_addrs().with_context(advice)?.min_by_key(SocketAddr::is_ipv6).with_context(advice)
-}
-
 pub(crate) fn bind(flag: &str, address: SocketAddr) -> Result<Udp> {
     let socket = Udp::bind(address).with_context(|| cannot_bind(flag, address))?;
     let bytes = socket.receive_buffer_bytes();
@@ -128,10 +123,6 @@ pub(crate) fn bind(flag: &str, address: SocketAddr) -> Result<Udp> {
         warn!(%address, bytes, "the socket's buffer is small; raise net.core.rmem_max and wmem_max to 32 MiB");
     }
     Ok(socket)
-}
-
-pub(crate) fn cannot_bind(flag: &str, address: SocketAddr) -> String {
-    format!("{flag}: cannot listen on {address}; choose a free port on an address of this host")
 }
 
 /// Each worker has the port after its predecessor's. Port 0 stays "any".

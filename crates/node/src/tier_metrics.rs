@@ -7,9 +7,9 @@ use ferry_protocol::Coordinator;
 use ferry_wire::api::ForeignNode;
 use ferry_wire::view::Overview;
 
-use super::Sheet;
 use crate::driver::Remote;
 use crate::log::Trouble;
+use crate::metrics::Sheet;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
