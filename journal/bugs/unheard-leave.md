@@ -18,6 +18,7 @@ The destination acknowledges the end of a move's waits. Until then the source co
 One more message for each move that met a late next hop. A source that is cut off from its destination leaves up to 6 s later.
 
 ## Tests
+- `a_source_stays_until_the_end_of_its_wait_has_been_heard` in `crates/sim/tests/races/next_hops.rs`
 - `nor_until_its_destination_has_heard_that_the_wait_is_over` in `crates/protocol/tests/rules/next_hops.rs`
 - `a_destination_that_never_hears_of_it_keeps_the_source_only_until_the_wait_has_run_out` in `crates/protocol/tests/rules/next_hops.rs`
 - `the_seed_in_which_a_source_leaves_before_the_end_of_its_wait_is_heard_passes` in `crates/sim/tests/seeds.rs`. It proves little, since any change may send a seed on another course.

@@ -74,6 +74,7 @@ fn the_seed_in_which_a_source_leaves_before_its_barrier_ping_is_answered_passes(
     assert_eq!(run(8700014451, None, Detail::Nothing).verdict, Ok(()));
 }
 
+/// It once showed journal/bugs/unheard-leave.md, which now has a race.
 #[test]
 fn the_seed_in_which_a_source_leaves_before_the_end_of_its_wait_is_heard_passes() {
     assert_eq!(run(ON_RINGS + 8700085187, None, Detail::Nothing).verdict, Ok(()));

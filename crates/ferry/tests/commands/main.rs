@@ -8,6 +8,8 @@ mod next_hops;
 mod operating;
 mod rig;
 mod shipped;
+mod tunnel;
 mod units;
+mod upgrade;
 mod upkeep;
 mod watching;
