@@ -8,9 +8,17 @@ use ferry_fuzz::{TARGETS, Target};
 use rand::prelude::*;
 
 const INPUTS_PER_TARGET: usize = 20_000;
-/// The ends of a number's range, as a field and as a varint, and nothing at all.
-const EXTREMES: [&[u8]; 5] =
-    [&[], &[0], &[0xFF; 4], &[0xFF, 0xFF, 0xFF, 0xFF, 15], b"\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\x01"];
+/// The ends of a number's range, as a field, as a varint and in MessagePack, its longest list, and nothing at all.
+const EXTREMES: [&[u8]; 8] = [
+    &[],
+    &[0],
+    &[0xFF; 4],
+    &[0xFF, 0xFF, 0xFF, 0xFF, 15],
+    b"\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\x01",
+    b"\xCE\xFF\xFF\xFF\xFF",
+    b"\xCF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF",
+    b"\xDD\xFF\xFF\xFF\xFF",
+];
 
 fn survives(target: &Target, input: &[u8]) -> bool {
     catch_unwind(|| target.feed(input)).is_ok()

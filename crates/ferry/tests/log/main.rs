@@ -5,5 +5,6 @@ mod contract;
 mod damage;
 mod disks;
 mod members;
+mod migration;
 mod trouble;
 mod writer;
