@@ -92,8 +92,8 @@ impl Upgrade {
         match self.lacking(format).join(", ") {
             names if names.is_empty() => Ok(()),
             names => Err(format!(
-                "format {format} is not yet spoken by {names}; restart each with the new build, or \
-                 `ferry forget` a switch that is gone for good"
+                "format {format} is not yet spoken by {names}; restart each with the new build. If one is gone for \
+                 good, `ferry forget` a switch, or add --force for a coordinator"
             )),
         }
     }

@@ -284,7 +284,9 @@ async fn a_database_that_claims_a_write_which_it_lacks_is_a_damaged_one() {
     let mut early = databases[0].clone();
     for (key, field) in [("consistent_index", "last_index"), ("term", "last_term")] {
         let value = said["holds"][field].as_u64().unwrap().to_be_bytes();
+        // The log's head has a field called `term` too, after MessagePack's mark for a name of four letters.
         find(&databases[0], key.as_bytes())
+            .filter(|&at| databases[0][at - 1] != 0xA4)
             .for_each(|at| early[at + key.len()..][..8].copy_from_slice(&value));
     }
     fs::write(&path, early).unwrap();
@@ -453,7 +455,7 @@ async fn a_member_that_took_over_a_rewound_log_makes_no_quorum_with_its_lender()
 #[test]
 fn a_disk_of_an_older_format_is_refused_and_not_called_damaged() {
     let (disk, keys) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    ferry_node::keys::Keys::generate(keys.path(), &[]).unwrap();
+    ferry_node::keys::Keys::generate(keys.path(), &["127.0.0.1".into()]).unwrap();
     ["member/wal", "member/snap"].iter().for_each(|part| fs::create_dir_all(disk.path().join(part)).unwrap());
     let old = Path::new(crate::backups::GOLDEN).join("3-database");
     fs::copy(old, disk.path().join("member/snap/db")).unwrap();

@@ -6,12 +6,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::Ordering;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, bail};
 use ferry_lab::judge::judge;
 use ferry_lab::placement::Placement;
 use ferry_lab::priority::RealTime;
 use ferry_lab::report::{Report, Verdict};
 use ferry_lab::run::Options;
+use ferry_lab::scenario::Action;
 use ferry_node::BadInput;
 
 use super::input;
@@ -51,6 +52,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let (scenario, hosts) = args.input.read().map_err(BadInput)?;
+    if args.previous.is_none() && scenario.steps.iter().any(|step| step.action == Action::Upgrade) {
+        bail!(BadInput(anyhow!("--previous: an `upgrade` step needs the `ferry-lab` of the last release")));
+    }
     // The report's file is opened now, so that a wrong path shows before the run and not after it.
     let create = |path| File::create(path).with_context(|| format!("--report: cannot write {path:?}"));
     let file = args.report.as_ref().map(create).transpose().map_err(BadInput)?;
