@@ -68,6 +68,11 @@ fn vxlan_over_ipv6_needs_no_checksum() {
 }
 
 #[test]
+fn two_instances_use_all_their_source_ports() {
+    passes("ferry", "outer-ports");
+}
+
+#[test]
 fn a_narrow_link_that_sends_no_icmp_is_found_by_probes() {
     passes("ferry", "black-hole");
 }
@@ -75,4 +80,9 @@ fn a_narrow_link_that_sends_no_icmp_is_found_by_probes() {
 #[test]
 fn fragments_are_reassembled_translated_and_cut_up_again() {
     matches_the_kernel("fragments");
+}
+
+#[test]
+fn a_next_hop_that_answers_no_arp_is_found_silent() {
+    passes("ferry", "dead-neighbour");
 }

@@ -9,8 +9,8 @@ use siphasher::sip::SipHasher13;
 
 use super::{Service, Tuple};
 
-/// One part of the traffic: the flows whose slot leaves `index` when divided by `count`. The tier
-/// picks a next hop by the same remainder, so all of a flow's packets return to the shard that sent them.
+/// One part of the traffic: the flows for whose slots the tier picks next hop `index` of `count`. So all of a
+/// flow's packets return to the shard that sent them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ShardId {
     pub index: u32,
@@ -24,8 +24,24 @@ impl ShardId {
     }
 
     pub fn slot(self, local: LocalSlot) -> SlotId {
-        SlotId(u32::from(local.0) * self.count + self.index)
+        let round = u32::from(local.0);
+        SlotId(
+            round * self.count + (self.index + self.count - first_of_round(round, self.count)) % self.count,
+        )
     }
+
+    /// The shard of a slot, among so many.
+    #[inline]
+    pub fn of(slot: SlotId, count: u32) -> Self {
+        Self { index: (slot.0 + first_of_round(slot.0 / count, count)) % count, count }
+    }
+}
+
+/// Slots are dealt to next hops in rounds, each of which begins at a hashed one.
+#[inline]
+fn first_of_round(round: u32, count: u32) -> u32 {
+    let mixed = round.wrapping_mul(0x9E37_79B1);
+    ((u64::from((mixed ^ mixed >> 15).wrapping_mul(0x7FF7_54B1)) * u64::from(count)) >> 32) as u32
 }
 
 /// A slot's position among those of its shard.
@@ -59,14 +75,16 @@ impl Layout {
     }
 
     pub fn local_slots(&self) -> usize {
-        self.shard.dealt(self.slots.into()) as usize
+        let rounds = self.slots / self.shard.count;
+        rounds as usize + usize::from(self.shard.slot(LocalSlot(rounds as u16)).0 < self.slots)
     }
 
     /// None if the flow is another shard's.
     #[inline]
     pub fn local_slot(&self, tuple: &Tuple) -> Option<LocalSlot> {
-        let slot = self.slot(tuple).0;
-        (slot % self.shard.count == self.shard.index).then(|| LocalSlot((slot / self.shard.count) as u16))
+        let slot = self.slot(tuple);
+        (ShardId::of(slot, self.shard.count) == self.shard)
+            .then(|| LocalSlot((slot.0 / self.shard.count) as u16))
     }
 
     #[inline]

@@ -83,7 +83,8 @@ pub(super) fn explain_reordering(case: &Case) -> Option<String> {
     let is_explained = |&&Finding { kind, slot, sent, .. }: &&Finding| {
         let is_its_release = |&(at, next_hops): &(Time, &[SocketAddr])| {
             (sent.first..sent.first + LONGEST_STAY).contains(&at)
-                && next_hops.contains(&shards[slot.index() % shards.len()])
+                && next_hops
+                    .contains(&shards[crate::check::ShardId::of(slot, shards.len() as u32).index as usize])
         };
         kind == Kind::Reordered && releases.get(&slot).is_some_and(|all| all.iter().any(is_its_release))
     };

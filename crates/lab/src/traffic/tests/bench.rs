@@ -133,7 +133,7 @@ impl Bench {
                 for output in (self.defect)(Transit { switch, slot, input, output }) {
                     let mut datagram = Vec::new();
                     edge::write_vxlan(&mut datagram, sides.vni(output.side), ingress::MAC, &output.bytes());
-                    self.shards[(slot.0 % SHARDS) as usize]
+                    self.shards[ShardId::of(slot, SHARDS).index as usize]
                         .handle_datagrams([&datagram[..]].into_iter(), now);
                 }
             }
