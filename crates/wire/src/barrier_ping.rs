@@ -42,7 +42,7 @@ impl BarrierPing {
         destination: Ipv4Addr,
         least_bytes: usize,
     ) -> Vec<u8> {
-        let mut payload = crate::encode(self);
+        let mut payload = crate::fixed::encode(self);
         payload.extend(signature(hash_key, &payload));
         let bytes = size_of::<ipv4::Header>() + size_of::<icmp::Header>() + payload.len();
         payload.splice(..0, std::iter::repeat_n(0, least_bytes.saturating_sub(bytes)));
@@ -64,7 +64,7 @@ impl BarrierPing {
         let (signed, claimed) = data[data.iter().position(|&byte| byte != 0)?..].split_last_chunk()?;
         let is_ours = (echo.kind, echo.identifier.get()) == (icmp::ECHO_REPLY, IDENTIFIER)
             && u64::from_ne_bytes(*claimed) == u64::from_ne_bytes(signature(hash_key, signed));
-        is_ours.then(|| crate::decode(signed).ok())?
+        is_ours.then(|| crate::fixed::decode(signed).ok())?
     }
 }
 

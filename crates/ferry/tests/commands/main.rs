@@ -10,5 +10,6 @@ mod rig;
 mod shipped;
 mod tunnel;
 mod units;
+mod upgrade;
 mod upkeep;
 mod watching;
