@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use ferry_flows::{Context, Discard, PatchError, Policy, Slot, Start, Verdict};
+use ferry_flows::{Context, Discard, FORMATS, PatchError, Policy, Slot, Start, Verdict};
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::packet::build::Transport;
 use ferry_wire::packet::tcp::Flags;
@@ -94,6 +94,28 @@ fn patch_of_one(seed: u8) -> (Vec<u8>, Slot, Context) {
     tier.maps(&tcp(TENANT, SERVER, SYN, 0, 0));
     tier.slots[0].begin_export();
     (export(&mut tier.slots[0], Time::ZERO, 9), empty, tier.cx)
+}
+
+/// `PIN_FORMAT=1` writes the file of this build's format afresh, which is only right until that is released.
+#[test]
+fn the_pinned_patch_of_each_format_is_read_and_written_back_byte_for_byte() {
+    let path = |format| format!("{}/tests/slot/{format}.patch.golden", env!("CARGO_MANIFEST_DIR"));
+    if std::env::var_os("PIN_FORMAT").is_some() {
+        std::fs::write(path(FORMATS.newest), patch_of_one(0).0).unwrap();
+    }
+    for format in FORMATS.oldest..=FORMATS.newest {
+        let advice =
+            format!("format {format} has changed; if it is unreleased, run this test with PIN_FORMAT=1");
+        let (pinned, (_, mut slot, mut cx)) = (std::fs::read(path(format)).expect(&advice), patch_of_one(0));
+        slot.import(&pinned, &cx.policy, cx.now).expect(&advice);
+        let mut again = Vec::new();
+        slot.begin_export();
+        slot.export_as(format, cx.now, usize::MAX, &mut again);
+        assert_eq!(again, pinned, "{advice}");
+        // The client's repeated SYN finds its flow.
+        process(&mut slot, &mut cx, Tenants, &tcp(TENANT, SERVER, SYN, 0, 0));
+        assert_eq!((slot.flows(), slot.ports_used()), (1, 1), "{advice}");
+    }
 }
 
 #[test]
