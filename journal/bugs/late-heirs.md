@@ -50,6 +50,7 @@ The table has what was mended. Giving way after half a lease was tried, and chan
 - **The only instance with the configuration is leaving** (seed 9417502216). One that is leaving comes last, so the heir is one that hears no coordinator, and waits as in the first case. It served 3.4 s after it was named, when its cut healed, and
   the checker objects to a SYN that waited for the last 405 ms of that. The other order would give new flows to an instance that may soon be killed. That was not tried.
 - **The log is very slow, or it or every coordinator is down. No heir can be named,** since an owner changes only by the log. Logging the expiry and the heirs together would save one commit.
+- **Most instances fall silent together.** Failover is then [held back on purpose](../decisions/outages.md), and that is no part of this bug. That design mends none of the cases above, since it only ever delays a fence.
 
 The three arguments that no fix can exist, or no heir be named, were checked by someone else, by reading. The first two hold, and `a_dead_owner_and_most_switches_look_like_living_ones_until_an_operator_vouches` shows the two runs that nobody can tell apart.
 The third holds for an heir, but says too much of a reset, which is all that a dead flow is owed and needs no owner. Most switches could agree among themselves to renew a silent worker no more, and then reset its flows. They would also have to
