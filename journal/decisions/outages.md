@@ -24,25 +24,26 @@ That is a few commits as a rule, but it is longer if the log fails just then, or
 - **10 s of grace**, counted afresh at each return. It was first a fixed time. 18 of 7,500 seeds, whose leases are mostly 0.5 to 1.2 s, then failed to settle in their 10 s, so both timers are now counted in leases like all the others.
 
 ## What each part gains
-Each has a rule in `tools/mutants/outages.toml`, with the race that fails without it.
+All but the last have a rule in `tools/mutants/outages.toml`, with the race that fails without it.
 
 | part | without it |
 | --- | --- |
 | No fence without a successor | A tier of one loses its flows after 2 s. |
 | The hold | Three instances of four that are cut off lose theirs. |
 | The grace | So does the last link to return. |
-| A pause of the switch counts as an outage | When a hypervisor pauses every host, the last instance to wake is fenced. |
 | An applicant waives both | Instances that all come back at new addresses could never join, since nobody is left to inherit. |
 | Fence at 2.2 s and not 2.0, ask every switch after a cut, and report a return at once | A cut of 1.5 s ended one of two instances on real processes, before and after the hold was built. Its link was back, but TCP had backed off and the switches' reports were old. |
 
 ## On real processes
-Each host had its own network namespace, on four cores in all, with the dev profile. Each ran once.
+Each host had its own network namespace, on four cores in all, with the dev profile. The outages and the rack ran twice, before and after the last row above was built, and the death once. The cut of 1.5 s is from the second run.
 
 | scenario | at 8a53ebb8 | now |
 | --- | --- | --- |
 | 40 instances cut off for 3 s | 4,000 reset, 1 serves | none reset, no accepted packet lost, 40 serve |
 | the same for 20 s | not run | the same |
 | the whole network down for 5 s, and the instances 1 s longer | all reset | none reset |
+| two instances of four cut off for 1.5 s | one of them reset | none reset |
+| the same for 2.5 s | both reset | both reset, as for a rack |
 | one instance of four killed | | successors after 2.2 s |
 | a rack: 2 instances, 2 switches of 7, and the leader | | the scale that it interrupted completed after 2.8 s |
 
@@ -59,3 +60,4 @@ So a successor must now have been in reach for half a lease.
 ## What failed
 - **Asking the switches twice as often while unanswered.** A worker 900 ms away then got scraps of a lease, and was never replaced. It now asks them all once, at the first fresh answer.
 - **A longer time to settle for seeds with the default lease.** An operation that waited for the fence still overran with a lease of 1.2 s. The time now stands still only while the status says that failover is held back, for 5.5 leases at most.
+- **Counting a switch's own pause as an outage.** Its race passed without it. After every host has been paused no worker has a lease, so a switch that wakes finds them all silent anyway. It was deleted.

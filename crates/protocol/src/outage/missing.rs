@@ -25,11 +25,9 @@ impl Missing {
     pub fn review(&mut self, now: Time, workers: &[Sighting], timing: &Timing) {
         let elapsed = self.reviewed_at.replace(now).map_or(Duration::ZERO, |at| now - at);
         let census = Census::new(workers.iter().copied());
-        // A switch that has been paused may have slept through one.
-        let was_paused = elapsed > timing.silence();
-        let is_outage = census.shows_outage() || was_paused;
+        let is_outage = census.shows_outage();
         // While nobody is heard, nobody could inherit, so there is nothing to gain by giving up.
-        let spent = if census.hears_any() && !was_paused { elapsed } else { Duration::ZERO };
+        let spent = if census.hears_any() { elapsed } else { Duration::ZERO };
 
         let before = std::mem::take(&mut self.workers);
         let mut has_any_returned = false;
