@@ -19,7 +19,8 @@ pub struct Args {
     /// Return once the log has the operation. It runs on either way, even after Ctrl-C.
     #[arg(long, conflicts_with = "dry_run")]
     no_wait: bool,
-    /// Go ahead even if the instances that are left cannot carry the load.
+    /// Go ahead even if the instances that are left cannot carry the load, or a next hop does not answer one that
+    /// would get flows.
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -62,8 +63,8 @@ pub fn follow(client: &Client, operation: &Operation) -> Result<Operation> {
 
 fn print_plan(out: &mut dyn Write, plan: &Plan) -> io::Result<()> {
     writeln!(out, "These instances would serve: {}", print::list(&plan.serving))?;
-    if let Some(overload) = &plan.overload {
-        writeln!(out, "This needs --force: {overload}.")?;
+    for harm in plan.ignored.iter().chain(&plan.overload) {
+        writeln!(out, "This needs --force: {harm}.")?;
     }
     if plan.transfers.is_empty() {
         return writeln!(out, "Nothing would move.");

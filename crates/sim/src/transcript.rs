@@ -80,6 +80,8 @@ impl Transcript {
             Record::Cancelled => step(format_args!("cancelled")),
             Record::Answered(receipt) => step(format_args!("answered {:?}", receipt.verdict)),
             Record::Wanted { instances, why } => step(format_args!("wanted {instances}: {why}")),
+            Record::Forced => {}
+            Record::StayedUp { instance, .. } => step(format_args!("instance {instance} stayed up")),
             Record::Preceded(by) => step(format_args!("preceded by {} switches", by.switches.len())),
             Record::Stopped { switch } => step(format_args!("stopped switch {switch}")),
             Record::Spread => step(format_args!("spread")),

@@ -35,7 +35,7 @@ pub enum Request {
     /// Starts an operation in place of any that runs, and answers once the log has it.
     Begin {
         goal: Goal,
-        /// Even if it leaves too few workers for the load.
+        /// Even if it leaves too few workers for the load, or moves flows to an instance that a next hop ignores.
         force: bool,
         key: Option<String>,
     },
@@ -124,7 +124,7 @@ pub enum Goal {
     Fill(InstanceId),
     Rebalance,
     /// Serve from this many instances or from all that can, and fill more as they join. The leader begins
-    /// this by itself when an instance asks to leave.
+    /// this by itself when the tier is not at its wanted size, or an instance asks to leave.
     Keep(u16),
     /// Serve evenly from this many instances, and from none that an operator has drained. Only the leader's
     /// autoscaler begins this.
@@ -135,6 +135,11 @@ pub enum Goal {
 }
 
 impl Goal {
+    /// Whether it is of a kind that the leader begins by itself.
+    pub fn is_automatic(&self) -> bool {
+        matches!(self, Self::Keep(_) | Self::Autoscale { .. })
+    }
+
     pub fn is_autoscale(&self) -> bool {
         matches!(self, Self::Autoscale { .. })
     }
@@ -144,7 +149,8 @@ impl Goal {
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Complete,
-    /// It was cancelled, or could no longer reach its goal. Moves that had flipped stay flipped.
+    /// It was cancelled, or could no longer reach its goal. Moves that had flipped stay flipped. Unless it was
+    /// cancelled, the tier goes on working towards the wanted size.
     RolledBack,
     Replaced,
 }
@@ -210,6 +216,16 @@ pub struct Plan {
     pub transfers: Vec<PlannedTransfer>,
     /// How it would overload the tier. If so, it is begun only by force.
     pub overload: Option<String>,
+    /// Which next hops do not answer instances that it would move flows to. If any, it is begun only by force.
+    #[serde(default)]
+    pub ignored: Option<String>,
+}
+
+impl Plan {
+    /// The refusal of an operation that would do this harm.
+    pub fn needs_force(harm: &str) -> String {
+        format!("{harm}; to do it anyway, give --force, or ?force=true in the API")
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -256,6 +272,8 @@ pub struct Status {
     pub operation: Option<Operation>,
     /// The pairs of instances between which its moves kept aborting, as far as this leader saw.
     pub failing_pairs: Vec<[InstanceId; 2]>,
+    #[serde(default)]
+    pub size: SizeStatus,
     /// None unless the tier sizes itself.
     pub autoscale: Option<AutoscaleStatus>,
     /// The nodes of other tiers or histories that have been heard within a lease.
@@ -311,6 +329,34 @@ pub struct NarrowPaths {
     pub from_instances: Vec<InstanceId>,
 }
 
+/// The size that the tier works towards, with or without the autoscaler, and what keeps it from that.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SizeStatus {
+    /// How many instances should serve, whether or not so many are running. It is 0 until the first scale.
+    pub wanted: u16,
+    /// The last reason why the tier came to be at another size.
+    pub why: String,
+    /// How long ago that was so. It need not be now.
+    pub why_age_s: u64,
+    /// How many could serve: those that do, and the ready spares that are not cordoned, in back-off, or ignored by a next hop.
+    pub available: u16,
+    /// Why no operation can take the tier nearer to `wanted`, other than a lack of spares.
+    pub obstacle: Option<String>,
+    /// The instances whose drain lowered `wanted` by one. To fill one of them raises it again.
+    pub drained: Vec<InstanceId>,
+    /// The instances that have failed lately, whether or not they are running again.
+    pub back_off: Vec<BackOff>,
+}
+
+/// An instance that the tier does not fill by itself for now, because it has failed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BackOff {
+    pub instance: InstanceId,
+    pub failed_s_ago: u64,
+    /// Counted from that failure, or from a later change of leader.
+    pub lasts_s: u64,
+}
+
 /// What the autoscaler wants, and what keeps the tier from it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct AutoscaleStatus {
@@ -322,7 +368,7 @@ pub struct AutoscaleStatus {
     pub why: String,
     /// How long ago that was so. It need not be now.
     pub why_age_s: u64,
-    /// How many could serve: those that do, and the spares that are ready and not cordoned.
+    /// How many could serve: those that do, and the spares that the tier may fill by itself.
     pub available: u16,
     /// An operator's command stands for now, and `wanted` is what it asked for.
     pub yielding: bool,
@@ -365,7 +411,7 @@ pub struct InstanceStatus {
     /// The switches that have long had a packet for it that is not processed.
     pub stalled_at: Vec<SwitchId>,
     pub narrow_paths: Vec<NarrowPaths>,
-    /// An operator has drained it, so the autoscaler leaves it empty until it is filled or restarted.
+    /// An operator has drained it, so the tier leaves it empty until it is filled or restarted.
     pub cordoned: bool,
     /// A spare has none.
     pub slots: u32,
@@ -376,6 +422,10 @@ pub struct InstanceStatus {
     /// The next hops that answer no barrier ping from one of its workers. Each worker names 64 at most.
     #[schema(value_type = Vec<String>)]
     pub silent_next_hops: Vec<SocketAddr>,
+    /// Those of them that do answer an instance that serves. While there are any, it gets more slots only by force.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub ignored_by: Vec<SocketAddr>,
     /// The next hops for which it has lately dropped packets, because its host's link towards them was full.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]

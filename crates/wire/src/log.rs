@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 use crate::api::{Goal, OperationId, Outcome};
 use crate::config::Connectionless;
 use crate::table::{Applicant, Digest, RoutingTable, Version};
-use crate::{Config, CoordinatorId, Epoch, Identity, NodeId, Owner, SlotId, SwitchId};
+use crate::{Config, CoordinatorId, Epoch, Identity, InstanceId, NodeId, Owner, SlotId, SwitchId};
 
 /// One attempt to take some slots from one worker to another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -161,6 +161,13 @@ pub enum Record {
     /// An operator says that this switch of an earlier history is not running.
     Stopped {
         switch: SwitchId,
+    },
+    /// The operation that has just begun may give slots to an instance that a next hop ignores.
+    Forced,
+    /// This instance has not failed again since then. Its back-off ends or, if that has ended, its failures are forgotten.
+    StayedUp {
+        instance: InstanceId,
+        since_unix_us: u64,
     },
 }
 

@@ -178,7 +178,7 @@ async fn a_backup_of_every_format_is_restored_to_what_its_own_program_showed() {
         run("", "restore", &golden(&format, &format!("{name}.backup")), &members, 0).unwrap();
         let Reply::Read { snapshot: Some(snapshot), .. } = members.read_from(0).await else { panic!() };
         let cluster: ClusterState = ferry_wire::decode(&snapshot.bytes).unwrap();
-        let now = json!({ "size": cluster.keep, "config": ConfigFile::from(cluster.config()), "operations": cluster.operations });
+        let now = json!({ "size": cluster.wanted.as_ref().map(|wanted| wanted.instances), "config": ConfigFile::from(cluster.config()), "operations": cluster.operations });
         let mut then: Value =
             serde_json::from_slice(&fs::read(golden(&format, &format!("{name}.json"))).unwrap()).unwrap();
         // Barrier pings have taken its place.

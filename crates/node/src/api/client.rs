@@ -100,7 +100,7 @@ impl Client {
     }
 
     pub fn dry_run(&self, goal: Goal) -> Result<Plan, Error> {
-        self.call(Method::POST, "/v1/plans", Some(&goal))
+        self.call(Method::POST, &format!("/v1/plans?force={}", self.force), Some(&goal))
     }
 
     /// Stops the running operation. However often it is sent, it stops only one.

@@ -1,5 +1,8 @@
 //! Replaces every instance in turn: drain it, wait for a new process, and fill that.
 //!
+//! The drain lowers the wanted size by one and the fill raises it again. The leader makes up for anything else that is
+//! lost meanwhile, and the roll only waits for that.
+//!
 //! It keeps nothing of its own. Its operations' keys say which roll they belong to, so the log has
 //! all that it takes to resume one, from any host.
 
@@ -73,7 +76,8 @@ impl<'a> Roll<'a> {
         let drained = steps.iter().filter(|step| step.began == began && step.drained);
         let drained = drained.map(|step| (step.instance, step.process)).collect();
         let mut roll = Self::new(client, began, size, drained, &client.status()?);
-        if roll.left.is_empty() && roll.has_joined(current, process)? && !roll.is_short()? {
+        let is_whole = |status: Status| !status.size.drained.contains(&current) && !roll.is_short(&status);
+        if roll.left.is_empty() && roll.has_joined(current, process)? && is_whole(client.status()?) {
             let reason = "--resume: the last roll has nothing left to do; begin another without it";
             bail!(Error::Rejected(reason.into()));
         }
@@ -97,7 +101,7 @@ impl<'a> Roll<'a> {
         roll
     }
 
-    /// `timeout` is for the new process to join, and again for enough instances to be ready.
+    /// `timeout` is for the new process to join, and again for the tier to be back at its size.
     pub fn replace(&self, id: InstanceId, timeout: Duration, attendant: &mut impl Attendant) -> Result<()> {
         let status = self.client.status()?;
         let old = match status.instances.iter().find(|instance| instance.id == id) {
@@ -114,37 +118,19 @@ impl<'a> Roll<'a> {
             ensure!(Instant::now() < deadline, "no new process has joined as instance {id} in {timeout:?}");
             std::thread::sleep(POLL_EVERY);
         }
-        if self.is_short()? {
+        if self.client.status()?.size.drained.contains(&id) {
             self.achieve(Goal::Fill(id), old, attendant)?;
         }
-        let short = || format!("fewer instances serve than the {} that the roll began with", self.size);
-        self.regain_size(old, timeout, attendant).with_context(short)
-    }
-
-    /// A drain or a fill also empties any instance that is cut off just then, and is complete all the same.
-    /// A scale is not complete until so many serve.
-    fn regain_size(&self, old: u32, timeout: Duration, attendant: &mut impl Attendant) -> Result<()> {
         let deadline = Instant::now() + timeout;
-        loop {
-            let (status, size) = (self.client.status()?, self.size_wanted()?);
-            if status.serving() >= size {
-                return Ok(());
-            }
-            if status.instances.iter().filter(|it| it.ready && !it.cordoned).count() >= size {
-                return self.achieve(Goal::Scale(size.try_into()?), old, attendant);
-            }
-            ensure!(Instant::now() < deadline, "not so many were ready in {timeout:?}");
+        while self.is_short(&self.client.status()?) {
+            let size = self.size;
+            ensure!(
+                Instant::now() < deadline,
+                "after {timeout:?}, fewer instances serve than the {size} that the roll began with; see `ferry status`"
+            );
             std::thread::sleep(POLL_EVERY);
         }
-    }
-
-    /// The size that it began with, unless an operator or the autoscaler has since asked for fewer.
-    fn size_wanted(&self) -> Result<usize> {
-        let label = format!("{KEY_PREFIX}{}/", self.began);
-        let is_own = |it: &Operation| it.key.as_ref().is_some_and(|key| key.starts_with(&label));
-        let since = self.client.history()?.operations.into_iter().skip_while(|it| !is_own(it));
-        let asked = since.filter(|it| !is_own(it) && !matches!(it.goal, Goal::Keep(_) | Goal::Rebalance));
-        Ok(asked.last().map_or(self.size, |it| self.size.min(it.instances.into())))
+        Ok(())
     }
 
     fn is_old(&self, instance: &InstanceStatus) -> bool {
@@ -156,8 +142,9 @@ impl<'a> Roll<'a> {
         Ok(instances.iter().any(|it| it.id == id && it.ready && it.process != old))
     }
 
-    fn is_short(&self) -> Result<bool> {
-        Ok(self.client.status()?.serving() < self.size)
+    /// An operator or the autoscaler may since have asked for fewer than it began with.
+    fn is_short(&self, status: &Status) -> bool {
+        status.serving() < self.size.min(status.size.wanted.into())
     }
 
     fn achieve(&self, goal: Goal, old: u32, attendant: &mut impl Attendant) -> Result<()> {
@@ -178,7 +165,7 @@ fn check_health(status: &Status) -> Result<()> {
         bail!("instance {} is unreachable", lost.id);
     }
     match status.operation.as_ref().filter(|operation| operation.outcome.is_none()) {
-        Some(running) if Step::read(running).is_none() && !running.goal.is_autoscale() => {
+        Some(running) if Step::read(running).is_none() && !running.goal.is_automatic() => {
             bail!("operation {} is running", running.id)
         }
         _ => Ok(()),

@@ -75,8 +75,7 @@ async fn begin(
     forcing: Result<Query<Forcing>, QueryRejection>,
     goal: Body<Goal>,
 ) -> Answer<Operation> {
-    let Query(Forcing { force }) =
-        forcing.map_err(|it| Failure::new(StatusCode::BAD_REQUEST, it.body_text()))?;
+    let force = is_forced(forcing)?;
     let key = key(&headers)?;
     ask!(asker, Request::Begin { goal: goal?.0, force, key } => Operation).map(Json)
 }
@@ -84,9 +83,14 @@ async fn begin(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct Forcing {
-    /// Shrink or drain even if the instances that are left cannot carry the load. Without it, that gets 409.
+    /// Shrink or drain even if the instances that are left cannot carry the load, and move flows even to an instance
+    /// that a next hop does not answer. Without it, that gets 409.
     #[serde(default)]
     force: bool,
+}
+
+fn is_forced(forcing: Result<Query<Forcing>, QueryRejection>) -> Result<bool, Failure> {
+    forcing.map(|query| query.force).map_err(|it| Failure::new(StatusCode::BAD_REQUEST, it.body_text()))
 }
 
 /// The header of every request for a change, for the document.
@@ -124,10 +128,20 @@ async fn operation(asker: Asker, id: Result<Path<OperationId>, PathRejection>) -
 /// Say what an operation would move, and move nothing.
 #[utoipa::path(
     post, path = "/v1/plans", request_body = Goal,
+    params(Forcing),
     responses((status = 200, body = Plan, description = "The plan, for the load as it is now")),
 )]
-async fn plan(asker: Asker, goal: Body<Goal>) -> Answer<Plan> {
-    ask!(asker, Request::DryRun(goal?.0) => Plan).map(Json)
+async fn plan(
+    asker: Asker,
+    forcing: Result<Query<Forcing>, QueryRejection>,
+    goal: Body<Goal>,
+) -> Answer<Plan> {
+    let force = is_forced(forcing)?;
+    let plan = ask!(asker, Request::DryRun(goal?.0) => Plan)?;
+    match plan.ignored.as_ref().filter(|_| !force) {
+        Some(ignored) => Err(Failure::new(StatusCode::CONFLICT, Plan::needs_force(ignored))),
+        None => Ok(Json(plan)),
+    }
 }
 
 /// Stop the running operation where it is.

@@ -57,9 +57,13 @@ fn write(overview: &Overview, sheet: &mut Sheet) {
     sheet.add("tier", "voters_reachable", &[], status.quorum.reachable);
     sheet.add("tier", "can_fail_over", &[], u8::from(status.quorum.can_fail_over));
     sheet.add("tier", "instances_serving", &[], status.serving());
+    sheet.add("tier", "instances_wanted", &[], status.size.wanted);
+    sheet.add("tier", "instances_available", &[], status.size.available);
+    sheet.add("tier", "instances_backed_off", &[], status.size.back_off.len());
+    for back_off in &status.size.back_off {
+        sheet.add("tier", "instance_back_off_seconds", &[("id", &back_off.instance)], back_off.lasts_s);
+    }
     if let Some(autoscale) = &status.autoscale {
-        sheet.add("tier", "instances_wanted", &[], autoscale.wanted);
-        sheet.add("tier", "instances_available", &[], autoscale.available);
         sheet.add("tier", "instances_max", &[], autoscale.max);
     }
     for instance in &status.instances {

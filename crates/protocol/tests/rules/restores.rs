@@ -25,7 +25,7 @@ fn a_restored_tier_goes_on_trying_until_it_has_dealt_out_its_slots() {
     let mut cluster = Tier::new("").cluster.restore(2, &Predecessor::default(), 0);
     cluster.apply(&Record::Began { goal: Goal::Keep(1), instances: 1, key: None }, 0);
     cluster.apply(&Record::Ended { operation: 1, outcome: Outcome::RolledBack, reason: None }, 0);
-    assert_eq!(cluster.keep, Some(1));
+    assert_eq!(cluster.wanted_size(), 1);
 }
 
 #[test]

@@ -36,7 +36,7 @@ fn a_tier_with_no_spare_returns_to_its_size_under_another_leader() {
     script.terminate(0, s(2)).terminate(1, s(4)).wait(s(1));
     assert_eq!((script.world.cluster().serving(), script.world.terminated.len()), (1, 0));
     script.now(&[LEADER], Harm::Crash, s(60)).wait(s(5));
-    assert_eq!((script.world.cluster().serving(), script.world.cluster().keep), (3, None));
+    assert_eq!((script.world.cluster().serving(), script.world.cluster().wanted_size()), (3, 3));
     script.end();
 }
 

@@ -156,16 +156,12 @@ fn as_many_serve_as_an_operation_says(size: u16, goal: Goal) {
     );
 }
 
-// Known issue: journal/bugs/short-operation.md
 #[test]
-#[should_panic(expected = "it is complete, and short")]
 fn a_drain_is_not_complete_with_a_second_instance_emptied() {
     as_many_serve_as_an_operation_says(4, Goal::Drain(InstanceId(0)));
 }
 
-// Known issue: journal/bugs/short-operation.md
 #[test]
-#[should_panic(expected = "it is complete, and short")]
 fn a_fill_is_not_complete_with_another_instance_emptied() {
     as_many_serve_as_an_operation_says(3, Goal::Fill(InstanceId(3)));
 }

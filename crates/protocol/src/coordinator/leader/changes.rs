@@ -24,7 +24,7 @@ pub fn decide(context: &LeaderContext, request: &Request, records: &mut Vec<Reco
         _ => unreachable!("what changes nothing has been answered"),
     };
     let verdict = match decision.as_deref() {
-        Ok([Record::Began { .. }]) => Verdict::Operation(cluster.last_operation() + 1),
+        Ok([Record::Began { .. }, ..]) => Verdict::Operation(cluster.last_operation() + 1),
         Ok([Record::Cancelled]) => Verdict::Operation(cluster.last_operation()),
         Ok([]) => Verdict::Needless,
         Ok(_) => Verdict::Done,

@@ -11,8 +11,9 @@ use ferry_wire::log::{Abort, Move, Record};
 use ferry_wire::{Epoch, NodeId, Owner, SlotId, Time};
 
 use crate::coordinator::detector::FailureDetector;
+use crate::coordinator::plan::choice::Proposal;
 use crate::coordinator::plan::detours::Detours;
-use crate::coordinator::plan::fleet::{Fleet, Transfers, least_instances};
+use crate::coordinator::plan::fleet::{Fleet, Transfers};
 use crate::coordinator::plan::{MOVE_FLOWS, MOVE_SLOTS, MOVES_PER_WORKER};
 use crate::coordinator::state::{CANCELLED, ClusterState};
 
@@ -23,9 +24,9 @@ const FIRST_RETRY: Duration = Duration::from_millis(10);
 const MAX_DOUBLINGS: u32 = 5;
 /// How often slots are passed to a relay. If they get no nearer by then, it is the destination that is at fault.
 const MAX_RELAYS: u32 = 3;
-/// How soon a plan that did not fit is tried again.
+/// How soon a plan that did not fit, or had too few instances, is made again.
 const PLAN_RETRY: Duration = Duration::from_millis(100);
-/// How long an operation waits for a dead instance's replacement, or for room.
+/// How long an operation waits for a dead instance's replacement, or for room. The tier goes on trying after that.
 const WAIT_FOR_CAPACITY: Duration = Duration::from_secs(5);
 /// How long it goes on trying without one slot moving.
 const WAIT_FOR_PROGRESS: Duration = Duration::from_secs(30);
@@ -35,7 +36,7 @@ pub struct OperationDriver {
     plan: Option<Plan>,
     pub detours: Detours,
     progress_at: Time,
-    /// Since when no plan has fitted.
+    /// Since when no plan has fitted, or had enough instances.
     short_since: Option<Time>,
     plan_at: Time,
 }
@@ -43,6 +44,10 @@ pub struct OperationDriver {
 struct Plan {
     workers: Vec<Owner>,
     legs: Vec<Leg>,
+    /// Whether it may give slots to an instance that a next hop ignores.
+    is_forced: bool,
+    /// Those of its workers that a next hop ignores, and when to look for them again.
+    ignored: (Vec<Owner>, Time),
     /// A stale plan starts no more moves, and is made again once its open ones have closed.
     stale: bool,
 }
@@ -104,30 +109,31 @@ impl OperationDriver {
         let at_rest = cluster.moves.is_empty() && records.is_empty();
         self.review_plan(now, cluster, detector, at_rest);
 
-        let mut end = None;
+        let mut shortage = None;
         if self.plan.is_none() && at_rest && now >= self.plan_at {
-            match self.make_plan(now, operation, detector, cluster, records) {
-                Ok(()) => self.short_since = None,
-                Err(reason) => {
-                    self.plan_at = now + PLAN_RETRY;
-                    let since = *self.short_since.get_or_insert(now);
-                    end =
-                        (now - since >= WAIT_FOR_CAPACITY).then(|| ended(Outcome::RolledBack, Some(reason)));
-                }
-            }
+            shortage = self.make_plan(now, operation, detector, cluster, records).err();
         }
+        let mut end = None;
         match self.plan.as_mut().filter(|plan| !plan.stale) {
             Some(plan) if !plan.legs.is_empty() => {
                 plan.start_moves(now, &self.detours, cluster, detector, records)
             }
-            // It has made do without an instance that is leaving, and waits for the replacement.
-            Some(plan) if at_rest && usize::from(cluster.serving()) < least_instances(&operation.goal) => {
+            // It has balanced the instances that there are, and waits for another.
+            Some(plan) if at_rest && cluster.serving() < operation.instances => {
                 (plan.stale, self.plan_at) = (true, now + PLAN_RETRY);
+                // One that is leaving is expected back.
+                let fleet = cluster.leaving.is_empty().then(|| Fleet::new(now, cluster, detector));
+                shortage = fleet.map(|fleet| fleet.shortage(operation.instances, cluster.serving()));
             }
             Some(_) if at_rest && detector.is_settled(now, cluster) => {
                 end = Some(ended(Outcome::Complete, None))
             }
             _ => {}
+        }
+        if let Some(reason) = shortage {
+            self.plan_at = now + PLAN_RETRY;
+            let since = *self.short_since.get_or_insert(now);
+            end = (now - since >= WAIT_FOR_CAPACITY).then(|| ended(Outcome::RolledBack, Some(reason)));
         }
         if end.is_none() && now - self.progress_at >= WAIT_FOR_PROGRESS {
             let reason =
@@ -137,7 +143,8 @@ impl OperationDriver {
         records.extend(end);
     }
 
-    /// A plan goes stale when a worker dies or leaves, or a destination is cut off. It is dropped once no move is open.
+    /// A plan goes stale when a worker dies or leaves, or a destination is cut off, or ignored by a next hop.
+    /// It is dropped once no move is open.
     fn review_plan(&mut self, now: Time, cluster: &ClusterState, detector: &FailureDetector, at_rest: bool) {
         if let Some(plan) = &mut self.plan {
             let stays = |worker: &Owner| cluster.is_member(*worker) && !cluster.leaving.contains(worker);
@@ -145,6 +152,12 @@ impl OperationDriver {
             let timing = cluster.timing();
             plan.stale |=
                 plan.legs.iter().any(|leg| detector.cut_off(now, leg.destination, &timing).is_some());
+            if !plan.is_forced && now >= plan.ignored.1 {
+                let fleet = Fleet::new(now, cluster, detector);
+                let ignored = plan.workers.iter().filter(|owner| fleet.is_ignored(owner.worker.instance()));
+                plan.ignored = (ignored.copied().collect(), now + PLAN_RETRY);
+                plan.stale |= plan.legs.iter().any(|leg| plan.ignored.0.contains(&leg.destination));
+            }
         }
         self.plan.take_if(|plan| plan.stale && at_rest);
     }
@@ -157,12 +170,18 @@ impl OperationDriver {
         cluster: &ClusterState,
         records: &mut Vec<Record>,
     ) -> Result<(), String> {
+        // Successors come first.
+        if cluster.has_orphans() && cluster.is_dealt_out() {
+            return Ok(());
+        }
         let fleet = Fleet::new(now, cluster, detector);
-        let workers = fleet.choose(&operation.goal, operation.instances)?;
+        if let Some(obstacle) = detector.obstacle(now, cluster).filter(|_| !cluster.is_dealt_out()) {
+            return Err(obstacle.to_string());
+        }
+        let Proposal { instances, workers, transfers, leeway } =
+            fleet.propose(&operation.goal, operation.instances, cluster.forced == operation.id)?;
+        self.short_since.take_if(|_| instances == operation.instances);
         if !cluster.is_dealt_out() {
-            if let Some(obstacle) = fleet.detector.obstacle(now, cluster) {
-                return Err(obstacle.to_string());
-            }
             // A switch that has just started takes a first owner to have no successor for half a lease.
             let are_tried = workers.iter().all(|&worker| {
                 !detector.is_untried(now, worker, cluster)
@@ -172,8 +191,9 @@ impl OperationDriver {
             {
                 fleet.bequeath(&[Owner::NOBODY], &workers, cluster.dealing_epoch(), records);
             }
-        } else if !cluster.has_orphans() {
-            self.plan = Some(Plan { legs: legs(fleet.plan(&workers)?, detector), workers, stale: false });
+        } else {
+            let (legs, ignored) = (legs(transfers, detector), (Vec::new(), now));
+            self.plan = Some(Plan { workers, legs, is_forced: leeway.ignored, ignored, stale: false });
         }
         Ok(())
     }
@@ -281,8 +301,11 @@ impl Plan {
             return None;
         }
         let timing = cluster.timing();
-        let is_fit =
-            |&worker: &Owner| !detector.is_lost(worker) && detector.cut_off(now, worker, &timing).is_none();
+        let is_fit = |&worker: &Owner| {
+            !detector.is_lost(worker)
+                && !self.ignored.0.contains(&worker)
+                && detector.cut_off(now, worker, &timing).is_none()
+        };
         let relay = detours.relay([leg.source, leg.destination], self.workers.iter().copied().filter(is_fit));
         Some(relay.unwrap_or(leg.destination))
     }

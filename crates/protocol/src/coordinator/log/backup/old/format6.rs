@@ -104,6 +104,7 @@ pub struct ClusterState {
     pub placed: Version,
     pub emptied: BTreeMap<Owner, Version>,
     pub leaving: BTreeSet<Owner>,
+    #[serde(skip_serializing)]
     pub keep: Option<u16>,
     pub wanted: Option<Wanted>,
     pub cordoned: BTreeMap<InstanceId, u32>,

@@ -1,0 +1,169 @@
+//! Which instances should serve for a goal.
+//!
+//! Those that serve are kept, so that least moves. Three kinds of spare are avoided: one that an operator has
+//! drained, one that is in back-off, and one that a next hop ignores. [`Leeway`] says when they are used all the same.
+
+use std::cmp::Reverse;
+
+use ferry_wire::api::Goal;
+use ferry_wire::{InstanceId, Owner};
+
+use super::fleet::{Fleet, Instance, Transfers};
+
+/// Which of the instances that are normally avoided a plan may give slots to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Leeway {
+    /// Those that are cordoned or in back-off.
+    pub any_host: bool,
+    /// Those that a next hop ignores.
+    pub ignored: bool,
+}
+
+/// Who would serve, and what must move for that.
+pub struct Proposal {
+    /// How many instances. It is fewer than were asked for if no more can serve.
+    pub instances: u16,
+    pub workers: Vec<Owner>,
+    pub transfers: Transfers,
+    pub leeway: Leeway,
+}
+
+impl Fleet<'_> {
+    /// How many instances the tier could have serve without an operator. Each of their workers needs a slot.
+    pub fn available(&self) -> u16 {
+        self.candidates(&Goal::Rebalance, Leeway::default()).len() as u16
+    }
+
+    /// How many instances will serve once an operator's goal is reached, or why it cannot be.
+    pub fn size_after(&self, goal: &Goal) -> Result<u16, String> {
+        let serving = self.cluster.serving();
+        match *goal {
+            Goal::Scale(0) | Goal::Keep(0) => Err("a tier needs at least one instance".into()),
+            Goal::Scale(size) => self.check_scale(size).map(|()| size),
+            Goal::Keep(size) | Goal::Autoscale { instances: size, .. } => {
+                Ok(size.min(self.available().max(1)))
+            }
+            Goal::Drain(id) | Goal::Fill(id) if !self.instances.contains_key(&id) => {
+                Err(format!("there is no instance {id}; `ferry status` lists those that have joined"))
+            }
+            Goal::Fill(id) if self.instances[&id].leaving => {
+                Err(format!("instance {id} is leaving; wait for its replacement"))
+            }
+            _ if serving == 0 => Err("no instance serves yet; start with `ferry scale`".into()),
+            Goal::Drain(id) => Ok((serving - u16::from(self.cluster.serves(id))).max(1)),
+            Goal::Fill(id) => Ok(serving + u16::from(!self.cluster.serves(id))),
+            Goal::Rebalance => Ok(serving),
+        }
+    }
+
+    fn check_scale(&self, size: u16) -> Result<(), String> {
+        let able = self.ranked(&Goal::Scale(size), Leeway { any_host: true, ignored: true });
+        // One that is leaving is expected back, and is emptied meanwhile.
+        let expected = self.instances.values().filter(|instance| instance.leaving).count();
+        if !able.is_empty() && able.len() + expected < size.into() {
+            return Err(self.shortage(size, able.len() as u16));
+        }
+        let workers: usize = able.iter().take(size.into()).map(|instance| instance.workers.len()).sum();
+        match self.cluster.table.slots.len() {
+            slots if workers > slots => Err(format!("{workers} workers cannot share {slots} slots")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Says why only `able` instances can serve.
+    pub fn shortage(&self, needed: u16, able: u16) -> String {
+        format!("{needed} instances are needed and only {able} can serve{}; start more", self.faults())
+    }
+
+    fn faults(&self) -> String {
+        let cut_off = self.cut_off().map(|(id, cut_off)| format!("; instance {id} is {cut_off}"));
+        let ignored = self.name_ignored(self.instances.keys().copied()).map(|words| format!("; {words}"));
+        cut_off.chain(ignored).collect()
+    }
+
+    /// Takes the tier as near to `size` instances as it can go.
+    ///
+    /// Flows must leave an instance that is about to exit, or they die with it. So if the instances that the goal
+    /// prefers cannot carry them, any will do, and no next hop can hold up a SIGTERM.
+    pub fn propose(&self, goal: &Goal, size: u16, is_forced: bool) -> Result<Proposal, String> {
+        let preferred = Leeway { any_host: matches!(goal, Goal::Scale(_)), ignored: is_forced };
+        let proposal = self.propose_with(goal, size, preferred);
+        let must_empty = self.cluster.must_empty() && !goal.is_autoscale();
+        let is_poor = match &proposal {
+            Ok(proposal) => must_empty && self.overload(proposal).is_some(),
+            Err(_) => must_empty || matches!(goal, Goal::Drain(_)),
+        };
+        match is_poor {
+            true => {
+                self.propose_with(goal, size, Leeway { any_host: true, ignored: is_forced || must_empty })
+            }
+            false => proposal,
+        }
+    }
+
+    fn propose_with(&self, goal: &Goal, size: u16, leeway: Leeway) -> Result<Proposal, String> {
+        if let Goal::Fill(id) = *goal {
+            match self.instances.get(&id) {
+                Some(Instance { cut_off: Some(cut_off), .. }) => {
+                    return Err(format!("instance {id} is {cut_off}"));
+                }
+                Some(instance) if instance.can_serve() => {}
+                _ => return Err(format!("instance {id} is not ready; `ferry status` says why")),
+            }
+            if let Some(ignored) = self.name_ignored([id]).filter(|_| !leeway.ignored) {
+                return Err(ignored);
+            }
+        }
+        let mut chosen = self.candidates(goal, leeway);
+        if chosen.is_empty() {
+            return Err(format!("there is no instance to take the flows{}; start one", self.faults()));
+        }
+        chosen.truncate(size.into());
+        let workers: Vec<_> = chosen.iter().flat_map(|instance| &instance.workers).copied().collect();
+        // An instance that a next hop ignores may keep the slots that it has, and gets no more.
+        let mut untouched = Vec::new();
+        loop {
+            let transfers = self.plan(&workers, &untouched)?;
+            let ignored = self.ignored_destinations(&transfers).filter(|_| !leeway.ignored).next();
+            match ignored {
+                Some(id) => untouched.extend(&self.instances[&id].workers),
+                None => return Ok(Proposal { instances: chosen.len() as u16, workers, transfers, leeway }),
+            }
+        }
+    }
+
+    /// The instances that a goal may use, the best first, as far as there are slots for their workers.
+    fn candidates(&self, goal: &Goal, leeway: Leeway) -> Vec<&Instance> {
+        let mut slots = self.cluster.table.slots.len() as isize;
+        let has_slots = |instance: &&Instance| {
+            slots -= instance.workers.len() as isize;
+            slots >= 0
+        };
+        self.ranked(goal, leeway).into_iter().take_while(has_slots).collect()
+    }
+
+    fn ranked(&self, goal: &Goal, leeway: Leeway) -> Vec<&Instance> {
+        let may_use = |&(&id, instance): &(&InstanceId, &Instance)| {
+            let is_spare = instance.slots == 0;
+            let is_avoided = instance.cordoned || is_spare && instance.backed_off;
+            instance.can_serve()
+                && *goal != Goal::Drain(id)
+                && (!is_avoided || leeway.any_host || *goal == Goal::Fill(id))
+                && (!is_spare || instance.ignored_by.is_empty() || leeway.ignored)
+        };
+        let mut ranked: Vec<_> = self.instances.iter().filter(may_use).collect();
+        let heated = self.workers_with_hot_slots();
+        ranked.sort_by_key(|&(&id, instance)| {
+            let is_cool = !instance.workers.iter().any(|worker| heated.contains(worker));
+            let faults = (!instance.ignored_by.is_empty(), instance.backed_off, instance.cordoned);
+            (*goal != Goal::Fill(id), instance.slots == 0, faults, is_cool, Reverse(instance.slots))
+        });
+        ranked.into_iter().map(|(_, instance)| instance).collect()
+    }
+
+    /// The instances that these transfers give slots to, and that a next hop ignores.
+    pub fn ignored_destinations(&self, transfers: &Transfers) -> impl Iterator<Item = InstanceId> {
+        let destinations = transfers.keys().map(|(_, destination)| destination.worker.instance());
+        destinations.filter(|&id| self.is_ignored(id))
+    }
+}

@@ -1,0 +1,84 @@
+//! Which instances have failed lately. A host that has just crashed is likely to crash again, and would take its
+//! new flows with it, so the tier leaves it empty for a while.
+//!
+//! The log says who is in back-off. The leader times it by its own clock and logs its end, so no two hosts' clocks
+//! are compared, and a change of leader can only lengthen it.
+
+use std::time::Duration;
+
+use ferry_wire::api::Goal;
+use ferry_wire::log::Record;
+use ferry_wire::{InstanceId, NodeId, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use super::ClusterState;
+
+const FIRST_BACK_OFF: Duration = Duration::from_secs(30);
+/// The longest back-off is 16 minutes.
+const MAX_DOUBLINGS: u32 = 5;
+/// After this long out of back-off with no failure, the next failure counts as the first.
+const FORGET_AFTER: Duration = Duration::from_mins(30);
+
+/// An instance's recent failures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failures {
+    /// How many back-offs they have begun. A failure during one only starts it afresh.
+    pub back_offs: u32,
+    pub is_backed_off: bool,
+    /// When the last one was logged.
+    pub last_unix_us: u64,
+}
+
+impl Failures {
+    /// How long until the back-off ends or, if it has, until the failures are forgotten.
+    pub fn timeout(&self) -> Duration {
+        match self.is_backed_off {
+            true => FIRST_BACK_OFF * (1 << self.back_offs.saturating_sub(1).min(MAX_DOUBLINGS)),
+            false => FORGET_AFTER,
+        }
+    }
+}
+
+impl ClusterState {
+    pub fn is_backed_off(&self, id: InstanceId) -> bool {
+        self.failures.get(&id).is_some_and(|failures| failures.is_backed_off)
+    }
+
+    /// Takes a record before the rest of the cluster state does.
+    pub(super) fn follow_failures(&mut self, record: &Record, unix_us: u64) {
+        match *record {
+            Record::Fenced { owner } if self.is_member(owner) => self.note_failure(owner.worker, unix_us),
+            // It was restarted before it could be fenced. The first of the new process's workers shows that.
+            Record::Joined { node: node @ NodeId::Worker(worker), applicant } => {
+                let mut siblings =
+                    self.table.workers().filter(|(it, _)| it.worker.instance() == worker.instance());
+                let is_first = siblings.all(|(_, member)| member.applicant.process != applicant.process);
+                drop(siblings);
+                if is_first && self.table.members.contains_key(&node) {
+                    self.note_failure(worker, unix_us);
+                }
+            }
+            Record::StayedUp { instance, since_unix_us } => match self.failures.get_mut(&instance) {
+                Some(failures) if failures.last_unix_us != since_unix_us => {}
+                Some(failures) if failures.is_backed_off => failures.is_backed_off = false,
+                _ => _ = self.failures.remove(&instance),
+            },
+            // An operator vouches for it.
+            Record::Began { goal: Goal::Fill(id), .. } => {
+                self.failures.entry(id).and_modify(|failures| failures.is_backed_off = false);
+            }
+            _ => {}
+        }
+    }
+
+    /// An instance that was drained, or asked to exit, is expected to go away.
+    fn note_failure(&mut self, worker: WorkerId, unix_us: u64) {
+        let id = worker.instance();
+        if !self.cordoned.contains_key(&id) && !self.leaving.iter().any(|owner| owner.worker.instance() == id)
+        {
+            let failures = self.failures.entry(id).or_default();
+            let back_offs = failures.back_offs.saturating_add((!failures.is_backed_off).into());
+            *failures = Failures { back_offs, is_backed_off: true, last_unix_us: unix_us };
+        }
+    }
+}
