@@ -383,6 +383,9 @@ pub struct Awaited {
     pub switches: Vec<SwitchId>,
     /// These still open connections by an older configuration.
     pub instances: Vec<InstanceId>,
+    /// These lack it too, and are not waited for: nobody has heard them for the router's hold time. Each gets it on its return.
+    #[serde(default)]
+    pub dead_switches: Vec<SwitchId>,
 }
 
 impl Awaited {

@@ -207,6 +207,7 @@ impl TimingConfig {
             self.health_interval,
             Duration::from_millis(50)..=Duration::from_secs(600),
         )?;
+        within("back_off", self.back_off, Duration::ZERO..=Duration::from_hours(1))?;
         within("router_hold_time", self.router_hold_time, Duration::from_secs(1)..=Duration::from_hours(24))?;
         within("linger", self.linger.unwrap_or_default(), Duration::ZERO..=Duration::from_millis(50))
     }

@@ -94,6 +94,10 @@ impl Life<'_> {
         if now >= housekeeping.report_at {
             housekeeping.report_at = now + timing.report();
             fabric.report(Vec::new(), self.membership);
+            let silent = lease.silent_switches(now, directory);
+            if !silent.is_empty() {
+                self.membership.tell_coordinators(News::SilentSwitches(silent));
+            }
             let Counts { reporter, refused, dropped, .. } = self.counts;
             if let Some(news) = reporter.poll(now, [(Fate::Refused, refused), (Fate::Dropped, dropped)]) {
                 self.membership.tell_coordinators(news);

@@ -3,11 +3,12 @@
 use std::net::IpAddr;
 
 use ferry_sim::fault::Harm;
+use ferry_sim::traffic::SERVER;
 use ferry_sim::{Setup, ms, operator, upkeep};
 use ferry_wire::api::{Request, Response};
 use ferry_wire::config::Vip;
 use ferry_wire::edge_peer::EdgePeer;
-use ferry_wire::{Config, Side, SwitchId};
+use ferry_wire::{Config, Side, SlotId, SwitchId};
 use ipnet::IpNet;
 
 use crate::script::*;
@@ -35,6 +36,46 @@ fn a_new_address_waits_for_a_switch_that_is_cut_off() {
     assert_eq!(retired(&script), [false, true]);
     script.wait(s(3));
     assert_eq!(retired(&script), [true, false]);
+    script.end();
+}
+
+/// The workers still hear it, so the router has no reason to leave it.
+#[test]
+fn it_waits_for_that_switch_beyond_the_routers_hold_time() {
+    let mut script = Script::silent(Setup::plain(2), 0);
+    script.now(&[SWITCHES[2]], cut(&COORDINATORS), FOR_GOOD).configure(replace_the_address);
+    assert_eq!(retired(script.wait(s(60))), [false, true]);
+    script.end();
+}
+
+#[test]
+fn a_new_address_waits_for_a_dead_switch_only_until_the_router_has_left_it() {
+    let mut script = Script::silent(Setup::plain(2), 0);
+    script.now(&[SWITCHES[2]], Harm::Crash, FOR_GOOD).configure(replace_the_address);
+    assert_eq!(retired(script.wait(s(33))), [false, true]);
+    assert_eq!(retired(script.wait(s(4))), [true, false]);
+    let awaited = script.status().awaited;
+    assert!(awaited.is_empty() && awaited.dead_switches == [SwitchId(2)], "{awaited:?}");
+    script.end();
+}
+
+/// It wakes where it hears the workers and no leader, and a server's replies to the new address go through it.
+#[test]
+fn a_switch_that_wakes_without_the_new_address_ends_no_flow() {
+    let mut script = Script::silent(Setup::plain(4), 0);
+    script.grow().wait(s(1)).now(&[SWITCHES[2]], Harm::Freeze, s(40));
+    script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(44)).configure(replace_the_address);
+    script.world.traffic.switches = vec![SwitchId(0)];
+    assert_eq!(retired(script.wait(s(39))), [true, false]);
+    let flows = Vec::from_iter((0..4).map(|slot| script.world.traffic.open(SlotId(slot), true, true)));
+    for _ in 0..8 {
+        script.wait(ms(900));
+        flows.iter().for_each(|&flow| script.world.traffic.talk_through(flow, SERVER, SwitchId(2)));
+    }
+    let sum = |script: &Script, name| script.counter(A, name) + script.counter(B, name);
+    script.wait(ms(100));
+    assert!(sum(&script, "dropped_total") > 0, "no reply went by the old table");
+    assert_eq!([sum(&script, "flows"), sum(&script, "refused_total")], [4, 0]);
     script.end();
 }
 

@@ -3,14 +3,16 @@
 use ferry_sim::fault::Harm;
 use ferry_sim::{NEXT_HOPS, Setup, ms};
 use ferry_wire::api::{Goal, Outcome, Request, Response};
-use ferry_wire::config::Autoscale;
+use ferry_wire::config::{Autoscale, TimingConfig};
 use ferry_wire::{InstanceId, SlotId};
 
 use crate::script::*;
 
 /// A tier of 12 slots, in which the first few of its instances serve.
 fn tier(serving: u16, instances: usize) -> Script {
-    let mut script = Script::silent(Setup { threads: vec![1; instances], ..Setup::plain(12) }, 0);
+    let mut setup = Setup { threads: vec![1; instances], ..Setup::plain(12) };
+    setup.config.timing.back_off = TimingConfig::default().back_off;
+    let mut script = Script::silent(setup, 0);
     script.begin(Goal::Scale(serving)).skip(s(2));
     script
 }
@@ -34,7 +36,7 @@ fn a_spare_replaces_a_dead_instance() {
 #[test]
 fn a_spare_replaces_an_instance_that_no_switch_reaches() {
     let mut script = tier(3, 4);
-    assert_eq!(script.now(&[B], cut(&SWITCHES), FOR_GOOD).wait(s(5)).serving(), [0, 2, 3]);
+    assert_eq!(script.now(&[B], cut(&SWITCHES), FOR_GOOD).wait(s(35)).serving(), [0, 2, 3]);
     script.end();
 }
 

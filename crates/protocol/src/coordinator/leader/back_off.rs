@@ -17,7 +17,7 @@ impl BackOffTimers {
         self.0.retain(|instance, (seen, _)| cluster.failures.get(instance) == Some(seen));
         for (&instance, &failures) in &cluster.failures {
             let &mut (_, seen_at) = self.0.entry(instance).or_insert((failures, now));
-            if now - seen_at >= failures.timeout() {
+            if now - seen_at >= failures.timeout(&cluster.table.config.timing) {
                 records.push(Record::StayedUp { instance, since_unix_us: failures.last_unix_us });
             }
         }

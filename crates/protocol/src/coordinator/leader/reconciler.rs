@@ -3,7 +3,7 @@
 //! For example, three instances are wanted and one dies. Once the successors have its slots, two serve, so this
 //! begins `keep 3`, which fills a spare. With no spare it does nothing until one joins.
 //!
-//! Timers: [`LOOK_EVERY`], [`CONFIRM_FOR`], [`FIRST_RETRY`] and [`OVERTAKE_AFTER`]. A new leader starts them afresh.
+//! Timers: [`LOOK_EVERY`], [`CONFIRM_FOR`], [`WAIT_OUT_CUT`], [`FIRST_RETRY`] and [`OVERTAKE_AFTER`]. A new leader starts them afresh.
 //!
 //! Invariants: it never changes the wanted size, never goes above it, and never replaces an operator's operation.
 
@@ -23,12 +23,14 @@ use crate::coordinator::state::{CANCELLED, ClusterState};
 
 /// How often the tier is compared with its goal.
 const LOOK_EVERY: Duration = Duration::from_millis(25);
-/// Two reports of every worker. An instance is replaced once it has been cut off for this long, and the balance is
-/// checked this long after an operation.
+/// Two reports of every worker. The balance is checked this long after an operation, and the autoscaler replaces
+/// an instance that has been cut off for this long.
 const CONFIRM_FOR: Duration = Duration::from_secs(1);
+/// A tier whose size an operator sets gives a cut this long to heal, before it replaces the instance.
+const WAIT_OUT_CUT: Duration = Duration::from_secs(30);
 /// The wait after a plan that did not fit. It doubles with each operation in a row that gave up.
 const FIRST_RETRY: Duration = Duration::from_secs(1);
-const MAX_DOUBLINGS: usize = 5;
+const MAX_DOUBLINGS: usize = 9;
 /// The wait for another plan while an instance wants to exit.
 const URGENT_RETRY: Duration = Duration::from_millis(100);
 /// An operation of the autoscaler's that has run this long may be replaced by one that grows further.
@@ -100,13 +102,7 @@ impl Reconciler {
                     && now >= self.began_at + OVERTAKE_AFTER
             }
             None if cluster.must_empty() || !cluster.is_dealt_out() => true,
-            None => {
-                let failures =
-                    cluster.operations.iter().rev().take_while(|it| gave_up(it)).take(MAX_DOUBLINGS + 1);
-                let doublings = failures.count().checked_sub(1);
-                !is_failing_over
-                    && doublings.is_none_or(|doublings| idle_for >= FIRST_RETRY * (1 << doublings))
-            }
+            None => !is_failing_over && idle_for >= retry_delay(cluster),
         }
     }
 
@@ -129,7 +125,8 @@ impl Reconciler {
         }
         match cut_off.zip(self.cut_off_since) {
             Some(((id, from), since)) => {
-                (now - since >= CONFIRM_FOR).then(|| format!("instance {id} is {from}"))
+                let wait = if cluster.table.config.autoscale.is_some() { CONFIRM_FOR } else { WAIT_OUT_CUT };
+                (now - since >= wait).then(|| format!("instance {id} is {from}"))
             }
             None => {
                 let is_draining = cluster.cordoned.keys().any(|&id| cluster.serves(id));
@@ -182,6 +179,14 @@ impl Need {
             }
         }
     }
+}
+
+/// Each try pauses flows, so tries that keep failing become rare. A new goal, or a death, starts the count afresh.
+fn retry_delay(cluster: &ClusterState) -> Duration {
+    let since = cluster.wanted.as_ref().map(|wanted| wanted.why_unix_us);
+    let failures = cluster.operations.iter().rev().take_while(|it| gave_up(it) && it.ended_unix_us >= since);
+    let doublings = failures.count().checked_sub(1);
+    doublings.map_or(Duration::ZERO, |doublings| FIRST_RETRY * (1 << doublings.min(MAX_DOUBLINGS)))
 }
 
 fn gave_up(operation: &Operation) -> bool {

@@ -7,14 +7,14 @@
 use std::time::Duration;
 
 use ferry_wire::api::Goal;
+use ferry_wire::config::TimingConfig;
 use ferry_wire::log::Record;
 use ferry_wire::{InstanceId, NodeId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::ClusterState;
 
-const FIRST_BACK_OFF: Duration = Duration::from_secs(30);
-/// The longest back-off is 16 minutes.
+/// Of `timing.back_off`. By default the longest back-off is thus 16 minutes.
 const MAX_DOUBLINGS: u32 = 5;
 /// After this long out of back-off with no failure, the next failure counts as the first.
 const FORGET_AFTER: Duration = Duration::from_mins(30);
@@ -31,9 +31,9 @@ pub struct Failures {
 
 impl Failures {
     /// How long until the back-off ends or, if it has, until the failures are forgotten.
-    pub fn timeout(&self) -> Duration {
+    pub fn timeout(&self, timing: &TimingConfig) -> Duration {
         match self.is_backed_off {
-            true => FIRST_BACK_OFF * (1 << self.back_offs.saturating_sub(1).min(MAX_DOUBLINGS)),
+            true => timing.back_off * (1 << self.back_offs.saturating_sub(1).min(MAX_DOUBLINGS)),
             false => FORGET_AFTER,
         }
     }
@@ -74,7 +74,9 @@ impl ClusterState {
     /// An instance that was drained, or asked to exit, is expected to go away.
     fn note_failure(&mut self, worker: WorkerId, unix_us: u64) {
         let id = worker.instance();
-        if !self.cordoned.contains_key(&id) && !self.leaving.iter().any(|owner| owner.worker.instance() == id)
+        if !self.table.config.timing.back_off.is_zero()
+            && !self.cordoned.contains_key(&id)
+            && !self.leaving.iter().any(|owner| owner.worker.instance() == id)
         {
             let failures = self.failures.entry(id).or_default();
             let back_offs = failures.back_offs.saturating_add((!failures.is_backed_off).into());
