@@ -25,6 +25,8 @@ pub struct Housekeeping {
     measure_at: Time,
     report_at: Time,
     shrink_at: Time,
+    /// Whether some switch was silent at the last report.
+    misses_a_switch: bool,
     /// When the leader asked for the load, by its own clock, until it has been told.
     census: Option<Time>,
 }
@@ -95,7 +97,9 @@ impl Life<'_> {
             housekeeping.report_at = now + timing.report();
             fabric.report(Vec::new(), self.membership);
             let silent = lease.silent_switches(now, directory);
-            if !silent.is_empty() {
+            // A worker that has just joined has heard no switch yet.
+            if std::mem::replace(&mut housekeeping.misses_a_switch, !silent.is_empty()) && !silent.is_empty()
+            {
                 self.membership.tell_coordinators(News::SilentSwitches(silent));
             }
             let Counts { reporter, refused, dropped, .. } = self.counts;

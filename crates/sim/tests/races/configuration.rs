@@ -76,7 +76,6 @@ fn a_switch_that_wakes_without_the_new_address_ends_no_flow() {
     script.wait(ms(100));
     assert!(sum(&script, "dropped_total") > 0, "no reply went by the old table");
     assert_eq!([sum(&script, "flows"), sum(&script, "refused_total")], [4, 0]);
-    script.end();
 }
 
 #[test]

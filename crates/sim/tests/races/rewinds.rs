@@ -331,7 +331,13 @@ fn a_switch_that_hears_two_successors_tells_an_owner_of_both() {
     let mut script = Script::silent(Setup::plain(2), 0);
     script.wait(s(1)).now(&SWITCHES[2..], cut(&COORDINATORS), FOR_GOOD).grow().wait(s(6));
     assert_eq!(script.servers(1), [B]);
-    let disks = script.now(&[B, C], Harm::Crash, s(7)).wait(s(10)).world.copy_the_disks();
+    let disks = script
+        .now(&[B, C], Harm::Crash, s(7))
+        .wait(s(5))
+        .begin(Goal::Scale(1))
+        .wait(s(5))
+        .world
+        .copy_the_disks();
     assert_eq!(script.servers(1), [A]);
     script.now(&[A], cut(&[B, C, SWITCHES[1]]), FOR_GOOD);
     script.now(&[A], cut(&[&COORDINATORS[..], &SWITCHES[..1]].concat()), s(6)).run_on(s(6));
