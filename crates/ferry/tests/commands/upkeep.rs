@@ -15,8 +15,9 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A tier where the shell's commands find it, whose processes the test can stop and start.
 fn start(shell: &Shell, instances: u16, spares: u16) -> Tier {
-    let options =
-        Options::new(shell.dir().join(".ferry"), FERRY, ConfigFile::default().resolve([1, 2]).unwrap());
+    let mut config = ConfigFile::default().resolve([1, 2]).unwrap();
+    config.timing.back_off = Duration::from_secs(1);
+    let options = Options::new(shell.dir().join(".ferry"), FERRY, config);
     let tier =
         Tier::lay_out(Options { shape: Shape { instances, spares, ..Shape::default() }, ..options }).unwrap();
     tier.start().unwrap();
@@ -91,7 +92,7 @@ fn a_roll_ends_with_as_many_serving_as_it_began_with() {
     shell.ok("roll --resume");
     assert_eq!(status(&shell).serving(), 3);
     let last = shell.json::<History>("history").operations.pop().unwrap();
-    assert_eq!(last.goal, Goal::Scale(3), "the fill was enough, so this shows nothing");
+    assert_eq!(last.goal, Goal::Keep(3), "the fill was enough, so this shows nothing");
 }
 
 #[test]
