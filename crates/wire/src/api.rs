@@ -353,7 +353,7 @@ pub struct SizeStatus {
 pub struct BackOff {
     pub instance: InstanceId,
     pub failed_s_ago: u64,
-    /// Counted from that failure, or from a later change of leader.
+    /// Counted from when it is running again, or from a later change of leader.
     pub lasts_s: u64,
 }
 

@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
-use ferry_wire::api::{Goal, History, Request, Response};
+use ferry_wire::api::{Goal, History, Plan, Request, Response};
 use ferry_wire::survey::{Answer, Conflict, Sight};
 use ferry_wire::view::{SlotMap, SlotStatus};
 use ferry_wire::{CoordinatorId, Epoch, Incarnation, Owner, SlotId, WorkerId};
@@ -84,6 +84,20 @@ fn a_follower_waits_out_an_election_and_passes_on_one_key() {
     assert_eq!(who, [0, 0, 0, 1, 0, 1]);
     assert!(matches!(&requests[0], Request::Begin { goal: Goal::Scale(5), force: true, key: Some(_) }));
     assert!(requests.iter().all(|request| *request == requests[0]));
+}
+
+#[test]
+fn a_dry_run_that_moves_flows_past_a_next_hop_is_refused_unless_forced() {
+    let rig = Rig::new(|_, _| {
+        let ignored = Some("next hop 192.0.2.1:4789 does not answer instance 2".into());
+        Response::Plan(Plan { serving: Vec::new(), transfers: Vec::new(), overload: None, ignored })
+    });
+    let client = rig.client(rig.token(Token::Viewer));
+    let refusal = client.dry_run(Goal::Scale(3)).unwrap_err();
+    assert!(
+        matches!(&refusal, Error::Rejected(why) if why.contains("192.0.2.1:4789") && why.contains("--force"))
+    );
+    assert!(client.with_force(true).dry_run(Goal::Scale(3)).unwrap().ignored.is_some());
 }
 
 #[test]

@@ -108,7 +108,9 @@ pub fn of(name: &str) -> Option<&'static str> {
         "instances_wanted" => "How many instances should serve, whether or not so many run.",
         "instances_available" => "Instances that serve, and spares that the tier may fill by itself.",
         "instances_backed_off" => "Instances that failed lately, and that the tier leaves empty for now.",
-        "instance_back_off_seconds" => "How long the back-off of this instance lasts, from its last failure.",
+        "instance_back_off_seconds" => {
+            "How long the back-off of this instance lasts, once it is running again."
+        }
         "instances_max" => "The most instances that the autoscaler may want.",
         "instance_busy_ratio" => {
             "The share of what the instance can carry that its packets take, with any that are shed."

@@ -88,6 +88,14 @@ fn with_no_spare_it_is_refilled_once_it_has_stayed_up_and_a_new_leader_knows_tha
 }
 
 #[test]
+fn a_host_does_not_sit_out_its_back_off_while_it_is_down() {
+    let mut script = tier(3, 3);
+    assert_eq!(script.now(&[A], Harm::Crash, s(60)).wait(s(85)).serving(), [1, 2]);
+    assert_eq!(script.wait(s(10)).serving(), [0, 1, 2]);
+    script.end();
+}
+
+#[test]
 fn an_instance_in_back_off_is_a_successor_only_if_no_other_can_be() {
     let mut script = tier(1, 4);
     script.now(&[B], Harm::Crash, s(1)).wait(s(4));

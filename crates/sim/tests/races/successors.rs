@@ -1005,14 +1005,16 @@ fn the_late_words_of_a_dead_owner_draw_no_packet_that_is_owed_to_its_successor()
             script.wait(ms(10));
         }
         script.now(&[A], Harm::Crash, FOR_GOOD);
-        while script.servers(0) != [B] {
+        while script.servers(0).is_empty() {
             script.wait(ms(1));
         }
+        let successor = script.servers(0)[0];
         // A late word may have made switch 0 ready again.
         script.wait(ms(5)).world.traffic.switches = vec![SwitchId(1)];
         let flow = script.world.traffic.open(SlotId(0), true, true);
-        let passed =
-            |script: &Script| script.counter(B, "packets_total") - script.counter(B, "refused_total");
+        let passed = |script: &Script| {
+            script.counter(successor, "packets_total") - script.counter(successor, "refused_total")
+        };
         let before = passed(script.wait(ms(10)));
         script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
         assert_eq!(passed(script.wait(s(5))), before + 1, "seed {seed}, {is_busy}");
