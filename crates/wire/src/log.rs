@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use utoipa::ToSchema;
 
-use crate::api::{Goal, OperationId, Outcome};
+use crate::api::{ConfigChange, Goal, OperationId, Outcome};
 use crate::config::Connectionless;
 use crate::table::{Applicant, Digest, RoutingTable, Version};
 use crate::{Config, CoordinatorId, Epoch, Identity, InstanceId, NodeId, Owner, SlotId, SwitchId};
@@ -162,6 +162,8 @@ pub enum Record {
     Stopped {
         switch: SwitchId,
     },
+    /// For the history: what the [`Record::Configured`] in the same batch changes, and who asked for it.
+    Revised(ConfigChange),
     /// The operation that has just begun may give slots to an instance that a next hop ignores.
     Forced,
     /// This instance has not failed again since then. Its back-off ends or, if that has ended, its failures are forgotten.
