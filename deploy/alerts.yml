@@ -157,7 +157,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The autoscaler wants {{ $value }} instances, and fewer serve. `ferry autoscale` says why: as a rule, no spare is running."
+          summary: "The tier wants {{ $value }} instances, and fewer serve. `ferry status` says why: as a rule, no spare is running."
 
       - alert: FerryAutoscaleAtMax
         expr: >-

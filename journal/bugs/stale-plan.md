@@ -1,15 +1,8 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D57", "D61"]
-when = "A burst of connections comes during a scale or a drain."
-effect = "The tier may end out of balance."
-remedy = "Run `ferry rebalance`."
+status = "mended"
 +++
 
 # stale-plan: a scale just after a burst of new flows ended out of balance
-
-Part of it is mended. 
 
 ## How it showed
 
@@ -25,7 +18,8 @@ An operation was admitted and planned by the workers' last reports of their slot
 When an operation is asked for, the leader has every worker that serves report at once, and decides when all have, or after 100 ms. That runs beside the write that each request waits for anyway.
 
 So the counts of flows are no older than the request, but for a worker that does not answer in that time, and a slot that came to its worker in the last 100 ms. A rate of packets is still a mean over up to half a second.
-An operation is still planned once: to plan again at its end was not tried, since under changing traffic each round would pause more flows, and none would be the last.
+A burst may also come while the operation runs. So a second after it has ended, the leader plans once more, and begins a `keep N` if some worker should give up over a fifth of its slots or flows.
+The command itself can thus still return before the tier is even. Nothing can foresee a burst, and to plan again until nothing changes would pause flows without end.
 
 ## Cost
 
@@ -38,11 +32,7 @@ In `crates/sim/tests/races/moves.rs`. It was not run on the shipped program.
 - `a_scale_just_after_a_burst_of_new_flows_ends_in_balance`
 - `a_drain_just_after_a_burst_of_new_flows_is_refused_if_they_leave_no_room`
 
-Expected to fail: `a_scale_during_a_burst_of_new_flows_ends_in_balance`.
-
-## Known issue
-
-A scale or a drain goes by the connections that were open when it was asked for, and by the packets of the half second before. If a burst comes while it runs, it may end out of balance. No connection is harmed. Run `ferry rebalance` afterwards.
+In `crates/sim/tests/races/size.rs`: `a_scale_during_a_burst_of_new_flows_ends_in_balance`.
 
 ## Review
 
@@ -50,6 +40,3 @@ An independent review asked for a scale while the only owner could not answer, o
 By reading, heirs, fences, the emptying of an instance that is to exit and the autoscaler do not wait, so the last two still go by the older reports.
 
 Two old races in `crates/sim/tests/races/next_hops.rs` now drain where they grew. With fresh loads a scale leaves their one busy slot in place and moves the idle one, which has no packets to wait for. A drain moves the busy slot too, and they assert what they did.
-
-## The conditions in full
-A scale or a drain goes by the connections that were open when it was asked for, and by the packets of the half second before. If a burst comes while it runs, it may end out of balance. No connection is harmed. Run `ferry rebalance` afterwards.

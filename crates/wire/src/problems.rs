@@ -6,7 +6,7 @@ use std::fmt::Display;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::api::{Failover, Fate, ForeignNode, InstanceStatus, NarrowPaths, Status};
+use crate::api::{BackOff, Failover, Fate, ForeignNode, InstanceStatus, NarrowPaths, SizeStatus, Status};
 
 /// One thing that needs an operator's attention.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -167,7 +167,10 @@ impl Found {
             } else {
                 format!("{via} does not answer {}", named("instance", "instances", &instances))
             };
-            self.warning("next hop", message);
+            let is_ignoring = status.instances.iter().any(|it| it.ignored_by.contains(via));
+            let advice =
+                if is_ignoring { "; flows move there only by force, so check its firewall" } else { "" };
+            self.warning("next hop", message + advice);
         }
     }
 
@@ -185,6 +188,26 @@ impl Found {
     }
 
     fn size(&mut self, status: &Status) {
+        let SizeStatus { wanted, available, obstacle, back_off, .. } = &status.size;
+        if available < wanted {
+            let cordoned: Vec<_> = status.instances.iter().filter(|it| it.cordoned).map(|it| it.id).collect();
+            let or_fill = match cordoned.is_empty() {
+                true => String::new(),
+                false => {
+                    format!(", or `ferry fill` the drained {}", named("instance", "instances", &cordoned))
+                }
+            };
+            let lacking = wanted - available;
+            self.warning("short", format!("{wanted} instances are wanted, and only {available} can serve; start {lacking} more{or_fill}"));
+        }
+        obstacle.iter().for_each(|obstacle| self.warning("size", obstacle.clone()));
+        for BackOff { instance, lasts_s, .. } in back_off {
+            let until = format!("until it has run for {lasts_s} s, unless you `ferry fill` it");
+            self.warning(
+                "back-off",
+                format!("instance {instance} has failed, and the tier avoids it {until}"),
+            );
+        }
         for [a, b] in &status.failing_pairs {
             let remedy = "check the round trip between them";
             self.warning("moves", format!("moves between instances {a} and {b} kept aborting; {remedy}"));

@@ -35,7 +35,8 @@ pub struct Args {
     #[arg(long, global = true)]
     force: bool,
     /// How long to wait until the change is in force everywhere. It goes on spreading after that.
-    #[arg(long, global = true, default_value = "30s", value_parser = humantime::parse_duration)]
+    /// A switch that has just died holds it up for `timing.router_hold_time`.
+    #[arg(long, global = true, default_value = "60s", value_parser = humantime::parse_duration)]
     wait: Duration,
     #[command(flatten)]
     format: Format,
@@ -143,6 +144,8 @@ fn wait_until_in_force(client: &Client, patience: Duration) -> Result<()> {
     loop {
         let awaited = client.status()?.awaited;
         if awaited.is_empty() {
+            let note = |id| format!("switch {id} is dead, and gets the change when it returns");
+            print::warnings(awaited.dead_switches.iter().map(note).collect());
             return Ok(());
         }
         let whom = print::awaited(&awaited);

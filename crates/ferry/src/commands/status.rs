@@ -37,6 +37,7 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     writeln!(out, "ports\t{} of {} in use", HumanCount(status.ports_used), HumanCount(status.ports))?;
     print_discarded(out, &status.discarded)?;
     print_switches(out, status)?;
+    writeln!(out, "size\t{} wanted, {} serve", status.size.wanted, status.serving())?;
     print::autoscale(out, status)?;
     if !status.awaited.is_empty() {
         writeln!(out, "configuration\twaits for {}", print::awaited(&status.awaited))?;
