@@ -76,7 +76,7 @@ impl<'a> Roll<'a> {
         let drained = steps.iter().filter(|step| step.began == began && step.drained);
         let drained = drained.map(|step| (step.instance, step.process)).collect();
         let mut roll = Self::new(client, began, size, drained, &client.status()?);
-        let is_whole = |status: Status| !status.size.drained.contains(&current) && !roll.is_short(&status);
+        let is_whole = |status: Status| !status.size.drained.contains(&current) && status.serving() >= size;
         if roll.left.is_empty() && roll.has_joined(current, process)? && is_whole(client.status()?) {
             let reason = "--resume: the last roll has nothing left to do; begin another without it";
             bail!(Error::Rejected(reason.into()));
