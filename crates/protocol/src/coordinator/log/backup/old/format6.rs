@@ -26,7 +26,12 @@ pub type InstanceId = u16;
 pub type OperationId = u64;
 /// A switch's id, and its address if that is known.
 pub type KnownSwitch = (SwitchId, Option<SocketAddr>);
-pub type EdgePeer = (IpNet, Option<Side>);
+
+#[derive(Serialize, Deserialize)]
+pub struct EdgePeer {
+    pub prefix: IpNet,
+    pub side: Option<Side>,
+}
 
 #[derive(Deserialize)]
 pub struct Backup {
@@ -129,6 +134,7 @@ pub struct RoutingTable {
     pub members: BTreeMap<NodeId, Member>,
     pub voters: Voters,
     pub next_voters: Option<Voters>,
+    #[serde(serialize_with = "ferry_wire::fixed::serialize")]
     pub slots: Vec<Placement>,
     pub deaths: Vec<u8>,
     pub longest: Connectionless,
