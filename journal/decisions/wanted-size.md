@@ -8,9 +8,12 @@ operations, and `ferry roll` had a fourth, `regain_size`. Whatever none of them 
 | --- | --- | --- |
 | `flap`: one of three instances crashes six times, 12 s apart, with two spares | refilled six times; 12,237 resets, against 2,702 for the first crash | never refilled; 2,752 resets, all at the first crash |
 | `short-scale`: 3 to 6, and one of the three spares dies | 43 slots on one instance and 21 on others | 23 to 27 slots each, and 1,622 to 1,768 flows |
-| `rack-rounds`: a rack is lost during each of 12 scales | three scales moved nothing | RACK |
-| `dead-instance`: one of two hosts loses power | the spares stayed idle | DEAD |
-| `blind-scale`: a tenant host's firewall lacks two spares | `complete`, and 104 of 200 sessions went silent | BLIND |
+| `rack-rounds`: a rack is lost during each of 12 scales | three scales moved nothing | every scale shares the slots among the instances that are left; see below |
+| `dead-instance`: one of two hosts loses power | the spares stayed idle | a spare serves: 65 and 63 slots |
+| `blind-scale`: a tenant host's firewall lacks two spares | `complete`, and 104 of 200 sessions went silent | refused, with exit code 2; 200 of 200 answer |
+
+Eight seconds after each scale of `rack-rounds`, the fullest instance had at most 1.27 times the mean of flows in eleven rounds. In the twelfth it had 1.43 times, with 41 to 44 slots each,
+most likely since slots that have just failed over are empty, and the planner counts them as full. All 12 rounds were run twice, and the balance was recorded in the second run only.
 
 ## The decision
 One goal in the log (`state/wanted.rs`), and one place that pursues it (`leader/reconciler.rs`). Deleted: `keep` and its review, the departures' and the autoscaler's

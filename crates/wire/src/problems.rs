@@ -61,6 +61,9 @@ impl Found {
         if status.orphaned_slots > 0 {
             self.critical("slots", format!("{} slots have no living owner", status.orphaned_slots));
         }
+        if let Some(hold) = &status.failover_held {
+            self.critical("failover", hold.to_string());
+        }
         if let Some(obstacle) = &status.obstacle {
             // It harms traffic only while some slot is waiting for an owner.
             let add = if status.orphaned_slots > 0 { Self::critical } else { Self::warning };
