@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use ipnet::IpNet;
 
-use crate::config::{Edge, LONGEST_HOLD};
+use crate::config::{Edge, LONGEST_HOLD, MAX_FLOWS_PER_SLOT, PORTS_PER_ADDRESS};
 use crate::edge_peer::EdgePeer;
 use crate::sources::{Sources, former_routes};
 use crate::{Config, Side};
@@ -24,7 +24,21 @@ impl Config {
                  keep it to {LONGEST_HOLD:?} unless the paths to a next hop that answers no echo differ by more"
             )
         });
-        self.edge.unbound_peers().map(unbound).chain(long_hold).collect()
+        self.edge.unbound_peers().map(unbound).chain(long_hold).chain(self.few_slots()).collect()
+    }
+
+    /// Says so if the slots together cannot hold as many flows as one instance may have, and more than that could open.
+    fn few_slots(&self) -> Option<String> {
+        let (slots, limit) = (self.slots, self.limits.max_flows_per_instance);
+        let (room, ports) =
+            (u64::from(slots) * MAX_FLOWS_PER_SLOT, self.public.len() as u64 * u64::from(PORTS_PER_ADDRESS));
+        (room < limit && (!self.vips.is_empty() || room < ports)).then(|| {
+            format!(
+                "slots: a slot holds {MAX_FLOWS_PER_SLOT} flows, so with {slots} the whole tier holds {room}, which is less than \
+                 limits.max_flows_per_instance; lower that to {room}, or found the tier with {} slots or more",
+                limit.div_ceil(MAX_FLOWS_PER_SLOT)
+            )
+        })
     }
 
     /// What this takes away from `old` that open connections may need. No other change harms one.

@@ -197,3 +197,25 @@ fn a_change_that_can_harm_open_connections_says_what_it_takes_away() {
         assert!(said.iter().zip(taken).all(|(said, taken)| said.starts_with(taken)), "{said:?}");
     }
 }
+
+#[test]
+fn a_tier_has_slots_enough_for_an_instances_flows_or_is_warned() {
+    let vip = "vips = [{ address = '192.0.2.1:80', backends = [] }]";
+    for enough in [
+        vip.into(),
+        format!("public = []\n{vip}"),
+        "public = ['203.0.113.1']".into(),
+        format!("slots = 245\n{vip}"),
+    ] {
+        assert_eq!(read(&enough).unwrap().warnings(), [""; 0], "{enough}");
+    }
+    for few in
+        [format!("slots = 244\n{vip}"), format!("public = ['203.0.113.1']\n{vip}"), "slots = 16".into()]
+    {
+        let warnings = read(&few).unwrap().warnings();
+        assert!(
+            matches!(&warnings[..], [it] if it.starts_with("slots: ") && it.contains("245 slots")),
+            "{few}: {warnings:?}"
+        );
+    }
+}

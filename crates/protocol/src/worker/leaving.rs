@@ -39,7 +39,6 @@ impl Worker {
     /// The worker's own ticks come often enough for this.
     pub(super) fn poll_leaving(&mut self, now: Time) {
         let (Some(leaving), Some(state)) = (&mut self.leaving, &mut self.state) else { return };
-        state.source.is_leaving = true;
         // With no leader, only a worker to which no switch can be sending may go. It is fenced later.
         let unused = !state.slots.ever_owned && state.destination.open_moves() == 0;
         let is_sending = state.slots.count() > 0 || state.source.has_stragglers();

@@ -105,15 +105,6 @@ fn a_final_copy_is_not_begun_with_more_changes_than_a_pause_has_time_for() {
     script.end();
 }
 
-/// The copy needs exactly the time that packets leave, just to keep up.
-// Known issue: journal/bugs/large-hand-over.md
-#[test]
-#[should_panic(expected = "the slot moves only once it is quieter")]
-fn a_slot_moves_though_it_changes_faster_than_it_is_copied() {
-    let serving = drain_a_slot_that_changes_faster_than_it_is_copied(12_000, None).serving();
-    assert_eq!(serving, [1], "the slot moves only once it is quieter");
-}
-
 /// A has so many flows in one slot, which take turns to send a packet after each `gap`. Runs for `span` from `empty`.
 fn empty_a_busy_worker(
     flows: usize,
@@ -121,18 +112,17 @@ fn empty_a_busy_worker(
     span: Duration,
     empty: fn(&mut Script) -> &mut Script,
 ) -> Script {
-    empty_a_worker(flows, flows, gap, span, empty)
+    empty_a_worker(Setup { packet_cost: us(100), ..Setup::plain(1) }, flows, gap, span, empty)
 }
 
-/// The same, if only some of the flows are `busy`.
 fn empty_a_worker(
+    setup: Setup,
     flows: usize,
-    busy: usize,
     gap: Duration,
     span: Duration,
     empty: fn(&mut Script) -> &mut Script,
 ) -> Script {
-    let mut script = Script::silent(Setup { packet_cost: us(100), ..Setup::plain(1) }, 0);
+    let mut script = Script::silent(setup, 0);
     script.wait(s(1)).world.checker.allow_any_delay();
     for _ in 0..flows {
         script.world.traffic.knock(SlotId(0), true, true);
@@ -142,7 +132,7 @@ fn empty_a_worker(
         if turn == 5000 {
             empty(&mut script);
         }
-        script.world.traffic.talk(turn % busy, turn / busy % 2);
+        script.world.traffic.talk(turn % flows, turn / flows % 2);
         script.wait(gap);
     }
     script
@@ -156,54 +146,42 @@ fn terminate(script: &mut Script) -> &mut Script {
     script.terminate(0, FOR_GOOD)
 }
 
-/// The worker is 87% busy, and the copy needs two thirds of the rest.
+/// The slot has all the flows that one VIP can put into it.
+///
+/// A record costs what it does in the shipped program, and a packet ten times as much, as in the races above. The worker is 91%
+/// busy, so every flow of the slot changes again before a pass over it has ended.
 #[test]
-fn a_copy_that_cannot_keep_up_takes_all_the_time_that_packets_leave() {
-    let mut script = empty_a_busy_worker(12_000, us(115), s(9), drain);
-    assert_eq!((script.serving(), script.counter(SWITCHES[0], "shed_total")), (vec![1], 0));
-    assert!(script.world.checker.longest_delay < ms(50));
-    script.end();
-}
-
-#[test]
-fn a_worker_that_is_to_exit_hands_over_a_slot_though_packets_leave_too_little_time_to_copy_it() {
-    let mut script = empty_a_busy_worker(12_000, us(110), s(9), terminate);
-    assert_eq!((script.serving(), script.counter(B, "flows")), (vec![1], 12_000));
-    assert!(script.world.checker.longest_delay < ms(250));
-    script.end();
-}
-
-#[test]
-fn no_hold_begins_after_a_hurry_that_was_in_vain() {
-    let mut script = empty_a_busy_worker(12_000, us(110), s(16), drain);
-    assert!(!script.world.cluster().past_moves.is_empty(), "the copy is still hurried");
-    assert!(script.world.transcript.lines.iter().all(|(_, line)| !line.contains(" holds ")));
-    script.end();
-}
-
-// Known issue: journal/bugs/large-hand-over.md
-#[test]
-#[should_panic(expected = "the rescue delayed a packet by")]
-fn the_rescue_of_a_worker_that_is_to_exit_delays_no_packet_by_over_50_ms() {
-    let delay = empty_a_busy_worker(12_000, us(112), s(9), terminate).world.checker.longest_delay;
-    assert!(delay <= ms(50), "the rescue delayed a packet by {delay:?}");
-}
-
-/// One pass would take longer than a copy is hurried for, or in the second case than the leader waits.
-#[test]
-fn a_worker_that_is_to_exit_hands_over_a_slot_however_long_a_pass_takes() {
-    for flows in [100_000, 150_000] {
-        let mut script = empty_a_busy_worker(flows, us(110), s(20), terminate);
+fn the_largest_slot_moves_within_the_bound_though_it_changes_faster_than_it_is_copied() {
+    let (ns, flows) = (Duration::from_nanos, 30_720);
+    for empty in [drain, terminate] {
+        let setup = Setup { packet_cost: ns(4300), record_cost: ns(430), ..Setup::plain(1) };
+        let mut script = empty_a_worker(setup, flows, ns(4730), ms(1500), empty);
         assert_eq!((script.serving(), script.counter(B, "flows")), (vec![1], flows as u64));
+        assert!(script.world.checker.longest_delay < ms(50), "{:?}", script.world.checker.longest_delay);
+        assert_eq!(SWITCHES.map(|switch| script.counter(switch, "shed_total")), [0; 3]);
         script.end();
     }
 }
 
+/// The checker knows of no such limit, and objects to each refusal.
 #[test]
-fn but_a_long_pass_that_will_end_in_time_delays_no_packet() {
-    let mut script = empty_a_worker(90_000, 100, us(110), s(22), terminate);
-    assert_eq!((script.serving(), script.counter(B, "flows")), (vec![1], 90_000));
-    assert!(script.world.checker.longest_delay < ms(50), "{:?}", script.world.checker.longest_delay);
+fn a_slot_grows_no_larger() {
+    let (mut script, mut objections) = (Script::silent(Setup::plain(1), 0), Vec::new());
+    script.wait(s(1));
+    for _ in 0..33_000 {
+        script.world.traffic.knock(SlotId(0), true, true);
+        objections.extend(script.run_on(us(100)));
+    }
+    assert!(objections.iter().all(|it| it.to_string().contains("there is room for")), "{objections:?}");
+    let flows = script.counter(A, "flows");
+    assert!((30_720..=32_768).contains(&flows), "the slot has {flows} flows");
+}
+
+#[test]
+fn no_hold_begins_for_changes_that_it_would_have_no_time_for() {
+    let mut script = empty_a_busy_worker(12_000, us(110), s(16), drain);
+    assert!(!script.world.cluster().past_moves.is_empty(), "no move has been tried");
+    assert!(script.world.transcript.lines.iter().all(|(_, line)| !line.contains(" holds ")));
     script.end();
 }
 
