@@ -222,7 +222,11 @@ pub fn local_options(
         },
         log_relays: scenario.steps.iter().any(|step| step.action.harms_the_logs_links()),
         share,
-        ..local::Options::new(scratch.path(), &options.binary, config.clone())
+        ..local::Options::new(
+            scratch.path(),
+            options.previous.as_ref().unwrap_or(&options.binary),
+            config.clone(),
+        )
     }
 }
 
@@ -239,6 +243,10 @@ pub fn config(scenario: &Scenario, hosts: Option<&Hosts>, routes: Vec<Route>) ->
             .map(ipnet::IpNet::from)
             .flat_map(EdgePeer::on_every_side),
     );
+    // A thread of traffic may send from another address than the one at which it is a next hop.
+    for peer in edge.peers.iter_mut().filter(|peer| peer.side != Some(ferry_wire::Side::Outside)) {
+        peer.speaks_for = vec![Default::default()];
+    }
     Config {
         slots: Config::default_slots(tier.public_ips as usize).max(least_slots),
         switches: tier.switches,
