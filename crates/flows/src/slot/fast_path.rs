@@ -11,7 +11,7 @@ use zerocopy::FromBytes;
 
 use super::Slot;
 use crate::lookup::{port_key, port_tuple};
-use crate::record::{Kind, Way};
+use crate::record::{Kind, Record, Way};
 use crate::table::Place;
 use crate::tcp::Segment;
 use crate::{Context, Policy, rewrite};
@@ -99,12 +99,20 @@ impl Slot {
             #[inline(always)]
             |record| {
                 let is_its_flow = record.flow.kind == Kind::new(protocol, way)
-                    && record.flow.entering(way) == port_tuple(ip, payload).ok()?;
+                    && !record.flow.is_renumbered()
+                    && record.flow.entering_unless_renumbered(way) == port_tuple(ip, payload).ok()?;
                 if !is_its_flow || record.deadline.has_passed(now_ns) {
                     return None;
                 }
+                // A retransmission may show that a draining backend has died.
+                let Record { flow, tcp, .. } = &mut *record;
+                let may_be_out_of_order = || way != Way::ToVip || !cx.policy.is_draining(flow);
                 if protocol == Protocol::Tcp
-                    && !record.tcp.track_plain(way.is_from_client(), &Segment::read(payload).ok()?)
+                    && !tcp.track_plain(
+                        way.is_from_client(),
+                        &Segment::read(payload).ok()?,
+                        may_be_out_of_order,
+                    )
                 {
                     return None;
                 }
@@ -117,7 +125,7 @@ impl Slot {
                     (way == Way::FromBackend).then(|| record.tcp.note_query(false, now_ns))?;
                 }
                 record.renew(protocol, way, now_ns, &cx.policy.waits);
-                Some(record.flow.leaving(way))
+                Some(record.flow.entering_unless_renumbered(way.opposite()).reversed())
             },
         )?;
         if protocol == Protocol::Udp && (way == Way::FromBackend) & self.table.get(place).may_be_forged() {
