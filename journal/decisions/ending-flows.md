@@ -47,6 +47,18 @@ A route whose next hops change keeps its flows. A new gateway for the same tenan
 | slowest connect against TIME_WAIT | over 1 s | 23 ms |
 | reconnect from the same port | 1.0 s | 12 to 16 ms |
 
+## The cost of a packet
+Callgrind counted the instructions of the fast path in the `cost` example, over 64,000 packets of 20,000 flows, with the loop that prefetches.
+
+| instructions a packet | segments in order | every segment a retransmission |
+| --- | --- | --- |
+| 8a53ebb8 | 510 | 507 |
+| with a renumbered port chosen on the fast path | 538 | 621 |
+| with renumbered flows left to the slow path | 510 | 572 |
+
+A segment that is the next from its end now skips one window check, which pays for the new comparisons. One that is out of order and goes to a VIP looks its backend up. The example as it stands repeats one segment,
+so it measures the second column; the first is the same with no payload.
+
 ## What the simulator found
 A retransmitted SYN that was sent to another backend was refused in a full table, though it needed no more room: 3 seeds in 2,000. And a segment that was overtaken on its way through another switch looked like a retransmission, so a connection
 whose backend did not acknowledge it was reset: 5 seeds in 9,000. We first blamed ordinary timeouts. Now only the second copy starts the wait.
