@@ -124,7 +124,7 @@ impl Fleet<'_> {
         let mut untouched = Vec::new();
         loop {
             let transfers = self.plan(&workers, &untouched)?;
-            let ignored = self.ignored_destinations(&transfers).filter(|_| !leeway.ignored).next();
+            let ignored = self.ignored_destinations(&transfers).next().filter(|_| !leeway.ignored);
             match ignored {
                 Some(id) => untouched.extend(&self.instances[&id].workers),
                 None => return Ok(Proposal { instances: chosen.len() as u16, workers, transfers, leeway }),
