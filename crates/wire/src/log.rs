@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 use crate::api::{ConfigChange, Goal, OperationId, Outcome};
 use crate::config::Connectionless;
 use crate::table::{Applicant, Digest, RoutingTable, Version};
-use crate::{Config, CoordinatorId, Epoch, Identity, NodeId, Owner, SlotId, SwitchId};
+use crate::{Config, CoordinatorId, Epoch, Identity, InstanceId, NodeId, Owner, SlotId, SwitchId};
 
 /// One attempt to take some slots from one worker to another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -173,6 +173,13 @@ pub enum Record {
     },
     /// For the history: what the [`Record::Configured`] in the same batch changes, and who asked for it.
     Revised(ConfigChange),
+    /// The operation that has just begun may give slots to an instance that a next hop ignores.
+    Forced,
+    /// This instance has not failed again since then. Its back-off ends or, if that has ended, its failures are forgotten.
+    StayedUp {
+        instance: InstanceId,
+        since_unix_us: u64,
+    },
 }
 
 impl Record {
