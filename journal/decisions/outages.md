@@ -35,7 +35,7 @@ All but the last have a rule in `tools/mutants/outages.toml`, with the race that
 | Fence at 2.2 s and not 2.0, ask every switch after a cut, and report a return at once | A cut of 1.5 s ended one of two instances on real processes, before and after the hold was built. Its link was back, but TCP had backed off and the switches' reports were old. |
 
 ## On real processes
-Each host had its own network namespace, on four cores in all, with the dev profile. The outages and the rack ran twice, before and after the last row above was built, and the death once. The cut of 1.5 s is from the second run.
+Each host had its own network namespace, on four cores in all, with the dev profile. The outages and the rack ran twice, before and after the last row above was built, and the death and the rows of five once. The cut of 1.5 s is from the second run.
 
 | scenario | at 8a53ebb8 | now |
 | --- | --- | --- |
@@ -45,6 +45,8 @@ Each host had its own network namespace, on four cores in all, with the dev prof
 | two instances of four cut off for 1.5 s | one of them reset | none reset |
 | the same for 2.5 s | both reset | both reset, as for a rack |
 | one instance of four killed | | successors after 2.2 s |
+| five of six cut off for 20 s, and one for 5 s more | not run | none reset |
+| five of six killed | not run | held back for 30 s, then the survivor and two spares serve |
 | a rack: 2 instances, 2 switches of 7, and the leader | | the scale that it interrupted completed after 2.8 s |
 
 ## The budget for availability
