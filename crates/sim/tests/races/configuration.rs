@@ -60,8 +60,7 @@ fn a_new_address_waits_for_a_dead_switch_only_until_the_router_has_left_it() {
 }
 
 /// It wakes where it hears the workers and no leader, and a server's replies to the new address go through it.
-#[test]
-fn a_switch_that_wakes_without_the_new_address_ends_no_flow() {
+fn wake_without_the_new_address() -> Script {
     let mut script = Script::silent(Setup::plain(4), 0);
     script.grow().wait(s(1)).now(&[SWITCHES[2]], Harm::Freeze, s(40));
     script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(44)).configure(replace_the_address);
@@ -72,10 +71,23 @@ fn a_switch_that_wakes_without_the_new_address_ends_no_flow() {
         script.wait(ms(900));
         flows.iter().for_each(|&flow| script.world.traffic.talk_through(flow, SERVER, SwitchId(2)));
     }
+    script
+}
+
+#[test]
+fn a_switch_that_wakes_without_the_new_address_ends_no_flow() {
+    let mut script = wake_without_the_new_address();
     let sum = |script: &Script, name| script.counter(A, name) + script.counter(B, name);
     script.wait(ms(100));
     assert!(sum(&script, "dropped_total") > 0, "no reply went by the old table");
     assert_eq!([sum(&script, "flows"), sum(&script, "refused_total")], [4, 0]);
+}
+
+// Known issue: journal/bugs/stale-switch.md
+#[test]
+#[should_panic(expected = "NothingLost")]
+fn nor_does_it_lose_a_packet() {
+    wake_without_the_new_address().end();
 }
 
 #[test]
