@@ -1,6 +1,6 @@
 //! Two workers that cannot complete a move between them.
 
-use ferry_sim::Setup;
+use ferry_sim::{Setup, ms};
 use ferry_wire::InstanceId;
 use ferry_wire::api::{Goal, Outcome};
 
@@ -25,13 +25,15 @@ fn slots_go_by_way_of_a_third_worker_between_two_that_cannot_complete_a_move() {
 fn a_destination_that_nobody_reaches_sets_off_few_moves_and_fills_no_relay() {
     let mut script = Script::silent(Setup { threads: vec![1; 7], ..Setup::plain(700) }, 0);
     script.now(&[worker(6)], cut(&[0, 1, 2, 3, 4, 5].map(worker)), s(200)).begin(Goal::Scale(7));
-    let operation = script.wait(s(90)).world.cluster().operations[1].clone();
+    assert!((0..900).any(|_| script.wait(ms(100)).outcome().is_some()));
+    let operation = script.world.cluster().operations[1].clone();
     assert_eq!(operation.outcome, Some(Outcome::RolledBack));
     // After three aborts, a move has 8 slots.
     assert_eq!(operation.slots_moved, 500 + 3 * 8);
     assert!(holdings(&script)[1..].iter().all(|&slots| slots <= 108));
     // The tier tries again, but only once each try has given up.
-    let retries = Vec::from_iter(script.world.cluster().operations.range(2..).map(|it| it.slots_moved));
+    let retries =
+        Vec::from_iter(script.wait(s(60)).world.cluster().operations.range(2..).map(|it| it.slots_moved));
     assert!(retries.len() <= 2 && retries.iter().all(|&slots| slots <= 6 * 8), "{retries:?}");
     script.end();
 }
