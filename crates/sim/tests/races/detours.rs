@@ -31,9 +31,9 @@ fn a_destination_that_nobody_reaches_sets_off_few_moves_and_fills_no_relay() {
     // After three aborts, a move has 8 slots.
     assert_eq!(operation.slots_moved, 500 + 3 * 8);
     assert!(holdings(&script)[1..].iter().all(|&slots| slots <= 108));
-    // The tier tries again, but only once each try has given up.
+    // The tier tries again once each try has given up. Six sources now have slots to give, each by three relays at most.
     let retries =
         Vec::from_iter(script.wait(s(60)).world.cluster().operations.range(2..).map(|it| it.slots_moved));
-    assert!(retries.len() <= 2 && retries.iter().all(|&slots| slots <= 6 * 8), "{retries:?}");
+    assert!(retries.len() <= 2 && retries.iter().all(|&slots| slots <= 6 * 3 * 8), "{retries:?}");
     script.end();
 }
