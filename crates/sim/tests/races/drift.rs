@@ -229,7 +229,13 @@ fn and_though_the_last_one_started_with_them() {
 #[test]
 #[should_panic(expected = "an answer that came at once was refused")]
 fn and_though_the_coordinators_did_too() {
+    (0..8).for_each(|step| start_all_again_after(ms(30) * step));
+}
+
+/// Which of them comes back first depends on the moment.
+fn start_all_again_after(delay: Duration) {
     let mut script = with_an_answer_waiting_at_b();
+    script.wait(delay);
     script.now(&SWITCHES[1..], Harm::Crash, ms(10)).now(&[C], Harm::Crash, ms(10)).now(
         &COORDINATORS,
         Harm::Crash,
