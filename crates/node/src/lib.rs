@@ -19,6 +19,7 @@ pub mod program;
 pub mod seal;
 pub mod streams;
 pub mod switch;
+mod switch_state;
 pub mod sys;
 
 /// Marks an error as the fault of a command's options or files. Nothing has been changed.

@@ -46,6 +46,13 @@ pub(crate) fn event(node: NodeId, event: &Event) {
         Event::LogRewound { witness } => {
             error!(%node, %witness, "the log is behind its nodes; back it up, empty its disks, and restore it")
         }
+        Event::AwaitsWitnesses { switches } if switches.is_empty() => {
+            info!(%node, "the witnesses have caught up")
+        }
+        Event::AwaitsWitnesses { switches } => warn!(
+            %node, switches = ?Vec::from_iter(switches.iter().map(|id| id.0)),
+            "moves, failovers and joins wait for these switches to store the log's position; mend them, or run `ferry forget`"
+        ),
         Event::LogLost { identity } => error!(%node, %identity, "the log no longer holds this history"),
         Event::Staying(Delay::Draining) => info!(%node, "draining, in order to exit"),
         Event::Staying(Delay::Forwarding) => info!(%node, "forwarding until the switches have moved on"),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::log::{Abort, Move, Record};
 use crate::message::{Delay, Departure};
 use crate::table::Version;
-use crate::{Epoch, Identity, Incarnation, NodeId, SlotId, Time, WorkerId};
+use crate::{Epoch, Identity, Incarnation, NodeId, SlotId, SwitchId, Time, WorkerId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
@@ -59,6 +59,9 @@ pub enum Event {
     LogLost { identity: Identity },
     /// The log lacks something of its own history that this node has told of. It must not be led.
     LogRewound { witness: NodeId },
+    /// The leader has waited a lease for a majority of the witnesses, and these have not stored the log's position.
+    /// With none, the wait is over.
+    AwaitsWitnesses { switches: Vec<SwitchId> },
     /// A coordinator learned that the log has these records, which bring the table to `version`.
     /// The leader that wrote them says so before it acts on them; the others, when they read them.
     Logged { index: u64, version: Version, records: Vec<Record> },

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::SwitchId;
 use crate::table::Version;
 
+/// The most switches of a set that keep the log's position on their disks. Each planned move is a write to all of those.
+pub const MOST_WITNESSES: usize = 7;
+
 /// One such set. It never changes: a switch is added or removed by putting another set in its place.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Voters {
@@ -30,6 +33,16 @@ impl Voters {
         self.switches.len() / 2 + 1
     }
 
+    /// Those of them that keep the log's position. A large set is cut into runs of ids, and each run gives one from a
+    /// different place in it. So few share a rack, whether ids were dealt out rack by rack or to each rack in turn.
+    pub fn witnesses(&self) -> impl Iterator<Item = SwitchId> {
+        let (all, runs) = (Vec::from_iter(&self.switches), self.switches.len().min(MOST_WITNESSES));
+        (0..runs).map(move |run| {
+            let (start, end) = (run * all.len() / runs, (run + 1) * all.len() / runs);
+            *all[start + run % (end - start)]
+        })
+    }
+
     pub fn vote(&self, of: SwitchId) -> Option<Vote> {
         let vote = Vote { proposed: self.proposed, majority: self.majority() as u16 };
         self.switches.contains(&of).then_some(vote)
@@ -46,5 +59,24 @@ impl Voters {
     /// Whether every majority includes a switch that passes the test.
     pub fn is_blocked_by(&self, passes: impl Fn(SwitchId) -> bool) -> bool {
         !self.has_majority(|id| !passes(id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_rack_of_five_or_more_has_a_majority_of_the_witnesses() {
+        for (racks, per_rack) in (5..=20).flat_map(|racks| (1..=40).map(move |it| (racks, it))) {
+            let voters = Voters { proposed: 0, switches: (0..racks * per_rack).map(SwitchId).collect() };
+            let witnesses = BTreeSet::from_iter(voters.witnesses().map(|id| id.0));
+            assert_eq!(witnesses.len(), voters.switches.len().min(MOST_WITNESSES));
+            for rack in 0..racks {
+                let by_rack = witnesses.iter().filter(|&id| id / per_rack == rack).count();
+                let in_turn = witnesses.iter().filter(|&id| id % racks == rack).count();
+                assert!(by_rack.max(in_turn) * 2 < witnesses.len(), "{racks} racks of {per_rack}");
+            }
+        }
     }
 }

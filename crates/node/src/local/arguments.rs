@@ -18,7 +18,8 @@ impl Tier {
             }
             Process::Coordinator(id) => ("coordinator", id.0.into(), vec![("log", self.log_members())]),
             Process::Switch(id) => {
-                ("switch", id.0, vec![("listen", text(layout.switch(id))), ("edge", text(layout.edge(id)))])
+                let (listen, edge) = (("listen", text(layout.switch(id))), ("edge", text(layout.edge(id))));
+                ("switch", id.0, vec![listen, edge, ("state-dir", self.folder.state(id).into())])
             }
             Process::Instance(id) => {
                 let workers = ("workers", text(layout.shape.workers));

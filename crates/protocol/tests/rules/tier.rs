@@ -121,7 +121,6 @@ impl Tier {
             version,
             digest,
             landmarks: Vec::new(),
-            doubted: Vec::new(),
             silent: silent.into(),
             fences: Vec::new(),
             departure: None,

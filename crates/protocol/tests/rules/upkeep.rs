@@ -93,7 +93,6 @@ impl Bench {
                 version,
                 digest,
                 landmarks: Vec::new(),
-                doubted: Vec::new(),
                 silent: Vec::new(),
                 fences: Vec::new(),
                 departure: None,

@@ -97,6 +97,7 @@ impl World {
         if crash {
             self.checker.process_ends(node);
             self.kill(at);
+            self.drop_unsynced_writes(at);
             match self.nodes[at].id {
                 NodeId::Worker(worker) => self.restart(worker.instance(), until),
                 NodeId::Switch(id) => _ = self.stopping_switches.remove(&id),

@@ -44,6 +44,7 @@ impl World {
                 }
                 (Output::Datagram(..), None) => {}
                 (Output::Ring(offer), _) => self.offer_ring(at, offer),
+                (Output::Save(save), _) => self.write_to_disk(at, save),
                 (Output::Log(request), _) => self.send_to_log(at, request),
                 (Output::Response(token, response), _) => {
                     self.checker.answered(&self.nodes[at], token, &response);

@@ -76,6 +76,7 @@ impl World {
         self.checker.switch_exits(self.now, id, &self.nodes);
         let node = &mut self.nodes[at];
         (node.process, node.due) = (None, restart_after.map_or(Time::NEVER, |after| self.now + after));
+        self.drop_unsynced_writes(at);
         self.idle_switches.extend(restart_after.is_none().then_some(id));
         self.say(Detail::Steps, format_args!("switch {id} exits"));
     }

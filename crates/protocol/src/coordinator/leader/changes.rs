@@ -110,7 +110,6 @@ mod tests {
             version: cluster.table.version,
             digest: cluster.table.digest,
             landmarks: vec![],
-            doubted: vec![],
             silent: vec![],
             fences: vec![],
             departure: None,

@@ -1,0 +1,193 @@
+//! A switch's state directory. Each file has a thread of its own that writes it, so no packet waits for the disk.
+//!
+//! A file is a checksum, a length and an encoded value. One that is missing or damaged counts as empty, and the switch
+//! then catches up from the rest of the tier.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Sender};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use ferry_protocol::{Save, Switch};
+use ferry_wire::SwitchId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tracing::{info, warn};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::driver::Remote;
+
+const POSITION: &str = "position";
+const RETRY: Duration = Duration::from_millis(250);
+
+/// A directory that this process alone writes to.
+pub(crate) struct StateDir {
+    path: PathBuf,
+    /// It holds the lock.
+    handle: File,
+}
+
+impl StateDir {
+    /// Opens the directory that was given, or else the user's usual one for this switch. None if that cannot be had.
+    pub fn find(
+        given: Option<&Path>,
+        keys: &Path,
+        id: SwitchId,
+        address: SocketAddr,
+    ) -> Result<Option<Self>> {
+        if let Some(path) = given {
+            let advice =
+                || format!("--state-dir: cannot use {}; give each switch one of its own", path.display());
+            return Self::open(path).with_context(advice).map(Some);
+        }
+        // Tiers in separate network namespaces may have the same addresses.
+        let tier = xxh3_64(&fs::read(keys.join("ca.pem"))?);
+        let name = format!("ferry/{tier:016x}/switch-{id}-{address}");
+        let usual =
+            dirs::state_dir().context("this user has no home").and_then(|it| Self::open(&it.join(name)));
+        let advice = "no state directory: if most switches restart at once, they will wait for `ferry forget`. Give --state-dir";
+        Ok(usual.inspect_err(|error| warn!(%error, "{advice}")).ok())
+    }
+
+    fn open(path: &Path) -> Result<Self> {
+        fs::create_dir_all(path)?;
+        let handle = File::open(path)?;
+        if handle.try_lock().is_err() {
+            bail!("another process has it");
+        }
+        nix::unistd::access(path, nix::unistd::AccessFlags::W_OK)?;
+        info!(path = %path.display(), "state directory");
+        Ok(Self { path: path.into(), handle })
+    }
+
+    /// Gives a switch that has just been made what an earlier process left here.
+    pub fn load(&self, switch: &mut Switch) {
+        switch.load(self.read(POSITION));
+    }
+
+    fn read<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        let path = self.path.join(name);
+        let value = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return None,
+            bytes => bytes.map_err(Into::into).and_then(|bytes| unframe(&bytes)),
+        };
+        value.inspect_err(|error| warn!(path = %path.display(), %error, "starting without this file")).ok()
+    }
+
+    fn write(&self, save: &Save) -> io::Result<()> {
+        match save {
+            Save::Position(position) => self.overwrite(POSITION, &frame(position)),
+        }
+    }
+
+    /// For a file that fits one sector, which a disk writes whole or not at all. This takes one sync and no new
+    /// space, so it is quick, and goes on working when the disk is full.
+    fn overwrite(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let file = OpenOptions::new().write(true).create(true).truncate(false).open(self.path.join(name))?;
+        let is_new = file.metadata()?.len() == 0;
+        file.write_all_at(bytes, 0)?;
+        file.sync_data()?;
+        if is_new { self.handle.sync_all() } else { Ok(()) }
+    }
+}
+
+/// Carries out a switch's writes.
+pub(crate) struct Writers {
+    position: Sender<Save>,
+}
+
+impl Writers {
+    /// With no directory each write is done at once, and the next process finds nothing.
+    pub fn start(dir: Option<StateDir>, switch: &Remote<Switch>) -> Result<Self> {
+        let dir = std::sync::Arc::new(dir);
+        let start = |name: &str| -> Result<_> {
+            let ((sender, saves), dir, switch) = (mpsc::channel::<Save>(), dir.clone(), switch.clone());
+            thread::Builder::new().name(name.into()).spawn(move || {
+                for save in saves {
+                    dir.iter().for_each(|dir| insist(dir, &save));
+                    switch.call(move |switch, _| switch.handle_saved(&save));
+                }
+            })?;
+            Ok(sender)
+        };
+        Ok(Self { position: start(POSITION)? })
+    }
+
+    /// Never waits.
+    pub fn write(&self, save: Save) {
+        let writer = match save {
+            Save::Position(_) => &self.position,
+        };
+        writer.send(save).ok();
+    }
+}
+
+/// Each try writes the whole file again, since a sync that has failed may have thrown the data away.
+fn insist(dir: &StateDir, save: &Save) {
+    let Err(error) = dir.write(save) else { return };
+    warn!(path = %dir.path.display(), %error, "cannot write the state; moves and failovers may wait for this disk");
+    while dir.write(save).is_err() {
+        thread::sleep(RETRY);
+    }
+    info!(path = %dir.path.display(), "the state can be written again");
+}
+
+fn frame(value: &impl Serialize) -> Vec<u8> {
+    let body = ferry_wire::encode(value);
+    [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u64).to_le_bytes(), &body].concat()
+}
+
+/// What follows the value is left from a longer one.
+fn unframe<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let (checksum, rest) = bytes.split_first_chunk().context("it is cut short")?;
+    let (length, rest) = rest.split_first_chunk().context("it is cut short")?;
+    let body = rest.get(..u64::from_le_bytes(*length) as usize).context("it is cut short")?;
+    if xxh3_64(body) != u64::from_le_bytes(*checksum) {
+        bail!("its checksum is wrong");
+    }
+    Ok(ferry_wire::decode(body)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::witness::{Position, PositionFile};
+
+    use super::*;
+
+    fn at(height: u64) -> PositionFile {
+        PositionFile { identity: Default::default(), position: Position { height, digest: height } }
+    }
+
+    #[test]
+    fn a_file_is_read_back_whole_or_not_at_all() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = StateDir::open(folder.path()).unwrap();
+        assert_eq!(dir.read::<PositionFile>(POSITION), None);
+        for height in [u64::MAX, 1] {
+            dir.write(&Save::Position(at(height))).unwrap();
+            assert_eq!(dir.read(POSITION), Some(at(height)));
+        }
+        let sound = frame(&at(1));
+        for place in 0..sound.len() {
+            let mut flipped = sound.clone();
+            flipped[place] ^= 1;
+            for damaged in [&flipped[..], &sound[..place]] {
+                fs::write(folder.path().join(POSITION), damaged).unwrap();
+                assert_eq!(dir.read::<PositionFile>(POSITION), None);
+            }
+        }
+    }
+
+    #[test]
+    fn two_switches_cannot_share_a_directory() {
+        let (folder, address) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 1).into());
+        let find = |id| StateDir::find(Some(folder.path()), folder.path(), SwitchId(id), address);
+        let _first = find(0).unwrap();
+        assert!(find(1).err().unwrap().to_string().contains("--state-dir"));
+    }
+}

@@ -1,0 +1,73 @@
+//! A hash chain over the steps of the log that nodes act on. The [witnesses](crate::coordinator::leader::witnesses)
+//! store its end, and the leader checks by it that whatever they have stored lies on the way to where the log is now.
+
+use std::collections::VecDeque;
+use std::hash::Hasher;
+
+use ferry_wire::log::Move;
+use ferry_wire::witness::Position;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+use super::push_bounded;
+
+/// A position that is further back than this cannot be checked, and is taken to be merely old. A rewound log gets
+/// nowhere near so far, since without its witnesses it can neither move a slot nor complete a join.
+const KEPT_STEPS: usize = 8192;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Chain {
+    end: Position,
+    /// The digests before that, oldest first.
+    earlier: VecDeque<u64>,
+}
+
+impl Chain {
+    pub fn end(&self) -> Position {
+        self.end
+    }
+
+    /// Whether the log has been at this position.
+    pub fn has(&self, position: Position) -> bool {
+        let Some(behind) = self.end.height.checked_sub(position.height) else { return false };
+        let ours = self.earlier.iter().chain([&self.end.digest]).nth_back(behind as usize);
+        ours.is_none_or(|&ours| ours == position.digest)
+    }
+
+    /// Adds a change of the table, by the digest that the table has after it.
+    pub(super) fn add_change(&mut self, digest: u64) {
+        self.add([digest]);
+    }
+
+    /// It hashes the fields and not their encoding, which may differ between builds.
+    pub(super) fn add_move(&mut self, Move { epoch, source, destination, slots }: &Move) {
+        let parties = [source, destination].map(|it| [it.worker.0.into(), it.incarnation.0]);
+        let fields = [epoch.0].into_iter().chain(parties.concat()).chain(slots.iter().map(|slot| slot.0));
+        self.add(fields.map(u64::from));
+    }
+
+    fn add(&mut self, words: impl IntoIterator<Item = u64>) {
+        let mut hasher = SipHasher13::new_with_keys(self.end.digest, self.end.height);
+        words.into_iter().for_each(|word| hasher.write(&word.to_le_bytes()));
+        push_bounded(&mut self.earlier, self.end.digest, KEPT_STEPS);
+        self.end = Position { height: self.end.height.saturating_add(1), digest: hasher.finish() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn chain(changes: &[u64]) -> Chain {
+        let mut chain = Chain::default();
+        changes.iter().for_each(|&change| chain.add_change(change));
+        chain
+    }
+
+    #[test]
+    fn a_log_has_only_the_positions_that_it_has_passed() {
+        let others: [&[u64]; 6] = [&[], &[1], &[1, 2, 3], &[1, 2, 3, 4], &[1, 9], &[1, 9, 3]];
+        let has = others.map(|other| chain(&[1, 2, 3]).has(chain(other).end()));
+        assert_eq!(has, [true, true, true, false, false, false]);
+    }
+}

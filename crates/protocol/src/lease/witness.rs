@@ -1,0 +1,67 @@
+//! A switch's part as a [witness](crate::coordinator::leader::witnesses): it keeps a position of the log on its disk.
+//!
+//! It does so whether or not it has joined, since after a power cut no switch can join until a majority has answered.
+
+use ferry_wire::message::{Message, Report};
+use ferry_wire::table::Applicant;
+use ferry_wire::witness::{Memory, PositionFile, Store, Stored, Token};
+use ferry_wire::{CoordinatorId, Identity, NodeId};
+
+use crate::{Outbox, Save};
+
+#[derive(Default)]
+pub struct Witness {
+    /// What it has agreed to store,
+    accepted: Option<PositionFile>,
+    /// what its disk is writing,
+    writing: Option<PositionFile>,
+    /// and what its disk has.
+    synced: Option<PositionFile>,
+    /// The request to answer now,
+    to_answer: Vec<Asker>,
+    /// and the one to answer once the disk has caught up.
+    awaits_disk: Option<Asker>,
+}
+
+type Asker = (CoordinatorId, Identity, Token);
+
+impl Witness {
+    pub fn new(on_disk: Option<PositionFile>) -> Self {
+        Self { accepted: on_disk, synced: on_disk, ..Self::default() }
+    }
+
+    /// A position in another history says nothing of this one.
+    fn memory(&self, of: Identity, applicant: &Applicant) -> Memory {
+        let known = self.accepted.filter(|file| file.identity == of);
+        known.map_or(Memory::Blank(applicant.process), |file| Memory::At(file.position))
+    }
+
+    pub fn handle_store(&mut self, from: CoordinatorId, of: Identity, store: Store, applicant: &Applicant) {
+        let asker = (from, of, store.token);
+        match store.replace.filter(|&(expected, _)| expected == self.memory(of, applicant)) {
+            Some((_, position)) => self.accepted = Some(PositionFile { identity: of, position }),
+            None => self.to_answer.push(asker),
+        }
+        if self.accepted != self.synced {
+            self.awaits_disk = Some(asker);
+        }
+    }
+
+    pub fn handle_saved(&mut self) {
+        self.synced = self.writing.take().or(self.synced);
+        self.to_answer.extend(self.awaits_disk.take_if(|_| self.accepted == self.synced));
+    }
+
+    pub fn poll(&mut self, applicant: &Applicant, out: &mut Outbox) {
+        let is_synced = self.accepted == self.synced;
+        if !is_synced && self.writing.is_none() {
+            self.writing = self.accepted;
+            out.saves.extend(self.writing.map(Save::Position));
+        }
+        while let Some((to, of, token)) = self.to_answer.pop() {
+            let Applicant { process, address, .. } = *applicant;
+            let stored = Stored { token, memory: self.memory(of, applicant), is_synced, process, address };
+            out.messages.push((NodeId::Coordinator(to), None, Message::Report(of, Report::Stored(stored))));
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! What the leader and the witnesses tell each other. A witness is a voter that keeps the log's position on its disk.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Identity, Time};
+
+/// How far a log has come. Only what nodes act on counts: each change of the table, and each planned move.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// How many such steps there have been.
+    pub height: u64,
+    /// A hash of all of them. It tells apart two logs that reached one height by different steps.
+    pub digest: u64,
+}
+
+/// What a switch has stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Memory {
+    /// Nothing of this history. The number names the process, so that no order for an earlier one applies to it.
+    Blank(u32),
+    At(Position),
+}
+
+/// Ties an answer to its request: the leader's process, and a reading of that process's clock.
+pub type Token = (u64, Time);
+
+/// The leader asks a switch what it has stored, and may have it store something else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Store {
+    pub token: Token,
+    /// If the switch has the first, it is to store the second in its place. The leader has checked that its log leads
+    /// from the one to the other.
+    pub replace: Option<(Memory, Position)>,
+}
+
+/// The answer to a [`Store`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    pub token: Token,
+    pub memory: Memory,
+    /// Whether that would survive a power cut.
+    pub is_synced: bool,
+    /// As in the switch's request to join.
+    pub process: u32,
+    pub address: SocketAddr,
+}
+
+/// The contents of a switch's file `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PositionFile {
+    pub identity: Identity,
+    pub position: Position,
+}
