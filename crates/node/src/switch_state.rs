@@ -21,6 +21,7 @@ use tracing::{info, warn};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::driver::Remote;
+use crate::keys::Keys;
 
 const POSITION: &str = "position";
 const RETRY: Duration = Duration::from_millis(250);
@@ -46,7 +47,7 @@ impl StateDir {
             return Self::open(path).with_context(advice).map(Some);
         }
         // Tiers in separate network namespaces may have the same addresses.
-        let tier = xxh3_64(&fs::read(keys.join("ca.pem"))?);
+        let tier = xxh3_64(&fs::read(Keys::authority_path(keys))?);
         let name = format!("ferry/{tier:016x}/switch-{id}-{address}");
         let usual =
             dirs::state_dir().context("this user has no home").and_then(|it| Self::open(&it.join(name)));

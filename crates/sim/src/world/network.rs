@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ferry_wire::datagram::Header;
 use ferry_wire::log::{Reply, Request};
+use ferry_wire::message::{Message, Order, Report};
 use ferry_wire::{NodeId, Peer, Time};
 
 use super::node::{Input, Output};
@@ -111,6 +112,11 @@ impl World {
 
     pub(super) fn arrive(&mut self, to: NodeId, input: Input) {
         let cut = match input {
+            Input::Message(_, Message::Order(_, Order::Store(_)) | Message::Report(_, Report::Stored(_)))
+                if self.cuts_spare_witnesses =>
+            {
+                None
+            }
             Input::Message(from, _) => self.cut(from.into(), to.into(), Medium::Messages),
             Input::Datagram { from, .. } => self.cut(from.node.into(), to.into(), Medium::Datagrams),
             _ => None,

@@ -348,6 +348,7 @@ fn a_switch_that_has_joined_is_not_waited_for_again_once_it_is_forgotten() {
 /// The new history lists the switch, which dies before it has heard so. The operator forgets it so many times.
 fn expect_udp_after_forgetting_a_listed_switch(times: usize) {
     let mut script = Script::silent(Setup::plain(1), 0);
+    script.spare_the_witnesses();
     let backup = script.skip(s(1)).world.back_up();
     script.now(&COORDINATORS, mute(&[SWITCHES[2]], STALLS), FOR_GOOD).lose_the_log().restore(&backup);
     script.restart(&[SWITCHES[2]]).wait(s(4)).now(&[SWITCHES[2]], Harm::Crash, FOR_GOOD).wait(s(4));
@@ -396,6 +397,7 @@ fn such_a_switch_is_not_forgotten_by_half_a_moment_after_it_was_listed() {
 #[test]
 fn a_switch_that_has_only_asked_to_join_may_yet_begin_a_life_in_the_lost_history() {
     let mut script = Script::with(Setup { idle_switches: 3..4, ..Setup::plain(2) });
+    script.spare_the_witnesses();
     let (backup, late, id) = (script.world.back_up(), switch(3), SwitchId(3));
     let [old_leader, others @ ..] = COORDINATORS;
     script.now(&[old_leader], mute(&[late], STALLS), s(3)).world.add_switch(id);

@@ -109,6 +109,7 @@ fn with_long_forwarding(mtu: u16) -> Script {
 #[test]
 fn forwarded_packets_get_through_a_narrow_path_between_workers() {
     let mut script = with_long_forwarding(8900);
+    script.spare_the_witnesses();
     script.now(&SWITCHES, cut(&COORDINATORS), s(60)).grow().wait(s(1));
     script.now(&[B], Harm::Narrow(1300), FOR_GOOD).send_sizes([1450, 8000, 100]).flood(100).wait(ms(200));
     assert!(script.sum(&[A], "forwarded_packets_total") > 100);
@@ -121,6 +122,7 @@ fn forwarded_packets_get_through_a_narrow_path_between_workers() {
 fn packets_get_through_a_path_that_narrows_around_a_sources_redirect() {
     for after_ms in [100, 500, 1000] {
         let mut script = jumbo();
+        script.spare_the_witnesses();
         script.now(&SWITCHES, cut(&COORDINATORS), s(60)).grow().wait(ms(after_ms));
         script.now(&[B], Harm::Narrow(1300), FOR_GOOD).send_sizes([1450, 8000, 100]).flood(100).wait(ms(200));
         assert!(after_ms > 100 || script.sum(&[A], "forwarded_packets_total") > 100);

@@ -111,9 +111,7 @@ fn a_rewound_log_gives_no_second_owner_beside_one_that_wakes_late() {
 }
 
 /// The copy is from before four of the seven switches had joined. Those keep B leased, out of everybody else's reach.
-// Known issue: journal/bugs/rewound-log.md
 #[test]
-#[should_panic(expected = "serve one slot of a rewound log")]
 fn a_rewound_log_gives_no_second_owner_beside_a_part_of_the_tier_that_it_never_knew() {
     let mut script = Script::silent(Setup { idle_switches: 3..7, ..Setup::plain(1) }, 0);
     let disks = script.wait(s(1)).world.copy_the_disks();
@@ -345,9 +343,7 @@ fn a_switch_that_hears_two_successors_tells_an_owner_of_both() {
 }
 
 /// Switch 2 loses A just as it hears B, so A is never told. Its last vote revives A, and the leader keeps that lease going.
-// Known issue: journal/bugs/rewound-log.md
 #[test]
-#[should_panic(expected = "serve one slot of a rewound log")]
 fn a_switch_that_has_just_voted_for_an_owner_and_loses_it_gives_no_second_one() {
     let mut script = hear_the_successor_late(0, s(2));
     script.run_on(s(2));
@@ -381,9 +377,7 @@ fn a_switch_that_missed_a_fence_does_not_revive_a_successor_beside_an_owner_that
 
 /// B is frozen until A has been revived. Then B and switches 1 and 2 hear only each other, as if the coordinators
 /// were down, and the others hear only each other, as if those three had died.
-// Known issue: journal/bugs/rewound-log.md
 #[test]
-#[should_panic(expected = "serve one slot of a rewound log")]
 fn a_rewound_log_gives_no_second_owner_if_the_successor_wakes_among_switches_that_it_has_lost() {
     let mut script = forget_a_fence(0, s(3), |script| {
         script.now(&[B, C], Harm::Freeze, s(4)).now(&[SWITCHES[2]], cut(&COORDINATORS), FOR_GOOD);
@@ -532,9 +526,7 @@ fn a_rewound_log_hides_no_switch_that_it_never_knew_though_it_has_passed_every_r
 }
 
 /// Switch 2 dies unheard and is forgotten, so only switch 4 itself knows that it has joined.
-// Known issue: journal/bugs/rewound-log.md
 #[test]
-#[should_panic(expected = "a flow has ended whose packet waits")]
 fn a_rewound_log_hides_no_switch_that_alone_remembers_its_join() {
     let mut script = with_a_switch_that_remembers_more(true, FOR_GOOD);
     script.now(&SWITCHES[2..], Harm::Crash, FOR_GOOD).run_on(s(6));

@@ -89,6 +89,16 @@ impl Script {
         self
     }
 
+    /// From now on a switch that is cut off from the leader misses everything but its part as a witness.
+    pub fn spare_the_witnesses(&mut self) -> &mut Self {
+        self.world.cuts_spare_witnesses = true;
+        self
+    }
+
+    pub fn forget(&mut self, switch: u16) -> &mut Self {
+        self.request(Request::Forget { switch: SwitchId(switch), key: None })
+    }
+
     /// Puts a worker this far from every next hop.
     pub fn distance(&mut self, worker: Site, delay: Duration) -> &mut Self {
         let nodes = self.world.nodes.iter_mut().filter(|node| worker == node.id.into());

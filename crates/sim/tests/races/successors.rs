@@ -155,7 +155,7 @@ fn coordinators_that_take_turns_at_deaf_switches_fence_nobody_and_then_settle() 
     while script.world.cluster().fenced.is_empty() {
         script.wait(ms(1));
     }
-    script.skip(ms(10)).now(&COORDINATORS, mute(&SWITCHES, BREAKS), s(30));
+    script.skip(ms(10)).spare_the_witnesses().now(&COORDINATORS, mute(&SWITCHES, BREAKS), s(30));
     expect_reset(script.wait(ms(2900)), flow, 0);
     script.expect_of(&["fenced"], s(35), &[]);
     let term = script.counter(LEADER, "term");

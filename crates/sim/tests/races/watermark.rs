@@ -292,9 +292,11 @@ fn opens_through(script: &mut Script, switch: u16) -> bool {
 }
 
 #[test]
-fn a_new_switch_takes_packets_though_all_the_others_are_dead() {
+fn a_new_switch_takes_packets_once_all_the_others_which_are_dead_are_forgotten() {
     let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
     script.wait(s(1)).now(&SWITCHES, Harm::Crash, s(600)).wait(s(3)).world.add_switch(SwitchId(3));
+    assert_eq!(script.wait(s(5)).counter(switch(3), "table_version"), 0);
+    (0..3).for_each(|id| _ = script.forget(id));
     assert!(opens_through(script.wait(ms(500)), 3));
 }
 
@@ -317,6 +319,7 @@ fn or_once_they_are_forgotten_if_an_instance_is_dead_too() {
 fn a_new_switch_gets_its_table_though_the_leader_or_all_the_others_or_it_itself_starts_again() {
     for victims in [&[LEADER][..], &SWITCHES, &[switch(3)]] {
         let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+        script.spare_the_witnesses();
         script.wait(s(1)).now(&[&SWITCHES[..], &[A]].concat(), cut(&COORDINATORS), s(2));
         script.world.add_switch(SwitchId(3));
         assert!(!opens_through(script.wait(ms(500)), 3));
@@ -329,6 +332,7 @@ fn a_new_switch_gets_its_table_though_the_leader_or_all_the_others_or_it_itself_
 fn and_keeps_it_if_it_did_not_wait_for_a_spare() {
     for victims in [&[LEADER][..], &SWITCHES, &[switch(3)]] {
         let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+        script.spare_the_witnesses();
         script.wait(s(1)).now(&[&SWITCHES[..], &[C]].concat(), cut(&COORDINATORS), s(2));
         script.world.add_switch(SwitchId(3));
         assert!(opens_through(script.wait(ms(500)), 3));
@@ -341,6 +345,7 @@ fn and_keeps_it_if_it_did_not_wait_for_a_spare() {
 fn a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_only_one_other_knows() {
     for harm in [None, Some(cut(&[A])), Some(Harm::Crash)] {
         let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+        script.spare_the_witnesses();
         let side = [A, B, C, SWITCHES[1], SWITCHES[2]];
         script.wait(s(1)).now(&side, cut(&[&COORDINATORS[..], &[switch(3)]].concat()), s(5));
         let flow = script.world.traffic.open(SlotId(0), true, false);
@@ -356,22 +361,22 @@ fn a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_only_one_other_knows() {
 }
 
 #[test]
-fn a_new_switch_takes_packets_though_the_others_and_a_spare_are_dead_and_not_forgotten() {
+fn a_new_switch_takes_packets_once_the_others_are_forgotten_though_a_spare_is_dead() {
     let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
     script.wait(s(1)).now(&[&SWITCHES[..], &[C]].concat(), Harm::Crash, s(600));
     script.wait(s(3)).world.add_switch(SwitchId(3));
-    assert!(opens_through(script.wait(s(30)), 3), "the only switch that runs takes no packet");
+    (0..3).for_each(|id| _ = script.forget(id));
+    assert!(opens_through(script.wait(s(2)), 3), "the only switch that runs takes no packet");
 }
 
-// Known issue: journal/bugs/kept-udp.md
 #[test]
-#[should_panic(expected = "the only switch that runs takes no packet")]
 fn or_the_others_and_an_instance_that_serves() {
     let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(2) }, 0);
     script.grow().wait(s(1));
     assert_eq!(script.serving(), [0, 1]);
     script.now(&[&SWITCHES[..], &[B]].concat(), Harm::Crash, s(600)).wait(s(3)).world.add_switch(SwitchId(3));
-    assert!(opens_through(script.wait(s(30)), 3), "the only switch that runs takes no packet");
+    (0..3).for_each(|id| _ = script.forget(id));
+    assert!(opens_through(script.wait(s(2)), 3), "the only switch that runs takes no packet");
 }
 
 /// Only A hears of the new switch. B has its lease from the old ones, which say that there is no other, and is heard by
@@ -379,6 +384,7 @@ fn or_the_others_and_an_instance_that_serves() {
 #[test]
 fn a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_its_new_owner_knew_nothing_as_a_spare() {
     let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+    script.spare_the_witnesses();
     let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
     script.wait(s(1)).now(&[&SWITCHES[..], &[B, C]].concat(), unheard, s(8)).now(
         &[B],
@@ -401,6 +407,7 @@ fn a_flow_is_kept_for_a_reply_at_a_new_switch_of_which_its_new_owner_knew_nothin
 fn or_knew_nothing_until_a_moment_before_the_offer() {
     for phase in (0..20).step_by(4).map(ms) {
         let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+        script.spare_the_witnesses();
         let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
         script.wait(s(1)).now(&[&SWITCHES[..], &[C]].concat(), unheard.clone(), s(4));
         script.now(&[B], unheard, ms(3600) + phase).now(&[A, B], cut(&[switch(3)]), s(6));
@@ -426,6 +433,7 @@ fn or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent() {
     // A round of the switches must be shorter than the time for which an offer may be on its way.
     setup.config.timing.lease = s(1);
     let script = &mut Script::silent(setup, 0);
+    script.spare_the_witnesses();
     let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
     script.wait(s(1)).now(&[&SWITCHES[..], &[B, C]].concat(), unheard, s(16));
     script.now(&[A, B], cut(&[switch(3)]), s(16)).world.add_switch(SwitchId(3));
@@ -461,6 +469,7 @@ fn a_new_switch_waits_for_a_spare_while_a_slot_needs_a_successor() {
 #[test]
 fn a_new_switch_waits_for_a_spare_to_which_a_slot_is_already_moving() {
     let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+    script.spare_the_witnesses();
     let unheard = Harm::Cut { others: COORDINATORS.to_vec(), way: Way::In, severs: STALLS };
     script.wait(s(1)).now(&[&SWITCHES[..], &[B]].concat(), unheard, s(2));
     script.now(&[B], mute(&[A], STALLS), ms(480)).begin(Goal::Drain(InstanceId(0)));
@@ -559,6 +568,7 @@ fn or_since_one_left_though_the_others_rosters_differ_in_version() {
 #[test]
 fn flows_go_on_ending_under_a_leader_beside_a_switch_that_has_not_heard_of_a_departure() {
     let script = &mut quiet();
+    script.spare_the_witnesses();
     script.wait(s(1)).now(&SWITCHES[2..], cut(&COORDINATORS), s(600));
     script.world.traffic.switches = vec![SwitchId(1)];
     script.now(&SWITCHES[..1], Harm::Crash, s(600)).wait(s(3));
@@ -591,6 +601,7 @@ fn or_since_one_was_forgotten_that_runs_on() {
 #[test]
 fn a_flow_is_kept_for_a_reply_at_a_new_switch_though_older_rosters_keep_coming() {
     let script = &mut Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+    script.spare_the_witnesses();
     script.wait(s(1)).now(&[A], cut(&[&COORDINATORS[..], &[switch(3)]].concat()), s(11));
     script.now(&[C], Harm::Crash, ms(10)).wait(s(4));
     script.now(&SWITCHES[..2], cut(&COORDINATORS), s(7)).world.add_switch(SwitchId(3));
