@@ -33,6 +33,9 @@ pub fn init() -> WorkerGuard {
 pub(crate) fn event(node: NodeId, event: &Event) {
     match event {
         Event::Joined { identity, incarnation } => info!(%node, %identity, %incarnation, "joined"),
+        Event::Recovering { incarnation, .. } => {
+            debug!(%node, %incarnation, "recovers from its disk, unless a leader answers")
+        }
         Event::Applied { version } => debug!(%node, version, "applied the table"),
         Event::Fenced if matches!(node, NodeId::Switch(_)) => info!(%node, "out of the table"),
         Event::Fenced => warn!(%node, "out of the table: any flows here are dropped"),

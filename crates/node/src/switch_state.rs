@@ -4,9 +4,9 @@
 //! then catches up from the rest of the tier.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Sender};
 use std::thread;
@@ -24,6 +24,7 @@ use crate::driver::Remote;
 use crate::keys::Keys;
 
 const POSITION: &str = "position";
+const TABLE: &str = "table";
 const RETRY: Duration = Duration::from_millis(250);
 
 /// A directory that this process alone writes to.
@@ -56,7 +57,8 @@ impl StateDir {
     }
 
     fn open(path: &Path) -> Result<Self> {
-        fs::create_dir_all(path)?;
+        // The table has the key by which flows are hashed to slots.
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let handle = File::open(path)?;
         if handle.try_lock().is_err() {
             bail!("another process has it");
@@ -68,7 +70,7 @@ impl StateDir {
 
     /// Gives a switch that has just been made what an earlier process left here.
     pub fn load(&self, switch: &mut Switch) {
-        switch.load(self.read(POSITION));
+        switch.load(self.read(POSITION), self.read(TABLE));
     }
 
     fn read<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
@@ -83,7 +85,21 @@ impl StateDir {
     fn write(&self, save: &Save) -> io::Result<()> {
         match save {
             Save::Position(position) => self.overwrite(POSITION, &frame(position)),
+            Save::Table(Some(table)) => self.replace(TABLE, &frame(table)),
+            Save::Table(None) => match fs::remove_file(self.path.join(TABLE)) {
+                Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+                _ => self.handle.sync_all(),
+            },
         }
+    }
+
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let (path, next) = (self.path.join(name), self.path.join(name).with_extension("new"));
+        let mut file = File::create(&next)?;
+        file.write_all(bytes)?;
+        file.sync_data()?;
+        fs::rename(next, path)?;
+        self.handle.sync_all()
     }
 
     /// For a file that fits one sector, which a disk writes whole or not at all. This takes one sync and no new
@@ -100,6 +116,7 @@ impl StateDir {
 /// Carries out a switch's writes.
 pub(crate) struct Writers {
     position: Sender<Save>,
+    table: Sender<Save>,
 }
 
 impl Writers {
@@ -111,18 +128,19 @@ impl Writers {
             thread::Builder::new().name(name.into()).spawn(move || {
                 for save in saves {
                     dir.iter().for_each(|dir| insist(dir, &save));
-                    switch.call(move |switch, _| switch.handle_saved(&save));
+                    switch.call(move |switch, now| switch.handle_saved(now, &save));
                 }
             })?;
             Ok(sender)
         };
-        Ok(Self { position: start(POSITION)? })
+        Ok(Self { position: start(POSITION)?, table: start(TABLE)? })
     }
 
     /// Never waits.
     pub fn write(&self, save: Save) {
         let writer = match save {
             Save::Position(_) => &self.position,
+            Save::Table(_) => &self.table,
         };
         writer.send(save).ok();
     }

@@ -17,6 +17,8 @@ pub enum Event {
     Applied { version: Version },
     /// This life is over, and its slots are gone. The node starts a new one.
     Fenced,
+    /// A switch that has not joined tries this life, by the table on its disk. [`Self::Joined`] follows if a worker answers.
+    Recovering { identity: Identity, incarnation: Incarnation },
     /// The tier will not have this node. It exits.
     Refused { reason: String },
     /// This node lives in another tier or history than the coordinators. It is said by them, and by the node.

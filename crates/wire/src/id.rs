@@ -37,10 +37,6 @@ number! {
     Epoch(u32)
 }
 number! {
-    /// Names one life of a switch or a worker. A later life has a higher number.
-    Incarnation(u32)
-}
-number! {
     /// An ingress switch, below [`MAX_SWITCHES`](crate::MAX_SWITCHES).
     SwitchId(u16)
 }
@@ -81,16 +77,62 @@ impl fmt::Display for Identity {
     }
 }
 
+/// Names one life of a switch or a worker. A later life compares as greater.
+///
+/// The low bits are the version of the table that first listed it. The high bits count how often a switch has since
+/// started again and recovered from its disk, with no leader to give it a new number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Incarnation(pub u32);
+
 impl Incarnation {
+    const RECOVERY_BITS: u32 = 5;
+    /// The last version of a table that can list a new life.
+    pub const LAST_VERSION: u32 = u32::MAX >> Self::RECOVERY_BITS;
+
     /// A life is named for the first version of the table that lists it, so any table shows whether it is
     /// recent enough to know of one.
     pub const fn listed_in(self) -> Version {
-        self.0 as Version
+        self.as_listed().0 as Version
     }
 
     /// The first life that the table of that version cannot list.
-    pub const fn after(version: Version) -> Self {
-        Self((version as u32).saturating_add(1))
+    pub fn after(version: Version) -> Self {
+        Self(version.saturating_add(1).min(Self::LAST_VERSION.into()) as u32)
+    }
+
+    /// The life that the table lists, whether this is that one or has been recovered from it.
+    pub const fn as_listed(self) -> Self {
+        Self(self.0 & Self::LAST_VERSION)
+    }
+
+    pub fn is_recovered(self) -> bool {
+        self != self.as_listed()
+    }
+
+    /// The next life of the same member. None after 31 of them.
+    pub fn next_recovery(self) -> Option<Self> {
+        self.0.checked_add(Self::LAST_VERSION + 1).map(Self)
+    }
+}
+
+impl Ord for Incarnation {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        self.0.rotate_left(Self::RECOVERY_BITS).cmp(&other.0.rotate_left(Self::RECOVERY_BITS))
+    }
+}
+
+impl PartialOrd for Incarnation {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl fmt::Display for Incarnation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 >> (u32::BITS - Self::RECOVERY_BITS) {
+            0 => self.0.fmt(f),
+            recoveries => write!(f, "{}+{recoveries}", self.as_listed()),
+        }
     }
 }
 

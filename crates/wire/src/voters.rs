@@ -48,6 +48,11 @@ impl Voters {
         self.switches.contains(&of).then_some(vote)
     }
 
+    /// The same vote, as it counts towards a renewal that takes every switch of the set.
+    pub fn unanimous_vote(&self, of: SwitchId) -> Option<Vote> {
+        self.vote(of).map(|vote| Vote { majority: self.switches.len() as u16, ..vote })
+    }
+
     pub fn count(&self, passes: impl Fn(SwitchId) -> bool) -> usize {
         self.switches.iter().filter(|&&id| passes(id)).count()
     }

@@ -1,10 +1,12 @@
-//! What the leader and the witnesses tell each other. A witness is a voter that keeps the log's position on its disk.
+//! What switches keep on their disks, and what the leader and the witnesses tell each other. A witness is a voter that
+//! keeps the log's position.
 
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Identity, Time};
+use crate::table::RoutingTable;
+use crate::{Identity, Incarnation, Time};
 
 /// How far a log has come. Only what nodes act on counts: each change of the table, and each planned move.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,4 +54,12 @@ pub struct Stored {
 pub struct PositionFile {
     pub identity: Identity,
     pub position: Position,
+}
+
+/// The contents of a switch's file `table`, from which it can carry on while no coordinator leads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableFile {
+    pub table: RoutingTable,
+    /// The latest that the switch has had.
+    pub incarnation: Incarnation,
 }

@@ -11,13 +11,13 @@ pub struct Directory(BTreeMap<SwitchId, (Incarnation, SocketAddr)>);
 
 impl Directory {
     pub fn follow(&mut self, table: &RoutingTable) {
-        self.0.retain(|_, (life, _)| life.listed_in() > table.version);
+        self.0.retain(|&id, &mut (life, _)| may_run(id, life, table));
         for (id, member) in table.switches() {
             self.0.entry(id).or_insert((member.incarnation, member.applicant.address));
         }
     }
 
-    /// Only a life that the log has can seal a datagram, so a greeting is as good as the table.
+    /// Only a life that the log has, or one recovered from that, can seal a datagram, so a greeting is as good as the table.
     pub fn handle_greeting(
         &mut self,
         id: SwitchId,
@@ -25,7 +25,7 @@ impl Directory {
         address: SocketAddr,
         table: &RoutingTable,
     ) {
-        if life.listed_in() > table.version && self.0.get(&id).is_none_or(|&(known, _)| known < life) {
+        if may_run(id, life, table) && self.0.get(&id).is_none_or(|&(known, _)| known < life) {
             self.0.insert(id, (life, address));
         }
     }
@@ -62,4 +62,9 @@ impl Directory {
         let &(life, address) = self.0.get(&id)?;
         Some((Peer { node: NodeId::Switch(id), incarnation: life.max(heard) }, address))
     }
+}
+
+/// Whether the table lists this life, or the one that it was recovered from, or is too old to.
+fn may_run(id: SwitchId, life: Incarnation, table: &RoutingTable) -> bool {
+    life.listed_in() > table.version || table.switch(id).is_some_and(|it| it.incarnation == life.as_listed())
 }

@@ -124,6 +124,7 @@ impl Tier {
             silent: silent.into(),
             fences: Vec::new(),
             departure: None,
+            saved: version,
         }
     }
 

@@ -96,6 +96,7 @@ impl Bench {
                 silent: Vec::new(),
                 fences: Vec::new(),
                 departure: None,
+                saved: 0,
             };
             self.hear(NodeId::Switch(switch), news);
         }

@@ -50,7 +50,10 @@ fn agrees(world: &World, node: &Node) -> Result<(), String> {
             .ok_or("has another table".into());
     }
     let counters = node.counters();
-    if listed.is_none() || listed != process.incarnation || !world.checker.is_ours(node) {
+    if listed.is_none()
+        || listed != process.incarnation.map(|it| it.as_listed())
+        || !world.checker.is_ours(node)
+    {
         return Err("has not joined".into());
     }
     if counters.get("table_version") != table.version {

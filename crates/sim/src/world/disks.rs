@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferry_protocol::Save;
-use ferry_wire::witness::PositionFile;
+use ferry_wire::witness::{PositionFile, TableFile};
 use ferry_wire::{NodeId, SwitchId, Time};
 
 use super::node::Input;
@@ -14,6 +14,7 @@ use crate::transcript::Detail;
 #[derive(Clone, Default)]
 pub struct Files {
     pub position: Option<PositionFile>,
+    pub table: Option<TableFile>,
 }
 
 #[derive(Default)]
@@ -30,6 +31,7 @@ impl Disk {
     fn apply(&mut self, save: &Save) {
         match *save {
             Save::Position(file) => self.files.position = Some(file),
+            Save::Table(ref file) => self.files.table = file.as_deref().cloned(),
         }
     }
 }

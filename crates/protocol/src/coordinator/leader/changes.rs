@@ -113,6 +113,7 @@ mod tests {
             silent: vec![],
             fences: vec![],
             departure: None,
+            saved: 0,
         };
         let from = Peer { node, incarnation: cluster.table.members[&node].incarnation };
         detector.handle_news(Time::ZERO, from, &news, &cluster);

@@ -103,6 +103,23 @@ impl Witnesses {
         answer.is_some_and(|answer| answer.process == process && matches!(answer.memory, Memory::At(_)))
     }
 
+    /// Whether a majority runs, counting this switch, which has just been heard.
+    pub fn are_in_reach(&self, context: &LeaderContext, heard: SwitchId) -> bool {
+        let LeaderContext { now, cluster, ref detector, .. } = *context;
+        let timing = cluster.timing();
+        let has_answered =
+            |contact: &Contact| contact.position_told_at().is_some_and(|at| now - at < timing.silence());
+        let runs = |&&id: &&SwitchId| {
+            id == heard
+                || detector.is_reachable(now, NodeId::Switch(id), &timing)
+                || self.switches.get(&id).is_some_and(has_answered)
+        };
+        self.sets
+            .1
+            .first()
+            .is_none_or(|set| set.is_empty() || set.iter().filter(runs).count() > set.len() / 2)
+    }
+
     /// Takes an answer whose position, if it has one, the log has passed.
     pub fn handle_answer(&mut self, context: &LeaderContext, from: SwitchId, answer: Stored) {
         // Another process may have been started with the same id. It has another disk.

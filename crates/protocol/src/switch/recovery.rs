@@ -1,0 +1,95 @@
+//! A switch that starts while no leader will take it in recovers from the table on its disk.
+//!
+//! To the log it is still the member that it was. To the workers it is a new incarnation, since its packets are
+//! numbered afresh. It gets there in three steps, while it goes on asking to join:
+//!
+//! 1. It writes the new incarnation to its disk, so that no later process takes the same.
+//! 2. It listens for a round of lease requests. If a worker already writes to that incarnation, the file is an old
+//!    copy, and it takes the next.
+//! 3. It greets the workers, and begins when one answers. None does if the switch has been forgotten, has joined again
+//!    since the file was written, or belongs to a tier that is gone.
+//!
+//! A table from a leader ends all this, since the switch's next request to join will replace that member.
+
+use std::net::SocketAddr;
+
+use ferry_wire::datagram::Header;
+use ferry_wire::event::Event;
+use ferry_wire::witness::TableFile;
+use ferry_wire::{NodeId, SwitchId, Time};
+
+use super::table_store::TableStore;
+use super::{Life, Switch};
+use crate::Outbox;
+use crate::membership::{Changed, soundness};
+use crate::timing::Timing;
+
+pub struct Recovery {
+    /// With the incarnation that it is trying.
+    pub file: TableFile,
+    step: Step,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    Saving,
+    Listening { until: Time },
+    Greeting { at: Time },
+}
+
+impl Recovery {
+    /// None unless the file is this switch's at this address, and there is an incarnation left to take.
+    pub fn new(id: SwitchId, address: SocketAddr, file: TableFile) -> Option<Self> {
+        let member = file.table.members.get(&NodeId::Switch(id))?;
+        let is_ours = member.applicant.address == address
+            && member.incarnation == file.incarnation.as_listed()
+            && soundness::table(&file.table);
+        is_ours.then_some(file).and_then(Self::after)
+    }
+
+    fn after(file: TableFile) -> Option<Self> {
+        let incarnation = file.incarnation.next_recovery()?;
+        Some(Self { file: TableFile { incarnation, ..file }, step: Step::Saving })
+    }
+
+    pub fn poll(&mut self, now: Time, address: SocketAddr, store: &TableStore, out: &mut Outbox) -> Time {
+        let TableFile { ref table, incarnation } = self.file;
+        let timing = Timing::new(table);
+        match self.step {
+            Step::Saving if store.has(incarnation) => {
+                out.events.push((now, Event::Recovering { identity: table.identity, incarnation }));
+                self.step = Step::Listening { until: now + timing.lease_round() + timing.report() / 2 };
+            }
+            Step::Listening { until: at } | Step::Greeting { at } if now >= at => {
+                for (owner, member) in table.workers() {
+                    let to = (owner.into(), member.applicant.address);
+                    out.datagrams.push(to, |out| Header::Greeting.write_with(&address, out));
+                }
+                self.step = Step::Greeting { at: now + timing.report() };
+            }
+            _ => {}
+        }
+        match self.step {
+            Step::Saving => Time::NEVER,
+            Step::Listening { until: at } | Step::Greeting { at } => at,
+        }
+    }
+}
+
+impl Switch {
+    /// A worker has written to the incarnation that the switch is trying.
+    pub(super) fn advance_recovery(&mut self, now: Time) {
+        let Some(recovery) = self.recovery.take() else { return };
+        match recovery.step {
+            Step::Saving => self.recovery = Some(recovery),
+            Step::Listening { .. } => self.recovery = Recovery::after(recovery.file),
+            Step::Greeting { .. } => {
+                let TableFile { table, incarnation } = recovery.file;
+                self.membership.recover(now, table, incarnation);
+                let lifeless_since = self.lifeless_since.take().unwrap_or(now);
+                self.life = Some(Life::new(self.id, incarnation, lifeless_since, now, &self.membership));
+                self.follow(now, &Changed::everything(self.membership.table()));
+            }
+        }
+    }
+}

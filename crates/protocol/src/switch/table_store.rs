@@ -1,0 +1,99 @@
+//! When a switch writes its table to its disk, and how far it may then say that it has come.
+//!
+//! A process that [recovers](super::recovery) from the file votes by it. So the leader counts a fence, or the end of a
+//! set of voters, only once it is in the file, or once there is no file to recover from.
+
+use std::time::Duration;
+
+use ferry_wire::table::{RoutingTable, Version};
+use ferry_wire::witness::TableFile;
+use ferry_wire::{Identity, Incarnation, Time};
+
+use crate::{Outbox, Save};
+
+/// The least time between two writes. A large tier that starts has hundreds of joins.
+const GAP: Duration = Duration::from_millis(100);
+/// Moves are written only once there has been none for this long, so that a rescale keeps no disk busy. Workers
+/// redirect a switch that has missed some.
+const MOVES_SETTLE: Duration = Duration::from_secs(1);
+
+/// What a file has. None is a file that nothing can be recovered from.
+type Contents = Option<(Identity, Incarnation, Version)>;
+
+#[derive(Default)]
+pub struct TableStore {
+    synced: Contents,
+    writing: Option<Contents>,
+    written_at: Option<Time>,
+    /// The latest version that brought more than moves,
+    urgent: Version,
+    /// and when a slot last moved.
+    moved_at: Time,
+}
+
+fn contents(table: &RoutingTable, incarnation: Incarnation) -> Contents {
+    Some((table.identity, incarnation, table.version))
+}
+
+impl TableStore {
+    pub fn new(on_disk: Option<&TableFile>) -> Self {
+        Self { synced: on_disk.and_then(|file| contents(&file.table, file.incarnation)), ..Self::default() }
+    }
+
+    pub fn note_change(&mut self, now: Time, version: Version, is_only_moves: bool) {
+        if is_only_moves {
+            self.moved_at = now;
+        } else {
+            self.urgent = version;
+        }
+    }
+
+    /// Whether the disk has this incarnation, so that no later process will take it.
+    pub fn has(&self, incarnation: Incarnation) -> bool {
+        self.synced.is_some_and(|(_, synced, _)| synced == incarnation)
+    }
+
+    /// Whether no later process could recover.
+    pub fn is_erased(&self) -> bool {
+        self.synced.is_none() && self.writing.flatten().is_none()
+    }
+
+    /// The oldest version of this table that a later process could vote by.
+    pub fn saved_version(&self, table: &RoutingTable) -> Version {
+        let files = [self.synced, self.writing.flatten()].into_iter().flatten();
+        let ours = files.filter(|&(identity, ..)| identity == table.identity);
+        ours.map(|(.., version)| version).fold(table.version, Version::min)
+    }
+
+    pub fn handle_saved(&mut self) {
+        self.synced = self.writing.take().unwrap_or(self.synced);
+    }
+
+    /// Brings the disk towards having this, and returns when to go on.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        wanted: Option<(&RoutingTable, Incarnation)>,
+        out: &mut Outbox,
+    ) -> Time {
+        let next = wanted.and_then(|(table, incarnation)| contents(table, incarnation));
+        if next == self.synced || self.writing.is_some() {
+            return Time::NEVER;
+        }
+        let due = match (self.synced, next) {
+            (Some(old), Some(new)) if (old.0, old.1) == (new.0, new.1) => match old.2 < self.urgent {
+                true => self.written_at.map_or(now, |at| at + GAP),
+                false => self.moved_at + MOVES_SETTLE,
+            },
+            _ => now,
+        };
+        if now < due {
+            return due;
+        }
+        (self.writing, self.written_at) = (Some(next), Some(now));
+        let file =
+            wanted.map(|(table, incarnation)| Box::new(TableFile { table: table.clone(), incarnation }));
+        out.saves.push(Save::Table(file));
+        Time::NEVER
+    }
+}
