@@ -121,10 +121,11 @@ fn an_old_node_that_only_a_follower_hears_holds_back_the_first_owners() {
     let others = all_but(&script, &old);
     script.now(&old, cut(&[first, second]), s(60)).lose_the_log().restart(&others).restart(&COORDINATORS);
     script.skip(s(1)).init(OldTier::Stopped);
+    // Switch 2 started again while the log held no tier, and has recovered its old life from its disk.
     script
         .wait(s(3))
         .begin(Goal::Scale(1))
-        .deals_nothing(s(6), "stop or restart switch 0, switch 1, worker 0.0");
+        .deals_nothing(s(6), "stop or restart switch 0, switch 1, switch 2, worker 0.0");
 }
 
 /// A serves, and cannot be asked for its switches. The first coordinator, whose turn comes first, does not hear it.

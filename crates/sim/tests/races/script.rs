@@ -117,8 +117,9 @@ impl Script {
         self.request(Request::Begin { goal, force: true, key: None })
     }
 
-    /// Begins to move one of A's slots to B.
+    /// Begins to move one of A's slots to B. Of two that carry the hosts' random chatter, that is slot 1.
     pub fn grow(&mut self) -> &mut Self {
+        self.world.evens_loads |= self.world.talking && self.world.setup.config.slots == 2;
         self.begin(Goal::Scale(2))
     }
 
