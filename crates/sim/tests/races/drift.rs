@@ -242,7 +242,7 @@ fn and_though_the_coordinators_did_too() {
     assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
 }
 
-/// These switches stop. A starts again, has the slot for 35 s, and hands it to C.
+/// These switches stop, but for their part as witnesses. A starts again, has the slot for 35 s, and hands it to C.
 /// The answer comes too long after A's first life for that one's last reading to date it.
 fn final_copy_from_an_owner_that_never_heard_the_switch(stopped: &[Site]) {
     let mut script = Script::silent(Setup::plain(1), 0);
@@ -252,11 +252,13 @@ fn final_copy_from_an_owner_that_never_heard_the_switch(stopped: &[Site]) {
     let flow = script.world.traffic.ask(SlotId(0), Class::Query);
     assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
     script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    script.now(&[A], Harm::Crash, s(6)).wait(s(5)).now(stopped, Harm::Crash, s(49));
+    script.now(&[A], Harm::Crash, s(6)).wait(s(5)).spare_the_witnesses();
+    script.now(stopped, cut(&[&COORDINATORS[..], &[A, B, C]].concat()), s(49));
     script.wait(s(5)).begin(Goal::Fill(InstanceId(0)));
     assert_eq!(script.wait(ms(100)).begin(Goal::Drain(InstanceId(1))).wait(s(35)).serving(), [0]);
     assert_eq!(script.begin(Goal::Drain(InstanceId(0))).wait(s(2)).serving(), [2]);
-    script.run_on(s(15));
+    script.run_on(ms(6890));
+    script.now(stopped, Harm::Crash, ms(10)).run_on(ms(8110));
     assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
 }
 

@@ -308,13 +308,13 @@ fn a_switch_that_has_just_voted_for_an_owner_gives_no_second_one_when_it_hears_t
     }
 }
 
-/// A has been revived, and the leader's answers are slow. So one is on its way whenever A is told of its successor.
+/// A asks the rewound log's leader for a lease all along, and the answers are slow.
 #[test]
-fn an_owner_that_has_given_up_its_lease_takes_no_renewal_that_it_asked_for_earlier() {
+fn an_owner_that_has_a_successor_gets_no_renewal_from_a_rewound_log_however_slow_the_answers() {
     for (seed, lateness_ms) in (0..).zip((200..1000).step_by(20)) {
         let mut script = hear_the_successor_late(seed, s(4));
         script.run_on(s(3));
-        assert_eq!(script.servers(0), [A]);
+        assert!(!script.servers(0).contains(&A));
         let slow = Storm { late_percent: 100, lateness: ms(lateness_ms), ..Storm::default() };
         script.now(&[A], Harm::Storm(Medium::Messages, slow), FOR_GOOD);
         watch_the_owners(&mut script, s(8), &format!("with messages up to {lateness_ms} ms late"));
@@ -375,7 +375,7 @@ fn a_switch_that_missed_a_fence_does_not_revive_a_successor_beside_an_owner_that
     }
 }
 
-/// B is frozen until A has been revived. Then B and switches 1 and 2 hear only each other, as if the coordinators
+/// B is frozen for long enough that A could have been revived. Then B and switches 1 and 2 hear only each other, as if the coordinators
 /// were down, and the others hear only each other, as if those three had died.
 #[test]
 fn a_rewound_log_gives_no_second_owner_if_the_successor_wakes_among_switches_that_it_has_lost() {
@@ -383,7 +383,7 @@ fn a_rewound_log_gives_no_second_owner_if_the_successor_wakes_among_switches_tha
         script.now(&[B, C], Harm::Freeze, s(4)).now(&[SWITCHES[2]], cut(&COORDINATORS), FOR_GOOD);
     });
     script.run_on(ms(3900));
-    assert_eq!(script.servers(0), [A]);
+    assert_eq!(script.servers(0), []);
     let rest = [&COORDINATORS[..], &[A, SWITCHES[0]]].concat();
     script.now(&[B, C, SWITCHES[1], SWITCHES[2]], cut(&rest), FOR_GOOD);
     watch_the_owners(&mut script, s(5), "in two parts");
@@ -435,21 +435,31 @@ fn a_log_that_has_lost_a_released_move_is_noticed_though_it_has_given_out_that_e
     }
 }
 
-/// Only switch 2 hears of what the disks then lose: eight restarts of C, and with `joins` a new switch 4. From then on no
-/// coordinator hears those two switches. For `apart`, nor does A.
+/// Only switch 2 and the witnesses hear of what the disks then lose: eight restarts of C, and with `joins` a new switch 4.
+/// From then on no coordinator hears those two switches. For `apart`, nor does A.
 fn with_a_switch_that_remembers_more(joins: bool, apart: Duration) -> Script {
     let mut script = Script::silent(Setup { idle_switches: 3..5, ..Setup::plain(1) }, 0);
     let disks = script.wait(s(1)).world.copy_the_disks();
-    script.now(&[A, B, SWITCHES[0], SWITCHES[1]], cut(&COORDINATORS), s(3));
+    script.spare_the_witnesses().now(&[A, B, SWITCHES[0], SWITCHES[1]], cut(&COORDINATORS), s(3));
     script.now(&[A, B], cut(&[SWITCHES[2], switch(4)]), apart);
     (0..8).for_each(|_| _ = script.now(&[C], Harm::Crash, ms(10)).run_on(ms(320)));
     if joins {
         script.world.add_switch(SwitchId(4));
     }
     script.run_on(ms(300));
+    assert_eq!(script.counter(SWITCHES[2], "table_version"), script.world.cluster().table.version);
+    script.world.cuts_spare_witnesses = false;
     script.now(&[SWITCHES[2], switch(4)], cut(&COORDINATORS), FOR_GOOD).now(&[C], Harm::Crash, FOR_GOOD);
     script.now(&COORDINATORS, Harm::Crash, ms(100)).world.rewind_the_disks(disks);
     script
+}
+
+/// A switch that such a log took in could be hidden from the workers, by a roster that has a higher version and lacks it.
+#[track_caller]
+fn assert_no_switch_joins(script: &mut Script) {
+    script.world.add_switch(SwitchId(3));
+    script.run_on(s(10));
+    assert_eq!(script.counter(switch(3), "table_version"), 0, "a rewound log has taken in a switch");
 }
 
 /// A flow opens through switch 1. If the other switch then takes a packet of it, that waits there, so it must not end.
@@ -463,43 +473,22 @@ fn is_kept_for(script: &mut Script, other: u16) -> bool {
     script.counter(switch(other), "packets_total") == 0 || script.counter(A, "flows") == 1
 }
 
-/// Switch 3 joins the rewound log, and A hears switch 2 only then: before the flow has timed out, or after.
+/// Switch 3 asks to join the rewound log before A has heard switch 2, or after, and A hears a leader or not.
 #[test]
 fn a_switch_that_remembers_more_hides_no_new_switch_from_a_worker() {
-    for apart in [s(8), s(9), s(12)] {
+    for (apart, unheard) in [s(1), s(8), s(12)].into_iter().flat_map(|it| [(it, &[][..]), (it, &[A, B])]) {
         let mut script = with_a_switch_that_remembers_more(false, apart);
         script.run_on(s(3));
-        script.world.add_switch(SwitchId(3));
-        script.run_on(s(1));
-        let is_kept = is_kept_for(&mut script, 3);
-        assert_eq!(script.counter(switch(3), "packets_total"), 1);
-        assert!(is_kept, "a flow has ended whose packet waits, with switch 2 heard after {apart:?}");
+        assert_no_switch_joins(script.now(unheard, cut(&COORDINATORS), FOR_GOOD));
     }
 }
 
-/// A hears no leader, and learns of switch 3 from the others.
-#[test]
-fn nor_one_that_only_other_switches_know_of() {
-    let mut script = with_a_switch_that_remembers_more(false, s(9));
-    script.run_on(s(3));
-    script.now(&[A], cut(&COORDINATORS), FOR_GOOD).world.add_switch(SwitchId(3));
-    script.run_on(s(1));
-    let is_kept = is_kept_for(&mut script, 3);
-    assert_eq!(script.counter(switch(3), "packets_total"), 1);
-    assert!(is_kept, "a flow has ended whose packet waits");
-}
-
-/// Of the nodes that go on, only the workers hear of switch 3, and then they lose the leader.
+/// Of the nodes that go on, only the workers would hear of switch 3.
 #[test]
 fn nor_one_that_no_other_switch_knows_of() {
     let mut script = with_a_switch_that_remembers_more(false, s(11));
     script.run_on(s(6));
-    script.now(&SWITCHES[..2], cut(&COORDINATORS), FOR_GOOD).world.add_switch(SwitchId(3));
-    script.run_on(s(1));
-    script.now(&[A, B], cut(&COORDINATORS), FOR_GOOD);
-    let is_kept = is_kept_for(&mut script, 3);
-    assert_eq!(script.counter(switch(3), "packets_total"), 1);
-    assert!(is_kept, "a flow has ended whose packet waits");
+    assert_no_switch_joins(script.now(&SWITCHES[..2], cut(&COORDINATORS), FOR_GOOD));
 }
 
 /// A has had switch 2's roster from the first. Restarts of B would carry the log past it, to one that lacks switch 4.
@@ -532,10 +521,10 @@ fn a_rewound_log_hides_no_switch_that_alone_remembers_its_join() {
     script.now(&SWITCHES[2..], Harm::Crash, FOR_GOOD).run_on(s(6));
     script.request(Request::Forget { switch: SwitchId(2), key: None }).run_on(s(1));
     assert!(is_kept_for(&mut script, 4), "a flow has ended whose packet waits");
+    assert_eq!(script.counter(switch(4), "packets_total"), 1);
 }
 
-/// Every old switch remembers more, and the workers hear them again only once switch 3 has joined the rewound log.
-/// By their rosters alone, that switch has come and been forgotten.
+/// Every old switch remembers more, and neither the workers nor the coordinators hear them as switch 3 asks to join.
 #[test]
 fn a_rewound_log_hides_no_new_switch_though_all_the_others_remember_more() {
     let mut script = Script::silent(Setup { idle_switches: 3..5, ..Setup::plain(1) }, 0);
@@ -545,9 +534,5 @@ fn a_rewound_log_hides_no_new_switch_though_all_the_others_remember_more() {
     script.now(&SWITCHES, cut(&COORDINATORS), FOR_GOOD).now(&[C], Harm::Crash, FOR_GOOD);
     script.now(&COORDINATORS, Harm::Crash, ms(100)).world.rewind_the_disks(disks);
     script.run_on(s(5));
-    script.world.add_switch(SwitchId(3));
-    script.run_on(s(6));
-    let is_kept = is_kept_for(&mut script, 3);
-    assert_eq!(script.counter(switch(3), "packets_total"), 1);
-    assert!(is_kept, "a flow has ended whose packet waits");
+    assert_no_switch_joins(&mut script);
 }
