@@ -139,11 +139,13 @@ fn nor_does_a_move_that_completes_while_its_abort_is_on_the_way() {
         let mut setup = Setup { latency: us(latency_us), ..Setup::plain(2) };
         setup.config.limits.switch_store = ByteSize::kib(128);
         let mut script = Script::silent(setup, 0);
+        // No host has sent anything yet. These are answers to the barrier pings of workers that joined first.
+        let before_joining = SWITCHES.map(|switch| script.counter(switch, "dropped_total"));
         script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
         script.distance(A, us(distance_us)).wait(s(1)).flood(3000);
         script.wait(s(1)).begin(Goal::Drain(InstanceId(0))).flood(10_000);
         assert!(script.servers(1) != [A]);
-        assert_eq!(SWITCHES.map(|switch| script.counter(switch, "dropped_total")), [0; 3]);
+        assert_eq!(SWITCHES.map(|switch| script.counter(switch, "dropped_total")), before_joining);
         script.end();
     }
 }
