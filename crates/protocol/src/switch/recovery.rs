@@ -6,23 +6,27 @@
 //! 1. It writes the new incarnation to its disk, so that no later process takes the same.
 //! 2. It listens for a round of lease requests. If a worker already writes to that incarnation, the file is an old
 //!    copy, and it takes the next.
-//! 3. It greets the workers, and begins when one answers. None does if the switch has been forgotten, has joined again
-//!    since the file was written, or belongs to a tier that is gone.
+//! 3. It greets the workers, and begins a moment after one answers. None does if the switch has been forgotten, has
+//!    joined again since the file was written, or belongs to a tier that is gone. It gives up if one has a newer
+//!    configuration, since by its own it would steer packets to the wrong slots.
 //!
 //! A table from a leader ends all this, since the switch's next request to join will replace that member.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use ferry_wire::datagram::Header;
+use ferry_wire::datagram::{Header, Standing, read_value};
 use ferry_wire::event::Event;
+use ferry_wire::message::Landmark;
+use ferry_wire::table::Version;
 use ferry_wire::witness::TableFile;
-use ferry_wire::{NodeId, SwitchId, Time};
+use ferry_wire::{Epoch, NodeId, SwitchId, Time};
 
 use super::table_store::TableStore;
 use super::{Life, Switch};
 use crate::Outbox;
 use crate::membership::{Changed, soundness};
-use crate::timing::Timing;
+use crate::timing::{STALL, Timing};
 
 pub struct Recovery {
     /// With the incarnation that it is trying.
@@ -35,6 +39,7 @@ enum Step {
     Saving,
     Listening { until: Time },
     Greeting { at: Time },
+    Answered { until: Time },
 }
 
 impl Recovery {
@@ -71,25 +76,42 @@ impl Recovery {
         }
         match self.step {
             Step::Saving => Time::NEVER,
-            Step::Listening { until: at } | Step::Greeting { at } => at,
+            Step::Listening { until: at } | Step::Greeting { at } | Step::Answered { until: at } => at,
         }
     }
 }
 
 impl Switch {
     /// A worker has written to the incarnation that the switch is trying.
-    pub(super) fn advance_recovery(&mut self, now: Time) {
+    pub(super) fn handle_datagram_in_recovery(&mut self, now: Time, payload: &[u8]) {
         let Some(recovery) = self.recovery.take() else { return };
-        match recovery.step {
-            Step::Saving => self.recovery = Some(recovery),
-            Step::Listening { .. } => self.recovery = Recovery::after(recovery.file),
-            Step::Greeting { .. } => {
-                let TableFile { table, incarnation } = recovery.file;
-                self.membership.recover(now, table, incarnation);
-                let lifeless_since = self.lifeless_since.take().unwrap_or(now);
-                self.life = Some(Life::new(self.id, incarnation, lifeless_since, now, &self.membership));
-                self.follow(now, &Changed::everything(self.membership.table()));
+        self.recovery = match (recovery.step, standing(payload)) {
+            (Step::Listening { .. }, _) => Recovery::after(recovery.file),
+            (_, Some(standing)) if standing.configured > recovery.file.table.configured => None,
+            (Step::Greeting { .. }, Some(_)) => {
+                Some(Recovery { step: Step::Answered { until: now + STALL }, ..recovery })
             }
+            _ => Some(recovery),
+        };
+    }
+
+    /// Begins the new life, once the workers have had their say.
+    pub(super) fn finish_recovery(&mut self, now: Time) {
+        let is_due = |it: &mut Recovery| matches!(it.step, Step::Answered { until } if now >= until);
+        self.recovery.take_if(|_| self.leaving.is_some() || self.membership.version() > 0);
+        if let Some(Recovery { file: TableFile { table, incarnation }, .. }) = self.recovery.take_if(is_due) {
+            self.membership.recover(now, table, incarnation);
+            let lifeless_since = self.lifeless_since.take().unwrap_or(now);
+            self.life = Some(Life::new(self.id, incarnation, lifeless_since, now, &self.membership));
+            self.follow(now, &Changed::everything(self.membership.table()));
         }
     }
+}
+
+/// None unless this is a request for a lease.
+fn standing(payload: &[u8]) -> Option<Standing> {
+    let (Header::Ask { .. }, body) = Header::read(payload).ok()? else { return None };
+    let (.., standing, _, _) =
+        read_value::<(Version, SocketAddr, Vec<Landmark>, Epoch, _, Duration, Time)>(body).ok()?;
+    Some(standing)
 }

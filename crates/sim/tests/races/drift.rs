@@ -224,10 +224,8 @@ fn and_though_the_last_one_started_with_them() {
     final_copy_as_the_other_switches_start_again(with_an_answer_waiting_at_b(), &[C], ms(30));
 }
 
-/// Nor against any other clock.
-// Known issue: journal/bugs/drifting-ages.md
+/// Nor would they against any other clock, but the move waits for the witnesses, and they are heard by then.
 #[test]
-#[should_panic(expected = "an answer that came at once was refused")]
 fn and_though_the_coordinators_did_too() {
     let mut script = with_an_answer_waiting_at_b();
     script.now(&SWITCHES[1..], Harm::Crash, ms(10)).now(&[C], Harm::Crash, ms(10)).now(
