@@ -20,6 +20,8 @@ pub struct Files {
 #[derive(Default)]
 pub struct Disk {
     pub files: Files,
+    /// How many writes it has been given.
+    pub writes: u64,
     old_copy: Files,
     /// No write is synced before then, as on a disk that is full or hangs.
     stalled_until: Time,
@@ -76,6 +78,7 @@ impl World {
     /// It takes as long as one of the log's members does to sync, which is part of a commit.
     pub(super) fn write_to_disk(&mut self, at: usize, save: Save) {
         let (write, takes) = (self.next_serial(), self.dice.up_to(self.setup.commit / 2));
+        self.nodes[at].disk.writes += 1;
         self.nodes[at].disk.unsynced.push((write, save));
         self.schedule(self.now + takes, Happening::Sync { at, write });
     }

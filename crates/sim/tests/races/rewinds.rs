@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferry_sim::fault::{Cue, Harm, Medium, Site, Storm};
 use ferry_sim::traffic::CLIENT;
-use ferry_sim::{Setup, ms};
+use ferry_sim::{Files, Setup, ms};
 use ferry_wire::api::{Goal, Request};
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
@@ -224,6 +224,17 @@ fn a_switch_that_forgot_a_fence_gives_no_second_owner_whenever_it_hears_the_succ
             });
             watch_the_owners(&mut script, s(8), &case);
         }
+    }
+}
+
+/// Switch 0 has lost its disk too. With switch 2, which missed the fence, it would be a majority of the witnesses.
+#[test]
+fn a_switch_with_an_empty_disk_does_not_vouch_for_a_rewound_log() {
+    let mut script = forget_a_fence(0, s(3), part_switch_2_from_the_successor);
+    script.world.replace_switch_disk(SwitchId(0), Files::default());
+    for _ in 0..1000 {
+        script.run_on(ms(10));
+        assert!(!script.servers(0).contains(&A), "A was revived:\n{}", script.world.transcript);
     }
 }
 

@@ -1,0 +1,137 @@
+//! A switch starts again while no leader can take it in, and has only its disk to go by.
+
+use std::time::Duration;
+
+use ferry_sim::fault::Harm;
+use ferry_sim::{Setup, Stop, ms, upkeep};
+use ferry_wire::{SlotId, SwitchId};
+
+use crate::script::*;
+
+fn passes_through(script: &mut Script, id: u16, slot: u32) -> bool {
+    let routed = std::mem::replace(&mut script.world.traffic.switches, vec![SwitchId(id)]);
+    let flow = script.world.traffic.open(SlotId(slot), true, true);
+    script.wait(ms(50)).world.traffic.switches = routed;
+    script.world.traffic.is_answered(flow)
+}
+
+fn has_a_life(script: &Script, id: u16) -> bool {
+    script.world.lives().any(|(node, _)| switch(id) == node.into())
+}
+
+#[test]
+fn switches_that_restart_in_turn_again_and_again_keep_every_lease() {
+    let mut script = Script::new();
+    script.now(&CONTROL_PLANE, Harm::Crash, s(120));
+    for id in (0..3).cycle().take(12) {
+        assert!(passes_through(script.now(&[switch(id)], Harm::Crash, s(3)).wait(s(4)), id, 0));
+    }
+    script.end_with_no_lapse();
+}
+
+#[test]
+fn traffic_returns_when_all_the_switches_do_however_long_they_were_down() {
+    for down in [ms(10), s(1), s(30)] {
+        let mut script = Script::new();
+        script.now(&CONTROL_PLANE, Harm::Crash, s(120)).now(&SWITCHES, Harm::Crash, down).wait(down + s(2));
+        assert!((0..3).all(|id| passes_through(&mut script, id, 0)), "after {down:?}");
+        script.end();
+    }
+}
+
+/// The leader is there, and cannot have the join stored.
+#[test]
+fn a_switch_that_restarts_while_all_the_others_are_dead_carries_the_traffic() {
+    let mut script = Script::silent(Setup::plain(2), 0);
+    script.wait(s(1)).now(&SWITCHES[1..], Harm::Crash, s(60)).wait(s(2));
+    assert!(passes_through(script.now(&SWITCHES[..1], Harm::Crash, ms(100)).wait(s(2)), 0, 0));
+}
+
+/// The checker accounts for each of those packets.
+#[test]
+fn a_leader_that_returns_takes_the_switch_as_it_is_with_the_packets_that_it_keeps() {
+    let mut script = Script::new();
+    script.now(&CONTROL_PLANE, Harm::Crash, s(4)).now(&SWITCHES[..1], Harm::Crash, ms(100)).wait(s(2));
+    script.now(&SWITCHES[..1], cut(&[A]), s(4)).wait(ms(500));
+    assert!(script.counter(SWITCHES[0], "stored_bytes") > 0);
+    script.expect_of(&["joined", "fence"], s(6), &[]).end();
+}
+
+#[test]
+fn a_switch_whose_file_lacks_the_last_move_finds_the_new_owner() {
+    let mut script = Script::new();
+    script.grow().wait(ms(100)).now(&CONTROL_PLANE, Harm::Crash, s(60));
+    script.now(&SWITCHES[..1], Harm::Crash, ms(100)).wait(s(2));
+    assert!(script.counter(SWITCHES[0], "table_version") < script.world.cluster().table.version);
+    assert!(passes_through(&mut script, 0, 1));
+    script.end();
+}
+
+#[test]
+fn a_switch_that_was_forgotten_while_it_was_down_takes_no_packet() {
+    let mut script = Script::new();
+    script.now(&SWITCHES[..1], Harm::Crash, s(5)).wait(s(2)).forget(0).wait(s(2));
+    assert!(!has_a_life(script.now(&CONTROL_PLANE, Harm::Crash, s(60)).wait(s(5)), 0));
+    script.end();
+}
+
+/// It would steer the new address's packets to the wrong slots.
+#[test]
+fn nor_does_one_that_has_missed_a_configuration() {
+    let mut script = Script::new();
+    script.now(&SWITCHES[..1], Harm::Crash, s(2)).configure(upkeep::add_address).wait(s(1));
+    assert!(!has_a_life(script.now(&CONTROL_PLANE, Harm::Crash, s(60)).wait(s(5)), 0));
+    script.end();
+}
+
+/// The coordinators have heard it say that it is done, and will count on that.
+#[test]
+fn nor_one_that_has_left_the_tier() {
+    let mut script = Script::new();
+    let stop = Stop { routed_around_after: ms(10), restart_after: Some(ms(100)) };
+    script.now(&CONTROL_PLANE, Harm::Crash, s(60)).world.terminate_switch(SwitchId(0), stop);
+    assert!(!has_a_life(script.expect_of(&["exits"], s(20), &["switch 0 exits"]), 0));
+    script.end();
+}
+
+/// Workers would take its packets for ones that they have already processed.
+#[test]
+fn an_old_file_does_not_give_a_switch_the_incarnation_of_its_last_process() {
+    let mut script = Script::new();
+    let files = script.world.copy_switch_disk(SwitchId(0));
+    script.now(&CONTROL_PLANE, Harm::Crash, s(60)).now(&SWITCHES[..1], Harm::Crash, ms(100)).wait(s(3));
+    assert!(passes_through(script.restart_with(0, files, s(5)).wait(s(7)), 0, 0));
+    script.end();
+}
+
+#[track_caller]
+fn assert_a_never_serves(script: &mut Script, span: Duration) {
+    for _ in 0..span.as_millis() / 10 {
+        script.run_on(ms(10));
+        assert!(!script.servers(0).contains(&A), "A was revived:\n{}", script.world.transcript);
+    }
+}
+
+/// A and switch 2 miss A's fence. Switch 0 comes back among them, with a file from before it.
+#[test]
+fn a_switch_with_an_old_file_does_not_revive_an_owner_that_has_a_successor() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let files = script.wait(s(1)).world.copy_switch_disk(SwitchId(0));
+    let rest = [&COORDINATORS[..], &[B, C, SWITCHES[1]]].concat();
+    script.now(&[A, SWITCHES[2]], cut(&rest), FOR_GOOD).now(&[A], cut(&SWITCHES[..1]), s(6));
+    assert_eq!(script.wait(s(6)).servers(0), [B]);
+    script.now(&SWITCHES[..1], cut(&rest), FOR_GOOD).restart_with(0, files, s(5));
+    assert_a_never_serves(&mut script, s(15));
+    assert!(has_a_life(&script, 0));
+}
+
+/// Switch 0 has the fence only in its memory, so the leader must not count it. Switch 2 never has it.
+#[test]
+fn a_fence_counts_only_once_it_is_on_the_disk() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).spare_the_witnesses().stall_disks(&[0], s(20));
+    script.now(&SWITCHES[2..], cut(&COORDINATORS), s(20));
+    script.now(&[A], cut(&[&COORDINATORS[..], &SWITCHES].concat()), s(20));
+    script.expect_of(&["fenced", "expired"], s(15), &["log: fenced 0.0"]);
+    script.expect_of(&["expired"], s(8), &["log: expired 0.0"]);
+}
