@@ -92,7 +92,7 @@ A tenure has one more rate, and a leader's renewal a new field. That is one reas
 - `the_limits_of_an_age_hold_however_rates_change` in `crates/protocol/src/age/clocks.rs`.
 - `an_answer_passes_though_an_earlier_owner_heard_only_the_other_switches` and `and_though_it_heard_no_switch_at_all` in `crates/sim/tests/races/drift.rs`.
 - `an_answer_to_a_port_that_was_just_reused_passes_after_a_silence_of_eight_seconds` and `an_answer_passes_though_the_leaders_clock_changes_its_rate` in `crates/sim/tests/races/drift.rs`. Each failed before its fix.
-- Expected to fail: `and_though_the_coordinators_did_too`, `and_after_a_longer_one` and `nor_does_one_that_came_after_its_hold_down_though_a_clock_changes_its_rate` in `crates/sim/tests/races/drift.rs`.
+- Expected to fail: `and_after_a_longer_one` and `nor_does_one_that_came_after_its_hold_down_though_a_clock_changes_its_rate` in `crates/sim/tests/races/drift.rs`.
 
 A quarantine that runs from a lost packet goes by the least age that is possible. No race shows that across a move or a change of rate, nor the client that is refused again. The shipped program was not run with a long freeze on ports that had just been reused.
 

@@ -1,15 +1,31 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["D54", "D66"]
-when = "Half of the switches crash or are killed while no coordinator leads."
+status = "limit"
+severity = "low"
+breaks = ["D32", "D54"]
+when = "While no coordinator leads, half of the switches are stopped for good."
 effect = "All traffic stops until one leads."
-remedy = "Stop no switch during an outage of the log."
+remedy = "Stop no switch for good during an outage of the log."
 +++
 
 # last-voters: stopping most switches while no coordinator leads stops all traffic
 
 Part of it is mended. 
+
+Switches that crash, or are killed, and start again now [recover from their disks](../decisions/switch-recovery.md) and keep the leases going.
+What is left is [a limit](#why-the-rest-is-a-limit). The other sections describe the earlier fix, by which a switch stays for its vote.
+
+## Why the rest is a limit
+
+A worker that hears no leader and only a minority of the voters must stop. It cannot tell that run from one in which the leader and the other voters are behind a partition, and have
+named its successor. So the only question is whether a switch that has had SIGTERM may exit. The two tests that are expected to fail ask it not to, in runs that it cannot tell from ones in which it must:
+
+- **It hears no worker with a lease for five leases.** That is all that it sees if the tier is being shut down and the workers are gone, when
+  `a_switch_that_has_stayed_for_its_vote_exits_once_the_workers_are_gone` demands that it exit. A longer wait moves the line and does not remove it.
+- **The log is lost.** No leader will ever take its vote away, so to stay is to stay for ever. `a_switch_does_not_stay_to_resign_through_a_log_that_is_lost` demands, of the very same run, that it exit.
+  This one is a choice between two demands, and not a matter of what the switch can see.
+
+One more case follows from disks that can be put back. If the leases have lapsed, a switch that has recovered from its disk helps to revive them only together with *every* other voter.
+With one voter dead and another recovered, the third and the worker see just what they would see if the recovered one had an old copy of its file, and the dead one were keeping a successor leased behind a partition.
 
 ## How it showed
 In about one in 500 [wider seeds](../decisions/simulator.md#wider-seeds) with long faults in which switches come and go. The log was down, and two switches of three had SIGTERM. They exited some seconds later, and the third one's packets then waited until the log was back.
@@ -65,15 +81,12 @@ A lease that needs such a switch is renewed with about half of it left, and not 
 - `a_switch_holds_up_its_host_for_a_limited_time_and_never_the_log` in `crates/ferry/tests/commands/units.rs`
 - `nor_for_one_that_has_come_back_just_ahead_of_a_leaders_renewal` in `crates/sim/tests/races/switches.rs`
 - `it_returns_with_the_leader_though_those_switches_are_not_back` in `crates/sim/tests/races/switches.rs`
+- `traffic_goes_on_if_one_switch_is_stopped_with_no_leader_and_another_crashes_for_a_moment` in `crates/sim/tests/races/switches.rs`
 
 Expected to fail:
 
 - `traffic_goes_on_if_most_switches_are_stopped_while_the_log_is_lost` in `crates/sim/tests/races/switches.rs`
 - `traffic_returns_after_a_long_cut_from_switches_that_were_stopped_with_no_leader` in `crates/sim/tests/races/switches.rs`
-- `traffic_goes_on_if_one_switch_is_stopped_with_no_leader_and_another_crashes_for_a_moment` in `crates/sim/tests/races/switches.rs`
-
-## Known issue
-While no coordinator leads, a switch that has had SIGTERM stays if its vote is needed. If half of the switches or more end all the same, all traffic stops, also through the switches that still run, until one leads again. That happens if they crash, though they start again at once, if a supervisor kills them, as the systemd unit does after five minutes, if the log is lost, or if for five leases they hear no instance that has a lease. If they were killed, or the next leader did not hear them go, it can stay stopped until they are back or forgotten. Stop no switch during an outage of the log.
 
 ## Review
 Two ways were found in which a switch did not exit.
@@ -99,6 +112,3 @@ It was tried once each on real processes, with three switches, 50 connections an
 A later review attacked the taking out of a voter that has given up. In 160 scripted runs a switch that had forgotten a fence gave up under a rewound log, heard by all coordinators, some or none. None had two owners.
 Nor did any of 150 runs with a sound log break a promise, in which up to three switches were stopped and started again amid outages and late messages.
 No run needed the rule that the voter must have doubted no worker. It rests on reasoning, and no test fails without it.
-
-## The conditions in full
-While no coordinator leads, a switch that has had SIGTERM stays if its vote is needed. If half of the switches or more end all the same, all traffic stops, also through the switches that still run, until one leads again. That happens if they crash, though they start again at once, if a supervisor kills them, as the systemd unit does after five minutes, if the log is lost, or if for five leases they hear no instance that has a lease. If they were killed, or the next leader did not hear them go, it can stay stopped until they are back or forgotten. Stop no switch during an outage of the log.

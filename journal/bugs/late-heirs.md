@@ -84,10 +84,8 @@ On the shipped program, a death while the leader hears no instance lost 31,964 p
 - `successors_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down` in `crates/sim/tests/races/successors.rs`
 - `successors_serve_within_five_seconds_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
 - `successors_serve_within_five_seconds_though_the_only_former_voter_dies_with_the_owner` in `crates/sim/tests/races/switches.rs`
-- `successors_serve_within_five_seconds_though_a_switch_starts_again_and_again` in `crates/sim/tests/races/leases.rs`
 
-That last is the cost of [waiting for a restarted voter](rewound-log.md), without which a sound worker is fenced. Its heir came after 4.2 s, and now comes after 7.6.
-The cases of the only switch, the late reports and the instance that is leaving owe nothing to that wait: their heirs are late at 9109b9fe too.
+`successors_serve_within_five_seconds_though_a_switch_starts_again_and_again` in `crates/sim/tests/races/leases.rs` passes, since a restarted voter [no longer waits](../decisions/witnesses.md) before it votes.
 
 Seed 700789, which is not in the sample, breaks `BoundedPause` by the first case that is left. One of two instances dies, and the other stops hearing the coordinators for 4 s, just before a new configuration. It is named heir after 0.6 s,
 and serves only when the cut heals, 3.4 s later. Packets wait until then, and the checker objects to the first that came after its allowance for the death, which waited 1.05 s.

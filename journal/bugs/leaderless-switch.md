@@ -1,10 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D32", "D54"]
-when = "A switch starts while no coordinator leads."
-effect = "It carries no traffic until one does."
-remedy = "Have the router follow `/readyz`."
+status = "mended"
 +++
 
 # leaderless-switch: a switch that restarts while there is no leader passes nothing
@@ -18,6 +13,10 @@ With the log or every coordinator down, a switch that starts again drops all tha
 A switch keeps nothing on disk. It needs the log for its table, and for the number of its new life, by which workers tell its packets from the last life's.
 
 ## Fix
+
+The switch [recovers from its disk](../decisions/switch-recovery.md). That entry says how each failure of the first attempt is avoided, and in which cases a switch still waits for a leader.
+
+## The first attempt
 
 One was tried in the simulator, and failed. It has not been shown that none is possible.
 
@@ -41,23 +40,7 @@ and proof that the switch is still listed, which no worker's table gives, since 
 
 A switch that is restarted with SIGTERM in an outage now stays while its vote is needed, [within limits](last-voters.md), so the other switches' traffic goes on.
 
-## Cost
-
-None.
-
 ## Tests
 
-Expected to fail:
-
 - `a_switch_that_restarts_while_there_is_no_leader_passes_packets` in `crates/sim/tests/races/switches.rs`
-
-## Known issue
-
-A switch that starts while no coordinator leads carries no traffic until one does. Its `/readyz` says so, so have the router follow that, and restart no switch during an outage of the log.
-
-## Review
-
-Its race fails as this says. The attempt was not reviewed.
-
-## The conditions in full
-A switch that starts while no coordinator leads carries no traffic until one does. Its `/readyz` says so, so have the router follow that, and restart no switch during an outage of the log.
+- All of `crates/sim/tests/races/recoveries.rs`

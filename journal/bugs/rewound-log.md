@@ -1,15 +1,11 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["B4", "B7"]
-when = "All the log's disks are put back to old copies while the tier is partitioned."
-effect = "A slot can get two owners, or a flow a new mapping."
-remedy = "Never put back copies of the disks. Empty them, and use `ferry restore`."
+status = "mended"
 +++
 
 # rewound-log: a log whose disks were all put back gives a slot two owners
 
-Part of it is mended. 
+It is mended by [the witnesses](../decisions/witnesses.md): some of the voters keep the log's position on their own disks, and nothing takes effect until a majority
+has stored it. That is the "fourth disk" which the argument below calls for. The sections on the fix and its cost describe the earlier attempts, whose code is gone.
 
 ## How it showed
 
@@ -21,7 +17,7 @@ served one slot, with 40 connections on its 31 ports. Disks that lost only a mov
 A coordinator compared its log with the nodes only before an election, and only by the table's version. A move changes no version until its flip, and each
 join carries a rewound log a version further, until it has passed the survivors.
 
-## Fix
+## Earlier fixes
 
 Each node reports **landmarks**: its table's version and a running digest of its changes, and a worker its latest epoch and a digest of each move that it does not know to be closed. Its [roster](kept-udp.md#fix) has since been added.
 No coordinator takes over, or goes on leading, a log that does not account for them all (`coordinator/rewind.rs`). A member is sent no table before it has
@@ -66,7 +62,7 @@ Two neighbours are mended too:
 
 Each restore of one backup still prefers the same share of the ports: see [late-dns](late-dns.md).
 
-## Cost
+## Their cost
 
 The formats of reports, requests for leases, the table, the head and the snapshot changed. A snapshot is up to 40 KB larger, and each node hashes each change once (reasoned). A member that a new leader
 has never heard gets no tables, though it might have received them. A worker that has heard of the closing of none of its last 1,024 moves takes part in no more.
@@ -90,64 +86,12 @@ Nobody then leads until that node is stopped and the coordinators are restarted 
 
 ## Tests
 
-- `a_rewound_log_gives_no_second_owner_and_no_port_twice` in `crates/sim/tests/races/rewinds.rs`
-- `a_log_that_was_rewound_to_before_a_released_move_reports_no_drain_complete` in `crates/sim/tests/races/rewinds.rs`
-- `a_rewound_log_is_noticed_though_joins_have_carried_it_past_the_survivors_version` in `crates/sim/tests/races/rewinds.rs`
-- `no_coordinator_leads_a_log_that_came_to_a_nodes_version_by_other_changes` in `crates/protocol/tests/rules/coordinator.rs`
-- `a_member_is_sent_no_table_until_it_has_shown_that_its_own_is_of_this_log` in `crates/protocol/tests/rules/coordinator.rs`
-- `a_rewound_log_gives_no_slot_twice_though_its_nodes_are_heard_only_after_the_election` in `crates/ferry/tests/commands/watching/lost_log.rs`
-- `a_rewound_log_gives_no_second_owner_while_all_that_know_better_are_cut_off` in `crates/sim/tests/races/rewinds.rs`
-- `a_rewound_log_gives_no_second_owner_beside_one_that_wakes_late` in `crates/sim/tests/races/rewinds.rs`
-- `a_log_that_has_lost_a_released_move_is_noticed_though_it_has_given_out_that_epoch_again` in `crates/sim/tests/races/rewinds.rs`
-- `a_workers_move_must_be_the_logs_own_unless_that_has_made_room_for_later_ones` in `crates/protocol/tests/rules/coordinator.rs`
-- `two_logs_of_one_tier_do_not_send_a_node_away_in_turn` in `crates/protocol/tests/rules/histories.rs`
-- `an_old_node_that_only_a_follower_hears_holds_back_the_first_owners` in `crates/sim/tests/races/histories.rs`
-- `an_old_node_holds_back_the_first_owners_though_the_leader_that_hears_it_dies` in `crates/sim/tests/races/histories.rs`
-- `a_log_that_was_outlasted_and_returns_gives_no_second_owner` in `crates/sim/tests/races/histories.rs`
-- `a_rewound_log_does_not_revive_an_owner_that_missed_its_fence` in `crates/sim/tests/races/rewinds.rs`
-- `a_rewound_log_does_not_revive_an_owner_before_it_has_missed_the_switches` in `crates/sim/tests/races/rewinds.rs`
-- `the_leaders_alone_keep_a_worker_serving_while_most_switches_are_dead` in `crates/sim/tests/races/leases.rs`
-- `a_lease_that_lapses_while_most_switches_are_dead_returns_once_one_is_forgotten_or_back` in `crates/sim/tests/races/leases.rs`
-- `a_new_spare_takes_the_flows_of_an_instance_that_leaves_while_most_switches_are_dead` in `crates/sim/tests/races/leases.rs`
-- `a_leader_that_hears_no_switch_renews_a_lapsed_lease_only_for_a_worker_that_can_serve_nothing` in `crates/protocol/tests/rules/coordinator.rs`
-- `a_switch_that_joins_a_rewound_log_does_not_revive_an_owner_that_missed_its_fence` in `crates/sim/tests/races/rewinds.rs`
-- `a_switch_that_forgot_a_fence_gives_no_second_owner_whenever_it_hears_the_successor` in `crates/sim/tests/races/rewinds.rs`
-- `a_switch_that_forgot_a_fence_gives_no_second_owner_whenever_it_hears_the_old_one` in `crates/sim/tests/races/rewinds.rs`
-- `a_switch_that_forgot_two_fences_does_not_revive_the_owner_of_the_first` in `crates/sim/tests/races/rewinds.rs`
-- `a_switch_that_forgets_a_fence_again_and_again_gives_no_second_owner` in `crates/sim/tests/races/rewinds.rs`
-- `a_switch_that_missed_a_fence_does_not_revive_an_owner_whose_successor_it_has_heard` in `crates/sim/tests/races/rewinds.rs`
-- `a_leader_revives_no_owner_on_the_word_of_a_switch_that_has_heard_its_successor` in `crates/sim/tests/races/rewinds.rs`
-- `a_switch_that_missed_a_fence_does_not_revive_a_successor_beside_an_owner_that_it_hears` in `crates/sim/tests/races/rewinds.rs`
-- `a_switch_that_forgot_a_fence_waits_out_a_successor_that_the_copy_does_not_list` in `crates/sim/tests/races/rewinds.rs`
-- `restarted_switches_revive_a_lease_as_soon_as_their_earlier_renewals_are_over` in `crates/sim/tests/races/leases.rs`
-- `a_worker_that_waits_for_a_restarted_switch_is_not_fenced_on_the_word_of_the_others` in `crates/sim/tests/races/leases.rs`
-- `a_voters_new_life_is_waited_for_though_a_new_switch_joins_in_the_same_write` in `crates/protocol/src/lease/revivals.rs`
-- `a_switch_that_starts_again_and_again_does_not_put_off_a_fence_for_good` in `crates/sim/tests/races/leases.rs`
-- `restarted_switches_that_wait_for_a_dead_worker_get_no_other_fenced` in `crates/sim/tests/races/leases.rs`
-- `restarted_switches_revive_both_parties_to_a_move_that_was_released_and_not_flipped` in `crates/sim/tests/races/leases.rs`
-- `restarted_switches_that_lose_the_leader_revive_leases_though_a_move_is_not_flipped` in `crates/sim/tests/races/leases.rs`
-- `a_late_switch_revives_a_successor_once_its_last_vote_for_the_fenced_owner_is_over` in `crates/sim/tests/races/leases.rs`
-- `switches_that_restart_in_turn_keep_a_lease_going_while_they_wait_for_a_dead_worker` in `crates/sim/tests/races/leases.rs`
-- `a_deaf_owner_has_a_successor_within_five_seconds_though_the_switches_restart` in `crates/sim/tests/races/leases.rs`
-- `an_owner_that_goes_deaf_while_it_is_kept_waiting_has_a_successor_within_five_seconds` in `crates/sim/tests/races/leases.rs`
-- `a_worker_that_the_leader_refuses_is_not_taken_for_deaf` in `crates/sim/tests/races/leases.rs`
-- `a_switch_that_has_just_voted_for_an_owner_gives_no_second_one_when_it_hears_the_successor` in `crates/sim/tests/races/rewinds.rs`
-- `an_owner_that_has_given_up_its_lease_takes_no_renewal_that_it_asked_for_earlier` in `crates/sim/tests/races/rewinds.rs`
-- `a_switch_that_hears_two_successors_tells_an_owner_of_both` in `crates/sim/tests/races/rewinds.rs`
-- `a_source_that_is_told_of_its_destinations_successor_keeps_its_lease` in `crates/sim/tests/races/leases.rs`
-
-The one in `lost_log.rs` is the first reproduction on real processes. The rules for lapsed leases were tested only in the simulator. Two logs at once were tried on one worker only, and not on a whole tier. Expected to fail:
+All of `crates/sim/tests/races/rewinds.rs`. These four were expected to fail until then:
 
 - `a_rewound_log_gives_no_second_owner_beside_a_part_of_the_tier_that_it_never_knew` in `crates/sim/tests/races/rewinds.rs`
-- `a_rewound_log_gives_no_second_owner_if_the_successor_wakes_among_switches_that_it_has_lost` in `crates/sim/tests/races/rewinds.rs`
 - `a_switch_that_has_just_voted_for_an_owner_and_loses_it_gives_no_second_one` in `crates/sim/tests/races/rewinds.rs`
-- `a_rewound_log_hides_no_switch_that_alone_remembers_its_join` in `crates/sim/tests/races/rewinds.rs`. To the worker and the coordinators that run is one with a sound log, in which that switch never existed, and there flows must end.
-  The Known issue's other three ways to [hide a switch](kept-udp.md#review) are reasoned. In two, nobody has the digest to compare. In the third, the watermark has moved before the roster is shown.
-
-## Known issue
-
-If all three of the log's disks are put back to old copies, and every node that remembers more is cut off both from the coordinators and from the switches that those hear, the coordinators cannot know.
-If most of the switches are among those nodes, and switches have come or gone since the copies, a slot can then get an heir as a second owner. An old owner that never heard of its fence can also serve again beside its heir, if a switch restarts, joins the old log and does not hear that heir in time, for as long as a partition then keeps the two apart. A switch that joined after the copies may not be waited for, if no coordinator hears it and an instance hears no other switch that knows of it, or hears one only after 8,192 more changes, or just before the old log passes that one's version. Nor may one that joins the old log, if every other switch remembers more and has started again since the copies. A UDP flow whose packets wait there can then end and be remapped. Never put back copies of the disks: empty them and use `ferry restore`.
+- `a_rewound_log_gives_no_second_owner_if_the_successor_wakes_among_switches_that_it_has_lost` in `crates/sim/tests/races/rewinds.rs`
+- `a_rewound_log_hides_no_switch_that_alone_remembers_its_join` in `crates/sim/tests/races/rewinds.rs`
 
 ## Review
 
@@ -191,6 +135,3 @@ Now a switch that sees another voter's new life waits too, once in each lapse of
 An eighth review attacked that. A switch looked only at the latest life, so a new switch that joined in the same write hid the voter's, and the sound worker was fenced after all. That is mended.
 With one of three switches restarting every 0.3 to 2.9 s, a dead or mute owner's heir came within 2.2 s and a deaf one's within 4.7, as with no restart. Only an owner that some switch still answers waits longer.
 With two of three, each living under a second, no heir comes: most switches are then as good as dead.
-
-## The conditions in full
-If all three of the log's disks are put back to old copies, and every node that remembers more is cut off both from the coordinators and from the switches that those hear, the coordinators cannot know. If most of the switches are among those nodes, and switches have come or gone since the copies, a slot can then get a successor as a second owner. An old owner that never heard of its fence can also serve again beside its successor, if a switch restarts, joins the old log and does not hear that successor in time, for as long as a partition then keeps the two apart. A switch that joined after the copies may not be waited for, if no coordinator hears it and an instance hears no other switch that knows of it, or hears one only after 8,192 more changes, or just before the old log passes that one's version. Nor may one that joins the old log, if every other switch remembers more and has started again since the copies. A UDP flow whose packets wait there can then end and be remapped. Never put back copies of the disks: empty them and use `ferry restore`.
