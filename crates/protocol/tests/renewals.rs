@@ -44,6 +44,10 @@ impl Bench {
         self.now = self.now + SECOND;
         input(&mut self.switch, self.now);
         self.switch.poll(self.now, &mut out);
+        while let Some(save) = out.saves.pop() {
+            self.switch.handle_saved(self.now, &save);
+            self.switch.poll(self.now, &mut out);
+        }
         out
     }
 

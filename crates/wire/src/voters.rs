@@ -33,14 +33,14 @@ impl Voters {
         self.switches.len() / 2 + 1
     }
 
-    /// Those of them that keep the log's position. A large set is cut into runs of ids, and each run gives one from a
-    /// different place in it. So few share a rack, whether ids were dealt out rack by rack or to each rack in turn.
+    /// Those of them that keep the log's position. They are about evenly spaced among the ids, by a step that has no
+    /// factor in common with their number. So few share a rack, whether ids were dealt out rack by rack or to each in turn.
     pub fn witnesses(&self) -> impl Iterator<Item = SwitchId> {
-        let (all, runs) = (Vec::from_iter(&self.switches), self.switches.len().min(MOST_WITNESSES));
-        (0..runs).map(move |run| {
-            let (start, end) = (run * all.len() / runs, (run + 1) * all.len() / runs);
-            *all[start + run % (end - start)]
-        })
+        let (all, count) = (Vec::from_iter(&self.switches), self.switches.len());
+        let is_coprime =
+            |step: &usize| (2..=*step).all(|it| !step.is_multiple_of(it) || !count.is_multiple_of(it));
+        let step = (count.div_ceil(MOST_WITNESSES).max(1)..count).find(is_coprime).unwrap_or(1);
+        (0..count.min(MOST_WITNESSES)).map(move |turn| *all[turn * step % count])
     }
 
     pub fn vote(&self, of: SwitchId) -> Option<Vote> {
