@@ -13,7 +13,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use ferry_protocol::{Counter, EgressPath, Machine, Outbox, SOURCE_PORTS};
-use ferry_wire::Time;
+use ferry_wire::{Time, edge};
 use foldhash::HashMap;
 
 use self::queue::{Datagram, Queue};
@@ -26,6 +26,10 @@ const JUDGE_EVERY: Duration = Duration::from_millis(250);
 const OWN_STALL: Duration = Duration::from_millis(50);
 /// With more than this in all queues together, the longest one's link counts as full.
 const MOST_BYTES: usize = 256 << 20;
+/// How often the kernel is asked for the MTU of a path whose datagrams it refuses.
+const ASK_MTU_AFTER_ERROR: Duration = Duration::from_millis(10);
+/// Each question takes a few system calls, and a configuration may bring thousands of next hops.
+const NEW_NEXT_HOPS_PER_TURN: usize = 32;
 const PORT_NAMES: [&str; SOURCE_PORTS] = ["0", "1", "2", "3"];
 
 pub struct Egress<S = PathSocket> {
@@ -53,6 +57,7 @@ struct Path<S> {
     /// How many of those are barrier pings.
     barrier_pings: u32,
     queue: Queue,
+    asked_mtu_at: Option<Time>,
     is_used: bool,
     is_busy: bool,
 }
@@ -87,6 +92,14 @@ impl<S: Socket> Egress<S> {
         }
     }
 
+    /// Tells the machine the MTUs of its new next hops.
+    pub fn measure_new_next_hops(&self, machine: &mut impl Machine) {
+        for _ in 0..NEW_NEXT_HOPS_PER_TURN {
+            let Some(via) = machine.take_new_next_hop() else { return };
+            self.ports[0].path_mtu(via).into_iter().for_each(|mtu| machine.handle_next_hop_mtu(via, mtu));
+        }
+    }
+
     /// Sends what each path will take. Returns when to call again if there is nothing new.
     pub fn send(&mut self, out: &Outbox, machine: &mut impl Machine, clock: impl Fn() -> Time) -> Time {
         // The thread may stop anywhere, for so long that its slots have successors. So this is asked before each system call.
@@ -102,14 +115,35 @@ impl<S: Socket> Egress<S> {
             let dropped = path.queue.drop_if_full(self.link_time);
             if dropped > 0 {
                 self.dropped += dropped as u64;
-                machine.handle_full_link(now, id.via);
+                if !path.socket.as_ref().is_some_and(S::awaits_neighbour) {
+                    machine.handle_full_link(now, id.via);
+                }
             }
+            path.socket
+                .iter_mut()
+                .for_each(|it| it.doubt_neighbour_if(|| machine.is_next_hop_silent(id.via)));
+            let errors = self.counts.send_errors;
             let socket = path.socket.as_mut().unwrap_or(&mut self.ports[id.source_port()]);
             let fresh = path.fresh.iter().map(|&at| out.egress.get(at));
             path.queue.send(now, self.link_time, fresh, |datagrams: &mut dyn Iterator<Item = Datagram>| {
-                let outgoing = datagrams.map(|(flow, bytes)| Outgoing::of_flow(id.via, flow, bytes));
+                let outgoing = datagrams.map(|(flow, bytes)| Outgoing {
+                    is_ecn_capable: edge::is_ecn_capable(bytes),
+                    ..Outgoing::of_flow(id.via, flow, bytes)
+                });
                 socket.offer(outgoing, &is_leased, &mut self.counts)
             });
+            // Each probe of a next hop is an occasion to ask. If a router has refused one, its retransmission is the next.
+            let is_probed = id.port == 0 && path.barrier_pings > 0 && !out.marks_for_move;
+            let has_failed = self.counts.send_errors > errors;
+            if is_probed || has_failed && path.asked_mtu_at.is_none_or(|at| now - at >= ASK_MTU_AFTER_ERROR) {
+                path.asked_mtu_at = Some(now);
+                socket.path_mtu(id.via).into_iter().for_each(|mtu| machine.handle_next_hop_mtu(id.via, mtu));
+            }
+            // What waits for a link address says nothing of the link's rate, and its wait counts against the next hop.
+            let awaits_neighbour = socket.awaits_neighbour();
+            if awaits_neighbour {
+                path.queue.acquit();
+            }
             let (datagrams, barrier_pings) =
                 (path.fresh.len() as u32, std::mem::take(&mut path.barrier_pings));
             path.fresh.clear();
@@ -121,7 +155,11 @@ impl<S: Socket> Egress<S> {
                 wake = wake.min(path.queue.wake_at(now));
             }
             if let Some([queued, on_host]) = path.queue.find_barrier_pings(now, || socket.queued_bytes()) {
-                machine.handle_unsent_barrier_pings(id, queued, on_host);
+                machine.handle_unsent_barrier_pings(
+                    id,
+                    if awaits_neighbour { Time::NEVER } else { queued },
+                    on_host,
+                );
             }
             if barrier_pings > 0 {
                 self.on_barrier_pings += (clock() - now) * barrier_pings / datagrams.max(barrier_pings);
@@ -155,6 +193,7 @@ impl<S: Socket> Egress<S> {
             fresh: Vec::new(),
             barrier_pings: 0,
             queue: Queue::default(),
+            asked_mtu_at: None,
             is_used: false,
             is_busy: false,
         });
