@@ -1,5 +1,6 @@
 //! Sockets, threads, TLS, etcd and the API: runs the state machines.
 
+mod address;
 pub mod api;
 pub mod config_file;
 pub mod coordinator;
@@ -21,6 +22,7 @@ pub mod streams;
 pub mod switch;
 mod switch_state;
 pub mod sys;
+mod tier_metrics;
 
 /// Marks an error as the fault of a command's options or files. Nothing has been changed.
 #[derive(Debug, thiserror::Error)]
@@ -31,7 +33,3 @@ pub struct BadInput(pub anyhow::Error);
 pub fn one_thread_runtime() -> std::io::Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()
 }
-
-/// Ends each error that two formats cause.
-const UPGRADE: &str = "no upgrade keeps connections across formats. Keep the program that the tier has, or take a backup \
-    with that, stop the whole tier, and restore it with the other: see \"An upgrade\" in docs/runbook.md";
