@@ -30,6 +30,15 @@ impl Directory {
         }
     }
 
+    /// A switch that has recovered from its disk stops greeting a worker that has asked it once, and no table has its life.
+    pub fn handle_renewal(&mut self, id: SwitchId, life: Incarnation) {
+        if let Some((known, _)) =
+            self.0.get_mut(&id).filter(|(known, _)| known.as_listed() == life.as_listed())
+        {
+            *known = life.max(*known);
+        }
+    }
+
     /// Like [`Self::path_to`], for what only this very life of the switch would understand.
     pub fn path_to_life(&self, id: SwitchId, life: Incarnation) -> Option<(Peer, SocketAddr)> {
         self.path_to(id, life).filter(|(to, _)| to.incarnation == life)

@@ -125,6 +125,7 @@ impl Tier {
             fences: Vec::new(),
             departure: None,
             saved: version,
+            life: Default::default(),
         }
     }
 

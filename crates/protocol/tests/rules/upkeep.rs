@@ -101,6 +101,7 @@ impl Bench {
                 fences: Vec::new(),
                 departure: None,
                 saved: 0,
+                life: Default::default(),
             };
             self.hear(NodeId::Switch(switch), news);
         }

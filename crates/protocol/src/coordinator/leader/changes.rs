@@ -102,6 +102,7 @@ mod tests {
             fences: vec![],
             departure: None,
             saved: 0,
+            life: Default::default(),
         };
         let from = Peer { node, incarnation: cluster.table.members[&node].incarnation };
         detector.handle_news(Time::ZERO, from, &news, &cluster);

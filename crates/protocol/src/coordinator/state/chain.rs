@@ -2,12 +2,11 @@
 //! store its end, and the leader checks by it that whatever they have stored lies on the way to where the log is now.
 
 use std::collections::VecDeque;
-use std::hash::Hasher;
 
 use ferry_wire::log::Move;
 use ferry_wire::witness::Position;
 use serde::{Deserialize, Serialize};
-use siphasher::sip::SipHasher13;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::push_bounded;
 
@@ -47,10 +46,9 @@ impl Chain {
     }
 
     fn add(&mut self, words: impl IntoIterator<Item = u64>) {
-        let mut hasher = SipHasher13::new_with_keys(self.end.digest, self.end.height);
-        words.into_iter().for_each(|word| hasher.write(&word.to_le_bytes()));
+        let bytes = Vec::from_iter([self.end.digest].into_iter().chain(words).flat_map(u64::to_le_bytes));
         push_bounded(&mut self.earlier, self.end.digest, KEPT_STEPS);
-        self.end = Position { height: self.end.height.saturating_add(1), digest: hasher.finish() };
+        self.end = Position { height: self.end.height.saturating_add(1), digest: xxh3_64(&bytes) };
     }
 }
 
