@@ -171,7 +171,8 @@ fn with_an_answer_waiting_at_b() -> Script {
     let flow = script.wait(s(15)).world.traffic.ask(SlotId(0), Class::Query);
     assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
     script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    script.wait(s(20));
+    // So that only C can be the next owner.
+    script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(20));
     script
 }
 

@@ -98,6 +98,7 @@ mod tests {
             version: cluster.table.version,
             digest: cluster.table.digest,
             landmarks: vec![],
+            awaited: Vec::new(),
             silent: vec![],
             fences: vec![],
             departure: None,
