@@ -9,6 +9,7 @@ use std::hash::Hash;
 use ferry_sim::model::histories::{self, Histories};
 use ferry_sim::model::lease::{self, Grantors, Leases};
 use ferry_sim::model::voters::{self, Changes, Scope};
+use ferry_sim::model::witnesses::{self, Witnesses};
 use ferry_sim::model::{Flaw, Protocol};
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -28,6 +29,7 @@ impl Checkable for Protocol {}
 impl Checkable for Histories {}
 impl Checkable for Leases {}
 impl Checkable for Changes {}
+impl Checkable for Witnesses {}
 
 /// Visits every state. No promise may break, and every situation must be reached.
 fn holds(model: impl Checkable) {
@@ -169,6 +171,11 @@ fn one_history_serves_at_a_time() {
 }
 
 #[test]
+fn old_and_empty_disks_give_no_second_owner() {
+    holds(Witnesses { flaw: None });
+}
+
+#[test]
 fn leases_end_before_expiry() {
     holds(Leases { grantors: Grantors::Leaders, flaw: None });
     holds(Leases { grantors: Grantors::Switches, flaw: None });
@@ -290,6 +297,24 @@ mod without_its_rule {
         ] {
             println!("{flaw:?}");
             breaks(Histories { flaw: Some(flaw) }, promise);
+        }
+    }
+
+    #[test]
+    fn an_old_or_empty_disk_gives_a_second_owner() {
+        use witnesses::Flaw::*;
+        for flaw in [
+            StoreAnyPosition,
+            FillEmptyDiskUnasked,
+            SendTableUnstored,
+            GrantUnstored,
+            InheritUnstored,
+            ReviveUnasked,
+            CountFenceInMemory,
+            RecoveredSwitchRevives,
+        ] {
+            println!("{flaw:?}");
+            breaks(Witnesses { flaw: Some(flaw) }, "one owner");
         }
     }
 

@@ -193,7 +193,7 @@ def forget():
         expect(len(t.ask(range(1001, 1101), switch=2)) == 100, "and carries new flows", "D54 D55")
 
 
-@case("leaderless-switch", "D32 D54", 15, "leaderless-switch", SLEEPS)
+@case("leaderless-switch", "D32 D54", 15, load=SLEEPS)
 def leaderless_switch():
     """A switch that is restarted while no coordinator runs carries its traffic again."""
     with Tier() as t:
