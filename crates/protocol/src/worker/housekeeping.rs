@@ -25,6 +25,8 @@ pub struct Housekeeping {
     measure_at: Time,
     report_at: Time,
     shrink_at: Time,
+    /// Whether some switch was silent at the last report.
+    misses_a_switch: bool,
     /// When the leader asked for the load, by its own clock, until it has been told.
     census: Option<Time>,
 }
@@ -94,6 +96,12 @@ impl Life<'_> {
         if now >= housekeeping.report_at {
             housekeeping.report_at = now + timing.report();
             fabric.report(Vec::new(), self.membership);
+            let silent = lease.silent_switches(now, directory);
+            // A worker that has just joined has heard no switch yet.
+            if std::mem::replace(&mut housekeeping.misses_a_switch, !silent.is_empty()) && !silent.is_empty()
+            {
+                self.membership.tell_coordinators(News::SilentSwitches(silent));
+            }
             let Counts { reporter, refused, dropped, .. } = self.counts;
             if let Some(news) = reporter.poll(now, [(Fate::Refused, refused), (Fate::Dropped, dropped)]) {
                 self.membership.tell_coordinators(news);

@@ -171,8 +171,7 @@ fn with_an_answer_waiting_at_b() -> Script {
     let flow = script.wait(s(15)).world.traffic.ask(SlotId(0), Class::Query);
     assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
     script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    // So that only C can be the next owner.
-    script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(20));
+    script.wait(s(20));
     script
 }
 
@@ -222,7 +221,10 @@ fn nor_any_against_the_leader() {
 /// The two owners have a rate against no switch in common.
 #[test]
 fn and_though_the_last_one_started_with_them() {
-    final_copy_as_the_other_switches_start_again(with_an_answer_waiting_at_b(), &[C], ms(30));
+    let mut script = with_an_answer_waiting_at_b();
+    // So that only C can be the next owner.
+    script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(3));
+    final_copy_as_the_other_switches_start_again(script, &[C], ms(30));
 }
 
 /// Nor would they against any other clock, but the move waits for the witnesses, and they are heard by then.

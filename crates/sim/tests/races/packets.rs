@@ -51,6 +51,8 @@ fn a_packet_too_large_for_the_buffer_aborts_the_move_at_once() {
 #[test]
 fn a_slot_that_overflows_the_buffer_in_every_hold_moves_at_the_second_try() {
     let mut script = Script::with(small_buffer());
+    // A shorter hold may fall between two batches of the flood.
+    script.distance(A, ms(1));
     let moves = &script.begin(Goal::Drain(InstanceId(0))).flood(10_000).world.cluster().past_moves;
     assert_eq!(moves.iter().filter(|past| past.aborted.is_some()).count(), 1, "{moves:?}");
     assert!(script.world.cluster().running().is_none());
