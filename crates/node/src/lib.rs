@@ -20,6 +20,7 @@ pub mod program;
 pub mod seal;
 pub mod streams;
 pub mod switch;
+mod switch_state;
 pub mod sys;
 mod tier_metrics;
 

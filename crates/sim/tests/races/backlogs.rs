@@ -202,7 +202,9 @@ fn longest_delay(script: &mut Script, slots: &[SlotId], span: Duration) -> Durat
 #[test]
 #[should_panic(expected = "the heir's own packet waited")]
 fn a_successor_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms() {
-    let as_it_inherits =
-        [35, 40, 45].map(|busy| delays_at_a_successor(busy, true)[0]).into_iter().max().unwrap();
+    let as_it_inherits = (35..=48)
+        .map(|busy| delays_at_a_successor(busy, true)[0])
+        .find(|&it| it >= ms(50))
+        .unwrap_or_default();
     assert!(as_it_inherits < ms(50), "the heir's own packet waited for {as_it_inherits:?}");
 }
