@@ -25,7 +25,7 @@ pub fn decide(context: &LeaderContext, request: &Request, records: &mut Vec<Reco
         _ => unreachable!("what changes nothing has been answered"),
     };
     let verdict = match decision.as_deref() {
-        Ok([Record::Began { .. }]) => Verdict::Operation(cluster.last_operation() + 1),
+        Ok([Record::Began { .. }, ..]) => Verdict::Operation(cluster.last_operation() + 1),
         Ok([Record::Cancelled]) => Verdict::Operation(cluster.last_operation()),
         Ok([]) => Verdict::Needless,
         Ok(_) => Verdict::Done,
@@ -99,10 +99,11 @@ mod tests {
             digest: cluster.table.digest,
             landmarks: vec![],
             awaited: Vec::new(),
-            doubted: vec![],
             silent: vec![],
             fences: vec![],
             departure: None,
+            saved: 0,
+            life: Default::default(),
         };
         let from = Peer { node, incarnation: cluster.table.members[&node].incarnation };
         detector.handle_news(Time::ZERO, from, &news, &cluster);
