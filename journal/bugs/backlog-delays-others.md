@@ -1,15 +1,10 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D53"]
-when = "A switch returns from a freeze or a cut of some seconds."
-effect = "Its backlog delays other switches' packets to a busy worker."
-remedy = "Keep headroom."
+status = "mended"
 +++
 
 # backlog-delays-others: one switch's backlog delays the packets of switches that had no fault
 
-Part of it is mended. 
+Mended by [the window and the deadline](../decisions/window-and-deadline.md), which replaced the overload control that is described below. Its tests pass, and are no longer marked.
 
 ## How it showed
 A worker is 60% busy, and one switch of three is cut off from it for 3 s. Afterwards another switch's packets waited 302 ms on UDP, and 429 ms on rings. Seed 1973001372 had 893 ms, and passed,
@@ -40,14 +35,8 @@ In `crates/sim/tests/races/backlogs.rs`, both with the first reproduction's work
 `a_larger_backlog_delays_no_packet_of_another_switch_by_over_50_ms_on_rings` is expected to fail, and its twin on UDP passes. `one_switchs_backlog_makes_no_other_shed` passes.
 `a_fault_excuses_no_delay_once_the_tier_has_got_over_it` in `crates/sim/tests/races/delays.rs` tests the checker.
 
-## Known issue
-When a switch comes back from a freeze or a cut of some seconds, its backlog can delay other switches' packets to a busy worker. In the simulator, with a worker that is 60% busy, that was 42 ms between hosts, and 216 ms where they share the worker's host. It grows with the load. Nothing is lost, and the more time a worker has to spare, the shorter the delay.
-
 ## Review
 An independent review tried cuts of 1 to 8 s, loads of 60 to 90% and up to 200 switches. UDP keeps to 50 ms only in the mildest of them. From 70% load the healthy switches also shed packets, until
 shedding was changed for other reasons. That change lengthened the delay on rings, from 0.8 s to 1.25 s after a cut of 8 s.
 Another read the limit on what goes into a ring, and tried a cut of 8 s at 80% load on both transports. The spare fifth of the worker takes 13 s over that backlog, which is longer than the checker's excuse,
 so it reports the delay, up to 2.1 s by then, of the packets that the same switch accepted later.
-
-## The conditions in full
-When a switch comes back from a freeze or a cut of some seconds, its backlog can delay other switches' packets to a busy worker. In the simulator, with a worker that is 60% busy, that was 42 ms between hosts, and 216 ms where they share the worker's host. It grows with the load. Nothing is lost, and the more time a worker has to spare, the shorter the delay.

@@ -1,15 +1,15 @@
 +++
 status = "open"
 severity = "medium"
-breaks = ["D39", "D41", "D42"]
-when = "The tier grows on a machine whose cores are nearly full."
-effect = "Packets wait half a second or more, and may be shed."
+breaks = ["D39", "D42"]
+when = "The tier grows on a machine whose cores are nearly full, and the new workers take time from the old."
+effect = "What the old workers cannot carry within the deadline is shed."
 remedy = "Give each worker its own core."
 +++
 
 # crowded-rescale: a rescale on a machine whose cores are full sheds packets
 
-Part of it is mended. 
+The delay was mended by [the window and the deadline](../decisions/window-and-deadline.md), which replaced the overload control that is described below. The shedding is left, and begins sooner than it did: a source that has half of its core for 450 ms sheds about a tenth of that time's packets, where it used to delay them by half a second.
 
 ## How it showed
 A tier grew from three instances to six, with its switches and the runner, on three cores of a busy machine. Two runs of three shed 14,729 and 20,239 packets, until seconds after the rescale had ended, and delayed none by over 156 ms.
@@ -30,11 +30,11 @@ If a worker loses part of its core during a move, for whatever reason, its packe
 That breaks the 250 ms where they held before this fix. A source at 80% that loses half its core for good delays packets by 531 ms and then sheds, against 190 ms with no move.
 
 ## Tests
+`a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing` in `crates/sim/tests/races/overload/waits.rs` is expected to fail. `one_that_crowds_it_for_longer_sheds_only_what_the_core_cannot_carry` bounds the loss.
+
+## Tests of the earlier overload control
 `a_rescale_that_crowds_its_sources_core_sheds_nothing`, `nor_does_one_whose_source_is_nearly_full` and `the_queue_of_a_source_that_stays_crowded_is_bounded` in `crates/sim/tests/races/overload/waits.rs`. Still failing there: `a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing` and `a_core_that_is_crowded_during_a_move_delays_no_packet_by_over_250_ms`.
 The real runs were not repeated.
-
-## Known issue
-If workers share cores that are already nearly full, growing the tier on that machine can delay packets by half a second or more, because the new workers take time from the old. So can anything else that takes a worker's core while slots are moving. If that goes on, the switches shed packets. No accepted packet is lost and no connection is reset. Give each worker a core of its own.
 
 ## Review
 The fix trades one promise for another, and the broken 250 ms now has its marked test. It was kept, since a packet that a move causes to be shed is lost, and that ranks above time. For a crowding that lasts it only does harm.
@@ -45,6 +45,3 @@ A second reader found it stricter than before. It keeps the old moment and the l
 
 Moves do not starve without the fixed quarter, but they are slower. With 60,000 flows on a worker at 60 to 97%, some runs just after a freeze, a drain took 4 to 8 s where it had taken 3 to 5.
 SIGTERM took 4 to 12 s where it had taken 3 to 4. Two runs of ten shed, where seven had.
-
-## The conditions in full
-If workers share cores that are already nearly full, growing the tier on that machine can delay packets by half a second or more, because the new workers take time from the old. So can anything else that takes a worker's core while slots are moving. If that goes on, the switches shed packets. No accepted packet is lost and no connection is reset. Give each worker a core of its own.

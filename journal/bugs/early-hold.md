@@ -17,6 +17,10 @@ Such a source waits whenever its last 10 ms were full, whatever filled them.
 A hand-over may wait a slice or two after a part that took a long time to export, and up to 400 ms, once, while another move's hurried copy fills the source's time. It pauses nothing meanwhile. That is reasoned.
 
 ## Tests
+`a_source_whose_overload_has_just_begun_does_not_add_a_hold_to_its_queue` in `crates/sim/tests/races/overload.rs`.
+
+## Tests of the earlier overload control
+Those that tested its arithmetic were deleted with it.
 `a_short_queue_puts_off_a_move_at_the_start_of_an_overload` in `crates/protocol/src/overload/mod.rs`. The seed is in `failed-seeds.txt`.
 
 ## Review

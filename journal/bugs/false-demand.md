@@ -1,13 +1,10 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D35", "D39"]
-when = "A switch, or Ferry's user on an instance's host, is compromised."
-effect = "It can make a busy worker shed nearly all its traffic."
-remedy = "Run nothing else as that user."
+status = "mended"
 +++
 
 # false-demand: a switch that lies about its queue makes a busy worker shed for all the others
+
+Mended by [the window and the deadline](../decisions/window-and-deadline.md), which replaced the overload control that is described below. Its tests pass, and are no longer marked. A switch that lies can still take half of the windows, and inflate the load that the autoscaler sees.
 
 ## How it showed
 
@@ -30,17 +27,10 @@ Nothing.
 
 ## Tests
 
-- `one_switch_cannot_talk_a_busy_worker_into_shedding_for_the_others` in `crates/protocol/src/overload/mod.rs`, expected to fail
+- `one_switch_cannot_talk_a_busy_worker_into_shedding_for_the_others` in `crates/protocol/src/overload/windows.rs`
 
 That test is the measurement.
-
-## Known issue
-
-A switch that has been broken into, or a process that runs as Ferry's user on an instance's host, can make a worker whose core is already full shed nearly all its traffic, in spells. Run nothing else as that user.
 
 ## Review
 
 Nothing was tried. By arithmetic the argument holds: a liar who delivers a tenth of what the worker carries, and claims a hundred times as much as it carries, is believed by any rule that goes by deliveries.
-
-## The conditions in full
-A switch that has been broken into, or a process that runs as Ferry's user on an instance's host, can make a worker whose core is already full shed nearly all its traffic, in spells. Run nothing else as that user.

@@ -20,6 +20,10 @@ That replaces the shorter life of a word on a link with nothing queued. In a lar
 The share is sent in 16 bits, beside its age, in acknowledgements and in rings.
 
 ## Tests
+`shedding_stops_as_soon_as_the_worker_falls_silent_or_has_time_to_spare` in `crates/protocol/tests/backlog.rs`.
+
+## Tests of the earlier overload control
+Those that tested its arithmetic were deleted with it.
 `a_late_copy_of_an_ack_sheds_nothing` and `a_link_sheds_for_under_50_ms_from_when_its_worker_was_last_saturated` in `crates/protocol/tests/backlog.rs`. `a_word_says_how_long_ago_the_overload_ended` in `crates/protocol/src/overload/mod.rs`.
 The three seeds are in `failed-seeds.txt`.
 None of over 20,000 overloaded seeds has shed for nothing since. `rescue-small` passed once. `rescue` was not run.

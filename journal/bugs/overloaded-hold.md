@@ -1,15 +1,10 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D41"]
-when = "Slots move in a steep overload, and a next hop answers no ping."
-effect = "Packets wait about 280 ms."
-remedy = "Let next hops answer pings."
+status = "mended"
 +++
 
 # overloaded-hold: a hold that waits out its deadline in an overload delays packets by over 250 ms
 
-Part of it is mended. 
+Mended by [the window and the deadline](../decisions/window-and-deadline.md), which replaced the overload control that is described below. Its tests pass, and are no longer marked.
 
 ## How it showed
 
@@ -37,12 +32,5 @@ A worker that a hold happens to relieve sheds for up to 30 ms longer, which is w
 ## Tests
 `shedding_goes_on_through_a_hold` in `crates/sim/tests/races/overload/waits.rs`. Still failing there: `a_hold_that_waits_out_its_deadline_in_an_overload_delays_no_packet_by_over_250_ms`.
 
-## Known issue
-
-If slots move while a worker is offered over twice what it carries, and a next hop does not answer the move's marker, accepted packets can wait over 250 ms: about 280 ms at 2.7 times, in the simulator. Have next hops answer the tier's echo requests, and relieve an overload by adding instances rather than by draining one.
-
 ## Review
 Read, and its mutant fails its test. Holds that follow one another cannot prolong shedding, since it ends 30 ms after the last saturation whatever the holds do. The race now gives 265 ms.
-
-## The conditions in full
-If slots move while a worker is offered over twice what it carries, and a next hop does not answer the move's barrier ping, accepted packets can wait over 250 ms: about 280 ms at 2.7 times, in the simulator. Have next hops answer the tier's echo requests, and relieve an overload by adding instances rather than by draining one.

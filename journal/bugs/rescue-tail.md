@@ -23,6 +23,10 @@ A long turn then delayed the word, so a switch shed some 56 ms after.
 None measured. A gap in an overload may let in 10 ms of traffic more.
 
 ## Tests
+`shedding_ends_with_the_overload_though_the_links_fall_quiet` in `crates/sim/tests/races/overload.rs`.
+
+## Tests of the earlier overload control
+Those that tested its arithmetic were deleted with it.
 `nothing_is_shed_for_a_source_that_has_time_to_spare_and_no_queue` and `the_first_packet_after_a_lull_brings_no_word_to_shed` in `crates/protocol/src/overload/mod.rs`.
 `shedding_ends_with_the_overload_though_the_links_fall_quiet` in `crates/sim/tests/races/overload.rs`. The machine on which `rescue` failed was not at hand, so that this was its cause remains likely and not shown.
 `shedding_ends_in_time_after_a_short_gap_in_an_overload` in `crates/protocol/src/overload/mod.rs`. Both seeds pass, and are in `failed-seeds.txt`.

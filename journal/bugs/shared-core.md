@@ -1,13 +1,10 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D41"]
-when = "A worker that shares its core is suddenly offered twice what it can carry."
-effect = "The first packets wait over 250 ms."
-remedy = "Give each worker its own core."
+status = "mended"
 +++
 
 # shared-core: a worker that shares its core is never shed for, and its packets wait without bound
+
+Mended by [the window and the deadline](../decisions/window-and-deadline.md), which replaced the overload control that is described below. Its tests pass, and are no longer marked.
 
 Part of it is mended. The queue is shed for, but the first packets of a steep step still wait too long. The fix brought [a bug of its own](crowded-rescale.md), which is partly mended.
 
@@ -34,12 +31,13 @@ Run alternately on that machine, the case had 399, 511, 574, 1,118 and 3,755 ms 
 It was also tried to shed as soon as 200 ms are queued at the present share. Nine runs had 314 to 1,633 ms, five of them under 450. That was not kept: it sheds for a worker that loses its core for a tenth of a second, though no packet need be 100 ms late.
 
 ## Tests
+`so_does_that_of_one_that_is_offered_three_times_what_a_small_share_carries` in `crates/sim/tests/races/overload/waits.rs`.
+
+## Tests of the earlier overload control
+Those that tested its arithmetic were deleted with it.
 `the_queue_of_a_worker_that_shares_its_core_stays_short` and those after it in `crates/sim/tests/races/overload/waits.rs`. Still failing there: `so_does_that_of_one_that_is_offered_three_times_what_a_small_share_carries`. `stalls_that_keep_coming_are_an_overload` and
 `waits_for_a_core_that_began_during_a_move_earn_it_no_fixed_share` in `crates/protocol/src/overload/mod.rs`. `waiting_for_a_core_is_an_overload_only_behind_a_long_queue_of_the_workers_own` and the two after it in `crates/lab/src/judge/tests/overload.rs`.
 Run again, the longest wait was 184 ms beside the busy process, and 245 ms with four workers on two cores. A rescue on eight cores was not run. On four the runner could not keep up, and both runs were invalid, with delays of 2.4 and 3.6 s.
-
-## Known issue
-If a worker shares its core and is suddenly offered over twice what its share carries, the first packets can wait over 250 ms: about 370 ms at three times on a third of a core, and a second or more if the step is far steeper. Shedding then shortens the queue. Give each worker a core of its own.
 
 ## Review
 The judge's new excuse was too wide in two ways, both mended: a freeze passed for a wait for a core, and waits went into the price of a packet, which excused what a rescale shed on a full machine.
@@ -48,6 +46,3 @@ A tier with 40,000 packets a second shed nothing in a rescale beside 12, 36 and 
 That narrowing was checked by reading, by someone who had not written it: both changes only take excuses away. A packet's price can only fall, and waits count in fewer windows. A freeze can still prolong an overload, as before.
 To go by the newest packet too was a reviewer's mend. It changed the unit test of when a waiting worker sheds, whose first case had 200 ms of work queued and expected no shedding. That now pins 100 and 150 ms for each of the two measures.
 A second reader agrees that the old case was wrong: on half a core, the newest of those packets waits 400 ms, and 250 are promised. The price is that a worker whose whole core is about to come back may shed for a wait of 110 to 250 ms (reasoned).
-
-## The conditions in full
-If a worker shares its core and is suddenly offered over twice what its share carries, the first packets can wait over 250 ms: about 370 ms at three times on a third of a core, and a second or more if the step is far steeper. Shedding then shortens the queue. Give each worker a core of its own.

@@ -19,6 +19,10 @@ A freeze of under 50 ms is no stall, so every word that comes by datagram is dat
 One comparison for each acknowledgement. A switch that runs late keeps to a word for that much less.
 
 ## Tests
+`nor_does_one_that_has_waited_for_a_frozen_switch` in `crates/protocol/tests/backlog.rs`, and `a_receipt_in_a_ring_sheds_what_is_overdue_unless_it_has_waited_for_a_frozen_switch` in `crates/protocol/tests/rules/rings.rs`.
+
+## Tests of the earlier overload control
+Those that tested its arithmetic were deleted with it.
 `a_word_that_has_waited_for_a_frozen_switch_sheds_nothing` in `crates/protocol/tests/backlog.rs`. `a_word_in_a_ring_is_as_old_as_the_look_that_missed_it` in `crates/protocol/tests/rules/rings.rs`. The seeds pass.
 And `a_word_that_has_waited_through_a_short_freeze_lasts_no_longer_for_that` in `crates/protocol/tests/backlog.rs`.
 

@@ -1,15 +1,15 @@
 +++
 status = "open"
-severity = "medium"
-breaks = ["D39", "D41"]
-when = "A nearly full worker stalls, or loses its core for a moment."
-effect = "Packets wait far longer than the stall, or are shed needlessly."
-remedy = "Keep headroom, and give each worker its own core."
+severity = "low"
+breaks = ["D41"]
+when = "A worker that is over 90% busy stalls."
+effect = "Packets stay late for several times the stall's length."
+remedy = "Keep headroom."
 +++
 
 # stall-sheds: after a stall, packets are shed that the worker could carry
 
-Part of it is mended. 
+Most of this was mended by [the window and the deadline](../decisions/window-and-deadline.md), which replaced the overload control that is described below. What is left is a worker at over 90%: the backlog of a freeze of 1 s shrinks too slowly to clear and too fast to be shed, so packets are late for about four seconds.
 
 ## How it showed
 A freeze of 300 ms shed 4,514 packets at 60% busy, and 15,580 at 73%. The autoscaler aims at 70%.
@@ -58,6 +58,10 @@ A gap of 5 ms between turns ends an overload, as scenarios define it, and all is
 That may be why the case `overload` had waits of 4.2 s with a fifth of its time stolen. No fix was tried: to shed through a gap, the definition and both checkers must change.
 
 ## Tests
+`the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short` in `crates/sim/tests/races/overload/stalls.rs` is expected to fail. The others in that file pass.
+
+## Tests of the earlier overload control
+Those that tested its arithmetic were deleted with it.
 `a_stall_sheds_nothing_for_a_worker_that_can_carry_what_it_is_offered` in `crates/sim/tests/races/overload/stalls.rs`. `a_stall_in_a_turn_that_has_many_packets_is_no_saturation`, `nothing_is_shed_while_a_long_queue_shrinks` and
 `the_queue_that_a_stall_leaves_may_grow_by_half_before_anything_is_shed` in `crates/protocol/src/overload/mod.rs`.
 `an_overload_that_follows_a_stall_soon_has_a_short_queue` in `crates/sim/tests/races/overload/stalls.rs`. `a_second_stall_sheds_nothing_for_a_worker_that_has_time_to_spare` in `crates/protocol/src/overload/mod.rs`.
@@ -73,9 +77,6 @@ and `a_worker_that_keeps_stalling_in_a_steep_overload_has_a_bounded_queue` and `
 The second is the seeds' long backlog as a script, and does not rest on chance: it failed with each of twelve seeds that were tried, and its packet takes 4 s.
 Whether the five seeds break the bound changes with the product. So `seeds_whose_faults_leave_a_long_backlog_pass` in `crates/sim/tests/seeds.rs` judges all five, and is expected to fail while any does. For now that is 1910004360, whose packet takes 834 ms.
 
-## Known issue
-A worker that stands still for a moment, and is then offered nearly all that it can carry, may go on delaying packets for many times the stall's length, and none are shed. After a long fault in an overload, even light traffic waits behind the backlog for seconds. One that keeps stalling in a steep overload is shed for too little, and its queue goes on growing. One that is short of its core for over a tenth of a second may shed though it has time to spare otherwise, unless most of its queue is a fault's. One that stays short of its core is shed for late behind a fault's backlog, or if it has under a sixteenth of a core. Keep headroom, and give each worker a core of its own.
-
 ## Review
 Freezes of a worker, twice over, and of one or all switches shed nothing in the simulator at up to 90%. The runs on UDP were made, and two bugs of the fix were found: a margin with no end let a slight overload keep a stall's queue for 7 s, and a second stall was taken for the worker's capacity.
 Their mends have run only in the simulator. A second review read them and ran 18,000 fresh overloaded seeds, half of them on rings. Four failed, none by these mends: 1910004360, and the three of [late-word](late-word.md).
@@ -88,6 +89,3 @@ A review of the rule of half the queue, and of measuring by arrival, found a bug
 - In a fault the switches' words ran out, and the worker forgot how much of the queue was its own. With faults that kept coming, little was shed, and packets waited for 6 s. See `so_is_one_whose_faults_keep_coming`.
 
 Then 800 fresh overloaded seeds passed, half of them on rings. Of 150 with shared cores, from 1280000001987300000, ten delayed a packet too long, and were not traced. Before these changes 36 failed, three of them with a full store.
-
-## The conditions in full
-A worker that stands still for a moment, and is then offered nearly all that it can carry, may go on delaying packets for many times the stall's length, and none are shed. After a long fault in an overload, even light traffic waits behind the backlog for seconds. One that keeps stalling in a steep overload is shed for too little, and its queue goes on growing. One that is short of its core for over a tenth of a second may shed though it has time to spare otherwise, unless most of its queue is a fault's. One that stays short of its core is shed for late behind a fault's backlog, or if it has under a sixteenth of a core. Keep headroom, and give each worker a core of its own.

@@ -21,6 +21,10 @@ To take it after any second stall would be simpler, but would shed for a worker 
 Behind such a switch, packets wait 250 ms and a stall or two before any are shed. Such a switch may shed by a word as old as its stall, until the next comes. Each packet costs one more comparison, which was not measured.
 
 ## Tests
+`a_switch_that_keeps_stalling_still_sheds` in `crates/protocol/tests/backlog.rs`.
+
+## Tests of the earlier overload control
+Those that tested its arithmetic were deleted with it.
 `a_switch_that_keeps_stalling_still_sheds` and `a_long_freeze_outdates_a_word_though_the_worker_was_far_behind` in `crates/protocol/tests/backlog.rs`.
 `a_switch_that_wakes_sheds_its_backlog_for_a_worker_that_was_far_behind` in `crates/protocol/tests/rules/rings.rs`. The simulator cannot show it: its switches' sockets keep too little of a stall's traffic.
 On real processes, three switches were frozen for 80 ms in every 100 for 5 s, in front of an overloaded worker on a shared core. The longest wait was 959 ms, and none that was sent 0.3 s after the freezes or later was over 250. That ran once, on a busy machine, and not without the fix.

@@ -21,6 +21,8 @@ const HOLD_AND_COMMIT: Duration = Duration::from_millis(40);
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     pub lease: Duration,
+    /// How many switches a worker must reckon with.
+    pub fan_in: u16,
     /// The longest that a part-filled bundle waits at a switch, whatever [gap](crate::link::batching) its ends ask for.
     pub linger: Duration,
     /// The longest that a worker gathers acks. Only a loss waits for an ack, and a gap draws one at once.
@@ -28,7 +30,7 @@ pub struct Timing {
     pub ack_delay: Duration,
     /// The same for packets that were held or forwarded, which their switch would soon send again.
     pub short_ack_delay: Duration,
-    /// The same for a worker that is behind, whose acks carry the share to admit. In a small tier it is `ack_delay`.
+    /// The same for a worker that is behind, whose acks make room in its windows. In a small tier it is `ack_delay`.
     pub busy_ack_delay: Duration,
     /// What a switch may have on its way to one worker. With many switches the windows together exceed
     /// the worker's socket: an overflow costs some retransmits, but a small window would throttle a heavy flow.
@@ -48,6 +50,7 @@ impl Timing {
         let ack_delay = (ACK_GAP * u32::from(table.fan_in())).min(LONGEST_ACK_DELAY);
         Self {
             lease: config.timing.lease,
+            fan_in: table.fan_in(),
             linger: table.linger(),
             ack_delay: ack_delay.max(Duration::from_millis(1)),
             short_ack_delay: ack_delay / 8,
@@ -83,11 +86,6 @@ impl Timing {
     /// How long a worker that owes an ack may be silent before it is probed.
     pub fn probe_after(&self) -> Duration {
         self.ack_delay + Duration::from_millis(8)
-    }
-
-    /// How long what a switch tells a worker of its load counts, if no more comes.
-    pub fn word_lasts(&self) -> Duration {
-        STALL + self.ack_delay
     }
 
     /// How long a node must go unheard to count as out of reach.

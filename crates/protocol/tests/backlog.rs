@@ -5,12 +5,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_protocol::{ClusterState, Machine, Outbox, Switch};
-use ferry_wire::datagram::{Ack, Admit, Header, Label, Origin, Strain};
+use ferry_wire::datagram::{Ack, Admit, Demand, Header, Label, Load, Origin, Strain};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Message, Order};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::table::Applicant;
-use ferry_wire::{ConfigFile, CoordinatorId, Epoch, NodeId, Side, SlotId, SwitchId, Time, WorkerId, edge};
+use ferry_wire::{
+    ConfigFile, CoordinatorId, Epoch, NodeId, Peer, Side, SlotId, SwitchId, Time, WorkerId, edge,
+};
 
 const SWITCH: SwitchId = SwitchId(0);
 const MS: Duration = Duration::from_millis(1);
@@ -46,7 +48,8 @@ impl Bench {
         let mut bench =
             Self { cluster, switch, address, now: Time::ZERO, out: Outbox::default(), gap: Duration::ZERO };
         bench.inherit(Epoch(1));
-        bench.millisecond(0, true);
+        // The ack of a first packet lifts the window.
+        bench.millisecond(1, true);
         bench
     }
 
@@ -104,11 +107,6 @@ impl Bench {
     }
 }
 
-/// The word of a worker that is saturated just now.
-fn admit(share: f32) -> Option<Admit> {
-    Some(Admit { share, age: Duration::ZERO })
-}
-
 fn acknowledge(datagram: &[u8], admit: Option<Admit>, gap: Duration, processed: u128) -> (usize, Vec<u8>) {
     let Ok((Header::Bundle { mark, .. }, mut body)) = Header::read(datagram) else { panic!("not a bundle") };
     let (mut packets, mut answer) = (0, Vec::new());
@@ -150,40 +148,6 @@ fn a_switch_that_is_short_of_time_batches_for_its_own_sake_but_no_longer_than_li
     assert_eq!(trickle(&mut bench), [1, 0, 0, 0, 0, 0, 6, 0, 0, 0]);
 }
 
-#[test]
-fn an_ack_that_has_been_long_on_its_way_sheds_nothing() {
-    let shed = [1, 200].map(|late_ms| {
-        let mut bench = Bench::new();
-        (0..late_ms).for_each(|_| _ = bench.millisecond(1, false));
-        let (worker, _) = bench.cluster.table.workers().next().unwrap();
-        let mut ack = Vec::new();
-        Header::Acks { mark: 1, admit: admit(0.1), gap: Duration::ZERO, releases: 0 }.write(&mut ack);
-        bench.switch.handle_datagram(bench.now, worker.into(), &ack);
-        bench.offer(100);
-        bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
-    });
-    assert_eq!(shed, [true, false]);
-}
-
-/// An ack of forwarded packets brings no new mark, so no catch-up begins with it.
-#[test]
-fn a_late_ack_with_no_new_mark_sheds_nothing_either() {
-    let shed = [1, 200].map(|late_ms| {
-        let mut bench = Bench::new();
-        let (worker, _) = bench.cluster.table.workers().next().unwrap();
-        for (after_ms, admit) in [(1, None), (late_ms, admit(0.1))] {
-            (0..after_ms).for_each(|_| _ = bench.millisecond(1, false));
-            let mut ack = Vec::new();
-            Header::Acks { mark: 1, admit, gap: Duration::ZERO, releases: 0 }.write(&mut ack);
-            Ack { link: 0, bundle: 0, processed: admit.is_some().into() }.write(&mut ack);
-            bench.switch.handle_datagram(bench.now, worker.into(), &ack);
-        }
-        bench.offer(100);
-        bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
-    });
-    assert_eq!(shed, [true, false]);
-}
-
 /// The store has room for some 540 packets. The worker holds the first that it is sent, and then all the rest.
 #[test]
 fn a_store_presses_for_an_abort_only_if_the_hold_has_filled_it() {
@@ -209,80 +173,9 @@ fn a_store_presses_for_an_abort_only_if_the_hold_has_filled_it() {
     assert_eq!([1, 399].map(strain), [Some(Strain::Pressed), Some(Strain::Filling)]);
 }
 
-/// Whether a switch sheds, so long after it has woken from a freeze and read the word that had waited for it.
-/// The ack leaves the link with nothing to wait for, so only the switch's own lateness shows how old it is.
-fn sheds_after_a_freeze(frozen_ms: u32, later_ms: u32) -> bool {
-    let mut bench = Bench::new();
-    bench.offer(1);
-    bench.switch.poll(bench.now, &mut bench.out);
-    bench.now = bench.now + frozen_ms * MS;
-    for ((worker, _), datagram) in bench.out.datagrams.iter() {
-        if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
-            let (_, answer) = acknowledge(datagram, admit(0.1), Duration::ZERO, u128::MAX);
-            bench.switch.handle_datagram(bench.now, worker, &answer);
-        }
-    }
-    bench.now = bench.now + later_ms * MS;
-    bench.offer(100);
-    bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
-}
-
-#[test]
-fn a_word_that_has_waited_for_a_frozen_switch_sheds_nothing() {
-    assert_eq!([1, 174].map(|frozen_ms| sheds_after_a_freeze(frozen_ms, 0)), [true, false]);
-}
-
-/// The switch is no longer late when it reads the ack, and its link has not been silent: it had nothing to wait for.
-#[test]
-fn a_word_that_is_read_just_after_a_freeze_sheds_nothing_either() {
-    let shed = [1, 174].map(|frozen_ms| {
-        let mut bench = Bench::new();
-        for (after_ms, word) in [(0, None), (frozen_ms, admit(0.1))] {
-            bench.now = bench.now + after_ms * MS;
-            bench.offer(1);
-            bench.switch.poll(bench.now, &mut bench.out);
-            for ((worker, _), datagram) in bench.out.datagrams.iter() {
-                if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
-                    let (_, answer) = acknowledge(datagram, word, Duration::ZERO, u128::MAX);
-                    bench.switch.handle_datagram(bench.now, worker, &answer);
-                }
-            }
-            bench.out.datagrams.clear();
-        }
-        bench.offer(100);
-        bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
-    });
-    assert_eq!(shed, [true, false]);
-}
-
-#[test]
-fn a_word_that_has_waited_through_a_short_freeze_lasts_no_longer_for_that() {
-    assert!(!sheds_after_a_freeze(50, 20), "it sheds by a word that is 70 ms old");
-}
-
-/// The worker was 300 ms behind when the switch froze. It has long been idle when the switch reads its two acks.
-#[test]
-fn a_long_freeze_outdates_a_word_though_the_worker_was_far_behind() {
-    let mut bench = Bench::new();
-    bench.offer(3);
-    bench.now = bench.now + 300 * MS;
-    bench.switch.poll(bench.now, &mut bench.out);
-    bench.now = bench.now + 2000 * MS;
-    for ((worker, _), datagram) in bench.out.datagrams.iter() {
-        if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
-            for processed in [0b01, 0b10] {
-                let (_, answer) = acknowledge(datagram, admit(0.1), Duration::ZERO, processed);
-                bench.switch.handle_datagram(bench.now, worker, &answer);
-            }
-        }
-    }
-    bench.offer(100);
-    assert!(bench.switch.counters().iter().all(|it| it.name != "shed_total" || it.value == 0));
-}
-
-/// How many of 10,000 packets a switch sheds if it runs only this often, as under a tight quota. The worker carries 60 of
-/// each 100, and every ack asks for half.
-fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> u64 {
+/// How many of 10,000 packets a switch sheds, and how many it is left with, if it runs only this often, as under a tight quota. The worker carries 60 of
+/// each 100, and every ack says that it is overloaded.
+fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> [u64; 2] {
     let (mut bench, mut unread) = (Bench::new(), VecDeque::new());
     for _ in 0..100 {
         bench.now = bench.now + turn_ms * MS;
@@ -300,54 +193,29 @@ fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> u64 {
         }
         for ((worker, _), datagram) in bench.out.datagrams.iter() {
             if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
-                unread.push_back((worker, acknowledge(datagram, admit(0.5), Duration::ZERO, u128::MAX)));
+                unread.push_back((
+                    worker,
+                    acknowledge(
+                        datagram,
+                        Some(Admit { window: 120, load: Load::Overloaded }),
+                        Duration::ZERO,
+                        u128::MAX,
+                    ),
+                ));
             }
         }
         bench.out.datagrams.clear();
     }
-    bench.switch.counters().iter().filter(|counter| counter.name == "shed_total").map(|it| it.value).sum()
+    ["shed_total", "waiting_packets"]
+        .map(|name| bench.switch.counters().iter().filter(|it| it.name == name).map(|it| it.value).sum())
 }
 
 #[test]
 fn a_switch_that_keeps_stalling_still_sheds() {
     let shed = [1, 10, 20, 30, 40, 50, 60, 80, 200].map(shed_by_a_switch_that_runs_every);
-    assert!(shed.iter().all(|shed| (3000..5500).contains(shed)), "{shed:?}");
-}
-
-/// Whether a switch sheds so long after the worker has acknowledged the first of its packets, and after a copy of that ack.
-fn sheds_after_an_ack(packets: usize, age_ms: u32, later_ms: u32, is_copied: bool) -> bool {
-    let mut bench = Bench::new();
-    bench.offer(packets);
-    bench.switch.poll(bench.now, &mut bench.out);
-    let mut acks = Vec::new();
-    for ((worker, _), datagram) in bench.out.datagrams.iter() {
-        if let Ok((Header::Bundle { .. }, _)) = Header::read(datagram) {
-            let word = Some(Admit { share: 0.1, age: age_ms * MS });
-            acks.push((worker, acknowledge(datagram, word, Duration::ZERO, 1).1));
-        }
-    }
-    acks.iter().for_each(|(worker, ack)| bench.switch.handle_datagram(bench.now, *worker, ack));
-    (0..later_ms).for_each(|_| _ = bench.millisecond(0, false));
-    if is_copied {
-        acks.iter().for_each(|(worker, ack)| bench.switch.handle_datagram(bench.now, *worker, ack));
-    }
-    bench.offer(100);
-    bench.switch.counters().iter().any(|counter| counter.name == "shed_total" && counter.value > 0)
-}
-
-#[test]
-fn a_link_sheds_for_under_50_ms_from_when_its_worker_was_last_saturated() {
-    for packets in [1, 2] {
-        let shed = [(0, 44), (0, 46), (30, 14), (30, 16)]
-            .map(|(age_ms, later_ms)| sheds_after_an_ack(packets, age_ms, later_ms, false));
-        assert_eq!(shed, [true, false, true, false]);
-    }
-}
-
-/// A link that has gone back to its ring, or has fallen quiet, sends no new mark that would show the ack's age.
-#[test]
-fn a_late_copy_of_an_ack_sheds_nothing() {
-    assert!(!sheds_after_an_ack(1, 0, 500, true));
+    assert!(shed.iter().all(|&[shed, waiting]| shed > 1500 && waiting < 700), "{shed:?}");
+    // At 200 ms each ack is too old to show that the worker lives, so the switch sends it next to nothing.
+    assert!(shed[..8].iter().all(|&[shed, _]| shed <= 4000), "{shed:?}");
 }
 
 #[test]
@@ -361,69 +229,6 @@ fn a_switch_that_was_frozen_spreads_its_backlog_out() {
     bench.now = bench.now + 2000 * MS;
     bench.offer(20_000);
     bench.spreads_out(20_000);
-}
-
-/// What a switch says it is offered. A packet comes in each millisecond. After a freeze of 2.4 s it reads five
-/// times as fast, and so for 600 ms. So long into that, the slots may go to a worker that it has not heard of.
-fn said_after_a_freeze(successor_after_ms: Option<u32>) -> Vec<u32> {
-    let mut bench = Bench::new();
-    (0..100).for_each(|_| _ = bench.millisecond(1, true));
-    let mut arrived_at = bench.now;
-    bench.now = bench.now + MS * 2400;
-    let mut said = Vec::new();
-    for turn in 0..3500 {
-        bench.now = bench.now + MS / 5;
-        if successor_after_ms.is_some_and(|after| turn == after * 5) {
-            let applicant = Applicant {
-                nonce: 1,
-                process: 1,
-                address: bench.address,
-                threads: 1,
-                formats: ferry_flows::FORMATS,
-            };
-            bench.cluster.apply(&Record::Joined { node: NodeId::Worker(WorkerId(1)), applicant }, 0);
-            bench.inherit(Epoch(2));
-        }
-        if arrived_at + MS <= bench.now {
-            arrived_at = arrived_at + MS;
-            bench.read(1, arrived_at);
-        }
-        bench.switch.poll(bench.now, &mut bench.out);
-        for ((worker, _), datagram) in bench.out.datagrams.iter() {
-            if let Ok((Header::Bundle { demand, .. }, _)) = Header::read(datagram) {
-                said.push(demand.packets_per_s);
-                let (_, answer) = acknowledge(datagram, None, Duration::ZERO, u128::MAX);
-                bench.switch.handle_datagram(bench.now, worker, &answer);
-            }
-        }
-        bench.out.datagrams.clear();
-    }
-    said
-}
-
-fn most_said_after_a_freeze(successor_after_ms: Option<u32>) -> u32 {
-    said_after_a_freeze(successor_after_ms).into_iter().max().unwrap()
-}
-
-#[test]
-fn a_switch_that_is_slow_to_read_its_backlog_says_no_more_than_it_was_offered() {
-    let most = most_said_after_a_freeze(None);
-    assert!((900..1200).contains(&most), "it says that it is offered {most} packets a second");
-}
-
-#[test]
-fn nor_does_it_to_a_worker_that_it_learns_of_meanwhile() {
-    let most = [5, 100].map(|after| most_said_after_a_freeze(Some(after)));
-    assert!(
-        most.iter().all(|most| (900..1200).contains(most)),
-        "it says that it is offered {most:?} packets a second"
-    );
-}
-
-#[test]
-fn a_switch_that_is_slow_to_read_its_backlog_says_no_less_either() {
-    let least = said_after_a_freeze(None).into_iter().min().unwrap();
-    assert!(least >= 900, "it says that it is offered {least} packets a second");
 }
 
 #[test]
@@ -464,4 +269,117 @@ fn a_dead_owners_backlog_leaves_one_surplus_once_it_is_gone() {
     assert_eq!(surpluses_in_a_minute(&mut bench), 0);
     bench.inherit(Epoch(2));
     assert_eq!(surpluses_in_a_minute(&mut bench), 1);
+}
+
+/// A worker with a window of ten, which acknowledges one datagram in each millisecond that it runs.
+struct SlowWorker {
+    bench: Bench,
+    unread: VecDeque<(Peer, Vec<u8>)>,
+    last_ack: Option<(Peer, Vec<u8>)>,
+    /// What the switch last said to it.
+    demand: Demand,
+}
+
+impl SlowWorker {
+    fn new() -> Self {
+        let mut worker =
+            Self { bench: Bench::new(), unread: VecDeque::new(), last_ack: None, demand: Demand::default() };
+        worker.run(2, 1, Some(Load::Light));
+        worker
+    }
+
+    /// For so many milliseconds, with so many packets offered in each. It says that this is its load, or is silent.
+    /// Returns how many packets have been shed in all.
+    fn run(&mut self, span_ms: u32, offered: usize, load: Option<Load>) -> u64 {
+        for _ in 0..span_ms {
+            let bench = &mut self.bench;
+            bench.now = bench.now + MS;
+            if let Some(load) = load
+                && let Some((worker, packet)) = self.unread.pop_front()
+            {
+                let ack = acknowledge(&packet, Some(Admit { window: 10, load }), Duration::ZERO, u128::MAX).1;
+                bench.switch.handle_datagram(bench.now, worker, &ack);
+                self.last_ack = Some((worker, ack));
+            }
+            bench.offer(offered);
+            bench.switch.poll(bench.now, &mut bench.out);
+            for ((worker, _), datagram) in bench.out.datagrams.iter() {
+                if let Ok((Header::Bundle { demand, .. }, _)) = Header::read(datagram) {
+                    self.demand = demand;
+                    self.unread.push_back((worker, datagram.to_vec()));
+                }
+            }
+            bench.out.datagrams.clear();
+        }
+        self.bench.switch.counters().iter().filter(|it| it.name == "shed_total").map(|it| it.value).sum()
+    }
+}
+
+const OVERLOADED: Option<Load> = Some(Load::Overloaded);
+
+/// All its packets are of one sender, whose deadline is the shortest but for SYNs.
+#[test]
+fn a_packet_is_shed_only_once_it_has_waited_for_its_deadline() {
+    let mut worker = SlowWorker::new();
+    worker.bench.offer(5000);
+    assert_eq!(worker.run(69, 0, OVERLOADED), 0);
+    assert!(worker.run(2, 0, OVERLOADED) > 4000);
+}
+
+#[test]
+fn nothing_is_shed_for_a_worker_that_is_silent_or_not_overloaded() {
+    for load in [None, Some(Load::Light), Some(Load::Behind)] {
+        assert_eq!(SlowWorker::new().run(300, 200, load), 0, "{load:?}");
+    }
+}
+
+#[test]
+fn shedding_stops_as_soon_as_the_worker_falls_silent_or_has_time_to_spare() {
+    for load in [None, Some(Load::Light)] {
+        let mut worker = SlowWorker::new();
+        let shed = worker.run(200, 50, OVERLOADED);
+        assert!(shed > 0 && worker.run(200, 50, load) == shed, "{load:?}");
+    }
+}
+
+#[test]
+fn an_ack_that_has_been_long_on_its_way_sheds_nothing() {
+    let mut worker = SlowWorker::new();
+    worker.run(200, 20, None);
+    assert_eq!(worker.run(30, 0, OVERLOADED), 0);
+}
+
+#[test]
+fn nor_does_one_that_has_waited_for_a_frozen_switch() {
+    for frozen_ms in [50, 174, 2000] {
+        let mut worker = SlowWorker::new();
+        worker.run(2, 500, OVERLOADED);
+        let arrived_at = worker.bench.now;
+        worker.bench.now = arrived_at + frozen_ms * MS;
+        worker.bench.read(1000, arrived_at);
+        assert_eq!(worker.run(20, 0, OVERLOADED), 0, "after {frozen_ms} ms");
+    }
+}
+
+#[test]
+fn a_late_copy_of_an_ack_sheds_nothing() {
+    let mut worker = SlowWorker::new();
+    worker.run(60, 50, OVERLOADED);
+    let (from, ack) = worker.last_ack.clone().unwrap();
+    for _ in 0..20 {
+        worker.bench.switch.handle_datagram(worker.bench.now, from, &ack);
+        assert_eq!(worker.run(20, 0, None), 0);
+    }
+}
+
+#[test]
+fn a_switch_tells_its_worker_how_much_it_sheds() {
+    let mut worker = SlowWorker::new();
+    let (before, after) = (worker.run(500, 50, OVERLOADED), worker.run(1000, 50, OVERLOADED));
+    let said = u64::from(worker.demand.shed_per_s);
+    assert!(
+        after - before > 30_000 && said.abs_diff(after - before) < said / 10,
+        "{said}, and {}",
+        after - before
+    );
 }

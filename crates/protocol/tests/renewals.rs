@@ -67,7 +67,7 @@ impl Bench {
             Duration::MAX,
             Time::ZERO,
         );
-        Header::Ask { at, leased: true, releases: 0 }.write_with(&asker, &mut ask);
+        Header::Ask { at, leased: true, releases: 0, admit: None }.write_with(&asker, &mut ask);
         let out = self.turn(|switch, now| switch.handle_datagram(now, worker, &ask));
         out.datagrams.iter().any(|(to, answer)| {
             to == (worker, asker.1)

@@ -579,3 +579,9 @@ impl Flow {
         }
     }
 }
+
+/// The stamp of a packet that a host has sent, of which the end may be missing.
+pub fn stamp_of(packet: &[u8]) -> u32 {
+    let transport_bytes = if packet[9] == 6 { usize::from(packet[32] >> 4) * 4 } else { 8 };
+    u32::from_be_bytes(*packet[20 + transport_bytes..].first_chunk().expect("every payload begins with one"))
+}

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use ferry_wire::{SwitchId, Time, edge};
+use ferry_wire::{SwitchId, Time};
 
 use crate::check::{ShedNotice, Stamp};
 
@@ -23,11 +23,8 @@ impl Shed {
         Self { notices: notices.collect(), socket: None, due: Time::NEVER }
     }
 
-    /// `places` are in order.
-    pub fn note(&mut self, now: Time, datagram: &[u8], places: &[u16]) {
-        let mut places = places.iter().peekable();
-        let shed = edge::packets(datagram).zip(0..).filter(|(_, place)| places.next_if_eq(&place).is_some());
-        for stamp in shed.filter_map(|(packet, _)| Stamp::find(packet.ok()?.1)) {
+    pub fn note<'a>(&mut self, now: Time, packets: impl Iterator<Item = &'a [u8]>) {
+        for stamp in packets.filter_map(Stamp::find) {
             if let Some((_, notice)) = self.notices.get_mut(stamp.shard as usize) {
                 notice.serials.push(stamp.serial);
                 self.due = self.due.min(now + LINGER);

@@ -41,9 +41,6 @@ pub trait Tap: Send + 'static {
     /// The machine has had a datagram, or a poll, and has processed this many packets in all.
     fn processed(&mut self, _packets: u64) {}
 
-    /// The machine has shed the packets at these places of a datagram from the edge.
-    fn shed(&mut self, _datagram: &[u8], _places: &[u16]) {}
-
     /// A turn that had something to do is over.
     fn worked(&mut self, _work: Work) {}
 

@@ -50,13 +50,14 @@ pub fn of(name: &str) -> Option<&'static str> {
         "shed_total" => {
             "Packets turned away for an overloaded worker: of `new` connections, or of `open` ones."
         }
+        "waiting_packets" => "Packets that wait for room in their worker's window, and may yet be shed.",
         "stored_bytes" => "Packets that no worker has processed yet.",
 
         // Workers.
         "flows" => "Open flows, with those that moves are bringing in.",
         "slots" => "Slots owned.",
         "leased" => "1 while the worker may serve.",
-        "congested" => "1 while the worker has no time to spare, and a queue stands or grows.",
+        "congested" => "1 while the worker has no time to spare, and packets wait for its window.",
         "busy_seconds_total" => "Time on a core, spent on packets and on moves. No waiting is counted.",
         "open_moves" => "Moves that have begun and not ended.",
         "pause_seconds" => {

@@ -1,185 +1,333 @@
-//! Which packets a switch takes on for one worker, and which it sheds before they have a number.
+//! A switch's side of overload control, for one link: how many more packets may be numbered, and when one that waits is shed.
 //!
-//! A saturated worker [says](crate::worker) what share to admit. It says the same to every switch, so all shed
-//! alike without knowing of each other. Each chooses which packets make up the rest.
+//! The deadline is for a worker that is working and cannot keep up. Time in which it is silent, or says that it is idle, is
+//! no overload, so it is added to the deadline as **grace**. The grace then runs out at the pace at which a worker with
+//! a little time to spare clears a backlog.
 
 use std::time::Duration;
 
 use ferry_wire::Time;
-use ferry_wire::datagram::Admit;
-use ferry_wire::packet::tcp::Flags;
-use ferry_wire::packet::{Protocol, ipv4, tcp};
+use ferry_wire::datagram::{Admit, Demand, Load};
+
+use super::BUDGET;
+use super::queue::{Queue, Sender, Waiting};
+use crate::timing::{RETRANSMIT_SET_ASIDE, STALL};
 
 /// The reasons that a packet is shed under: it would open a connection, or belongs to one.
 pub const NEW: &str = "new";
 pub const OPEN: &str = "open";
 
-/// What is offered is measured over at least this.
-const RATE_OVER: Duration = Duration::from_millis(30);
-/// SYNs are shed first only while they are this share of the traffic. To shed fewer would save next to nothing, and
-/// would shut out all new connections for as long as somebody's bulk TCP keeps the worker full.
-const SYN_FLOOD_FROM: f32 = 1.0 / 16.0;
-/// That share is an average over about this many packets.
-const SYN_SHARE_OVER: f32 = 256.0;
-/// In a flood, other packets are shed only once this much of the debt is unpaid, and all are at twice as much.
-const SPARED_DEBT: f32 = 16.0;
-/// And this much more of the traffic is left for later SYNs to pay. Each SYN that gets through brings more packets
-/// a queue's length later, in waves that the SYNs of that moment cannot make up for.
-const LEFT_TO_SYNS: Duration = Duration::from_millis(50);
+/// How long a light sender's packet may wait.
+const DEADLINE: Duration = Duration::from_millis(100);
+/// A sender is heavy from this share of the queue on. Its deadline is a step sooner, and another for each doubling up to half.
+const HEAVY_FROM: u64 = 16;
+const STEPS: u32 = 4;
+const STEP: Duration = Duration::from_micros(7500);
+/// Room in the window comes in bursts. So while a heavier sender can be shed in its place, a packet may wait this much longer.
+const LEEWAY: Duration = Duration::from_millis(20);
+/// For SYNs once they are a heavy sender. No packet is shed sooner, and by any clock it is over 50 ms.
+const SHORTEST_DEADLINE: Duration = Duration::from_millis(56);
+/// How much grace runs out in a second. Once packets are being shed, the backlog has failed to shrink, and is an overload.
+const GRACE_RUNS_OUT: f32 = 0.15;
+const GRACE_RUNS_OUT_IN_OVERLOAD: f32 = 8.0;
+/// Grace beyond what the age of the backlog calls for fades over about this long.
+const SURPLUS_LASTS: Duration = Duration::from_millis(200);
+/// The windows of all switches together, for a worker that has yet to grant any.
+const FIRST_WINDOWS: u32 = 768;
+/// See [`Admission::round_trip_s`].
+const LONGEST_ROUND_TRIP_S: f32 = 0.5;
+/// The rate of shedding is measured over this.
+const RATE_OVER: Duration = Duration::from_millis(50);
 
 pub struct Admission {
-    /// Since `counted_since`.
-    packets: u64,
-    /// The share of what is offered that is to be shed, if the worker last said that it is saturated.
-    excess: Option<f32>,
-    /// How many packets should have been shed in this flood, and have not.
-    debt: f32,
-    /// As of the last time that it was shedding.
-    syn_share: f32,
-    /// Nothing is shed for a worker that has fallen silent, and may only have stalled.
-    shed_until: Time,
-    counted_since: Time,
-    pub packets_per_s: u32,
-    random: fastrand::Rng,
+    /// Those of the queue. Every packet looks at this and the next two, so they are kept out of the box.
+    waiting_bytes: usize,
+    window: u32,
+    /// The packets that a worker has held or forwarded. They count against the window until any hold must be over.
+    held: u32,
+    held_until: Time,
+    /// When the worker last acknowledged something, and how busy it then was.
+    heard_at: Time,
+    load: Load,
+    /// If this is longer than the [`BUDGET`], the window is stretched to cover it. It grows while packets wait for a worker that is idle, as they
+    /// do for one that is far away, and shrinks otherwise.
+    round_trip_s: f32,
+    /// Only while packets wait, or have lately.
+    backlog: Option<Box<Backlog>>,
+}
+
+/// The waiting packets, and what goes with them.
+#[derive(Default)]
+pub struct Backlog {
+    pub queue: Queue,
+    credit: Credit,
+    /// Since the last acknowledgement.
+    has_shed: bool,
+    /// Whether packets waited for an idle worker at the last acknowledgement.
+    was_starved: bool,
+    /// How many have been shed since when, and the rate before that.
+    shed: (u32, Time),
+    shed_per_s: u32,
+}
+
+/// What the deadlines of waiting packets go by, besides their age. It moves with them to another link.
+#[derive(Clone, Copy, Default)]
+pub struct Credit {
+    grace: Duration,
+    /// When their worker last said that it was overloaded.
+    overloaded_at: Time,
 }
 
 impl Admission {
-    pub fn new(now: Time) -> Self {
-        let random = fastrand::Rng::with_seed(now.as_nanos());
+    /// The worker has `fan_in` switches.
+    pub fn new(now: Time, fan_in: u16) -> Self {
         Self {
-            packets: 0,
-            excess: None,
-            debt: 0.0,
-            syn_share: 0.0,
-            shed_until: now,
-            counted_since: now,
-            packets_per_s: 0,
-            random,
+            waiting_bytes: 0,
+            window: (FIRST_WINDOWS / u32::from(fan_in)).max(1),
+            held: 0,
+            held_until: now,
+            heard_at: now,
+            load: Load::Light,
+            round_trip_s: 0.0,
+            backlog: None,
         }
     }
 
-    /// A link may be younger than the packets that waited in the socket. They were not offered in its time.
+    /// Whether the worker last said that it has no time to spare.
     #[inline]
-    pub fn count(&mut self, arrived_at: Time) {
-        self.packets += u64::from(arrived_at >= self.counted_since);
+    pub fn is_behind(&self) -> bool {
+        self.load > Load::Light
     }
 
-    /// The error is the reason that the packet is shed under.
     #[inline]
-    pub fn offer(&mut self, now: Time, packet: &[u8]) -> Result<(), &'static str> {
-        match self.excess {
-            Some(excess) if excess > 0.0 && now < self.shed_until => self.select(excess, is_syn(packet)),
-            _ => Ok(()),
+    pub fn waiting_bytes(&self) -> usize {
+        self.waiting_bytes
+    }
+
+    pub fn waiting_packets(&self) -> u32 {
+        self.backlog.as_ref().map_or(0, |backlog| backlog.queue.packets())
+    }
+
+    /// When the oldest packet that waits arrived. Never, if none does.
+    #[inline]
+    pub fn oldest(&self) -> Time {
+        let backlog = self.backlog.as_ref().filter(|_| self.waiting_bytes > 0);
+        backlog.and_then(|it| it.queue.front()).map_or(Time::NEVER, |it| it.arrived_at)
+    }
+
+    /// Whether a link with so many packets `outstanding` may number another.
+    #[inline]
+    pub fn has_room(&self, outstanding: u32) -> bool {
+        outstanding + self.held < self.window
+    }
+
+    /// Whether a worker that gathers its acknowledgements should send them now, before the window is used up.
+    pub fn wants_acks(&self, outstanding: u32) -> bool {
+        !self.is_behind() && !self.has_room(outstanding + outstanding / 3)
+    }
+
+    /// The worker has held or forwarded these.
+    pub fn note_held(&mut self, now: Time, packets: u32) {
+        if self.held == 0 {
+            self.held_until = now + RETRANSMIT_SET_ASIDE;
+        }
+        self.held += packets;
+    }
+
+    /// These are no longer held: they have been processed, or have gone to another link.
+    pub fn note_released(&mut self, packets: u32) {
+        self.held = self.held.saturating_sub(packets);
+    }
+
+    /// Stops counting what has been held for too long, and returns when to do so next.
+    #[inline]
+    pub fn expire_held(&mut self, now: Time) -> Time {
+        if now >= self.held_until {
+            self.held = 0;
+        }
+        if self.held > 0 && self.waiting_bytes > 0 { self.held_until } else { Time::NEVER }
+    }
+
+    /// Puts a packet at the end of the queue.
+    pub fn push(&mut self, it: Waiting) {
+        let backlog = self.backlog.get_or_insert_default();
+        if self.waiting_bytes == 0 {
+            backlog.credit.grace = Duration::ZERO;
+        }
+        // A switch that has stood still has a backlog too.
+        if it.unread_for >= STALL {
+            backlog.credit.grace = backlog.credit.grace.max(grace_for(it.unread_for));
+        }
+        backlog.queue.push(it);
+        self.waiting_bytes = backlog.queue.bytes();
+    }
+
+    /// Lends out the queue, so that the link can copy the oldest packet into its own buffer. [`Self::pop`] must follow.
+    pub fn lend(&mut self) -> Box<Backlog> {
+        self.backlog.take().unwrap_or_default()
+    }
+
+    /// Takes the queue back, and forgets its oldest packet.
+    pub fn pop(&mut self, mut backlog: Box<Backlog>) {
+        backlog.queue.pop();
+        (self.waiting_bytes, self.backlog) = (backlog.queue.bytes(), Some(backlog));
+    }
+
+    /// Sheds the oldest packets for as long as they are past their deadlines, and shows each to `shed` with its reason.
+    /// A link that `is_short_of_memory` has shorter deadlines, since a full buffer would drop the packets of all senders alike.
+    #[inline]
+    pub fn shed(&mut self, now: Time, is_short_of_memory: bool, mut shed: impl FnMut(&[u8], &'static str)) {
+        let Some(backlog) = self.backlog.as_mut().filter(|_| self.load > Load::Light) else { return };
+        let is_short = is_short_of_memory || self.load == Load::Draining;
+        // Nothing is shed for a worker that is silent, unless a hold explains that.
+        let now = if self.held > 0 && now - self.heard_at < STALL { now } else { self.heard_at };
+        while let Some(it) = backlog.queue.front()
+            && let age = now - it.arrived_at
+            && age >= it.unread_for + SHORTEST_DEADLINE
+            && backlog.credit.overloaded_at > it.arrived_at + it.unread_for
+            && age >= backlog.credit.grace + backlog.deadline(it.sender, is_short)
+        {
+            shed(it.packet, if it.sender == Sender::SYNS { NEW } else { OPEN });
+            backlog.queue.pop();
+            backlog.shed.0 += 1;
+            backlog.has_shed = true;
+        }
+        self.waiting_bytes = backlog.queue.bytes();
+    }
+
+    /// Takes what came with an acknowledgement. None sets no limit.
+    #[inline]
+    pub fn handle_admit(&mut self, now: Time, admit: Option<Admit>) {
+        let Admit { window, load } = admit.unwrap_or(Admit { window: u32::MAX, load: Load::Light });
+        let last = std::mem::replace(&mut self.heard_at, now);
+        (self.window, self.load) = (window, load);
+        if self.waiting_bytes > 0 || self.round_trip_s > 0.0 {
+            self.adjust(now, last);
         }
     }
 
-    /// By chance, since any pattern could fall in step with some flow.
-    #[cold]
-    fn select(&mut self, excess: f32, is_syn: bool) -> Result<(), &'static str> {
-        self.debt += excess;
-        self.syn_share += (f32::from(is_syn) - self.syn_share) / SYN_SHARE_OVER;
-        let chance = if self.syn_share < SYN_FLOOD_FROM {
-            // A quiet link would take long to run up a debt, and hundreds of those overload a worker all the same.
-            self.debt = 0.0;
-            excess
-        } else if is_syn {
-            self.debt
-        } else {
-            let left_to_syns = self.packets_per_s as f32 * LEFT_TO_SYNS.as_secs_f32();
-            (self.debt - left_to_syns) / SPARED_DEBT - 1.0
+    /// Brings the grace and the round trip up to date, for the time since the `last` acknowledgement.
+    fn adjust(&mut self, now: Time, last: Time) {
+        let (oldest, since) = (self.oldest(), now - last);
+        let waited = now - last.max(oldest);
+        // What the worker only holds or forwards is for another worker, whose window this is not.
+        let is_starved = !self.is_behind() && self.waiting_bytes > 0 && self.held == 0;
+        // One such acknowledgement may only be the first after a stall.
+        let was_starved =
+            self.backlog.as_mut().is_some_and(|it| std::mem::replace(&mut it.was_starved, is_starved));
+        let change_s = match (is_starved && was_starved, self.is_behind()) {
+            (true, _) => waited.min(BUDGET * 2).as_secs_f32(),
+            (false, false) => -since.as_secs_f32() / 16.0,
+            (false, true) => -since.as_secs_f32() / 4.0,
         };
-        if self.random.f32() >= chance {
-            return Ok(());
+        self.round_trip_s = (self.round_trip_s + change_s).clamp(0.0, LONGEST_ROUND_TRIP_S);
+        self.window = (self.window as f32 * (self.round_trip_s / BUDGET.as_secs_f32()).max(1.0)) as u32;
+        let Some(backlog) = &mut self.backlog else { return };
+        let pace =
+            if std::mem::take(&mut backlog.has_shed) { GRACE_RUNS_OUT_IN_OVERLOAD } else { GRACE_RUNS_OUT };
+        let grace = backlog.credit.grace;
+        let grace = if self.load > Load::Light {
+            grace.saturating_sub(since.mul_f32(pace))
+        } else {
+            grace.max(grace_for(now - oldest).min(grace + waited))
+        };
+        // What a backlog has gained is not kept for long, or a later overload could use it.
+        let surplus = grace.saturating_sub(grace_for(now - oldest));
+        backlog.credit.grace =
+            grace.saturating_sub(surplus.mul_f32(since.div_duration_f32(SURPLUS_LASTS).min(1.0)));
+        backlog.note_silence(waited, now - oldest);
+        if self.load >= Load::Overloaded {
+            backlog.credit.overloaded_at = now;
         }
-        self.debt -= 1.0;
-        Err(if is_syn { NEW } else { OPEN })
     }
 
-    /// Takes the worker's word: the share to `admit`, if it is saturated. That `lasts` so long, less its age.
-    pub fn handle_word(&mut self, now: Time, admit: Option<Admit>, lasts: Duration) {
-        self.excess = admit.map(|admit| 1.0 - admit.share);
-        self.shed_until = now + lasts.saturating_sub(admit.map_or(lasts, |admit| admit.age));
-        if self.excess.is_none_or(|excess| excess <= 0.0) {
-            self.debt = 0.0;
+    /// Offers each waiting packet to `take`, oldest first, and forgets those that it takes.
+    pub fn give_up(&mut self, now: Time, take: impl FnMut(Waiting) -> bool) -> Credit {
+        let oldest = self.oldest();
+        let Some(backlog) = self.backlog.as_mut().filter(|_| oldest != Time::NEVER) else {
+            return Credit::default();
+        };
+        backlog.note_silence(now - self.heard_at.max(oldest), now - oldest);
+        backlog.queue.give_up(take);
+        self.waiting_bytes = backlog.queue.bytes();
+        backlog.credit
+    }
+
+    /// Adds the packets that another link has given up.
+    pub fn take_over(&mut self, now: Time, packets: Queue, credit: Credit) {
+        let backlog = self.backlog.get_or_insert_default();
+        if self.waiting_bytes == 0 {
+            // Nothing was waiting for this worker, so it has not been silent. What it last said may be of any age.
+            (backlog.credit, self.heard_at, self.load) = (credit, now, Load::Light);
+        }
+        backlog.credit.grace = backlog.credit.grace.max(credit.grace);
+        backlog.credit.overloaded_at = backlog.credit.overloaded_at.max(credit.overloaded_at);
+        backlog.queue.merge(packets);
+        self.waiting_bytes = backlog.queue.bytes();
+    }
+
+    /// What to tell the worker, if so many packets are `outstanding`, and the `oldest` of those arrived then.
+    #[inline]
+    pub fn demand(&self, now: Time, outstanding: u32, oldest: Time) -> Demand {
+        // Ages that grew until the next ack would make each link look the latest just as it was granted its window.
+        let age = (now - oldest).min(BUDGET).max(self.heard_at - self.oldest());
+        let age_ms = age.as_millis() as i64;
+        let backlog = self.backlog.as_ref().filter(|_| self.waiting_bytes > 0);
+        let grace_ms = backlog.map_or(0, |it| it.credit.grace.as_millis() as i64);
+        Demand {
+            packets: outstanding + backlog.map_or(0, |it| it.queue.packets()),
+            age_ms: age_ms.min(u16::MAX.into()) as u16,
+            late_ms: (age_ms - grace_ms).clamp(i16::MIN.into(), i16::MAX.into()) as i16,
+            shed_per_s: backlog.filter(|it| now - it.shed.1 < RATE_OVER * 2).map_or(0, |it| it.shed_per_s),
+            is_waiting: backlog.is_some(),
         }
     }
 
-    /// Whether the last word was to shed, and has run out.
-    #[inline]
-    pub fn has_lapsed(&self, now: Time) -> bool {
-        self.excess.is_some_and(|excess| excess > 0.0) && now >= self.shed_until
-    }
-
-    #[inline]
-    pub fn is_saturated(&self) -> bool {
-        self.excess.is_some()
-    }
-
+    /// Brings the rate of shedding up to date.
     pub fn measure(&mut self, now: Time) {
-        let span = now - self.counted_since;
-        if span >= RATE_OVER {
-            self.packets_per_s = (std::mem::take(&mut self.packets) as f32 / span.as_secs_f32()) as u32;
-            self.counted_since = now;
+        if let Some(backlog) = self.backlog.as_mut().filter(|it| now - it.shed.1 >= RATE_OVER) {
+            let (packets, since) = std::mem::replace(&mut backlog.shed, (0, now));
+            backlog.shed_per_s = (packets as f32 / (now - since).as_secs_f32()) as u32;
+        }
+    }
+
+    /// Frees what it has not needed since the last call. Returns how many bytes that is.
+    pub fn shrink(&mut self) -> usize {
+        let freed_bytes = self.backlog.as_mut().map_or(0, |backlog| backlog.queue.shrink());
+        let idle = self.backlog.take_if(|_| self.waiting_bytes == 0);
+        freed_bytes + idle.map_or(0, |mut backlog| backlog.queue.shrink())
+    }
+}
+
+impl Backlog {
+    fn deadline(&self, sender: Sender, is_short: bool) -> Duration {
+        let [own, heaviest, syns] =
+            [sender, self.queue.heaviest(), Sender::SYNS].map(|it| self.deadline_by_weight(it));
+        own.saturating_sub(heaviest.min(syns)).min(LEEWAY) + if is_short { SHORTEST_DEADLINE } else { own }
+    }
+
+    fn deadline_by_weight(&self, sender: Sender) -> Duration {
+        // In a short queue, a few packets are no sign of a heavy sender.
+        let (own, all) =
+            (u64::from(self.queue.packets_of(sender)), u64::from(self.queue.packets()).max(8 * HEAVY_FROM));
+        match (0..STEPS).take_while(|&step| own * HEAVY_FROM >= all << step).count() as u32 {
+            0 => DEADLINE,
+            _ if sender == Sender::SYNS => SHORTEST_DEADLINE,
+            steps => DEADLINE - STEP * steps,
+        }
+    }
+
+    /// Packets have waited for so long with no acknowledgement, and the oldest is of this age.
+    fn note_silence(&mut self, silence: Duration, age: Duration) {
+        if silence >= STALL {
+            // A short one may only be the worker's queue. A long one is sure to be a stall, and stops the clock altogether.
+            let lost = silence + silence.saturating_sub(STALL * 2).min(DEADLINE);
+            self.credit.grace = self.credit.grace.max(grace_for(lost.min(age)));
         }
     }
 }
 
-/// Nothing is spared for its flags: a switch cannot tell whether a packet has a flow, so anyone could claim that.
-fn is_syn(packet: &[u8]) -> bool {
-    let segment = ipv4::split(packet).ok().filter(|(ip, ..)| ip.protocol == Protocol::Tcp as u8);
-    let header = segment.and_then(|(.., segment)| tcp::split(segment).ok());
-    header.is_some_and(|(header, ..)| header.flags.any(Flags::SYN) && !header.flags.any(Flags::ACK))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn shedding_ends_when_the_workers_word_runs_out() {
-        let (mut admission, until) = (Admission::new(Time::ZERO), Time::ZERO + RATE_OVER);
-        admission.handle_word(Time::ZERO, Some(Admit { share: 0.5, age: RATE_OVER }), RATE_OVER * 2);
-        let sheds = [Time::ZERO, until].map(|now| (0..1000).any(|_| admission.offer(now, &[]).is_err()));
-        assert_eq!(sheds, [true, false]);
-    }
-
-    fn segment(flags: u8) -> [u8; 40] {
-        let mut packet = [0; 40];
-        (packet[0], packet[3], packet[8], packet[9]) = (0x45, 40, 64, Protocol::Tcp as u8);
-        (packet[32], packet[33]) = (5 << 4, flags);
-        packet
-    }
-
-    const SYN: u8 = 0x02;
-    const RESET: u8 = 0x04;
-    const ACK: u8 = 0x10;
-
-    /// The percentages that are shed of ACKs, and of packets with `flags` that come as one in `every`.
-    fn shed(admit: f32, flags: u8, every: u32) -> [u32; 2] {
-        let mut admission = Admission::new(Time::ZERO);
-        admission.handle_word(Time::ZERO, Some(Admit { share: admit, age: Duration::ZERO }), RATE_OVER);
-        let mut shed = [0; 2];
-        for turn in 0..10_000 * every {
-            let is_other = turn % every == 0;
-            let packet = segment(if is_other { flags } else { ACK });
-            shed[usize::from(is_other)] += u32::from(admission.offer(Time::ZERO, &packet).is_err());
-        }
-        [shed[0] / (every - 1) / 100, shed[1] / 100]
-    }
-
-    #[test]
-    fn a_flood_of_resets_does_no_more_harm_than_any_other() {
-        let shed = shed(0.6, RESET, 2);
-        assert!(shed.iter().all(|percent| (38..=42).contains(percent)), "{shed:?}");
-    }
-
-    #[test]
-    fn a_flood_of_syns_bears_all_of_the_loss() {
-        assert!(matches!(shed(0.8, SYN, 3), [0, 59..=60]));
-    }
-
-    #[test]
-    fn a_slight_overload_lets_most_new_connections_through() {
-        assert!(matches!(shed(0.97, SYN, 100), [2..=3, 2..=3]));
-    }
+/// A quarter more than the time that was lost, less the part that any deadline allows for.
+fn grace_for(lost: Duration) -> Duration {
+    (lost + lost / 4).saturating_sub(STALL)
 }

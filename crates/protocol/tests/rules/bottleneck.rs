@@ -203,9 +203,9 @@ impl Bench {
         self.switches.iter().map(|(switch, _)| counter(switch, name)).sum()
     }
 
-    /// The packets that have been accepted, and not processed.
+    /// The packets that have been accepted or wait to be, and have not been processed.
     fn waiting(&self) -> u64 {
-        self.sum("packets_total") - self.worker.processed_packets()
+        self.sum("packets_total") + self.sum("waiting_packets") - self.worker.processed_packets()
     }
 }
 

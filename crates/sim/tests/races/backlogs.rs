@@ -81,9 +81,7 @@ fn a_larger_backlog_delays_no_packet_of_another_switch_by_over_50_ms_on_udp() {
     }
 }
 
-// Known issue: journal/bugs/backlog-delays-others.md
 #[test]
-#[should_panic(expected = "a healthy switch's packet waited")]
 fn a_larger_backlog_delays_no_packet_of_another_switch_by_over_50_ms_on_rings() {
     let delay = delay_beside_a_backlog(Some(Rings::PLAIN), s(8));
     assert!(delay < ms(50), "a healthy switch's packet waited for {delay:?}");

@@ -405,14 +405,20 @@ fn a_pause_is_within_the_bound_though_both_parties_wait_for_a_core_at_its_end() 
     assert!(delay < ms(50), "waits for a core delayed a packet by {delay:?}");
 }
 
-/// A test of the checker. The burst is 300 ms of work.
+/// A test of the checker. The worker is left with a fiftieth of its core just as it accepts a burst, of which some then waits for over 250 ms.
 #[test]
 fn a_fault_excuses_no_delay_once_the_tier_has_got_over_it() {
     let is_excused = |after| {
         let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(1) });
         script.now(&[A], Harm::Freeze, ms(1)).wait(after);
         let flow = script.world.traffic.open(SlotId(0), true, false);
-        script.wait(ms(100));
+        script
+            .wait(ms(100))
+            .world
+            .nodes
+            .iter_mut()
+            .filter(|node| A == node.id.into())
+            .for_each(|a| a.core_percent = 2);
         for _ in 0..30 {
             (0..100).for_each(|_| script.world.traffic.talk(flow, CLIENT));
             script.wait(us(100));

@@ -7,9 +7,7 @@ use ferry_sim::{Setup, ms, us};
 use crate::script::*;
 
 /// No fault, and a tier of the defaults. Traffic steps from a third of what the worker carries to four times it.
-// Known issue: journal/bugs/many-switches.md
 #[test]
-#[should_panic(expected = "a step in traffic: Bounded")]
 fn a_step_in_traffic_delays_no_accepted_packet_by_over_250_ms() {
     let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(16) });
     script.world.surge(Some(us(300)), &[1, 1, 1]);

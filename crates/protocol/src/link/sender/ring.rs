@@ -15,11 +15,13 @@ use std::time::Duration;
 use ferry_wire::Time;
 use ferry_wire::datagram::{Label, Strain};
 
-use super::{Bundle, IN_SOCKET, Link, TIMEOUT, Turn, horizon_of};
+use super::{Bundle, Link, TIMEOUT, Turn};
 use crate::ring::{Closed, Progress, Ring, Run, Writer};
-use crate::timing::{LONG_STALL, RETRANSMIT_SET_ASIDE, Timing};
+use crate::timing::{LONG_STALL, RETRANSMIT_SET_ASIDE};
 
-/// How soon a link whose ring was full looks for room again.
+/// A link goes back to its ring once this much of its traffic is left on the way by datagram.
+const IN_SOCKET: Duration = Duration::from_millis(12);
+/// How soon a link whose ring or window was full looks for room again.
 const REFILL_AFTER: Duration = Duration::from_micros(200);
 
 pub struct RingLink {
@@ -31,8 +33,7 @@ pub struct RingLink {
     is_full: bool,
     /// When the worker last read something, or was first given something to read or a lap to confirm.
     progress_at: Time,
-    /// When its receipts were last read.
-    collected_at: Time,
+
     parked: Parked,
     /// Whether a worker has asked for them, and so for those that have yet to be collected too.
     is_wanted: bool,
@@ -93,7 +94,7 @@ impl Link {
             is_returning: false,
             is_full: false,
             progress_at: now,
-            collected_at: now,
+
             parked,
             is_wanted: false,
         });
@@ -126,11 +127,18 @@ impl Link {
             .map_or(Time::NEVER, |ring| ring.parked.oldest_accepted.min(ring.writer.oldest_accepted()))
     }
 
+    #[inline]
+    pub(super) fn oldest_unread_in_ring(&self) -> Time {
+        self.ring.as_ref().map_or(Time::NEVER, |ring| ring.writer.oldest_accepted())
+    }
+
     /// Like [`Self::give_up`], which calls it.
     pub(super) fn give_up_in_ring(&mut self, mut take: impl FnMut(&Bundle) -> u128) {
         let Some(ring) = &mut self.ring else { return };
         let keep = |(_, bundle): &mut (_, Bundle)| {
-            bundle.pending &= !take(bundle);
+            let taken = take(bundle);
+            self.admission.note_released(taken.count_ones());
+            bundle.pending &= !taken;
             self.stored_bytes -= if bundle.pending == 0 { bundle.entries.len() } else { 0 };
             bundle.pending != 0
         };
@@ -152,7 +160,7 @@ impl Link {
             && !self.is_behind(now, turn.timing)
             && !self.catch_up.is_under_way(now);
         let Some(ring) = &mut self.ring else { return Time::NEVER };
-        let may_wait_for_room = ring.is_full || self.admission.is_saturated();
+        let may_wait_for_room = ring.is_full || self.admission.is_behind();
         if ring.is_spilling {
             let may_resume = may_resume && ring.writer.is_confirmed();
             let fits = self.stored_bytes <= ring.writer.capacity_bytes() / 4;
@@ -171,9 +179,7 @@ impl Link {
         }
         let (silent_since, is_silent) = (ring.progress_at, now >= ring.progress_at + LONG_STALL);
         let is_troubled = is_silent || may_have_successor || self.catch_up.is_surging(now);
-        let horizon = self.backlog_horizon(now, turn.timing);
-        let may_wait_for_room = may_wait_for_room || horizon != Time::NEVER;
-        let is_full = !is_troubled && !self.fill_ring(from, horizon, turn);
+        let is_full = !is_troubled && !self.fill_ring(from, turn);
         // A bundle may be longer than the whole ring.
         let will_have_room = self.ring.as_ref().is_some_and(|ring| !ring.writer.is_empty());
         if is_troubled || is_full && !(may_wait_for_room && will_have_room) {
@@ -185,24 +191,15 @@ impl Link {
             }
             return Time::NEVER;
         }
-        let (demand, waiting) =
-            (self.demand(), if is_full && horizon == Time::NEVER { self.waiting_for_room() } else { (0, 0) });
+        let (demand, waiting) = (self.demand(now), if is_full { self.waiting_for_room() } else { (0, 0) });
         let is_pressed = self.sent > 0 && self.strain(turn) == Strain::Pressed;
         let Some(ring) = &mut self.ring else { return Time::NEVER };
         ring.is_full = is_full;
         ring.writer.tell_pressed(is_pressed);
         ring.writer.publish(demand, waiting);
         let unpark_at = ring.parked.first_due;
-        let look_after = if is_full { REFILL_AFTER } else { TIMEOUT };
+        let look_after = if is_full || demand.is_waiting { REFILL_AFTER } else { TIMEOUT };
         if ring.writer.is_empty() { unpark_at } else { unpark_at.min(now + look_after) }
-    }
-
-    /// A worker reads its rings in the order in which they were written. So a backlog that is older than any overload's
-    /// queue goes in a little at a time, as it would [by datagram](Self::horizon), or the other switches would wait behind it all.
-    fn backlog_horizon(&self, now: Time, timing: &Timing) -> Time {
-        let unread = self.ring.as_ref().map_or(Time::NEVER, |ring| ring.writer.oldest_accepted());
-        let oldest = self.stored().find(|it| it.suits_ring()).map_or(unread, |it| it.accepted_at.min(unread));
-        if now - oldest > LONG_STALL * 2 { horizon_of(oldest, now, timing) } else { Time::NEVER }
     }
 
     /// How many bundles, and of how many bytes. They may be far too many to go over at each poll.
@@ -220,14 +217,13 @@ impl Link {
     fn collect(&mut self, turn: &Turn) -> Result<(), Closed> {
         let Some(ring) = &mut self.ring else { return Ok(()) };
         let (now, mut is_wanted) = (turn.now, std::mem::take(&mut ring.is_wanted));
-        // A receipt wakes nobody, so its word may be as old as the last look.
-        let unread_for = now - std::mem::replace(&mut ring.collected_at, now);
         // It may have been set aside just after the last look.
         let due = ring.progress_at + RETRANSMIT_SET_ASIDE;
         let Progress { bytes, packets, admit } = ring.writer.collect(|run, wanted_at_once| {
             if run.pending != 0 {
                 is_wanted |= wanted_at_once;
                 self.stored_bytes += run.entries.len();
+                self.admission.note_held(now, run.pending.count_ones());
                 ring.parked.push(due, run.into());
             }
         })?;
@@ -238,7 +234,7 @@ impl Link {
             ring.progress_at = now;
             (self.stored_bytes, self.queued_packets) =
                 (self.stored_bytes - bytes, self.queued_packets - packets);
-            self.admission.handle_word(now, admit, self.word_lasts(now, unread_for, turn.timing));
+            self.admission.handle_admit(now, admit);
         }
         if has_parked {
             // Only what has gone by datagram counts towards the call for an abort.
@@ -246,16 +242,6 @@ impl Link {
             self.unpark(if is_wanted || is_filling { Time::NEVER } else { now });
         }
         Ok(())
-    }
-
-    /// A switch that wakes reads its acks before its backlog, but collects receipts only after a whole turn of that.
-    #[cold]
-    pub fn look_for_word(&mut self, now: Time, timing: &Timing) {
-        if let Some(ring) = &self.ring
-            && let admit @ Some(_) = ring.writer.uncollected_word()
-        {
-            self.admission.handle_word(now, admit, self.word_lasts(now, now - ring.collected_at, timing));
-        }
     }
 
     /// Has the next poll send all that the worker has set aside so far.
@@ -270,22 +256,21 @@ impl Link {
             let due = bundles.partition_point(|&(due, _)| due <= by);
             bundles.drain(..due).map(|(_, bundle)| Bundle { by_datagram: true, ..bundle }).collect()
         });
+        self.admission.note_released(due.iter().map(|bundle| bundle.pending.count_ones()).sum());
         self.stored_bytes -= due.iter().map(|bundle| bundle.entries.len()).sum::<usize>();
         self.put_back(due);
     }
 
     /// Moves the stored bundles from this position on into the ring. False if they do not all fit.
     #[inline]
-    fn fill_ring(&mut self, from: usize, horizon: Time, turn: &mut Turn) -> bool {
+    fn fill_ring(&mut self, from: usize, turn: &mut Turn) -> bool {
         for position in from..self.bundles.len() {
             let (Some(ring), bundle) = (&mut self.ring, &self.bundles[position]) else { return false };
             if bundle.suits_ring() {
                 let renumbered = (!bundle.is_whole()).then(|| bundle.renumbered());
                 let (entries, packets) =
                     (renumbered.as_ref().unwrap_or(&bundle.entries), bundle.pending.count_ones());
-                if bundle.accepted_at > horizon
-                    || !ring.writer.push(bundle.accepted_at, packets as u8, entries)
-                {
+                if !ring.writer.push(bundle.accepted_at, packets as u8, entries) {
                     self.trim();
                     return false;
                 }
@@ -301,7 +286,7 @@ impl Link {
         }
         let (Some(ring), open) = (&mut self.ring, &mut self.open) else { return false };
         if open.count > 0 {
-            if open.accepted_at > horizon || !ring.writer.push(open.accepted_at, open.count, &open.entries) {
+            if !ring.writer.push(open.accepted_at, open.count, &open.entries) {
                 return false;
             }
             self.succession.expose(open.accepted_at);

@@ -65,7 +65,7 @@ fn an_overload_that_follows_a_stall_soon_has_a_short_queue() {
     script.finish();
 }
 
-/// Nothing is shed below 95%, so the queue shrinks only by the tenth that the worker has to spare.
+/// The queue shrinks by the little that the worker has to spare, and is shed only once its grace has run out.
 // Known issue: journal/bugs/stall-sheds.md
 #[test]
 #[should_panic(expected = "three seconds after a stall")]
@@ -78,11 +78,8 @@ fn the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short() {
     script.finish();
 }
 
-/// Nothing may be shed for a worker that is cut off, so it has 6 s of work when the cut ends, and may drop none of that.
-/// The few packets that come later are accepted too, and wait behind it.
-// Known issue: journal/bugs/stall-sheds.md
+/// Nothing may be shed for a worker that is cut off, so there are 6 s of work when the cut ends.
 #[test]
-#[should_panic(expected = "behind a fault's backlog: BoundedPause")]
 fn a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog() {
     let mut setup = setup();
     setup.config.timing.lease = ms(500);
@@ -91,10 +88,7 @@ fn a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog() {
     script.world.run_for(s(8)).unwrap_or_else(|violation| panic!("behind a fault's backlog: {violation}"));
 }
 
-/// Each gap ends the overload, so all is admitted until the worker has been busy for a tenth of a second again.
-// Known issue: journal/bugs/stall-sheds.md
 #[test]
-#[should_panic(expected = "in an overload with gaps")]
 fn a_worker_that_keeps_stalling_in_a_steep_overload_has_a_bounded_queue() {
     let mut script = Script::with(setup());
     script.offer(4.0, EVEN).world.checker.allow_any_delay();
@@ -103,10 +97,7 @@ fn a_worker_that_keeps_stalling_in_a_steep_overload_has_a_bounded_queue() {
     assert!(longest < s(1), "{longest:?} in an overload with gaps");
 }
 
-/// Nothing is shed for a queue that 15 ms of a core would clear, and this worker takes 300 ms to get those.
-// Known issue: journal/bugs/stall-sheds.md
 #[test]
-#[should_panic(expected = "on a twentieth of a core")]
 fn the_queue_of_a_worker_that_has_a_sliver_of_a_core_stays_short() {
     let mut script = Script::with(setup());
     script.share_core(A, 5).offer(0.055, EVEN).world.checker.allow_any_delay();
@@ -115,12 +106,13 @@ fn the_queue_of_a_worker_that_has_a_sliver_of_a_core_stays_short() {
 }
 
 /// No ring holds its link's queue. If each got as much of the worker's time, the busiest link would bear all of the wait.
+/// The longest deadline is 120 ms, the windows add 30, and an ack and a turn take a few more.
 #[test]
 fn full_rings_are_served_in_the_order_that_their_packets_came() {
     let mut script = Script::with(Setup { rings: Some(Rings { bytes: 4 << 10, ..Rings::PLAIN }), ..setup() });
     script.offer(2.0, [6, 5, 5]).wait(s(1)).world.checker.longest_delay = Duration::ZERO;
     let longest = script.wait(s(1)).world.checker.longest_delay;
-    assert!(longest < ms(100), "{longest:?}");
+    assert!(longest < ms(160), "{longest:?}");
     script.finish();
 }
 

@@ -15,22 +15,17 @@ fn the_queue_of_a_worker_that_shares_its_core_stays_short() {
     Script::with(setup()).share_core(A, 50).offer(0.65, EVEN).wait(s(3)).finish();
 }
 
-/// The queue grows faster here, and waiting counts only once its oldest packet is late.
 #[test]
 fn so_does_that_of_one_that_is_offered_nearly_twice_what_its_share_carries() {
     Script::with(setup()).share_core(A, 50).offer(0.9, EVEN).wait(s(2)).finish();
 }
 
-/// Here a whole core would not do, so the newest packet is sure to be late before the oldest is.
 #[test]
 fn so_does_that_of_one_that_is_offered_twice_what_its_whole_core_carries() {
     Script::with(setup()).share_core(A, 70).offer(2.0, EVEN).wait(s(2)).finish();
 }
 
-/// No packet is sure to be late until three times as much has queued.
-// Known issue: journal/bugs/shared-core.md
 #[test]
-#[should_panic(expected = "on a small share of a core: BoundedPause")]
 fn so_does_that_of_one_that_is_offered_three_times_what_a_small_share_carries() {
     let mut script = Script::with(setup());
     script.share_core(A, 30).offer(0.9, EVEN);
@@ -45,30 +40,33 @@ fn a_worker_that_is_shed_for_on_a_shared_core_can_be_relieved() {
     script.finish();
 }
 
-/// As on a full machine, where the new workers take time from the old while they are being filled.
-#[test]
-fn a_rescale_that_crowds_its_sources_core_sheds_nothing() {
+/// What is shed if a source at this load has half of its core for a while, from so far into a move. The checker bounds the delay.
+fn shed_for_a_crowded_source(load: f64, after: Duration, lasts: Duration) -> u64 {
     let mut script = Script::with(setup());
-    script.open_quiet_flows(22_000).offer(0.8, EVEN).wait(s(1));
-    script.grow().wait(ms(20)).share_core(A, 50).wait(ms(450));
+    script.open_quiet_flows(22_000).offer(load, EVEN).wait(s(1));
+    script.grow().wait(after).share_core(A, 50).wait(lasts);
     assert!(script.world.cluster().running().is_some());
-    // With nothing shed, no packet would have waited for 200 ms.
-    script.share_core(A, 100).wait(s(2));
-    assert_eq!(script.shed(), 0, "shed for a rescale that crowded its source's core");
+    // By then all that came while it was crowded has passed the longest deadline, and the windows.
+    let shed = script.share_core(A, 100).wait(ms(150)).shed();
+    assert_eq!(script.wait(s(2)).shed(), shed, "shed once the core was back");
     script.finish();
+    shed
 }
 
-/// It then has a backlog to work off, and a quarter for the move would overload it. And now and then its switches say that
-/// they are offered more than a whole core carries.
+/// As on a full machine, where the new workers take time from the old while they are being filled.
 #[test]
-fn nor_does_one_whose_source_is_nearly_full() {
-    let shed = [10, 20, 30].map(|after| {
-        let mut script = Script::with(setup());
-        script.open_quiet_flows(22_000).offer(0.9, EVEN).wait(s(1)).world.checker.allow_any_delay();
-        script.grow().wait(ms(after)).share_core(A, 50).wait(ms(450));
-        script.share_core(A, 100).wait(s(1)).shed()
-    });
-    assert_eq!(shed, [0; 3], "shed for a rescale that crowded its source's core");
+fn a_rescale_that_crowds_its_sources_core_sheds_nothing_that_can_keep_its_deadline() {
+    assert_eq!(shed_for_a_crowded_source(0.8, ms(20), ms(150)), 0);
+}
+
+/// Of what half of the core cannot carry in 450 ms, 86 ms of its work may wait: a source's deadline, and the windows.
+#[test]
+fn one_that_crowds_it_for_longer_sheds_only_what_the_core_cannot_carry() {
+    for (load, after) in [(0.8, 20), (0.9, 10), (0.9, 20), (0.9, 30)] {
+        let most = CARRIES * ((load + BACKGROUND - 0.5) * 0.45 - 0.5 * 0.086);
+        let shed = shed_for_a_crowded_source(load, ms(after), ms(450));
+        assert!((shed as f64) < most, "{shed} were shed at {load}, and {most} could not be carried");
+    }
 }
 
 /// What is shed, and the longest delay, if the source is left with a quarter of its core for good.
@@ -92,10 +90,7 @@ fn a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing() {
     assert_eq!(crowd_a_source_for_good().0, 0, "shed for a rescale that crowded its source's core");
 }
 
-/// The same crowding keeps the bound if there is no move. With one, the delay depends on the moment at which it begins.
-// Known issue: journal/bugs/crowded-rescale.md
 #[test]
-#[should_panic(expected = "a core was crowded during a move")]
 fn a_core_that_is_crowded_during_a_move_delays_no_packet_by_over_250_ms() {
     let longest = |has_move, after| {
         let mut script = Script::with(setup());
@@ -154,10 +149,7 @@ fn shedding_goes_on_through_a_hold() {
     script.wait(ms(300)).finish();
 }
 
-/// The same drains keep the bound if the next hop answers, so the hold is what breaks it.
-// Known issue: journal/bugs/overloaded-hold.md
 #[test]
-#[should_panic(expected = "a hold came on top of an overload's queue")]
 fn a_hold_that_waits_out_its_deadline_in_an_overload_delays_no_packet_by_over_250_ms() {
     let [answered, unanswered] = [false, true].map(longest_delay_in_an_overloaded_drain);
     assert!(answered < ms(250), "{answered:?} with no long hold");
@@ -186,10 +178,7 @@ fn an_overload_that_moves_to_a_shared_core_delays_no_packet_by_over_250_ms() {
     assert!(shared < ms(250), "a move handed an overload to a shared core: {shared:?}, not {whole:?}");
 }
 
-/// A whole core would carry this, so it cannot be told from a rescale that crowds a machine for a while.
-// Known issue: journal/bugs/shared-destination.md
 #[test]
-#[should_panic(expected = "a move handed a slighter overload to a shared core")]
 fn nor_does_one_that_a_whole_core_would_carry() {
     let longest = longest_delay_in_overloaded_moves(50, 1.6);
     assert!(longest < ms(250), "a move handed a slighter overload to a shared core: {longest:?}");

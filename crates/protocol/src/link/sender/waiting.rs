@@ -1,0 +1,89 @@
+//! Where a link meets [overload control](crate::overload): packets take their numbers as the worker's window allows.
+
+use ferry_wire::Time;
+use ferry_wire::datagram::{Admit, Demand, Label};
+
+use super::Link;
+use crate::link::store::RetransmitBuffer;
+use crate::overload::admission::Credit;
+use crate::overload::queue::{Queue, Waiting};
+use crate::timing::Timing;
+
+impl Link {
+    /// Whether a packet that has just come may be numbered at once.
+    #[inline]
+    pub fn is_open(&self) -> bool {
+        self.admission.waiting_bytes() == 0 && self.has_room()
+    }
+
+    /// An owner that is fenced sets no limit, so that the rules for its successor find every packet numbered.
+    #[inline]
+    fn has_room(&self) -> bool {
+        self.admission.has_room(self.queued_packets) || self.address.is_none()
+    }
+
+    /// Whether a packet waits that could be numbered now.
+    #[inline]
+    pub fn may_admit(&self) -> bool {
+        self.admission.waiting_bytes() > 0 && self.has_room()
+    }
+
+    /// Takes the window that comes with a request for a lease. A link that has packets goes by their acks, which are in order.
+    pub fn handle_idle_admit(&mut self, now: Time, admit: Option<Admit>) {
+        if self.stored_bytes() == 0 {
+            self.admission.handle_admit(now, admit);
+        }
+    }
+
+    /// Sheds the waiting packets that are past their deadlines, and numbers those for which there is room.
+    pub fn admit(
+        &mut self,
+        now: Time,
+        (store, timing): (&RetransmitBuffer, &Timing),
+        mut number: impl FnMut(&Waiting) -> Label,
+        mut shed: impl FnMut(&[u8], &'static str),
+    ) {
+        let is_short_of_memory = self.stored_bytes() > store.limit(self.stored_bytes()) / 2;
+        self.admission.expire_held(now);
+        self.admission.measure(now);
+        loop {
+            self.admission.shed(now, is_short_of_memory, &mut shed);
+            if !self.may_admit() {
+                return;
+            }
+            self.admit_oldest(&mut number, timing);
+        }
+    }
+
+    /// Numbers all that wait, whatever the window.
+    pub fn admit_all(&mut self, mut number: impl FnMut(&Waiting) -> Label, timing: &Timing) {
+        while self.admission.waiting_bytes() > 0 {
+            self.admit_oldest(&mut number, timing);
+        }
+    }
+
+    fn admit_oldest(&mut self, number: impl FnOnce(&Waiting) -> Label, timing: &Timing) {
+        let backlog = self.admission.lend();
+        if let Some(it) = backlog.queue.front() {
+            self.push(it.arrived_at, number(&it), it.packet, timing);
+            if it.arrived_at < self.mixed_until {
+                self.note_taken_over(it.arrived_at);
+            }
+        }
+        self.admission.pop(backlog);
+    }
+
+    /// Some slots have come from another link. Their packets that had no number yet go on waiting here.
+    pub fn take_over_waiting(&mut self, now: Time, packets: Queue, credit: Credit) {
+        self.admission.take_over(now, packets, credit);
+        self.mixed_until = now;
+    }
+
+    /// What the worker is told with each bundle.
+    #[inline]
+    pub(super) fn demand(&self, now: Time) -> Demand {
+        // What a move has set aside does not wait for this worker.
+        let oldest = self.stored().find(|it| !it.set_aside).map_or(Time::NEVER, |it| it.accepted_at);
+        self.admission.demand(now, self.queued_packets, oldest.min(self.oldest_unread_in_ring()))
+    }
+}

@@ -1,0 +1,166 @@
+//! How fast a worker processes packets, and whether it has time to spare.
+//!
+//! Both go by the wall clock. So it does not matter whether its time goes on packets, on moves or on waiting for a core.
+
+use std::time::Duration;
+
+use ferry_wire::Time;
+use ferry_wire::datagram::Load;
+
+use crate::Work;
+
+/// Its speed is an average over about this much work.
+const MEMORY: Duration = Duration::from_millis(20);
+/// A turn that takes this many times as long as its packets explain was a stall, and says nothing of the speed that follows.
+const STALLED_FROM: f32 = 8.0;
+/// The worker is behind if its turns have filled this share of the last interval.
+const INTERVAL: Duration = Duration::from_millis(10);
+const FULL: f32 = 0.96;
+/// It is overloaded once it has been behind for this long, which is over 50 ms by any clock.
+const OVERLOADED_AFTER: Duration = Duration::from_millis(55);
+/// Its load is an average over about this many intervals.
+const LOAD_INTERVALS: u32 = 8;
+
+pub struct Meter {
+    /// Since when it has had no time to spare.
+    pub behind_since: Option<Time>,
+    pub level: Load,
+    /// The share of its time that has lately gone on anything but moves.
+    pub load: f32,
+    /// Recent packets, and the seconds that they took by the wall clock and on a core. All three fade alike.
+    packets: f32,
+    wall_s: f32,
+    on_core_s: f32,
+    /// The worker's count of packets after the last turn, and at the last [`Self::take_packets`].
+    processed: u64,
+    taken: u64,
+    interval: Interval,
+}
+
+#[derive(Default)]
+struct Interval {
+    began: Time,
+    occupied: Duration,
+    on_moves: Duration,
+    has_held: bool,
+}
+
+impl Default for Meter {
+    /// It starts as if one slow packet had been processed, which the first real ones outweigh.
+    fn default() -> Self {
+        Self {
+            behind_since: None,
+            level: Load::Light,
+            load: 0.0,
+            packets: 1.0,
+            wall_s: 1e-4,
+            on_core_s: 1e-4,
+            processed: 0,
+            taken: 0,
+            interval: Interval::default(),
+        }
+    }
+}
+
+impl Meter {
+    /// How many packets it would process in a second if it were never idle.
+    pub fn packets_per_s(&self) -> f32 {
+        self.packets / self.wall_s.max(1e-9)
+    }
+
+    /// The time on a core that one packet takes.
+    pub fn packet_cost_s(&self) -> f32 {
+        self.on_core_s / self.packets
+    }
+
+    /// How many packets it has processed since the last call.
+    pub fn take_packets(&mut self) -> u64 {
+        self.processed - std::mem::replace(&mut self.taken, self.processed)
+    }
+
+    /// A worker that idles because it holds its slots has not caught up: their packets only queue for the destination.
+    pub fn note_hold(&mut self) {
+        self.interval.has_held = true;
+    }
+
+    /// A turn is over. `processed` counts all the packets that the worker has ever processed.
+    pub fn handle_work(&mut self, work: Work, processed: u64) {
+        let took = work.ended - work.began;
+        let packets = (processed - std::mem::replace(&mut self.processed, processed)) as f32;
+        if packets > 0.0 {
+            let longest_s = MEMORY.as_secs_f32().max(STALLED_FROM * packets / self.packets_per_s());
+            let took_s = took.as_secs_f32().min(longest_s);
+            let kept = 1.0 - (took_s / MEMORY.as_secs_f32()).min(0.5);
+            let on_core_s = work.on_core.saturating_sub(work.on_moves).as_secs_f32().min(took_s);
+            self.packets = self.packets * kept + packets;
+            self.wall_s = self.wall_s * kept + took_s;
+            self.on_core_s = self.on_core_s * kept + on_core_s;
+        }
+        self.interval.occupied += took;
+        self.interval.on_moves += work.on_moves;
+        if work.ended - self.interval.began >= INTERVAL {
+            self.end_interval(work.ended);
+        }
+    }
+
+    fn end_interval(&mut self, now: Time) {
+        let Interval { began, occupied, on_moves, has_held } =
+            std::mem::replace(&mut self.interval, Interval { began: now, ..Interval::default() });
+        let length = now - began;
+        if occupied.div_duration_f32(length) >= FULL {
+            self.behind_since.get_or_insert(began);
+        } else if !has_held {
+            self.behind_since = None;
+        }
+        self.level = match self.behind_since {
+            None => Load::Light,
+            Some(since) if now - since < OVERLOADED_AFTER => Load::Behind,
+            // A hold may prolong an overload, but begins none.
+            Some(_) if has_held => self.level.max(Load::Behind),
+            Some(_) => Load::Overloaded,
+        };
+        let load = occupied.saturating_sub(on_moves).div_duration_f32(length).min(1.0);
+        self.load += length.div_duration_f32(INTERVAL * LOAD_INTERVALS).min(1.0) * (load - self.load);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Default)]
+    struct Bench(Meter, Time, u64);
+
+    impl Bench {
+        /// So many turns of ten packets. Each takes 1 ms of a core, and `turn_ms` in all, after a sleep of `idle_ms`.
+        fn run(&mut self, turns: u32, idle_ms: u64, turn_ms: u64) -> &Meter {
+            let (ms, Self(meter, now, packets)) = (Duration::from_millis, self);
+            for _ in 0..turns {
+                let began = *now + ms(idle_ms);
+                (*now, *packets) = (began + ms(turn_ms), *packets + 10);
+                let work = Work { began, ended: *now, on_core: ms(1), on_moves: ms(0), neighbours: ms(0) };
+                meter.handle_work(work, *packets);
+            }
+            meter
+        }
+    }
+
+    #[test]
+    fn waiting_for_a_core_lowers_the_speed_and_sleeping_does_not() {
+        for (idle_ms, turn_ms, speed, is_behind) in
+            [(0, 1, 10_000.0, true), (3, 1, 10_000.0, false), (0, 4, 2_500.0, true)]
+        {
+            let mut bench = Bench::default();
+            let meter = bench.run(200, idle_ms, turn_ms);
+            assert!((meter.packets_per_s() / speed - 1.0).abs() < 0.01, "{}", meter.packets_per_s());
+            assert_eq!(meter.behind_since.is_some(), is_behind);
+        }
+    }
+
+    #[test]
+    fn a_freeze_in_the_middle_of_a_turn_leaves_the_worker_a_third_of_its_speed() {
+        let mut bench = Bench::default();
+        bench.run(200, 0, 1);
+        assert!(bench.run(1, 0, 5000).packets_per_s() > 3_300.0);
+    }
+}

@@ -1,0 +1,186 @@
+//! How a worker shares its time among the switches.
+//!
+//! All windows together are [`BUDGET`] of its speed. Half is split evenly, so that no switch can shut out another. The
+//! other half goes to the packets whose deadlines come first, so that packets wait about as long at every switch.
+
+use std::time::Duration;
+
+use ferry_wire::datagram::Demand;
+use ferry_wire::{SwitchId, Time};
+
+use super::BUDGET;
+use crate::timing::Timing;
+
+/// How often the windows are worked out while some link has used up its own, and otherwise.
+const SHARE_OUT_EVERY: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(10)];
+/// What a switch has said counts for this long. One that has packets for this worker speaks far more often.
+const DEMAND_LASTS: Duration = Duration::from_millis(100);
+/// Beyond its even share, a link gets no more than this many times what it has. It keeps its window when it falls idle.
+const HEADROOM: f32 = 4.0;
+/// A packet that has waited for this long is likely to be shed, unless something changes.
+const OVERDUE_MS: i16 = 45;
+/// The search for the deadline up to which there is room ends once it is this close.
+const PRECISION_MS: f32 = 0.25;
+
+#[derive(Default)]
+pub struct Windows {
+    /// Whether packets wait in some switch for its window.
+    pub is_any_full: bool,
+    /// Whether some of those have waited for [`OVERDUE_MS`], beyond what a stall explains.
+    pub is_any_overdue: bool,
+    /// By all switches together.
+    pub shed_per_s: u32,
+    /// Since the last [`Self::take_shed`].
+    shed: f64,
+    /// By the id of the switch: what it last said, when, and its window beyond the even share.
+    links: Vec<(Demand, Time, u32)>,
+    /// Zero until the first sharing.
+    even_share: u32,
+    shared_at: Time,
+    /// Room for the links that want more than the even share.
+    claims: Vec<Claim>,
+}
+
+/// A link's packets, which are taken to have come at an even rate since the oldest.
+struct Claim {
+    link: usize,
+    packets: f32,
+    age_ms: f32,
+    late_ms: f32,
+}
+
+impl Claim {
+    /// How many of them are later than this, and do not fit in the even share.
+    fn later_than(&self, late_ms: f32, even_share: f32) -> f32 {
+        (((self.late_ms - late_ms) / self.age_ms).min(1.0) * self.packets - even_share).max(0.0)
+    }
+}
+
+impl Windows {
+    /// The window of one switch. None until the first sharing.
+    #[inline]
+    pub fn of(&self, switch: SwitchId) -> Option<u32> {
+        let extra = self.links.get(switch.index()).map_or(0, |&(.., extra)| extra);
+        (self.even_share > 0).then_some(self.even_share.saturating_add(extra))
+    }
+
+    #[inline]
+    pub fn handle_demand(&mut self, now: Time, from: SwitchId, demand: Demand) {
+        if self.links.len() <= from.index() {
+            self.links.resize(from.index() + 1, Default::default());
+        }
+        let link = &mut self.links[from.index()];
+        (link.0, link.1) = (demand, now);
+        self.is_any_full |= demand.is_waiting;
+    }
+
+    /// About how many packets the switches have shed for this worker since the last call.
+    pub fn take_shed(&mut self) -> f64 {
+        std::mem::take(&mut self.shed)
+    }
+
+    /// Works out the windows afresh, if that is due.
+    pub fn share_out(&mut self, now: Time, packets_per_s: f32, is_behind: bool, timing: &Timing) {
+        let since = now - self.shared_at;
+        if since < SHARE_OUT_EVERY[usize::from(!self.is_any_full)] {
+            return;
+        }
+        self.shared_at = now;
+        self.gather_claims(now);
+        self.shed += f64::from(self.shed_per_s) * since.min(DEMAND_LASTS).as_secs_f64();
+        let half = BUDGET.as_secs_f32() * packets_per_s / 2.0;
+        self.even_share = ((half / f32::from(timing.fan_in)) as u32).max(1);
+        // A worker at rest gathers its acks, and the switches still count what it has processed meanwhile.
+        let is_at_rest = !is_behind && !self.is_any_full;
+        let half =
+            if is_at_rest { half + timing.ack_delay.as_secs_f32() * packets_per_s / 2.0 } else { half };
+        // A link asks for acks before its window is full, so at rest it needs more before it has filled its share.
+        let counted = if is_at_rest { 0.0 } else { self.even_share as f32 };
+        let late_ms = if is_at_rest { f32::NEG_INFINITY } else { self.lateness_that_fits(half, counted) };
+        let wanted = |claim: &Claim| claim.later_than(late_ms, counted);
+        let scale = (half / self.claims.iter().map(wanted).sum::<f32>()).min(HEADROOM);
+        for claim in &self.claims {
+            self.links[claim.link].2 = (wanted(claim) * scale).round() as u32;
+        }
+    }
+
+    fn gather_claims(&mut self, now: Time) {
+        self.claims.clear();
+        (self.is_any_full, self.is_any_overdue, self.shed_per_s) = (false, false, 0);
+        for (link, (demand, said_at, extra)) in self.links.iter_mut().enumerate() {
+            *extra = 0;
+            if now < *said_at + DEMAND_LASTS {
+                self.is_any_full |= demand.is_waiting;
+                self.is_any_overdue |= demand.is_waiting && demand.late_ms >= OVERDUE_MS;
+                self.shed_per_s = self.shed_per_s.saturating_add(demand.shed_per_s);
+                self.claims.push(Claim {
+                    link,
+                    packets: demand.packets as f32,
+                    age_ms: f32::from(demand.age_ms.max(1)),
+                    late_ms: f32::from(demand.late_ms),
+                });
+            }
+        }
+    }
+
+    /// The lateness beyond which the claims just fill this room, or one that takes in all of them.
+    fn lateness_that_fits(&mut self, room: f32, even_share: f32) -> f32 {
+        self.claims.retain(|claim| claim.packets > even_share);
+        // A flood that is a moment later than the rest would take all the room, and then be left with none for as long as
+        // the worker needed for that. So no claim counts as denser than the room over the budget.
+        let budget_ms = BUDGET.as_secs_f32() * 1e3;
+        self.claims
+            .iter_mut()
+            .for_each(|it| it.packets = it.packets.min(room * (it.age_ms / budget_ms).max(1.0) + even_share));
+        let overflows =
+            |late_ms| self.claims.iter().map(|it| it.later_than(late_ms, even_share)).sum::<f32>() > room;
+        let mut low = self.claims.iter().map(|it| it.late_ms - it.age_ms).fold(0.0, f32::min);
+        let mut high = self.claims.iter().map(|it| it.late_ms).fold(low, f32::max);
+        while high - low > PRECISION_MS && overflows(low) {
+            let middle = (low + high) / 2.0;
+            *(if overflows(middle) { &mut low } else { &mut high }) = middle;
+        }
+        low
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The windows of three switches, from a worker that is behind and processes 100 packets a millisecond.
+    fn windows(demands: [Demand; 3]) -> [u32; 3] {
+        let config = ferry_wire::ConfigFile::default().resolve([1, 2]).unwrap();
+        let timing = Timing { fan_in: 3, ..Timing::new(&ferry_wire::table::RoutingTable::new(0, config)) };
+        let (mut windows, now) = (Windows::default(), Time::ZERO + DEMAND_LASTS);
+        (0..).zip(demands).for_each(|(id, demand)| windows.handle_demand(now, SwitchId(id), demand));
+        windows.share_out(now, 100_001.0, true, &timing);
+        [0, 1, 2].map(|id| windows.of(SwitchId(id)).unwrap())
+    }
+
+    fn waiting(packets: u32, age_ms: u16, late_ms: i16) -> Demand {
+        Demand { packets, age_ms, late_ms, shed_per_s: 0, is_waiting: true }
+    }
+
+    #[test]
+    fn half_of_the_budget_is_even_and_half_goes_to_the_earliest_deadlines() {
+        let [late, early] = [waiting(10_000, 100, 100), waiting(10_000, 50, 50)];
+        assert_eq!(windows([late, early, Demand::default()]), [2000, 500, 500]);
+        assert_eq!(windows([late, late, early]), [1250, 1250, 500]);
+    }
+
+    #[test]
+    fn the_backlog_of_a_stall_yields_to_fresh_packets_though_it_is_older() {
+        assert_eq!(
+            windows([waiting(90_000, 1000, -200), waiting(2000, 20, 20), Demand::default()]),
+            [502, 1998, 500]
+        );
+    }
+
+    /// The others shed by their own clocks, and keep room for 5 ms each of the worker's time, however much the liar claims.
+    #[test]
+    fn one_switch_cannot_talk_a_busy_worker_into_shedding_for_the_others() {
+        let honest = Demand { packets: 30, age_ms: 1, late_ms: 1, ..Demand::default() };
+        assert_eq!(windows([waiting(1_000_000, 2000, 1000), honest, honest]), [2000, 500, 500]);
+    }
+}

@@ -1,0 +1,91 @@
+//! How long a packet waits when the load or the worker's speed changes at once, and whose packets are shed.
+
+use std::collections::BTreeSet;
+
+use ferry_sim::fault::{Medium, Storm};
+use ferry_sim::{Detail, Transcript};
+
+use super::*;
+
+const CLIENT: usize = 0;
+
+#[test]
+fn a_step_to_twenty_times_what_a_worker_carries_delays_no_packet_by_over_200_ms() {
+    for switches in [3, 200] {
+        let mut setup = setup();
+        setup.config.switches = switches;
+        let (mut script, weights) = (Script::with(setup), vec![1; switches.into()]);
+        script.world.surge(Some(us(300)), &weights);
+        script.wait(ms(500)).world.surge(Some(us(5)), &weights);
+        let longest = script.wait(ms(400)).offer(0.0, EVEN).wait(ms(500)).world.checker.longest_delay;
+        println!("MEASURE step {switches} {longest:?}");
+        assert!(longest < ms(200), "{longest:?} with {switches} switches");
+    }
+}
+
+/// The checker fails any packet that takes over 250 ms.
+#[test]
+fn a_core_that_falls_to_a_quarter_delays_no_packet_by_over_250_ms_even_in_a_move() {
+    for move_before in [None, Some(ms(10)), Some(ms(20)), Some(ms(30))] {
+        let mut script = Script::with(setup());
+        script.open_quiet_flows(22_000).offer(0.8, EVEN).wait(s(1));
+        if let Some(lead) = move_before {
+            script.grow().wait(lead);
+        }
+        let longest = script.share_core(A, 25).wait(s(4)).world.checker.longest_delay;
+        println!("MEASURE quarter {move_before:?} {longest:?}");
+        assert!(script.shed() > 0 && longest < ms(250), "{longest:?}");
+    }
+}
+
+/// The share of their packets that 60 clients lose, who together offer half of what the worker carries, while one more sends
+/// so many packets for each of theirs. They come through all switches, and the flood through so many.
+fn lost_beside_a_flood(times: u16, flooded_switches: u16) -> f64 {
+    let mut script = Script::silent(setup(), 0);
+    let flows =
+        Vec::from_iter((0..61).map(|n| script.wait(ms(10)).world.traffic.open(SlotId(n % 16), true, false)));
+    script.wait(ms(100)).world.transcript = Transcript::new(Detail::Packets);
+    for turn in 0..10_000 {
+        script.world.traffic.talk_through(flows[1 + usize::from(turn / 3 % 60)], CLIENT, SwitchId(turn % 3));
+        for n in 0..times {
+            script.world.traffic.talk_through(flows[0], CLIENT, SwitchId((turn + n) % flooded_switches));
+        }
+        script.wait(us(200));
+    }
+    assert!(script.wait(ms(300)).shed() > 4000 * u64::from(times - 1));
+    let (mut light, flood) = (BTreeSet::new(), format!("number: {},", flows[0]));
+    let mut sent = 0.0;
+    for (_, line) in &script.world.transcript.lines {
+        let Some(stamp) = line.split("stamp: ").nth(1).and_then(|rest| rest.split(',').next()) else {
+            continue;
+        };
+        if line.contains(" reads ") && !line.contains(&flood) {
+            sent += f64::from(light.insert(stamp));
+        } else if line.contains("sent Passed") {
+            light.remove(stamp);
+        }
+    }
+    assert!(sent >= 10_000.0);
+    light.len() as f64 / sent
+}
+
+#[test]
+fn light_senders_lose_under_one_percent_beside_a_flood() {
+    for (times, flooded_switches) in [(2, 3), (4, 3), (4, 1), (20, 3), (20, 1)] {
+        let lost = lost_beside_a_flood(times, flooded_switches);
+        println!("MEASURE flood {times} {flooded_switches} {lost}");
+        assert!(lost < 0.01, "{lost} beside {times} times as much, through {flooded_switches} switches");
+    }
+}
+
+/// The windows cover 30 ms, and these packets' acks take five times as long.
+#[test]
+fn switches_that_are_far_away_can_use_most_of_a_worker() {
+    let mut script = Script::with(setup());
+    script.now(&[A], Harm::Storm(Medium::Datagrams, Storm::default()), s(600));
+    script.world.nodes.iter_mut().filter(|node| A == node.id.into()).for_each(|a| a.fabric_delay = ms(80));
+    script.wait(s(2)).offer(0.7, EVEN).wait(s(4)).world.checker.longest_delay = Duration::ZERO;
+    let longest = script.wait(s(2)).world.checker.longest_delay;
+    println!("MEASURE far {longest:?}");
+    assert!(script.shed() == 0 && longest < ms(80 + 50), "{longest:?}, and {} shed", script.shed());
+}
