@@ -25,7 +25,7 @@ func (s sheds) total() (packets int) {
 	return packets
 }
 
-// remark says what a switch shed while a lost packet may have been in it.
+// remark says whether a lost packet can have been shed: by what its switch counted while the packet may have been in it.
 func (s sheds) remark(switchID int, inside span) string {
 	packets := 0
 	for _, note := range s {
@@ -34,7 +34,7 @@ func (s sheds) remark(switchID int, inside span) string {
 		}
 	}
 	if packets == 0 {
-		return ""
+		return "; not shed, by that switch's count"
 	}
-	return fmt.Sprintf("; that switch shed %d about then", packets)
+	return fmt.Sprintf("; perhaps shed: that switch shed %d about then", packets)
 }

@@ -21,7 +21,7 @@ func TestWhatASwitchShedIsToldBesideALossAndDoesNotExcuseIt(t *testing.T) {
 		c := follow(except(fate{}), nil)
 		c.checkPackets([]record.Note{{Begin: start + test.begin, End: start + test.begin + 500*ms, Shed: &record.Shed{Switch: test.switchID, Packets: 7}}})
 		report := c.report.String()
-		if c.report.Broken[Lost] != 1 || strings.Contains(report, "shed 7 about then") != test.told || !strings.Contains(report, "7 by the switches") {
+		if c.report.Broken[Lost] != 1 || strings.Contains(report, "shed 7 about then") != test.told || strings.Contains(report, "not shed") == test.told || !strings.Contains(report, "7 by the switches") {
 			t.Errorf("%s:\n%s", test.name, report)
 		}
 	}

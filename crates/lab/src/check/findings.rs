@@ -56,6 +56,9 @@ pub struct Finding {
     /// For refusals: within a timeout before each, the tier had refused a server's UDP that could have been of that flow.
     #[serde(default)]
     pub follows_stray: bool,
+    /// For losses: their switch said that it shed them, or had no room for them.
+    #[serde(default)]
+    pub was_shed: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -91,7 +94,8 @@ impl Findings {
     pub fn add(&mut self, finding: Finding, describe: impl FnOnce() -> String) {
         self.illustrate(finding.kind, describe);
         let protocol = (finding.kind == Kind::Refused).then_some(finding.protocol);
-        let path = (finding.kind, finding.slot, finding.switch, protocol, finding.follows_stray);
+        let path =
+            (finding.kind, finding.slot, finding.switch, protocol, finding.follows_stray || finding.was_shed);
         let comes_in_runs = matches!(finding.kind, Kind::Lost | Kind::Refused);
         if let Some(run) = self.runs.get(&path).map(|&position| &mut self.listed[position])
             && finding.sent.first - run.sent.last <= RUN_GAP

@@ -1,6 +1,8 @@
 //! The packets that were offered, and those that switches say they have shed, by slot and time. The judge says which they might.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use ferry_wire::{SlotId, SwitchId, Time};
 use serde::{Deserialize, Serialize};
@@ -55,6 +57,8 @@ pub struct Shed {
     /// From the sending of the first that was shed until word of the last, which came from this switch.
     pub span: Span,
     pub switch: SwitchId,
+    /// The least time from the sending of one until word that it was shed.
+    pub least_wait: Duration,
 }
 
 /// What one shard sent in one [`INTERVAL`].
@@ -64,9 +68,9 @@ pub struct Offered {
     pub at: Time,
     pub packets: Vec<(SlotId, u32)>,
     /// If any was shed: each packet that neither opens nor closes a connection, since a switch has no reason to treat
-    /// those unalike. A move may be far shorter than an interval, so each has its switch and its microsecond.
-    pub plain_sent: Vec<(SlotId, SwitchId, u16)>,
-    pub plain_shed: Vec<(SlotId, SwitchId, u16)>,
+    /// those unalike. A move may be far shorter than an interval, so each has its switch, its microsecond and its sender.
+    pub plain_sent: Vec<(SlotId, SwitchId, u16, Ipv4Addr)>,
+    pub plain_shed: Vec<(SlotId, SwitchId, u16, Ipv4Addr)>,
 }
 
 /// Gathers one shard's [`Shed`]s and [`Offered`]s.
@@ -86,12 +90,18 @@ impl Tally {
     }
 
     #[inline]
-    pub fn note_sent(&mut self, local: LocalSlot, flags: Flags, switch: SwitchId, scheduled: Time) {
+    pub fn note_sent(
+        &mut self,
+        local: LocalSlot,
+        flags: Flags,
+        (switch, sender): (SwitchId, Ipv4Addr),
+        scheduled: Time,
+    ) {
         let (interval, offset_us) = self.interval(scheduled);
         let (slot, packets) = &mut interval.packets[usize::from(local.0)];
         *packets += 1;
         if is_plain(flags) {
-            interval.plain_sent.push((*slot, switch, offset_us));
+            interval.plain_sent.push((*slot, switch, offset_us, sender));
         }
     }
 
@@ -100,16 +110,24 @@ impl Tally {
         local: LocalSlot,
         flags: Flags,
         is_spoofed: bool,
-        switch: SwitchId,
+        (switch, sender): (SwitchId, Ipv4Addr),
         span: Span,
     ) {
         let slot = self.shard.slot(local);
         let (interval, offset_us) = self.interval(span.first);
-        interval.plain_shed.extend(is_plain(flags).then_some((slot, switch, offset_us)));
+        interval.plain_shed.extend(is_plain(flags).then_some((slot, switch, offset_us, sender)));
         let at = interval.at;
-        let shed =
-            self.shed.entry((at, slot)).or_insert(Shed { slot, at, packets: 0, syns: 0, span, switch });
+        let shed = self.shed.entry((at, slot)).or_insert(Shed {
+            slot,
+            at,
+            packets: 0,
+            syns: 0,
+            span,
+            switch,
+            least_wait: Duration::MAX,
+        });
         (shed.span, shed.switch) = (shed.span.joined(span), switch);
+        shed.least_wait = shed.least_wait.min(span.length());
         shed.packets += 1;
         shed.syns += u32::from(flags == Flags::SYN && !is_spoofed);
     }

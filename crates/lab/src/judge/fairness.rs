@@ -1,6 +1,7 @@
-//! Whether a slot shed more because it was moving.
+//! Whether a slot shed more because it was moving, and whether heavy senders were shed first.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use ferry_wire::{SlotId, SwitchId, Time, WorkerId};
@@ -16,49 +17,117 @@ const MOST_UNFAIRNESS: f64 = 4.0;
 /// slots of its worker were moving. A source sheds more of every slot from the moment of a plan, and only the planned would show that.
 const STRETCH_NS: u64 = 5_000_000;
 
+/// A sender is light if it has under this share of the packets that a switch has for a worker in an [`INTERVAL`].
+const LIGHT_BELOW: f64 = 1.0 / 32.0;
+const HEAVY_FROM: f64 = 1.0 / 4.0;
+
+/// No packet waits longer at its switch, unless something has stalled.
+const LONGEST_WAIT: Duration = Duration::from_millis(150);
+
 /// Packets sent and shed.
 type Counts = [f64; 2];
 
-/// Over all of a source's moves, compares the packets of slots that were moving with its others of that time.
+/// A packet that neither opens nor closes a connection, as it was sent or shed.
+struct Passage {
+    /// The interval, the worker and the switch.
+    link: (Time, WorkerId, SwitchId),
+    sent: Time,
+    sender: Ipv4Addr,
+    is_moving: bool,
+    /// Its slot flipped while it may still have been waiting, so it may have been shed for the destination.
+    may_change_links: bool,
+    is_shed: bool,
+}
+
+/// Over all of a source's moves, compares the packets of slots that were moving with its others of that time, if their
+/// senders are light: a heavier one is rightly shed more. Over the whole run, compares each worker's light senders with its heavy ones.
 pub(super) fn judge(case: &Case, report: &mut Report) {
-    let mut counts = BTreeMap::<(WorkerId, SwitchId, u64, usize), [Counts; 2]>::new();
+    let mut by_sender = BTreeMap::<_, (f64, BTreeMap<Ipv4Addr, f64>)>::new();
+    for_each_passage(case, |it| {
+        let (all, senders) = by_sender.entry(it.link).or_default();
+        *all += f64::from(!it.is_shed);
+        *senders.entry(it.sender).or_default() += f64::from(!it.is_shed);
+    });
     let changes = plans_and_closes(case);
-    for offered in &case.recording.traffic.offered {
+    let (mut by_move, mut by_weight) = (BTreeMap::<_, [Counts; 2]>::new(), BTreeMap::<_, [Counts; 2]>::new());
+    for_each_passage(
+        case,
+        |Passage {
+             link: link @ (at, worker, switch),
+             sent,
+             sender,
+             is_moving,
+             may_change_links,
+             is_shed,
+         }| {
+            let (all, senders) = &by_sender[&link];
+            let weight = senders[&sender] / all;
+            let is_light = weight < LIGHT_BELOW;
+            if is_light {
+                let past = changes.get(&worker).map_or(0, |all| all.partition_point(|&at| at <= sent));
+                let both = by_move.entry((worker, (switch, sent.as_nanos() / STRETCH_NS, past))).or_default();
+                both[usize::from(is_moving)][usize::from(is_shed)] += 1.0;
+            }
+            if (is_light || weight >= HEAVY_FROM) && !may_change_links {
+                by_weight.entry((worker, (switch, at))).or_default()[usize::from(is_light)]
+                    [usize::from(is_shed)] += 1.0;
+            }
+        },
+    );
+    for (worker, percent) in excesses(by_move, 1) {
+        report
+            .reasons
+            .push(format!("worker {worker}'s moving slots shed {percent:.1}% more than its others"));
+    }
+    for (worker, percent) in excesses(by_weight, 2) {
+        report.reasons.push(format!(
+            "worker {worker}'s light senders lost {percent:.1}% too much beside its heavy ones"
+        ));
+    }
+}
+
+fn for_each_passage(case: &Case, mut take: impl FnMut(Passage)) {
+    for offered in case.recording.traffic.offered.iter().filter(|it| !it.plain_sent.is_empty()) {
         let moving = moving_slots(case, Span::between(offered.at, offered.at + INTERVAL));
-        if moving.is_empty() {
-            continue;
-        }
-        for (fate, packets) in [&offered.plain_sent, &offered.plain_shed].into_iter().enumerate() {
-            for &(slot, switch, offset_us) in packets {
+        for (is_shed, packets) in [(false, &offered.plain_sent), (true, &offered.plain_shed)] {
+            for &(slot, switch, offset_us, sender) in packets {
                 let sent = offered.at + Duration::from_micros(offset_us.into());
                 let mut moves = moving.get(&slot).into_iter().flatten();
                 let source = moves.find(|(span, _)| span.includes(sent)).map(|&(_, source)| source);
                 let tenure = case.timeline.tenures(slot).iter().find(|it| it.span.includes(sent));
                 if let Some(worker) = source.or(tenure.map(|tenure| tenure.owner.worker)) {
-                    let past = changes.get(&worker).map_or(0, |all| all.partition_point(|&at| at <= sent));
-                    let both =
-                        counts.entry((worker, switch, sent.as_nanos() / STRETCH_NS, past)).or_default();
-                    both[usize::from(source.is_some())][fate] += 1.0;
+                    let may_change_links = tenure.is_none_or(|it| !it.span.includes(sent + LONGEST_WAIT));
+                    take(Passage {
+                        link: (offered.at, worker, switch),
+                        sent,
+                        sender,
+                        is_moving: source.is_some(),
+                        may_change_links,
+                        is_shed,
+                    });
                 }
             }
         }
     }
-    // The packets of its moving slots, how many more than their share were shed, and the variance of that by chance.
-    let mut sources = BTreeMap::<WorkerId, [f64; 3]>::new();
-    for ((worker, ..), [others, moved]) in counts.into_iter().filter(|(_, [others, _])| others[0] > 0.0) {
-        let [sent, excess, variance] = sources.entry(worker).or_default();
-        *sent += moved[0];
-        *excess += moved[1] - moved[0] * others[1] / others[0];
-        *variance += moved[0] * (1.0 + moved[0] / others[0]) / 4.0;
+}
+
+/// The workers at which the second of each pair lost more than the first's share to this `power`, beyond chance, and by
+/// what percentage. With 2, the second may lose a quarter if the first loses half.
+fn excesses<K>(
+    pairs: BTreeMap<(WorkerId, K), [Counts; 2]>,
+    power: i32,
+) -> impl Iterator<Item = (WorkerId, f64)> {
+    // The second's packets, how many more than their share were shed, and the variance of that by chance.
+    let mut workers = BTreeMap::<WorkerId, [f64; 3]>::new();
+    for ((worker, _), [first, second]) in pairs.into_iter().filter(|(_, [first, _])| first[0] > 0.0) {
+        let [sent, excess, variance] = workers.entry(worker).or_default();
+        *sent += second[0];
+        *excess += second[1] - second[0] * (first[1] / first[0]).powi(power);
+        *variance += second[0] * (1.0 + second[0] / first[0]) / 4.0;
     }
-    for (worker, [sent, excess, variance]) in sources {
-        if excess > MOST_UNFAIRNESS * variance.sqrt() {
-            let percent = ratio(excess * 100.0, sent);
-            report
-                .reasons
-                .push(format!("worker {worker}'s moving slots shed {percent:.1}% more than its others"));
-        }
-    }
+    let unfair =
+        workers.into_iter().filter(|(_, [_, excess, variance])| *excess > MOST_UNFAIRNESS * variance.sqrt());
+    unfair.map(|(worker, [sent, excess, _])| (worker, ratio(excess * 100.0, sent)))
 }
 
 /// For each source, in order, when one of its moves was planned or closed.

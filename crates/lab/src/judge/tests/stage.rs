@@ -189,6 +189,7 @@ impl Stage {
             mapped: Span::at(ms(2)),
             protocol: crate::check::Protocol::Udp,
             follows_stray: false,
+            was_shed: false,
         };
         self.recording.traffic.findings.listed.push(finding);
     }
