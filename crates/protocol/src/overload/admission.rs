@@ -270,7 +270,7 @@ impl Admission {
     #[inline]
     pub fn demand(&self, now: Time, outstanding: u32, oldest: Time) -> Demand {
         // Ages that grew until the next ack would make each link look the latest just as it was granted its window.
-        let age = (now - oldest).min(BUDGET).max(self.heard_at - self.oldest());
+        let age = (now - oldest).min(BUDGET) + (self.heard_at - self.oldest());
         let age_ms = age.as_millis() as i64;
         let backlog = self.backlog.as_ref().filter(|_| self.waiting_bytes > 0);
         let grace_ms = backlog.map_or(0, |it| it.credit.grace.as_millis() as i64);

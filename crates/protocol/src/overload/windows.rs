@@ -17,8 +17,8 @@ const SHARE_OUT_EVERY: [Duration; 2] = [Duration::from_millis(2), Duration::from
 const DEMAND_LASTS: Duration = Duration::from_millis(100);
 /// Beyond its even share, a link gets no more than this many times what it has. It keeps its window when it falls idle.
 const HEADROOM: f32 = 4.0;
-/// A packet that has waited for this long is likely to be shed, unless something changes.
-const OVERDUE_MS: i16 = 45;
+/// A queue this long, with what is in the windows, is no passing burst.
+const OVERDUE_MS: i16 = 50;
 /// The search for the deadline up to which there is room ends once it is this close.
 const PRECISION_MS: f32 = 0.25;
 
