@@ -26,11 +26,13 @@ const BEYOND_CHANCE: f64 = 6.0;
 
 /// A count of moments or spells, and a link.
 type When = (u64, SwitchId, WorkerId);
+/// The number of its flow, its slot, and [`Counted::is_moving`].
+type Client = (usize, SlotId, Option<bool>);
 
 #[derive(Default)]
 pub struct Shedding {
-    /// For each moment of each link, the packets of each client, by its flow's number, its slot and [`Counted::is_moving`].
-    moments: BTreeMap<When, BTreeMap<(usize, SlotId, Option<bool>), Share>>,
+    /// For each moment of each link, the packets of each client.
+    moments: BTreeMap<When, BTreeMap<Client, Share>>,
     /// For each spell of each link, how many packets each client sent, and under None how many all senders did.
     spells: BTreeMap<(When, Option<usize>), f64>,
     /// The moments in which a packet was read that was shed amid a fault.
