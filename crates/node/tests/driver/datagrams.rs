@@ -5,12 +5,13 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
+use ferry_node::driver::FabricSender;
 use ferry_node::keys::FabricSecret;
 use ferry_node::seal::Seal;
 use ferry_node::sys::Udp;
 use ferry_protocol::EgressPath;
 use ferry_wire::event::Event;
-use ferry_wire::{Incarnation, Peer};
+use ferry_wire::{Incarnation, Peer, Time};
 
 use crate::probe::*;
 
@@ -160,10 +161,8 @@ fn the_machine_is_told_when_each_datagram_from_the_edge_reached_the_host() {
     assert!(waits[0] > waits[1] + GAP / 2, "{waits:?}");
 }
 
-/// A switch sends to all its workers from one such socket. The slow link needs two seconds for its datagrams.
-// Known issue: journal/bugs/slow-link.md
+/// A switch sends to all its workers so.  The slow link needs two seconds for its datagrams.
 #[test]
-#[should_panic(expected = "the other link's datagram waited")]
 fn a_slow_link_holds_up_no_datagram_for_another() {
     const INSIDE: &str = "FERRY_TEST_IS_IN_ITS_NAMESPACE";
     const SHAPE: &str = "PATH=$PATH:/usr/sbin:/sbin && ip link set lo up &&
@@ -184,10 +183,20 @@ fn a_slow_link_holds_up_no_datagram_for_another() {
     // Sizes that keep rising are not joined into runs, so the queue shrinks steadily.
     let backlog = (0..4000).map(|n| (to_slow, &bytes[..800 + n % 400]));
     let (mut udp, began) = (Udp::bind(ANY_PORT.parse().unwrap()).unwrap(), Instant::now());
-    udp.send(backlog.chain([(other.local_addr().unwrap(), &bytes[..])]));
+    let (mut sender, all) =
+        (FabricSender::default(), backlog.chain([(other.local_addr().unwrap(), &bytes[..])]));
+    let mut again_at = sender.send(&mut udp, all.map(|(to, bytes)| (to, [&[][..], bytes])));
+    other.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+    other.recv(&mut [0; 1200]).unwrap();
     assert!(
         began.elapsed() < Duration::from_millis(250),
         "the other link's datagram waited {:?}",
         began.elapsed()
     );
+    while again_at != Time::NEVER {
+        thread::sleep(Duration::from_millis(1));
+        again_at = sender.send(&mut udp, std::iter::empty());
+    }
+    let sent = [udp.counts(), sender.counts].map(|it| (it.datagrams_sent, it.send_errors));
+    assert_eq!((sent[0].0 + sent[1].0, sent[0].1 + sent[1].1), (4001, 0), "the slow link has lost datagrams");
 }
