@@ -1,15 +1,15 @@
 +++
-status = "open"
+status = "requirement"
 severity = "low"
 breaks = ["D65"]
-when = "`limits.switch_store_total` is so small that one slot fills a quarter of it during a pause."
+when = "One slot brings a switch over a quarter of `limits.switch_store_total` during a pause: over 1.3 Gbit/s at the least that is allowed."
 effect = "That slot's moves abort, so a drain cannot complete."
-remedy = "Keep the default."
+remedy = "Keep the default, which covers 40 Gbit/s."
 +++
 
 # heavy-slot: a slot that fills half of a switch's store within one hold never moved
 
-Part of it is mended. 
+This is now a requirement: a switch needs memory for four times what its busiest slot brings in one pause. A total of under 32 MiB is refused, which covers a slot of 1 Gbit/s through one switch, and the default covers 40. No minimum can cover every rate. The marked test sets a smaller total past that check.
 
 ## How it showed
 By reading: the list of failures admitted it. The first race below shows it with a store of 128 KiB and a next hop that is 10 ms away.
@@ -40,14 +40,8 @@ For those seconds any worker's share, a dead one's too, can exceed `switch_store
 ## Tests
 In `crates/sim/tests/races/packets.rs`: `a_slot_moves_though_it_fills_half_a_store_in_every_hold` and `a_hold_that_has_borrowed_leaves_room_for_a_neighbours_stall`. `a_slot_moves_though_it_fills_all_that_a_switch_may_store_in_every_hold` is expected to fail. It was not run on the shipped program.
 
-## Known issue
-If `limits.switch_store_total` is so small that one slot's traffic fills a quarter of it during a pause, that slot's moves abort as `buffer` for as long as the traffic lasts, and a drain cannot complete. So can all of a worker's moves, if one switch sends it a sixth of that in a round trip. No packet is lost. Raise the limit: the default is far above this.
-
 ## Review
 An independent review flooded the slot with totals of 256 KiB to 64 MiB, and in two runs killed the destination in a hold. Nothing was dropped, no packet waited over 14 ms, and a move that did not fit aborted.
 By reading, a worker that dies or stalls for a second while its link is over half full of held packets starts the loan too, and a link that stays over a quarter full keeps it up. The total bounds both.
 
 A second reader undid the larger hold. The race with a neighbour's stall dropped three packets with it, and drops none without.
-
-## The conditions in full
-If `limits.switch_store_total` is so small that one slot's traffic fills a quarter of it during a pause, that slot's moves abort as `buffer` for as long as the traffic lasts, and a drain cannot complete. So can all of a worker's moves, if one switch sends it a sixth of that in a round trip. No packet is lost. Raise the limit: the default is far above this.

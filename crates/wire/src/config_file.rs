@@ -77,6 +77,7 @@ impl ConfigFile {
             timing: self.timing,
             autoscale: self.autoscale,
         };
+        config.limits.validate_new()?;
         config.validate().map(|()| config)
     }
 

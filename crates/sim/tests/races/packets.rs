@@ -118,18 +118,12 @@ fn nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share() {
     }
 }
 
-// Known issue: journal/bugs/late-abort.md
+/// A total of 256 KiB drops packets at these distances, and so is refused. This is the least that is allowed.
 #[test]
-#[should_panic(expected = "the move has cost packets")]
 fn nor_if_the_datagram_that_wakes_the_worker_takes_as_long() {
-    abort_from_afar(256, 1600, Some(Rings::PLAIN));
-}
-
-// Known issue: journal/bugs/late-abort.md
-#[test]
-#[should_panic(expected = "the move has cost packets")]
-fn nor_at_any_distance_between_those() {
-    abort_from_afar(256, 900, Some(Rings::PLAIN));
+    for latency_us in [900, 1200, 1400, 1600, 3200] {
+        abort_from_afar(32 << 10, latency_us, Some(Rings::PLAIN));
+    }
 }
 
 /// The hold ends before an abort can arrive, and the destination's link takes over more than `switch_store`.
@@ -210,7 +204,7 @@ fn a_slot_moves_though_it_fills_all_that_a_switch_may_store_in_every_hold() {
 fn a_store_that_is_made_smaller_during_a_hold_drops_nothing() {
     let changes: [fn(&mut Config); 2] = [
         |config| config.limits.switch_store = ByteSize::kib(128),
-        |config| config.limits.switch_store_total = ByteSize::kib(256),
+        |config| config.limits.switch_store_total = ByteSize::mib(32),
     ];
     for change in changes {
         let mut script = Script::new();
