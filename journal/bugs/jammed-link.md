@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "requirement"
 severity = "medium"
 breaks = ["D33", "D39"]
 when = "A slow link from the switches to an instance is 65% used or more."
@@ -9,7 +9,7 @@ remedy = "Give those links more room."
 
 # jammed-link: one overflow of a queue between a switch and a worker jams that link for as long as traffic lasts
 
-Part of it is mended. 
+This is not mended. It is now [a requirement of the network](../../docs/design/link.md#what-the-network-must-provide): a gigabit or more, with queues of a megabyte. `ferry status` reports it as a network that is slow or loses bursts. [The race of the transports](../decisions/transport-race.md) has the argument.
 
 ## How it showed
 On UDP, with 100 Mbit/s and a queue of 150 KB on the way to an instance, 60% used. After a plain drain, 23,929 of 30,073 accepted packets were stuck, and the switch resent 200,000 a second.

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "requirement"
 severity = "low"
 breaks = ["B14", "B15"]
 when = "The link to an instance queues under 30 ms of a moving slot's traffic."
@@ -8,6 +8,8 @@ remedy = "Give links queues of a megabyte or more."
 +++
 
 # move-burst: a move's own burst overflows a short queue between nodes
+
+This is not mended. It is now [a requirement of the network](../../docs/design/link.md#what-the-network-must-provide): queues of a megabyte. `ferry status` reports it only once bursts have been lost four times, each within ten seconds of the last. [The race of the transports](../decisions/transport-race.md) has the argument.
 
 ## How it showed
 In 16 of 1,000 [wider seeds](../decisions/simulator.md#wider-seeds) with links of 200 Mbit/s or 1 Gbit/s and queues of 32 or 150 KB, under 100 Mbit/s of traffic and with no fault on the packets' path.

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "requirement"
 severity = "medium"
 breaks = ["D33"]
 when = "The network between nodes reorders datagrams by tens of milliseconds."
@@ -8,6 +8,8 @@ remedy = "Have the network choose paths by flow."
 +++
 
 # reordered-link: a network that reorders choked a busy link
+
+This is not mended. It is now [a requirement of the network](../../docs/design/link.md#what-the-network-must-provide): paths that are chosen by flow. `ferry status` reports it as a network that reorders. [The race of the transports](../decisions/transport-race.md) has the argument.
 
 Part of it is mended. A datagram that is over 25 ms late is still sent again, and far later ones still slow a link. The bug came with the fix of [jammed-link](jammed-link.md).
 

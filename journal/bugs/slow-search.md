@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "requirement"
 severity = "low"
 breaks = ["B14", "D34"]
 when = "The path from a switch to an instance is narrower than `mtu`."
@@ -8,6 +8,8 @@ remedy = "Set `mtu` to the narrowest path's."
 +++
 
 # slow-search: after one loss, a switch is slow to find that a path is narrow, and packets wait for seconds
+
+This is not mended. It is now [a requirement of the network](../../docs/design/link.md#what-the-network-must-provide): an `mtu` that every path carries. `ferry status` reports it as a narrow path. [The race of the transports](../decisions/transport-race.md) has the argument.
 
 Part of it is mended. The seconds are gone. It came with the fix of [jammed-link](jammed-link.md).
 

@@ -350,6 +350,25 @@ pub struct NarrowPaths {
     pub from_instances: Vec<InstanceId>,
 }
 
+/// The links to one instance whose network falls short of Ferry's requirements in the same way.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UnfitLinks {
+    pub fault: LinkFault,
+    pub from_switches: Vec<SwitchId>,
+}
+
+/// What a switch has seen of the network between it and a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkFault {
+    /// It does not carry the traffic, though the worker has time for it.
+    Slow,
+    /// It keeps losing bursts of datagrams, as a queue that is too short does.
+    Lossy,
+    /// Datagrams overtake each other by so much that they are taken for lost.
+    Reordering,
+}
+
 /// What the autoscaler wants, and what keeps the tier from it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct AutoscaleStatus {
@@ -404,6 +423,8 @@ pub struct InstanceStatus {
     /// The switches that have long had a packet for it that is not processed.
     pub stalled_at: Vec<SwitchId>,
     pub narrow_paths: Vec<NarrowPaths>,
+    #[serde(default)]
+    pub unfit_links: Vec<UnfitLinks>,
     /// An operator has drained it, so the autoscaler leaves it empty until it is filled or restarted.
     pub cordoned: bool,
     /// A spare has none.

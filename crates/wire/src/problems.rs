@@ -6,7 +6,7 @@ use std::fmt::Display;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::api::{Failover, Fate, ForeignNode, InstanceStatus, NarrowPaths, Status};
+use crate::api::{Failover, Fate, ForeignNode, InstanceStatus, LinkFault, NarrowPaths, Status, UnfitLinks};
 
 /// One thing that needs an operator's attention.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -128,6 +128,20 @@ impl Found {
             self.critical(
                 "full link",
                 format!("instance {id} drops packets for {}: {cause}", list(full_links)),
+            );
+        }
+        for UnfitLinks { fault, from_switches } in &instance.unfit_links {
+            let (seen, needed) = match fault {
+                LinkFault::Slow => ("does not carry its traffic", "1 Gbit/s or more, with room to spare"),
+                LinkFault::Lossy => {
+                    ("keeps losing bursts of datagrams", "room to spare, and queues of 1 MB or more")
+                }
+                LinkFault::Reordering => ("reorders datagrams", "paths that are chosen by flow"),
+            };
+            let from = named("switch", "switches", from_switches);
+            self.warning(
+                "network",
+                format!("the network from {from} to instance {id} {seen}; Ferry needs {needed}"),
             );
         }
         for NarrowPaths { mtu, from_switches, from_instances } in narrow_paths {

@@ -15,6 +15,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferry_wire::api::LinkFault;
 use ferry_wire::datagram::{BASE_MTU, BASE_PAYLOAD_BYTES, Header, Malformed, Piece, payload_bytes};
 use ferry_wire::event::Event;
 use ferry_wire::message::News;
@@ -238,11 +239,16 @@ impl Fabric {
         self.paths.iter().filter_map(|(&to, path)| Some((to, path.announced?)))
     }
 
-    /// Tells the coordinators of the paths that are narrow or `stalled`, if there are any.
-    pub fn report(&self, stalled: Vec<WorkerId>, membership: &mut Membership) {
+    /// Tells the coordinators of the paths that are narrow, `stalled` or `unfit`, if there are any.
+    pub fn report(
+        &self,
+        stalled: Vec<WorkerId>,
+        unfit: Vec<(WorkerId, LinkFault)>,
+        membership: &mut Membership,
+    ) {
         let narrow: Vec<_> = self.narrow_paths().collect();
-        if !(narrow.is_empty() && stalled.is_empty()) {
-            membership.tell_coordinators(News::Paths { narrow, stalled });
+        if !(narrow.is_empty() && stalled.is_empty() && unfit.is_empty()) {
+            membership.tell_coordinators(News::Paths { narrow, stalled, unfit });
         }
     }
 

@@ -93,7 +93,7 @@ impl Life<'_> {
         }
         if now >= housekeeping.report_at {
             housekeeping.report_at = now + timing.report();
-            fabric.report(Vec::new(), self.membership);
+            fabric.report(Vec::new(), Vec::new(), self.membership);
             let Counts { reporter, refused, dropped, .. } = self.counts;
             if let Some(news) = reporter.poll(now, [(Fate::Refused, refused), (Fate::Dropped, dropped)]) {
                 self.membership.tell_coordinators(news);

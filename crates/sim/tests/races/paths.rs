@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::{Harm, Site};
-use ferry_sim::{Rings, Setup, ms};
-use ferry_wire::api::{NarrowPaths, Request, Response, Status};
+use ferry_sim::fault::{Harm, Medium, Site, Storm};
+use ferry_sim::{Link, Rings, Setup, ms, us};
+use ferry_wire::api::{LinkFault, NarrowPaths, Request, Response, Status};
 use ferry_wire::datagram::MAX_PACKET_BYTES;
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
@@ -185,4 +185,40 @@ fn a_link_is_shown_as_stalled_for_as_long_as_it_is() {
     assert_eq!(script.sum(&SWITCHES, "stalled_links"), instance.stalled_at.len() as u64);
     assert_eq!(script.wait(s(3)).status().instances[0].stalled_at, []);
     script.end();
+}
+
+/// What the status says of the network after three seconds of 100 Mbit/s through one switch, on UDP, under this harm.
+fn faults_shown(link: Option<Link>, harm: Option<(Harm, Duration)>) -> Vec<LinkFault> {
+    let rings = Some(Rings { is_mixed: true, ..Rings::PLAIN });
+    let mut script = Script::silent(Setup { link, rings, ..Setup::plain(2) }, 0);
+    script.wait(s(2)).world.checker.allow_any_delay();
+    // This one shares no host with A.
+    script.world.traffic.switches = vec![SwitchId(1)];
+    script.world.traffic.open(SlotId(1), true, false);
+    script.wait(ms(100));
+    harm.into_iter().for_each(|(harm, lasts)| _ = script.now(&[SWITCHES[1]], harm, lasts));
+    (0..30_000).for_each(|_| _ = script.flood(1).wait(us(80)));
+    let Status { instances, problems, .. } = script.status();
+    let unfit = &instances[0].unfit_links;
+    assert!(unfit.iter().all(|it| it.from_switches == [SwitchId(1)]), "{unfit:?}");
+    assert_eq!(problems.iter().filter(|it| it.topic == "network").count(), unfit.len());
+    unfit.iter().map(|it| it.fault).collect()
+}
+
+#[test]
+fn a_network_that_falls_short_of_the_requirements_is_shown() {
+    let link = |megabits_per_s, queue_bytes| Some(Link { megabits_per_s, queue_bytes });
+    assert_eq!(faults_shown(link(50, 64 << 20), None), [LinkFault::Slow]);
+    assert_eq!(faults_shown(link(50, 32 << 10), None), [LinkFault::Slow, LinkFault::Lossy]);
+    let storm = Storm { late_percent: 30, lateness: ms(100), ..Storm::default() };
+    let shown = faults_shown(None, Some((Harm::Storm(Medium::Datagrams, storm), s(5))));
+    assert!(shown.contains(&LinkFault::Reordering), "{shown:?}");
+}
+
+#[test]
+fn one_that_meets_them_is_not_even_after_a_cut_or_a_freeze() {
+    let link = Some(Link { megabits_per_s: 1000, queue_bytes: 1 << 20 });
+    for harm in [None, Some(cut(&[A])), Some(Harm::Freeze)] {
+        assert_eq!(faults_shown(link, harm.map(|it| (it, ms(1500)))), []);
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ferry_wire::api::NarrowPaths;
+use ferry_wire::api::{LinkFault, NarrowPaths, UnfitLinks};
 use ferry_wire::{InstanceId, NodeId, SwitchId, Time, WorkerId};
 
 use crate::timing::Timing;
@@ -15,11 +15,22 @@ struct Report {
     at: Time,
     narrow: Vec<(WorkerId, u16)>,
     stalled: Vec<WorkerId>,
+    unfit: Vec<(WorkerId, LinkFault)>,
 }
 
 impl Paths {
-    pub fn handle_news(&mut self, at: Time, from: NodeId, narrow: &[(WorkerId, u16)], stalled: &[WorkerId]) {
-        self.0.insert(from, Report { at, narrow: narrow.to_vec(), stalled: stalled.to_vec() });
+    pub fn handle_news(
+        &mut self,
+        at: Time,
+        from: NodeId,
+        narrow: &[(WorkerId, u16)],
+        stalled: &[WorkerId],
+        unfit: &[(WorkerId, LinkFault)],
+    ) {
+        self.0.insert(
+            from,
+            Report { at, narrow: narrow.to_vec(), stalled: stalled.to_vec(), unfit: unfit.to_vec() },
+        );
     }
 
     pub fn expire(&mut self, now: Time, timing: &Timing) {
@@ -40,6 +51,18 @@ impl Paths {
             }
         }
         groups.into_values().collect()
+    }
+
+    pub fn unfit_to(&self, instance: InstanceId) -> Vec<UnfitLinks> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (&from, report) in &self.0 {
+            for &(to, fault) in &report.unfit {
+                if let (NodeId::Switch(id), true) = (from, to.instance() == instance) {
+                    push_once(groups.entry(fault).or_default(), id);
+                }
+            }
+        }
+        groups.into_iter().map(|(fault, from_switches)| UnfitLinks { fault, from_switches }).collect()
     }
 
     pub fn stalled_at(&self, instance: InstanceId) -> Vec<SwitchId> {

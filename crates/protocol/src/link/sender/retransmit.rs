@@ -7,6 +7,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferry_wire::api::LinkFault;
 use ferry_wire::datagram::HEADER_BYTES;
 use ferry_wire::{Peer, Time};
 
@@ -20,12 +21,15 @@ impl Link {
     /// Takes these bundles for lost, without waiting for the ack of a later mark.
     pub fn handle_missed(&mut self, now: Time, after: u64, marks: u32, timing: &Timing) {
         let datagram_bytes = self.payload_bytes.min(timing.payload_bytes);
-        self.window.handle_missed(
+        let is_heavy = self.window.handle_missed(
             after..after.saturating_add(marks.into()),
             self.mark,
             datagram_bytes,
             timing,
         );
+        if is_heavy {
+            self.fitness.note(LinkFault::Lossy);
+        }
         let is_missed = |mark: u64| mark > after && mark - after <= marks.into();
         for bundle in self.bundles.iter_mut().take(self.sent) {
             if bundle.pieces.as_mut().is_some_and(|pieces| pieces.miss(is_missed)) || is_missed(bundle.mark) {

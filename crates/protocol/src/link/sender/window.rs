@@ -131,13 +131,14 @@ impl Window {
 
     /// A queue on the way may have overflowed. If all that is lost came again as fast, little else would ever get through.
     /// But a path that only loses a datagram now and then must keep its window, or it could not carry its traffic.
+    /// True if it has halved the window.
     pub fn handle_missed(
         &mut self,
         marks: Range<u64>,
         last_mark: u64,
         datagram_bytes: usize,
         timing: &Timing,
-    ) {
+    ) -> bool {
         self.timed.take_if(|(mark, _)| *mark <= marks.end);
         let tolerated_bytes = TOLERATED_DATAGRAMS * datagram_bytes as u64;
         let mut gap = Gap { bytes: marks.end - marks.start, marks, halved_bytes: 0 };
@@ -151,12 +152,14 @@ impl Window {
         if self.gaps.len() == KEPT_GAPS {
             self.gaps.pop_front();
         }
+        let has_halved = gap.halved_bytes > 0;
         self.gaps.insert(self.gaps.partition_point(|it| it.marks.start <= gap.marks.start), gap);
+        has_halved
     }
 
     /// If this mark was reported missing, it was only late, and no sign of a full queue. What its gap cost the window is
-    /// given back, and later losses are set against it, so that only those count that never come.
-    pub fn handle_late(&mut self, mark: u64, datagram_bytes: usize, timing: &Timing) {
+    /// given back, and later losses are set against it, so that only those count that never come. True if it was.
+    pub fn handle_late(&mut self, mark: u64, datagram_bytes: usize, timing: &Timing) -> bool {
         let before = self.gaps.partition_point(|gap| gap.marks.start < mark);
         if let Some(gap) = self.gaps.range_mut(..before).next_back().filter(|gap| mark <= gap.marks.end) {
             let bytes = gap.bytes.min(datagram_bytes as u64);
@@ -165,7 +168,9 @@ impl Window {
             if gap.bytes == 0 {
                 self.bytes = self.bytes.max(std::mem::take(&mut gap.halved_bytes));
             }
+            return true;
         }
+        false
     }
 }
 
