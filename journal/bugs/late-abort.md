@@ -4,7 +4,7 @@ status = "mended"
 
 # late-abort: a hold's abort came too late for a small store, and the switch dropped packets
 
-Mended by refusing a `limits.switch_store_total` of under 32 MiB. The drops needed a fifth of the total to arrive while one datagram crossed the host, which at that size takes over 50 Gbit/s in one slot. A tier that already runs with less keeps it, and the bug.
+Mended by refusing a `limits.switch_store_total` of under 32 MiB, and a `limits.switch_store` of under 4 MiB. The drops needed a fifth of the total to arrive while one datagram crossed the host, which at that size takes over 50 Gbit/s in one slot. A tier that already runs with less keeps it, and the bug.
 
 ## How it showed
 In the simulator, with a `switch_store` of 128 KiB, one flow of 65 MB/s and 500 µs or more between nodes. The first hold overfilled the store. Without a move nothing was dropped.
@@ -29,7 +29,7 @@ A worker's share can exceed `switch_store` while it has packets set aside or tak
 If one round trip of a link's traffic is over three eighths of its share, the worker's holds abort as `buffer`, those of quiet slots too. By default that takes 192 MiB. See [heavy-slot](heavy-slot.md).
 
 ## Tests
-`a_hold_drops_nothing_though_its_abort_has_far_to_go` in `crates/sim/tests/races/packets.rs`. `nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share` tests the call in the ring. `nor_if_the_datagram_that_wakes_the_worker_takes_as_long` now runs with the least total that is allowed. The refusal is `a_retransmit_buffer_too_small_for_a_move_is_refused_unless_the_tier_has_it_already` in `crates/wire/tests/config.rs`.
+`a_hold_drops_nothing_though_its_abort_has_far_to_go` in `crates/sim/tests/races/packets.rs`. `nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share` tests the call in the ring. `nor_if_the_datagram_that_wakes_the_worker_takes_as_long` now runs with the least buffers that are allowed. The refusal is `a_retransmit_buffer_too_small_for_a_move_is_refused_unless_the_tier_has_it_already` in `crates/wire/tests/config.rs`.
 `nor_does_a_move_that_completes_while_its_abort_is_on_the_way` is beside them, and `a_worker_that_only_stalls_borrows_nothing`. All but the last count drops themselves, since the checker excuses them once half a store comes in a round trip. It was not run on the shipped program.
 
 ## Review

@@ -11,7 +11,7 @@ use ferry_wire::message::{Message, Order};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::table::Applicant;
 use ferry_wire::{
-    ConfigFile, CoordinatorId, Epoch, NodeId, Peer, Side, SlotId, SwitchId, Time, WorkerId, edge,
+    Config, ConfigFile, CoordinatorId, Epoch, NodeId, Peer, Side, SlotId, SwitchId, Time, WorkerId, edge,
 };
 
 const SWITCH: SwitchId = SwitchId(0);
@@ -34,11 +34,13 @@ impl Bench {
     }
 
     fn with(config: &str) -> Self {
-        let config: ConfigFile = toml::from_str(config).unwrap();
+        let mut file: ConfigFile = toml::from_str(config).unwrap();
+        // A test may have smaller buffers than a file may, so as to fill them quickly.
+        let limits = std::mem::take(&mut file.limits);
         let address = "127.0.0.1:1".parse().unwrap();
         let applicant =
             Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS };
-        let mut cluster = ClusterState::new(0, config.resolve([1, 2]).unwrap());
+        let mut cluster = ClusterState::new(0, Config { limits, ..file.resolve([1, 2]).unwrap() });
         for node in [NodeId::Switch(SWITCH), NodeId::Worker(WorkerId(0))] {
             cluster.apply(&Record::Joined { node, applicant }, 0);
         }

@@ -63,6 +63,12 @@ impl Default for ConfigFile {
 impl ConfigFile {
     /// The valid configuration that this stands for. `hash_key` is used if the file has none.
     pub fn resolve(self, hash_key: [u64; 2]) -> Result<Config, ConfigError> {
+        let config = self.resolve_running(hash_key)?;
+        config.limits.validate_new().map(|()| config)
+    }
+
+    /// The same for what a tier already runs, whose limits an earlier version may have allowed.
+    pub fn resolve_running(self, hash_key: [u64; 2]) -> Result<Config, ConfigError> {
         let public = self.pool()?;
         let config = Config {
             slots: self.slots.unwrap_or(Config::default_slots(public.len())),
@@ -77,7 +83,7 @@ impl ConfigFile {
             timing: self.timing,
             autoscale: self.autoscale,
         };
-        config.limits.validate_new()?;
+
         config.validate().map(|()| config)
     }
 

@@ -60,9 +60,7 @@ impl Config {
     /// Checks this configuration, and that a tier which runs `old` can change to it.
     pub fn validate_change(&self, old: &Self) -> Checked {
         self.validate()?;
-        if self.limits.switch_store_total != old.limits.switch_store_total {
-            self.limits.validate_new()?;
-        }
+
         fixed("slots", self.slots, old.slots)?;
         fixed("timing.lease", self.timing.lease, old.timing.lease)?;
         let fix = "is fixed for the life of a tier; leave it as it was";
@@ -204,13 +202,19 @@ impl Timeouts {
 
 /// A switch must be able to keep a slot's packets through a move's pause and its abort: 50 ms of a gigabit, four times over.
 const LEAST_STORE_TOTAL: ByteSize = ByteSize::mib(32);
+/// And for each worker, as much as a link may have on its way.
+const LEAST_STORE: ByteSize = ByteSize::mib(4);
 
 impl Limits {
-    /// What is asked of limits that an operator sets. A tier that already runs with less, or a backup of one, stays valid.
+    /// What is asked of limits in a file. A tier that already runs with less, or a backup of one, stays valid.
     pub(crate) fn validate_new(&self) -> Checked {
-        let fix =
-            format!("must be at least {LEAST_STORE_TOTAL}, or a move could fill it; the default is 1 GiB");
-        require(self.switch_store_total >= LEAST_STORE_TOTAL, "limits.switch_store_total", fix)
+        let fix = |least| format!("must be at least {least}, or a move could fill it and drop packets");
+        require(self.switch_store >= LEAST_STORE, "limits.switch_store", fix(LEAST_STORE))?;
+        require(
+            self.switch_store_total >= LEAST_STORE_TOTAL,
+            "limits.switch_store_total",
+            fix(LEAST_STORE_TOTAL),
+        )
     }
 
     pub fn validate(&self) -> Checked {

@@ -200,15 +200,13 @@ fn a_change_that_can_harm_open_connections_says_what_it_takes_away() {
 
 #[test]
 fn a_retransmit_buffer_too_small_for_a_move_is_refused_unless_the_tier_has_it_already() {
-    let resolve = |total: &str| {
-        let file: ConfigFile = toml::from_str(&format!("limits.switch_store_total = '{total}'")).unwrap();
-        file.resolve([1, 2])
-    };
-    let error = resolve("31MiB").unwrap_err().to_string();
-    assert!(error.contains("limits.switch_store_total") && error.contains("at least 32"), "{error}");
-    let least = resolve("32MiB").unwrap();
-    let mut small = least.clone();
-    small.limits.switch_store_total = "256KiB".parse().unwrap();
-    assert!(small.validate_change(&least).is_err());
-    assert!(small.validate().is_ok() && small.validate_change(&small).is_ok());
+    let resolve = |line: &str| toml::from_str::<ConfigFile>(line).unwrap().resolve([1, 2]);
+    for (key, least_mib) in [("limits.switch_store", 4), ("limits.switch_store_total", 32)] {
+        let error = resolve(&format!("{key} = '{}MiB'", least_mib - 1)).unwrap_err().to_string();
+        assert!(error.contains(key) && error.contains(&format!("at least {least_mib}")), "{error}");
+        assert!(resolve(&format!("{key} = '{least_mib}MiB'")).is_ok());
+    }
+    let running: ConfigFile = toml::from_str("limits.switch_store_total = '256KiB'").unwrap();
+    let stored = running.resolve_running([1, 2]).unwrap();
+    assert!(stored.validate().is_ok());
 }

@@ -309,6 +309,6 @@ fn author() -> Option<String> {
 
 /// A coordinator always gives the hash key, so the one offered here goes unused.
 fn resolve(file: ConfigFile) -> Result<Config, Error> {
-    file.resolve([0; 2])
+    file.resolve_running([0; 2])
         .map_err(|error| Error::Unreachable(format!("its configuration is unreadable: {error}")))
 }

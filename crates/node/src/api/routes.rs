@@ -178,7 +178,7 @@ async fn configure(
     let running = ask!(asker, Request::Config => Config)?;
     // Whether it can follow the running one is for the leader to say, since this may be a second try.
     config.slots.get_or_insert(running.slots);
-    let expect = expect.map(|expect| expect.resolve(running.hash_key)).transpose()?;
+    let expect = expect.map(|expect| expect.resolve_running(running.hash_key)).transpose()?;
     let revision = expect.map(|expect| expect.revision()).or(config.revision.take());
     let config = Box::new(config.resolve(running.hash_key)?);
     let terms = ChangeTerms { revision, force, author: author.map(printable) };

@@ -270,7 +270,10 @@ impl Admission {
     #[inline]
     pub fn demand(&self, now: Time, outstanding: u32, oldest: Time) -> Demand {
         // Ages that grew until the next ack would make each link look the latest just as it was granted its window.
-        let age = (now - oldest).min(BUDGET) + (self.heard_at - self.oldest());
+        let age = match self.waiting_bytes {
+            0 => (now - oldest).min(BUDGET),
+            _ => BUDGET + (self.heard_at - self.oldest()),
+        };
         let age_ms = age.as_millis() as i64;
         let backlog = self.backlog.as_ref().filter(|_| self.waiting_bytes > 0);
         let grace_ms = backlog.map_or(0, |it| it.credit.grace.as_millis() as i64);
@@ -327,7 +330,7 @@ impl Backlog {
     }
 }
 
-/// A quarter more than the time that was lost, less the part that any deadline allows for.
+/// A fifth more than the time that was lost, less the part that any deadline allows for.
 fn grace_for(lost: Duration) -> Duration {
-    (lost + lost / 4).saturating_sub(STALL)
+    (lost + lost / 5).saturating_sub(STALL)
 }

@@ -30,8 +30,10 @@ pub const fn ms(milliseconds: u64) -> Duration {
 
 /// The defaults, but for these lines of a configuration file.
 pub fn config(lines: &str) -> Config {
-    let file: ConfigFile = toml::from_str(&format!("slots = {}\n{lines}", SLOTS.len())).unwrap();
-    file.resolve([1, 2]).unwrap()
+    let mut file: ConfigFile = toml::from_str(&format!("slots = {}\n{lines}", SLOTS.len())).unwrap();
+    // A test may have smaller buffers than a file may, so as to fill them quickly.
+    let limits = std::mem::take(&mut file.limits);
+    Config { limits, ..file.resolve([1, 2]).unwrap() }
 }
 
 pub fn address(port: u16) -> SocketAddr {

@@ -118,11 +118,27 @@ fn nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share() {
     }
 }
 
-/// A total of 256 KiB drops packets at these distances, and so is refused. This is the least that is allowed.
+/// Buffers of 128 and 256 KiB drop packets at these distances, and so are refused. These are the least that are allowed,
+/// and the next hop is far enough for a hold to fill them.
 #[test]
 fn nor_if_the_datagram_that_wakes_the_worker_takes_as_long() {
     for latency_us in [900, 1200, 1400, 1600, 3200] {
-        abort_from_afar(32 << 10, latency_us, Some(Rings::PLAIN));
+        let mut setup = Setup { latency: us(latency_us), rings: Some(Rings::PLAIN), ..Setup::plain(2) };
+        setup.config.limits.switch_store = ByteSize::mib(4);
+        setup.config.limits.switch_store_total = ByteSize::mib(32);
+        let mut script = Script::silent(setup, 0);
+        script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
+        script.distance(A, ms(28)).wait(s(1)).begin(Goal::Drain(InstanceId(0)));
+        let flood =
+            |traffic: &mut ferry_sim::traffic::Traffic, _| (0..2).for_each(|_| traffic.flood(SlotId(1)));
+        assert_eq!(script.world.pace(10_000, flood), Ok(()));
+        assert!(script.reached(Branch::AbortedForBuffer), "at {latency_us} µs");
+        assert_eq!(
+            SWITCHES.map(|switch| script.counter(switch, "dropped_total")),
+            [0; 3],
+            "at {latency_us} µs"
+        );
+        script.end();
     }
 }
 
@@ -204,7 +220,7 @@ fn a_slot_moves_though_it_fills_all_that_a_switch_may_store_in_every_hold() {
 fn a_store_that_is_made_smaller_during_a_hold_drops_nothing() {
     let changes: [fn(&mut Config); 2] = [
         |config| config.limits.switch_store = ByteSize::kib(128),
-        |config| config.limits.switch_store_total = ByteSize::mib(32),
+        |config| config.limits.switch_store_total = ByteSize::kib(256),
     ];
     for change in changes {
         let mut script = Script::new();
