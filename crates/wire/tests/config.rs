@@ -210,3 +210,25 @@ fn a_retransmit_buffer_too_small_for_a_move_is_refused_unless_the_tier_has_it_al
     let stored = running.resolve_running([1, 2]).unwrap();
     assert!(stored.validate().is_ok());
 }
+
+#[test]
+fn a_tier_has_slots_enough_for_an_instances_flows_or_is_warned() {
+    let vip = "vips = [{ address = '192.0.2.1:80', backends = [] }]";
+    for enough in [
+        vip.into(),
+        format!("public = []\n{vip}"),
+        "public = ['203.0.113.1']".into(),
+        format!("slots = 245\n{vip}"),
+    ] {
+        assert_eq!(read(&enough).unwrap().warnings(), [""; 0], "{enough}");
+    }
+    for few in
+        [format!("slots = 244\n{vip}"), format!("public = ['203.0.113.1']\n{vip}"), "slots = 16".into()]
+    {
+        let warnings = read(&few).unwrap().warnings();
+        assert!(
+            matches!(&warnings[..], [it] if it.starts_with("slots: ") && it.contains("245 slots")),
+            "{few}: {warnings:?}"
+        );
+    }
+}
