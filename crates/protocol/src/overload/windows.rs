@@ -28,7 +28,8 @@ pub struct Windows {
     pub is_any_full: bool,
     /// Whether some of those have waited for [`OVERDUE_MS`], beyond what a stall explains.
     pub is_any_overdue: bool,
-    /// By all switches together.
+    /// What all switches together have for this worker, and how many they shed.
+    pub packets: f32,
     pub shed_per_s: u32,
     /// Since the last [`Self::take_shed`].
     shed: f64,
@@ -87,6 +88,7 @@ impl Windows {
         }
         self.shared_at = now;
         self.gather_claims(now);
+        self.packets = self.claims.iter().map(|claim| claim.packets).sum();
         self.shed += f64::from(self.shed_per_s) * since.min(DEMAND_LASTS).as_secs_f64();
         let half = BUDGET.as_secs_f32() * packets_per_s / 2.0;
         self.even_share = ((half / f32::from(timing.fan_in)) as u32).max(1);
