@@ -124,10 +124,11 @@ impl Tier {
             digest,
             landmarks: Vec::new(),
             awaited: Vec::new(),
-            doubted: Vec::new(),
             silent: silent.into(),
             fences: Vec::new(),
             departure: None,
+            saved: version,
+            life: Default::default(),
         }
     }
 

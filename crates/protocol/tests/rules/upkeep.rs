@@ -98,10 +98,11 @@ impl Bench {
                 digest,
                 landmarks: Vec::new(),
                 awaited: Vec::new(),
-                doubted: Vec::new(),
                 silent: Vec::new(),
                 fences: Vec::new(),
                 departure: None,
+                saved: 0,
+                life: Default::default(),
             };
             self.hear(NodeId::Switch(switch), news);
         }
