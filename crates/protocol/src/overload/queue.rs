@@ -11,7 +11,7 @@ use ferry_wire::packet::{Protocol, ipv4, tcp};
 use ferry_wire::{Side, SlotId, Time};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::link::spares::Spares;
+use crate::spares::Spares;
 
 const BLOCK_BYTES: usize = 32 << 10;
 /// When it arrived, how many milliseconds later it was read, its slot, its sender, its side and its length.

@@ -335,8 +335,12 @@ fn so_does_a_longer_one_towards_a_silent_next_hop() {
 #[should_panic(expected = "a late release delayed a packet")]
 fn one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms() {
     // The burst must come in the last moments of the hold.
-    let delays = (26_000..27_400).step_by(100).map(|wait_us| {
-        let setup = Setup { packet_cost: us(150), ..Setup::plain(2) };
+    // On a ring the held packets may have used up the window by then. So it is also tried with rings too small to open.
+    let transports = [None, Some(ferry_sim::Rings { bytes: 0, ..ferry_sim::Rings::PLAIN })];
+    let cases =
+        transports.into_iter().flat_map(|rings| (26_000..27_400).step_by(100).map(move |it| (rings, it)));
+    let delays = cases.map(|(rings, wait_us)| {
+        let setup = Setup { packet_cost: us(150), rings, ..Setup::plain(2) };
         delay_of_a_burst_in_a_hold(setup, 140, |script, staying| {
             script.wait(us(wait_us));
             (0..64).for_each(|_| script.world.traffic.talk(staying, CLIENT));

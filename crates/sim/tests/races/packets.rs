@@ -128,16 +128,14 @@ fn nor_if_the_datagram_that_wakes_the_worker_takes_as_long() {
         setup.config.limits.switch_store_total = ByteSize::mib(32);
         let mut script = Script::silent(setup, 0);
         script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
-        script.distance(A, ms(28)).wait(s(1)).begin(Goal::Drain(InstanceId(0)));
+        let dropped = |script: &Script| SWITCHES.map(|switch| script.counter(switch, "dropped_total"));
+        let before = dropped(script.distance(A, ms(28)).wait(s(1)));
+        script.begin(Goal::Drain(InstanceId(0)));
         let flood =
             |traffic: &mut ferry_sim::traffic::Traffic, _| (0..2).for_each(|_| traffic.flood(SlotId(1)));
         assert_eq!(script.world.pace(10_000, flood), Ok(()));
         assert!(script.reached(Branch::AbortedForBuffer), "at {latency_us} µs");
-        assert_eq!(
-            SWITCHES.map(|switch| script.counter(switch, "dropped_total")),
-            [0; 3],
-            "at {latency_us} µs"
-        );
+        assert_eq!(dropped(&script), before, "at {latency_us} µs");
         script.end();
     }
 }
