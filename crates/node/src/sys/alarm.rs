@@ -161,11 +161,12 @@ impl Alarm {
             return;
         }
         self.watchdog.changed.notify_one();
-        let span = deadline - Time::ZERO;
+        // No timer runs by the nodes' own clock, so this one is relative. Zero disarms it.
+        let span = (deadline - super::now()).max(Duration::from_nanos((deadline > Time::ZERO).into()));
         let it_value = libc::timespec { tv_sec: span.as_secs() as _, tv_nsec: span.subsec_nanos().into() };
         let once = libc::itimerspec { it_value, it_interval: libc::timespec { tv_sec: 0, tv_nsec: 0 } };
         // SAFETY: the timer exists, and `once` outlives the call.
-        unsafe { libc::timer_settime(self.timer, libc::TIMER_ABSTIME, &raw const once, ptr::null_mut()) };
+        unsafe { libc::timer_settime(self.timer, 0, &raw const once, ptr::null_mut()) };
     }
 }
 

@@ -2,26 +2,65 @@
 
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::ptr;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, SystemTimeError, UNIX_EPOCH};
 
 use ferry_wire::Time;
 
 const TIMER_SLACK_NS: libc::c_ulong = 5_000;
 
-/// Reads `CLOCK_BOOTTIME`. Unlike `CLOCK_MONOTONIC` it runs while the host is suspended, so a lease does too.
+/// If `CLOCK_BOOTTIME` has gained this much on the raw clock, the host may have been suspended.
+const LEAST_SUSPENSION_NS: u64 = 1_000_000;
+
+static CLOCK: Clock = Clock::new();
+
+/// The time by which leases and the ages of packets are measured. It is the same for all processes of a host.
+///
+/// A time daemon may slew `CLOCK_BOOTTIME` by a twelfth, and `CLOCK_MONOTONIC_RAW` stands still while the host is
+/// suspended. So this is the raw clock, plus the time spent suspended.
+#[inline]
 pub fn now() -> Time {
+    CLOCK.read(read_ns)
+}
+
+struct Clock {
+    suspended_ns: AtomicI64,
+    /// How far `CLOCK_BOOTTIME` was ahead of the raw clock when that was last worked out.
+    boot_ahead_ns: AtomicI64,
+}
+
+impl Clock {
+    const fn new() -> Self {
+        Self { suspended_ns: AtomicI64::new(0), boot_ahead_ns: AtomicI64::new(i64::MIN) }
+    }
+
+    #[inline]
+    fn read(&self, read_ns: impl Fn(libc::clockid_t) -> i64) -> Time {
+        let raw_ns = read_ns(libc::CLOCK_MONOTONIC_RAW);
+        let ahead_ns = read_ns(libc::CLOCK_BOOTTIME) - raw_ns;
+        if ahead_ns.abs_diff(self.boot_ahead_ns.load(Acquire)) > LEAST_SUSPENSION_NS {
+            // These two are slewed alike, and differ only by suspensions. An interruption between them makes the
+            // difference too small, so the greatest counts.
+            let suspended_ns = |_| read_ns(libc::CLOCK_BOOTTIME) - read_ns(libc::CLOCK_MONOTONIC);
+            self.suspended_ns.fetch_max((0..3).map(suspended_ns).fold(0, i64::max), Relaxed);
+            self.boot_ahead_ns.store(ahead_ns, Release);
+        }
+        Time::from_nanos((raw_ns + self.suspended_ns.load(Relaxed)).unsigned_abs())
+    }
+}
+
+#[inline]
+fn read_ns(clock: libc::clockid_t) -> i64 {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` is valid for the write.
-    unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &raw mut time) };
-    Time::from_nanos(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+    unsafe { libc::clock_gettime(clock, &raw mut time) };
+    time.tv_sec * 1_000_000_000 + time.tv_nsec
 }
 
 /// For how long this thread has been on a core. Unlike [`now`], this costs a system call.
 pub fn cpu_time() -> Duration {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: `time` is valid for the write.
-    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    Duration::from_nanos(read_ns(libc::CLOCK_THREAD_CPUTIME_ID).unsigned_abs())
 }
 
 /// The wall clock. No lease or timeout depends on it.
@@ -61,4 +100,28 @@ pub fn wait<const N: usize>(sources: [Option<BorrowedFd<'_>>; N], timeout: Durat
     // SAFETY: `polled` has `N` entries, and both it and `timeout` outlive the call.
     unsafe { libc::ppoll(polled.as_mut_ptr(), N as libc::nfds_t, &raw const timeout, ptr::null()) };
     polled.map(|entry| entry.revents != 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const S: i64 = 1_000_000_000;
+
+    /// The kernel's clocks on a host that has been awake and suspended for so long, and slewed by so much.
+    fn host(awake_s: i64, suspended_s: i64, slewed_s: i64) -> impl Fn(libc::clockid_t) -> i64 {
+        move |clock| match clock {
+            libc::CLOCK_MONOTONIC_RAW => awake_s * S,
+            libc::CLOCK_MONOTONIC => (awake_s + slewed_s) * S,
+            libc::CLOCK_BOOTTIME => (awake_s + slewed_s + suspended_s) * S,
+            other => panic!("clock {other} was read"),
+        }
+    }
+
+    #[test]
+    fn the_clock_ignores_a_time_daemon_and_runs_on_while_the_host_is_suspended() {
+        let clock = Clock::new();
+        let hosts = [host(100, 7, 0), host(160, 7, 5), host(220, 7, -5), host(221, 67, -5), host(281, 67, 0)];
+        assert_eq!(hosts.map(|host| (clock.read(host) - Time::ZERO).as_secs()), [107, 167, 227, 288, 348]);
+    }
 }
