@@ -79,7 +79,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "The leader does not hear from switch {{ $labels.switch }}. New UDP and DNS may be refused within minutes, and new TCP later. Start it, or `ferry forget` it if it is surely not running."
+          summary: "The leader does not hear from switch {{ $labels.switch }}. The tier is one step nearer to losing its quorum. Start it, or `ferry forget` it if it is surely not running."
 
       - alert: FerrySwitchQuorumLost
         expr: 2 * max(ferry_tier_voters_reachable) <= max(ferry_tier_voters) or max(ferry_tier_can_fail_over) == 0

@@ -67,6 +67,8 @@ reasons! {
     OldConnection = "old_connection",
     /// It is from a tenant whose route has been removed.
     RouteRemoved = "route_removed",
+    /// It waited in a silent switch until its slot gave up on it, and its flow has ended.
+    Late = "late",
 }
 
 impl From<packet::Error> for Discard {

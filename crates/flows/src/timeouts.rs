@@ -20,6 +20,9 @@ pub enum Class {
 }
 
 impl Class {
+    /// Those that have no handshake.
+    pub const CONNECTIONLESS: [Self; 3] = [Self::Udp, Self::DnsNtp, Self::Echo];
+
     #[inline(always)]
     pub fn of(protocol: Protocol, server_port: u16) -> Self {
         match protocol {

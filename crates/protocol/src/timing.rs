@@ -21,6 +21,8 @@ const HOLD_AND_COMMIT: Duration = Duration::from_millis(40);
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     pub lease: Duration,
+    /// For how long after a switch was last heard the router may still send to it.
+    pub router_leaves_within: Duration,
     /// The longest that a part-filled bundle waits at a switch, whatever [gap](crate::link::batching) its ends ask for.
     pub linger: Duration,
     /// The longest that a worker gathers acks. Only a loss waits for an ack, and a gap draws one at once.
@@ -48,6 +50,7 @@ impl Timing {
         let ack_delay = (ACK_GAP * u32::from(table.fan_in())).min(LONGEST_ACK_DELAY);
         Self {
             lease: config.timing.lease,
+            router_leaves_within: config.timing.router_leaves_within(),
             linger: table.linger(),
             ack_delay: ack_delay.max(Duration::from_millis(1)),
             short_ack_delay: ack_delay / 8,

@@ -76,7 +76,7 @@ impl Found {
         let silent: Vec<_> = status.switches.iter().filter(|it| !it.reachable).map(|it| it.id).collect();
         if !silent.is_empty() {
             let message = format!(
-                "out of reach: {}; while a switch is silent no UDP flow ends, so new UDP and DNS will be refused; \
+                "out of reach: {}; idle flows are kept for a silent switch until their ports or their room are needed; \
                  start it, or `ferry forget` it if it is surely not running",
                 named("switch", "switches", &silent)
             );

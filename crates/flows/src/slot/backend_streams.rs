@@ -19,12 +19,12 @@ impl Slot {
     /// For a backend's packet that has no flow.
     pub(super) fn follow_backends_stream(&mut self, key: &Key, now_ns: u64, cx: &Context) {
         let Tuple { source: backend, destination: client } = key.tuple;
-        let (policy, watermark_ns) = (&cx.policy, cx.watermark_ns(now_ns));
+        let (policy, settled_ns) = (&cx.policy, self.settled_ns(Class::Udp, now_ns, cx));
         let until = Deadline::after(now_ns, self.quarantine.timeout_ns(Class::Udp, policy));
         let (streams, pair) = (&mut self.ports.streams, of_pair(client, backend, policy));
-        if pair.iter().all(|&digest| streams.contains(digest, watermark_ns)) {
+        if pair.iter().all(|&digest| streams.contains(digest, settled_ns)) {
             for digest in policy.vips.keys().map(|&vip| of_vip(client, vip, backend, policy)).chain(pair) {
-                if streams.contains(digest, watermark_ns) {
+                if streams.contains(digest, settled_ns) {
                     streams.insert(digest, until);
                 }
             }
@@ -34,11 +34,11 @@ impl Slot {
     /// Whether a new flow's backend may still send to its client for another VIP.
     pub(super) fn meets_other_vips_stream(&self, flow: &Flow, now_ns: u64, cx: &Context) -> bool {
         let (client, vip, backend) = (flow.client_at_backend(), flow.server(), flow.mapping());
-        let (policy, watermark_ns) = (&cx.policy, cx.watermark_ns(now_ns));
-        let is_noted = |digest| self.ports.streams.contains(digest, watermark_ns);
+        let (policy, settled_ns) = (&cx.policy, self.settled_ns(Class::Udp, now_ns, cx));
+        let is_noted = |digest| self.ports.streams.contains(digest, settled_ns);
         // A flow that is due may not have been removed yet.
         let is_unnoted = |old: &Record| {
-            old.flow != *flow && old.may_stream_until().is_some_and(|it| !it.has_passed(watermark_ns))
+            old.flow != *flow && old.may_stream_until().is_some_and(|it| !it.has_passed(settled_ns))
         };
         flow.client_key().class() != Class::Tcp
             && (self.table.find(&flow.server_key()).is_some_and(|old| is_unnoted(self.table.get(old)))

@@ -79,7 +79,8 @@ impl Slot {
     }
 
     fn has_orphan(&self, flow: &Flow, now_ns: u64, cx: &Context) -> bool {
-        self.ports.has_stream(flow.client_at_backend(), flow.mapping(), cx.watermark_ns(now_ns), &cx.policy)
+        let settled_ns = self.settled_ns(flow.client_key().class(), now_ns, cx);
+        self.ports.has_stream(flow.client_at_backend(), flow.mapping(), settled_ns, &cx.policy)
     }
 
     /// Finds a port that the backend does not yet see from this client. The backend's answers are steered by that port, so
@@ -102,7 +103,12 @@ impl Slot {
             let flow = flow.with_port_at_backend(source.port());
             let seen = Key { tuple: Tuple { source, ..opening.tuple }, ..opening };
             if self.rival(&flow, None, now_ns, cx).is_none()
-                && !self.may_be_orphan(&seen, seen.class(), cx.watermark_ns(now_ns), &cx.policy)
+                && !self.may_be_orphan(
+                    &seen,
+                    seen.class(),
+                    self.settled_ns(seen.class(), now_ns, cx),
+                    &cx.policy,
+                )
                 && !self.meets_other_vips_stream(&flow, now_ns, cx)
             {
                 return Some(flow);

@@ -15,7 +15,7 @@ use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use super::layout::{Column, FLOW, RECORD};
 use super::shares::is_short_of_ports;
-use super::{Quarantine, Slot, free_port, take_port};
+use super::{GivenUp, Quarantine, Slot, free_port, take_port};
 use crate::Policy;
 use crate::clock::{Clock, Deadline};
 use crate::expiring::Entry;
@@ -29,6 +29,7 @@ struct Header {
     clock_ns: u64,
     quarantine: Quarantine,
     answered_ns: u64,
+    given_up: GivenUp,
     deaths: u8,
     /// What the whole slot needs room for.
     whole_records: u32,
@@ -104,6 +105,7 @@ impl Slot {
             clock_ns: self.clock.read_ns(now),
             quarantine: self.quarantine,
             answered_ns: self.answered_ns,
+            given_up: self.given_up,
             deaths: self.deaths,
             removals_applied: self.removals_applied,
             whole_records: self.table.counts().records,
@@ -138,6 +140,7 @@ impl Slot {
         self.clock = Clock::set(header.clock_ns, now);
         (self.quarantine, self.answered_ns, self.deaths) =
             (header.quarantine, header.answered_ns, header.deaths);
+        self.given_up = header.given_up;
         self.removals_applied = header.removals_applied;
         self.table.reserve(header.whole_records, header.whole_ports);
         // While the table is empty one step is the whole count, and records are then counted as they come.

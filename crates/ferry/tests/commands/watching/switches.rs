@@ -90,7 +90,7 @@ fn a_switch_that_hears_no_worker_says_why_it_is_not_ready() {
 #[test]
 fn the_status_says_what_a_silent_switch_will_cause_until_it_is_forgotten() {
     let scene = Scene::new("switches = 3\n[local]\ninstances = 1\nspares = 0\ncoordinators = 1");
-    let warning = "while a switch is silent no UDP flow ends, so new UDP and DNS will be refused";
+    let warning = "idle flows are kept for a silent switch until their ports or their room are needed";
     scene.await_voters(&[0, 1, 2]);
     scene.signal("switch-2", Signal::SIGKILL);
     eventually("the status warns", || {

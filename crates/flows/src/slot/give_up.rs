@@ -1,0 +1,126 @@
+//! When a slot stops waiting for a switch that may be dead.
+//!
+//! Flows, quarantines and the notes of streams end by the watermark, which a silent switch holds back: it may be frozen,
+//! with packets that keep any of them alive. But the router leaves such a switch within its hold time, and a packet
+//! keeps a flow alive for only one timeout. After both, whatever the switch holds can no longer make a flow live.
+//!
+//! Those packets can still be delivered if their flows are kept, so a slot gives up on them only to admit a flow that
+//! it would otherwise refuse. It records that moment. A packet from before it opens no flow, and passes only on a flow
+//! older than itself.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::shares::hurried_handshake_ns;
+use super::{Slot, end_flow};
+use crate::clock::Deadline;
+use crate::context::{Stage, before};
+use crate::record::Record;
+use crate::table::Place;
+use crate::timeouts::Class;
+use crate::{Context, Discard};
+
+/// A search for idle flows may read the whole table, so a run of refusals starts no more than one in this time.
+const SEARCH_GAP_NS: u64 = 100_000_000;
+/// For so long after one, the shares that guard against kept flows do not apply.
+const SEARCH_LASTS_NS: u64 = 1_000_000_000;
+
+/// What a worker knows while switches that the router has left hold its watermark back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SilentSwitches {
+    /// What [`Context::lag`] would be without them.
+    pub lag_of_others: Duration,
+    /// For how long, at least, the router has sent none of them a packet.
+    pub unrouted_for: Duration,
+}
+
+impl SilentSwitches {
+    /// Whether the others have delivered all that came for a whole timeout after the router left. The slot may have
+    /// spent that time with an owner whose clock is a tenth slower.
+    fn have_outlasted(self, timeout_ns: u64) -> bool {
+        self.unrouted_for.saturating_sub(self.lag_of_others)
+            >= Duration::from_nanos(timeout_ns + timeout_ns / 10)
+    }
+}
+
+/// How far a slot has given up, by its own clock. It moves with the slot, and never goes back.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct GivenUp {
+    /// The latest moment at which it did.
+    at_ns: u64,
+    /// The same for the quarantine and the notes of each [`Class`], whose timeouts differ.
+    by_class_ns: [u64; 4],
+    searched_ns: u64,
+}
+
+impl GivenUp {
+    /// Before this, no class needs its notes.
+    pub fn of_all_classes_ns(&self) -> u64 {
+        Class::CONNECTIONLESS.map(|class| self.by_class_ns[class as usize]).into_iter().min().unwrap_or(0)
+    }
+}
+
+impl Slot {
+    /// No packet of this class that reached the tier before this reading is still waited for.
+    pub(super) fn settled_ns(&self, class: Class, now_ns: u64, cx: &Context) -> u64 {
+        cx.watermark_ns(now_ns).max(self.given_up.by_class_ns[class as usize])
+    }
+
+    /// Whether the watermark is far behind, and the slot may have kept idle flows with this timeout for over a second.
+    pub(super) fn keeps_idle_flows(&self, timeout_ns: u64, cx: &Context) -> bool {
+        let has_searched = self.clock.read_ns(cx.now) < self.given_up.searched_ns + SEARCH_LASTS_NS;
+        cx.lag > cx.timeout
+            && !(has_searched && cx.silent_switches.is_some_and(|it| it.have_outlasted(timeout_ns)))
+    }
+
+    /// Whether the packet in hand may be one that the slot has given up on.
+    #[inline]
+    pub(super) fn is_late(&self, now_ns: u64, cx: &Context) -> bool {
+        cx.earliest_ns(now_ns) + (cx.age_error.as_nanos() as u64) < self.given_up.at_ns
+    }
+
+    /// A late UDP packet or echo may be of an earlier flow with the same addresses. TCP has its sequence numbers for that.
+    #[cold]
+    pub(super) fn check_late_packet(&self, place: Place, now_ns: u64, cx: &Context) -> Result<(), Discard> {
+        let latest_opening_ns = cx.arrived_ns(now_ns) + cx.age_error.as_nanos() as u64;
+        (self.table.get(place).tcp.opened_ns() <= latest_opening_ns).then_some(()).ok_or(Discard::Late)
+    }
+
+    /// Ends what is kept only for switches that the router left over a timeout ago. Returns whether a new flow may now fit.
+    #[cold]
+    pub(super) fn give_up(&mut self, now_ns: u64, cx: &mut Context) -> bool {
+        let Some(silent) = cx.silent_switches else { return false };
+        let (moment_ns, left_ns) =
+            (before(now_ns, silent.lag_of_others), before(now_ns, silent.unrouted_for));
+        let mut has_ended_some = false;
+        for class in Class::CONNECTIONLESS {
+            let is_over = silent.have_outlasted(self.quarantine.timeout_ns(class, &cx.policy));
+            let settled_ns = &mut self.given_up.by_class_ns[class as usize];
+            if is_over && moment_ns > *settled_ns {
+                (*settled_ns, has_ended_some) = (moment_ns, true);
+            }
+        }
+        let searches = now_ns >= self.given_up.searched_ns + SEARCH_GAP_NS;
+        if searches {
+            self.given_up.searched_ns = now_ns;
+            let waits = cx.policy.waits;
+            let lifetime_ns = |record: &Record| match record.stage() {
+                Stage::Handshake => hurried_handshake_ns(&waits),
+                Stage::Open | Stage::Closed => record.lifetime_ns(record.flow.kind.protocol(), &waits),
+            };
+            let is_idle = |record: &Record| silent.have_outlasted(lifetime_ns(record));
+            self.table.expire_those(moment_ns, is_idle, |mut record| {
+                // Its port is held down as if the last packet that a silent switch can have had been this flow's.
+                let renewed = Deadline::after(left_ns, lifetime_ns(&record));
+                record.deadline = std::cmp::max_by_key(record.deadline, renewed, |it| it.as_ns());
+                end_flow((self.id, self.deaths), &mut self.ports, &mut self.quarantine, &record, now_ns, cx);
+                has_ended_some = true;
+            });
+        }
+        if has_ended_some {
+            self.given_up.at_ns = self.given_up.at_ns.max(moment_ns);
+        }
+        has_ended_some || searches
+    }
+}

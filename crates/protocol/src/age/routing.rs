@@ -1,0 +1,59 @@
+//! Which switches the router must have left, as far as a worker can tell.
+//!
+//! The router leaves a switch that is silent or not ready within its hold time. A switch that is cut off from this worker
+//! alone [becomes unready](crate::readiness), so silence here is as good as silence everywhere. Three things start the time
+//! afresh: the switch says that it is ready, the leader says that it has kept it ready, or this worker hears no switch at all.
+
+use std::collections::BTreeMap;
+
+use ferry_wire::{SwitchId, Time};
+
+use crate::timing::Timing;
+
+/// The key `None` stands for any switch that has joined without this worker's knowing.
+#[derive(Default)]
+pub struct Routing(BTreeMap<Option<SwitchId>, Route>);
+
+#[derive(Clone, Copy)]
+struct Route {
+    /// The switch may have been ready as late as this.
+    ready_at: Time,
+    /// Once the hold time has passed since then, when it did.
+    left_by: Option<Time>,
+}
+
+impl Routing {
+    /// The router may still be sending to this switch. Returns whether it had been taken to have left.
+    pub fn note_ready(&mut self, now: Time, switch: SwitchId) -> bool {
+        self.0.get_mut(&Some(switch)).is_some_and(|route| {
+            route.ready_at = now;
+            route.left_by.take().is_some()
+        })
+    }
+
+    /// None while the router may still send to it.
+    pub fn left_by(&self, switch: Option<SwitchId>) -> Option<Time> {
+        self.0.get(&switch)?.left_by
+    }
+
+    /// Forgets the switches that are no longer listed.
+    pub fn retain(&mut self, is_listed: impl Fn(SwitchId) -> bool) {
+        self.0.retain(|id, _| id.is_none_or(&is_listed));
+    }
+
+    /// Takes a switch's watermark, and whether this worker has lately heard no switch. A switch that is new to this worker
+    /// may have been ready until now.
+    pub fn review(
+        &mut self,
+        now: Time,
+        switch: Option<SwitchId>,
+        watermark: Time,
+        is_deaf: bool,
+        timing: &Timing,
+    ) {
+        let route = self.0.entry(switch).or_insert(Route { ready_at: now, left_by: None });
+        let is_unknown = is_deaf && route.left_by.is_none();
+        route.ready_at = if is_unknown { now } else { route.ready_at.max(watermark) };
+        route.left_by = Some(route.ready_at + timing.router_leaves_within).filter(|&at| at <= now);
+    }
+}

@@ -1,0 +1,89 @@
+//! A switch's part: it notes which workers it reaches, and follows the leader's answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ferry_wire::message::Unreached;
+use ferry_wire::{Owner, Time, WorkerId};
+
+use crate::timing::Timing;
+
+const STALLED_FOR_LEASES: u32 = 4;
+
+#[derive(Default)]
+pub struct Readiness {
+    /// As the switch last told the router, for this reason or any other.
+    pub is_ready: bool,
+    paths: BTreeMap<Owner, Path>,
+    /// When it last reached any worker, or there was none. A worker that has just been listed shows nothing.
+    reached_at: Option<Time>,
+    is_cut_off: bool,
+    /// Whether it had missed some worker for long, when it last looked. An answer may be to an earlier report.
+    may_be_at_fault: bool,
+    /// It holds until every worker is reached, or a leader says otherwise.
+    is_told_to_withdraw: bool,
+    /// This lapses, since the switch may lose the leader too.
+    told_to_stay_until: Time,
+    /// A slot has no route until the switch has heard of its first owner, and never loses it.
+    pub has_every_route: bool,
+    /// Until then it counts as hearing the leader, and so is not missing the first assignment of the slots.
+    led_until: Time,
+}
+
+struct Path {
+    /// When the worker last showed that it has a lease and gets this switch's answers, or else when it was listed.
+    worked_at: Time,
+    stalled_since: Option<Time>,
+}
+
+impl Readiness {
+    pub fn note_reached(&mut self, now: Time, worker: Owner) {
+        self.paths.entry(worker).or_insert(Path { worked_at: now, stalled_since: None }).worked_at = now;
+        (self.reached_at, self.is_cut_off) = (Some(now), false);
+    }
+
+    pub fn note_leader(&mut self, now: Time, timing: &Timing) {
+        self.led_until = now + timing.silence();
+    }
+
+    pub fn handle_answer(&mut self, now: Time, stays_ready: bool, timing: &Timing) {
+        self.note_leader(now, timing);
+        self.is_told_to_withdraw = !stays_ready && self.may_be_at_fault;
+        self.told_to_stay_until = if stays_ready { now + timing.lease } else { Time::ZERO };
+    }
+
+    /// Whether its routes and its paths to the workers let it be ready.
+    pub fn can_deliver(&self, now: Time) -> bool {
+        !self.is_told_to_withdraw
+            && (!self.is_cut_off || now < self.told_to_stay_until)
+            && (self.has_every_route || now < self.led_until)
+    }
+
+    /// Looks at the paths to these workers, and gives a report for the leader if it needs an answer.
+    pub fn review(
+        &mut self,
+        now: Time,
+        workers: impl Iterator<Item = Owner>,
+        stalled: &BTreeSet<WorkerId>,
+        timing: &Timing,
+    ) -> Option<Unreached> {
+        let (mut known, mut report) = (std::mem::take(&mut self.paths), Unreached::default());
+        for owner in workers {
+            let mut path = known.remove(&owner).unwrap_or(Path { worked_at: now, stalled_since: None });
+            path.stalled_since = stalled.contains(&owner.worker).then(|| path.stalled_since.unwrap_or(now));
+            let is_long_stalled =
+                path.stalled_since.is_some_and(|at| now - at > timing.lease * STALLED_FOR_LEASES);
+            if now - path.worked_at > timing.lease || is_long_stalled {
+                report.for_long.push(owner);
+            } else if now - path.worked_at > timing.silence() || path.stalled_since.is_some() {
+                report.lately.push(owner);
+            }
+            self.paths.insert(owner, path);
+        }
+        let reached_at = self.reached_at.filter(|_| !self.paths.is_empty()).unwrap_or(now);
+        (self.reached_at, self.is_cut_off) = (Some(reached_at), now - reached_at > timing.lease);
+        self.may_be_at_fault = !report.for_long.is_empty();
+        self.is_told_to_withdraw &= self.may_be_at_fault;
+        let needs_leader = !self.has_every_route && self.led_until - now < timing.silence() - timing.report();
+        (report != Unreached::default() || needs_leader).then_some(report)
+    }
+}
