@@ -76,6 +76,8 @@ type timeline struct {
 	drained [plan.Switches]spans
 	// stillWatermark is when the watermark may have stood still.
 	stillWatermark spans
+	// awaited is the same, but a silent switch counts only until a slot that is asked for a new flow must give up on it.
+	awaited spans
 }
 
 // newTimeline takes `passed`: when the packets that came through each switch were sent.
@@ -340,9 +342,9 @@ func (t *timeline) mayKeepFlows(during span) bool {
 	return t.stillWatermark.within(during) >= during.length()
 }
 
-// watermarkPasses is by when the watermark must have passed an instant, apart from its usual lag.
+// watermarkPasses is by when the watermark must have passed an instant, apart from its usual lag, or a slot must do without it.
 func (t *timeline) watermarkPasses(mark instant) instant {
-	for _, s := range t.stillWatermark {
+	for _, s := range t.awaited {
 		if s.begin <= mark+usualLag {
 			mark = max(mark, s.end)
 		}
@@ -351,7 +353,7 @@ func (t *timeline) watermarkPasses(mark instant) instant {
 }
 
 func (t *timeline) traceWatermark() {
-	lists := append([]spans{t.stalls}, t.silent[:]...)
+	lists := []spans{t.stalls}
 	silent := union(t.silent[:]...)
 	for instance, unheard := range t.unheard {
 		behind := slices.DeleteFunc(slices.Clone(unheard), func(s span) bool { return !silent.meets(s) })
@@ -360,8 +362,32 @@ func (t *timeline) traceWatermark() {
 	for id := range t.slow {
 		lists = append(lists, t.slow[id][:]...)
 	}
-	t.stillWatermark = union(lists...)
+	others := union(lists...)
+	t.stillWatermark = union(others, silent)
+	// A worker counts a switch's silence from its own start, and afresh once it has heard nobody. And it waits for the latest.
+	restarts := union(others, union(t.away[:]...))
+	for instance := range plan.Instances {
+		restarts = union(restarts, t.when(func(m moment, _ instant) bool { return m.down(plan.Name(plan.Instance, instance)) }))
+	}
+	t.awaited = others
+	for _, s := range silent {
+		from := s.begin
+		for _, other := range slices.Concat(t.silent[:]...) {
+			if s.meets(other) {
+				from = max(from, other.begin)
+			}
+		}
+		for _, other := range restarts.meeting(s) {
+			if other.end < s.end {
+				from = max(from, other.end)
+			}
+		}
+		t.awaited = union(t.awaited, spans{{s.begin, min(s.end, from+givenUpAfter)}})
+	}
 }
+
+// givenUpAfter is the router's hold time and a timeout, each with a tenth for drift.
+const givenUpAfter = (plan.RouterHoldTime+plan.UDPTimeout)*11/10 + usualLag
 
 // passedOver is when a switch may be sending to an instance that has left: "A switch is passed over only if neither the
 // leader nor the worker hears it." Its packets then wait until it has a new table.

@@ -33,7 +33,9 @@ func TestAQuarantineOutlastsItsTimeoutOnlyWhileAPacketMayBeWaiting(t *testing.T)
 		{"nor does a frozen coordinator matter", plan.ICMP, 26 * second, from(21*second, 6*second, record.Freeze, "coordinator-0"), true},
 		{"it fell silent too late", plan.ICMP, 26 * second, from(24*second, 6*second, record.Freeze, "switch-1"), true},
 		{"it is long back", plan.ICMP, 26 * second, from(21*second, 3*second, record.Freeze, "switch-1"), true},
-		{"however long it is silent", plan.ICMP, 31 * second, from(21*second, 20*second, record.Freeze, "switch-1"), false},
+		{"until the router has left it and a timeout more", plan.ICMP, 62*second + longestLag, from(21*second, 120*second, record.Freeze, "switch-1"), false},
+		{"and no longer, however long it is silent", plan.ICMP, 65*second + longestLag, from(21*second, 120*second, record.Freeze, "switch-1"), true},
+		{"or until it is back", plan.ICMP, 31 * second, from(21*second, 20*second, record.Freeze, "switch-1"), false},
 		{"but no longer", plan.ICMP, 43 * second, from(21*second, 20*second, record.Freeze, "switch-1"), true},
 		{"TCP is never refused", plan.TCP, 22 * second, from(21*second, 6*second, record.Freeze, "switch-1"), true},
 	} {

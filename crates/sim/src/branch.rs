@@ -94,6 +94,8 @@ pub enum Branch {
     /// A new TCP connection got the public port of the last one between the same two ends.
     ConnectionReopened,
     LinkOverflowed,
+    /// A slot had given up on a silent switch, which then delivered a packet whose flow had ended.
+    LatePacketRefused,
 }
 
 impl Branch {
@@ -105,7 +107,8 @@ impl Branch {
         [Self::SwitchLeft, Self::SwitchGaveUp, Self::ProposalReplaced, Self::ExpiredAmidChangeOfVoters];
 
     /// Those that only the [wider](crate::Wider) seeds can reach.
-    pub const OF_WIDER: [Self; 3] = [Self::QueryPortReused, Self::ConnectionReopened, Self::LinkOverflowed];
+    pub const OF_WIDER: [Self; 4] =
+        [Self::LatePacketRefused, Self::QueryPortReused, Self::ConnectionReopened, Self::LinkOverflowed];
 
     pub const OF_RINGS: [Self; 2] = [Self::RingSpilled, Self::RingClosed];
 
@@ -140,6 +143,7 @@ impl Branch {
             "new" => Self::SynShed,
             "table_full" => Self::TableFull,
             "ports_full" => Self::PortsFull,
+            "late" => Self::LatePacketRefused,
             "quarantine" => Self::Quarantined,
             _ => return None,
         })

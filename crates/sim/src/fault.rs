@@ -26,6 +26,8 @@ pub enum Harm {
     Crash,
     /// Likewise, it may stop anywhere in what it was about to send.
     Freeze,
+    /// A freeze in which the victims' clocks stand still, as when a hypervisor pauses a virtual machine.
+    Pause,
     /// Ends a freeze early, at a worse moment.
     Thaw,
     /// Cuts the victims off from those of `others` that are not victims.
@@ -166,7 +168,9 @@ impl Fault {
     /// Whether this fault can keep either of two sites from hearing the other.
     pub fn comes_between(&self, a: Site, b: Site, medium: Medium) -> bool {
         match self.harm {
-            Harm::Crash | Harm::Freeze | Harm::Thaw => self.victims.contains(&a) || self.victims.contains(&b),
+            Harm::Crash | Harm::Freeze | Harm::Pause | Harm::Thaw => {
+                self.victims.contains(&a) || self.victims.contains(&b)
+            }
             Harm::Cut { .. } => self.cuts(a, b, medium).or(self.cuts(b, a, medium)).is_some(),
             Harm::Storm(..) => self.storm(a, b, medium).is_some(),
             Harm::Narrow(_) => false,

@@ -36,13 +36,15 @@ pub enum Wider {
     SharedCores,
     /// No clock drifts. That is narrower, and shows whether a failure needs drift.
     TrueClocks,
+    /// A switch is silent for longer than the router's hold time and a flow's timeout, and the router leaves it in time.
+    SilentSwitches,
 }
 
 impl Wider {
     /// The ordinary seeds lie below this.
     pub const FROM: u64 = 10_000_000_000_000_000;
 
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::LongFaults,
         Self::Queries,
         Self::ReusedPorts,
@@ -52,6 +54,7 @@ impl Wider {
         Self::MiddlingLoads,
         Self::SharedCores,
         Self::TrueClocks,
+        Self::SilentSwitches,
     ];
 
     pub const fn seeds(self) -> u64 {
@@ -70,6 +73,11 @@ impl Wider {
             Self::Queries => {
                 setup.config.timeouts.dns_ntp = ms(dice.pick(&[300, 600, 2000]));
                 setup.config.timeouts.icmp = ms(dice.pick(&[600, 1000, 3000]));
+            }
+            Self::SilentSwitches => {
+                setup.config.timing.router_hold_time = setup.config.timing.lease * 10;
+                setup.config.switches = setup.config.switches.max(2);
+                setup.socket_datagrams = 16_384;
             }
             Self::ReusedPorts => {}
             Self::TrueClocks => setup.drift_percent = 0,
@@ -90,6 +98,23 @@ impl Wider {
             }
         }
     }
+}
+
+/// Silences one switch until slots may have given up on it, and for a while after. Returns for how long.
+pub(crate) fn silence_a_switch(world: &mut World, dice: &mut Dice) -> Duration {
+    let config = &world.setup.config;
+    let lasts = config.timing.router_hold_time
+        + config.timeouts.udp * 2
+        + config.timing.lease * (4 + dice.below(8) as u32);
+    let sites = Vec::from_iter(world.setup.nodes().into_iter().map(Site::Node));
+    let mut any =
+        |test: fn(Site) -> bool| dice.pick(&Vec::from_iter(sites.iter().copied().filter(|&it| test(it))));
+    let (switch, worker) = (any(Site::is_switch), any(Site::is_worker));
+    let way = dice.pick(&[Way::Both, Way::In, Way::Out]);
+    let cut = |others| Harm::Cut { others, way, severs: Severs::Everything(Connections::Break) };
+    let harm = dice.pick(&[Harm::Crash, Harm::Freeze, Harm::Freeze, cut(vec![worker]), cut(sites)]);
+    world.strike(Fault { victims: vec![switch], harm, lasts });
+    lasts
 }
 
 /// Kills or freezes an instance that serves. The fault beside it is none of those that are known to keep successors away.

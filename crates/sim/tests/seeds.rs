@@ -195,6 +195,17 @@ fn a_sample_of_wider_seeds_passes() {
     assert!(branches.runs(Branch::ConnectionReopened) > 0, "{branches}");
 }
 
+#[test]
+fn a_sample_of_seeds_in_which_a_switch_outlasts_the_routers_hold_time_passes() {
+    let (kind, mut branches) = (Wider::SilentSwitches.seeds(), Branches::default());
+    for first in [kind, kind + Wider::Queries.seeds() + FEW_PORTS_FROM] {
+        let survey = survey(first..first + 150, None, threads());
+        assert_eq!(survey.failures, [].into());
+        branches.add(&survey.branches);
+    }
+    assert!(branches.runs(Branch::LatePacketRefused) > 0, "{branches}");
+}
+
 /// A switch gives up and is unlisted. Its packets of sixteen seconds ago still wait at a worker, whose flows then end.
 #[test]
 fn the_seed_in_which_packets_outlive_their_switch_remaps_no_flow() {

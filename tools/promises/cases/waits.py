@@ -97,7 +97,8 @@ def silent_switch(settings, newcomers, death=False):
 @case("leaderless-udp", "B16 D32", 25, load=SLEEPS, victims=COORDINATORS)
 def new_udp(victims):
     """Brief UDP flows go on opening while a switch, or every coordinator, is dead. A third of the room would do."""
-    with Tier(SMALL_TABLE, instances=1) as t:
+    # No packet is sent to the dead switch.
+    with Tier(SMALL_TABLE + '\ntiming = { router_hold_time = "1s" }', instances=1) as t:
         t.kill(*victims)
         opened = sum(len(t.ask(range(1 + 200 * n, 201 + 200 * n), wait=1)) for n in range(18))
         expect(opened == 3600, f"{opened} of 3,600 flows opened in 18 s")

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_flows::{Discard, Verdict};
+use ferry_flows::{Discard, SilentSwitches, Verdict};
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::Timeouts;
 
@@ -113,12 +113,16 @@ fn an_established_connection_keeps_its_port_and_its_room_and_a_new_one_is_refuse
     }
 }
 
-/// Its client gave up a day ago. But nothing tells that from an answer which waits in a frozen switch.
-// Known issue: journal/bugs/kept-udp.md
+/// The router left the silent switch this long ago, and the others have delivered everything.
+fn router_left(tier: &mut Tier, unrouted_for: Duration) {
+    tier.cx.silent_switches = Some(SilentSwitches { lag_of_others: Duration::ZERO, unrouted_for });
+}
+
+/// Its client gave up a day ago.
 #[test]
-#[should_panic(expected = "an unanswered SYN kept its port")]
 fn tcp_goes_on_opening_beside_a_dead_switch() {
     let mut tier = with_tcp_overdue_by(HOUR * 24);
+    router_left(&mut tier, HOUR * 24);
     let syn = first_of_slot(&tier, |client| tcp(client, CLIENT, SYN, 0, 0));
     assert_eq!(tier.send(Tenants, &syn).0, Verdict::Forward(Outside), "an unanswered SYN kept its port");
 }
@@ -226,4 +230,90 @@ fn a_stream_that_only_a_silent_switch_has_seen_reaches_no_other_tenant_though_po
     let (verdict, out) = tier.send(Outside, &udp(SERVER, PORT));
     let is_astray = verdict == Verdict::Forward(Tenants) && Seen::read(&out).destination != first;
     assert!(!is_astray, "the stream reached another tenant");
+}
+
+#[test]
+fn a_flow_that_nothing_wants_gone_is_kept_though_the_router_has_left_the_switch() {
+    let (mut tier, request) = after_a_silence_of(HOUR);
+    router_left(&mut tier, HOUR);
+    tier.expire();
+    tier.cx.age = HOUR;
+    assert_eq!(tier.maps(&request), PORT);
+}
+
+#[test]
+fn udp_gives_its_port_to_a_new_flow_a_timeout_and_a_tenth_after_the_router_left() {
+    let (mut tier, _) = after_a_silence_of(HOUR);
+    let (syn, wait) =
+        (first_of_slot(&tier, |client| tcp(client, CLIENT, SYN, 0, 0)), Timeouts::default().udp * 11 / 10);
+    router_left(&mut tier, wait - MILLISECOND);
+    tier.answers(Tenants, &syn, Discard::PortsFull);
+    tier.wait(MILLISECOND * 100);
+    router_left(&mut tier, wait);
+    assert_eq!(tier.maps(&syn), PORT);
+}
+
+#[test]
+fn and_its_room_once_the_worker_is_crowded() {
+    let (mut tier, _) = after_a_silence_of(HOUR);
+    router_left(&mut tier, HOUR);
+    tier.cx.is_crowded = true;
+    tier.expire();
+    assert_eq!(tier.counts(), (0, 0));
+}
+
+/// The switch may have had the server's packets until the router left, and a stream may pause for a timeout more.
+#[test]
+fn its_server_gets_that_port_again_only_once_a_stream_must_have_ended() {
+    let (mut tier, _) = after_a_silence_of(HOUR);
+    let other = first_of_slot(&tier, |client| udp(end(client.ip().octets(), client.port() + 1000), SERVER));
+    let timeout = Timeouts::default().udp;
+    router_left(&mut tier, timeout * 3 / 2);
+    tier.answers(Tenants, &other, Discard::PortsFull);
+    assert_eq!(tier.counts(), (0, 0));
+    tier.wait(timeout / 2);
+    router_left(&mut tier, timeout * 2);
+    assert_eq!(tier.maps(&other), PORT);
+}
+
+#[test]
+fn a_packet_from_before_its_slot_gave_up_opens_no_flow_and_passes_on_no_newer_one() {
+    let (mut tier, request) = after_a_silence_of(HOUR);
+    router_left(&mut tier, HOUR);
+    tier.cx.is_crowded = true;
+    tier.expire();
+    (tier.cx.is_crowded, tier.cx.age) = (false, HOUR / 2);
+    tier.answers(Tenants, &request, Discard::Late);
+    tier.cx.age = Duration::ZERO;
+    tier.maps(&request);
+    tier.cx.age = HOUR / 2;
+    tier.answers(Tenants, &request, Discard::Late);
+    tier.answers(Outside, &udp(SERVER, PORT), Discard::Late);
+}
+
+#[test]
+fn but_it_passes_on_a_flow_that_is_older() {
+    let mut tier = Tier::new(&config(1));
+    let (kept, idle) = (udp(TENANT, SERVER), udp(TENANT, CLIENT));
+    let [port, _] = [&kept, &idle].map(|packet| tier.maps(packet));
+    let mut tier = with_a_switch_silent_for(HOUR, tier);
+    tier.maps(&kept);
+    router_left(&mut tier, HOUR);
+    tier.cx.is_crowded = true;
+    tier.expire();
+    tier.cx.age = HOUR / 2;
+    assert_eq!((tier.counts(), tier.maps(&kept)), ((1, 1), port));
+}
+
+/// The stream's packets from within the quarantine went to the silent switch, and only a later one is seen.
+#[test]
+fn a_stream_that_is_first_seen_after_a_quarantine_keeps_its_client_from_being_remapped() {
+    let timeout = Timeouts::default().udp;
+    let mut tier = with_a_switch_silent_for(timeout * 11 / 10, Tier::successor(&config(1)));
+    tier.send(Outside, &udp(SERVER, PORT));
+    let mut tier = with_a_switch_silent_for(timeout / 2, tier);
+    tier.cx.lag = timeout * 2;
+    router_left(&mut tier, timeout * 5 / 4);
+    tier.maps(&udp(TENANT, CLIENT));
+    tier.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
 }

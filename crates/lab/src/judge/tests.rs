@@ -310,6 +310,22 @@ fn a_death_excuses_refusals_of_udp_for_one_timeout_and_half_a_second() {
     assert_fails(&stage, "no full table or pool");
 }
 
+/// The router's 30 s and the timeout, each with a tenth, and a lease and a half second to recover.
+#[test]
+fn a_dead_switch_prolongs_a_quarantine_only_until_the_router_has_left_it_and_a_timeout_more() {
+    let refusing_until = |last| {
+        let mut stage = Stage::new("refusals = true");
+        stage.recording.config.timeouts.udp = Duration::from_secs(2);
+        stage.harm(Harm::Killed(Process::Switch(SwitchId(1))), 3000, None);
+        stage.harm(KILL_A, 3000, None);
+        stage.inherit(A, B, 5000, 7000);
+        stage.finds(Kind::Refused, 0, 7100..=last, 8);
+        stage
+    };
+    assert_passes(&refusing_until(40_700));
+    assert_fails(&refusing_until(40_701), "no full table or pool");
+}
+
 #[test]
 fn a_quarantine_runs_from_the_last_refusal_of_a_dead_owners_udp_within_it() {
     let mut stage = Stage::new("refusals = true");

@@ -154,10 +154,8 @@ fn beside_a_silent_switch_it_keeps_out_none_but_that_vips_tcp() {
     assert_eq!([translated, udp, bench.opens(Side::Outside, [192, 0, 2, 9], OTHER_VIP, SYN)], [100; 3]);
 }
 
-/// Any of the flood's handshakes may be a true one, whose next step waits in that switch.
-// Known issue: journal/bugs/kept-udp.md
+/// The router has long left that switch, so it has the next step of none of the flood's handshakes.
 #[test]
-#[should_panic(expected = "the kept handshakes keep others out")]
 fn nor_does_it_keep_out_that() {
     assert_eq!(flooded(&[VIP], SYN).honest(), [100; 3], "the kept handshakes keep others out");
 }

@@ -1,7 +1,9 @@
-//! When a worker may not have heard from every switch, or not know of them all. No quarantine has to end in such a time.
+//! When a worker may not have heard from every switch, or not know of them all. No quarantine has to end in such a time,
+//! but a switch that is dead or frozen excuses one only until the router has left it, and a timeout more.
 
 use std::time::Duration;
 
+use ferry_wire::config::TimingConfig;
 use ferry_wire::log::Record;
 use ferry_wire::{NodeId, Time};
 
@@ -11,7 +13,11 @@ use crate::ms;
 pub struct Silences {
     /// How long after one it may take until a leader is elected, and all have been heard.
     recovery: Duration,
+    /// How long a worker may wait for the router, by the slowest clock.
+    router_leaves_within: Duration,
     spans: Vec<Span>,
+    /// A worker counts that from its own start at the earliest.
+    worker_joined_at: Time,
     /// When a switch last joined or went, or a move began. Only of those does a worker need a leader's word.
     changed_at: Option<Time>,
 }
@@ -23,6 +29,8 @@ struct Span {
     ends: End,
     /// It struck nobody but coordinators and the log.
     is_of_control: bool,
+    /// It is the death or the freeze of switches, and of nothing else that silences.
+    stops_switches: bool,
 }
 
 /// What may end a span early.
@@ -35,8 +43,15 @@ pub enum End {
 }
 
 impl Silences {
-    pub fn new(lease: Duration) -> Self {
-        Self { recovery: lease * 3 + ms(500), spans: Vec::new(), changed_at: None }
+    pub fn new(&TimingConfig { lease, router_hold_time, .. }: &TimingConfig) -> Self {
+        Self {
+            recovery: lease * 3 + ms(500),
+            router_leaves_within: (router_hold_time * 11 / 10).max(router_hold_time + lease * 3 / 2) * 100
+                / 95,
+            spans: Vec::new(),
+            worker_joined_at: Time::ZERO,
+            changed_at: None,
+        }
     }
 
     /// The death of an instance silences nobody.
@@ -50,7 +65,9 @@ impl Silences {
                 _ => (now + *lasts, End::Healing),
             };
             let is_of_control = victims.iter().all(|&victim| victim.is_coordinator() || victim == Site::Log);
-            self.spans.push(Span { from: now, to, backlog_until: now, ends, is_of_control });
+            let stops_switches = matches!(harm, Harm::Crash | Harm::Freeze)
+                && victims.iter().all(|victim| victim.is_switch() || is_crash && victim.is_worker());
+            self.spans.push(Span { from: now, to, backlog_until: now, ends, is_of_control, stops_switches });
         }
         victims.iter().filter(|victim| is_crash && victim.is_switch()).for_each(|&it| self.lose(now, it));
     }
@@ -62,6 +79,7 @@ impl Silences {
             backlog_until: now,
             ends: End::Return(site),
             is_of_control: false,
+            stops_switches: site.is_switch(),
         });
     }
 
@@ -69,12 +87,16 @@ impl Silences {
         let site: Site = match *record {
             Record::Granted { .. } => return self.changed_at = Some(now),
             Record::Joined { node, .. } => node.into(),
-            Record::Stopped { switch } | Record::SwitchLeft { switch } => NodeId::Switch(switch).into(),
+            Record::Stopped { switch } | Record::SwitchLeft { switch } | Record::Forgot { switch } => {
+                NodeId::Switch(switch).into()
+            }
             Record::Inherited { .. } => Site::Log,
             _ => return,
         };
         if site.is_switch() {
             self.changed_at = Some(now);
+        } else if site.is_worker() {
+            self.worker_joined_at = now;
         }
         self.end(now, End::Return(site));
     }
@@ -93,14 +115,23 @@ impl Silences {
         self.spans.clear();
     }
 
-    /// The first moment from `time` on at which everyone must have been heard.
-    pub fn outlast(&self, time: Time) -> Time {
+    /// The first moment from `time` on at which everyone must have been heard, or given up on for flows with this timeout.
+    pub fn outlast(&self, now: Time, time: Time, timeout: Duration) -> Time {
         let prolong = |time: Time, span: &Span| match span.from <= time {
             true => time.max(span.to.max(span.backlog_until) + self.recovery),
             false => time,
         };
         let is_news = |at: Time| self.spans.first().is_some_and(|first| at + ms(500) > first.from);
         let needs_leader = self.changed_at.is_some_and(is_news);
-        self.spans.iter().filter(|span| needs_leader || !span.is_of_control).fold(time, prolong)
+        let spans = || self.spans.iter().filter(|span| needs_leader || !span.is_of_control);
+        // Any other fault may have kept the worker from hearing the rest, and so have begun its wait afresh. So does a
+        // switch that wakes, or joins again.
+        let began = |span: &Span| match span.stops_switches && span.to > now {
+            true => span.from,
+            false => span.to.max(span.backlog_until),
+        };
+        let waits_from = spans().map(began).fold(self.worker_joined_at, Time::max);
+        let given_up_by = waits_from + self.router_leaves_within + timeout * 6 / 5 + self.recovery;
+        spans().fold(time, prolong).min(time.max(given_up_by))
     }
 }

@@ -64,6 +64,10 @@ impl Checker {
         } else {
             self.packets.owe_all(id);
         }
+        // Until the log has its last word, which may have reached nobody, it is as silent as a dead one.
+        if self.cluster.table.switch(id).is_some() {
+            self.silences.lose(now, node.id.into());
+        }
         self.process_ends(node);
     }
 
@@ -74,6 +78,7 @@ impl Checker {
             && lives
             && !self.troubles.disturbed(now)
             && self.packets.draining(id).is_none()
+            && !self.may_have_missed_the_first_owners(node)
         {
             self.fail(Promise::NothingLost, format!("switch {id} has stopped being ready"));
         }

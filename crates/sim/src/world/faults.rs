@@ -45,6 +45,11 @@ impl World {
         let crash = match harm {
             Harm::Crash => true,
             Harm::Freeze => false,
+            Harm::Pause => {
+                let paused = self.nodes.iter_mut().filter(|node| victims.contains(&node.id.into()));
+                paused.flat_map(|node| &mut node.process).for_each(|it| it.clock.stop(self.now, until));
+                false
+            }
             Harm::Thaw => return self.thaw(victims),
             Harm::Cut { .. } | Harm::Storm(..) => return self.trouble_network(fault),
             Harm::Narrow(_) => return self.narrows.push((until, fault)),

@@ -232,6 +232,7 @@ impl World {
 
     pub(super) fn send_traffic(&mut self) {
         for (sent, datagram) in std::mem::take(&mut self.traffic.outgoing) {
+            let Some(sent) = self.route(sent) else { continue };
             let arrival = self.now + us(20);
             let input = Input::Edge(sent.into(), arrival, datagram);
             self.schedule(arrival, Happening::Arrive(NodeId::Switch(sent.switch), input));

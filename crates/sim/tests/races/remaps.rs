@@ -151,17 +151,22 @@ fn the_checker_accepts_what_comes_out_after_a_death_beside_a_frozen_switch() {
 }
 
 #[test]
-fn a_successor_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_that_is_forgotten() {
-    let (script, _) = &mut with_a_flow();
-    script.now(&[A, SWITCHES[0]], Harm::Crash, FOR_GOOD).wait(s(40)).world.traffic.switches =
-        vec![SwitchId(1)];
+fn a_successor_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_the_router_has_left_that_or_it_is_forgotten()
+ {
     let opens = |script: &mut Script, tcp| {
         let flow = script.world.traffic.open(SlotId(0), true, tcp);
         script.wait(ms(100)).world.traffic.is_answered(flow)
     };
-    assert!(opens(script, true) && !opens(script, false));
-    script.world.request(script.world.leader(), Request::Forget { switch: SwitchId(0), key: None });
-    assert!(opens(script.wait(s(1)), false));
+    for is_forgotten in [true, false] {
+        let (script, _) = &mut with_a_flow();
+        script.now(&[A, SWITCHES[0]], Harm::Crash, FOR_GOOD).wait(s(32)).world.traffic.switches =
+            vec![SwitchId(1)];
+        assert!(opens(script, true) && !opens(script, false));
+        if is_forgotten {
+            script.world.request(script.world.leader(), Request::Forget { switch: SwitchId(0), key: None });
+        }
+        assert!(opens(script.wait(s(if is_forgotten { 1 } else { 4 })), false));
+    }
 }
 
 /// The switch hears of the successor only after its quarantine, and drops what it has kept for the dead owner.

@@ -1261,14 +1261,21 @@ fn and_follows_them_to_their_next_owners() {
     }
 }
 
-// Known issue: journal/bugs/missed-deal.md
+/// It could only drop their packets, so the router must not send it any. While it hears the leader, it has missed nothing.
 #[test]
-#[should_panic(expected = "a live flow's packet was turned away")]
-fn one_that_does_not_hear_the_owner_either_keeps_its_packets() {
-    assert!(
-        a_switch_that_missed_the_first_deal_passes_a_packet(&[A]),
-        "a live flow's packet was turned away"
-    );
+fn one_that_does_not_hear_the_owner_either_is_not_ready() {
+    let setup = Setup { rings: on_rings().then_some(Rings::PLAIN), ..Setup::plain(1) };
+    let mut script = Script { world: World::new(setup, Dice::new(0), Detail::Steps), stream: None };
+    assert!(script.wait(s(3)).world.is_ready(SwitchId(0)));
+    script.now(&[&COORDINATORS[..], &[A]].concat(), mute(&SWITCHES[..1], BREAKS), FOR_GOOD);
+    assert_eq!(script.begin(Goal::Scale(1)).wait(ms(1300)).servers(0), [A]);
+    for _ in 0..100 {
+        assert_eq!([0, 1].map(|id| script.world.is_ready(SwitchId(id))), [false, true]);
+        script.wait(ms(100));
+    }
+    script.world.heal(None);
+    assert!(script.wait(s(1)).world.is_ready(SwitchId(0)));
+    script.end();
 }
 
 /// Only switch 0 renews A for a while, so its lease nears its end or lapses, and its last acks are no sign of life.

@@ -116,7 +116,7 @@ fn tcp_flows_end_on_time_again_half_a_minute_after_a_switch_has_died() {
     let script = &mut quiet();
     script.wait(s(1)).now(&SWITCHES[..1], Harm::Crash, s(600)).wait(s(31));
     script.world.traffic.switches = vec![SwitchId(1)];
-    assert!(refused(script) > 0, "UDP has not used up its share");
+    assert_eq!(refused(script), 0, "of 60 new UDP flows");
     let is_refused = |_: &u32| {
         let flow = script.world.traffic.open(SLOT, true, true);
         let is_answered = script.wait(ms(10)).world.traffic.is_answered(flow);
@@ -479,44 +479,12 @@ fn flows_go_on_ending_with_no_leader() {
     assert_eq!([before, refused(script), refused(script)], [0; 3], "of 60 new flows");
 }
 
-// Known issue: journal/bugs/kept-udp.md
 #[test]
-#[should_panic(expected = "of 60 new flows")]
 fn udp_flows_go_on_opening_beside_a_dead_switch() {
     let script = &mut quiet();
     script.wait(s(1)).now(&SWITCHES[..1], Harm::Crash, s(600)).wait(s(31));
     script.world.traffic.switches = vec![SwitchId(1)];
     assert_eq!(refused(script), 0, "of 60 new flows");
-}
-
-/// That run again, as any other node sees it. But the switch is only frozen, and every flow that opened, though through
-/// another switch and long after that one fell silent, is sent to it without a break. So none had a port to spare.
-#[test]
-fn but_beside_a_frozen_one_the_same_flows_are_all_live() {
-    let run = |harm: Harm| {
-        let setup = Setup { busy_slots: vec![SLOT], socket_datagrams: 1000, ..Setup::plain(2048) };
-        let mut script = Script::silent(setup, 0);
-        script.wait(s(1)).now(&SWITCHES[..1], harm, s(44)).wait(s(31)).world.traffic.switches =
-            vec![SwitchId(1)];
-        let mut open = Vec::new();
-        for step in 0..60 {
-            let flow = script.world.traffic.open(SLOT, true, false);
-            open.extend(script.wait(ms(200)).world.traffic.is_answered(flow).then_some(flow));
-            for &flow in open.iter().filter(|_| step % 5 == 0) {
-                script.world.traffic.talk_through(flow, CLIENT, SwitchId(0));
-            }
-        }
-        (script, open)
-    };
-    let ((_, beside_dead), (mut script, open)) = (run(Harm::Crash), run(Harm::Freeze));
-    assert!(open == beside_dead && (13..60).contains(&open.len()));
-    let refusals = script.counter(A, "refused_total");
-    assert!(script.wait(ms(1500)).counter(switch(0), "packets_total") >= 5 * open.len() as u64);
-    assert_eq!(
-        [script.counter(A, "refused_total"), script.counter(A, "flows")],
-        [refusals, open.len() as u64]
-    );
-    script.end();
 }
 
 #[test]

@@ -1,0 +1,256 @@
+//! A switch is silent for longer than the router's hold time, or cannot deliver to some worker.
+
+use std::time::Duration;
+
+use ferry_sim::fault::{Harm, Site};
+use ferry_sim::traffic::{CLIENT, SERVER};
+use ferry_sim::{Branch, Setup, ms};
+use ferry_wire::api::Goal;
+use ferry_wire::{InstanceId, SlotId, SwitchId};
+
+use crate::script::*;
+
+/// It has 31 ports. UDP times out after 2 s, and the router's hold time is the default, 30 s.
+const SLOT: SlotId = SlotId(2047);
+
+fn few_ports() -> Script {
+    let mut setup = Setup { busy_slots: vec![SLOT], socket_datagrams: 4096, ..Setup::plain(2048) };
+    // The checker wants every packet passed or answered.
+    setup.config.limits.stray_replies_per_s = 1_000_000;
+    let mut script = Script::silent(setup, 0);
+    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    script
+}
+
+/// Tries five UDP flows a second through switch 1, and returns those that open.
+fn open_for(script: &mut Script, span: Duration) -> Vec<usize> {
+    let open = |_| {
+        let flow = script.world.traffic.open(SLOT, true, false);
+        script.wait(ms(200)).world.traffic.is_answered(flow).then_some(flow)
+    };
+    (0..span.as_secs() * 5).filter_map(open).collect()
+}
+
+fn talk(script: &mut Script, flows: &[usize], switch: u16) {
+    flows.iter().for_each(|&flow| script.world.traffic.talk_through(flow, CLIENT, SwitchId(switch)));
+}
+
+fn ready(script: &Script) -> Vec<u16> {
+    script.world.setup.switches().filter(|&id| script.world.is_ready(id)).map(|id| id.0).collect()
+}
+
+/// Whether just these are ready, at every look.
+fn stay_ready(script: &mut Script, span: Duration, expected: &[u16]) -> bool {
+    (0..span.as_millis() / 20).all(|_| ready(script.wait(ms(20))) == expected)
+}
+
+#[test]
+fn new_udp_is_refused_for_no_longer_than_the_hold_time_and_a_timeout_whether_or_not_a_coordinator_leads() {
+    for dead in [vec![SWITCHES[0]], SWITCHES[..1].iter().chain(&COORDINATORS).copied().collect()] {
+        let script = &mut few_ports();
+        assert!(open_for(script.now(&dead, Harm::Crash, FOR_GOOD), s(35)).len() <= 31);
+        assert_eq!(open_for(script.wait(s(1)), s(60)).len(), 300);
+        script.end();
+    }
+}
+
+#[test]
+fn nor_does_a_move_to_another_instance_begin_that_afresh() {
+    let script = &mut few_ports();
+    script
+        .now(&SWITCHES[..1], Harm::Crash, FOR_GOOD)
+        .wait(s(36))
+        .begin(Goal::Drain(InstanceId(0)))
+        .wait(s(3));
+    assert_ne!(script.servers(SLOT.0), [A]);
+    assert_eq!(open_for(script, s(20)).len(), 100);
+}
+
+/// Until the router leaves it, every packet of every open flow goes to the frozen switch. After that the clients wait for
+/// nearly a timeout. New flows want their ports all the while.
+#[test]
+fn flows_whose_packets_go_to_a_frozen_switch_for_the_whole_hold_time_keep_their_ports() {
+    let script = &mut few_ports();
+    script.now(&SWITCHES[..1], Harm::Freeze, s(50));
+    let mut open = Vec::new();
+    for _ in 0..30 {
+        open.extend(open_for(script, s(1)));
+        talk(script, &open, 0);
+    }
+    assert!((13..=31).contains(&open.len()));
+    script.wait(ms(850));
+    for _ in 0..19 {
+        assert!(open_for(script, s(1)).is_empty());
+        talk(script, &open, 1);
+    }
+    let refusals = script.counter(A, "refused_total");
+    assert!(script.wait(s(1)).counter(switch(0), "packets_total") >= 20 * open.len() as u64);
+    assert_eq!(
+        [script.counter(A, "refused_total"), script.counter(A, "flows")],
+        [refusals, open.len() as u64]
+    );
+    script.end();
+}
+
+/// Both ends' packets wait for 50 s. The checker knows of no router here, so it objects to their refusal and to nothing else.
+#[test]
+fn a_packet_that_was_given_up_on_opens_no_flow_even_at_the_slots_next_owner() {
+    for moves in [false, true] {
+        let script = &mut few_ports();
+        let flow = script.world.traffic.open(SLOT, true, false);
+        script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(50)).wait(ms(10));
+        [CLIENT, SERVER].map(|from| script.world.traffic.talk_through(flow, from, SwitchId(0)));
+        open_for(script, s(45));
+        if moves {
+            script.begin(Goal::Drain(InstanceId(0)));
+        }
+        let owner = script.wait(s(3)).servers(SLOT.0)[0];
+        let before = ["packets_total", "refused_total"].map(|name| script.counter(owner, name));
+        script.run_on(s(4));
+        let after = ["packets_total", "refused_total"].map(|name| script.counter(owner, name));
+        assert_eq!([after[0] - before[0], after[1] - before[1], u64::from(owner != A)], [2, 2, moves.into()]);
+        script.world.checker.finish(&script.world.nodes);
+        assert!(script.reached(Branch::LatePacketRefused));
+    }
+}
+
+/// A hears no switch for a minute, and then only switch 1 for a while. The others have been ready all along.
+#[test]
+fn a_workers_own_deafness_does_not_count_as_the_switches_silence() {
+    let script = &mut few_ports();
+    let open = open_for(script, s(2));
+    script.now(&[A], cut(&[SWITCHES[0], SWITCHES[2]]), s(80)).now(&[A], cut(&SWITCHES[1..2]), s(60));
+    for second in 0..80 {
+        talk(script, &open[5..], 0);
+        if second < 61 {
+            script.wait(s(1));
+        } else {
+            open_for(script, s(1));
+        }
+    }
+    script.wait(s(2)).end();
+}
+
+/// Only the leader renews A. The two switches that it does not hear stay ready, so the router never leaves them.
+#[test]
+fn a_worker_that_most_switches_miss_makes_none_unready_and_gives_up_on_none() {
+    let script = &mut few_ports();
+    let open = open_for(script, s(1));
+    script.now(&[A], cut(&[SWITCHES[0], SWITCHES[2]]), s(60));
+    for _ in 0..60 {
+        talk(script, &open, 0);
+        open_for(script, s(1));
+        assert_eq!(ready(script), [0, 1, 2]);
+    }
+    script.wait(s(2)).end();
+}
+
+fn two_serving(switches: u16) -> Script {
+    let mut setup = Setup::plain(2);
+    setup.config.switches = switches;
+    let mut script = Script::with(setup);
+    script.grow().wait(s(1));
+    script
+}
+
+#[test]
+fn a_switch_that_cannot_deliver_to_a_worker_which_the_others_reach_is_unready_until_it_can() {
+    let faults = |worker: Site| {
+        [
+            (SWITCHES[0], cut(&[worker])),
+            (SWITCHES[0], mute(&[worker], BREAKS)),
+            (worker, mute(&SWITCHES[..1], BREAKS)),
+        ]
+    };
+    for (switches, (victim, harm)) in
+        [2, 3].into_iter().flat_map(|n| [A, C].into_iter().flat_map(faults).map(move |it| (n, it)))
+    {
+        let (script, all) = (&mut two_serving(switches), Vec::from_iter(0..switches));
+        script.now(&[victim], harm.clone(), s(10)).wait(s(3));
+        assert!(stay_ready(script, s(7), &all[1..]), "{victim:?}, {harm:?}: {:?} are ready", ready(script));
+        assert!(stay_ready(script.wait(s(1)), s(2), &all));
+        script.end();
+    }
+}
+
+#[test]
+fn a_worker_that_dies_freezes_or_is_cut_off_makes_no_switch_unready_nor_do_all_together() {
+    let everyone = [COORDINATORS, SWITCHES].concat();
+    for victims in [&[A][..], &[A, B, C]] {
+        for harm in [Harm::Crash, Harm::Freeze, cut(&SWITCHES), cut(&everyone)] {
+            let script = &mut two_serving(3);
+            script.now(victims, harm.clone(), s(20));
+            assert!(
+                stay_ready(script, s(25), &[0, 1, 2]),
+                "{victims:?}, {harm:?}: {:?} are ready",
+                ready(script)
+            );
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_that_dies_while_no_coordinator_leads() {
+    let script = &mut two_serving(3);
+    script.now(&[&COORDINATORS[..], &[A]].concat(), Harm::Crash, FOR_GOOD);
+    assert!(stay_ready(script, s(10), &[0, 1, 2]));
+}
+
+#[test]
+fn if_every_switch_has_a_broken_path_most_stay_ready() {
+    let script = &mut two_serving(3);
+    SWITCHES.into_iter().zip([A, B, C]).for_each(|(switch, to)| _ = script.now(&[switch], cut(&[to]), s(10)));
+    assert!(stay_ready(script.wait(s(3)), s(6), &[1, 2]), "{:?} are ready", ready(script));
+}
+
+#[test]
+fn switches_that_are_cut_off_from_every_worker_are_unready_however_many_they_are() {
+    for others in [vec![A, B, C], [&COORDINATORS[..], &[A, B, C]].concat()] {
+        let script = &mut two_serving(3);
+        script.now(&SWITCHES[..2], cut(&others), s(10));
+        assert!(stay_ready(script.wait(s(3)), s(6), &[2]), "{:?} are ready", ready(script));
+    }
+}
+
+/// It still hears the leader, and so learns of the new life.
+#[test]
+fn a_worker_that_starts_makes_no_switch_ready_that_nobody_hears() {
+    let script = &mut two_serving(3);
+    script.now(&SWITCHES[..1], mute(&[COORDINATORS, [A, B, C]].concat(), BREAKS), s(20)).wait(s(4));
+    assert!(stay_ready(script.now(&[C], Harm::Crash, ms(10)), s(5), &[1, 2]));
+}
+
+#[test]
+fn a_change_of_leader_does_not_bring_back_a_switch_with_a_broken_path() {
+    let script = &mut two_serving(3);
+    script.now(&SWITCHES[..1], cut(&[A]), s(20)).wait(s(3));
+    assert!(stay_ready(script.now(&[LEADER], Harm::Crash, FOR_GOOD), s(10), &[1, 2]));
+}
+
+// Known issue: journal/bugs/router-hold.md
+#[test]
+#[should_panic(expected = "of 150 new flows")]
+fn no_new_udp_is_refused_within_the_hold_time() {
+    let script = &mut few_ports();
+    assert_eq!(
+        open_for(script.now(&SWITCHES[..1], Harm::Crash, FOR_GOOD), s(30)).len(),
+        150,
+        "of 150 new flows"
+    );
+}
+
+/// The router sends to switch 0 for as long as that is ready, and at the end to switch 1.
+// Known issue: journal/bugs/leaderless-path.md
+#[test]
+#[should_panic(expected = "was bound to")]
+fn nor_is_a_flow_remapped_behind_a_broken_path_while_no_coordinator_leads() {
+    let script = &mut few_ports();
+    let open = open_for(script, s(1));
+    script.now(&COORDINATORS, Harm::Crash, FOR_GOOD).now(&SWITCHES[..1], cut(&[A]), FOR_GOOD);
+    for _ in 0..60 {
+        talk(script, &open, ready(script)[0]);
+        open_for(script, s(1));
+    }
+    talk(script, &open, 1);
+    script.wait(s(1)).end();
+}
