@@ -1,9 +1,9 @@
 +++
 status = "open"
-severity = "high"
+severity = "medium"
 breaks = ["D13", "D52"]
 when = "A switch is frozen or cut off for over five seconds."
-effect = "UDP answers can be refused. If a clock also changes its rate, a very late one can reach the port's next client."
+effect = "UDP answers can be refused. If a host's raw clock also changes its rate by several percent, which no time daemon can cause, a very late one can reach the port's next client."
 remedy = "Do not restart other switches while one is silent."
 +++
 
@@ -95,6 +95,12 @@ A tenure has one more rate, and a leader's renewal a new field. That is one reas
 - Expected to fail: `and_though_the_coordinators_did_too`, `and_after_a_longer_one` and `nor_does_one_that_came_after_its_hold_down_though_a_clock_changes_its_rate` in `crates/sim/tests/races/drift.rs`.
 
 A quarantine that runs from a lost packet goes by the least age that is possible. No race shows that across a move or a change of rate, nor the client that is refused again. The shipped program was not run with a long freeze on ports that had just been reused.
+
+## The clock
+Nodes went by `CLOCK_BOOTTIME`, which a time daemon slews: chrony by up to a twelfth. That was the one ordinary way for a clock to change its rate. They now go by `CLOCK_MONOTONIC_RAW` plus the time spent suspended, at the cost of a second reading of a clock each time.
+`the_clock_ignores_a_time_daemon_and_runs_on_while_the_host_is_suspended` in `crates/node/src/sys/time.rs` shows that with a stand-in for the kernel, since a test may not slew its host's clock.
+
+The allowance of a tenth stays, and so do the refusals that it causes. The kernel still stamps datagrams by the wall clock, so a slew can make one that waits in a switch's socket seem older, and never younger.
 
 ## Known issue
 If a switch is frozen or cut off, UDP and ping answers that have waited in it may be refused in three cases. One is a wait of over about five seconds under earlier owners of the slot, if its present owner cannot tell how fast their clocks ran. That takes an earlier owner that never heard that switch, and a later one that shares no other switch and no leader with it for long enough to compare clocks, as when all of those start again just before the move, or else over 128 moves. Another is a silence of over about ten seconds, however short the answer's own wait, if its port was still held down for an earlier flow, or a dead owner's, within a tenth of that silence before it came. That needs no drift, and is common towards a busy DNS server. The third is a clock that changes its rate by enough to gain or lose a second during the silence. Such a change can also let an answer that came after its port's hold-down reach a client that got the port within a fifth of the silence after that. One that came within the hold-down reaches no other client. Do not restart the other switches while one is silent.

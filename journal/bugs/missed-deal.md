@@ -1,15 +1,8 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D33"]
-when = "A switch is cut off from the coordinators before the slots are first assigned."
-effect = "It drops packets, yet stays ready."
-remedy = "Route traffic to a new tier once every switch has the leader's `table_version`."
+status = "mended"
 +++
 
 # missed-deal: a switch that misses the first deal drops live flows' packets
-
-Part of it is mended. 
 
 ## How it showed
 In the simulator a switch stopped hearing the coordinators before the slots were first dealt out. A connection was opened by another switch, and its server wrote by this one, which was ready and dropped the packet as `no_owner`.
@@ -21,23 +14,15 @@ In that switch's table no slot has an owner. It asked workers for redirects only
 ## Fix
 While any slot has no route, a switch asks each worker with a newer table to redirect it, as a new switch does.
 
-That leaves a switch that does not hear the owner either. It cannot tell that tier from one with no instance, whose packets it must not keep for ever. To keep them it would need a store that belongs to no link, and a rule for when to give them up. That was not tried.
+That left a switch that does not hear the owner either. It cannot tell that tier from one with no instance, so it cannot keep the packets. Instead it is not ready: while any slot lacks a route, a switch is ready only for half a lease after each word from the leader.
+It has accepted none of the packets that it drops, and the router sends it no more.
+
+To be unready whenever a slot lacks a route was simpler. But scripts wait for every node's `/readyz` before the first `ferry scale`, and would have waited for ever.
 
 ## Cost
-No format changes. Such a switch still drops a slot's packets until the owner has next asked it for a lease and answered, about half a second.
+Such a switch still drops a slot's packets until the owner has next asked it for a lease and answered, about half a second.
 
 ## Tests
 - `a_switch_that_has_missed_the_first_deal_asks_the_owners_for_their_slots` in `crates/sim/tests/races/successors.rs`
 - `and_follows_them_to_their_next_owners` in `crates/sim/tests/races/successors.rs`
-- `one_that_does_not_hear_the_owner_either_keeps_its_packets` in `crates/sim/tests/races/successors.rs`, expected to fail
-
-## Known issue
-If a switch is cut off from the coordinators before a tier's slots are first dealt out, it drops the packets for each instance that it has not heard since, where it would otherwise keep them. It has not accepted them, and counts them as `no_owner`, but stays ready if it hears another instance. Route traffic to a new or restored tier only once every switch's `table_version` is the leader's.
-
-## Review
-The first test fails without the fix. In 120 scripted runs the owner then crashed, restarted, was drained, was fenced alive or shared its slots out, and the switch's route was right each time. Twelve such runs are now a test, which passes without the fix too. 1,800 fresh seeds pass.
-By reading, the fix only asks more often: a worker redirects only while it has a lease, once for each request for one, and a switch takes only a later epoch.
-Reasoned, not shown: if the log is [rewound](rewound-log.md) to before the first deal and deals again, such a switch keeps the first deal's routes, and its table shows no conflict.
-
-## The conditions in full
-If a switch is cut off from the coordinators before a tier's slots are first dealt out, it drops the packets for each instance that it has not heard since, where it would otherwise keep them. It has not accepted them, and counts them as `no_owner`, but stays ready if it hears another instance. Route traffic to a new or restored tier only once every switch's `table_version` is the leader's.
+- `one_that_does_not_hear_the_owner_either_is_not_ready` in `crates/sim/tests/races/successors.rs`

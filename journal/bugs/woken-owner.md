@@ -1,15 +1,13 @@
 +++
-status = "open"
+status = "limit"
 severity = "medium"
 breaks = ["B4"]
 when = "A machine is paused, and resumed after its slots have failed over."
-effect = "It can send packets that it had queued, under its old mappings."
+effect = "It can send what it had in hand, under its old mappings. If its clock stood still, that includes what came in the first 60 ms of the pause."
 remedy = "Kill a paused machine instead of resuming it."
 +++
 
 # woken-owner: a fenced instance that wakes sends under its old mappings, beside its heir
-
-Part of it is mended. 
 
 ## How it showed
 A busy instance was frozen for 4 s. When it woke it sent 29 to 112 packets, 1.8 s after its heir had begun, in 10 tries of 12. No harm to a client was seen.
@@ -32,6 +30,20 @@ Nothing runs on a paused machine, and when it resumes, the next instruction send
 `SO_TXTIME` only moves the last decision into the `etf` queueing discipline, which root must set up on each device, and which holds each datagram *until* its time. It was not run: the kernel at hand has no `etf`.
 A filter in BPF or nftables needs root too, and has the same gap behind it. `io_uring` tries a send before it looks at a linked timeout.
 
+## A clock that stands still
+A hypervisor may stop the guest's clocks with the guest. Then the lease seems to hold on waking, and neither the signal nor the watchdog fires. With 1,000 SYNs a second and a pause of 6 s, a fenced instance sent about 260 packets.
+
+No local clock can show that pause, but the switches' can. Each bundle and probe says when it was sent. If that is later than the worker's own clock allows, with a tenth for drift, the worker gives up its lease at once, and what it has processed in that turn stays unsent.
+The doubt is a tenth of the time since that switch's last reading, a round trip, and 10 ms: about 60 ms at most. After a short pause the worker has a new lease one round trip later.
+
+## Why no system could do better
+Take two runs. In one, the worker sends a packet under its lease, and the network delays it until after the failover. In the other, the machine is paused just before it sends, and resumed after the failover, with its clock where it was.
+The worker executes the same instructions on the same inputs in both, so it sends in both, and the next hop sees the same bytes at the same time. Only a round trip for each packet would give it a newer input, and the machine can be paused after that too.
+What is left of the 60 ms is the same argument with a clock that is a tenth slow in the first run.
+
+No open flow is harmed. The switches send nothing more to that worker, so a flow that it opens on waking gets no answer. The successor hands out ports [in the opposite order](../../docs/design/after-failover.md#which-ports-a-successor-hands-out),
+so the two give the same port towards one server only once they have used three quarters of that slot's ports between them.
+
 ## Cost
 Two readings of the clock a turn, and one reading and two uncontended locks for each call. A thread and a timer for each worker, which each renewal of the lease sets again. `SIGRTMIN` is taken. Not measured.
 
@@ -41,6 +53,7 @@ Two readings of the clock a turn, and one reading and two uncontended locks for 
 - `a_worker_tells_its_driver_when_its_lease_ends` in `crates/protocol/tests/rules/next_hops.rs`.
 - `a_thread_that_wakes_with_no_lease_sends_nothing` in `crates/node/src/sys/udp.rs`.
 - `a_process_that_wakes_with_no_lease_sends_nothing` and `nor_does_a_thread_that_is_held_up_as_it_enters_the_kernel` in `crates/node/src/sys/alarm.rs`.
+- `an_instance_that_wakes_after_its_failover_sends_only_what_came_as_it_stopped_and_gives_no_port_twice` in `crates/sim/tests/races/paused.rs`, and the rest of that file.
 - Expected to fail: `nor_does_one_that_is_held_up_there_with_its_watchdog` in `crates/node/src/sys/alarm.rs`.
 
 The first reproduction, run again on the shipped program: no packet in 12 tries of 12. The case `woken-owner:in-a-call`, in which strace holds the thread as it enters the call, now holds too, on a debug build.
@@ -53,6 +66,3 @@ They were translated under its lease, and look like packets that the network has
 An independent review only read the code, and found no other way to send without a lease, nor for a queue to outlive its life. The audit's and the runner's excuses are both narrower than they were.
 A second review read the signal and the watchdog, and found no way to lose a packet by them. A spoilt call counts as a full socket, and the kernel reports a spoilt message only if it is the first, so what did not go stays in its queue, also if the lease is renewed a moment later.
 They also spoil a call to a switch that is under way just then. That is tried once more, and is at worst a datagram lost on the fabric, which the protocol allows for.
-
-## The conditions in full
-If a whole machine is paused while a worker is inside a call that sends, that call goes on when it resumes, even if the worker has been fenced: up to 256 datagrams to one next hop. So does the one message that the kernel has begun on, if the worker is held up just then. They were translated under its lease, and look like packets that the network has delayed. Kill a machine that was paused, rather than resume it, to rule this out.

@@ -1,0 +1,27 @@
++++
+status = "limit"
+severity = "medium"
+breaks = ["B16", "D49", "D52"]
+when = "A switch is silent, and ports or room run short or an instance dies."
+effect = "New UDP is refused for up to the router's hold time and a timeout: 39 s for DNS. If the router is slower than the setting says, a flow can be remapped."
+remedy = "Set `timing.router_hold_time` to what your router takes."
++++
+
+# router-hold: a silent switch costs new flows until the router has left it
+
+## Why no system could do better
+Take two runs. In one a switch dies. In the other it freezes, and the router sends it every packet of each open flow for the hold time H. The flows' next packets come through another switch just under a timeout T later.
+Until H + T every other node sees the same in both runs, so it does the same. If it gives a new flow a port that it has no other way to spare, then in the second run it has ended a live flow or given one port to two.
+So it must refuse, in both runs. The same goes for room, and for a successor, which cannot tell a new packet from one of the dead owner's flows.
+
+Now let the router in the second run never leave. The two runs then look the same for ever. Either one dead switch stops new flows for good, or at some time a live flow ends. So some bound on the router must be assumed, and a router that breaks it can cost a flow its port.
+
+## A frozen switch's full socket
+100 DNS flows sent twice a second through a switch that was frozen for 12 s. With no other traffic, none was remapped. With 100,000 other packets first, the socket kept 29,127 of those and none of the flows' own, and all 100 got new ports afterwards.
+
+That is not the watermark's doing. The kernel dropped every packet of those flows for over twice their timeout, before any reached the tier, so they were idle by all that the tier had. A router that drops them has the same effect on any NAT.
+The switch does learn how many its socket dropped, but not whose they were. To act on that it would have to keep every flow of the tier for a further timeout after each overflow. That was not built. A router that leaves a silent switch within the shortest timeout, 5 s by default, rules it out.
+
+## Tests
+- The second run: `flows_whose_packets_go_to_a_frozen_switch_for_the_whole_hold_time_keep_their_ports` in `crates/sim/tests/races/dead_switch.rs`
+- The first, expected to fail: `no_new_udp_is_refused_within_the_hold_time` in `crates/sim/tests/races/dead_switch.rs`
