@@ -89,6 +89,16 @@ impl Script {
         self
     }
 
+    /// From now on a switch that is cut off from the leader misses everything but its part as a witness.
+    pub fn spare_the_witnesses(&mut self) -> &mut Self {
+        self.world.cuts_spare_witnesses = true;
+        self
+    }
+
+    pub fn forget(&mut self, switch: u16) -> &mut Self {
+        self.request(Request::Forget { switch: SwitchId(switch), key: None })
+    }
+
     /// Puts a worker this far from every next hop.
     pub fn distance(&mut self, worker: Site, delay: Duration) -> &mut Self {
         let nodes = self.world.nodes.iter_mut().filter(|node| worker == node.id.into());
@@ -107,8 +117,9 @@ impl Script {
         self.request(Request::Begin { goal, force: true, key: None })
     }
 
-    /// Begins to move one of A's slots to B.
+    /// Begins to move one of A's slots to B. Of two that carry the hosts' random chatter, that is slot 1.
     pub fn grow(&mut self) -> &mut Self {
+        self.world.evens_loads |= self.world.talking && self.world.setup.config.slots == 2;
         self.begin(Goal::Scale(2))
     }
 
