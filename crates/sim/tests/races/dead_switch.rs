@@ -99,7 +99,9 @@ fn a_packet_that_was_given_up_on_opens_no_flow_even_at_the_slots_next_owner() {
         let script = &mut few_ports();
         let flow = script.world.traffic.open(SLOT, true, false);
         script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(50)).wait(ms(10));
-        [CLIENT, SERVER].map(|from| script.world.traffic.talk_through(flow, from, SwitchId(0)));
+        for from in [CLIENT, SERVER] {
+            script.world.traffic.talk_through(flow, from, SwitchId(0));
+        }
         open_for(script, s(45));
         if moves {
             script.begin(Goal::Drain(InstanceId(0)));

@@ -11,7 +11,9 @@ use crate::script::*;
 /// Opens a connection and a UDP flow every 20 ms, and returns the checker's objections.
 fn open_for(script: &mut Script, span: Duration) -> Vec<Violation> {
     let step = |_| {
-        [true, false].map(|tcp| script.world.traffic.open(SlotId(0), true, tcp));
+        for tcp in [true, false] {
+            script.world.traffic.open(SlotId(0), true, tcp);
+        }
         script.run_on(ms(20))
     };
     (0..span.as_millis() / 20).flat_map(step).collect()
