@@ -21,3 +21,6 @@ With no time service nothing can be certain. The old answer, "Nobody is known to
 ## A wrong guess
 Widening the window made answers *less* certain at first reading: the window now begins before the flow opens, so the logs seemed to be needed back to the port's previous use, perhaps days earlier.
 They are not. Whoever had the port as the window began must have freed it before that opening, so the logs need be whole only from the window's start.
+
+## Review
+A review got a certain answer for the wrong hour. The parser of mail dates follows RFC 2822, and takes an unknown zone such as `CET` for UTC. Such a time is now refused. It found no wrong verdict for a window that was read correctly.

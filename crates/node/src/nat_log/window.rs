@@ -39,7 +39,11 @@ impl FromStr for Window {
                 let time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
                 pieces.to_numeric_offset().unwrap_or(Offset::UTC).to_timestamp(time)?
             }
-            Err(_) => rfc2822::parse(text).ok().context(FORMS)?.timestamp(),
+            Err(_) => {
+                let start = rfc2822::parse(text).ok().context(FORMS)?.timestamp();
+                check_mail_zone(text)?;
+                start
+            }
         };
         ensure!(start >= Timestamp::UNIX_EPOCH, "give a time since 1970");
         let from = SystemTime::UNIX_EPOCH + start.as_duration().unsigned_abs();
@@ -49,6 +53,20 @@ impl FromStr for Window {
 
 const FORMS: &str =
     "write it like 2027-01-31T18:04:05Z, 2027-01-31T19:04:05+01:00 or \"Sun, 31 Jan 2027 18:04:05 GMT\"";
+
+/// The date of a mail defines only these names, and its parser takes any other, such as `CET`, for UTC.
+const MAIL_ZONES: [&str; 12] =
+    ["GMT", "UT", "UTC", "Z", "EST", "EDT", "CST", "CDT", "MST", "MDT", "PST", "PDT"];
+
+fn check_mail_zone(text: &str) -> Result<()> {
+    let before_comment = text.split_once('(').map_or(text, |(before, _)| before);
+    let zone = before_comment.split_whitespace().next_back().unwrap_or_default();
+    ensure!(
+        zone.starts_with(['+', '-']) || MAIL_ZONES.iter().any(|known| known.eq_ignore_ascii_case(zone)),
+        "the zone {zone} is not known; give its offset from UTC in its place, like +0100"
+    );
+    Ok(())
+}
 
 /// What the last digit of the time of day stands for.
 fn precision(text: &str) -> Option<Duration> {
@@ -78,6 +96,8 @@ mod tests {
             ("2027-01-31T18:04:05.25Z", "18:04:05.25", 10_000_000),
             ("2027-01-31T18:04:05.123456789Z", "18:04:05.123456789", 1),
             ("Sun, 31 Jan 2027 18:04:05 GMT", "18:04:05", 1_000_000_000),
+            ("Sun, 31 Jan 2027 19:04:05 +0100 (CET)", "18:04:05", 1_000_000_000),
+            ("Sun, 31 Jan 2027 13:04:05 EST", "18:04:05", 1_000_000_000),
             ("31 Jan 2027 10:04:05 -0800", "18:04:05", 1_000_000_000),
         ] {
             let from = humantime::parse_rfc3339(&format!("2027-01-31T{from}Z")).unwrap();
@@ -93,6 +113,8 @@ mod tests {
             "18:04:05",
             "2027-01-31T18+01:00",
             "2027-01-31T18:04[Europe/Paris]",
+            "Sun, 31 Jan 2027 19:04:05 CET",
+            "Sun, 31 Jan 2027 19:04:05 A",
             "1969-01-01T00:00Z",
             "",
         ] {
