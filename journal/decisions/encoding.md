@@ -49,3 +49,8 @@ tags are listed once for each patch, and records are still copied as they lie.
   takeover after a restore is that proof.
 - **The next release is a Cargo feature**, and not a patch file, which every change nearby would break. It recompiles only Ferry's own crates.
 - **Golden samples are generated from the types.** A written list would miss a variant, and conflict whenever two people add one.
+
+## Review
+A review upgraded a running tier of 8a53ebb8 by the changelog's step, with the coordinators stopped first and with them stopped last. Both came back with their size, configuration and history.
+It found one fault, by reading. Format 6 has no wanted size unless the tier sizes itself, so the reader took the number of instances that served in the snapshot. Snapshots follow batches, and most batches are
+written during a scale, so a tier that had gone from 40 to 64 could come back with 50. The reader now takes the goal of the operation that was running.
