@@ -28,3 +28,6 @@ Removing one backend of several is not a harm, since that is how a backend is dr
 
 ## The difference
 A line diff of the TOML is one library call, but shows `+ weight = 2` without saying whose. The difference is therefore made from the keys, and names entries by their addresses. It knows no key by name but those, so new settings appear in it by themselves.
+
+## Review
+A review cut a live file short after each of its 86 lines, and tried 28 other spellings of it. Each was refused with its cause, or changed nothing. It found one harm that needed no `--force`: taking an address out of `edge.gateways`.

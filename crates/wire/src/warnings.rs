@@ -64,7 +64,11 @@ impl Config {
             (!sides.is_empty())
                 .then(|| format!("edge.peers: not all of {} may still send as {sides}", was.prefix))
         });
+        let gateways = old.gateways.iter().filter(|&&gateway| !new.is_gateway(gateway));
+        let gateways =
+            gateways.map(|gateway| format!("edge.gateways: ARP for {gateway} is no longer answered"));
         vnis.chain(routes)
+            .chain(gateways)
             .chain(hops)
             .chain(peers)
             .map(|what| what + ", which harms any connection that depends on it")

@@ -52,3 +52,27 @@ fn only_a_change_that_shuts_traffic_out_is_harmful() {
     ];
     assert_eq!(changes.map(|text| harms(&read(text), &read(""))), [0, 1, 1]);
 }
+
+#[test]
+fn it_is_harmful_to_set_a_backend_to_gone_and_not_to_drain_it() {
+    let second = |state: &str| {
+        read(&format!(
+            "{VIP}backends = [{{ address = '172.16.0.1:80' }}, {{ address = '172.16.0.2:80', state = '{state}' }}]"
+        ))
+    };
+    let harms = |new, old| second(new).harms(&second(old), 0);
+    assert_eq!(
+        harms("gone", "draining"),
+        ["vips: 198.51.100.1:80 would end its connections to 172.16.0.2:80"]
+    );
+    assert!(harms("draining", "serving").is_empty() && harms("gone", "gone").is_empty());
+}
+
+#[test]
+fn it_is_harmful_to_stop_answering_arp_for_a_gateway() {
+    let harms = |list: &str| {
+        let gateways = |list: &str| read(&format!("edge.gateways = [{list}]"));
+        gateways(list).harms(&gateways("'10.0.0.1'"), 0).len()
+    };
+    assert_eq!(["'10.0.0.2'", "'10.0.0.1', '10.0.0.2'", ""].map(harms), [1, 0, 0]);
+}
