@@ -16,3 +16,6 @@ A failover is recorded in the log's state, and not in the leader's memory, becau
 ## When there is no leader to ask
 The log's client kept no error, so a wrong certificate, a proxy and a full database all read as "no member answered in time". Each connection now keeps its last error.
 **A wrong guess:** putting that in the API's 503 was not enough. A coordinator waited 5 s for an election before it answered, and `ferry` gives each coordinator 2 s, so no command had ever seen that message. If the log is failing, the coordinator now answers after 1.5 s.
+
+## Review
+A review found that the list said nothing while moves and failovers waited for witnesses whose disks had stalled, since every switch was in reach. The status now has `awaited_witnesses`, and the list names them.

@@ -297,6 +297,9 @@ pub struct Status {
     /// How many the configuration says that there should be.
     pub expected_switches: u16,
     pub quorum: Quorum,
+    /// The witnesses that have not stored the log's position, if moves, failovers and joins have waited a lease for that.
+    #[serde(default)]
+    pub awaited_witnesses: Vec<SwitchId>,
     pub moves: Vec<Move>,
     pub awaited: Awaited,
     /// The backends that fail their health checks.

@@ -99,11 +99,16 @@ impl Found {
         }
     }
 
-    fn quorum(&mut self, Status { quorum, .. }: &Status) {
+    fn quorum(&mut self, Status { quorum, awaited_witnesses, .. }: &Status) {
         let remedy = "start the dead switches, or `ferry forget` them";
         if quorum.reachable < quorum.majority {
             let harm = "too few voters are in reach, so traffic may stop if the coordinators or the log do";
             self.critical("quorum", format!("{harm}; {remedy}"));
+        }
+        if !awaited_witnesses.is_empty() {
+            let switches = named("switch", "switches", awaited_witnesses);
+            let harm = format!("moves, failovers and joins wait for {switches} to store the log's position");
+            self.critical("witnesses", format!("{harm}; check their disks, or {remedy}"));
         }
         if !quorum.can_fail_over {
             let harm =
@@ -200,6 +205,10 @@ impl Found {
                 "backends down",
                 format!("these backends fail their health checks: {}", list(&status.down)),
             );
+        }
+        if !status.awaited.dead_switches.is_empty() {
+            let switches = named("switch", "switches", &status.awaited.dead_switches);
+            self.warning("old configuration", format!("the last change has not reached the dead {switches}"));
         }
         if !status.unbound_peers.is_empty() {
             let peers = list(&status.unbound_peers);

@@ -53,6 +53,18 @@ fn disks_that_are_all_stalled_for_minutes_cost_no_lease_and_no_packet() {
 }
 
 #[test]
+fn the_status_names_the_witnesses_that_a_move_waits_for_though_all_are_in_reach() {
+    let mut script = Script::new();
+    let problem = |script: &mut Script| {
+        script.leaders_view().problems.into_iter().find(|it| it.topic == "witnesses").map(|it| it.message)
+    };
+    script.stall_disks(&[0, 1], s(5)).grow().wait(s(3));
+    assert!(problem(&mut script).unwrap().contains("wait for switches 0 1 to store"));
+    assert_eq!(problem(script.wait(s(3))), None);
+    script.end_with_no_lapse();
+}
+
+#[test]
 fn a_failover_waits_for_most_disks() {
     let mut script = Script::new();
     assert_eq!(script.stall_disks(&[0, 1], s(10)).now(&[A], Harm::Crash, s(60)).wait(s(10)).servers(0), []);
