@@ -27,3 +27,6 @@ Control messages and log records are about four times as long. A patch is one by
 
 ## Review
 Found by the check from outside. A review agreed that it is open: in that case the old program and systemd make the stop, and the new one cannot refuse it. The runbook now rolls only if its dry run has passed.
+
+A later review checked the deletion of the marked test `a_tier_of_the_last_format_can_be_rolled`, and agreed with it. The last break was a decision, so the test could never have passed, and
+the refusal of a roll from format 6 is still tested. But "mended" rests on a pretended format 8: no upgrade between two released builds has kept connections yet.
