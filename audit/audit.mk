@@ -9,7 +9,9 @@ audit: packages build audit-program
 	FERRY_ETCD=$(abspath $(ETCD)) target/audit/audit local $(AUDIT)
 
 audit-test:
-	test -z "$$(gofmt -l audit)"
+	test -z "$$(gofmt -l audit tools/promises)"
 	-go mod download -C audit
 	go vet -C audit ./...
 	go test -C audit -parallel 8 ./...
+	go vet -C tools/promises/rig/edge .
+	go test -C tools/promises/rig/edge .

@@ -1,0 +1,3 @@
+module ferry/edge
+
+go 1.26.8
