@@ -50,6 +50,7 @@ The table has what was mended. Giving way after half a lease was tried, and chan
 - **The only instance with the configuration is leaving** (seed 9417502216). One that is leaving comes last, so the heir is one that hears no coordinator, and waits as in the first case. It served 3.4 s after it was named, when its cut healed, and
   the checker objects to a SYN that waited for the last 405 ms of that. The other order would give new flows to an instance that may soon be killed. That was not tried.
 - **The log is very slow, or it or every coordinator is down. No heir can be named,** since an owner changes only by the log. Logging the expiry and the heirs together would save one commit.
+- **Most instances fall silent together.** Failover is then [held back on purpose](../decisions/outages.md), and that is no part of this bug. That design mends none of the cases above, since it only ever delays a fence.
 
 The three arguments that no fix can exist, or no heir be named, were checked by someone else, by reading. The first two hold, and `a_dead_owner_and_most_switches_look_like_living_ones_until_an_operator_vouches` shows the two runs that nobody can tell apart.
 The third holds for an heir, but says too much of a reset, which is all that a dead flow is owed and needs no owner. Most switches could agree among themselves to renew a silent worker no more, and then reset its flows. They would also have to
@@ -84,10 +85,8 @@ On the shipped program, a death while the leader hears no instance lost 31,964 p
 - `successors_serve_within_five_seconds_though_the_log_and_the_coordinators_are_down` in `crates/sim/tests/races/successors.rs`
 - `successors_serve_within_five_seconds_though_a_node_of_another_tier_is_heard` in `crates/sim/tests/races/histories.rs`
 - `successors_serve_within_five_seconds_though_the_only_former_voter_dies_with_the_owner` in `crates/sim/tests/races/switches.rs`
-- `successors_serve_within_five_seconds_though_a_switch_starts_again_and_again` in `crates/sim/tests/races/leases.rs`
 
-That last is the cost of [waiting for a restarted voter](rewound-log.md), without which a sound worker is fenced. Its heir came after 4.2 s, and now comes after 7.6.
-The cases of the only switch, the late reports and the instance that is leaving owe nothing to that wait: their heirs are late at 9109b9fe too.
+`successors_serve_within_five_seconds_though_a_switch_starts_again_and_again` in `crates/sim/tests/races/leases.rs` passes, since a restarted voter [no longer waits](../decisions/witnesses.md) before it votes.
 
 Seed 700789, which is not in the sample, breaks `BoundedPause` by the first case that is left. One of two instances dies, and the other stops hearing the coordinators for 4 s, just before a new configuration. It is named heir after 0.6 s,
 and serves only when the cut heals, 3.4 s later. Packets wait until then, and the checker objects to the first that came after its allowance for the death, which waited 1.05 s.

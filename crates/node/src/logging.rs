@@ -33,6 +33,9 @@ pub fn init() -> WorkerGuard {
 pub(crate) fn event(node: NodeId, event: &Event) {
     match event {
         Event::Joined { identity, incarnation } => info!(%node, %identity, %incarnation, "joined"),
+        Event::Recovering { incarnation, .. } => {
+            debug!(%node, %incarnation, "recovers from its disk, unless a leader answers")
+        }
         Event::Applied { version } => debug!(%node, version, "applied the table"),
         Event::Fenced if matches!(node, NodeId::Switch(_)) => info!(%node, "out of the table"),
         Event::Fenced => warn!(%node, "out of the table: any flows here are dropped"),
@@ -46,6 +49,13 @@ pub(crate) fn event(node: NodeId, event: &Event) {
         Event::LogRewound { witness } => {
             error!(%node, %witness, "the log is behind its nodes; back it up, empty its disks, and restore it")
         }
+        Event::AwaitsWitnesses { switches } if switches.is_empty() => {
+            info!(%node, "the witnesses have caught up")
+        }
+        Event::AwaitsWitnesses { switches } => warn!(
+            %node, switches = ?Vec::from_iter(switches.iter().map(|id| id.0)),
+            "moves, failovers and joins wait for these switches to store the log's position; mend them, or run `ferry forget`"
+        ),
         Event::LogLost { identity } => error!(%node, %identity, "the log no longer holds this history"),
         Event::Staying(Delay::Draining) => info!(%node, "draining, in order to exit"),
         Event::Staying(Delay::Forwarding) => info!(%node, "forwarding until the switches have moved on"),

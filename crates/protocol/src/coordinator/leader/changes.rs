@@ -99,10 +99,11 @@ mod tests {
             digest: cluster.table.digest,
             landmarks: vec![],
             awaited: Vec::new(),
-            doubted: vec![],
             silent: vec![],
             fences: vec![],
             departure: None,
+            saved: 0,
+            life: Default::default(),
         };
         let from = Peer { node, incarnation: cluster.table.members[&node].incarnation };
         detector.handle_news(Time::ZERO, from, &news, &cluster);
