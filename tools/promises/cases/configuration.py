@@ -38,10 +38,10 @@ def config():
         text = t.must("config")
         expect(t.configure(text)[0] == 0 and t.must("config") == text, "what is printed can be set again", "D73")
         for old, new in invalid:
-            code, said = attempt(old, new)
+            code, said = attempt(old, new, "--force")
             expect(code == 2, f"{new!r}: {code} {said[:120]}", "D72")
         for old, new in harmful:
-            code, said = attempt(old, new, "--dry-run")
+            code, said = attempt(old, new, "--dry-run --force")
             expect(code == 0 and "warning" in said.lower(), f"{new!r}: {said[:120]}", "D72")
 
 
@@ -67,7 +67,7 @@ def in_force():
         require(len(t.ask(range(1000, 1100), switch=2, through=peer)) == 100, "the peer was never let in")
         cut()
         sleep(2)
-        code, said = t.configure(f"public = ['{PUBLIC}']\nedge.peers = [{sides}]\n{ROUTES}", "--wait 5s")
+        code, said = t.configure(f"public = ['{PUBLIC}']\nedge.peers = [{sides}]\n{ROUTES}", "--force --wait 5s")
         require(code not in (2, None), said)
         sleep(5)
         got = [len(t.ask(range(100 * n + 1, 100 * n + 101), switch=n, through=peer, wait=0.6)) for n in range(3)]

@@ -108,7 +108,7 @@ def former_peer():
     peers = f'edge.peers = [{SIDES}, {{ side = "tenants", prefix = "127.251.0.1/32" }}]'
     with Tier(peers, routes=ROUTES + route("tenants", "11.0.0.0/8", host="127.251.0.1"), vips="") as t:
         gateway = udp_socket(("127.251.0.1", 0))
-        code, said = t.configure(f"public = ['{PUBLIC}']\n{peers}\n{ROUTES}")
+        code, said = t.configure(f"public = ['{PUBLIC}']\n{peers}\n{ROUTES}", "--force")
         require(code == 0, said)
         forged, honest = len(t.ask(range(1, 201), through=gateway, wait=0.6)), len(t.ask(range(201, 401), wait=0.6))
         expect((forged, honest) == (0, 200), f"of 200 each, {forged} forged packets pass, and {honest} honest ones")

@@ -62,7 +62,7 @@ def live_changes():
         changed = re.sub(r"hold_deadline = .*", timing, changed)
         changed = changed.replace('"64MiB"', random.choice(['"64MiB"', '"64KiB"']))
         changed = changed.replace("[[vips]]", random.choice(["", route("outside", "192.0.2.0/24", 9)]) + "[[vips]]")
-        return t.configure(changed)
+        return t.configure(changed, "--force")  # each replaces the last, and may take its route away
 
     def packet(n):
         return udp(
