@@ -95,7 +95,7 @@ impl Life<'_> {
         }
         if now >= housekeeping.report_at {
             housekeeping.report_at = now + timing.report();
-            fabric.report(Vec::new(), self.membership);
+            fabric.report(Vec::new(), Vec::new(), self.membership);
             let silent = lease.silent_switches(now, directory);
             // A worker that has just joined has heard no switch yet.
             if std::mem::replace(&mut housekeeping.misses_a_switch, !silent.is_empty()) && !silent.is_empty()

@@ -7,6 +7,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferry_wire::api::LinkFault;
 use ferry_wire::datagram::HEADER_BYTES;
 use ferry_wire::{Peer, Time};
 
@@ -20,12 +21,15 @@ impl Link {
     /// Takes these bundles for lost, without waiting for the ack of a later mark.
     pub fn handle_missed(&mut self, now: Time, after: u64, marks: u32, timing: &Timing) {
         let datagram_bytes = self.payload_bytes.min(timing.payload_bytes);
-        self.window.handle_missed(
+        let is_heavy = self.window.handle_missed(
             after..after.saturating_add(marks.into()),
             self.mark,
             datagram_bytes,
             timing,
         );
+        if is_heavy {
+            self.fitness.note(LinkFault::Lossy);
+        }
         let is_missed = |mark: u64| mark > after && mark - after <= marks.into();
         for bundle in self.bundles.iter_mut().take(self.sent) {
             if bundle.pieces.as_mut().is_some_and(|pieces| pieces.miss(is_missed)) || is_missed(bundle.mark) {
@@ -55,7 +59,7 @@ impl Link {
     pub(super) fn retransmit(&mut self, to: (Peer, SocketAddr), turn: &mut Turn) {
         let settled;
         (settled, self.retransmit_at) = self.settle_echoes(turn.now);
-        let horizon = self.horizon(turn.now, turn.timing);
+
         let mut is_behind_loss = false;
         for position in 0..self.sent {
             let timeout = self.timeout(position, turn.timing);
@@ -84,11 +88,10 @@ impl Link {
             }
             let excused_until = bundle.excused_until.min(bundle.sent_at + LONGEST_BACK_OFF);
             let due = (bundle.sent_at + timeout).max(excused_until).min(last_chance);
-            let (due, is_in_reach) =
-                (due.max(self.window.next_at).max(self.catch_up.next_at), bundle.accepted_at <= horizon);
+            let due = due.max(self.window.next_at).max(self.catch_up.next_at);
             if due > turn.now {
                 self.retransmit_at = self.retransmit_at.min(due);
-            } else if self.may_send(turn.now, turn.timing) && is_in_reach {
+            } else if self.may_send(turn.now, turn.timing) {
                 if let Bundle { repair_bytes: Some(bytes), mark: 0, sent_at, .. } = self.bundles[position] {
                     turn.fabric.handle_failed_repair(turn.now, to, bytes, sent_at);
                 }
