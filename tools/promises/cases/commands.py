@@ -12,10 +12,10 @@ from rig.verdicts import case, expect, require
 def revisions() -> None:
     """A stale file and a truncated one are refused unless forced. Twenty edits at once all take effect."""
     with Tier() as t:
-        stale = t.must("config")
+        stale = t.config()
         edits = [f"config add-vip 198.51.100.{n}:80 172.16.0.1:8080" for n in range(10, 30)]
         codes = [code for code, _ in ThreadPoolExecutor(len(edits)).map(t.ferry, edits)]
-        current = t.must("config")
+        current = t.config()
         added = sum(edit.split()[2] in current for edit in edits)
         expect(
             not any(codes) and added == 20, f"20 edits at once exit with {set(codes)}, and {added} are in force", "D103"
@@ -28,9 +28,9 @@ def revisions() -> None:
         ):
             code, said = t.configure(text)
             expect(code == 2, f"{what}: {code} {said[:150]}", "D103")
-            expect(t.must("config") == current, "whether that has changed nothing", "D60")
+            expect(t.config() == current, "whether that has changed nothing", "D60")
         code, said = t.configure(stale, "--force")
-        expect(code == 0 and "198.51.100.10:80" not in t.must("config"), f"forced: {code} {said[-150:]}", "D103")
+        expect(code == 0 and "198.51.100.10:80" not in t.config(), f"forced: {code} {said[-150:]}", "D103")
 
 
 @case("blind-scale", "D61", 20)

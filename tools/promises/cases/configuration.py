@@ -28,21 +28,24 @@ def config():
         ("tenants_vni = 1", "tenants_vni = 9"),
     ]
 
+    def warnings(said):
+        return set(re.findall(r"(?mi)^warning.*", said))
+
     def attempt(old, new, flags=""):
         require(re.search(old, text), f"the configuration has no {old}")
         code, said = t.configure(re.sub(old, new, text), flags)
-        expect(t.must("config") == text, f"{new!r} has changed nothing", "D60")
+        expect(t.config() == text, f"{new!r} has changed nothing", "D60")
         return code, said
 
     with Tier(public=["203.0.113.1", "203.0.113.2"]) as t:
-        text = t.must("config")
-        expect(t.configure(text)[0] == 0 and t.must("config") == text, "what is printed can be set again", "D73")
+        text = t.config()
+        expect(t.configure(text)[0] == 0 and t.config() == text, "what is printed can be set again", "D73")
         for old, new in invalid:
             code, said = attempt(old, new, "--force")
             expect(code == 2, f"{new!r}: {code} {said[:120]}", "D72")
         for old, new in harmful:
             code, said = attempt(old, new, "--dry-run --force")
-            expect(code == 0 and "warning" in said.lower(), f"{new!r}: {said[:120]}", "D72")
+            expect(code == 0 and warnings(said) - warnings(t.configure(text, "--dry-run")[1]), f"{new!r}: {said[:120]}", "D72")
 
 
 @case("new-address", "D70 D71", 10)

@@ -117,18 +117,20 @@ def rack_rounds() -> None:
     fleet.up(3, Load(12000, 3000, 400))
     fleet.delay_paths("1ms")
     sleep(8)
-    for turn, (during, after) in enumerate([(6, 6), (2, 3)] * 6, 1):
+    for turn, (before, during, after) in enumerate([(3, 6, 6), (6, 2, 3)] * 6, 1):
         instances = draw.sample(fleet.nodes("instance"), 2)
         rack = leaders_host(fleet) + draw.sample(fleet.nodes("switch"), 2) + instances
         scale = in_background(fleet.ferry, f"scale {during}")
         sleep(draw.uniform(0.01, 0.2))
         fleet.power_off(*rack)
         blows.append(Blow(fleet.mark(f"round {turn}: {rack} lose power"), FAILOVER_SECONDS))
-        expect(scale.result()[0] in (0, 1), f"in round {turn} the scale exits with {scale.result()[0]}", "B11 D56")
+        code = scale.result()[0]
+        expect(code in (0, 1, 2), f"in round {turn} the scale exits with {code}", "B11 D56")
+        wanted = before if code == 2 else during  # a scale that comes after the loss is refused, for want of instances
         sleep(8)
         backed_off = {f"instance-{each['instance']}" for each in fleet.status().get("size", {}).get("back_off", [])}
         trusted = len(set(fleet.nodes("instance")) - set(instances) - backed_off)
-        expect_balanced(fleet, f"in round {turn}, with the rack down", min(during, trusted), min(during, 4))
+        expect_balanced(fleet, f"in round {turn}, with the rack down", min(wanted, trusted), min(wanted, 4))
         fleet.power_on(*rack)
         expect(fleet.become_ready(*rack), f"whether the rack of round {turn} is ready within a minute", "D56")
         sleep(3)
@@ -140,7 +142,7 @@ def rack_rounds() -> None:
     fleet.finish().expect_no_loss("B12", but_by=blows)
 
 
-@case("fleet:rack", f"{EVERY_CASE} B12 D44 D55 D94 D96", 260)
+@case("fleet:rack", f"{EVERY_CASE} B12 D44 D55 D94 D96", 260, "kept-udp")
 def rack() -> None:
     """A rack with two switches of seven, two instances and the leader loses power in a scale, and stays down."""
     fleet = Fleet(hosts(7, 8))
@@ -168,7 +170,7 @@ def rack() -> None:
     record.expect_no_loss("B12", but_by=[Blow(lost, FAILOVER_SECONDS)])
 
 
-@case("fleet:dead-switch", f"{EVERY_CASE} D52 D94", 800)
+@case("fleet:dead-switch", f"{EVERY_CASE} D52 D94", 800, "kept-udp")
 def dead_switch() -> None:
     """One switch of five is dead for ten minutes, with a third of the pool in use. Other work goes on meanwhile."""
     fleet = Fleet(hosts(5, 4), public="203.0.113.0/31", instance_flags="--nat-log nat")
@@ -226,7 +228,7 @@ def bad_link() -> None:
     record.expect_no_loss("D52", but_by=[])
 
 
-@case("fleet:outage", f"{EVERY_CASE} B16 D32 D54", 230)
+@case("fleet:outage", f"{EVERY_CASE} B16 D32 D54", 230, "last-voters leaderless-switch")
 def outage() -> None:
     """One host of the log is dead, and a second member restarts. With no leader, three switches of five crash in turn."""
     fleet = Fleet(hosts(5, 4))

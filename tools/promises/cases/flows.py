@@ -61,7 +61,7 @@ def lowered():
     with Tier('timeouts = { udp = "12s" }') as t:
         old = t.ask(range(1, 201))
         code, said = t.configure(
-            t.must("config").replace('udp = "12s"', 'udp = "2s"').replace('dns_ntp = "5s"', 'dns_ntp = "2s"')
+            t.config().replace('udp = "12s"', 'udp = "2s"').replace('dns_ntp = "5s"', 'dns_ntp = "2s"')
         )
         expect(code == 0, f"the timeout is lowered from 12 s to 2: {said}", "D7")
         with t.rescaling():
@@ -227,7 +227,7 @@ def full_table():
             "it is healthy, not ready",
             "D88",
         )
-        t.configure(t.must("config").replace("= 4000", "= 8000"))
+        t.configure(t.config().replace("= 4000", "= 8000"))
         sleep(8)
         expect([it["id"] for it in t.json("status")["instances"]] == [1, 2], "it leaves once there is room", "D65")
         t.start("instance-0")

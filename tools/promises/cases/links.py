@@ -115,7 +115,7 @@ def full_link():
         with cut_from_switches(t, "instance-0"):
             for _ in range(60):
                 t.burst(TENANTS, (udp(tenant(n % 100 + 1), SERVER, bytes(500)) for n in range(500)), wait=0.07)
-            code, said = t.configure(re.sub(r"(switch_store) = .*", r'\1 = "4MiB"', t.must("config")))
+            code, said = t.configure(re.sub(r"(switch_store) = .*", r'\1 = "4MiB"', t.config()))
             backlog = len(t.seen)
         sleep(4)
         got, took = len(t.seen) - first, t.seen[-1].at - t.seen[backlog].at

@@ -8,8 +8,8 @@ import shutil
 from rig import *
 
 # How the log stores the backend 172.16.0.2:8080 and a timeout of 2h 4m, and each with one bit turned.
-BACKEND = bytes([172, 16, 0, 2, 0x90, 0x3F]), bytes([172, 16, 0, 3, 0x90, 0x3F])
-TIMEOUT = b"\x052h 4m", b"\x052h 4o"
+BACKEND = bytes([172, 16, 0, 2, 0xCD, 0x1F, 0x90]), bytes([172, 16, 0, 3, 0xCD, 0x1F, 0x90])
+TIMEOUT = b"\xa52h 4m", b"\xa52h 4o"
 
 
 def many_vips(count):

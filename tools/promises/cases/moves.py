@@ -70,7 +70,7 @@ def live_changes():
         )
 
     with Tier() as t, t.rescaling():
-        text = t.must("config")
+        text = t.config()
         with t.meanwhile(change, 0.1) as changes:
             for n in range(0, 30000, 30):
                 t.burst(TENANTS, map(packet, range(n, n + 30)), wait=0.01)

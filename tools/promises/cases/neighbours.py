@@ -193,7 +193,7 @@ def doors():
         codes = [call(API_PORT, "POST", "/v1/plans", token="viewer", body=goal) for goal in goals]
         expect(not t.dead() and 500 not in codes, f"a viewer's extreme plans get {codes}, and end no node", "D26")
 
-        key = re.search(r'hash_key = "(\w+)"', t.must("config"))[1]
+        key = re.search(r'hash_key = "(\w+)"', t.config())[1]
         secrets = [text for half in (key[:16], key[16:]) for text in (half, str(int(half, 16)))]
         secrets += [t.token("operator"), (t.keys / "fabric.secret").read_text().strip()]
         shown += [subprocess.getoutput(f"cd {t.dir}/.ferry; cat output/* layout.json prometheus/*; ps -eo args")]

@@ -117,6 +117,10 @@ class Nodes:
     def json(self, line):
         return json.loads(self.ferry(line + " --json")[1])
 
+    def config(self):
+        """What `ferry config > FILE` writes, which leaves out its warnings."""
+        return subprocess.check_output([self.program, "config"], cwd=self.dir, env=self.env, text=True).strip()
+
     def configure(self, text, flags=""):
         (self.dir / "live.toml").write_text(text.replace("HOST", self.host))
         return self.ferry(f"config --set live.toml {flags}")
