@@ -239,7 +239,7 @@ def upgrade():
         expect(code == 0, f"the new `restore` of the old backup: {said}", "D78")
 
 
-@case("upgrade:by-restarts", "D69", 55, load=SLEEPS, needs_old=True)
+@case("upgrade:by-restarts", "D69 D104", 55, load=SLEEPS, needs_old=True)
 def upgrade_by_restarts():
     """The upgrade that the runbook had at 2514181, which restarts one instance at a time, keeps every flow."""
     with Tier(spares=0, program=os.environ["OLD_FERRY"], env={"FERRY_ETCD": os.environ["OLD_FERRY_ETCD"]}) as t:
@@ -253,3 +253,23 @@ def upgrade_by_restarts():
             note(f"the new {name} is ready: {eventually(lambda: t.is_ready(name), 10)}")
         kept = len(t.ask(flows).items() & flows.items())
         expect(kept == 200, f"{kept} of 200 flows pass afterwards")
+
+
+@case("upgrade:migration", "D69 D104", 30, load=SLEEPS, needs_old=True)
+def upgrade_by_migration():
+    """Every node is stopped, and started with the new program on the same disks. The tier is as it was configured."""
+    with Tier(program=os.environ["OLD_FERRY"], env={"FERRY_ETCD": os.environ["OLD_FERRY_ETCD"]}) as t:
+        t.must("config add-vip 198.51.100.7:80 172.16.0.7:8080")
+        t.must("scale 3")
+        old, operations = t.connect(range(1, 201)), [each["goal"] for each in t.json("history")["operations"]]
+        t.kill(*t.pids)
+        t.program = os.environ["FERRY"]
+        t.env |= {"FERRY_ETCD": os.environ["FERRY_ETCD"], "HOME": str(t.dir)}  # the old lines have no --state-dir
+        t.start(*t.pids)
+        expect(eventually(lambda: len(t.connect(range(1001, 1201))) == 200, 60), "whether it takes new connections")
+        expect(eventually(lambda: len(t.serving()) == 3), f"three served, and now these do: {t.serving()}")
+        expect("198.51.100.7:80" in t.config(), "whether it has kept its configuration")
+        kept = [each["goal"] for each in t.json("history")["operations"]][: len(operations)]
+        expect(kept == operations, f"its history was {operations}, and begins with {kept}")
+        passing = sum(not s.flags & RST for s in t.burst(TENANTS, (tcp(tenant(n), SERVER, ACK, 1000, 5000) for n in old)))
+        expect(passing == 0, f"{passing} of the old connections go on under new mappings")
