@@ -5,7 +5,7 @@ status = "mended"
 # half-deaf: an instance that hears only a few switches gets its heirs after six seconds
 
 ## How it showed
-In [an audit of 30 minutes](../../docs/audit.md#thirty-minutes-at-6c20f9a1), with seed 597890. For 3.5 s nothing reached a host that had two instances and one switch of three. By the table's versions two fences came 3.4 s into the cut, and heirs after 5.5 and 5.7 s.
+In [an audit of 30 minutes](../runs/audit-results.md#thirty-minutes-at-6c20f9a1), with seed 597890. For 3.5 s nothing reached a host that had two instances and one switch of three. By the table's versions two fences came 3.4 s into the cut, and heirs after 5.5 and 5.7 s.
 In the simulator the heir comes after up to 5.9 s, and after 4.6 if the worker hears no switch at all.
 
 ## Cause

@@ -12,7 +12,7 @@ remedy = "Keep headroom."
 Part of it is mended. 
 
 ## How it showed
-At c11fecbb `autoscaler` failed in [five runs of ten](../../docs/audit.md#the-suites-at-c11fecbb), on both transports. Packets with no fault on their path took 52 to 116 ms, always just as the heirs began, 2.1 to 2.3 s after a kill.
+At c11fecbb `autoscaler` failed in [five runs of ten](../runs/audit-results.md#the-suites-at-c11fecbb), on both transports. Packets with no fault on their path took 52 to 116 ms, always just as the heirs began, 2.1 to 2.3 s after a kill.
 In all ten runs the median delay rose just then, from 1 ms to between 16 and 48. Nothing was shed.
 
 The host stole 2 to 5% of the cores at that moment in the three that failed on rings, and 0.4% in the two on UDP. The simulator, which has no waits for a core, shows it too.

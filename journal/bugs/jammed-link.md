@@ -111,7 +111,7 @@ So is one that they show as mended: 200 switches with jumbo frames on 20 Mbit/s 
 Change 7 gains little, and has no test of its own: without it 33 runs of the doubtful mixes stayed jammed, and not 32.
 
 On a debug build `make links` passed, as did the real narrow paths, and `jam:busy`, `jam:jumbo`, `jam:slow` and three cases of `busy-link` held.
-`busy-link:late-hop` broke in 4 runs of 8, and in 1 of 7 without these changes. Each time nothing was lost, and the count after one move was out by one, as if a packet had been overtaken. That is most likely [the case's own error](../../docs/promises.md#the-last-run).
+`busy-link:late-hop` broke in 4 runs of 8, and in 1 of 7 without these changes. Each time nothing was lost, and the count after one move was out by one, as if a packet had been overtaken. That is most likely [the case's own error](../runs/promise-runs.md#every-run).
 
 Two independent reviews of the window alone found that a stray loss starved a busy link, which is mended, and that many mixes stayed jammed. A third read the four fixes since. What waits at a worker is still bounded by `move_buffer`, and only a window that losses have cut is paced.
 On the release build, by UDP, 800,000 packets a second on four cores went through three rescales with no violation, three times, with the delays of the code before. One more run, on a swamped host, shed 0.4%. A worker near its capacity was not tried.

@@ -24,7 +24,7 @@ Moves were released with no answer, and 547 packets through switch 2 took up to 
 The 30-minute audit on UDP at 6c20f9a1, with seed 943709, failed of that too. Switches 0 and 1 had been frozen for 11 s, and moves had gone well. Then a change of configuration during a drain retired 203.0.113.1,
 the last address in use whose answers came through switch 2. It was still routed. 655 packets took up to 527 ms, and every worker took the next hop for silent.
 
-At c11fecbb `slow-switches` of `make corners` [failed](../../docs/audit.md#the-suites-at-c11fecbb) of it, on both transports. The switches are 80 ms from the instances there, and the next hop answers at once. Holds took 32 ms, but moved packets took 83 and 86 ms beyond those 80.
+At c11fecbb `slow-switches` of `make corners` [failed](../runs/audit-results.md#the-suites-at-c11fecbb) of it, on both transports. The switches are 80 ms from the instances there, and the next hop answers at once. Holds took 32 ms, but moved packets took 83 and 86 ms beyond those 80.
 
 ## Cause
 The destination keeps back a next hop's packets until the source's marker is answered. A marker that gets no answer cannot be told from one that is stuck behind packets on a stalled path, and order comes before time.

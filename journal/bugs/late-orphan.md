@@ -10,7 +10,7 @@ remedy = "None: a client that tries later is served."
 # late-orphan: an answer that waited in a switch bars its server for longer than a timeout
 
 ## How it showed
-In [an audit of 30 minutes](../../docs/audit.md#thirty-minutes-at-6c20f9a1), with seed 597890. A server's last replies to a dead owner's ping waited for 11 s in a switch that was cut off.
+In [an audit of 30 minutes](../runs/audit-results.md#thirty-minutes-at-6c20f9a1), with seed 597890. A server's last replies to a dead owner's ping waited for 11 s in a switch that was cut off.
 A new ping to that server was refused 12.9 s after the last of them was sent, where the timeout is 8 s.
 
 ## Cause

@@ -5,7 +5,7 @@ status = "mended"
 # log-backoff: after a partition, the log stays down for as long again
 
 ## How it showed
-In [an audit with long faults](../../docs/audit.md#since-then), with seed 435957. One member of the log was cut off from everyone for 15.3 s. From 0.7 s into that, it and a second were cut off from the rest for 13.7 s, and both were frozen for 11 s of it.
+In [an audit with long faults](../runs/audit-results.md#since-then), with seed 435957. One member of the log was cut off from everyone for 15.3 s. From 0.7 s into that, it and a second were cut off from the rest for 13.7 s, and both were frozen for 11 s of it.
 The log gave no reply until 11.5 s after the last cut had healed. An instance that was killed meanwhile had its heirs after 7.2 s, and 18,911 packets got no answer when one was due.
 
 ## Cause
@@ -35,7 +35,7 @@ The relays silence every open connection for good, and let new ones through. So 
 ## Review
 A second reader found no fault in the fix. The test passed once with it, and failed once without.
 
-**The audit with seed 435957 [passed](../../docs/audit.md#since-then), in its one run.** It drew the same cuts and freeze, and the coordinators' last complaint came 0.5 s before the last cut healed.
+**The audit with seed 435957 [passed](../runs/audit-results.md#since-then), in its one run.** It drew the same cuts and freeze, and the coordinators' last complaint came 0.5 s before the last cut healed.
 
 Only the streams and their probes get the timeouts, and an idle stream carries a heartbeat every 1.7 s. Snapshots go by another transport, which has none and is unchanged.
 Three bare members with Ferry's timing were tried once in each case, with the fix and without. No case caused an election.

@@ -29,7 +29,7 @@ A switch that really is 0.37 to 0.5 s away, there and back, still does the harm.
 A destination counts the packets for any worker, and has one watermark for all its slots. So the quarantine of a slot that was not moving lasted until the fence. Seed 9417303999 has open moves and a late fence too, there for the dead source's late reports.
 A watermark for each slot would mend it: one that had settled before the move needs only the worker's own packets. That has not been tried.
 
-**So do moves with no further fault, by about half a second.** [An audit at a841be38](../../docs/audit.md#thirty-minutes-at-a841be38) showed that. The case `quarantine` was then run for diagnosis in other scenes, many at once. It allows 5.2 s for a timeout of 5.
+**So do moves with no further fault, by about half a second.** [An audit at a841be38](../runs/audit-results.md#thirty-minutes-at-a841be38) showed that. The case `quarantine` was then run for diagnosis in other scenes, many at once. It allows 5.2 s for a timeout of 5.
 
 | scene | build | runs | over 5.2 s | longest |
 | --- | --- | --- | --- | --- |

@@ -106,7 +106,7 @@ At 6c20f9a1, with the fourth fix, it **failed again on 16 cores that nothing els
 The machine's other cores were busy, and neither waits for a core nor stolen time were measured. A [fifth cause](#the-fifth-cause) has since been found.
 
 At a2a8ebea, with the fifth fix, it passed on 16 cores that nothing else used, with 37 ms. Five more runs, on eight such cores, took 26, 14, 6, 4 and 9 ms, and all 17 tests passed each time. Under 2% was stolen from any.
-If one run in five still failed, six would pass one time in four, so that is no proof. In the same check `many-hops:two` [had 26 packets take up to 100 ms](../../docs/promises.md#the-last-run), in a run where a hold ended with next hops yet to answer.
+If one run in five still failed, six would pass one time in four, so that is no proof. In the same check `many-hops:two` [had 26 packets take up to 100 ms](../runs/promise-runs.md#every-run), in a run where a hold ended with next hops yet to answer.
 At a841be38 it passed again, with 4 ms, and both cases held.
 
 ## The conditions in full

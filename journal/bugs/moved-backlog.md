@@ -10,7 +10,7 @@ remedy = "Keep headroom."
 # moved-backlog: a backlog that moves with its slots delays the destination's own flows
 
 ## How it showed
-In [an audit of 30 minutes](../../docs/audit.md#thirty-minutes-at-6c20f9a1), with seed 943709. An instance had been cut off from the switches for 11 s when its slots moved. Packets of slots that had no fault then took up to 213 ms at a destination, 58 of them with every node on a core.
+In [an audit of 30 minutes](../runs/audit-results.md#thirty-minutes-at-6c20f9a1), with seed 943709. An instance had been cut off from the switches for 11 s when its slots moved. Packets of slots that had no fault then took up to 213 ms at a destination, 58 of them with every node on a core.
 In the simulator, with two workers that are each 20% busy and a cut of 3 s, they take 323 ms. The same drain with no cut delays them by 1 ms.
 
 ## Cause

@@ -34,4 +34,4 @@ Those that tested its arithmetic were deleted with it.
 ## Review
 Of 3,000 fresh overloaded seeds, half on rings, two failed: 1000001956001334, since mended, and one of [stall-sheds](stall-sheds.md). The simulator's allowance is stricter than it was. `rescue` was not run.
 A second review ran 18,000 fresh overloaded seeds with the shorter saturation. That made the tail rarer and did not rule it out: see [late-word](late-word.md).
-At c11fecbb `rescue` [ran ten times](../../docs/audit.md#the-suites-at-c11fecbb) on an EPYC, and none shed after its overload.
+At c11fecbb `rescue` [ran ten times](../runs/audit-results.md#the-suites-at-c11fecbb) on an EPYC, and none shed after its overload.

@@ -7,7 +7,7 @@ status = "mended"
 It came with the fix of [jammed-link](jammed-link.md).
 
 ## How it showed
-In [an audit of 30 minutes](../../docs/audit.md#thirty-minutes-at-6c20f9a1), with seed 597890 and narrow paths. A switch's backlog took 1.75 s to leave after a partition, and 0.75 s after a one-way cut, where 400 ms are promised.
+In [an audit of 30 minutes](../runs/audit-results.md#thirty-minutes-at-6c20f9a1), with seed 597890 and narrow paths. A switch's backlog took 1.75 s to leave after a partition, and 0.75 s after a one-way cut, where 400 ms are promised.
 Once, with no fault on its path, a burst came at a packet a millisecond, and its last took 58 ms. The nodes had their cores.
 
 ## Cause

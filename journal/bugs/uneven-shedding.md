@@ -14,7 +14,7 @@ Part of it is mended.
 ## How it showed
 In one rescue on UDP, moving slots shed 2 to 3% more. It showed again in two rescues of two, on both transports, at 1.3 to 6.7%. Those were on four cores, and invalid since the runner fell far behind.
 
-Since the fix below, it has shown in [two rescues of ten at c11fecbb](../../docs/audit.md#the-suites-at-c11fecbb), at 1.8 and 2.3%. Both were on rings, on 16 cores with 0.1% stolen, and the runner kept up. They were not traced.
+Since the fix below, it has shown in [two rescues of ten at c11fecbb](../runs/audit-results.md#the-suites-at-c11fecbb), at 1.8 and 2.3%. Both were on rings, on 16 cores with 0.1% stolen, and the runner kept up. They were not traced.
 
 ## Cause
 One error of the judge is shown. It compared packets within 5 ms. A source sheds much more of every slot from the moment that a move is planned (from 63% to 89% in one trace), and a slot counts as moving from that same moment. So in

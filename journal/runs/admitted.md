@@ -26,7 +26,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | `ferry who` trusts a damaged file | Mended: [who-damaged](../bugs/who-damaged.md) |
 | `dns_ntp` is silently capped by `udp` | Mended: [dns-timeout](../bugs/dns-timeout.md) |
 | A scale above `--max` stood for 661 s | Mended: [above-max](../bugs/above-max.md) |
-| The audit of seed 287418 at 9109b9fe had two flows remapped and wrongly reset | Not a bug: [the audit's error](../../docs/audit.md#since-then), which is mended. An heir opened a resent SYN afresh and reset the answer to the first, and no answer had reached the client |
+| The audit of seed 287418 at 9109b9fe had two flows remapped and wrongly reset | Not a bug: [the audit's error](audit-results.md#since-then), which is mended. An heir opened a resent SYN afresh and reset the answer to the first, and no answer had reached the client |
 | An invalid `rescue`, seed 838742231, had 10 flows remapped, a port conflict and 1,663 wrong resets. Its runner was 11 s late, and three workers were fenced | Not yet traced flow by flow, as only its summary was kept. A late runner is enough: see [below](#a-late-runner-and-a-death) |
 | Schemathesis gets 400 from three endpoints | Not a bug: the requests were invalid, and 400 is documented. The schema is looser than the server |
 
@@ -45,9 +45,9 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | At a841be38 `harborline-half` shed 21,591 packets at rest, on a quiet host, with seed 1798915651 | Not yet traced. Delays rose to 150 ms, which fits [stall-sheds](../bugs/stall-sheds.md). See [full-rate](../bugs/full-rate.md) |
 | `harborline-killed` lost 45,846 packets beyond its dead owner's | Not yet traced. It was 9 s behind, so [unlisted-queue](../bugs/unlisted-queue.md) may be the cause |
 | `watch.toml` had heirs after 21 s, and lost 384,460 packets | Not yet traced. The log's disk was loaded, so [late-heirs](../bugs/late-heirs.md) or [slow-log-fence](../bugs/slow-log-fence.md) may be the cause |
-| At a2a8ebea `busy-link:late-hop` saw a new owner overtake the old one | Most likely not a bug: its loopback swaps packets before they reach a switch. See [the run](../../docs/promises.md#the-last-run) |
+| At a2a8ebea `busy-link:late-hop` saw a new owner overtake the old one | Most likely not a bug: its loopback swaps packets before they reach a switch. See [the run](promise-runs.md#every-run) |
 | Seed 1920003650 failed at d9a8c00 | Not yet traced. It passed at 2514181 |
-| At a841be38 two audits lost 247 and 10 packets in silence, in the same second | Not traced packet by packet. Their switches shed just then, and their paths were short of a core, which fits [stall-sheds](../bugs/stall-sheds.md). See [the runs](../../docs/audit.md#since-then) |
+| At a841be38 two audits lost 247 and 10 packets in silence, in the same second | Not traced packet by packet. Their switches shed just then, and their paths were short of a core, which fits [stall-sheds](../bugs/stall-sheds.md). See [the runs](audit-results.md#since-then) |
 | Seed 1000008700076913 lost packets at a841be38 | Mended: [stale-heir](../bugs/stale-heir.md) |
 
 ## Time
@@ -65,7 +65,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | A lost wake-up on a ring costs 20 ms | Not a bug, by reasoning: it takes a datagram that is lost within one host, loses no packet, and is under the 50 ms |
 | Under faults packets may wait over 50 ms, and a rescale may be rolled back | Not a bug on the fault's own path: promise 4 allows it. Open for other paths: [backlog-delays-others](../bugs/backlog-delays-others.md) |
 | `a_move_with_many_next_hops_keeps_its_bound` of `make links` fails now and then, with 50 to 86 ms, three times on idle cores | Not yet traced in full. [A fourth cause](../bugs/many-hops.md#the-fourth-cause) was mended, and it then passed three times in three. But at 6c20f9a1 it [failed twice in nine](../bugs/many-hops.md#review), with 55 and 50 ms |
-| The case `evening` took 17.3 s to scale at 3545aa52, where it had taken 1.5, and lost 176 of 52,800 packets | Not yet traced. The switches shed and their sockets overflowed, which fits [crowded-rescale](../bugs/crowded-rescale.md). See [the run](../../docs/promises.md#the-last-run) |
+| The case `evening` took 17.3 s to scale at 3545aa52, where it had taken 1.5, and lost 176 of 52,800 packets | Not yet traced. The switches shed and their sockets overflowed, which fits [crowded-rescale](../bugs/crowded-rescale.md). See [the run](promise-runs.md#every-run) |
 | In an audit of 30 minutes at 6c20f9a1, heirs came 5.5 to 5.7 s after a one-way cut of 3.5 s began | Mended: [half-deaf](../bugs/half-deaf.md) |
 | In an audit with seed 435957, the log gave no reply for 11.5 s after its partitions had healed | Mended: [log-backoff](../bugs/log-backoff.md) |
 | In that run a switch's backlog took 1.75 and 0.75 s to leave by a narrow path, and a burst took 58 ms with no fault on its way | Mended: [stale-pace](../bugs/stale-pace.md) |
@@ -82,7 +82,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | In seed 1000008700085187 a SYN took 236 ms, at a841be38 | Open, and new: [unheard-leave](../bugs/unheard-leave.md) |
 | In seed 9440000078 a UDP packet took 144 ms, at ec3c1677 and b65b4b5a | Open: [late-answer](../bugs/late-answer.md#two-seeds-with-a-slow-clock). It was kept back for a fenced source, and 6 s took 6.25 by a slow clock. The checker now counts by that clock |
 | In seed 1000001900000736, of the overload sample, a packet took 150 ms at 037f062c | The same. It has passed since, on another course |
-| At 596020bf flows left a dead next hop after just over 1.5 s | Partly mended: [dead-hop](../bugs/dead-hop.md). The simulator took up to 1.528 s. See [the run](../../docs/promises.md#the-last-run) |
+| At 596020bf flows left a dead next hop after just over 1.5 s | Partly mended: [dead-hop](../bugs/dead-hop.md). The simulator took up to 1.528 s. See [the run](promise-runs.md#every-run) |
 | In that run `ferry scale` lost sight of its operation, beside 250 viewers and with a fifth of the time stolen | Mended: [viewer-crowds-operator](../bugs/viewer-crowds-operator.md). A leader that was slowed on purpose gave the same error |
 | At a2a8ebea `full-link` delayed a packet beside the full link by 28 ms, where it allows 20 | Not yet traced. It fits [core-wait](../bugs/core-wait.md), but no waits were measured |
 | At 8d7f6535, beside builds and other tests, `a_sample_of_the_fault_matrix_passes` delayed packets by 64 and 53 ms in two cells, each 0.3 s into a scale | Not yet traced, as its reports were not kept. It fits [core-wait](../bugs/core-wait.md). The first 3 s of one cell then ran 28 times on that product's successor and 28 on a2a8ebea, side by side and under load: the longest delays were 32 and 34 ms. The test is unchanged |
@@ -104,7 +104,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | In seed 8700003479 an heir refused new UDP for 5.4 s, with a timeout of 2 s, at a841be38 | Open: [kept-udp](../bugs/kept-udp.md), as a switch that is stopped as it joins. Three switches were listed in a restored log, never learnt of it, and exited after SIGTERM. The refusals ended as they were forgotten. The checker allows for a switch that is dead by the time it is listed, and these still ran |
 | In seed 8700085637 an heir refused new UDP for 4.9 s, with a timeout of 0.6 s, at a841be38 | The same. One switch was listed, never learnt of it, and exited 3 s later. The refusals ended 0.2 s after it was forgotten |
 | In one at a841be38, heirs refused new UDP for 0.53 s beyond the timeout | Open: [long-quarantine](../bugs/long-quarantine.md#fix). Moves bring it about, but it was not traced in the code |
-| In two at a841be38, a ping was refused after the quarantine | Most likely not a bug: its server had sent to a dead flow 8.14 s before, and the audit knows no orphans among echoes. See [the runs](../../docs/audit.md#thirty-minutes-at-a841be38) |
+| In two at a841be38, a ping was refused after the quarantine | Most likely not a bug: its server had sent to a dead flow 8.14 s before, and the audit knows no orphans among echoes. See [the runs](audit-results.md#thirty-minutes-at-a841be38) |
 | In one of those, an instance's descriptors went from a median of 78 to 82 | Not yet traced. They swung between 53 and 95, and did not grow in a life twice as long on UDP |
 | After a death, a share of new UDP is refused for one timeout | Open: [udp-after-death](../bugs/udp-after-death.md) |
 | The survivors of a full pool refuse | Open: [full-slot](../bugs/full-slot.md) |

@@ -5,7 +5,7 @@ and [some more runs](../decisions/audit.md#after-histories-voters-markers-and-sh
 
 ## Beside the audit, at efad086
 
-[docs/audit.md](../../docs/audit.md#the-result) has the totals. The median scenario had under 2% of its time stolen, and the worst 16%. No failure below is explained by that alone.
+[The results](audit-results.md#the-result) have the totals. The median scenario had under 2% of its time stolen, and the worst 16%. No failure below is explained by that alone.
 
 **`rescue` on eight cores is far worse than it was.** After its scale ten workers and eight switches want more than the machine has. These are all the runs but one rehearsal. Those with no pinning at other commits are on UDP, two on each of two machines.
 

@@ -8,7 +8,9 @@ from .tier import ROOT
 from .verdicts import ALONE, CASES
 
 PAGE, AUDITS = ROOT / "docs/promises.md", ROOT / "docs/audit.md"
+PAST_RUNS, PAST_AUDITS = ROOT / "journal/runs/promise-runs.md", ROOT / "journal/runs/audit-results.md"
 ROW = re.compile(r"(?m)^(\| ([BD]\d+) \|.*\| )([^|]*) \|$")
+CASES_CELL = re.compile(r"[^|]*\| $")
 BY_BUGS = re.compile(r"^\*\*BROKEN\*\* by .*\. By its cases: ")
 NOT_CHECKED = "not checked"
 
@@ -17,22 +19,32 @@ def rows():
     return [row for _, row, _ in ROW.findall(PAGE.read_text())]
 
 
+def names(some):
+    return ", ".join(f"`{name}`" for name in some)
+
+
+def cases_of(row):
+    return sorted(name for name, case in CASES.items() if row in case.rows)
+
+
+def families(cases):
+    """`linux` stands for all of `linux:*`. Each of the fleet's cases is a different event, and keeps its name."""
+    return dict.fromkeys(name if name.startswith("fleet:") else name.split(":")[0] for name in cases)
+
+
 def standing(row, results):
     """Broken by any verdict. Held only if every case that names it came to its end, and gave a verdict on it."""
 
     def is_about(verdict):
         return row in verdict["rows"] or not verdict["rows"]
 
-    def names(some):
-        return ", ".join(f"`{name}`" for name in some)
-
-    cases = sorted(name for name, case in CASES.items() if row in case.rows)
+    cases = cases_of(row)
     ran = {name: results[name] for name in cases if name in results}
     if broken := [name for name, result in ran.items() if any(map(is_about, result.failures))]:
         return BROKEN, names(broken)
     held = [name for name, result in ran.items() if not result.error and any(map(is_about, result.verdicts))]
     if held and held == cases:
-        return HELD, names(dict.fromkeys(name.split(":")[0] for name in held))
+        return HELD, names(families(held))
     lacking = f"no result of {names(name for name in cases if name not in held)}"
     return NOT_CHECKED, "no case" if not cases else f"{len(held)} held, {lacking}" if held else lacking
 
@@ -77,11 +89,12 @@ def record_bugs():
 
 
 def record(results, commit):
-    """Fills the last column and the list of failures, and adds this run and its audits to their lists."""
+    """Fills the last two columns and the list of failures, and adds this run and its audits to the journal."""
 
-    def last_cell(found):
+    def last_cells(found):
         verdict, why = standing(found[2], results)
-        return f"{found[1]}{'**BROKEN**' if verdict == BROKEN else verdict} ({why}) |"
+        result = {HELD: HELD, BROKEN: f"**BROKEN** ({why})"}.get(verdict, f"{verdict} ({why})")
+        return f"{CASES_CELL.sub('', found[1])} {names(families(cases_of(found[2]))) or 'none'} | {result} |"
 
     def stolen(result):
         return f"{result.stolen:.1%}" if CASES[result.name].load == ALONE else ""
@@ -92,9 +105,9 @@ def record(results, commit):
     ]
     lines += ["", line("case", "outcome", "what it saw first", "stolen"), line(*["---"] * 4)]
     lines += [line(f"`{result.name}`", result.outcome.lower(), result.reason, stolen(result)) for result in failed]
-    text = between(ROW.sub(last_cell, PAGE.read_text()), "results", lines)
+    PAGE.write_text(between(ROW.sub(last_cells, PAGE.read_text()), "results", lines))
     run = line(commit, len(results), ", ".join(f"`{result.name}`" for result in failed))
-    PAGE.write_text(between(text, "runs", [run], keep=True))
+    PAST_RUNS.write_text(between(PAST_RUNS.read_text(), "runs", [run], keep=True))
     record_bugs()
     record_audits(results, commit)
 
@@ -106,15 +119,16 @@ def record_audits(results, commit):
 
     audits = [result for name, result in results.items() if name.startswith("audit:")]
     lines = [line(commit, result.first_line, f"{result.stolen:.1%}", verdict(result)) for result in audits]
-    AUDITS.write_text(between(AUDITS.read_text(), "runs", lines, keep=True))
+    heading = [line("commit", "run", "stolen", "verdict"), line(*["---"] * 4)]
+    AUDITS.write_text(between(AUDITS.read_text(), "latest", heading + lines))
+    PAST_AUDITS.write_text(between(PAST_AUDITS.read_text(), "runs", lines, keep=True))
 
 
 def record_catches(results, commit):
     """For a run on a program that has the bugs: which cases showed them."""
-    lines = [line("case", "stands for", f"at {commit}", "what it saw first"), line(*["---"] * 4)]
-    for name, case in CASES.items():
-        if case.bugs:
-            result = results.get(name)
-            outcome = {BROKEN: "fails", HELD: "**passes**"}.get(result.outcome, "**error**") if result else "not run"
-            lines.append(line(f"`{name}`", links(case.bugs), outcome, result.reason if result else ""))
-    PAGE.write_text(between(PAGE.read_text(), "catches", lines))
+    outcomes = {BROKEN: "fails", HELD: "**passes**"}
+    lines = [
+        line(commit, f"`{name}`", ", ".join(CASES[name].bugs), outcomes.get(result.outcome, "**error**"), result.reason)
+        for name, result in results.items()
+    ]
+    PAST_RUNS.write_text(between(PAST_RUNS.read_text(), "catches", lines, keep=True))
