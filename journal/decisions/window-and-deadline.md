@@ -41,6 +41,9 @@ Each change was made for the failure beside it. Several were tried in one run, s
 | A move's quarter is a quarter of the wall clock. | On a quarter of a core the copy took all of the worker's time, and packets waited 260 ms. |
 | An overloaded source shortens its deadlines. | On real processes, the packets of moved flows waited up to 54 ms behind the queue that came with them. Now it is 22 to 33. |
 
+A source that is behind answers a probe only after its queue, which is now up to 30 ms. With a move every 10 ms, each such ack counted a release that the switch had not yet been told of, so the link sent only probes for 180 ms (seed 1900000181).
+The worker now tells of its releases again as it answers.
+
 ## The 19 races that the prototype broke
 - **Seven broke the checker's old rule,** that a worker was 95% busy for the 100 ms before any shedding. They pass unchanged under the new one.
 - **Five asserted the old policy.** The overload that follows a stall passes unchanged. The other four were replaced. A crowded source sheds nothing in 150 ms, and in 450 ms only what it cannot carry (two tests). A busy switch sheds more than a quiet one, but together they shed just the excess. Full rings keep packets for 160 ms at most, and not 100.
