@@ -203,7 +203,7 @@ fn message_seeds() -> Vec<Vec<u8>> {
         matches!(
             sent.what,
             Message::Transfer { .. }
-                | Message::Order(_, Order::PreCopy(_) | Order::Grant(_) | Order::Changes { .. })
+                | Message::Order(_, Order::PreCopy(_) | Order::Grant(..) | Order::Changes { .. })
                 | Message::Report(_, Report::Member(_, News::Move(..)))
         )
     };

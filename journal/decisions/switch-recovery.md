@@ -29,6 +29,18 @@ This was found by reasoning, and no seed has reached it. The three see just what
 | 2000000076 | A worker that had answered a probe was never greeted, went on asking the old life, and never ended a quarantine. | It takes the life from any renewal. |
 | 2000001209 | The leader took the switch for the process before it, which was resigning, and never gave it a vote. | Reports name the life. |
 
+## On real processes
+Five switches, four instances and three log hosts in network namespaces, at 4,900 packets a second with 8,000 long flows and a router that follows `/readyz`. One log host loses power, a second member restarts, and three switches are then killed in turn, 20 s apart.
+The log stays down for 80 s more. Each build was run once.
+
+| | before | after |
+| --- | --- | --- |
+| switches ready after the third kill | 2 of 5 | 5 of 5 |
+| longest delay of a packet | 78.9 s | 10.7 ms |
+| packets that took over 50 ms | 198,991 | 0 |
+| packets lost, all at a killed switch | 315 | 162 |
+| flows remapped or misdelivered | 0 | 0 |
+
 ## Not built
 A switch that gives up after SIGTERM says that it is done, and the log then counts on its silence. So it erases its table, and a restart by `systemctl restart` during an outage waits for a leader.
 It exits only if its vote is not needed. To recover there too, it would have to exit without a word, and then stay listed if it was never started again.

@@ -19,6 +19,9 @@ To hold back the pre-copy instead would have added a sync to every move.
 
 Flips are stored too, though a lost flip could be found again. Otherwise two nodes could have different tables of one version, and everything that compares versions would need to allow for that.
 
+So the evidence that nodes used to pass on is gone: the landmarks of workers, the disputes between rosters, and a restarted switch's guesses about successors.
+One thing had to be added. A pre-copy begins before its plan is stored, so a rewound log can give its epoch to another move, and a grant now names its move by a digest.
+
 ## What failed, and wrong guesses
 - **A fresh round for every renewal of a lapsed lease** got a worker fenced whose leader was 0.9 s away: the extra round trip made each renewal too late. A request that the leader's own last renewal still covers needs no round, since no leader names a successor before that has run out.
 - **One witness from each run of ids, at varying offsets,** put four of seven in one rack for 5 racks of 6 with ids dealt in turn. A step that shares no factor with the number of switches cannot do so. Of all tiers of 3 to 20 equal racks of 1 to 40,

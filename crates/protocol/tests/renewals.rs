@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferry_protocol::{ClusterState, Drain, Machine, Outbox, Switch};
 use ferry_wire::datagram::{HEADER_BYTES, Header, Renewal, Standing, read_value};
 use ferry_wire::log::Record;
-use ferry_wire::message::{Fence, Landmark, Message, News, Order, Report};
+use ferry_wire::message::{Fence, Message, News, Order, Report};
 use ferry_wire::table::Applicant;
 use ferry_wire::{ConfigFile, CoordinatorId, NodeId, Owner, SwitchId, Time, WorkerId};
 
@@ -65,7 +65,6 @@ impl Bench {
         let asker = (
             self.cluster.table.version,
             self.applicant.address,
-            Vec::<Landmark>::new(),
             ferry_wire::Epoch(0),
             Standing::default(),
             Duration::MAX,

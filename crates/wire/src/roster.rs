@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::message::Landmark;
-use crate::table::{Digest, RoutingTable, Version};
+use crate::table::{RoutingTable, Version};
 use crate::{MAX_SWITCHES, SwitchId};
 
 /// A worker's flows end by the word of every switch, so it must know them all, even if it hears no leader.
@@ -11,7 +10,6 @@ use crate::{MAX_SWITCHES, SwitchId};
 pub struct Roster {
     /// Of the table that it was taken from.
     pub version: Version,
-    digest: Digest,
     /// That table has a voter that it does not list. That one may come back before any other switch knows.
     pub lacks_a_voter: bool,
     /// One bit for each id.
@@ -28,12 +26,7 @@ impl Roster {
         }
         let mut voters = table.voter_sets().flat_map(|set| &set.switches);
         let lacks_a_voter = voters.any(|&id| table.switch(id).is_none());
-        Self { version: table.version, digest: table.digest, lacks_a_voter, listed }
-    }
-
-    /// A worker may be the only node that hears both its sender and a rewound log.
-    pub fn landmark(&self) -> Landmark {
-        Landmark::RoutingTable(self.version, self.digest)
+        Self { version: table.version, lacks_a_voter, listed }
     }
 
     pub fn switches(&self) -> impl Iterator<Item = SwitchId> {

@@ -178,7 +178,7 @@ mod tests {
     }
 
     fn numbered(number: u32) -> Message {
-        Message::Order(Default::default(), Order::Grant(Epoch(number)))
+        Message::Order(Default::default(), Order::Grant(Epoch(number), 0))
     }
 
     fn impaired_towards_worker(link: Impairment) -> Network {

@@ -29,7 +29,7 @@ pub fn report(version: u64) -> Message {
 }
 
 pub fn order(epoch: u32) -> Message {
-    Message::Order(TIER, Order::Grant(Epoch(epoch)))
+    Message::Order(TIER, Order::Grant(Epoch(epoch), 0))
 }
 
 pub fn part(number: u32, bytes: usize) -> Message {

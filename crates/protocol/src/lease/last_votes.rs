@@ -40,8 +40,6 @@ pub struct Asked {
     pub is_unled: bool,
     /// Its lease has lapsed, and this switch's answers have stopped reaching it.
     pub is_deaf: bool,
-    /// It has shown a table that this switch's does not follow from.
-    pub has_diverged: bool,
 }
 
 impl LastVotes {

@@ -17,7 +17,6 @@ use std::time::Duration;
 
 use ferry_wire::datagram::{Header, Standing, read_value};
 use ferry_wire::event::Event;
-use ferry_wire::message::Landmark;
 use ferry_wire::table::Version;
 use ferry_wire::witness::TableFile;
 use ferry_wire::{Epoch, NodeId, SwitchId, Time};
@@ -111,7 +110,6 @@ impl Switch {
 /// None unless this is a request for a lease.
 fn standing(payload: &[u8]) -> Option<Standing> {
     let (Header::Ask { .. }, body) = Header::read(payload).ok()? else { return None };
-    let (.., standing, _, _) =
-        read_value::<(Version, SocketAddr, Vec<Landmark>, Epoch, _, Duration, Time)>(body).ok()?;
+    let (.., standing, _, _) = read_value::<(Version, SocketAddr, Epoch, _, Duration, Time)>(body).ok()?;
     Some(standing)
 }

@@ -24,7 +24,6 @@ impl Life<'_> {
                     lease.ask_out_of_turn(id, member.incarnation);
                 }
             }
-            self.state.watermark.of_table = Roster::of(self.membership.table());
             self.handle_roster(&Roster::of(self.membership.table()));
         }
         if changed.config {

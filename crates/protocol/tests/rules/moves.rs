@@ -48,13 +48,27 @@ fn a_source_takes_a_confirmation_only_from_the_moves_destination() {
 }
 
 #[test]
+fn a_source_takes_no_grant_of_another_move_that_has_the_same_epoch() {
+    let mut workers = Workers::new("");
+    workers.install();
+    let other = Move { destination: workers.tier.owner(C), ..workers.of.clone() };
+    workers.order(A, Order::Grant(other.epoch, other.digest()));
+    assert!(workers.serves(A));
+    workers.order(A, Order::Grant(workers.of.epoch, workers.of.digest()));
+    assert!(!workers.serves(A));
+}
+
+#[test]
 fn a_packet_that_overflows_the_buffer_aborts_only_its_own_move() {
     let mut workers = Workers::new("[limits]\nmove_buffer = '1KiB'");
     workers.install();
     workers.wait(ms(10));
+    let first = workers.of.clone();
     workers.of = Move { slots: vec![SLOTS[1]], ..workers.tier.a_move(3) };
     workers.install();
-    [2, 3].into_iter().for_each(|epoch| _ = workers.order(A, Order::Grant(Epoch(epoch))));
+    [first, workers.of.clone()]
+        .into_iter()
+        .for_each(|of| _ = workers.order(A, Order::Grant(of.epoch, of.digest())));
     assert!(!workers.serves(A));
     assert!((0..100).any(|place| workers.processes(A, workers.origin(), label(SLOTS[1], place))));
     assert!(!workers.serves(A));
@@ -69,7 +83,7 @@ fn a_final_copy_has_the_cursors_that_changed_since_the_install_and_no_other() {
     workers.install();
     assert!(workers.processes(A, late, label(SLOT, 0)));
 
-    let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch))).transfers;
+    let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch, workers.of.digest()))).transfers;
     let [Transfer::FinalCopy { patches, .. }] = &handed[..] else { panic!("{handed:?}") };
     assert!(matches!(patches[0].cursors[..], [(switch, _)] if switch == late.switch));
     workers.tell(A, B, &handed);
@@ -84,7 +98,8 @@ fn a_catch_up_that_is_out_of_time_is_handed_over_behind_its_unconfirmed_parts() 
     let mut workers = Workers::new("");
     workers.install();
     workers.open_flows(1..2000);
-    let mut sent = Said::from(workers.order(A, Order::Grant(workers.of.epoch))).transfers;
+    let mut sent =
+        Said::from(workers.order(A, Order::Grant(workers.of.epoch, workers.of.digest()))).transfers;
     for _ in 0..110 {
         workers.tier.now = workers.tier.now + ms(1);
         sent.extend(Said::from(workers.poll(A)).transfers);
@@ -102,7 +117,8 @@ fn a_source_that_stalls_in_a_hold_until_its_deadline_exports_nothing() {
         let mut workers = Workers::new("");
         workers.install();
         workers.open_flows(1..3000);
-        let mut sent = Said::from(workers.order(A, Order::Grant(workers.of.epoch))).transfers;
+        let mut sent =
+            Said::from(workers.order(A, Order::Grant(workers.of.epoch, workers.of.digest()))).transfers;
         let (mut confirmed, mut is_held) = (Vec::new(), false);
         while !is_held {
             confirmed.extend(workers.tell(A, B, &sent).transfers);
@@ -131,7 +147,10 @@ fn a_source_with_no_lease_hands_nothing_over() {
     let mut workers = Workers::new("");
     workers.install();
     workers.wait(LEASE);
-    assert_eq!(Said::from(workers.order(A, Order::Grant(workers.of.epoch))), Said::default());
+    assert_eq!(
+        Said::from(workers.order(A, Order::Grant(workers.of.epoch, workers.of.digest()))),
+        Said::default()
+    );
 }
 
 #[test]
@@ -193,7 +212,7 @@ fn a_destination_whose_lease_has_lapsed_since_the_install_takes_no_final_copy() 
     workers.wait(LEASE / 2);
     workers.renew(A);
     workers.wait(LEASE / 2);
-    let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch)));
+    let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch, workers.of.digest())));
     let refused = workers.tell(A, B, &handed.transfers).transfers;
     assert_eq!(refused, STALLED);
     workers.tell(B, A, &refused);
@@ -268,7 +287,7 @@ fn a_final_copy_is_confirmed_ahead_of_another_moves_parts() {
     let mut workers = Workers::new("");
     workers.install();
     let first = workers.of.clone();
-    let handed = Said::from(workers.order(A, Order::Grant(first.epoch))).transfers;
+    let handed = Said::from(workers.order(A, Order::Grant(first.epoch, first.digest()))).transfers;
     let other = another_move(&mut workers, 2);
     workers.tell(A, B, &other);
     workers.of = first;
@@ -365,6 +384,6 @@ fn earlier_tenures_go_ahead_of_the_pause() {
     let offer = Said::from(workers.order(B, Order::PreCopy(workers.of.clone())));
     let confirmed = workers.tell(B, A, &offer.transfers);
     workers.tell(A, B, &confirmed.transfers);
-    let handed = Said::from(workers.order(B, Order::Grant(workers.of.epoch)));
+    let handed = Said::from(workers.order(B, Order::Grant(workers.of.epoch, workers.of.digest())));
     assert_eq!([tenures(&offer), tenures(&handed)], [[A], [B]]);
 }

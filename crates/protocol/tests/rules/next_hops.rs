@@ -66,7 +66,7 @@ fn hold(workers: &mut Workers, is_on_host: bool) {
     assert!(matches!(workers.progress(true), Progress::PreCopied { .. }));
 
     assert!(workers.processes(A, workers.origin(), label(SLOT, 1)));
-    let held = workers.order(A, Order::Grant(workers.of.epoch));
+    let held = workers.order(A, Order::Grant(workers.of.epoch, workers.of.digest()));
     assert!(held.marked.contains(&path()));
     let since = if is_on_host { workers.tier.now } else { Time::NEVER };
     workers.machine(A).handle_unsent_barrier_pings(path(), Time::NEVER, since);

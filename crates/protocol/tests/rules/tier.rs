@@ -107,7 +107,6 @@ impl Tier {
         News::Worker {
             version,
             digest,
-            landmarks: Vec::new(),
             asked_at: self.now,
             leased: true,
             reach: Reach { switches: SWITCHES.len() as u16, ..Reach::default() },
@@ -120,7 +119,6 @@ impl Tier {
         News::Switch {
             version,
             digest,
-            landmarks: Vec::new(),
             awaited: Vec::new(),
             silent: silent.into(),
             fences: Vec::new(),

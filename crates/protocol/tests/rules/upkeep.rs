@@ -82,21 +82,13 @@ impl Bench {
         let RoutingTable { version, digest, .. } = self.coordinator.cluster().unwrap().table;
         let asked_at = self.tier.now;
         for &worker in workers {
-            let news = News::Worker {
-                version,
-                digest,
-                landmarks: Vec::new(),
-                asked_at,
-                leased: true,
-                reach: Default::default(),
-            };
+            let news = News::Worker { version, digest, asked_at, leased: true, reach: Default::default() };
             self.hear(NodeId::Worker(worker), news);
         }
         for &switch in switches {
             let news = News::Switch {
                 version,
                 digest,
-                landmarks: Vec::new(),
                 awaited: Vec::new(),
                 silent: Vec::new(),
                 fences: Vec::new(),

@@ -103,21 +103,6 @@ fn with_a_flow() -> (Workers, Origin) {
     (workers, origin)
 }
 
-/// The roster is from before the log was rewound, and the leader has yet to notice.
-#[test]
-fn a_leader_that_lists_a_switch_does_not_speak_for_a_roster_that_lacks_it() {
-    let (mut workers, _) = with_a_flow();
-    let mut table = workers.tier.cluster.table.clone();
-    table.apply(&Change::Forgot { switch: SWITCHES[0] });
-    let (now, mut answer) = (workers.tier.now, Vec::new());
-    let renewal = Renewal { clock: now, roster: Some(Roster::of(&table)), ..Renewal::default() };
-    Header::Lease { asked_at: now }.write_with(&renewal, &mut answer);
-    let from = workers.tier.life(NodeId::Switch(SWITCHES[1]));
-    workers.machine(A).handle_datagram(now, from, &answer);
-    idle(&mut workers, &[A]);
-    assert_eq!(flows(&mut workers, A), 1);
-}
-
 /// The packet is forwarded by a worker that had been frozen.
 #[track_caller]
 fn assert_opens_no_flow(workers: &mut Workers, who: WorkerId, origin: Origin) {
@@ -210,7 +195,7 @@ fn a_packet_that_has_outlived_its_switch_opens_no_flow_at_its_slots_next_owner()
             assert_eq!(flows(&mut workers, A), 0);
             install(&mut workers);
         }
-        let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch)));
+        let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch, workers.of.digest())));
         let confirmed = workers.tell(A, B, &handed.transfers);
         let released = workers.tell(B, A, &confirmed.transfers);
         workers.tell(A, B, &released.transfers);
@@ -249,7 +234,7 @@ fn nor_does_one_whose_switch_the_source_never_knew() {
     (0..6).for_each(|_| idle_once(&mut workers, &[A], ms(0)));
     assert_eq!(flows(&mut workers, A), 0, "the flow has yet to end");
 
-    let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch)));
+    let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch, workers.of.digest())));
     let confirmed = workers.tell(A, B, &handed.transfers);
     let released = workers.tell(B, A, &confirmed.transfers);
     workers.tell(A, B, &released.transfers);
@@ -299,7 +284,7 @@ fn packet_goes_round_a_source_that_never_knew_its_switch(is_offered_first: bool,
         install(&mut workers);
     }
 
-    let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch)));
+    let handed = Said::from(workers.order(A, Order::Grant(workers.of.epoch, workers.of.digest())));
     let confirmed = workers.tell(A, B, &handed.transfers);
     let released = workers.tell(B, A, &confirmed.transfers);
     workers.tell(A, B, &released.transfers);

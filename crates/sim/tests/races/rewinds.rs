@@ -368,7 +368,7 @@ fn a_switch_that_has_just_voted_for_an_owner_and_loses_it_gives_no_second_one() 
     watch_the_owners(&mut script, s(6), "with A out of its reach");
 }
 
-/// Switch 2 hears B, but the first report of it that reaches the leader may have none of B's landmarks.
+/// Switch 2 hears B, and comes back to the leader at any moment.
 #[test]
 fn a_leader_revives_no_owner_on_the_word_of_a_switch_that_has_heard_its_successor() {
     for seed in 0..16 {

@@ -97,7 +97,6 @@ mod tests {
         let news = News::Switch {
             version: cluster.table.version,
             digest: cluster.table.digest,
-            landmarks: vec![],
             awaited: Vec::new(),
             silent: vec![],
             fences: vec![],

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use ferry_wire::log::Move;
+use ferry_wire::table::Digest;
 use ferry_wire::witness::Position;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,19 +35,16 @@ impl Chain {
     }
 
     /// Adds a change of the table, by the digest that the table has after it.
-    pub(super) fn add_change(&mut self, digest: u64) {
-        self.add([digest]);
+    pub(super) fn add_change(&mut self, digest: Digest) {
+        self.add(digest);
     }
 
-    /// It hashes the fields and not their encoding, which may differ between builds.
-    pub(super) fn add_move(&mut self, Move { epoch, source, destination, slots }: &Move) {
-        let parties = [source, destination].map(|it| [it.worker.0.into(), it.incarnation.0]);
-        let fields = [epoch.0].into_iter().chain(parties.concat()).chain(slots.iter().map(|slot| slot.0));
-        self.add(fields.map(u64::from));
+    pub(super) fn add_move(&mut self, of: &Move) {
+        self.add(of.digest());
     }
 
-    fn add(&mut self, words: impl IntoIterator<Item = u64>) {
-        let bytes = Vec::from_iter([self.end.digest].into_iter().chain(words).flat_map(u64::to_le_bytes));
+    fn add(&mut self, step: Digest) {
+        let bytes = [self.end.digest, step.into()].map(u64::to_le_bytes).concat();
         push_bounded(&mut self.earlier, self.end.digest, KEPT_STEPS);
         self.end = Position { height: self.end.height.saturating_add(1), digest: xxh3_64(&bytes) };
     }
@@ -56,7 +54,7 @@ impl Chain {
 mod tests {
     use super::*;
 
-    fn chain(changes: &[u64]) -> Chain {
+    fn chain(changes: &[Digest]) -> Chain {
         let mut chain = Chain::default();
         changes.iter().for_each(|&change| chain.add_change(change));
         chain
@@ -64,7 +62,7 @@ mod tests {
 
     #[test]
     fn a_log_has_only_the_positions_that_it_has_passed() {
-        let others: [&[u64]; 6] = [&[], &[1], &[1, 2, 3], &[1, 2, 3, 4], &[1, 9], &[1, 9, 3]];
+        let others: [&[Digest]; 6] = [&[], &[1], &[1, 2, 3], &[1, 2, 3, 4], &[1, 9], &[1, 9, 3]];
         let has = others.map(|other| chain(&[1, 2, 3]).has(chain(other).end()));
         assert_eq!(has, [true, true, true, false, false, false]);
     }

@@ -118,7 +118,8 @@ pub struct ClusterState {
     pub operations: Vec<Operation>,
     pub receipts: Receipts,
     pub past_moves: Vec<PastMove>,
-    pub forgotten_moves: Epoch,
+    #[serde(skip_serializing)]
+    pub _forgotten_moves: Epoch,
     pub digests: Vec<u32>,
 }
 
