@@ -335,8 +335,12 @@ fn so_does_a_longer_one_towards_a_silent_next_hop() {
 #[should_panic(expected = "a late release delayed a packet")]
 fn one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms() {
     // The burst must come in the last moments of the hold.
-    let delays = (26_000..27_400).step_by(100).map(|wait_us| {
-        let setup = Setup { packet_cost: us(150), ..Setup::plain(2) };
+    // On a ring the held packets may have used up the window by then. So it is also tried with rings too small to open.
+    let transports = [None, Some(ferry_sim::Rings { bytes: 0, ..ferry_sim::Rings::PLAIN })];
+    let cases =
+        transports.into_iter().flat_map(|rings| (26_000..27_400).step_by(100).map(move |it| (rings, it)));
+    let delays = cases.map(|(rings, wait_us)| {
+        let setup = Setup { packet_cost: us(150), rings, ..Setup::plain(2) };
         delay_of_a_burst_in_a_hold(setup, 140, |script, staying| {
             script.wait(us(wait_us));
             (0..64).for_each(|_| script.world.traffic.talk(staying, CLIENT));
@@ -383,14 +387,20 @@ fn a_pause_is_within_the_bound_though_both_parties_wait_for_a_core_at_its_end() 
     assert!(delay < ms(50), "waits for a core delayed a packet by {delay:?}");
 }
 
-/// A test of the checker. The burst is 300 ms of work.
+/// A test of the checker. The worker is left with a fiftieth of its core just as it accepts a burst, of which some then waits for over 250 ms.
 #[test]
 fn a_fault_excuses_no_delay_once_the_tier_has_got_over_it() {
     let is_excused = |after| {
         let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(1) });
         script.now(&[A], Harm::Freeze, ms(1)).wait(after);
         let flow = script.world.traffic.open(SlotId(0), true, false);
-        script.wait(ms(100));
+        script
+            .wait(ms(100))
+            .world
+            .nodes
+            .iter_mut()
+            .filter(|node| A == node.id.into())
+            .for_each(|a| a.core_percent = 2);
         for _ in 0..30 {
             (0..100).for_each(|_| script.world.traffic.talk(flow, CLIENT));
             script.wait(us(100));

@@ -118,20 +118,25 @@ fn nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share() {
     abort_from_afar(256, 800, Some(Rings::PLAIN));
 }
 
-// Known issue: journal/bugs/late-abort.md
+/// Buffers of 128 and 256 KiB drop packets at these distances, and so are refused. These are the least that are allowed,
+/// and the next hop is far enough for a hold to fill them.
 #[test]
-#[should_panic(expected = "the move has cost packets")]
 fn nor_if_the_datagram_that_wakes_the_worker_takes_as_long() {
-    abort_from_afar(256, 1600, Some(Rings::PLAIN));
-}
-
-/// Whether one distance drops packets is a matter of chance.
-// Known issue: journal/bugs/late-abort.md
-#[test]
-#[should_panic(expected = "the move has cost packets")]
-fn nor_at_any_distance_between_those() {
-    for latency_us in (900..1600).step_by(100) {
-        abort_from_afar(256, latency_us, Some(Rings::PLAIN));
+    for latency_us in [900, 1200, 1400, 1600, 3200] {
+        let mut setup = Setup { latency: us(latency_us), rings: Some(Rings::PLAIN), ..Setup::plain(2) };
+        setup.config.limits.switch_store = ByteSize::mib(4);
+        setup.config.limits.switch_store_total = ByteSize::mib(32);
+        let mut script = Script::silent(setup, 0);
+        script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
+        let dropped = |script: &Script| SWITCHES.map(|switch| script.counter(switch, "dropped_total"));
+        let before = dropped(script.distance(A, ms(28)).wait(s(1)));
+        script.begin(Goal::Drain(InstanceId(0)));
+        let flood =
+            |traffic: &mut ferry_sim::traffic::Traffic, _| (0..2).for_each(|_| traffic.flood(SlotId(1)));
+        assert_eq!(script.world.pace(10_000, flood), Ok(()));
+        assert!(script.reached(Branch::AbortedForBuffer), "at {latency_us} µs");
+        assert_eq!(dropped(&script), before, "at {latency_us} µs");
+        script.end();
     }
 }
 
