@@ -7,7 +7,6 @@ use ferry_wire::datagram::{Header, Label, Origin, Renewal, Waited};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Order, Transfer};
 use ferry_wire::roster::Roster;
-use ferry_wire::table::Change;
 use ferry_wire::{NodeId, SwitchId, Time, WorkerId};
 
 use crate::tier::*;
