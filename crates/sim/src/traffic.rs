@@ -466,9 +466,15 @@ impl Traffic {
             TransportSlice::Icmpv4(error)
                 if !matches!(destination.to_bits() & !0xFFFF, TENANTS | CLIENTS) =>
             {
-                let quoted = Ipv4Header::from_slice(error.payload()).ok()?.0.identification;
-                let mut alike = self.sent.iter().skip(quoted.into()).step_by(1 << 16);
-                let (sent, ..) = alike.rfind(|(sent, ..)| sent.from == SERVER && !sent.flow.tcp)?;
+                let quoted = Ipv4Header::from_slice(error.payload()).ok()?.0;
+                let mut alike = self.sent.iter().skip(quoted.identification.into()).step_by(1 << 16);
+                // The identification wraps while a packet waits in a silent switch.
+                let is_of = |flow: Flow| match flow.nat {
+                    true => flow.target.ip().octets() == quoted.source,
+                    false => flow.client.ip().octets() == quoted.destination,
+                };
+                let (sent, ..) =
+                    alike.rfind(|(sent, ..)| sent.from == SERVER && !sent.flow.tcp && is_of(sent.flow))?;
                 return Some(Seen::Refusal { flow: sent.flow.number, to: SERVER, stamp: Some(sent.stamp) });
             }
             _ => {
