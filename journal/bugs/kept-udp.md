@@ -2,9 +2,9 @@
 status = "open"
 severity = "low"
 breaks = ["B16", "D32"]
-when = "The leader is lost just after a voter was forgotten, or a new switch starts while all the others and an instance are dead."
-effect = "In the first case new UDP can be refused for the router's hold time and a timeout. In the second the new switch does not become ready."
-remedy = "Bring a coordinator back, or `ferry forget` the dead switches."
+when = "The leader is lost just after a voter was forgotten."
+effect = "If ports or room run short, new UDP can be refused for the router's hold time and a timeout, though no switch is silent."
+remedy = "Bring a coordinator back."
 +++
 
 # kept-udp: one dead switch stopped new DNS within minutes

@@ -35,6 +35,7 @@ A hypervisor may stop the guest's clocks with the guest. Then the lease seems to
 
 No local clock can show that pause, but the switches' can. Each bundle and probe says when it was sent. If that is later than the worker's own clock allows, with a tenth for drift, the worker gives up its lease at once, and what it has processed in that turn stays unsent.
 The doubt is a tenth of the time since that switch's last reading, a round trip, and 10 ms: about 60 ms at most. After a short pause the worker has a new lease one round trip later.
+In the same trial, with a preloaded library hiding the pause from all three monotonic clocks, the fenced instance now sent nothing, in two runs of two. No real hypervisor was used.
 
 ## Why no system could do better
 Take two runs. In one, the worker sends a packet under its lease, and the network delays it until after the failover. In the other, the machine is paused just before it sends, and resumed after the failover, with its clock where it was.

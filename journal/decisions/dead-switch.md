@@ -40,4 +40,5 @@ Nothing was remapped or misdelivered in any of them.
 - A new leader's first answer was "stay ready", which brought a broken switch back and restarted the router's timer (seed 5120000000000000958).
 - A switch that had just started had missed nobody yet, and so spoke against one that had (seed 2000000153).
 - A late packet was compared with its flow by the limits of its age, which grow by a tenth of the silence. After 50 s that refused packets of flows that were seconds older than they.
-- To lift the quarter that is kept for TCP as soon as a slot may give up let a flood's handshakes fill three quarters of the room. The shares now stay, and a refusal by them starts a search.
+- A paused switch seemed harmless, since its packets only look older. But on waking it reported that nothing had waited, the watermark passed packets in its socket, and a race remapped a flow. Workers now add the pause.
+- To lift the quarter that is kept for TCP as soon as a slot may give up would have let a flood's handshakes fill three quarters of the room. The shares now stay, and a refusal by them starts a search.
