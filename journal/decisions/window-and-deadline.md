@@ -31,7 +31,7 @@ Each change was made for the failure beside it. Several were tried in one run, s
 | The queue is blocks of bytes. | One allocation for each waiting packet. |
 | One queue for each link. A slot's packets are merged in by arrival. | The prototype had a second queue that got only spare room. Moved slots then bore all the loss, and packets numbered from it were missing from the watermark. Its gain is given up: [moved-backlog](../bugs/moved-backlog.md) stays as it was. |
 | The deadline falls with each doubling of a sender's share. | With one threshold, a sender with 7% of the queue was treated like one with 90%. |
-| No claim on the windows counts as denser than the worker's speed. | A flood took all the room at one switch and then none. Light senders lost 5 to 9% beside a flood of ten times capacity. |
+| A switch must be 60 ms later than the others to take all the room. | A flood took all the room at one switch and then none. Light senders lost 5 to 9% beside a flood of ten times capacity. With 30 ms, three equal switches shed between 41 and 56%. |
 | A switch gives its packets' age as of the last ack. | Each link looked the latest just as it was being granted, so the windows added up to far more than 30 ms. The step through 200 switches took over 250 ms. |
 | A packet may wait 20 ms longer beside a heavier sender. | On rings, 130 packets of open connections were shed in a second of a SYN flood. It costs 10 to 20 ms in the table above. |
 | The window comes with each request for a lease too. | An unused link had a fixed first window: too small for a switch 80 ms away, and too large when 200 switches began at once. |
