@@ -19,8 +19,10 @@ A leader that could not have the join stored sends none.
 The file may be an old copy, and the switch cannot tell. To catch up from the other voters before voting would fail just where the vote is needed, with one of three stopped and another restarting.
 So it renews leases that hold, and revives one only together with all the others. A majority and one more would allow for one old file, but not for several forgotten switches that boot together.
 
-What is left: a worker whose lease never lapses, on an island with a switch that has missed a whole change of voters and another whose file was put back to before it. They keep that lease going in a set that the log has let expire.
-This was found by reasoning, and no seed has reached it. The three see just what they would in an outage of the log with the third voter stopped.
+A lease that never lapses was a hole, found by reasoning. A switch that had missed a whole change of voters, and another whose file was put back to before it, could keep that lease going in a set that the log had let expire.
+But the worker has held its lease by the new set or by the leader meanwhile, so it knows of that set. It says so in each request, and a switch whose file is older gives it no vote.
+
+What is left is a file that is put back, and its switch started and recovered, within about a lease of its reporting a fence. The leader counts only switches that it still hears, which keeps the window that short.
 
 ## What the seeds found
 | seed | fault | fix |

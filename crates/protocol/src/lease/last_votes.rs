@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ferry_wire::table::Version;
 use ferry_wire::{Owner, Time};
 
 use crate::timing::Timing;
@@ -40,6 +41,8 @@ pub struct Asked {
     pub is_unled: bool,
     /// Its lease has lapsed, and this switch's answers have stopped reaching it.
     pub is_deaf: bool,
+    /// The latest set of voters that it knows of.
+    pub voters: Version,
 }
 
 impl LastVotes {

@@ -125,6 +125,20 @@ fn a_switch_with_an_old_file_does_not_revive_an_owner_that_has_a_successor() {
     assert!(has_a_life(&script, 0));
 }
 
+/// Switch 2 misses a change of voters, and switch 0 comes back with a file from before it. They are a majority of the old set.
+#[test]
+fn a_switch_with_an_old_file_keeps_no_lease_going_in_a_set_that_has_expired() {
+    let mut script = Script::silent(Setup { idle_switches: 3..5, ..Setup::plain(1) }, 0);
+    let files = script.wait(s(1)).world.copy_switch_disk(SwitchId(0));
+    script.now(&[A, SWITCHES[2]], cut(&COORDINATORS), FOR_GOOD);
+    (3..5).for_each(|id| script.world.add_switch(SwitchId(id)));
+    assert_eq!(script.wait(s(10)).world.cluster().voter_sets().count(), 1);
+    script.now(&SWITCHES[..1], cut(&COORDINATORS), FOR_GOOD).restart_with(0, files, s(5)).wait(s(8));
+    assert!(has_a_life(&script, 0) && script.servers(0) == [A]);
+    script.now(&[A, SWITCHES[0], SWITCHES[2]], cut(&[B, C, SWITCHES[1], switch(3), switch(4)]), FOR_GOOD);
+    assert_eq!(script.wait(s(10)).servers(0), [B]);
+}
+
 /// Switch 0 has the fence only in its memory, so the leader must not count it. Switch 2 never has it.
 #[test]
 fn a_fence_counts_only_once_it_is_on_the_disk() {
