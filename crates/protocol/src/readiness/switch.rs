@@ -27,6 +27,7 @@ pub struct Readiness {
     pub has_every_route: bool,
     /// Until then it counts as hearing the leader, and so is not missing the first assignment of the slots.
     led_until: Time,
+    catching_up_until: Time,
 }
 
 struct Path {
@@ -36,12 +37,25 @@ struct Path {
 }
 
 impl Readiness {
+    /// A change of configuration does not wait for a switch that the router has left. So one that comes back, and finds a
+    /// worker's table newer than its own, gives the leader some time to send it that.
+    pub fn note_newer_table(&mut self, now: Time, timing: &Timing) {
+        if self.is_cut_off {
+            self.catching_up_until = now + timing.silence();
+        }
+    }
+
+    pub fn note_table(&mut self, now: Time, timing: &Timing) {
+        self.catching_up_until = Time::ZERO;
+        self.note_leader(now, timing);
+    }
+
     pub fn note_reached(&mut self, now: Time, worker: Owner) {
         self.paths.entry(worker).or_insert(Path { worked_at: now, stalled_since: None }).worked_at = now;
         (self.reached_at, self.is_cut_off) = (Some(now), false);
     }
 
-    pub fn note_leader(&mut self, now: Time, timing: &Timing) {
+    fn note_leader(&mut self, now: Time, timing: &Timing) {
         self.led_until = now + timing.silence();
     }
 
@@ -54,6 +68,7 @@ impl Readiness {
     /// Whether its routes and its paths to the workers let it be ready.
     pub fn can_deliver(&self, now: Time) -> bool {
         !self.is_told_to_withdraw
+            && now >= self.catching_up_until
             && (!self.is_cut_off || now < self.told_to_stay_until)
             && (self.has_every_route || now < self.led_until)
     }
