@@ -1,0 +1,79 @@
+//! Reassembly at a real switch, judged by what the worker behind it sends on.
+//!
+//! Blind changes to a datagram seldom make two fragments of one packet. So each step names a part of one of four known
+//! packets instead: the packet, the offset in units of eight bytes, and the length.
+
+use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::packet::{Protocol, ipv4};
+use ferry_wire::{Side, edge};
+
+use crate::Target;
+use crate::packet::{CLIENT, SERVER};
+use crate::script::{script, steps};
+use crate::tier::{SWITCH, Tier, WORKERS, config};
+
+pub const FRAGMENTS: Target = Target { name: "fragments", run: fragments, seeds };
+
+/// With this bit of a choice, the fragment says that more follow.
+const MORE: u8 = 1;
+const IP_BYTES: usize = size_of::<ipv4::Header>();
+const UDP_BYTES: usize = 8;
+const DATA_BYTES: usize = 56;
+
+/// No two packets have a byte in common, and no byte comes twice in one.
+fn data(number: u8) -> Vec<u8> {
+    (0..DATA_BYTES as u8).map(|at| number << 6 | at).collect()
+}
+
+/// Beyond the packet's end it is filled with bytes that no packet has.
+fn fragment(number: u8, offset: u8, bytes: u8, more: bool) -> Vec<u8> {
+    let payload = &data(number);
+    let whole = Packet { source: CLIENT, destination: SERVER, transport: Transport::Udp, payload }.to_vec();
+    let rest = whole[IP_BYTES..].iter().copied().chain(std::iter::repeat(0xFF));
+    let mut fragment = whole[..IP_BYTES].to_vec();
+    fragment.extend(rest.skip(usize::from(offset) * 8).take(bytes.into()));
+    let mut ip = *ipv4::split(&whole).expect("it is sound").0;
+    ip.identification.set(number.into());
+    ip.total_bytes.set(fragment.len() as u16);
+    ip.fragment.set(u16::from(offset) | if more { ipv4::MORE_FRAGMENTS } else { 0 });
+    ip.write_with_checksum(&mut fragment[..IP_BYTES]);
+    fragment
+}
+
+fn fragments(input: &[u8]) {
+    let (mut tier, mut first_ones) = (Tier::default(), [0; 4]);
+    for step in steps(input) {
+        let [number, offset, bytes, ..] = *step.bytes else { continue };
+        let (number, mut datagram) = (number % 4, Vec::new());
+        let packet = fragment(number, offset, bytes, step.choice & MORE != 0);
+        edge::write_vxlan(&mut datagram, config().edge.vni(Side::Tenants), [2; 6], &packet);
+        first_ones[usize::from(number)] += usize::from(offset == 0);
+        tier.now = tier.now + step.wait;
+        tier.edge(&datagram);
+    }
+    tier.turn(SWITCH);
+    let (out, mut passed) = (tier.poll(WORKERS[0]), [0; 4]);
+    for packet in out.egress.iter().flat_map(|(_, datagram)| edge::packets(datagram)) {
+        let (ip, _, payload) = ipv4::split(packet.expect("it is framed").1).expect("it is IP");
+        if ip.protocol == Protocol::Udp as u8 {
+            // A sender may cut its own packet short, or pad it.
+            let number = ip.identification.get() as u8;
+            let expected = data(number).into_iter().chain(std::iter::repeat(0xFF));
+            assert!(
+                payload[UDP_BYTES..].iter().zip(expected).all(|(&got, sent)| got == sent),
+                "bytes are mixed up"
+            );
+            passed[usize::from(number)] += 1;
+        }
+    }
+    assert!(passed.iter().zip(first_ones).all(|(&passed, sent)| passed <= sent), "a packet is doubled");
+    assert!(passed[0] == 1 || !seeds().iter().any(|seed| seed == input), "a whole packet is lost");
+}
+
+/// Each has all of the first packet: in order, backwards, with a doubled fragment, and between those of another.
+fn seeds() -> Vec<Vec<u8>> {
+    let parts = |number| [(MORE, vec![number, 0, 24]), (MORE, vec![number, 3, 16]), (0, vec![number, 5, 24])];
+    let both = [parts(0), parts(1)].concat();
+    let orders: [&[usize]; 4] = [&[0, 1, 2], &[2, 1, 0], &[1, 1, 0, 2], &[0, 5, 3, 2, 1, 4]];
+    orders.map(|order| script(order.iter().map(|&at| both[at].clone()))).into()
+}
