@@ -10,6 +10,7 @@ use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::message::{Message, Order};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::ipv4;
+use ferry_wire::removal::Removal;
 use ferry_wire::sources::Sources;
 use ferry_wire::table::Applicant;
 use ferry_wire::{ConfigFile, CoordinatorId, Epoch, NodeId, Side, SlotId, SwitchId, Time, WorkerId, edge};
@@ -261,6 +262,41 @@ fn a_former_gateways_new_route_waits_for_every_switch() {
     assert!(cluster.table.announced.is_empty());
 }
 
+fn removed_prefixes(cluster: &ClusterState) -> Vec<String> {
+    let prefix = |(_, removal): &(_, Removal)| match removal {
+        Removal::Hosts { prefix, .. } => prefix.to_string(),
+        Removal::Backend { backend, .. } => backend.to_string(),
+    };
+    cluster.table.removals.iter().map(prefix).collect()
+}
+
+fn tenants_route(prefix: &str, host: u8) -> Route {
+    let via = vec![SocketAddrV4::new([192, 0, 2, host].into(), 4789).into()];
+    Route { prefix: prefix.parse().unwrap(), via, mac: [host; 6], ..routed().config().edge.routes[0].clone() }
+}
+
+/// At no version may one holder of the range send while the answers go to the other.
+#[test]
+fn a_range_that_changes_hands_has_no_route_until_every_switch_knows_its_new_holder() {
+    let cluster = &mut cluster(&[("192.0.2.0/24", None)], vec![tenants_route("10.2.0.0/16", 2)]);
+    let new = vec![tenants_route("10.2.0.0/17", 4), tenants_route("10.2.128.0/17", 2)];
+    change(cluster, false, |edge| edge.routes = new.clone());
+    assert_eq!(cluster.table.config.edge.routes, new[1..]);
+    assert_eq!(removed_prefixes(cluster), ["10.2.0.0/17"]);
+    assert_eq!(fates_of_second(cluster), [FORGED; 3]);
+    cluster.apply(&Record::Spread, 0);
+    assert_eq!(cluster.table.config.edge.routes, new);
+    assert_eq!(removed_prefixes(cluster), ["10.2.0.0/17"]);
+}
+
+#[test]
+fn a_tenants_removal_is_not_lost_if_its_range_is_back_before_every_switch_has_that_change() {
+    let cluster = &mut cluster(&[("192.0.2.0/24", None)], vec![tenants_route("10.2.0.0/16", 2)]);
+    change(cluster, false, |edge| edge.routes = vec![tenants_route("10.3.0.0/16", 3)]);
+    change(cluster, true, |edge| edge.routes.push(tenants_route("10.2.0.0/16", 2)));
+    assert_eq!(removed_prefixes(cluster), ["10.2.0.0/16"]);
+}
+
 /// A tenant's gateway has taken another address that `edge.peers` lists.
 #[test]
 fn a_peer_that_is_no_next_hop_does_not_speak_for_the_hosts_of_one_that_is() {
@@ -362,4 +398,22 @@ fn arp_is_answered_for_peers_at_the_port_of_their_route_but_never_about_the_aske
         [gateway, neighbour].map(|it| arp_answer(cluster, "192.0.2.1", host, it).is_some()),
         [true, false]
     );
+}
+
+/// On a bridged segment such a host answers for itself, and a second answer would take its traffic away.
+#[test]
+fn nor_is_it_answered_for_an_address_that_a_route_shows_to_be_a_hosts() {
+    let router = Route { gateway: Some([10, 1, 0, 4].into()), ..tenants_route("10.7.0.0/16", 1) };
+    let cluster = &cluster(&[("192.0.2.0/24", None)], vec![tenants_route("10.1.0.3/32", 1), router]);
+    let is_answered = |host| arp_answer(cluster, "192.0.2.1", [10, 1, 0, 2], [10, 1, 0, host]).is_some();
+    assert_eq!([1, 3, 4].map(is_answered), [true, false, false]);
+}
+
+#[test]
+fn a_tenant_may_have_a_reserved_address_if_it_has_a_route_for_that() {
+    let routes = ["0.0.0.0/0", "240.1.0.0/16", "169.254.7.0/24"].map(|prefix| tenants_route(prefix, 1));
+    let switch = &mut switch(&[("192.0.2.1/32", None)], routes.into());
+    let mut fates = |host| fates_of(switch, "192.0.2.1", &udp(host, SERVER));
+    assert_eq!(fates("240.1.0.1:9")[..2], [TAKEN, "martian"]);
+    assert_eq!([fates("169.254.7.1:9")[0], fates("240.2.0.1:9")[0]], [TAKEN, "martian"]);
 }

@@ -16,6 +16,8 @@ const NAMING_KEYS: [&str; 3] = ["address", "side", "prefix"];
 
 /// How the refusal of a change that starts from an old revision begins.
 pub const STALE: &str = "the configuration has changed since it was read";
+const SAME_HOSTS: &str = ", since other next hops with another `mac` lead to other hosts; if only their gateway is \
+    new, list these hosts in the old gateway's `speaks_for`";
 /// A refusal lists no more than this. The log keeps each refusal, so it must be short.
 const SHOWN_LINES: usize = 8;
 
@@ -47,7 +49,10 @@ impl Config {
                 format!("vips: {vip} would end its connections to {backend}")
             }
             Removal::Hosts { side, prefix } => {
-                format!("edge.routes: the flows of {prefix} on the side {side} would end")
+                let is_rerouted =
+                    self.edge.routes.iter().any(|it| it.side == side && prefix.contains(&it.prefix));
+                let advice = if is_rerouted { SAME_HOSTS } else { "" };
+                format!("edge.routes: the flows of {prefix} on the side {side} would end{advice}")
             }
         }));
 

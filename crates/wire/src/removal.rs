@@ -9,7 +9,8 @@ use std::net::SocketAddrV4;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::config::{BackendState, Route};
+use crate::config::{BackendState, Edge, Route};
+use crate::edge_peer::EdgePeer;
 use crate::table::Version;
 use crate::{Config, Side};
 
@@ -20,8 +21,20 @@ const MOST_REMEMBERED: usize = 4096;
 pub enum Removal {
     /// The backend has become [gone](BackendState::Gone).
     Backend { vip: SocketAddrV4, backend: SocketAddrV4 },
-    /// These tenants or backends have lost their route.
+    /// These tenants or backends have lost their route, or it now leads to other hosts.
     Hosts { side: Side, prefix: Ipv4Net },
+}
+
+impl Removal {
+    /// Whether this ends all the flows that `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Hosts { side, prefix }, Self::Hosts { side: other_side, prefix: other }) => {
+                side == other_side && prefix.contains(other)
+            }
+            _ => self == other,
+        }
+    }
 }
 
 /// All that `new` removes of `old`.
@@ -30,9 +43,8 @@ pub fn between(old: &Config, new: &Config) -> Vec<Removal> {
     let backends = gone(new).filter(|it| !was_gone.contains(it));
     let mut removals: Vec<_> = backends.map(|(vip, backend)| Removal::Backend { vip, backend }).collect();
     for side in [Side::Tenants, Side::Backends] {
-        let [old, new] =
-            [old, new].map(|it| it.edge.routes.iter().filter(|route| route.side == side).collect::<Vec<_>>());
-        let lost = old.iter().flat_map(|route| hosts_lost(route, &old, &new)).collect();
+        let lost =
+            routes(&old.edge, side).flat_map(|route| hosts_lost(route, &old.edge, &new.edge)).collect();
         removals.extend(Ipv4Net::aggregate(&lost).into_iter().map(|prefix| Removal::Hosts { side, prefix }));
     }
     removals
@@ -53,19 +65,62 @@ fn gone(config: &Config) -> impl Iterator<Item = (SocketAddrV4, SocketAddrV4)> {
     })
 }
 
-/// A route whose prefix stays keeps its hosts, whatever its next hops become: that is how a gateway is replaced. So does one
-/// that is merged into a wider route through one of the same next hops. A wider route that leads elsewhere leads to others.
-fn hosts_lost(was: &Route, old: &[&Route], new: &[&Route]) -> Vec<Ipv4Net> {
-    let cover =
-        new.iter().filter(|it| it.prefix.contains(&was.prefix)).max_by_key(|it| it.prefix.prefix_len());
+/// The prefixes of `was` whose hosts are still the same ones after a change to `new`, or None if all of them are.
+///
+/// Nothing names a route's owner, so its hosts are known by their gateway. They stay the same if their route has one of the
+/// old next hops. A route that is no wider than the old one may have other next hops if it has the same MAC address, or if
+/// an old next hop lists its hosts in `speaks_for`. That is how a gateway is replaced.
+fn parts_kept(was: &Route, new: &Edge) -> Option<Vec<Ipv4Net>> {
+    let old_hops = || was.via.iter().map(|hop| hop.ip().to_canonical());
     let shares_a_hop =
-        |cover: &Route| cover.via.iter().any(|hop| was.via.iter().any(|it| it.ip() == hop.ip()));
-    if cover.is_some_and(|cover| cover.prefix.trunc() == was.prefix.trunc() || shares_a_hop(cover)) {
-        return Vec::new();
-    }
-    let prefixes = old.iter().chain(new).map(|it| it.prefix);
-    let narrower = prefixes.filter(|it| was.prefix.contains(it) && it.prefix_len() > was.prefix.prefix_len());
-    without(was.prefix.trunc(), &narrower.collect::<Vec<_>>())
+        |route: &Route| route.via.iter().any(|hop| old_hops().any(|it| it == hop.ip().to_canonical()));
+    let is_still_spoken_for = |hosts: Ipv4Net| {
+        let listing = |peer: &&EdgePeer| {
+            peer.side == Some(was.side) && peer.speaks_for.iter().any(|it| it.contains(&hosts))
+        };
+        new.peers.iter().filter(listing).any(|peer| old_hops().any(|hop| peer.prefix.contains(&hop)))
+    };
+    let inside = routes(new, was.side).filter(|it| was.prefix.contains(&it.prefix));
+    let kept: Vec<_> = inside
+        .filter(|it| it.mac == was.mac || shares_a_hop(it) || is_still_spoken_for(it.prefix))
+        .map(|it| it.prefix.trunc())
+        .collect();
+    let wider = || {
+        let wider = routes(new, was.side).filter(|it| is_narrower(was.prefix, it.prefix));
+        wider.max_by_key(|it| it.prefix.prefix_len())
+    };
+    (!kept.contains(&was.prefix.trunc()) && !wider().is_some_and(shares_a_hop)).then_some(kept)
+}
+
+fn hosts_lost(was: &Route, old: &Edge, new: &Edge) -> Vec<Ipv4Net> {
+    let Some(mut spared) = parts_kept(was, new) else { return Vec::new() };
+    spared.extend(other_routes_within(was, old));
+    without(was.prefix.trunc(), &spared)
+}
+
+/// The routes of `old`, cut down to the tenants that `new` does not remove.
+pub fn routes_without_removed_tenants(old: &Edge, new: &Edge) -> Vec<Route> {
+    let cut_down = |was: &Route| match (was.side == Side::Tenants).then(|| parts_kept(was, new)).flatten() {
+        None => vec![was.clone()],
+        Some(mut parts) => {
+            parts.retain(|part| !other_routes_within(was, old).any(|other| other.contains(part)));
+            parts.into_iter().map(|prefix| Route { prefix, ..was.clone() }).collect()
+        }
+    };
+    old.routes.iter().flat_map(cut_down).collect()
+}
+
+/// The hosts of these prefixes do not use `route`, since the longest prefix wins.
+fn other_routes_within(route: &Route, edge: &Edge) -> impl Iterator<Item = Ipv4Net> {
+    routes(edge, route.side).map(|it| it.prefix).filter(|&it| is_narrower(it, route.prefix))
+}
+
+fn routes(edge: &Edge, side: Side) -> impl Iterator<Item = &Route> {
+    edge.routes.iter().filter(move |route| route.side == side)
+}
+
+fn is_narrower(prefix: Ipv4Net, than: Ipv4Net) -> bool {
+    than.contains(&prefix) && prefix.prefix_len() > than.prefix_len()
 }
 
 fn without(prefix: Ipv4Net, holes: &[Ipv4Net]) -> Vec<Ipv4Net> {

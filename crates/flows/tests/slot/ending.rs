@@ -6,11 +6,14 @@ use std::time::Duration;
 use ferry_flows::{Cause, Discard, Policy, Verdict};
 use ferry_wire::Side::{self, Backends, Outside, Tenants};
 use ferry_wire::config::{BackendState, Route, Timeouts};
+use ferry_wire::edge_peer::EdgePeer;
 use ferry_wire::packet::build::Transport;
 use ferry_wire::packet::icmp;
 use ferry_wire::selector::Selector;
 use ferry_wire::survey::Purpose;
 use ferry_wire::{Config, SlotId};
+use rand_chacha::ChaCha12Rng;
+use rand_chacha::rand_core::{Rng, SeedableRng};
 
 use crate::moving::moved;
 use crate::tier::*;
@@ -286,6 +289,99 @@ fn a_tenant_keeps_its_flows_for_as_long_as_its_route_only_changes() {
         tier.follow(&[&before(), &with_routes(&new)]);
         sweep(&mut tier);
         assert_eq!(ports.map(|port| tier.delivers(SERVER, &[port])), kept, "{routes:?}");
+    }
+}
+
+#[test]
+fn a_range_that_goes_to_another_host_in_one_change_takes_no_flow_along() {
+    let elsewhere = |side, prefix| Route { mac: [2; 6], ..route(side, prefix, 7) };
+    let (tenants, backends) = (before().edge.routes[0].clone(), before().edge.routes[1].clone());
+    for (routes, kept) in [
+        (vec![elsewhere(Tenants, "10.0.0.0/16")], [0, 0]),
+        (vec![elsewhere(Tenants, "10.0.0.0/24")], [0, 0]),
+        (vec![route(Tenants, "10.0.0.0/17", 1), elsewhere(Tenants, "10.0.128.0/17")], [1, 0]),
+        (vec![Route { mac: [2; 6], ..tenants.clone() }], [1, 1]),
+    ] {
+        let mut tier = Tier::new(&before());
+        let ports = [TENANT, end([10, 0, 200, 1], 40_000)].map(|tenant| tier.maps(&udp(tenant, SERVER)));
+        tier.follow(&[&before(), &with_routes(&[&routes[..], std::slice::from_ref(&backends)].concat())]);
+        assert_eq!(ports.map(|port| tier.delivers(SERVER, &[port])), kept, "{routes:?}");
+    }
+
+    let mut tier = Tier::new(&before());
+    connect(&mut tier, CLIENT);
+    tier.follow(&[&before(), &with_routes(&[tenants, elsewhere(Backends, "172.16.0.0/24")])]);
+    tier.answers(Outside, &request(), Discard::NoFlow).reset();
+}
+
+#[test]
+fn but_a_gateway_is_replaced_with_its_flows_if_the_old_one_still_speaks_for_them() {
+    for (gateway, kept) in [("10.9.0.1/32", 1), ("10.9.0.2/32", 0)] {
+        let mut new = with_routes(&[Route { mac: [2; 6], ..route(Tenants, "10.0.0.0/16", 7) }]);
+        let peer = EdgePeer::new(gateway.parse().unwrap(), Some(Tenants));
+        new.edge.peers.push(EdgePeer { speaks_for: vec!["10.0.0.0/16".parse().unwrap()], ..peer });
+        let mut tier = Tier::new(&before());
+        let port = tier.maps(&udp(TENANT, SERVER));
+        tier.follow(&[&before(), &new]);
+        assert_eq!(tier.delivers(SERVER, &[port]), kept);
+    }
+}
+
+/// Ranges are taken away and given back, and flows are opened and killed, between the steps of sweeps and moves. Exactly
+/// the flows that opened since their range last went, and were not killed, must pass packets.
+#[test]
+fn removals_and_kills_in_any_order_end_their_own_flows_and_no_others() {
+    for seed in 0..40 {
+        let mut random = ChaCha12Rng::seed_from_u64(seed);
+        let mut below = |limit: usize| random.next_u32() as usize % limit;
+        let config = |routed: [bool; 3]| {
+            let ranges = (0..3).filter(|&range| routed[range]);
+            with_routes(&Vec::from_iter(ranges.map(|range| route(Tenants, &format!("10.{range}.0.0/16"), 1))))
+        };
+        let (mut routed, mut flows, mut next_port) = ([true; 3], Vec::new(), 1024..);
+        let mut history = vec![config(routed)];
+        let mut tier = Tier::new(&history[0]);
+        for _ in 0..80 {
+            let range = below(3);
+            let host = [10, range as u8, 0, 1];
+            let end_range = |flows: &mut Vec<(usize, SocketAddrV4, bool)>| {
+                flows.iter_mut().filter(|flow| flow.0 == range).for_each(|flow| flow.2 = false)
+            };
+            match below(8) {
+                0 | 1 if routed[range] => flows.extend(
+                    (&mut next_port)
+                        .take(100)
+                        .map(|port| (range, tier.maps(&udp(end(host, port), SERVER)), true)),
+                ),
+                2 => {
+                    end_range(&mut flows);
+                    routed[range] ^= true;
+                    history.push(config(routed));
+                    tier.follow(&Vec::from_iter(&history));
+                }
+                3 => {
+                    end_range(&mut flows);
+                    walk(
+                        &mut tier,
+                        Purpose::Kill(toml::from_str(&format!("host = '10.{range}.0.1'")).unwrap()),
+                    );
+                }
+                4 => {
+                    let policy = tier.cx.policy.clone();
+                    tier = moved(tier, &before(), Duration::ZERO);
+                    tier.cx.policy = policy;
+                }
+                5 => tier.slots[0].apply_removals(&mut tier.cx),
+                _ if flows.is_empty() => {}
+                _ => {
+                    let (_, port, is_open) = flows[below(flows.len())];
+                    assert_eq!(tier.delivers(SERVER, &[port]), usize::from(is_open), "seed {seed}");
+                }
+            }
+        }
+        sweep(&mut tier);
+        let open = Vec::from_iter(flows.iter().filter(|flow| flow.2).map(|flow| flow.1));
+        assert_eq!([tier.counts().0 as usize, tier.delivers(SERVER, &open)], [open.len(); 2], "seed {seed}");
     }
 }
 

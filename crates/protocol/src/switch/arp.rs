@@ -16,7 +16,7 @@ impl Life {
     pub(super) fn answer_arp(&mut self, sides: Sides, from: SocketAddr, datagram: &[u8]) -> bool {
         let Some((vni, request)) = edge::arp_request(datagram) else { return false };
         let Some(side) = self.edge.side(vni).filter(|&side| sides.contains(side)) else { return false };
-        if request.is_about_its_sender() || !self.edge.is_gateway(request.target.into()) {
+        if request.is_about_its_sender() || !self.edge.is_gateway(side, request.target.into()) {
             return false;
         }
         // A VXLAN endpoint does not listen on the port that it sends from.

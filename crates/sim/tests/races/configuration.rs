@@ -6,7 +6,7 @@ use ferry_sim::fault::Harm;
 use ferry_sim::traffic::SERVER;
 use ferry_sim::{Setup, ms, operator, upkeep};
 use ferry_wire::api::{Request, Response};
-use ferry_wire::config::Vip;
+use ferry_wire::config::{Backend, BackendState, Vip};
 use ferry_wire::edge_peer::EdgePeer;
 use ferry_wire::{Config, Side, SlotId, SwitchId};
 use ipnet::IpNet;
@@ -170,6 +170,21 @@ fn a_vip_whose_removal_waits_for_a_switch_cannot_turn_into_a_public_address() {
     });
     let reuse = |config: &mut Config| config.add_public(&["192.0.2.2".into()]).unwrap();
     assert!(refusal(script.wait(s(1)), reuse).starts_with("public: 192.0.2.2 is a VIP"));
+    script.end();
+}
+
+#[test]
+fn a_backend_whose_removal_waits_for_a_switch_cannot_be_put_back() {
+    let (mut setup, idle) = (Setup::plain(2), Backend::new("172.16.0.9:8080".parse().unwrap(), 0));
+    setup.config.vips[0].backends.push(idle);
+    let mut script = Script::with(setup);
+    script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(3)).configure(|config| {
+        config.edge.peers.push(backends_at("10.9.0.0/16".parse().unwrap()));
+        config.vips[0].backends[1].state = BackendState::Gone;
+    });
+    let reason = refusal(script.wait(s(1)), |config| config.vips[0].backends[1] = idle);
+    assert!(reason.starts_with("vips: the removal of 172.16.0.9:8080 still waits"), "{reason}");
+    assert_eq!(script.wait(s(3)).world.cluster().table.removals.len(), 1);
     script.end();
 }
 
