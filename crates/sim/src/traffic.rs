@@ -466,9 +466,15 @@ impl Traffic {
             TransportSlice::Icmpv4(error)
                 if !matches!(destination.to_bits() & !0xFFFF, TENANTS | CLIENTS) =>
             {
-                let quoted = Ipv4Header::from_slice(error.payload()).ok()?.0.identification;
-                let mut alike = self.sent.iter().skip(quoted.into()).step_by(1 << 16);
-                let (sent, ..) = alike.rfind(|(sent, ..)| sent.from == SERVER && !sent.flow.tcp)?;
+                let quoted = Ipv4Header::from_slice(error.payload()).ok()?.0;
+                let mut alike = self.sent.iter().skip(quoted.identification.into()).step_by(1 << 16);
+                // The identification wraps while a packet waits in a silent switch.
+                let is_of = |flow: Flow| match flow.nat {
+                    true => flow.target.ip().octets() == quoted.source,
+                    false => flow.client.ip().octets() == quoted.destination,
+                };
+                let (sent, ..) =
+                    alike.rfind(|(sent, ..)| sent.from == SERVER && !sent.flow.tcp && is_of(sent.flow))?;
                 return Some(Seen::Refusal { flow: sent.flow.number, to: SERVER, stamp: Some(sent.stamp) });
             }
             _ => {
@@ -578,4 +584,10 @@ impl Flow {
             false => Transport::EchoReply,
         }
     }
+}
+
+/// The stamp of a packet that a host has sent, of which the end may be missing.
+pub fn stamp_of(packet: &[u8]) -> u32 {
+    let transport_bytes = if packet[9] == 6 { usize::from(packet[32] >> 4) * 4 } else { 8 };
+    u32::from_be_bytes(*packet[20 + transport_bytes..].first_chunk().expect("every payload begins with one"))
 }
