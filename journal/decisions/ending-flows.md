@@ -30,7 +30,7 @@ Ordinary UDP cannot be judged so, since a one-way service is silent when it is w
 
 A kill could have been a removal in the log too. It walks the slots instead, as `ferry flow` already did, because that gives a count and a list.
 
-A route whose next hops change keeps its flows. A new gateway for the same tenant looks exactly like a new tenant.
+A route whose next hops change keeps its flows. A new gateway for the same tenant looks exactly like a new tenant. The review below changed this.
 
 ## The three small faults
 - **Crossed resets.** The record had no bit left to say who had sent the reset, so that is a phase. To close at once would be right too, but a test holds that one exact guess does not let a forged handshake in.
@@ -62,3 +62,16 @@ so it measures the second column; the first is the same with no payload.
 ## What the simulator found
 A retransmitted SYN that was sent to another backend was refused in a full table, though it needed no more room: 3 seeds in 2,000. And a segment that was overtaken on its way through another switch looked like a retransmission, so a connection
 whose backend did not acknowledge it was reset: 5 seeds in 9,000. We first blamed ordinary timeouts. Now only the second copy starts the wait.
+
+## Review
+A review found three ways in which a range's flows still reached its next holder, and mended them.
+
+- **A range given away in one change kept its flows.** The argument above, that a new gateway looks like a new tenant, cuts the other way, since a right answer counts for more than open flows. A route with wholly other next hops
+  and another MAC now ends them. `speaks_for` already told the two cases apart: a gateway that is replaced without loss must be listed there anyway. To end flows at any change of next hops was turned down, because a host that only
+  changes its address keeps its MAC. To end them when a narrower route is added was too, because every new tenant under a wide route would then need `--force`.
+- **While such a change waited for the switches, the new holder could already send, and the answers went to the old one.** With a dead switch that lasted 33 s. A removed tenant's route now goes in the first step.
+  Backends' routes stay, since the VIPs' new backends wait too and new connections would have nowhere to go.
+- **A removal that waited could be taken back by the next change**, and then ended nothing. That change is now refused.
+
+The cap on a slot stands. Nothing told an operator that a running tier was nearing it, and the warning about the configuration came with every command. `ferry status` now warns at three quarters, and the other warning comes once.
+A random test of one slot now mixes removals, kills, sweeps and moves. The simulator's seeded runs still have neither removals nor kills, because its checker would take each for a broken flow.

@@ -50,3 +50,12 @@ rounds that start at a hashed position, which is exactly even. The multiplier is
 - Probes were first made only as large as the packets in use. Three pings were then lost at a narrow router, where one need be, and every packet paid to note its size. Full-size probes replaced that.
 - Probes first lowered the MTU to a size that nothing had confirmed. A firewall that drops large echoes would have held every route at 1,280.
 - The outer header was to stay unmarked on the way out, to keep barrier pings and data in one queue. ECT(0) does that too, and matches the kernel. Only ECT(1) is queued apart.
+
+## Review
+- **The multiplier.** The first one was 0x85EBCA6B, and it was replaced after five tests had failed with it. A review put it back. Four failed again: three tests of the lab's checker against its stand-in tier, which run none of the
+  shipped code, and a race that says that even slots use the first next hop. The fifth was a race of the old shedding, which failed with one seed in twelve before there was any hash. To change the multiplier did not mend that one.
+  The present multiplier is better for its stated reason: four of five others that were tried, the first among them, leave a worker of a small tier with a path unused.
+- **ARP** was answered for a neighbour on a bridge even where the routes showed it to be a host. It no longer is.
+- **Martians** included tenants in 240/4 or 169.254/16, which private networks do use and which used to work. A route inside such a range now admits them.
+- **The exceptions to `speaks_for` stand.** A side with no routes has nobody to harm, and 127.0.0.1 gains only loopback's hosts. The third is an open bug. To allow it only on a side with one gateway was turned down, since adding a second tenant would then silence the first.
+- Reassembly got a fuzz target of its own.

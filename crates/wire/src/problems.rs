@@ -10,6 +10,7 @@ use crate::api::{
     BackOff, Failover, Fate, ForeignNode, InstanceStatus, LinkFault, NarrowPaths, SizeStatus, Status,
     UnfitLinks,
 };
+use crate::config::MAX_FLOWS_PER_SLOT;
 
 /// One thing that needs an operator's attention.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -63,6 +64,12 @@ impl Found {
     fn slots(&mut self, status: &Status) {
         if status.orphaned_slots > 0 {
             self.critical("slots", format!("{} slots have no living owner", status.orphaned_slots));
+        }
+        let flows: u64 = status.instances.iter().map(|instance| instance.flows).sum();
+        let room = u64::from(status.slots) * MAX_FLOWS_PER_SLOT;
+        if flows > room / 4 * 3 {
+            let remedy = "more instances will not help, so found a tier with more `slots`";
+            self.warning("slots", format!("the tier has {flows} flows, and its slots hold {room}; {remedy}"));
         }
         if let Some(hold) = &status.failover_held {
             self.critical("failover", hold.to_string());

@@ -25,6 +25,12 @@ impl Config {
         self.edge.unbound_peers().map(unbound).chain(long_hold).chain(self.few_slots()).collect()
     }
 
+    /// The warnings for a running tier that had `old`. Its slots cannot change, so it is not told of them again and again.
+    pub fn warnings_after(&self, old: &Self) -> Vec<String> {
+        let known = old.few_slots();
+        self.warnings().into_iter().filter(|it| Some(it) != known.as_ref()).collect()
+    }
+
     /// Says so if the slots together cannot hold as many flows as one instance may have, and more than that could open.
     fn few_slots(&self) -> Option<String> {
         let (slots, limit) = (self.slots, self.limits.max_flows_per_instance);

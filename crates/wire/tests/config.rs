@@ -232,3 +232,10 @@ fn a_tier_has_slots_enough_for_an_instances_flows_or_is_warned() {
         );
     }
 }
+
+#[test]
+fn a_running_tier_is_warned_of_few_slots_only_by_the_change_that_makes_them_too_few() {
+    let limited = |flows| read(&format!("slots = 16\nlimits.max_flows_per_instance = {flows}")).unwrap();
+    let (enough, few) = (limited(500_000), limited(600_000));
+    assert_eq!([&enough, &few].map(|old| few.warnings_after(old).len()), [1, 0]);
+}

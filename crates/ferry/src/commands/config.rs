@@ -125,7 +125,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     } else {
         differences.iter().for_each(|line| eprintln!("{line}"));
     }
-    print::warnings(config.warnings());
+    print::warnings(config.warnings_after(&old));
     if !differences.is_empty() {
         let most_flows = client.status()?.instances.iter().map(|instance| instance.flows).max().unwrap_or(0);
         if !applies && !is_forced {

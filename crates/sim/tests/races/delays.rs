@@ -175,6 +175,8 @@ fn a_slot_grows_no_larger() {
     assert!(objections.iter().all(|it| it.to_string().contains("there is room for")), "{objections:?}");
     let flows = script.counter(A, "flows");
     assert!((30_720..=32_768).contains(&flows), "the slot has {flows} flows");
+    let problems = script.status().problems;
+    assert!(problems.iter().any(|it| it.message.contains("its slots hold 32768")), "{problems:?}");
 }
 
 #[test]
