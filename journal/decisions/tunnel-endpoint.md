@@ -53,7 +53,7 @@ rounds that start at a hashed position, which is exactly even. The multiplier is
 
 ## Review
 - **The multiplier.** The first one was 0x85EBCA6B, and it was replaced after five tests had failed with it. A review put it back. Four failed again: three tests of the lab's checker against its stand-in tier, which run none of the
-  shipped code, and a race that says that even slots use the first next hop. The fifth was a race of the old shedding, which failed with one seed in twelve before there was any hash. To change the multiplier did not mend that one.
+  shipped code, and a race that says that even slots use the first next hop. The fifth was a race of the old shedding, which failed with one seed in twelve before there was any hash. To change the multiplier did not mend that one. With the window that has since replaced that shedding, it passes with all six multipliers tried.
   The present multiplier is better for its stated reason: four of five others that were tried, the first among them, leave a worker of a small tier with a path unused.
 - **ARP** was answered for a neighbour on a bridge even where the routes showed it to be a host. It no longer is.
 - **Martians** included tenants in 240/4 or 169.254/16, which private networks do use and which used to work. A route inside such a range now admits them.
