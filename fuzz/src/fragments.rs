@@ -3,6 +3,8 @@
 //! Blind changes to a datagram seldom make two fragments of one packet. So each step names a part of one of four known
 //! packets instead: the packet, the offset in units of eight bytes, and the length.
 
+use std::time::Duration;
+
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::{Protocol, ipv4};
 use ferry_wire::{Side, edge};
@@ -10,7 +12,7 @@ use ferry_wire::{Side, edge};
 use crate::Target;
 use crate::packet::{CLIENT, SERVER};
 use crate::script::{script, steps};
-use crate::tier::{SWITCH, Tier, WORKERS, config};
+use crate::tier::{SWITCH, Sent, Tier, WORKERS, config};
 
 pub const FRAGMENTS: Target = Target { name: "fragments", run: fragments, seeds };
 
@@ -51,9 +53,8 @@ fn fragments(input: &[u8]) {
         tier.now = tier.now + step.wait;
         tier.edge(&datagram);
     }
-    tier.turn(SWITCH);
-    let (out, mut passed) = (tier.poll(WORKERS[0]), [0; 4]);
-    for packet in out.egress.iter().flat_map(|(_, datagram)| edge::packets(datagram)) {
+    let mut passed = [0; 4];
+    for packet in sent_on(&mut tier).iter().flat_map(|datagram| edge::packets(datagram)) {
         let (ip, _, payload) = ipv4::split(packet.expect("it is framed").1).expect("it is IP");
         if ip.protocol == Protocol::Udp as u8 {
             // A sender may cut its own packet short, or pad it.
@@ -68,6 +69,21 @@ fn fragments(input: &[u8]) {
     }
     assert!(passed.iter().zip(first_ones).all(|(&passed, sent)| passed <= sent), "a packet is doubled");
     assert!(passed[0] == 1 || !seeds().iter().any(|seed| seed == input), "a whole packet is lost");
+}
+
+/// The worker's datagrams for its next hop, in the few turns that a new link needs.
+fn sent_on(tier: &mut Tier) -> Vec<Vec<u8>> {
+    let mut egress = Vec::new();
+    for _ in 0..4 {
+        let out = tier.poll(WORKERS[0]);
+        egress.extend(out.egress.iter().map(|(_, datagram)| datagram.to_vec()));
+        for (_, what) in out.datagrams.iter() {
+            tier.datagram(Sent { from: WORKERS[0], to: SWITCH, what: what.to_vec() });
+        }
+        tier.now = tier.now + Duration::from_millis(1);
+        tier.turn(SWITCH);
+    }
+    egress
 }
 
 /// Each has all of the first packet: in order, backwards, with a doubled fragment, and between those of another.
