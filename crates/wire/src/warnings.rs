@@ -70,7 +70,10 @@ impl Config {
             (!sides.is_empty())
                 .then(|| format!("edge.peers: not all of {} may still send as {sides}", was.prefix))
         });
-        let gateways = old.gateways.iter().filter(|&&gateway| !new.is_gateway(gateway));
+        let gateways = old
+            .gateways
+            .iter()
+            .filter(|&&gateway| Side::ALL.iter().any(|&side| !new.is_gateway(side, gateway)));
         let gateways =
             gateways.map(|gateway| format!("edge.gateways: ARP for {gateway} is no longer answered"));
         vnis.chain(routes)
