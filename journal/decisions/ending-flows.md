@@ -73,5 +73,5 @@ A review found three ways in which a range's flows still reached its next holder
   Backends' routes stay, since the VIPs' new backends wait too and new connections would have nowhere to go.
 - **A removal that waited could be taken back by the next change**, and then ended nothing. That change is now refused.
 
-The cap on a slot stands. Nothing told an operator that a running tier was nearing it, and the warning about the configuration came with every command. `ferry status` now warns at three quarters, and the other warning comes once.
+The cap on a slot stands, and what it leaves on a slow host is [filed](../bugs/slow-copy.md). Nothing told an operator that a running tier was nearing it, and the warning about the configuration came with every command. `ferry status` now warns at three quarters, and the other warning comes once.
 A random test of one slot now mixes removals, kills, sweeps and moves. The simulator's seeded runs still have neither removals nor kills, because its checker would take each for a broken flow.

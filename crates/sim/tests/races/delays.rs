@@ -163,6 +163,17 @@ fn the_largest_slot_moves_within_the_bound_though_it_changes_faster_than_it_is_c
     }
 }
 
+/// The same on a host that takes twice as long for a record. Once the instance is killed, these flows are lost.
+// Known issue: journal/bugs/slow-copy.md
+#[test]
+#[should_panic(expected = "the slot stays with the instance that is to exit")]
+fn so_it_does_on_a_host_that_copies_half_as_fast() {
+    let ns = Duration::from_nanos;
+    let setup = Setup { packet_cost: ns(4300), record_cost: ns(860), ..Setup::plain(1) };
+    let serving = empty_a_worker(setup, 30_720, ns(4730), s(10), terminate).serving();
+    assert_eq!(serving, [1], "the slot stays with the instance that is to exit");
+}
+
 /// The checker knows of no such limit, and objects to each refusal.
 #[test]
 fn a_slot_grows_no_larger() {
