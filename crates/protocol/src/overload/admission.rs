@@ -115,6 +115,12 @@ impl Admission {
         backlog.and_then(|it| it.queue.front()).map_or(Time::NEVER, |it| it.arrived_at)
     }
 
+    /// Whether packets wait for a worker that has time to spare.
+    #[inline]
+    pub fn is_starving_worker(&self) -> bool {
+        !self.is_behind() && self.waiting_bytes > 0
+    }
+
     /// Whether a link with so many packets `outstanding` may number another.
     #[inline]
     pub fn has_room(&self, outstanding: u32) -> bool {
@@ -211,7 +217,7 @@ impl Admission {
         let (oldest, since) = (self.oldest(), now - last);
         let waited = now - last.max(oldest);
         // What the worker only holds or forwards is for another worker, whose window this is not.
-        let is_starved = !self.is_behind() && self.waiting_bytes > 0 && self.held == 0;
+        let is_starved = self.is_starving_worker() && self.held == 0;
         // One such acknowledgement may only be the first after a stall.
         let was_starved =
             self.backlog.as_mut().is_some_and(|it| std::mem::replace(&mut it.was_starved, is_starved));

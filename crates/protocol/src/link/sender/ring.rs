@@ -237,6 +237,8 @@ impl Link {
             self.admission.handle_admit(now, admit);
         }
         if has_parked {
+            // Forwarded packets use up the window until they are acknowledged, and only what has gone by datagram ever is.
+            is_wanted |= self.admission.is_starving_worker();
             // Only what has gone by datagram counts towards the call for an abort.
             let is_filling = self.stored_bytes > turn.store.limit(self.stored_bytes) / 4;
             self.unpark(if is_wanted || is_filling { Time::NEVER } else { now });
