@@ -63,3 +63,16 @@ So a successor must now have been in reach for half a lease.
 - **Asking the switches twice as often while unanswered.** A worker 900 ms away then got scraps of a lease, and was never replaced. It now asks them all once, at the first fresh answer.
 - **A longer time to settle for seeds with the default lease.** An operation that waited for the fence still overran with a lease of 1.2 s. The time now stands still only while the status says that failover is held back, for 5.5 leases at most.
 - **Counting a switch's own pause as an outage.** Its race passed without it. After every host has been paused no worker has a lease, so a switch that wakes finds them all silent anyway. It was deleted.
+
+## Review
+A review found that the fence and [the witnesses](../../docs/design/witnesses.md) counted differently. Half of the switches can call a worker lost, and it takes over half of the witnesses to store a fence.
+With one switch of two dead, or two of four, a cut of 4 s put a fence in the log that could not take effect. The leader then refused that worker a lease, so its slots had no server until the switch was back, and then its flows ended.
+The status said all the while that the tier could fail over. Now a coordinator counts as hearing the switches only with a majority of the witnesses, and fences no owner otherwise.
+
+Two gaps stay, and both are within the budget, since the worker was out of reach while others were not:
+
+- **The fence is final.** A worker that returns between its fence and its successors loses its flows. That is a few commits, up to a lease for a deaf worker, or longer if the log or the witnesses fail within a second of the fence.
+- **Links that fail over 0.7 s apart.** When the first is due for its fence, the rest do not yet look silent. To wait longer would only move that figure, at the cost of every real failover.
+
+The audit's allowance for a held failover also began whenever its own socket overflowed, or three instances were harmed for an instant. Neither can make a switch miss a worker for a second, so they no longer count.
+The lab still allows the whole 30 s where an outage heals early and only the grace applies. The races check the grace.

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use ferry_sim::fault::{Cue, Harm, Site, Way};
+use ferry_sim::traffic::CLIENT;
 use ferry_sim::{Defect, Promise, Setup, ms};
-use ferry_wire::InstanceId;
 use ferry_wire::api::Goal;
 use ferry_wire::failover::{FailoverHold, HoldReason};
+use ferry_wire::{InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
 
@@ -207,6 +208,39 @@ fn the_status_says_that_the_only_instance_has_no_successor() {
         hold.to_string(),
         "failover is held back for instance 0; no other instance can take the slots"
     );
+}
+
+/// Half of the switches are enough to call a worker lost, and too few to store its fence.
+fn tier_with_half_of_its_switches_dead(switches: u16) -> Script {
+    let mut setup = Setup::plain(4);
+    setup.config.switches = switches;
+    let mut script = Script::silent(setup, 0);
+    script.grow().wait(s(2)).world.traffic.switches = vec![SwitchId(switches - 1)];
+    script.now(&SWITCHES[..usize::from(switches / 2)], Harm::Crash, s(20)).skip(s(2));
+    script
+}
+
+#[test]
+fn a_worker_keeps_its_flows_while_too_few_witnesses_run_to_name_a_successor() {
+    for switches in [2, 4] {
+        let mut script = tier_with_half_of_its_switches_dead(switches);
+        let flows = Vec::from_iter((0..4).map(|slot| script.world.traffic.open(SlotId(slot), true, true)));
+        script.wait(ms(100)).unplug(&[A], s(4)).expect_of(&["fenced"], s(7), &[]);
+        flows.iter().for_each(|&flow| script.world.traffic.talk(flow, CLIENT));
+        assert!(!script.leaders_view().quorum.can_fail_over);
+        script.keeps_every_flow(s(15));
+    }
+}
+
+#[test]
+fn a_dead_one_is_failed_over_once_the_dead_witness_is_back_or_forgotten() {
+    let mut script = tier_with_half_of_its_switches_dead(2);
+    assert_eq!(script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(5)).hold().unwrap().instances, [InstanceId(0)]);
+    assert!(script.forget(0).wait(s(3)).servers(0).len() == 1 && !script.world.cluster().has_orphans());
+    assert_eq!(script.serving(), [1, 2]);
+
+    let mut script = tier_with_half_of_its_switches_dead(2);
+    assert_eq!(script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(23)).serving(), [1, 2]);
 }
 
 #[test]

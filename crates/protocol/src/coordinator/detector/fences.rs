@@ -151,7 +151,9 @@ impl FailureDetector {
             let settles_in = if is_sibling { timing.lease } else { timing.silence() };
             now - contact.in_reach_since >= settles_in && (serves || !cluster.leaving.contains(&other))
         };
-        self.obstacle(now, cluster).is_none()
+        // Until the witnesses have stored a fence it brings no successor nearer, and only keeps the worker from a lease.
+        self.hears_switches
+            && self.obstacle(now, cluster).is_none()
             && cluster.table.workers().any(|(other, _)| other != of && can_inherit(other))
     }
 }
