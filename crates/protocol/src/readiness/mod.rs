@@ -8,6 +8,9 @@
 //! A switch that has no route for some slot may have missed the first assignment of the slots, and would drop live flows'
 //! packets. It is ready only while the leader answers it, since then the tier has no owners yet.
 //!
+//! A rollout does not wait for a switch that nobody has heard for the router's hold time. So a switch that returns after so
+//! long first listens for a round of lease requests. If a worker has a newer configuration, it is ready only once it has that too.
+//!
 //! Timers, in leases:
 //!
 //! | after | what happens |

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferry_wire::message::Unreached;
+use ferry_wire::table::Version;
 use ferry_wire::{Owner, Time, WorkerId};
 
 use crate::timing::Timing;
@@ -27,6 +28,12 @@ pub struct Readiness {
     pub has_every_route: bool,
     /// Until then it counts as hearing the leader, and so is not missing the first assignment of the slots.
     led_until: Time,
+    /// When it last reached a worker or heard the leader.
+    in_touch_at: Option<Time>,
+    /// It has been out of touch for so long that a rollout may have passed it over. Until this it listens to the workers.
+    listens_until: Time,
+    /// The newest configuration that they had then.
+    needs_configuration: Version,
 }
 
 struct Path {
@@ -36,13 +43,34 @@ struct Path {
 }
 
 impl Readiness {
-    pub fn note_reached(&mut self, now: Time, worker: Owner) {
+    /// Takes the configuration that a worker has as it asks for a lease.
+    pub fn note_ask(&mut self, now: Time, configured: Version, timing: &Timing) {
+        if now < self.listens_until || self.may_be_passed_over(now, timing) {
+            self.needs_configuration = self.needs_configuration.max(configured);
+        }
+    }
+
+    pub fn note_reached(&mut self, now: Time, worker: Owner, timing: &Timing) {
+        self.note_contact(now, timing);
         self.paths.entry(worker).or_insert(Path { worked_at: now, stalled_since: None }).worked_at = now;
         (self.reached_at, self.is_cut_off) = (Some(now), false);
     }
 
     pub fn note_leader(&mut self, now: Time, timing: &Timing) {
+        self.note_contact(now, timing);
         self.led_until = now + timing.silence();
+    }
+
+    /// What it reads first may have waited in its socket. Every worker has asked afresh a round later.
+    fn note_contact(&mut self, now: Time, timing: &Timing) {
+        if self.may_be_passed_over(now, timing) {
+            self.listens_until = now + timing.lease_round() + timing.report() / 2;
+        }
+        self.in_touch_at = Some(now);
+    }
+
+    fn may_be_passed_over(&self, now: Time, timing: &Timing) -> bool {
+        self.in_touch_at.is_some_and(|at| now - at >= timing.router_leaves_within - timing.lease)
     }
 
     pub fn handle_answer(&mut self, now: Time, stays_ready: bool, timing: &Timing) {
@@ -51,9 +79,11 @@ impl Readiness {
         self.told_to_stay_until = if stays_ready { now + timing.lease } else { Time::ZERO };
     }
 
-    /// Whether its routes and its paths to the workers let it be ready.
-    pub fn can_deliver(&self, now: Time) -> bool {
-        !self.is_told_to_withdraw
+    /// Whether its configuration, its routes and its paths to the workers let it be ready.
+    pub fn can_deliver(&self, now: Time, configured: Version) -> bool {
+        now >= self.listens_until
+            && configured >= self.needs_configuration
+            && !self.is_told_to_withdraw
             && (!self.is_cut_off || now < self.told_to_stay_until)
             && (self.has_every_route || now < self.led_until)
     }
@@ -79,6 +109,7 @@ impl Readiness {
             }
             self.paths.insert(owner, path);
         }
+        self.in_touch_at.take_if(|_| self.paths.is_empty());
         let reached_at = self.reached_at.filter(|_| !self.paths.is_empty()).unwrap_or(now);
         (self.reached_at, self.is_cut_off) = (Some(reached_at), now - reached_at > timing.lease);
         self.may_be_at_fault = !report.for_long.is_empty();

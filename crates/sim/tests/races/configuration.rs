@@ -60,7 +60,7 @@ fn a_new_address_waits_for_a_dead_switch_only_until_the_router_has_left_it() {
 }
 
 /// It wakes where it hears the workers and no leader, and a server's replies to the new address go through it.
-fn wake_without_the_new_address() -> Script {
+fn wake_without_the_new_address(is_routed: fn(&Script) -> bool) -> Script {
     let mut script = Script::silent(Setup::plain(4), 0);
     script.grow().wait(s(1)).now(&[SWITCHES[2]], Harm::Freeze, s(40));
     script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(44)).configure(replace_the_address);
@@ -69,25 +69,48 @@ fn wake_without_the_new_address() -> Script {
     let flows = Vec::from_iter((0..4).map(|slot| script.world.traffic.open(SlotId(slot), true, true)));
     for _ in 0..8 {
         script.wait(ms(900));
-        flows.iter().for_each(|&flow| script.world.traffic.talk_through(flow, SERVER, SwitchId(2)));
+        let switch = SwitchId(if is_routed(&script) { 2 } else { 0 });
+        flows.iter().for_each(|&flow| script.world.traffic.talk_through(flow, SERVER, switch));
     }
     script
 }
 
 #[test]
 fn a_switch_that_wakes_without_the_new_address_ends_no_flow() {
-    let mut script = wake_without_the_new_address();
+    let mut script = wake_without_the_new_address(|_| true);
     let sum = |script: &Script, name| script.counter(A, name) + script.counter(B, name);
     script.wait(ms(100));
     assert!(sum(&script, "dropped_total") > 0, "no reply went by the old table");
     assert_eq!([sum(&script, "flows"), sum(&script, "refused_total")], [4, 0]);
 }
 
-// Known issue: journal/bugs/stale-switch.md
+/// The router left it while it was dead, and sends to it whenever it is ready.
 #[test]
-#[should_panic(expected = "NothingLost")]
 fn nor_does_it_lose_a_packet() {
-    wake_without_the_new_address().end();
+    let is_ready = |script: &Script| script.world.is_ready(SwitchId(2));
+    let mut script = wake_without_the_new_address(is_ready);
+    assert!(is_ready(&script), "it has not caught up");
+    script.end();
+}
+
+#[test]
+fn a_switch_that_returns_with_no_leader_in_reach_is_ready_only_if_it_has_the_configuration() {
+    let workers = [A, B, C];
+    for harm in [Harm::Freeze, cut(&workers), mute(&workers, STALLS)] {
+        for is_changed in [false, true] {
+            let mut script = Script::silent(Setup::plain(4), 0);
+            script.wait(s(1)).now(&[SWITCHES[2]], harm.clone(), s(40));
+            script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(50));
+            if is_changed {
+                script.configure(replace_the_address);
+            }
+            script.wait(s(39));
+            let was_ready = (0..1000).any(|_| script.wait(ms(5)).world.is_ready(SwitchId(2)));
+            assert_eq!(was_ready, !is_changed, "{harm:?}");
+            assert!(script.wait(s(10)).world.is_ready(SwitchId(2)));
+            script.end();
+        }
+    }
 }
 
 #[test]
