@@ -47,3 +47,18 @@ Only the chosen ones were built, except where a figure is given.
 `add-public` waited for every listed switch, so a dead one blocked the very remedy for a full pool. The leader's own silence is no evidence, because a switch that only the coordinators cannot reach still carries
 traffic. So workers now report the switches that they do not hear, and a rollout passes over one that nobody has heard for the router's hold time.
 Reports sent from a worker's first moment changed the course of two finely tuned races, and said nothing useful, so a worker waits for its second.
+
+## Review
+A review found three faults, each of which now has a race in `crates/sim/tests/races/size.rs`.
+
+- A next hop that ignored one serving instance got every drain refused, and so every roll. The only way on was `--force`, which moved flows to that very instance. A shrink now leaves it as it is, if the others can carry the flows.
+- A drain that a next hop stopped midway gave "0 flows do not fit on 0 workers" as its reason. It now names the next hop.
+- A drain that gave up and was asked for again lowered the wanted size twice, if the tier was short just then.
+
+It left three things as they were.
+
+- A tenant can stop automatic growth. Open flows come before capacity.
+- A third change of VNIs is refused at once while a dead switch lacks the second, with `ferry forget` named. That switch could deliver one side's packets as another's, even from its socket's backlog.
+- A restored tier waits for every switch of the lost log, or for `ferry forget`. The backup's voters may be out of date, so no majority of them shows that the old leases are over.
+
+With the retries, a relay in `detours.rs` held 116 slots in one seed of six, where one operation leaves it 108 at most. The race now bounds that too, by an even share.

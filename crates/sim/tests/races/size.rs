@@ -146,6 +146,19 @@ fn a_drain_that_gave_up_is_finished_later_and_one_that_was_cancelled_is_not() {
     }
 }
 
+#[test]
+fn a_drain_that_is_asked_for_again_lowers_the_wanted_size_once() {
+    let mut script = tier(3, 3);
+    script.now(&[C], Harm::Crash, FOR_GOOD).wait(s(5)).now(&[A], cut(&[B]), s(32));
+    assert_eq!(
+        script.begin(Goal::Drain(InstanceId(0))).wait(ms(30_500)).outcome(),
+        Some(Outcome::RolledBack)
+    );
+    assert_eq!(script.begin(Goal::Drain(InstanceId(0))).wait(s(5)).serving(), [1]);
+    assert_eq!(script.begin(Goal::Fill(InstanceId(0))).wait(s(1)).status().size.wanted, 3);
+    script.end();
+}
+
 /// The flows open while the state is in transit, all in the slots that stay. They are enough for the planner to go by.
 #[test]
 fn a_scale_during_a_burst_of_new_flows_ends_in_balance() {
@@ -208,10 +221,31 @@ fn scales_replacements_and_successors_prefer_the_spares_that_are_answered() {
 }
 
 #[test]
+fn a_shrink_needs_no_force_while_the_instances_that_are_answered_can_take_the_flows() {
+    for goal in [Goal::Drain(InstanceId(0)), Goal::Scale(2)] {
+        let mut script = tier_with_a_firewall(3, 3, &[1]);
+        assert!(matches!(ask_unforced(&mut script, goal), Response::Operation(_)));
+        assert_eq!(script.wait(s(2)).outcome(), Some(Outcome::Complete));
+        let mut shares = script.world.cluster().holdings.iter();
+        assert!(shares.len() == 2 && shares.all(|(it, &slots)| it.worker.instance().0 != 1 || slots == 4));
+    }
+}
+
+#[test]
+fn a_drain_that_a_next_hop_stops_midway_names_it_and_can_be_forced() {
+    let mut script = tier_with_a_firewall(2, 2, &[]);
+    ignore(script.now(&[A], cut(&[B]), s(4)), 1);
+    assert!(matches!(ask_unforced(&mut script, Goal::Drain(InstanceId(0))), Response::Operation(_)));
+    let why = script.wait(s(15)).world.cluster().operations.back().unwrap().reason.clone().unwrap();
+    assert!(why.starts_with(&format!("next hop {} does not answer instance 1", NEXT_HOPS[1])), "{why}");
+    assert_eq!(script.begin(Goal::Drain(InstanceId(0))).wait(s(1)).serving(), [1]);
+}
+
+#[test]
 fn sigterm_spares_an_instance_that_a_next_hop_ignores_unless_there_is_no_other() {
     let mut script = tier_with_a_firewall(3, 3, &[1]);
-    assert!(matches!(ask_unforced(&mut script, Goal::Drain(InstanceId(0))), Response::Rejected(_)));
     assert_eq!(shares(script.terminate(0, FOR_GOOD).wait(s(2))), [4, 8]);
+    assert!(matches!(ask_unforced(&mut script, Goal::Drain(InstanceId(2))), Response::Rejected(_)));
     assert_eq!(script.terminate(2, FOR_GOOD).wait(s(3)).serving(), [1]);
     assert!(script.world.terminated.is_empty());
 }

@@ -31,14 +31,20 @@ pub fn dry_run(context: &LeaderContext, goal: &Goal) -> Result<Plan, String> {
     plan(context, goal).map(|(_, plan)| plan)
 }
 
-/// How many instances are to serve, and the plan of a forced operation, with the harm that it would do.
+/// How many instances are to serve, and the plan, with the harm that it would do if it has to be forced.
 fn plan(
     &LeaderContext { now, cluster, ref detector, .. }: &LeaderContext,
     goal: &Goal,
 ) -> Result<(u16, Plan), String> {
     let fleet = Fleet::new(now, cluster, detector);
     let instances = fleet.size_after(goal)?;
-    let proposal = fleet.propose(goal, instances, true)?;
+    let mut proposal = fleet.propose(goal, instances, true)?;
+    // A shrink can leave an instance that a next hop ignores as it is, if the others can carry the flows.
+    if instances < cluster.serving() && fleet.ignored_destinations(&proposal.transfers).next().is_some() {
+        let is_harmless =
+            |it: &Proposal| it.instances == instances && !it.leeway.ignored && fleet.overload(it).is_none();
+        proposal = fleet.propose(goal, instances, false).ok().filter(is_harmless).unwrap_or(proposal);
+    }
     let overload = fleet.overload(&proposal);
     let Proposal { workers, mut transfers, .. } = proposal;
     let ignored = fleet.name_ignored(fleet.ignored_destinations(&transfers));

@@ -121,9 +121,13 @@ impl Fleet<'_> {
         chosen.truncate(size.into());
         let workers: Vec<_> = chosen.iter().flat_map(|instance| &instance.workers).copied().collect();
         // An instance that a next hop ignores may keep the slots that it has, and gets no more.
-        let mut untouched = Vec::new();
+        let mut untouched = Vec::<Owner>::new();
         loop {
-            let transfers = self.plan(&workers, &untouched)?;
+            let transfers = self.plan(&workers, &untouched).map_err(|shortfall| {
+                let ignored = self.name_ignored(untouched.iter().map(|it| it.worker.instance()));
+                let remedy = "check its firewall, start another instance, or repeat the command with --force";
+                ignored.map_or(shortfall, |it| format!("{it}, and no other has room for the flows; {remedy}"))
+            })?;
             let ignored = self.ignored_destinations(&transfers).next().filter(|_| !leeway.ignored);
             match ignored {
                 Some(id) => untouched.extend(&self.instances[&id].workers),
