@@ -35,5 +35,6 @@ fn a_destination_that_nobody_reaches_sets_off_few_moves_and_fills_no_relay() {
     let retries =
         Vec::from_iter(script.wait(s(60)).world.cluster().operations.range(2..).map(|it| it.slots_moved));
     assert!(retries.len() <= 2 && retries.iter().all(|&slots| slots <= 6 * 3 * 8), "{retries:?}");
+    assert!(holdings(&script)[1..].iter().all(|&slots| slots <= 700 / 6), "the retries filled a relay");
     script.end();
 }
