@@ -62,7 +62,7 @@ def live_changes():
         changed = re.sub(r"hold_deadline = .*", timing, changed)
         changed = changed.replace('"64MiB"', random.choice(['"64MiB"', '"64KiB"']))
         changed = changed.replace("[[vips]]", random.choice(["", route("outside", "192.0.2.0/24", 9)]) + "[[vips]]")
-        return t.configure(changed)
+        return t.configure(changed, "--force")  # each replaces the last, and may take its route away
 
     def packet(n):
         return udp(
@@ -70,7 +70,7 @@ def live_changes():
         )
 
     with Tier() as t, t.rescaling():
-        text = t.must("config")
+        text = t.config()
         with t.meanwhile(change, 0.1) as changes:
             for n in range(0, 30000, 30):
                 t.burst(TENANTS, map(packet, range(n, n + 30)), wait=0.01)
