@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"ferry/audit/plan"
 )
 
@@ -9,6 +11,8 @@ const (
 	longestHold   = 15 * plan.Lease
 	outageGrace   = 5 * plan.Lease
 	rackInstances = 2
+	// A switch misses a worker after half a lease, of which a quarter of a lease may have passed before the fault.
+	missedAfter = plan.Lease / 5
 )
 
 // surelyOut says that nobody can be renewing an instance's leases.
@@ -39,7 +43,9 @@ func (t *timeline) traceOutages() {
 	var silent [plan.Instances]spans
 	for id := range silent {
 		name := plan.Name(plan.Instance, id)
-		silent[id] = t.edged(union(t.killed(name), t.leaseless(name, moment.cut), t.blind).extended(mendsWithin))
+		away := union(t.killed(name), t.leaseless(name, moment.cut), t.stalls)
+		away = slices.DeleteFunc(away, func(s span) bool { return s.length() < missedAfter })
+		silent[id] = t.edged(away.extended(mendsWithin))
 	}
 	t.outages = t.when(func(_ moment, now instant) bool {
 		return count(plan.Instance, func(id int, _ string) bool { return silent[id].meets(at(now)) }) > rackInstances

@@ -39,3 +39,17 @@ func TestOnlyTheSilenceOfMoreThanARackPutsAFailoverOff(t *testing.T) {
 		}
 	}
 }
+
+func TestNeitherABlinkNorTheAuditsOwnOverflowPutsAFailoverOff(t *testing.T) {
+	owner := fault(record.Kill, 14*second, "instance-0")
+	blink := fault(record.Freeze, 200*ms, "instance-1", "instance-3")
+	overflow := record.Note{Begin: start + 11*second, End: start + 11*second + 100*ms, Overflow: 1}
+	for name, got := range map[string][]Kind{
+		"blink":    judge(dies(19*second), []record.Fault{owner, blink}, nil),
+		"overflow": judge(dies(19*second), []record.Fault{owner}, []record.Note{overflow}),
+	} {
+		if !slices.Contains(got, LateHeir) {
+			t.Errorf("%s: found %v", name, got)
+		}
+	}
+}
