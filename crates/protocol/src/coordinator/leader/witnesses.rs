@@ -103,14 +103,25 @@ impl Witnesses {
         answer.is_some_and(|answer| answer.process == process && matches!(answer.memory, Memory::At(_)))
     }
 
-    /// Whether a majority runs, counting this switch, which has just been heard.
-    pub fn are_in_reach(&self, context: &LeaderContext, heard: SwitchId) -> bool {
+    /// Tells the detector whether a fence could be stored. If too few witnesses report while one may be due, it asks them.
+    pub fn vouch_for_fences(&mut self, context: &mut LeaderContext) {
+        let is_in_doubt = context.detector.has_suspects() && !context.detector.hears_switches;
+        if is_in_doubt
+            && self.wanted_at.is_none_or(|at| context.now - at >= context.cluster.timing().report())
+        {
+            self.confirm(context.now);
+        }
+        context.detector.witnesses_answer = is_in_doubt && self.are_in_reach(context, None);
+    }
+
+    /// Whether a majority runs, counting any switch that has just been heard.
+    pub fn are_in_reach(&self, context: &LeaderContext, heard: Option<SwitchId>) -> bool {
         let LeaderContext { now, cluster, ref detector, .. } = *context;
         let timing = cluster.timing();
         let has_answered =
             |contact: &Contact| contact.position_told_at().is_some_and(|at| now - at < timing.silence());
         let runs = |&&id: &&SwitchId| {
-            id == heard
+            Some(id) == heard
                 || detector.is_reachable(now, NodeId::Switch(id), &timing)
                 || self.switches.get(&id).is_some_and(has_answered)
         };
