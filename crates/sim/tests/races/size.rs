@@ -158,6 +158,18 @@ fn a_scale_during_a_burst_of_new_flows_ends_in_balance() {
     assert_eq!([A, B].map(|worker| script.counter(worker, "flows")), [1200, 1200]);
 }
 
+#[test]
+fn a_handful_of_flows_that_lie_unevenly_starts_no_operation() {
+    let mut script = Script::silent(Setup::plain(8), 0);
+    script.wait(s(1)).grow().wait(ms(200));
+    let placements = script.world.cluster().table.slots.clone();
+    let together: Vec<_> =
+        (0..8).map(SlotId).filter(|slot| placements[slot.index()].owner == placements[0].owner).collect();
+    together.iter().cycle().take(12).for_each(|&slot| _ = script.world.traffic.open(slot, true, true));
+    let operations = script.world.cluster().operations.len();
+    assert_eq!(script.wait(s(3)).world.cluster().operations.len(), operations);
+}
+
 /// Each side has two next hops, and the second answers none of `ignored`.
 fn tier_with_a_firewall(serving: u16, instances: usize, ignored: &[u16]) -> Script {
     let mut setup = Setup { threads: vec![1; instances], ..Setup::plain(12) };

@@ -171,6 +171,8 @@ impl Need {
                     sums.zip(weight(slot)).for_each(|(sum, weight)| *sum += weight * share);
                 };
                 fleet.cluster.table.placements().for_each(|(slot, it)| add(it.owner, slot, -LOPSIDED));
+                // Hashing alone spreads n flows unevenly, by about the root of n. That is no reason to pause any.
+                balance.values_mut().for_each(|[_, flows]| *flows -= 2.0 * (-*flows / LOPSIDED).sqrt());
                 for (&(source, destination), slots) in &proposal.transfers {
                     slots.iter().for_each(|&slot| add(source, slot, 1.0));
                     slots.iter().for_each(|&slot| add(destination, slot, -1.0));
