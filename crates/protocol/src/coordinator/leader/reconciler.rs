@@ -164,20 +164,22 @@ impl Need {
             Self::Always => true,
             Self::IfAnythingMoves => !proposal.transfers.is_empty(),
             Self::IfLopsided => {
-                let weight = |slot| [1.0, f64::from(fleet.detector.load(slot).flows)];
-                let mut balance = BTreeMap::<Owner, [f64; 2]>::new();
-                let mut add = |owner, slot, share: f64| {
-                    let sums = balance.entry(owner).or_default().iter_mut();
-                    sums.zip(weight(slot)).for_each(|(sum, weight)| *sum += weight * share);
+                // For each worker, what it has and what it would give up: in slots, and in flows.
+                let mut balance = BTreeMap::<Owner, [[f64; 2]; 2]>::new();
+                let mut add = |owner, column: usize, slot, sign: f64| {
+                    let [slots, flows] = &mut balance.entry(owner).or_default()[column];
+                    *slots += sign;
+                    *flows += sign * f64::from(fleet.detector.load(slot).flows);
                 };
-                fleet.cluster.table.placements().for_each(|(slot, it)| add(it.owner, slot, -LOPSIDED));
-                // Hashing alone spreads n flows unevenly, by about the root of n. That is no reason to pause any.
-                balance.values_mut().for_each(|[_, flows]| *flows -= 2.0 * (-*flows / LOPSIDED).sqrt());
+                fleet.cluster.table.placements().for_each(|(slot, it)| add(it.owner, 0, slot, 1.0));
                 for (&(source, destination), slots) in &proposal.transfers {
-                    slots.iter().for_each(|&slot| add(source, slot, 1.0));
-                    slots.iter().for_each(|&slot| add(destination, slot, -1.0));
+                    slots.iter().for_each(|&slot| add(source, 1, slot, 1.0));
+                    slots.iter().for_each(|&slot| add(destination, 1, slot, -1.0));
                 }
-                balance.values().flatten().any(|&excess| excess > 0.0)
+                // Hashing alone spreads n flows unevenly, by about the root of n. That is no reason to pause any.
+                balance.values().any(|&[[slots, flows], [slots_given, flows_given]]| {
+                    slots_given > LOPSIDED * slots || flows_given > LOPSIDED * flows + 2.0 * flows.sqrt()
+                })
             }
         }
     }
