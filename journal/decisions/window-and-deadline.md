@@ -53,3 +53,26 @@ The worker now tells of its releases again as it answers.
 ## Wrong guesses in the checkers
 The first form of each new rule failed runs that were right. Moving slots do lose more if their senders are heavier, so only light senders are compared. A packet that is read just before a flip may be shed for the destination, so those are left out.
 And a worker takes up to 10 ms and a round trip to notice that it is idle and to say so.
+
+## Review
+A review traced every failure of the 2,000 overload seeds, of which 6 to 8 failed in each run. It found four faults in the product and one in the checker.
+
+| fault | fix |
+| --- | --- |
+| A worker's first request for a lease had no window, which means no limit. A flip in the next 60 ms numbered a whole overload's queue, and packets waited up to 271 ms. | An incarnation has windows from its start. |
+| A worker that joined again counted all the packets of its earlier incarnations as one turn's, and so overrated its speed. This was found by reading. | The meter starts from the worker's count. |
+| A packet that a source forwards from a ring is acknowledged only after its retransmit, 42 ms later, and used up the window until then. While a flip was late, packets waited 57 ms for two idle workers. | It is retransmitted at once if others wait for a worker that has time to spare. |
+| A hold began in a turn of 377 packets, which took 56 ms. | Turns are kept short from the end of the pre-copy on. Outside moves, a worker with both rings and datagrams can still take such turns. |
+| The checker expected a crashed worker to have a successor within three leases, even if the log had been lost. | That case is now excused from the loss on, as it already was from the next founding or restore. |
+
+The last was first taken for a buffer that was too small for the deadline. To let such a link borrow changed nothing in that seed, and was undone.
+
+Two things were seen and not mended. Rings get half of a worker's time whatever their windows, so in a mixed tier the packets of the datagram links waited 190 ms where those of a ring waited 90.
+And one seed in 3,000 on rings met [stall-sheds](../bugs/stall-sheds.md): a backlog of 0.55 s that shrank too slowly.
+
+The review also read the changed checkers and races.
+
+- The rule on idleness is new, and the old rule had nothing like it, so its allowances weaken no earlier test. It does not notice up to 15 ms of idleness in a wait of 100, or any amid a fault.
+- Moving slots are compared with the others only by their light senders. That is narrower than before: a bias against heavy senders of a moving slot would go unnoticed.
+- A source at 80 to 90% load that has half of its core for 450 ms used to shed nothing, and now sheds. The races follow the new rule, but for a user that is a loss: see [crowded-rescale](../bugs/crowded-rescale.md).
+- reordered-link, slow-search and heavy-slot ask for ordinary things. move-burst does too, but one burst is not reported. jammed-link's requirement was not enough as it stood: its model jammed 200 switches on a gigabit with jumbo frames from 80% on. The requirement now says how much room to leave.

@@ -63,6 +63,11 @@ impl Default for Meter {
 }
 
 impl Meter {
+    /// For a worker that has `processed` so many packets in its earlier incarnations.
+    pub fn new(processed: u64) -> Self {
+        Self { processed, taken: processed, ..Self::default() }
+    }
+
     /// How many packets it would process in a second if it were never idle.
     pub fn packets_per_s(&self) -> f32 {
         self.packets / self.wall_s.max(1e-9)
@@ -155,6 +160,12 @@ mod tests {
             assert!((meter.packets_per_s() / speed - 1.0).abs() < 0.01, "{}", meter.packets_per_s());
             assert_eq!(meter.behind_since.is_some(), is_behind);
         }
+    }
+
+    #[test]
+    fn the_packets_of_an_earlier_incarnation_do_not_count_towards_the_speed() {
+        let mut bench = Bench(Meter::new(1_000_000), Time::ZERO, 1_000_000);
+        assert!(bench.run(1, 0, 1).packets_per_s() < 10_100.0);
     }
 
     #[test]

@@ -83,7 +83,7 @@ impl Windows {
     /// Works out the windows afresh, if that is due.
     pub fn share_out(&mut self, now: Time, packets_per_s: f32, is_behind: bool, timing: &Timing) {
         let since = now - self.shared_at;
-        if since < SHARE_OUT_EVERY[usize::from(!self.is_any_full)] {
+        if self.even_share > 0 && since < SHARE_OUT_EVERY[usize::from(!self.is_any_full)] {
             return;
         }
         self.shared_at = now;

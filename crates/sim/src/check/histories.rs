@@ -22,6 +22,11 @@ pub struct Histories {
 }
 
 impl Histories {
+    /// Whether the log has been lost, and neither restored nor founded again.
+    pub fn has_no_log(&self) -> bool {
+        self.lost > 0 && self.lost == self.all.len()
+    }
+
     pub fn position(&self, identity: Identity) -> usize {
         self.all.iter().rposition(|&it| it == identity).unwrap_or(self.all.len())
     }
@@ -32,6 +37,7 @@ impl Checker {
         self.silences.lose(now, Site::Log);
         self.histories.lost = self.histories.all.len();
         self.allow_for_no_leader(nodes);
+        self.allow_for_no_successor(now);
     }
 
     pub fn history_begins(&mut self, cluster: ClusterState, nodes: &[Node]) {
