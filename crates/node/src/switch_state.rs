@@ -85,7 +85,12 @@ impl StateDir {
     fn write(&self, save: &Save) -> io::Result<()> {
         match save {
             Save::Position(position) => self.overwrite(POSITION, &frame(position)),
-            Save::Table(Some(table)) => self.replace(TABLE, &frame(table)),
+            // A fence counts once no later process could recover without it. To erase the file does that too, and takes no space.
+            Save::Table(Some(table)) => self.replace(TABLE, &frame(table)).or_else(|error| {
+                self.write(&Save::Table(None))?;
+                warn!(path = %self.path.display(), %error, "cannot write the table; after a crash this switch will need a leader");
+                Ok(())
+            }),
             Save::Table(None) => match fs::remove_file(self.path.join(TABLE)) {
                 Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
                 _ => self.handle.sync_all(),
@@ -174,7 +179,9 @@ fn unframe<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 
 #[cfg(test)]
 mod tests {
-    use ferry_wire::witness::{Position, PositionFile};
+    use ferry_wire::ConfigFile;
+    use ferry_wire::table::RoutingTable;
+    use ferry_wire::witness::{Position, PositionFile, TableFile};
 
     use super::*;
 
@@ -200,6 +207,20 @@ mod tests {
                 assert_eq!(dir.read::<PositionFile>(POSITION), None);
             }
         }
+    }
+
+    /// Otherwise no failover would end while the disks of most switches are full.
+    #[test]
+    fn a_table_that_cannot_be_written_erases_the_old_one_and_waits_for_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = StateDir::open(folder.path()).unwrap();
+        let table = RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        let save = Save::Table(Some(Box::new(TableFile { table, incarnation: Default::default() })));
+        dir.write(&save).unwrap();
+        assert!(dir.read::<TableFile>(TABLE).is_some());
+        fs::create_dir(folder.path().join(TABLE).with_extension("new")).unwrap();
+        dir.write(&save).unwrap();
+        assert!(dir.read::<TableFile>(TABLE).is_none());
     }
 
     #[test]
