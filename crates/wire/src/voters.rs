@@ -9,6 +9,8 @@ use crate::table::Version;
 
 /// The most switches of a set that keep the log's position on their disks. Each planned move is a write to all of those.
 pub const MOST_WITNESSES: usize = 7;
+/// The witnesses are spread for tiers of up to this many racks.
+const MOST_RACKS: usize = 20;
 
 /// One such set. It never changes: a switch is added or removed by putting another set in its place.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,14 +35,24 @@ impl Voters {
         self.switches.len() / 2 + 1
     }
 
-    /// Those of them that keep the log's position. They are about evenly spaced among the ids, by a step that has no
-    /// factor in common with their number. So few share a rack, whether ids were dealt out rack by rack or to each in turn.
+    /// Those of them that keep the log's position. Few share a rack, whether ids were dealt out rack by rack or to each
+    /// rack in turn: there is one from each seventh of the ids, chosen to share few remainders with those before it.
+    ///
+    /// Every build that can lead one log must choose alike, so a change to this takes a new format.
     pub fn witnesses(&self) -> impl Iterator<Item = SwitchId> {
-        let (all, count) = (Vec::from_iter(&self.switches), self.switches.len());
-        let is_coprime =
-            |step: &usize| (2..=*step).all(|it| !step.is_multiple_of(it) || !count.is_multiple_of(it));
-        let step = (count.div_ceil(MOST_WITNESSES).max(1)..count).find(is_coprime).unwrap_or(1);
-        (0..count.min(MOST_WITNESSES)).map(move |turn| *all[turn * step % count])
+        let all = Vec::from_iter(self.switches.iter().copied());
+        let (count, runs) = (all.len(), all.len().min(MOST_WITNESSES));
+        // For each number of racks, how many of the chosen each rack would have.
+        let mut chosen = [[0; MOST_RACKS]; MOST_RACKS + 1];
+        (0..runs).filter_map(move |run| {
+            let crowding = |id: &SwitchId| -> usize {
+                (3..=MOST_RACKS).map(|racks| usize::pow(chosen[racks][id.index() % racks], 2) * racks).sum()
+            };
+            let id =
+                all[run * count / runs..(run + 1) * count / runs].iter().copied().min_by_key(crowding)?;
+            (3..=MOST_RACKS).for_each(|racks| chosen[racks][id.index() % racks] += 1);
+            Some(id)
+        })
     }
 
     pub fn vote(&self, of: SwitchId) -> Option<Vote> {
@@ -71,16 +83,20 @@ impl Voters {
 mod tests {
     use super::*;
 
+    /// The racks need not be equal, and a switch may have left.
     #[test]
-    fn no_rack_of_five_or_more_has_a_majority_of_the_witnesses() {
-        for (racks, per_rack) in (5..=20).flat_map(|racks| (1..=40).map(move |it| (racks, it))) {
-            let voters = Voters { proposed: 0, switches: (0..racks * per_rack).map(SwitchId).collect() };
-            let witnesses = BTreeSet::from_iter(voters.witnesses().map(|id| id.0));
-            assert_eq!(witnesses.len(), voters.switches.len().min(MOST_WITNESSES));
-            for rack in 0..racks {
-                let by_rack = witnesses.iter().filter(|&id| id / per_rack == rack).count();
-                let in_turn = witnesses.iter().filter(|&id| id % racks == rack).count();
-                assert!(by_rack.max(in_turn) * 2 < witnesses.len(), "{racks} racks of {per_rack}");
+    fn no_rack_of_four_or_more_has_a_majority_of_the_witnesses() {
+        for count in 4..=800 {
+            for missing in [count, 0, count / 2] {
+                let ids = (0..count).filter(|&id| id != missing || count <= 7);
+                let voters = Voters { proposed: 0, switches: ids.map(SwitchId).collect() };
+                let witnesses = BTreeSet::from_iter(voters.witnesses().map(|id| id.0));
+                assert_eq!(witnesses.len(), voters.switches.len().min(MOST_WITNESSES));
+                for (racks, rack) in (4..=count.min(20)).flat_map(|all| (0..all).map(move |it| (all, it))) {
+                    let by_rack = witnesses.iter().filter(|&id| id * racks / count == rack).count();
+                    let in_turn = witnesses.iter().filter(|&id| id % racks == rack).count();
+                    assert!(by_rack.max(in_turn) * 2 < witnesses.len(), "{count} switches in {racks} racks");
+                }
             }
         }
     }

@@ -91,9 +91,9 @@ fn a_power_cut_of_the_whole_tier_needs_no_operator() {
     }
 }
 
-fn with_forty_switches() -> Script {
+fn with_switches(count: u16) -> Script {
     let mut setup = Setup::plain(64);
-    (setup.config.switches, setup.socket_datagrams) = (40, 16_384);
+    (setup.config.switches, setup.socket_datagrams) = (count, 16_384);
     let mut script = Script::silent(setup, 0);
     script.wait(s(3));
     script
@@ -105,7 +105,7 @@ fn witnesses(script: &Script) -> Vec<Site> {
 
 #[test]
 fn a_rescale_writes_to_seven_disks_however_many_switches_there_are() {
-    let mut script = with_forty_switches();
+    let mut script = with_switches(40);
     let writes = |script: &Script| Vec::from_iter(script.world.nodes.iter().map(|node| node.disk.writes));
     let before = writes(&script);
     assert_eq!(script.begin(Goal::Scale(3)).wait(ms(500)).outcome(), Some(Outcome::Complete));
@@ -114,10 +114,34 @@ fn a_rescale_writes_to_seven_disks_however_many_switches_there_are() {
 
 #[test]
 fn witnesses_that_die_a_few_at_a_time_are_replaced() {
-    let mut script = with_forty_switches();
+    let mut script = with_switches(40);
     for _ in 0..3 {
         let dying = witnesses(&script)[..3].to_vec();
         assert!(!witnesses(script.now(&dying, Harm::Crash, FOR_GOOD).wait(s(35))).contains(&dying[0]));
     }
+    assert_eq!(script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(5)).servers(0).len(), 1);
+}
+
+/// The ids were dealt to the racks in turn, and one rack has a switch more than the others.
+#[test]
+fn an_owner_has_a_successor_within_five_seconds_whichever_rack_dies_with_it() {
+    for rack in 0..5 {
+        let mut script = with_switches(31);
+        let dying = Vec::from_iter((rack..31).step_by(5).map(switch).chain([A]));
+        assert_eq!(script.now(&dying, Harm::Crash, FOR_GOOD).wait(s(5)).servers(0).len(), 1, "rack {rack}");
+    }
+}
+
+/// One witness has been dead for 30 s, and is to be replaced. Most of those who would be witnesses then have just died.
+#[test]
+fn no_set_is_proposed_most_of_whose_witnesses_are_out_of_reach() {
+    let mut script = with_switches(40);
+    let mut voters = script.world.cluster().table.voters.clone();
+    let present = Vec::from_iter(voters.witnesses());
+    voters.switches.remove(&present[0]);
+    let next = Vec::from_iter(voters.witnesses().filter(|id| !present.contains(id)).map(|id| switch(id.0)));
+    assert!(next.len() >= 4);
+    script.now(&[switch(present[0].0)], Harm::Crash, FOR_GOOD).wait(s(20));
+    script.now(&next, Harm::Crash, FOR_GOOD).wait(s(12));
     assert_eq!(script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(5)).servers(0).len(), 1);
 }
