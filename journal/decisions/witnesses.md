@@ -37,3 +37,14 @@ In return a restarted switch votes at once, where it used to wait 2.2 s.
 ## Races that passed by chance
 The new messages shift the simulator's one stream of random numbers, and that showed how many races depend on it. Twenty assumed which of two slots a scale would move. With twelve other seeds, and without this change,
 one race about a small store failed five times, one about a move under overload once, and one that is expected to fail passed three times.
+
+## Review
+A review found five faults, and mended the first four.
+
+- **The fixed step between witnesses held only for equal racks with no id missing.** With 31 switches dealt to five racks in turn, all seven were in one rack, and its loss stopped every failover. Of all tiers of 8 to 256 switches,
+  whole or short of one, a rack had a majority in 1,015 of 11,718 layouts with 5 to 20 racks, and in 348 of 1,494 with 3 or 4. Each witness is now chosen from its seventh of the ids, to share few remainders with the others.
+  That leaves none with 4 to 20 racks, and 7 of 747 with three.
+- **A proposed set could have most of its witnesses out of reach,** since to remove one switch changes them all. Nothing could then be stored. Such witnesses are now left out of the proposal.
+- **A move's destination was asked before its source's fence was stored,** and threw its copy away. A log that lost the fence then flipped the slot on the source's word. Nobody served it, and the operation was `complete`.
+- **A full disk kept every fence from counting,** since the table is written to a new file. The switch now erases the old one instead.
+- [replaced-recovery](../bugs/replaced-recovery.md) is open.

@@ -149,3 +149,14 @@ fn a_fence_counts_only_once_it_is_on_the_disk() {
     script.expect_of(&["fenced", "expired"], s(15), &["log: fenced 0.0"]);
     script.expect_of(&["expired"], s(8), &["log: expired 0.0"]);
 }
+
+/// The first process to restart is given a new life, which cannot be stored yet. The second recovers the old one.
+// Known issue: journal/bugs/replaced-recovery.md
+#[test]
+#[should_panic(expected = "never came out")]
+fn a_switch_that_crashes_twice_while_most_disks_stall_loses_no_packet_when_they_go_on() {
+    let mut script = Script::new();
+    script.stall_disks(&[1, 2], s(4)).now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(s(1));
+    script.now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(ms(2500));
+    script.now(&SWITCHES[..1], cut(&[A]), s(1)).wait(s(3)).end();
+}

@@ -553,3 +553,21 @@ fn a_rewound_log_hides_no_new_switch_though_all_the_others_remember_more() {
     script.run_on(s(5));
     assert_no_switch_joins(&mut script);
 }
+
+/// A has released the slot, and nobody has heard so. Its fence reaches no witness, and is lost with the disks. Had B been
+/// asked meanwhile, it would have thrown away the copy that the log then gives it on A's word.
+#[test]
+fn a_fence_that_no_witness_has_stored_costs_no_destination_its_copy() {
+    let mut script = Script::new();
+    script.at(Cue::Released, A, mute(&[&COORDINATORS[..], &SWITCHES, &[B]].concat(), BREAKS), s(3));
+    COORDINATORS
+        .into_iter()
+        .for_each(|it| _ = script.at(Cue::FenceLogged, it, mute(&SWITCHES, BREAKS), s(1)));
+    let disks = script.grow().wait(s(1)).world.copy_the_disks();
+    while script.world.cluster().fenced.is_empty() {
+        script.wait(ms(1));
+    }
+    script.wait(ms(700)).now(&COORDINATORS, Harm::Crash, ms(400)).world.rewind_the_disks(disks);
+    script.run_on(s(10));
+    assert_eq!(script.servers(1), [B], "{}", script.world.transcript);
+}

@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | any change of the table, on its way to any node | a majority has stored it |
 //! | the grant of a move | a majority has stored the move's plan, which it does during the pre-copy |
+//! | the question to a move's destination, once its source is fenced | a majority has stored the fence |
 //! | an operation's `complete` | a majority has stored the log's present position |
 //! | the renewal of a lease that has lapsed, and the first position of a switch that has none | enough witnesses to meet every majority have answered since the request, and none is ahead of the log |
 //!
@@ -242,7 +243,7 @@ impl Witnesses {
         }
     }
 
-    /// Holds back those of these orders that carry changes which are not stored yet, and returns all that may go now.
+    /// Holds back those of these orders that carry, or rest on, changes which are not stored yet, and returns all that may go now.
     /// A change that has waited for long is dropped. Its node draws another, as it does for one that is lost.
     pub fn release(
         &mut self,
@@ -255,7 +256,13 @@ impl Witnesses {
         let stored = std::iter::from_fn(|| self.held.pop_front_if(|it| Some(it.0) <= self.stored));
         let mut going = Vec::from_iter(stored.map(|(.., to, order)| (to, order)));
         for (to, order) in orders {
-            if matches!(order, Order::RoutingTable(_) | Order::Changes { .. }) && !self.has_all(cluster) {
+            let must_be_stored = match &order {
+                Order::RoutingTable(_) | Order::Changes { .. } => true,
+                // The destination throws its copy away, so no log that lacks the fence may take the source's word.
+                Order::Ask(of) | Order::PassOn(_, of) => !cluster.is_member(of.source),
+                _ => false,
+            };
+            if must_be_stored && !self.has_all(cluster) {
                 self.held.push_back((cluster.chain.end().height, now, to, order));
             } else {
                 going.push((to, order));
