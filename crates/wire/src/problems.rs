@@ -10,6 +10,7 @@ use crate::api::{
     BackOff, Failover, Fate, ForeignNode, InstanceStatus, LinkFault, NarrowPaths, SizeStatus, Status,
     UnfitLinks,
 };
+use crate::config::MAX_FLOWS_PER_SLOT;
 
 /// One thing that needs an operator's attention.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -64,6 +65,12 @@ impl Found {
         if status.orphaned_slots > 0 {
             self.critical("slots", format!("{} slots have no living owner", status.orphaned_slots));
         }
+        let flows: u64 = status.instances.iter().map(|instance| instance.flows).sum();
+        let room = u64::from(status.slots) * MAX_FLOWS_PER_SLOT;
+        if flows > room / 4 * 3 {
+            let remedy = "more instances will not help, so found a tier with more `slots`";
+            self.warning("slots", format!("the tier has {flows} flows, and its slots hold {room}; {remedy}"));
+        }
         if let Some(hold) = &status.failover_held {
             self.critical("failover", hold.to_string());
         }
@@ -99,11 +106,16 @@ impl Found {
         }
     }
 
-    fn quorum(&mut self, Status { quorum, .. }: &Status) {
+    fn quorum(&mut self, Status { quorum, awaited_witnesses, .. }: &Status) {
         let remedy = "start the dead switches, or `ferry forget` them";
         if quorum.reachable < quorum.majority {
             let harm = "too few voters are in reach, so traffic may stop if the coordinators or the log do";
             self.critical("quorum", format!("{harm}; {remedy}"));
+        }
+        if !awaited_witnesses.is_empty() {
+            let switches = named("switch", "switches", awaited_witnesses);
+            let harm = format!("moves, failovers and joins wait for {switches} to store the log's position");
+            self.critical("witnesses", format!("{harm}; check their disks, or {remedy}"));
         }
         if !quorum.can_fail_over {
             let harm =
@@ -200,6 +212,10 @@ impl Found {
                 "backends down",
                 format!("these backends fail their health checks: {}", list(&status.down)),
             );
+        }
+        if !status.awaited.dead_switches.is_empty() {
+            let switches = named("switch", "switches", &status.awaited.dead_switches);
+            self.warning("old configuration", format!("the last change has not reached the dead {switches}"));
         }
         if !status.unbound_peers.is_empty() {
             let peers = list(&status.unbound_peers);
