@@ -34,8 +34,9 @@ pub struct Witnesses {
     switches: BTreeMap<SwitchId, Contact>,
     /// The switches that ask to join and that nothing is known of, or that have no position, and when each last asked.
     applicants: BTreeMap<SwitchId, Time>,
-    /// The witnesses of each set of voters that has a say, the adopted one first, as of this height.
-    sets: (Option<u64>, Vec<Vec<SwitchId>>),
+    /// The witnesses of each set of voters that has a say, the adopted one first, as of this height and this many
+    /// former sets. One of those expires with no step of the chain.
+    sets: (Option<(u64, usize)>, Vec<Vec<SwitchId>>),
     /// The greatest height that is stored. None until this leader has heard a majority.
     stored: Option<u64>,
     /// The plan of every move below this epoch is stored.
@@ -156,9 +157,12 @@ impl Witnesses {
     /// Works out what is stored and confirmed.
     pub fn count(&mut self, &LeaderContext { now, cluster, .. }: &LeaderContext) {
         let height = cluster.chain.end().height;
-        if self.sets.0 != Some(height) {
-            self.sets = (Some(height), cluster.witness_sets());
+        if self.sets.0.is_none_or(|(known, _)| known != height) {
             self.unstored.push_back((height, cluster.next_epoch, now));
+        }
+        let as_of = Some((height, cluster.former_voters.len()));
+        if self.sets.0 != as_of {
+            self.sets = (as_of, cluster.witness_sets());
         }
         let (mut stored, mut confirmed_at) = (Some(height), Some(now));
         for (number, set) in self.sets.1.iter().enumerate().filter(|(_, set)| !set.is_empty()) {
