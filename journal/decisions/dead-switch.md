@@ -42,3 +42,11 @@ Nothing was remapped or misdelivered in any of them.
 - A late packet was compared with its flow by the limits of its age, which grow by a tenth of the silence. After 50 s that refused packets of flows that were seconds older than they.
 - A paused switch seemed harmless, since its packets only look older. But on waking it reported that nothing had waited, the watermark passed packets in its socket, and a race remapped a flow. Workers now add the pause.
 - To lift the quarter that is kept for TCP as soon as a slot may give up would have let a flood's handshakes fill three quarters of the room. The shares now stay, and a refusal by them starts a search.
+
+## Review
+A review read the rule against the model's counterexamples, and found no way to a remap beyond the two that are filed.
+
+- A switch could become unready just after a short cut had healed, since a worker needs two rounds of requests to show that answers arrive (seed 1900000254). An ack on a stalled link now shows it too. A path with no traffic still takes the two rounds.
+- The simulator excuses the refusal of any packet that has waited the *shortest* timeout at a switch that the router had to leave. The rule allows that only for a packet that would open a flow, so the seeds would not notice a slot that gave up on a long-lived flow too soon.
+  Tests of a single slot cover that, now for established TCP too.
+- By reading, a switch that returns beside a broken path can be ready for a moment before the leader tells that worker, which meanwhile still takes the router to have left it.

@@ -39,7 +39,7 @@ The new messages shift the simulator's one stream of random numbers, and that sh
 one race about a small store failed five times, one about a move under overload once, and one that is expected to fail passed three times.
 
 ## Review
-A review found five faults, and mended the first four.
+A review found six faults, and mended the first five.
 
 - **The fixed step between witnesses held only for equal racks with no id missing.** With 31 switches dealt to five racks in turn, all seven were in one rack, and its loss stopped every failover. Of all tiers of 8 to 256 switches,
   whole or short of one, a rack had a majority in 1,015 of 11,718 layouts with 5 to 20 racks, and in 348 of 1,494 with 3 or 4. Each witness is now chosen from its seventh of the ids, to share few remainders with the others.
@@ -47,4 +47,5 @@ A review found five faults, and mended the first four.
 - **A proposed set could have most of its witnesses out of reach,** since to remove one switch changes them all. Nothing could then be stored. Such witnesses are now left out of the proposal.
 - **A move's destination was asked before its source's fence was stored,** and threw its copy away. A log that lost the fence then flipped the slot on the source's word. Nobody served it, and the operation was `complete`.
 - **A full disk kept every fence from counting,** since the table is written to a new file. The switch now erases the old one instead.
+- **The leader went on waiting for the witnesses of a set that had expired** (seed 1000500000000023). It renewed its list at each step of the chain, and an expiry is no step.
 - [replaced-recovery](../bugs/replaced-recovery.md) is open.

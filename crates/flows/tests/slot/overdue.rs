@@ -317,3 +317,15 @@ fn a_stream_that_is_first_seen_after_a_quarantine_keeps_its_client_from_being_re
     tier.maps(&udp(TENANT, CLIENT));
     tier.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
 }
+
+/// An established connection's timeout is over two hours, so its packet in the silent switch still keeps it alive.
+#[test]
+fn a_slot_that_gives_up_on_udp_keeps_an_established_connection_for_its_own_timeout() {
+    let tier = with_tcp(&[tcp(SERVER, PORT, SYN_ACK, 0, 1), tcp(SERVER, PORT, ACK, 1, 1)]);
+    let mut tier = with_a_switch_silent_for(HOUR * 3, tier);
+    router_left(&mut tier, HOUR * 2);
+    let syn = first_of_slot(&tier, |client| tcp(client, CLIENT, SYN, 0, 0));
+    tier.answers(Tenants, &syn, Discard::PortsFull);
+    tier.cx.age = HOUR * 2;
+    tier.forwards(Outside, &tcp(SERVER, PORT, ACK, 1, 1), Tenants);
+}
