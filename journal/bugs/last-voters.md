@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 severity = "low"
 breaks = ["D32", "D54"]
 when = "While no coordinator leads, half of the switches are stopped for good."
@@ -12,7 +12,7 @@ remedy = "Stop no switch for good during an outage of the log."
 Part of it is mended. 
 
 Switches that crash, or are killed, and start again now [recover from their disks](../decisions/switch-recovery.md) and keep the leases going.
-What is left is [a limit](#why-the-rest-is-a-limit). The other sections describe the earlier fix, by which a switch stays for its vote.
+What is left is [mostly a limit](#why-the-rest-is-a-limit), but its case of a lost log is a choice and has no proof, so the bug stays open. The other sections describe the earlier fix, by which a switch stays for its vote.
 
 ## Why the rest is a limit
 
