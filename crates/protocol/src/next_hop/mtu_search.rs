@@ -168,6 +168,14 @@ mod tests {
         assert_eq!(mtus(9000, 99, |second, bytes| bytes < 200 || second % 4 == 3), [9000; 99]);
     }
 
+    // Known issue: journal/bugs/lost-mtu-probe.md
+    #[test]
+    #[should_panic(expected = "the MTU fell below the path's")]
+    fn one_lost_probe_does_not_rule_out_a_size() {
+        let mtus = mtus(9000, 40, |second, bytes| bytes <= 1500 && (second != 4 || bytes < 200));
+        assert!(mtus.iter().all(|&mtu| mtu >= 1500), "the MTU fell below the path's: {mtus:?}");
+    }
+
     #[test]
     fn nor_does_a_firewall_that_drops_all_large_echoes() {
         assert_eq!(mtus(9000, 99, |_, bytes| bytes <= 1024), [9000; 99]);
