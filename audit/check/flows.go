@@ -29,6 +29,8 @@ type flow struct {
 	// resetUnseen is when a reset was sent that may have closed the flow where the client could not see it come out.
 	resetUnseen instant
 	established bool
+	// syns counts the client's SYNs, with their copies.
+	syns int
 	// doubted: a late SYN has come out, and nothing of the client's since. An heir may have opened a flow for it.
 	doubted bool
 	// retried is the latest copy of its SYN to come out, if that had another mapping and the handshake was not done.
@@ -101,6 +103,9 @@ func (c *checker) take(e record.Event) {
 		late := e.Flags == record.SYN && c.flows[e.Flow].established
 		c.packets = append(c.packets, packet{sent: e.At, flow: e.Flow, direction: e.Direction, switchID: e.Switch, flags: e.Flags, late: late})
 		c.report.sent++
+		if e.Flags == record.SYN && e.Direction == record.Forth {
+			c.flows[e.Flow].syns++
+		}
 		return
 	}
 	worker, known := c.senders.of(e)
@@ -108,8 +113,18 @@ func (c *checker) take(e record.Event) {
 		c.report.add(Corrupted, e.At, "not a packet that went in, nor a refusal of one, from a worker: %s", e)
 	} else if e.What == record.Refused {
 		c.takeRefusal(e, worker)
+	} else if e.What == record.Challenged {
+		c.takeChallenge(e)
 	} else {
 		c.takeArrival(e, worker)
+	}
+}
+
+// takeChallenge allows the tier's own ACK only towards a client whose connection the tier has lost, and for whose
+// further copy of a SYN it has just kept back a server's answer.
+func (c *checker) takeChallenge(e record.Event) {
+	if f := &c.flows[e.Flow]; e.Direction != record.Forth || !f.over || f.syns < 2 {
+		c.report.add(Corrupted, e.At, "the tier made an ACK that no repeated SYN of a lost connection explains: %s", e)
 	}
 }
 

@@ -52,3 +52,33 @@ func TestAWokenWorkerIsExcusedOneCallFromOnePort(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTiersOwnACKNeedsARepeatedSYNOfALostConnection(t *testing.T) {
+	for _, test := range []struct {
+		name      string
+		syns      int
+		lost      bool
+		direction uint8
+		corrupted int
+	}{
+		{"as documented", 2, true, record.Forth, 0},
+		{"after one SYN", 1, true, record.Forth, 1},
+		{"on a connection that lives", 2, false, record.Forth, 1},
+		{"to the server", 2, true, record.Back, 1},
+	} {
+		c := newChecker(tested, nil, Options{})
+		c.take(record.Event{What: record.Opened, Protocol: plan.TCP, Side: plan.Outside,
+			Source: netip.MustParseAddrPort("198.18.0.1:1024"), Destination: plan.VIP})
+		for range test.syns {
+			c.take(record.Event{What: record.Sent, At: start, Flags: record.SYN})
+		}
+		worker := tested.All(plan.Instance)[0].Listen()
+		if test.lost {
+			c.take(record.Event{What: record.Refused, At: start, From: worker})
+		}
+		c.take(record.Event{What: record.Challenged, At: start, Direction: test.direction, From: worker})
+		if got := c.report.Broken[Corrupted]; got != test.corrupted {
+			t.Errorf("%s: corrupted %d times", test.name, got)
+		}
+	}
+}

@@ -198,7 +198,7 @@ func unwrap(datagram []byte) (side plan.Side, ip []byte) {
 	return side, datagram[vxlanBytes:]
 }
 
-// decode says what came out of the tier. For a refusal, the tuple is that of the packet that was refused.
+// decode says what came out of the tier. For a refusal or a challenge, the tuple is that of the packet that it answers.
 func decode(datagram []byte) (record.What, packet) {
 	side, ip := unwrap(datagram)
 	if ip == nil {
@@ -250,6 +250,9 @@ func decodeIP(side plan.Side, ip []byte) (record.What, packet) {
 	case p.flags&record.RST != 0:
 		p.tuple = p.reversed()
 		return record.Refused, p
+	case p.flags == record.ACK && len(transport) == 20:
+		p.tuple = p.reversed()
+		return record.Challenged, p
 	}
 	return record.Damaged, p
 }

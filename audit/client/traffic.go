@@ -258,7 +258,7 @@ func (t *traffic) record(a arrival) (of end) {
 	switch a.what {
 	case record.Arrived:
 		of = t.recent[int(a.packet.number)%len(t.recent)]
-	case record.Refused:
+	case record.Refused, record.Challenged:
 		if of = t.byTuple[0][a.packet.tuple]; of.flow == nil {
 			of = t.byTuple[1][a.packet.tuple]
 		}
@@ -275,7 +275,7 @@ func (t *traffic) record(a arrival) (of end) {
 func (t *traffic) take(a arrival) {
 	of := t.record(a)
 	f := of.flow
-	if f == nil || f.ended {
+	if f == nil || f.ended || a.what == record.Challenged {
 		return
 	}
 	if a.what == record.Refused {

@@ -27,11 +27,12 @@ const PacketsFile = "packets.bin"
 type What uint8
 
 const (
-	Opened  What = 1 + iota // a flow, before its first packet
-	Sent                    // a packet of ours went to a switch
-	Arrived                 // it came out
-	Refused                 // a reset or an ICMP error that the tier made came out
-	Damaged                 // something came out that is neither, or has a wrong checksum
+	Opened     What = 1 + iota // a flow, before its first packet
+	Sent                       // a packet of ours went to a switch
+	Arrived                    // it came out
+	Refused                    // a reset or an ICMP error that the tier made came out
+	Damaged                    // something came out that is neither, or has a wrong checksum
+	Challenged                 // a bare ACK that the tier made came out, to make a client send its SYN again
 )
 
 // The directions of a flow.
@@ -97,7 +98,7 @@ func decode(b []byte) Event {
 }
 
 func (e Event) String() string {
-	what := [...]string{"", "opened", "sent", "arrived", "refused", "damaged"}[e.What]
+	what := [...]string{"", "opened", "sent", "arrived", "refused", "damaged", "challenged"}[e.What]
 	line := fmt.Sprintf("%s %-7s flow %d packet %d protocol %d flags %02x %s %s > %s",
 		Clock(e.At), what, e.Flow, e.Packet, e.Protocol, e.Flags, e.Side, e.Source, e.Destination)
 	switch e.What {

@@ -277,7 +277,7 @@ def roll() -> None:
             fleet.heal(*names)
         fleet.start(*names)
         is_back = fleet.become_ready(*names)
-        expect(has_left and is_back, f"{names} exited with 0: {has_left}, and are ready again: {is_back}", "D65 D66")
+        expect(has_left and is_back, f"{names} left in good order: {has_left}, and are ready again: {is_back}", "D65 D66")
         sleep(1)
 
     def restart_each(switches: int) -> None:

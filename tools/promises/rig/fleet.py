@@ -195,12 +195,18 @@ class Fleet:
                 (os.kill if how == signal.SIGTERM else os.killpg)(process.pid, how)
 
     def stop(self, *names: str, patience: float = 60) -> bool:
-        """Sends SIGTERM, and SIGKILL to those that outlast the patience. Returns whether all exited with 0."""
+        """Sends SIGTERM, and SIGKILL to those that outlast the patience. Returns whether all left in good order.
+
+        Only switches and instances have anything to finish. The others may simply die of the signal."""
         self.held_down.update(names)
         self.send(signal.SIGTERM, *names)
         if not eventually(lambda: all(self.processes[name].returncode is not None for name in names), patience):
             self.send(signal.SIGKILL, *names)
-        return {self.processes[name].wait() for name in names} == {0}
+        codes = {name: self.processes[name].wait() for name in names}
+        return all(
+            code == 0 or code == -signal.SIGTERM and name.startswith(("log", "coordinator"))
+            for name, code in codes.items()
+        )
 
     def kill(self, *names: str) -> None:
         """They stay down."""

@@ -59,7 +59,12 @@ func delayLine(delay time.Duration) {
 	}
 	queue := make(chan held, 1<<16)
 	go func() {
+		worst := 50 * time.Millisecond
 		for next := range queue {
+			if late := time.Since(next.due); late > 2*worst {
+				log.Printf("the delay line is itself %v late, for want of a core", late)
+				worst = late
+			}
 			if wait := time.Until(next.due); wait > 0 {
 				span := syscall.NsecToTimespec(int64(wait)) // time.Sleep rounds up to a millisecond
 				syscall.Nanosleep(&span, nil)
