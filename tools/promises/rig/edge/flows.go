@@ -101,6 +101,12 @@ type publicPort struct {
 	end
 }
 
+// A successor may give a dead flow's port to a new one, so only the server tells the two apart.
+type outerTuple struct {
+	publicPort
+	server uint32
+}
+
 // An edge is all the hosts around the tier, and all that they have sent and seen.
 type edge struct {
 	sync.Mutex
@@ -109,6 +115,7 @@ type edge struct {
 	flows     list[flow]
 	packets   list[packet]
 	holders   map[publicPort]uint32 // the flow that was last given each
+	byTuple   map[outerTuple]uint32
 	wrong     map[string]int
 	timerLate map[int64]int64 // for each second, how late our own timer was at worst
 	overflow  uint32          // packets that our own socket dropped
@@ -118,6 +125,7 @@ type edge struct {
 func newEdge(switches int, transmit func([]byte, int)) *edge {
 	e := &edge{transmit: transmit, ready: make([]bool, switches)}
 	e.holders, e.wrong, e.timerLate = map[publicPort]uint32{}, map[string]int{}, map[int64]int64{}
+	e.byTuple = map[outerTuple]uint32{}
 	e.flows.add()
 	e.packets.add()
 	return e

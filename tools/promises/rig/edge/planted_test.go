@@ -88,3 +88,18 @@ func TestLossesResetsAndRefusalsAreToldApart(t *testing.T) {
 		t.Errorf("losses %v, resets %v, %d refused", s.Losses, s.Resets, refused)
 	}
 }
+
+func TestAResetToAnOldServerIsNotThatOfThePortsNewFlow(t *testing.T) {
+	b := newBench()
+	old := b.connect(2000)
+	b.flows.at(old).done = true
+	next := b.connect(2000)
+	for b.flows.at(next).server == b.flows.at(old).server {
+		next = b.connect(2000)
+	}
+	b.send(old, fromClient, rst)
+	b.emit(b.rewritten(0, end{publicAddress, 2000}))
+	if b.flows.at(next).refused != 0 {
+		t.Error("the new flow counts as reset")
+	}
+}

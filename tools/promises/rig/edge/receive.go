@@ -108,7 +108,7 @@ func (e *edge) deliver(id uint32, source, destination end, at int64) bool {
 	}
 	switch {
 	case f.mapped.ip == 0 && !f.class.isBalanced():
-		e.holders[port] = n
+		e.holders[port], e.byTuple[outerTuple{port, f.server.ip}] = n, n
 	case f.mapped.ip != 0 && mapped != f.mapped:
 		e.found("remapped", n, fmt.Sprint("to ", mapped))
 	case !f.class.isBalanced() && e.holders[port] != n && !f.done:
@@ -125,7 +125,7 @@ func (e *edge) refuse(protocol byte, from, to end) {
 		n, ok = e.flowOfClient(from)
 	}
 	if !ok {
-		n, ok = e.holders[publicPort{protocol, from}]
+		n, ok = e.byTuple[outerTuple{publicPort{protocol, from}, to.ip}]
 	}
 	if ok && e.flows.at(n).refused == 0 {
 		e.flows.at(n).refused = now()
