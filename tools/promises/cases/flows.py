@@ -300,7 +300,7 @@ def weights():
 
 @case("shared-backend", "B6 D1", 5)
 def shared_backend():
-    """One client port connects to two VIPs that share their backend. The first connection is not harmed."""
+    """One client port connects to two VIPs that share their backend. The backend sees two ports, and neither flow is harmed."""
     other, backend, client = ("198.51.100.2", 80), ("172.16.0.1", 8080), ("11.0.0.1", 999)
     with Tier(vips=vip("198.51.100.1:80", "172.16.0.1:8080")) as t, t.rescaling():
         t.must("config add-vip 198.51.100.2:80 172.16.0.1:8080")
@@ -309,6 +309,11 @@ def shared_backend():
         t.burst(OUTSIDE, [tcp(client, VIP, ACK, 1000, 5000)])
         second = [tcp(client, other, SYN, 77777), udp(client, other, 2)]
         out = t.burst(OUTSIDE, [*second, tcp(client, other, ACK, 1000, 5000), tcp(client, other, RST, 1000)])
-        expect(not passed(out, BACKENDS), f"the second VIP's packets give {[(s.vni, s.proto, s.flags) for s in out]}")
+        shown = {s.proto: s.src for s in passed(out, BACKENDS)}
+        sources = {s.src for s in passed(out, BACKENDS)}
+        expect(len(shown) == 2 and client not in sources, f"the second VIP's packets reach the backend from {sources}")
+        out = t.burst(BACKENDS, [udp(backend, shown[UDP], 2)])
+        ends = [(s.src, s.dst) for s in out]
+        expect(ends == [(other, client)], f"a reply to the second flow goes {ends}")
         out = t.burst(BACKENDS, [tcp(backend, client, ACK, 5000, 1000), udp(backend, client, 1)])
         expect([s.src for s in out] == [VIP, VIP], f"replies come from {[s.src for s in out]}")
