@@ -8,7 +8,7 @@ from time import sleep, time
 from rig.fleet import CONTROL, EVERY_CASE, Fleet, Load, numbered
 from rig.record import Blow
 from rig.tier import eventually
-from rig.verdicts import case, expect, note, require
+from rig.verdicts import ALONE, case, expect, note, require
 
 FAILOVER_SECONDS = 5
 ROUTER_SECONDS = 2  # the edge's router leaves a dead switch within 0.7 s, if it has a core
@@ -108,7 +108,7 @@ def short_scale() -> None:
     record.expect_no_loss("B8", but_by=[])
 
 
-@case("fleet:rack-rounds", f"{EVERY_CASE} B11 B12 D56 D96", 240)
+@case("fleet:rack-rounds", f"{EVERY_CASE} B11 B12 D56 D96", 240, load=ALONE)  # its delay line needs a core
 def rack_rounds() -> None:
     """Twelve times, a rack with two switches, two instances and the leader loses power just after a scale begins."""
     seed = random.randrange(10**6)
@@ -299,7 +299,7 @@ def roll() -> None:
     record.expect_no_refusal("B16")
 
 
-@case("fleet:lossy", f"{EVERY_CASE} B1 D33", 200)
+@case("fleet:lossy", f"{EVERY_CASE} B1 D33", 200, load=ALONE)  # its delay line needs a core
 def lossy() -> None:
     """The tier is rescaled again and again, on paths that take 1.5 ms and lose nothing, then 0.1%, then 1%."""
     fleet, codes = Fleet(hosts(3, 5)), []

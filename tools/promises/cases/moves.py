@@ -172,6 +172,12 @@ def lossy():
         traffic.judge()
 
 
+# One socket sends for all the tenants, whichever next hops their routes name.
+SENDS_FOR_ALL = """edge.peers = [
+  { side = "tenants", prefix = "127.0.0.0/8", speaks_for = ["10.0.0.0/8"] }, { side = "outside", prefix = "127.0.0.0/8" },
+]"""
+
+
 @case("many-hops", "B14 D30 D39 D42", 35, "many-hops", ALONE, 6, sizes=(3, 1, 2))
 @case("many-hops:two", "B14 D30 D39 D42", 35, "many-hops", ALONE, 4, sizes=(1, 2))
 def many_hops(sizes, hosts=1000):
@@ -200,7 +206,8 @@ def many_hops(sizes, hosts=1000):
     routes = [
         route("tenants", f"{tenant(n)[0]}/32", 4790, host=f"127.252.{n >> 8}.{n & 255}") for n in range(1, hosts + 1)
     ]
-    t = Tier("slots = 64", public=["203.0.113.0/28"], routes=TO_OUTSIDE + "".join(routes), vips="", spares=most - 2)
+    settings = f"slots = 64\n{SENDS_FOR_ALL}"
+    t = Tier(settings, public=["203.0.113.0/28"], routes=TO_OUTSIDE + "".join(routes), vips="", spares=most - 2)
     Hop(t, 4790, "0.0.0.0")
     with t:
         t.pin(cores_of)
