@@ -116,6 +116,9 @@ Every run of [`make promises`](../../docs/promises.md#the-check) that is recorde
 | 3f87e58f | seed 100504, for 5m, with options `--shared-hosts 2 --narrow` | 0.1% | **fail**: lost: 63 times |
 | 3f87e58f | seed 892133, for 5m, with options `--shared-hosts 1 --at-rings` | 0.1% | **fail**: lost: 1 times |
 | 3f87e58f | seed 453210, for 5m, with options `(none)` | 0.1% | **fail**: lost: 15 times; late successor: 2 times |
+| 2d9b32af | seed 13861, for 5m, with options `--shared-hosts 2 --narrow` | 0.1% | **fail**: lost: 86 times; late heir: 1 times |
+| 2d9b32af | seed 188652, for 5m, with options `--shared-hosts 1 --at-rings` | 0.1% | **fail**: corrupted: 1 times; late heir: 4 times |
+| 2d9b32af | seed 259295, for 5m, with options `(none)` | 0.1% | pass |
 
 <!-- end of runs -->
 

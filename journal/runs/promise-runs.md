@@ -24,6 +24,7 @@ Every run that was recorded, the failed ones too:
 | a2a8ebea | 168 | `audit:mixed`, `audit:rings`, `audit:udp`, `busy-link:late-hop`, `dead-hop`, `empty-tier-refuses`, `flood:syns`, `flood:udp`, `full-link`, `full-link:queue`, `kept-udp`, `leaderless-switch`, `many-hops:two`, `overload`, `shared-core`, `switches`, `switches:late-hop`, `switches:small-buffer`, `upgrade:by-restarts` |
 | a841be38 | 168 | `audit:mixed`, `audit:rings`, `audit:udp`, `empty-tier-refuses`, `flood:syns`, `flood:udp`, `full-link:queue`, `kept-udp`, `leaderless-switch`, `overload`, `shared-core`, `switches`, `switches:late-hop`, `switches:small-buffer`, `upgrade:by-restarts` |
 | 3f87e58f | 168 | `audit:mixed`, `audit:rings`, `audit:udp`, `empty-tier-refuses`, `flood:udp`, `full-link:queue`, `kept-udp`, `leaderless-switch`, `many-hops:two`, `overload`, `shared-core`, `switches`, `switches:late-hop`, `switches:small-buffer`, `upgrade:by-restarts` |
+| 2d9b32af | 191 | `audit:mixed`, `audit:rings`, `empty-tier-refuses`, `fleet:rack-rounds`, `fleet:rack`, `fleet:roll`, `flood:scan`, `flood:syns`, `flood:udp`, `full-link:queue`, `kept-udp`, `many-hops`, `many-hops:two`, `shared-backend`, `switches`, `switches:late-hop`, `switches:small-buffer`, `upgrade:by-restarts` |
 
 <!-- end of runs -->
 
@@ -291,6 +292,15 @@ Where a document promised less than the brief, or two disagreed, the stronger st
 
 | commit | case | stands for | outcome | what it saw first |
 | --- | --- | --- | --- | --- |
+| 8a53ebb8 | `fleet:bad-link` |  | fails | with the path broken, the switches' readiness is [True, True, True] |
+| 8a53ebb8 | `fleet:blip` |  | fails | 10 s after the links are back, 4 serve, with [256, 256, 256, 256] slots |
+| 8a53ebb8 | `fleet:dead-switch` | kept-udp | fails | 182470 of 883496 new flows were refused while it was dead |
+| 8a53ebb8 | `fleet:flap` |  | fails | after six crashes, 3 serve, with [54, 40, 34] slots |
+| 8a53ebb8 | `fleet:long-blip` |  | fails | 10 s after the links are back, 1 serve, with [1024] slots |
+| 8a53ebb8 | `fleet:outage` | last-voters, leaderless-switch | fails | whether switch 0 is ready 20 s after its crash |
+| 8a53ebb8 | `fleet:rack-rounds` |  | fails | in round 3 the scale exits with 2 |
+| 8a53ebb8 | `fleet:rack` | kept-udp | fails | from 45 s after the rack was lost, 10516 of 21066 DNS queries were refused |
+| 8a53ebb8 | `fleet:short-scale` |  | fails | when the scale has ended, 5 serve, with [23, 22, 41, 20, 22] slots |
 
 <!-- end of catches -->
 
