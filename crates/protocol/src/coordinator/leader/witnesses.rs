@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | any change of the table, on its way to any node | a majority has stored it |
 //! | the grant of a move | a majority has stored the move's plan, which it does during the pre-copy |
+//! | the question to a move's destination, once its source is fenced | a majority has stored the fence |
 //! | an operation's `complete` | a majority has stored the log's present position |
 //! | the renewal of a lease that has lapsed, and the first position of a switch that has none | enough witnesses to meet every majority have answered since the request, and none is ahead of the log |
 //!
@@ -33,8 +34,9 @@ pub struct Witnesses {
     switches: BTreeMap<SwitchId, Contact>,
     /// The switches that ask to join and that nothing is known of, or that have no position, and when each last asked.
     applicants: BTreeMap<SwitchId, Time>,
-    /// The witnesses of each set of voters that has a say, the adopted one first, as of this height.
-    sets: (Option<u64>, Vec<Vec<SwitchId>>),
+    /// The witnesses of each set of voters that has a say, the adopted one first, as of this height and this many
+    /// former sets. One of those expires with no step of the chain.
+    sets: (Option<(u64, usize)>, Vec<Vec<SwitchId>>),
     /// The greatest height that is stored. None until this leader has heard a majority.
     stored: Option<u64>,
     /// The plan of every move below this epoch is stored.
@@ -103,14 +105,25 @@ impl Witnesses {
         answer.is_some_and(|answer| answer.process == process && matches!(answer.memory, Memory::At(_)))
     }
 
-    /// Whether a majority runs, counting this switch, which has just been heard.
-    pub fn are_in_reach(&self, context: &LeaderContext, heard: SwitchId) -> bool {
+    /// Tells the detector whether a fence could be stored. If too few witnesses report while one may be due, it asks them.
+    pub fn vouch_for_fences(&mut self, context: &mut LeaderContext) {
+        let is_in_doubt = context.detector.has_suspects() && !context.detector.hears_switches;
+        if is_in_doubt
+            && self.wanted_at.is_none_or(|at| context.now - at >= context.cluster.timing().report())
+        {
+            self.confirm(context.now);
+        }
+        context.detector.witnesses_answer = is_in_doubt && self.are_in_reach(context, None);
+    }
+
+    /// Whether a majority runs, counting any switch that has just been heard.
+    pub fn are_in_reach(&self, context: &LeaderContext, heard: Option<SwitchId>) -> bool {
         let LeaderContext { now, cluster, ref detector, .. } = *context;
         let timing = cluster.timing();
         let has_answered =
             |contact: &Contact| contact.position_told_at().is_some_and(|at| now - at < timing.silence());
         let runs = |&&id: &&SwitchId| {
-            id == heard
+            Some(id) == heard
                 || detector.is_reachable(now, NodeId::Switch(id), &timing)
                 || self.switches.get(&id).is_some_and(has_answered)
         };
@@ -155,9 +168,12 @@ impl Witnesses {
     /// Works out what is stored and confirmed.
     pub fn count(&mut self, &LeaderContext { now, cluster, .. }: &LeaderContext) {
         let height = cluster.chain.end().height;
-        if self.sets.0 != Some(height) {
-            self.sets = (Some(height), cluster.witness_sets());
+        if self.sets.0.is_none_or(|(known, _)| known != height) {
             self.unstored.push_back((height, cluster.next_epoch, now));
+        }
+        let as_of = Some((height, cluster.former_voters.len()));
+        if self.sets.0 != as_of {
+            self.sets = (as_of, cluster.witness_sets());
         }
         let (mut stored, mut confirmed_at) = (Some(height), Some(now));
         for (number, set) in self.sets.1.iter().enumerate().filter(|(_, set)| !set.is_empty()) {
@@ -242,7 +258,7 @@ impl Witnesses {
         }
     }
 
-    /// Holds back those of these orders that carry changes which are not stored yet, and returns all that may go now.
+    /// Holds back those of these orders that carry, or rest on, changes which are not stored yet, and returns all that may go now.
     /// A change that has waited for long is dropped. Its node draws another, as it does for one that is lost.
     pub fn release(
         &mut self,
@@ -255,7 +271,13 @@ impl Witnesses {
         let stored = std::iter::from_fn(|| self.held.pop_front_if(|it| Some(it.0) <= self.stored));
         let mut going = Vec::from_iter(stored.map(|(.., to, order)| (to, order)));
         for (to, order) in orders {
-            if matches!(order, Order::RoutingTable(_) | Order::Changes { .. }) && !self.has_all(cluster) {
+            let must_be_stored = match &order {
+                Order::RoutingTable(_) | Order::Changes { .. } => true,
+                // The destination throws its copy away, so no log that lacks the fence may take the source's word.
+                Order::Ask(of) | Order::PassOn(_, of) => !cluster.is_member(of.source),
+                _ => false,
+            };
+            if must_be_stored && !self.has_all(cluster) {
                 self.held.push_back((cluster.chain.end().height, now, to, order));
             } else {
                 going.push((to, order));
