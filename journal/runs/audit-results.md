@@ -119,6 +119,9 @@ Every run of [`make promises`](../../docs/promises.md#the-check) that is recorde
 | 2d9b32af | seed 13861, for 5m, with options `--shared-hosts 2 --narrow` | 0.1% | **fail**: lost: 86 times; late heir: 1 times |
 | 2d9b32af | seed 188652, for 5m, with options `--shared-hosts 1 --at-rings` | 0.1% | **fail**: corrupted: 1 times; late heir: 4 times |
 | 2d9b32af | seed 259295, for 5m, with options `(none)` | 0.1% | pass |
+| d0d3e2ec | seed 805899, for 5m, with options `--shared-hosts 2 --narrow` | 0.1% | **fail**: lost: 1112 times; corrupted: 4742 times |
+| d0d3e2ec | seed 110603, for 5m, with options `--shared-hosts 1 --at-rings` | 0.1% | pass |
+| d0d3e2ec | seed 32197, for 5m, with options `(none)` | 0.1% | **fail**: lost: 7 times; paused: 943 times |
 
 <!-- end of runs -->
 

@@ -25,6 +25,7 @@ Every run that was recorded, the failed ones too:
 | a841be38 | 168 | `audit:mixed`, `audit:rings`, `audit:udp`, `empty-tier-refuses`, `flood:syns`, `flood:udp`, `full-link:queue`, `kept-udp`, `leaderless-switch`, `overload`, `shared-core`, `switches`, `switches:late-hop`, `switches:small-buffer`, `upgrade:by-restarts` |
 | 3f87e58f | 168 | `audit:mixed`, `audit:rings`, `audit:udp`, `empty-tier-refuses`, `flood:udp`, `full-link:queue`, `kept-udp`, `leaderless-switch`, `many-hops:two`, `overload`, `shared-core`, `switches`, `switches:late-hop`, `switches:small-buffer`, `upgrade:by-restarts` |
 | 2d9b32af | 191 | `audit:mixed`, `audit:rings`, `empty-tier-refuses`, `fleet:rack-rounds`, `fleet:rack`, `fleet:roll`, `flood:scan`, `flood:syns`, `flood:udp`, `full-link:queue`, `kept-udp`, `many-hops`, `many-hops:two`, `shared-backend`, `switches`, `switches:late-hop`, `switches:small-buffer`, `upgrade:by-restarts` |
+| d0d3e2ec | 12 | `audit:mixed`, `audit:udp`, `evening`, `fleet:rack-rounds`, `flood:syns` |
 
 <!-- end of runs -->
 
@@ -167,6 +168,46 @@ At 3f87e58f the machine's other 16 cores ran scenarios and tests, and the host t
 - No case sets the scene of [stale-heir](../bugs/stale-heir.md), so the run shows only that it found nothing made worse by that fix. The old build of the cases `upgrade*` was the same as before.
 - All 20 tests of `make links` passed, with the one that is expected to fail.
 
+At 2d9b32af the fleet cases ran for the first time on the redesigned code. It was a development build, with `--crowd 1.5` on ten cores of a machine whose load was 80 to 200. `evening` was left out.
+**No case found a doubled, misdelivered or remapped packet, a port given twice, or two owners.** Eighteen cases did not hold.
+
+- `audit:mixed` had 91 packets **shed just after a one-way cut of 2.4 s had healed**, at about 1,000 packets a second for each worker. Of the 86 that it calls lost, the first of each of three bursts was read: one fits that shedding, and two were refused late.
+  Its late successor, and the first of the four in `audit:rings`, were refusals that took 79 and 59 ms.
+- `kept-udp` had 99 of 3,600 flows refused, although the case now sets `router_hold_time` to 1 s. Its table fills at about the time at which a slot may give up on the switch.
+- `flood:syns` and `flood:scan` lost other people's SYNs while the switches shed, and `flood:udp` could not offer its load. Their cores were crowded.
+- `empty-tier-refuses`, `full-link:queue` and the three of `switches` failed as before, of the same open bugs.
+- `upgrade:by-restarts` gives no verdict with an old build of format 6. That upgrade ends every connection, and `upgrade:migration` held.
+- Seven were faults of the check, which were then mended:
+
+| case | fault | mend |
+| --- | --- | --- |
+| `fleet:rack` | A reset to a dead flow's server was laid to the new flow that had the same public port. | The recorder matches the server too, and a test plants that case. |
+| `fleet:roll` | It wanted coordinators and members of the log to exit with 0 on SIGTERM, which nothing promises. | They may die of the signal. Switches and instances must still exit with 0. |
+| `fleet:rack-rounds` | The hosts lost touch with each other as soon as the delay line was put in, before any fault. It was most likely short of a core. | The case has its cores alone, and the line says when it is late. |
+| `audit:rings` | The "corrupted" packet was the ACK that now makes a client repeat its SYN. | The audit accepts one only towards a client that has repeated the SYN of a lost connection. |
+| `shared-backend` | It wanted a second VIP's flow refused, and that now gets another port at the backend. | It checks that port, and the way back. |
+| `many-hops`, `many-hops:two` | Their one sender is no route's next hop, so it now needs `speaks_for`. | It has that. |
+
+The fleet's figures in that run, beside those of 8a53ebb8:
+
+| case | at 8a53ebb8 | at 2d9b32af |
+| --- | --- | --- |
+| `blip`, `long-blip` | all 4,000 long flows reset; 4 and 1 of 40 serve | none reset; 40 serve |
+| `flap` | 11,733 resets, and 2,687 in the first crash | 2,650, all in the first |
+| `rack` | 10,516 of 21,066 DNS queries refused after 45 s | 0 of 19,508 |
+| `dead-switch` | 182,470 of 883,496 new flows refused | 0 of 879,853 |
+| `outage` | the slowest packet took 80 s | 41 ms |
+
+At d0d3e2ec twelve cases ran with the mended check, on the same cores with no crowding. That does not undo the run before. `fleet:rack`, `fleet:roll`, `shared-backend`, `flood:scan`, both of `many-hops` and `audit:rings` held.
+
+- `audit:mixed` had **615 packets shed in the second after a partition of 6.8 s had healed**, with a core stalled for only 3.4% of the run.
+  It also had **4,742 packets refused with "fragmentation needed" on a path that they fitted**, by two instances, in spells of a few seconds while a switch was down or a link lossy.
+  The audit calls those corrupted, and counts packets of theirs among its 1,112 lost. By a reading of the code, one lost probe of 1,500 bytes makes the search for the MTU settle on 1,280.
+- `audit:udp` had 943 packets wait for up to 886 ms at one instance, and seven more counted as lost in the same moment. That began 1.97 s after two switches of three were killed, and 3 s after a change of leader. It fits a lease that lapsed, and is **not traced.**
+- `fleet:rack-rounds` ended two rounds of twelve with 1.27 and 1.29 times the mean number of slots on one instance, where it allows 1.25. The planner also goes by flows, which are uneven after a death, and the case did not note them. It does now.
+- `flood:syns` dipped in one reading of 27, to 141 of 200, as the switches shed 7,233 packets.
+- `evening` proved nothing: it had 11.93 million flows, and needs 12.
+
 ## The list as it was first made
 
 It had everything that the brief and the documents promised at 2514181. *From* names a file and its section, as they were then.
@@ -301,8 +342,22 @@ Where a document promised less than the brief, or two disagreed, the stronger st
 | 8a53ebb8 | `fleet:rack-rounds` |  | fails | in round 3 the scale exits with 2 |
 | 8a53ebb8 | `fleet:rack` | kept-udp | fails | from 45 s after the rack was lost, 10516 of 21066 DNS queries were refused |
 | 8a53ebb8 | `fleet:short-scale` |  | fails | when the scale has ended, 5 serve, with [23, 22, 41, 20, 22] slots |
+| 8a53ebb8 | `blind-scale` |  | fails | scale 3: 0 operation 2, scale 3: complete after 27.5 ms moved 0 flows in 21 slots; longest hold 0.2 ms; 0 moves aborted |
+| 8a53ebb8 | `congestion-marks` |  | fails | an outer 3 and an inner 2 leave as [2] |
+| 8a53ebb8 | `flow-kill` |  | **error** | json.decoder.JSONDecodeError: Expecting value: line 1 column 1 (char 0) (exit code 1) |
+| 8a53ebb8 | `fragments` |  | fails | in the order (0, 1), [] bytes pass |
+| 8a53ebb8 | `removed:backend` |  | **error** | RuntimeError: the case proves nothing: ferry config remove-backend 198.51.100.1:80 172.16.0.1:8080: 2 error: unrecognized subcommand 'remove-backend' (exit code 1) |
+| 8a53ebb8 | `removed:tenant` |  | **error** | RuntimeError: the case proves nothing: error: unexpected argument '--force' found (exit code 1) |
+| 8a53ebb8 | `revisions` |  | fails | 20 edits at once exit with {0, 2}, and 3 are in force |
+| 8a53ebb8 | `route-mtu` |  | **error** | RuntimeError: the case proves nothing: error: ferry.toml: TOML parse error at line 17, column 1 (exit code 1) |
+| 8a53ebb8 | `who:whole-seconds` |  | fails | 0 of 50 are named, as in: (3, "Nobody is known to have had it.\nThis is not certain: no log speaks for the time from 2027-01-08T15:06:58.107Z to 2027-01-08T15:07:00.000Z.\nThis goes by a clock that no |
+| 8a53ebb8 | `witnesses:forgotten` |  | fails | whether every slot has stayed with its owner |
+| 8a53ebb8 | `witnesses:rewound` | rewound-log | fails | the old owner passed 2600 packets in slots that had gone to another |
 
 <!-- end of catches -->
+
+The first finding of `fleet:rack-rounds` at 8a53ebb8 was the case's own error, since a scale may rightly be refused once the rack is gone. In rounds 5 and 7 that tier also ended with 12 or 13 slots on one instance and 28 or 29 on another.
+The four errors are cases whose commands or settings that build lacks.
 
 ### At 2514181
 

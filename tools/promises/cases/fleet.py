@@ -25,9 +25,11 @@ def leaders_host(fleet: Fleet) -> list[str]:
 
 
 def expect_balanced(fleet: Fleet, when: str, fewest: int, most: int) -> None:
-    slots = list(fleet.slots().values())
+    serving = [each for each in fleet.status()["instances"] if each["slots"]]
+    slots, flows = [each["slots"] for each in serving], [each["flows"] for each in serving]
     is_even = max(slots) <= 1.25 * sum(slots) / len(slots)
-    expect(fewest <= len(slots) <= most and is_even, f"{when}, {len(slots)} serve, with {slots} slots", "D96")
+    what = f"{when}, {len(slots)} serve, with {slots} slots and {flows} flows"
+    expect(fewest <= len(slots) <= most and is_even, what, "D96")
 
 
 @case("fleet:blip", f"{EVERY_CASE} B16 D45 D96", 45, outage=3)
