@@ -89,3 +89,21 @@ fn switches_that_are_far_away_can_use_most_of_a_worker() {
     println!("MEASURE far {longest:?}");
     assert!(script.shed() == 0 && longest < ms(80 + 50), "{longest:?}, and {} shed", script.shed());
 }
+
+/// The move comes before the destination's second request for a lease, so the switches go by the window in its first.
+#[test]
+fn a_worker_that_has_only_just_joined_is_not_handed_a_whole_queue_at_once() {
+    let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(1) });
+    script.now(&[B], Harm::Crash, s(3)).wait(s(2)).offer(3.0, EVEN).wait(ms(1005));
+    script.begin(Goal::Fill(InstanceId(1))).begin(Goal::Drain(InstanceId(0)));
+    let waiting = |script: &mut Script| -> u64 {
+        script.wait(ms(1));
+        SWITCHES.iter().map(|&it| script.counter(it, "waiting_packets")).sum()
+    };
+    let before = waiting(&mut script);
+    let least = (0..50).map(|_| waiting(&mut script)).min().unwrap();
+    assert_eq!(script.servers(0), [B]);
+    assert!(least > before / 2, "{least} of {before} packets still waited");
+    let longest = script.wait(ms(400)).world.checker.longest_delay;
+    assert!(longest < ms(200), "{longest:?}");
+}
