@@ -8,7 +8,7 @@ from time import sleep, time
 from rig.fleet import CONTROL, EVERY_CASE, Fleet, Load, numbered
 from rig.record import Blow
 from rig.tier import eventually
-from rig.verdicts import case, expect, note, require
+from rig.verdicts import ALONE, case, expect, note, require
 
 FAILOVER_SECONDS = 5
 ROUTER_SECONDS = 2  # the edge's router leaves a dead switch within 0.7 s, if it has a core
@@ -25,9 +25,11 @@ def leaders_host(fleet: Fleet) -> list[str]:
 
 
 def expect_balanced(fleet: Fleet, when: str, fewest: int, most: int) -> None:
-    slots = list(fleet.slots().values())
+    serving = [each for each in fleet.status()["instances"] if each["slots"]]
+    slots, flows = [each["slots"] for each in serving], [each["flows"] for each in serving]
     is_even = max(slots) <= 1.25 * sum(slots) / len(slots)
-    expect(fewest <= len(slots) <= most and is_even, f"{when}, {len(slots)} serve, with {slots} slots", "D96")
+    what = f"{when}, {len(slots)} serve, with {slots} slots and {flows} flows"
+    expect(fewest <= len(slots) <= most and is_even, what, "D96")
 
 
 @case("fleet:blip", f"{EVERY_CASE} B16 D45 D96", 45, outage=3)
@@ -108,7 +110,7 @@ def short_scale() -> None:
     record.expect_no_loss("B8", but_by=[])
 
 
-@case("fleet:rack-rounds", f"{EVERY_CASE} B11 B12 D56 D96", 240)
+@case("fleet:rack-rounds", f"{EVERY_CASE} B11 B12 D56 D96", 240, load=ALONE)  # its delay line needs a core
 def rack_rounds() -> None:
     """Twelve times, a rack with two switches, two instances and the leader loses power just after a scale begins."""
     seed = random.randrange(10**6)
@@ -277,7 +279,7 @@ def roll() -> None:
             fleet.heal(*names)
         fleet.start(*names)
         is_back = fleet.become_ready(*names)
-        expect(has_left and is_back, f"{names} exited with 0: {has_left}, and are ready again: {is_back}", "D65 D66")
+        expect(has_left and is_back, f"{names} left in good order: {has_left}, and are ready again: {is_back}", "D65 D66")
         sleep(1)
 
     def restart_each(switches: int) -> None:
@@ -299,7 +301,7 @@ def roll() -> None:
     record.expect_no_refusal("B16")
 
 
-@case("fleet:lossy", f"{EVERY_CASE} B1 D33", 200)
+@case("fleet:lossy", f"{EVERY_CASE} B1 D33", 200, load=ALONE)  # its delay line needs a core
 def lossy() -> None:
     """The tier is rescaled again and again, on paths that take 1.5 ms and lose nothing, then 0.1%, then 1%."""
     fleet, codes = Fleet(hosts(3, 5)), []
