@@ -62,13 +62,15 @@ A review traced every failure of the 2,000 overload seeds, of which 6 to 8 faile
 | A worker's first request for a lease had no window, which means no limit. A flip in the next 60 ms numbered a whole overload's queue, and packets waited up to 271 ms. | An incarnation has windows from its start. |
 | A worker that joined again counted all the packets of its earlier incarnations as one turn's, and so overrated its speed. This was found by reading. | The meter starts from the worker's count. |
 | A packet that a source forwards from a ring is acknowledged only after its retransmit, 42 ms later, and used up the window until then. While a flip was late, packets waited 57 ms for two idle workers. | It is retransmitted at once if others wait for a worker that has time to spare. |
-| A hold began in a turn of 377 packets, which took 56 ms. | Turns are kept short from the end of the pre-copy on. Outside moves, a worker with both rings and datagrams can still take such turns. |
+| A hold began in a turn of 377 packets, which took 56 ms. | Turns are kept short from the end of the pre-copy on. That alone only moved the seed's failure: a worker that had just been given slots had no measure of a packet's cost, and so no limit. One that is behind now goes by its meter. Outside moves, a worker with both rings and datagrams can still take such turns. |
 | The checker expected a crashed worker to have a successor within three leases, even if the log had been lost. | That case is now excused from the loss on, as it already was from the next founding or restore. |
 
 The last was first taken for a buffer that was too small for the deadline. To let such a link borrow changed nothing in that seed, and was undone.
 
 Two things were seen and not mended. Rings get half of a worker's time whatever their windows, so in a mixed tier the packets of the datagram links waited 190 ms where those of a ring waited 90.
 And one seed in 3,000 on rings met [stall-sheds](../bugs/stall-sheds.md): a backlog of 0.55 s that shrank too slowly.
+
+After the fixes the 2,000 seeds pass. Of 2,000 fresh ones, two on rings fail, and were not traced: 1000001900020327 (a worker lost its flows though no other was in reach) and 1000001900020815 (moving slots shed 114 packets too many).
 
 The review also read the changed checkers and races.
 
