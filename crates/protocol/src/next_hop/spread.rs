@@ -45,7 +45,7 @@ pub fn substitute(slot: SlotId, count: usize) -> usize {
 #[inline(always)]
 fn deal(number: u32, among: StrengthReducedU32) -> (u32, u32) {
     let (round, place) = StrengthReducedU32::div_rem(number, among);
-    let position = place + scaled_hash(round, among.get());
+    let position = place + if crate::trial(2) { 0 } else { scaled_hash(round, among.get()) };
     (round, position.min(position.wrapping_sub(among.get())))
 }
 

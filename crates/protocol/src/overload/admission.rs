@@ -83,7 +83,7 @@ impl Admission {
     pub fn new(now: Time, fan_in: u16) -> Self {
         Self {
             waiting_bytes: 0,
-            window: (FIRST_WINDOWS / u32::from(fan_in)).max(1),
+            window: if crate::trial(1) { u32::MAX } else { (FIRST_WINDOWS / u32::from(fan_in)).max(1) },
             held: 0,
             held_until: now,
             heard_at: now,
