@@ -40,6 +40,9 @@ impl ShardId {
 /// Slots are dealt to next hops in rounds, each of which begins at a hashed one.
 #[inline]
 fn first_of_round(round: u32, count: u32) -> u32 {
+    if ferry_protocol::trial(2) {
+        return 0;
+    }
     let mixed = round.wrapping_mul(0x9E37_79B1);
     ((u64::from((mixed ^ mixed >> 15).wrapping_mul(0x7FF7_54B1)) * u64::from(count)) >> 32) as u32
 }
