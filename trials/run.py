@@ -16,19 +16,27 @@ for v in sys.argv[1+n%(len(sys.argv)-1)].split(','):
     if 'shm' in o: env['TMPDIR']='/dev/shm'
     sh('rm -f /tmp/r.json'); t=time.time(); st=stolen()
     c='timeout -k 3 %d target/release/ferry-lab run /tmp/s.toml --report /tmp/r.json'%(120 if 'full' in o else 60)
-    if 'perf' in o: c='perf record -q -a -F 99 -e cpu-clock -o /tmp/p.data -- '+c
+    if 'perf' in o: c='perf record -g -q -a -F 99 -e cpu-clock -o /tmp/p.data -- '+c
     p=subprocess.run(c,shell=True,env=env,capture_output=True,text=True)
     print(f'#{v} {time.time()-t:.0f}s stolen {stolen()-st:.0f}',end=' ')
     try:
         r=json.load(open('/tmp/r.json')); k=r['cost']; d=r['delay_ms']; C=r['counters']
         print(r['verdict'],f"ns {k['instance_cpu_ns_per_packet']:.0f}/{k['switch_cpu_ns_per_packet']:.0f} idle {k['idle_polling_cores']:.1f} shed {r['shed']['packets']} quiet {d['quiet']['p50']:.1f}/{d['quiet']['p99']:.0f} max {max(x['max'] for x in d.values()):.0f} pause {r['pause_ms']['max']:.0f} late {r['traffic']['worst_lateness_ms']:.0f}",
-          'ops',[(round(x['settled_s'],2),x['aborted_moves']) for x in r['operations']],' '.join(r['reasons'])[:60])
+          'ops',[(round(x['settled_s'],2),round(x['cpu_s'],1),x['moves'],x['aborted_moves']) for x in r['operations']])
         for g in('switches','instances'):
-            print(g[0],*(f"{a.replace('_total','').replace('_packets','').replace('datagrams','dg')}={short(b)}" for a,b in C[g].items() if b and re.match(r'(packets|turns|bundled_p|resent|ring_sp|datagrams_sent|egress_dat)',a)),end='; ')
+            print(g[0],*(f"{a.replace('_total','').replace('_packets','').replace('datagrams','dg')}={short(b)}" for a,b in C[g].items() if b and re.match(r'(bundled_p|ring_sp|datagrams_sent.edge|forwarded|markers_sent|messages_sent)',a)),end='; ')
         D=r['delay_over_time']; print('p99',*(f"{max(x['p99_ms'] for x in D[i:i+50]):.0f}" for i in range(0,len(D),50)))
     except Exception as e: print(repr(e),(p.stdout+p.stderr)[-250:])
     if 'perf' in o:
-        L=[l.split(None,2) for l in sh('perf report -i /tmp/p.data --stdio -n --sort sym -F sample,sym 2>/dev/null').splitlines() if l.strip() and l[0]!='#']
-        L=sorted(((int(l[0]),l[2]) for l in L if len(l)==3),reverse=True)
-        def name(x): return ':'.join(re.sub(r'[<>]| as [^>]*|::h[0-9a-f]{16}|\s+-\s+-','',x).strip().split('::')[-2:])[-22:]
-        print(' '.join(f'{name(x)}={a/99:.1f}' for a,x in L[:70])[:1500])
+        import collections as co
+        def name(x): return ':'.join(re.sub(r'[<>]| as [^>]*|::h[0-9a-f]{16}|::..closure..','',x).strip().split('::')[-2:])[-20:]
+        comm,incl,callers=co.Counter(),co.Counter(),co.Counter()
+        for b in sh('perf script -i /tmp/p.data --no-inline -F comm,ip,sym 2>/dev/null').split('\n\n'):
+            l=b.strip().splitlines()
+            if len(l)<2 or l[0].startswith('swapper'): continue
+            fs=[x.split(None,1)[-1] for x in l[1:]]
+            comm[re.sub(r'[\d. -]','',l[0])[:9]]+=1
+            own=[name(f) for f in fs if re.match(r'<?ferry_(protocol|wire|node|flows)',f)]
+            if not l[0].startswith('traffic'): incl.update(set(own))
+            if re.search('search_tree|alloc|_int_free',fs[0]): callers[('T ' if 'search' in fs[0] else 'M ')+'<'.join(own[:1])]+=1
+        for c,k,cut in((comm,7,150),(callers,6,200),(incl,90,1330)): print(' '.join(f'{x}={a/99:.1f}' for x,a in c.most_common(k))[:cut])

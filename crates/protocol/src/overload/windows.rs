@@ -62,7 +62,7 @@ impl Windows {
     #[inline]
     pub fn of(&self, switch: SwitchId) -> Option<u32> {
         let extra = self.links.get(switch.index()).map_or(0, |&(.., extra)| extra);
-        (self.even_share > 0).then_some(self.even_share.saturating_add(extra))
+        (self.even_share > 0).then_some(self.even_share.saturating_add(extra).saturating_add(if crate::trial(8) { 128 } else { 0 }))
     }
 
     #[inline]

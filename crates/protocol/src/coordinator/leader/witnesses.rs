@@ -71,12 +71,12 @@ impl Contact {
 impl Witnesses {
     /// Whether a majority has stored the plan of this move.
     pub fn has_plan(&self, epoch: Epoch) -> bool {
-        epoch < self.stored_epoch
+        crate::trial(16) || epoch < self.stored_epoch
     }
 
     /// Whether a majority has stored all that the log has.
     pub fn has_all(&self, cluster: &ClusterState) -> bool {
-        self.stored >= Some(cluster.chain.end().height)
+        crate::trial(16) || self.stored >= Some(cluster.chain.end().height)
     }
 
     /// Has the witnesses asked afresh whether they know more than the log.
