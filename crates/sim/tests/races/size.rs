@@ -1,6 +1,7 @@
 //! The tier works towards its wanted size, with no autoscaler and nobody typing.
 
 use ferry_sim::fault::Harm;
+use ferry_sim::traffic::CLIENT;
 use ferry_sim::{NEXT_HOPS, Setup, ms};
 use ferry_wire::api::{Goal, Outcome, Request, Response};
 use ferry_wire::config::{Autoscale, TimingConfig};
@@ -173,14 +174,19 @@ fn a_scale_during_a_burst_of_new_flows_ends_in_balance() {
 
 #[test]
 fn a_handful_of_flows_that_lie_unevenly_starts_no_operation() {
-    let mut script = Script::silent(Setup::plain(8), 0);
-    script.wait(s(1)).grow().wait(ms(200));
+    let mut script = Script::silent(Setup::plain(64), 0);
+    script.wait(s(1)).grow().wait(ms(100));
     let placements = script.world.cluster().table.slots.clone();
-    let together: Vec<_> =
-        (0..8).map(SlotId).filter(|slot| placements[slot.index()].owner == placements[0].owner).collect();
-    together.iter().cycle().take(12).for_each(|&slot| _ = script.world.traffic.open(slot, true, true));
+    let together = (0..64).map(SlotId).filter(|slot| placements[slot.index()].owner == placements[0].owner);
+    let slots: Vec<_> = together.take(4).collect();
+    let flows: Vec<_> = (0..12).map(|flow| script.world.traffic.open(slots[flow % 4], true, false)).collect();
     let operations = script.world.cluster().operations.len();
-    assert_eq!(script.wait(s(3)).world.cluster().operations.len(), operations);
+    // They are busy enough for the planner to go by their packets.
+    for _ in 0..1500 {
+        flows.iter().for_each(|&flow| script.world.traffic.talk(flow, CLIENT));
+        script.wait(ms(2));
+    }
+    assert_eq!(script.world.cluster().operations.len(), operations);
 }
 
 /// Each side has two next hops, and the second answers none of `ignored`.
