@@ -1,0 +1,32 @@
+# Tests and checkers that changed with the redesigns of format 7
+
+Between 8a53ebb8 and 0cc028f5, eight mechanisms were replaced at once. Each change to a test or a checker was then read by someone who had not written it, but for those in the last list.
+Most were found as strict as before, or as strict about a new rule. These were not, and are still to be put right.
+
+## Looser
+
+| change | what it could hide | remedy |
+| --- | --- | --- |
+| `harm_a_disk` in the simulator keeps a switch down for two leases. It was 1 ms until a seed failed (e0db728e). | [replaced-recovery](../bugs/replaced-recovery.md), and any other fault of a quick restart. | Mend that bug, and put the 1 ms back. |
+| `nor_does_one_whose_withdrawal_is_lost` was unmarked with the router's hold time set to 20 s. `and_though_the_coordinators_did_too` no longer reaches its scene. | Two cases of [kept-udp](../bugs/kept-udp.md), which are not mended. | Stage both again at the default. |
+| The race of a small retransmit buffer on rings lost its distances of 1,000 and 1,200 µs. | Little, since such buffers are now refused in files. | |
+| `may_be_given_up_on` uses the shortest timeout for every flow, and asks for no shortage. | A late packet that is refused without need. | Go by the flow's own timeout. |
+| `allow_for_no_successor` covers every slot, and crashed spares, while the log is lost. | Drops, needless shedding and unreadiness in that time. | Excuse only the crashed owner's slots. |
+| The simulator compares shedding in moving and staying slots only for light senders. Its rule that no worker idles while a packet waits was widened three times, and does not apply amid faults. | A bias against a moving slot's heavy senders; about 15 ms of idleness in 100. | |
+| A rescale that crowds its source's core must shed nothing for 150 ms, and not 450. Full rings may take 160 ms, and not 100. | Nothing hidden: the product is [worse there](../bugs/crowded-rescale.md). | |
+| `races/detours.rs` allows a worker 116 slots after retries, and not 108. That is the worst value seen. | Relays that gain slots with each retry. | File it, with 108 as the marked test. |
+| Six races of large final copies became two. | [slow-copy](../bugs/slow-copy.md), which now has its own race. | |
+| Three tests of the watermark went with the landmarks (68047fbf). | Diverged rosters, by the two gaps that [the witnesses](../../docs/design/witnesses.md) admit. | A marked race for each gap. |
+| `fleet:rack-rounds` accepts any exit 2. | A run in which every scale is refused. | Accept it only for want of instances. |
+| The audit's `Challenged` allows any number of the tier's own ACKs after two SYNs. | A storm of ACKs. | Allow one for each repeated SYN. |
+| The case `kept-udp` sets the router's hold time to 1 s, and still fails. | | Trace it. |
+| [shed-after-cut](../bugs/shed-after-cut.md) is exempt from having a marked test. | | Write the race. |
+
+## Changed until a test passed
+
+- The multiplier of the hash that chooses a slot's next hop was changed after five tests failed. Two were tied to the layout, two were not fully traced, and the fifth flipped with the seed. That one passes with all six multipliers under the new overload control.
+- Seeds 1900000053, 1000001900000411 and 1000001900004612 each failed once, and a race on rings once had a pause of 51.1 ms. They pass now, with no fix that was aimed at them.
+
+## Not read a second time
+
+The lab's judge and the audit as the overload control changed them, and its changes to `tests/backlog.rs` and `tests/rules/rings.rs`.
