@@ -15,6 +15,8 @@ const LONGEST_DELAY: Duration = Duration::from_millis(1);
 const FULL_RATE_PER_S: f64 = 500_000.0;
 /// A look at this many rings costs as much as all the rest of a turn.
 const RINGS_PER_TURN: f64 = 40.0;
+/// Part-filled edge bundles may gather for this many delays.
+const DELAYS_PER_EGRESS_GAP: u32 = 3;
 /// A node counts as busy for this long after its last packet.
 const BUSY_FOR: Duration = Duration::from_millis(50);
 
@@ -27,6 +29,12 @@ pub struct Moderation {
 }
 
 impl Moderation {
+    /// How far apart a worker's rate alone calls for its part-filled edge bundles to go. The [other sign](crate::link::batching),
+    /// that datagrams queue, is missing where packets come by ring.
+    pub fn egress_gap(&self) -> Duration {
+        self.delay * DELAYS_PER_EGRESS_GAP
+    }
+
     /// `packets` counts all that the node has ever had, and `rings` those that it reads.
     pub fn measure(&mut self, now: Time, packets: u64, rings: impl FnOnce() -> usize) {
         let (since, before) = self.window;
