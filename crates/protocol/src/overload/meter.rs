@@ -70,6 +70,9 @@ impl Meter {
 
     /// How many packets it would process in a second if it were never idle.
     pub fn packets_per_s(&self) -> f32 {
+        if crate::trial(64) && self.level < Load::Overloaded {
+            return self.packets / self.on_core_s.max(1e-7);
+        }
         self.packets / self.wall_s.max(1e-9)
     }
 
@@ -94,6 +97,7 @@ impl Meter {
         let packets = (processed - std::mem::replace(&mut self.processed, processed)) as f32;
         if packets > 0.0 {
             let longest_s = MEMORY.as_secs_f32().max(STALLED_FROM * packets / self.packets_per_s());
+            let took = if crate::trial(32) { took.saturating_sub(work.on_moves) } else { took };
             let took_s = took.as_secs_f32().min(longest_s);
             let kept = 1.0 - (took_s / MEMORY.as_secs_f32()).min(0.5);
             let on_core_s = work.on_core.saturating_sub(work.on_moves).as_secs_f32().min(took_s);
