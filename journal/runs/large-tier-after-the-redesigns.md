@@ -1,7 +1,7 @@
 # The large tier after the redesigns
 
 **`harborline-half` is slower than at 8a53ebb8, and sheds packets during a scale where 8a53ebb8 hardly did. The causes are partly
-found, and not mended in this commit.**
+found. Two mends of the processor time are in the history, and not in the product. The shedding has no mend.**
 
 ## How it showed
 
@@ -60,7 +60,7 @@ where nothing was shed, some packet took over 50 ms.
    for each further next hop. By itself that gains about 240 ns and a third of a scale's time, and adds 0.2 ms to the median delay.
 2. **The windows turn a scale's queue into loss.** Without them nothing was shed, in two runs. Wider ones shed a tenth as much or less,
    at no cost in time. They are no mend as they stand, since a fixed 128 packets for each of 200 switches breaks the bound on a slow
-   worker's queue. Why the windows are too small is a guess: a destination's speed is measured on turns that mostly install flows.
+   worker's queue. Why they are too small is not known (see the third series).
 3. **A flip reaches the switches later, since it waits for the witnesses.** Sources forward 1.2 million packets, against 0.7 before and 0.9
    without the wait (two runs). State on tmpfs changed nothing, so it is probably the round trip through crowded switches.
 4. **`Watermark::review` takes 5.0 core-seconds of a run, against 1.6**, half of them in searching trees. That is 27 ns a packet.
@@ -70,3 +70,32 @@ collapses is a guess: the collapse and the failure to start were not reproduced.
 
 Wrong guesses: the disks; the clock (5.9 core-seconds against 3.6); the tagged encoding (about 3, of 470). Sockets for each
 destination do not show in the profile.
+
+## Two mends, and two that failed
+
+- e4261b11 keeps `Routing` in a vector (cause 4). It was not timed by itself, and its gain is below the noise.
+- 612f29da takes the gap between edge bundles from the worker's rate too (cause 1).
+
+They have been compiled and timed, and **no test has run on them**. The second may change the course of the simulator's seeds, and
+needs a test of its own. The third series has both at 41840588, with two switches for the speed that the windows go by.
+
+| third series | ns in instances | in switches | scales, s | longest delay, ms | shed | traffic sent late by, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 787b1aa9, with no mend | 1324 | 907 | 2.7, 2.3 | 181 | 24,773 | 39 |
+| | 1224 | 860 | 2.3, 2.1 | 177 | 1,853 | 19 |
+| | 1280 | 896 | 2.6, 2.1 | 402 | 281,290 | 203 |
+| both mends | 1047 | 884 | 1.7, 1.9 | 242 | 55,941 | 101 |
+| | 1060 | 878 | 1.7, 1.8 | 196 | 54,135 | 31 |
+| | 1076 | 910 | 2.3, 1.6 | 589 | 173,590 | 525 |
+| and a speed without the time on moves | 1081 | 899 | 2.3, 2.0 | 1607 | 28,895 | 1519 |
+| | 1054 | 847 | 1.5, 1.9 | 157 | 23,278 | 12 |
+| | 1096 | 951 | 1.8, 1.9 | 470 | 324,177 | 182 |
+| or the speed on a core, until overloaded | 1044 | 861 | 1.7, 1.9 | 229 | 38,847 | 128 |
+| | 1001 | 834 | 1.7, 1.8 | 416 | 173,350 | 250 |
+| | 1132 | 931 | 2.2, 1.9 | 230 | 87,679 | 73 |
+
+The mends take 17% off the instances' time and a quarter off a scale's. **They shed no less**, and every run still fails. Neither other
+speed helps, so the guess that a destination underrates itself while it installs flows was wrong.
+
+What to look at next: in most of the runs that shed most, the lab sent its own traffic 100 ms or more late, and then in a burst. That never
+exceeded 50 ms at 8a53ebb8, with no windows or with wider ones. Which is cause and which effect is not known.
