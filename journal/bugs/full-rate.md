@@ -56,4 +56,4 @@ Only read. It has no marked test, for the reason above.
 ## The conditions in full
 The full example of 25 million packets a second has never passed on one machine of 32 cores: packets are delayed by over 50 ms during the scale, or the machine cannot carry the rate at all. Since the fixes for correctness, half that rate fails too. At `a841be38` it passed none of eight runs: a scale delayed packets by 54 to 96 ms in five, and by 0.9 to 2.7 s in three on a crowded host. The switches shed 5,290 to 55,307 packets in each of those three, and 21,591 in one of the five, while no scale was running. No accepted packet was lost. Size a tier by [the rates that were measured](../../docs/performance.md), with cores to spare for a scale. No test is large enough: `make evening` shows it.
 
-Since format 7 it is worse: see [the comparison](../../docs/performance.md#against-the-last-release).
+Since format 7 it is worse: see [the comparison](../../docs/performance.md#against-the-last-release). [The trials](../runs/large-tier-after-the-redesigns.md) found four causes, and have two mends that are not yet in the product.
