@@ -65,8 +65,8 @@ where nothing was shed, some packet took over 50 ms.
    without the wait (two runs). State on tmpfs changed nothing, so it is probably the round trip through crowded switches.
 4. **`Watermark::review` takes 5.0 core-seconds of a run, against 1.6**, half of them in searching trees. That is 27 ns a packet.
 
-The copy slows down as cores fill, so a fifth more work can double the time of a scale. That a host which was already full then
-collapses is a guess: the collapse and the failure to start were not reproduced.
+The copy slows down as cores fill, so a fifth more work can double the time of a scale. The failure to start was not
+reproduced, and the collapse only in part (see the fourth series).
 
 Wrong guesses: the disks; the clock (5.9 core-seconds against 3.6); the tagged encoding (about 3, of 470). Sockets for each
 destination do not show in the profile.
@@ -97,5 +97,23 @@ needs a test of its own. The third series has both at 41840588, with two switche
 The mends take 17% off the instances' time and a quarter off a scale's. **They shed no less**, and every run still fails. Neither other
 speed helps, so the guess that a destination underrates itself while it installs flows was wrong.
 
-What to look at next: in most of the runs that shed most, the lab sent its own traffic 100 ms or more late, and then in a burst. That never
+What to look at next: in most of the runs that shed most, the lab sent its own traffic 100 ms or more late, and then in a burst. At 9 Mpps that never
 exceeded 50 ms at 8a53ebb8, with no windows or with wider ones. Which is cause and which effect is not known.
+
+## At the full rate
+
+The same shortened scenario at 12.5 Mpps, with 2bda4fb9 as "new", and 3 to 13 s of stolen time a run. This host carries that rate with
+neither commit. The first run failed, and the lab called the other five invalid. Each variant ran once, so this is only a hint.
+
+| fourth series | ns in instances | in switches | scales, s | longest delay, s | shed | traffic sent late by, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8a53ebb8 | 1069 | 598 | 3.9, 3.6 | 0.4 | 17,499 | 0.3 |
+| | 1107 | 627 | 3.6, 3.7 | 0.8 | 16,861 | 0.7 |
+| | 1152 | 670 | 4.1, 3.6 | 1.5 | 203,823 | 1.4 |
+| new | 1341 | 978 | 4.3, 7.4 | 4.8 | 1,695,191 | 4.7 |
+| fuller bundles | 1073 | 814 | 4.2, 7.0 | 3.5 | 896,785 | 3.4 |
+| fuller bundles, no windows | 1121 | 735 | 4.3, 4.8 | 2.0 | 0 | 1.9 |
+
+The delays of seconds are nearly all the lab's own lateness, on cores that it shares with the tier. A switch's cost a packet falls with
+the rate at 8a53ebb8 (805 to 630 ns) and rises in the new tier (920 to 980). The guess is that packets which wait for a window cost
+a switch more (a second copy, and a look at the ring every 200 µs), which on a full host makes more of them wait.
