@@ -122,6 +122,9 @@ Every run of [`make promises`](../../docs/promises.md#the-check) that is recorde
 | d0d3e2ec | seed 805899, for 5m, with options `--shared-hosts 2 --narrow` | 0.1% | **fail**: lost: 1112 times; corrupted: 4742 times |
 | d0d3e2ec | seed 110603, for 5m, with options `--shared-hosts 1 --at-rings` | 0.1% | pass |
 | d0d3e2ec | seed 32197, for 5m, with options `(none)` | 0.1% | **fail**: lost: 7 times; paused: 943 times |
+| 0cc028f5 | seed 275860, for 5m, with options `--shared-hosts 2 --narrow` | 0.2% | **fail**: remapped: 5 times; lost: 174 times; wrongly reset: 5 times |
+| 0cc028f5 | seed 177415, for 5m, with options `--shared-hosts 1 --at-rings` | 0.3% | **fail**: remapped: 3 times; retired and given out: 1 times |
+| 0cc028f5 | seed 581325, for 5m, with options `(none)` | 0.2% | pass |
 
 <!-- end of runs -->
 

@@ -26,6 +26,7 @@ Every run that was recorded, the failed ones too:
 | 3f87e58f | 168 | `audit:mixed`, `audit:rings`, `audit:udp`, `empty-tier-refuses`, `flood:udp`, `full-link:queue`, `kept-udp`, `leaderless-switch`, `many-hops:two`, `overload`, `shared-core`, `switches`, `switches:late-hop`, `switches:small-buffer`, `upgrade:by-restarts` |
 | 2d9b32af | 191 | `audit:mixed`, `audit:rings`, `empty-tier-refuses`, `fleet:rack-rounds`, `fleet:rack`, `fleet:roll`, `flood:scan`, `flood:syns`, `flood:udp`, `full-link:queue`, `kept-udp`, `many-hops`, `many-hops:two`, `shared-backend`, `switches`, `switches:late-hop`, `switches:small-buffer`, `upgrade:by-restarts` |
 | d0d3e2ec | 12 | `audit:mixed`, `audit:udp`, `evening`, `fleet:rack-rounds`, `flood:syns` |
+| 0cc028f5 | 191 | `audit:mixed`, `audit:rings`, `empty-tier-refuses`, `fleet:rack-rounds`, `flood:scan`, `flood:udp`, `full-link:queue`, `kept-udp`, `switches`, `switches:late-hop`, `switches:small-buffer`, `upgrade:by-restarts` |
 
 <!-- end of runs -->
 
@@ -207,6 +208,25 @@ At d0d3e2ec twelve cases ran with the mended check, on the same cores with no cr
 - `fleet:rack-rounds` ended two rounds of twelve with 1.27 and 1.29 times the mean number of slots on one instance, where it allows 1.25. The planner also goes by flows, which are uneven after a death, and the case did not note them. It does now.
 - `flood:syns` dipped in one reading of 27, to 141 of 200, as the switches shed 7,233 packets.
 - `evening` proved nothing: it had 11.93 million flows, and needs 12.
+
+At 0cc028f5 every case but `big-log` ran once. That one was left out beforehand, since it had taken 871 s. It was a development build, with no crowding on 16 cores, while the machine's other 16 ran tests. The old program was 8a53ebb8.
+**Twelve cases of 191 did not hold.** None found a doubled or misdelivered packet, a port given twice, or two owners. The audits print five examples of a finding at most, and only those that are named here were read.
+
+- `audit:mixed` (seed 275860) had **five handshakes change their backend while their owner lived**, and five resets that it calls wrong. Flows 56406 and 56574 were read, and are alike. A SYN and its repetition waited in a switch during a one-way cut, and meanwhile the backend's weight was set to 0.
+  At the heal the worker passed the first SYN to that backend, and about 200 ms later the second to another. It then reset the first backend's SYN-ACK, which the client never saw. That fits `has_nothing_to_drain` in `crates/flows/src/slot/backends.rs`, if the worker got the configuration in between.
+  So the code does it on purpose, but neither B6 nor the audit allows it. No bug's file has it.
+- It also had 174 packets "lost", and its switches shed 163. One switch shed 145 just after a one-way cut of 3.5 s had healed, which is [shed-after-cut](../bugs/shed-after-cut.md). **It shed four more, 2 s after traffic began and before any fault,** which is not traced.
+  The other three examples were not shed. They were refused, 1.2 to 6.2 s after they were sent and within a second of the end of a cut.
+- `audit:rings` (seed 177415) reports three remappings and one retired backend given out. Its examples are all of flow 2660, and **the record does not bear them out**: that flow went to 172.16.0.1:8080 from its SYN to its close, and the audit had no first mapping for it.
+  Most likely it took the SYN for the last call of a fenced worker, since that instance had just been frozen for 0.3 s, and passed over it. The verdict stands until the audit is put right.
+- `flood:scan` dipped in six readings of 25, at worst to 86 of 200 new connections of another tenant and 154 of 200 open ones. `flood:udp` dipped in two of 27, to 174 of 200 new ones. The switches shed before each dip.
+  That fits the [earlier dips](../bugs/syn-flood.md#dips-on-a-busy-machine), but waits for a core were not measured.
+- `switches`, `switches:late-hop` and `switches:small-buffer` lost nothing, and had 37, 14 and 22 packets overtaken, as in [order-across-switches](../bugs/order-across-switches.md).
+- `kept-udp` again had 99 of 3,600 flows fail to open. [Its file](../bugs/kept-udp.md) names a lost leader as what is left, and this case loses none. `empty-tier-refuses` refused 416 of 2,000, which is [udp-after-death](../bugs/udp-after-death.md).
+- `full-link:queue` delayed packets by up to 447 ms, which is [slow-to-drop](../bugs/slow-to-drop.md).
+- `fleet:rack-rounds` found the slots uneven seven times, in five rounds of twelve. At worst one instance had 1.38 times the mean, where it allows 1.25. The flows were uneven too: 1,016 to 2,730 in round 9. It lost no packet that a fault does not explain. No bug's file has it.
+- `upgrade:by-restarts` again gives no verdict with an old program of format 6.
+- `evening` held, though its longest hold was 82 ms and its switches shed 1,217 packets. `audit:udp`, `flood:syns` and the other eleven fleet cases held too.
 
 ## The list as it was first made
 
