@@ -7,7 +7,6 @@ use serde_json::Value;
 use siphasher::sip::SipHasher13;
 
 use crate::api::ConfigChange;
-use crate::config::{Backend, Vip};
 use crate::removal::{self, Removal};
 use crate::{Config, ConfigFile};
 
@@ -40,10 +39,7 @@ impl Config {
     /// `most_flows` is the number that the fullest instance has now.
     pub fn harms(&self, old: &Self, most_flows: u64) -> Vec<String> {
         let mut harms = self.withdrawals(old);
-        let serves = |vip: &&Vip| vip.backends.iter().any(Backend::takes_new_connections);
-        let serving: BTreeSet<_> = self.vips.iter().filter(serves).map(|vip| vip.address).collect();
-        let lost = old.vips.iter().filter(serves).filter(|vip| !serving.contains(&vip.address));
-        harms.extend(lost.map(|vip| format!("vips: {} would refuse every new connection", vip.address)));
+        harms.extend(self.vip_harms(old));
         harms.extend(removal::between(old, self).into_iter().map(|removal| match removal {
             Removal::Backend { vip, backend } => {
                 format!("vips: {vip} would end its connections to {backend}")

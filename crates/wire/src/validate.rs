@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::Ipv4Addr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 
-use crate::config::{Autoscale, Connectionless, Edge, Limits, Route, Timeouts, TimingConfig, Vip};
+use crate::config::{Autoscale, Edge, Limits, Route, TimingConfig};
 use crate::packet::ipv4::is_one_host;
 use crate::{Config, Side, WorkerId};
 
@@ -16,11 +16,7 @@ const MAX_SLOTS: u32 = 1 << 18;
 pub const MAX_SWITCHES: u16 = 4096;
 pub const MIN_LEASE: Duration = Duration::from_millis(500);
 pub const MAX_PUBLIC_ADDRESSES: usize = 16_384;
-const MAX_TIMEOUT: Duration = Duration::from_hours(7 * 24);
 pub const MAX_LEASE: Duration = Duration::from_secs(600);
-const MAX_VIPS: usize = 4096;
-/// Over all VIPs. With the other bounds, it keeps a configuration inside one write to the log.
-const MAX_BACKENDS: usize = 32_768;
 const MAX_ROUTES: usize = 1024;
 const MAX_NEXT_HOPS: usize = 16_384;
 const MAX_PEERS: usize = 4096;
@@ -32,7 +28,7 @@ pub struct ConfigError {
     pub fix: String,
 }
 
-type Checked = Result<(), ConfigError>;
+pub(crate) type Checked = Result<(), ConfigError>;
 
 impl ConfigError {
     pub fn new(field: impl Into<String>, fix: impl Into<String>) -> Self {
@@ -78,13 +74,7 @@ impl Config {
                 return Err(ConfigError::new(format!("edge.{side}_vni"), fix));
             }
         }
-        // A change may come into force in two steps, and the first has the new pool beside the old VIPs.
-        let pool: BTreeSet<_> = self.public.iter().map(|public| public.address).collect();
-        for address in old.vips.iter().map(|vip| vip.address.ip()) {
-            let fix = format!("{address} is a VIP; retire that first, in a change of its own");
-            require(!pool.contains(address), "public", fix)?;
-        }
-        Ok(())
+        self.validate_vip_change(old)
     }
 
     fn validate_addresses(&self) -> Checked {
@@ -94,21 +84,7 @@ impl Config {
             unicast("public", address)?;
             require(pool.insert(address), "public", format!("has {address} twice; list it once"))?;
         }
-        at_most("vips", self.vips.len(), MAX_VIPS, "VIPs")?;
-        at_most("vips", self.vips.iter().map(|vip| vip.backends.len()).sum(), MAX_BACKENDS, "backends")?;
-        let mut seen = BTreeSet::new();
-        for (index, vip) in self.vips.iter().enumerate() {
-            let field = format!("vips[{index}].address");
-            require(
-                seen.insert(vip.address),
-                &field,
-                format!("{} is listed twice; merge them", vip.address),
-            )?;
-            let fix = format!("{} is in the public pool; give the VIP another address", vip.address.ip());
-            require(!pool.contains(vip.address.ip()), field, fix)?;
-            vip.validate().map_err(|error| error.inside(format!("vips[{index}]")))?;
-        }
-        Ok(())
+        self.validate_vips()
     }
 }
 
@@ -162,41 +138,6 @@ impl Route {
             let usable = hop.port() != 0 && !hop.ip().is_unspecified();
             require(usable, "via", format!("nothing can be sent to {hop}; give a host's address and port"))
         })
-    }
-}
-
-impl Vip {
-    fn validate(&self) -> Checked {
-        service("address", self.address)?;
-        let mut seen = BTreeSet::new();
-        for (index, backend) in self.backends.iter().enumerate() {
-            let field = format!("backends[{index}]");
-            service(&field, backend.address)?;
-            let fix = format!("{} is listed twice; list it once, with more weight", backend.address);
-            require(seen.insert(backend.address), field, fix)?;
-        }
-        Ok(())
-    }
-}
-
-impl Connectionless {
-    pub fn validate(&self) -> Checked {
-        [("udp", self.udp), ("dns_ntp", self.dns_ntp), ("icmp", self.icmp)]
-            .into_iter()
-            .try_for_each(|(field, timeout)| within(field, timeout, Duration::ZERO..=MAX_TIMEOUT))
-    }
-}
-
-impl Timeouts {
-    pub fn validate(&self) -> Checked {
-        let (shortest, longest) = (Duration::from_millis(100), MAX_TIMEOUT);
-        within("udp", self.udp, shortest..=longest)?;
-        within("dns_ntp", self.dns_ntp, shortest..=longest)?;
-        within("icmp", self.icmp, shortest..=longest)?;
-        within("tcp_established", self.tcp_established, shortest..=longest)?;
-        within("tcp_transitory", self.tcp_transitory, shortest..=longest)?;
-        within("port_hold_down", self.port_hold_down, Duration::ZERO..=longest)?;
-        within("inherited_ports", self.inherited_ports, Duration::ZERO..=longest)
     }
 }
 
@@ -257,7 +198,7 @@ impl Autoscale {
     }
 }
 
-fn require(holds: bool, field: impl Into<String>, fix: impl Into<String>) -> Checked {
+pub(crate) fn require(holds: bool, field: impl Into<String>, fix: impl Into<String>) -> Checked {
     if holds { Ok(()) } else { Err(ConfigError::new(field, fix)) }
 }
 
@@ -269,7 +210,7 @@ pub fn within<T: PartialOrd + Debug>(field: &str, value: T, range: RangeInclusiv
     Err(ConfigError::new(field, fix))
 }
 
-fn at_most(field: &str, count: usize, most: usize, what: &str) -> Checked {
+pub(crate) fn at_most(field: &str, count: usize, most: usize, what: &str) -> Checked {
     require(count <= most, field, format!("has {count} {what}; keep to {most}"))
 }
 
@@ -277,11 +218,6 @@ fn fixed<T: PartialEq + Debug>(field: &str, new: T, old: T) -> Checked {
     require(new == old, field, format!("is fixed for the life of a tier; leave it at {old:?}"))
 }
 
-fn unicast(field: &str, address: Ipv4Addr) -> Checked {
+pub(crate) fn unicast(field: &str, address: Ipv4Addr) -> Checked {
     require(is_one_host(address), field, format!("{address} names no one host; use a unicast address"))
-}
-
-fn service(field: &str, address: SocketAddrV4) -> Checked {
-    unicast(field, *address.ip())?;
-    require(address.port() != 0, field, format!("{address} has port 0; give the service's port"))
 }
