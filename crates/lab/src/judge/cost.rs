@@ -63,6 +63,7 @@ fn cost(recording: &Recording) -> Cost {
     Cost {
         instance_cpu_ns_per_packet: per_packet(worked(|process| matches!(process, Process::Instance(_)))),
         switch_cpu_ns_per_packet: per_packet(worked(|process| matches!(process, Process::Switch(_)))),
+        runner_cpu_ns_per_packet: per_packet(totals.cpu),
         idle_polling_cores: ratio(polled(|_| true).as_secs_f64(), recording.measured.length().as_secs_f64()),
         packets_per_datagram: ratio(switched("bundled_packets_total"), switched("bundles_sent_total")),
         instance_bytes_per_flow: ratio(

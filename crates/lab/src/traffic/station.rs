@@ -54,6 +54,7 @@ pub struct Station {
     began_at: Time,
     advanced_at: Time,
     barrier_pings: u64,
+    cpu: Duration,
 }
 
 impl Station {
@@ -79,6 +80,7 @@ impl Station {
             began_at: now,
             advanced_at: now,
             barrier_pings: 0,
+            cpu: Duration::ZERO,
         })
     }
 
@@ -99,6 +101,7 @@ impl Station {
             return is_needed.then(|| self.send()).map(|()| next_at);
         }
         self.follow_orders()?;
+        let cpu_before = (self.shard.phase() == Phase::Measuring).then(sys::cpu_time);
         let mut is_behind = self.receive();
         let now = sys::now();
         if !is_behind || now - self.advanced_at >= LONGEST_READ {
@@ -106,6 +109,7 @@ impl Station {
             self.advanced_at = now;
         }
         self.send();
+        self.cpu += cpu_before.map_or(Duration::ZERO, |before| sys::cpu_time() - before);
         Some(if is_behind { now } else { next_at })
     }
 
@@ -116,6 +120,7 @@ impl Station {
             outcome.totals.datagrams_sent = counts.datagrams_sent;
             outcome.totals.datagrams_received = counts.datagrams_received;
             outcome.totals.barrier_pings_received = self.barrier_pings;
+            outcome.totals.cpu = self.cpu;
             to.send(outcome).ok();
         }
     }
