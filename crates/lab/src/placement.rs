@@ -22,6 +22,10 @@ use serde::{Deserialize, Serialize};
 const LEAST_CORES: usize = 8;
 /// These are left to the log, the coordinators and the runner's own bookkeeping.
 const OTHER_CORES: usize = 2;
+/// A large tier needs more. While a flip waits for the leader or the log, its packets are forwarded, and then sent again.
+const CORES_PER_OTHER: usize = 8;
+/// An idle worker may be a spare, which a scale loads faster than threads can be moved.
+pub const LEAST_WORKER_LOAD: f64 = 0.15;
 /// How often a thread says what it has done. Hundreds do, and the runner hears them on the cores of the log.
 pub const REPORT_EVERY: Duration = Duration::from_millis(90);
 /// How often the threads are evened out.
@@ -59,13 +63,15 @@ pub struct Load {
     worked: Duration,
     pub polled: Duration,
     rounds: u64,
+    /// It counts for this much, however idle.
+    pub least: f64,
 }
 
 impl Load {
     pub fn of_this_thread(waiter: &Waiter) -> Self {
         let (polled, rounds) = (waiter.polled(), waiter.rounds());
         let worked = sys::cpu_time().saturating_sub(polled);
-        Self { thread: gettid().as_raw(), at: sys::now(), worked, polled, rounds }
+        Self { thread: gettid().as_raw(), at: sys::now(), worked, polled, rounds, least: 0.0 }
     }
 
     /// The share of a core that the thread needs. Work alone cannot tell a core that is just full from one that is
@@ -98,7 +104,8 @@ impl Placement {
     /// Divides this thread's cores, and keeps it and all that it starts off those for packets. None if there are too few.
     pub fn begin() -> Result<Option<Self>> {
         let allowed = Cores::allowed()?;
-        let (packets, others) = allowed.list().split_at(allowed.list().len().saturating_sub(OTHER_CORES));
+        let other_cores = OTHER_CORES.max(allowed.list().len() / CORES_PER_OTHER);
+        let (packets, others) = allowed.list().split_at(allowed.list().len().saturating_sub(other_cores));
         let enough = allowed.list().len() >= LEAST_CORES;
         let (true, Some(cores), Some(others)) = (enough, Cores::new(packets), Cores::new(others)) else {
             return Ok(None);
@@ -156,6 +163,7 @@ impl Seats {
             // Or the threads on a core that is being stolen would seem too light to be worth moving.
             let left = 1.0 - self.stolen[seat.core].0.min(MOST_STOLEN);
             let need = spoke.need_since(&std::mem::replace(&mut seat.spoke, spoke)) / left;
+            let need = need.max(spoke.least);
             seat.load += REPORT_EVERY.div_duration_f64(MEMORY) * (need + LEAST_LOAD - seat.load);
         } else {
             let core = by_load(&self.loads())[0];
