@@ -234,7 +234,7 @@ impl Link {
             ring.progress_at = now;
             (self.stored_bytes, self.queued_packets) =
                 (self.stored_bytes - bytes, self.queued_packets - packets);
-            self.admission.handle_admit(now, admit);
+            self.handle_admit(now, admit);
         }
         if has_parked {
             // Forwarded packets use up the window until they are acknowledged, and only what has gone by datagram ever is.

@@ -12,7 +12,7 @@ use crate::timing::Timing;
 impl Link {
     /// Whether a packet that has just come may be numbered at once.
     #[inline]
-    pub fn is_open(&self) -> bool {
+    pub fn is_open(&self, _now: Time, _arrived_at: Time) -> bool {
         self.admission.waiting_bytes() == 0 && self.has_room()
     }
 
@@ -24,8 +24,14 @@ impl Link {
 
     /// Whether a packet waits that could be numbered now.
     #[inline]
-    pub fn may_admit(&self) -> bool {
+    pub fn may_admit(&self, _now: Time) -> bool {
         self.admission.waiting_bytes() > 0 && self.has_room()
+    }
+
+    /// Takes the window that comes with an acknowledgement.
+    #[inline]
+    pub(super) fn handle_admit(&mut self, now: Time, admit: Option<Admit>) {
+        self.admission.handle_admit(now, admit);
     }
 
     /// Takes the window that comes with a request for a lease. A link that has packets goes by their acks, which are in order.
@@ -48,7 +54,7 @@ impl Link {
         self.admission.measure(now);
         loop {
             self.admission.shed(now, is_short_of_memory, &mut shed);
-            if !self.may_admit() {
+            if !self.may_admit(now) {
                 return;
             }
             self.admit_oldest(&mut number, timing);
