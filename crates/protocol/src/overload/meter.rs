@@ -18,15 +18,20 @@ const INTERVAL: Duration = Duration::from_millis(10);
 const FULL: f32 = 0.96;
 /// It is overloaded once it has been behind for this long, which is over 50 ms by any clock.
 const OVERLOADED_AFTER: Duration = Duration::from_millis(55);
+/// And for this many intervals. A stall in the middle of a turn is one interval, however long.
+const OVERLOADED_AFTER_INTERVALS: u8 = 3;
 /// Its load is an average over about this many intervals.
 const LOAD_INTERVALS: u32 = 8;
 
 pub struct Meter {
     /// Since when it has had no time to spare.
     pub behind_since: Option<Time>,
+    intervals_behind: u8,
     pub level: Load,
     /// The share of its time that has lately gone on anything but moves.
     pub load: f32,
+    /// How many packets it has lately processed in a second.
+    pub throughput: f32,
     /// Recent packets, and the seconds that they took by the wall clock and on a core. All three fade alike.
     packets: f32,
     wall_s: f32,
@@ -40,6 +45,7 @@ pub struct Meter {
 #[derive(Default)]
 struct Interval {
     began: Time,
+    packets: f32,
     occupied: Duration,
     on_moves: Duration,
     has_held: bool,
@@ -50,8 +56,10 @@ impl Default for Meter {
     fn default() -> Self {
         Self {
             behind_since: None,
+            intervals_behind: 0,
             level: Load::Light,
             load: 0.0,
+            throughput: 0.0,
             packets: 1.0,
             wall_s: 1e-4,
             on_core_s: 1e-4,
@@ -101,6 +109,7 @@ impl Meter {
             self.wall_s = self.wall_s * kept + took_s;
             self.on_core_s = self.on_core_s * kept + on_core_s;
         }
+        self.interval.packets += packets;
         self.interval.occupied += took;
         self.interval.on_moves += work.on_moves;
         if work.ended - self.interval.began >= INTERVAL {
@@ -109,23 +118,27 @@ impl Meter {
     }
 
     fn end_interval(&mut self, now: Time) {
-        let Interval { began, occupied, on_moves, has_held } =
+        let Interval { began, packets, occupied, on_moves, has_held } =
             std::mem::replace(&mut self.interval, Interval { began: now, ..Interval::default() });
         let length = now - began;
         if occupied.div_duration_f32(length) >= FULL {
             self.behind_since.get_or_insert(began);
+            self.intervals_behind = self.intervals_behind.saturating_add(1);
         } else if !has_held {
-            self.behind_since = None;
+            (self.behind_since, self.intervals_behind) = (None, 0);
         }
         self.level = match self.behind_since {
             None => Load::Light,
             Some(since) if now - since < OVERLOADED_AFTER => Load::Behind,
+            Some(_) if self.intervals_behind < OVERLOADED_AFTER_INTERVALS => Load::Behind,
             // A hold may prolong an overload, but begins none.
             Some(_) if has_held => self.level.max(Load::Behind),
             Some(_) => Load::Overloaded,
         };
         let load = occupied.saturating_sub(on_moves).div_duration_f32(length).min(1.0);
         self.load += length.div_duration_f32(INTERVAL * LOAD_INTERVALS).min(1.0) * (load - self.load);
+        // A long interval weighs no more than others. It may have been a stall, whose packets are still to come.
+        self.throughput += (packets / length.as_secs_f32() - self.throughput) / LOAD_INTERVALS as f32;
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! All windows together are [`BUDGET`] of its speed. Half is split evenly, so that no switch can shut out another. The
 //! other half goes to the packets whose deadlines come first, so that packets wait about as long at every switch.
+//! What those leave is split by how much traffic each switch has.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use ferry_wire::{SwitchId, Time};
 use super::BUDGET;
 use crate::timing::Timing;
 
-/// How often the windows are worked out while some link has used up its own, and otherwise.
+/// How often the windows are worked out while the worker is behind or some link has used up its own, and otherwise.
 const SHARE_OUT_EVERY: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(10)];
 /// What a switch has said counts for this long. One that has packets for this worker speaks far more often.
 const DEMAND_LASTS: Duration = Duration::from_millis(100);
@@ -33,13 +34,24 @@ pub struct Windows {
     pub shed_per_s: u32,
     /// Since the last [`Self::take_shed`].
     shed: f64,
-    /// By the id of the switch: what it last said, when, and its window beyond the even share.
-    links: Vec<(Demand, Time, u32)>,
+    /// By the id of the switch.
+    links: Vec<Link>,
     /// Zero until the first sharing.
     even_share: u32,
     shared_at: Time,
     /// Room for the links that want more than the even share.
     claims: Vec<Claim>,
+}
+
+#[derive(Clone, Default)]
+struct Link {
+    /// What its switch last said, and when.
+    demand: Demand,
+    said_at: Time,
+    /// About how many packets it has lately had.
+    traffic: f32,
+    /// Its window beyond the even share.
+    extra: u32,
 }
 
 /// A link's packets, which are taken to have come at an even rate since the oldest.
@@ -61,17 +73,22 @@ impl Windows {
     /// The window of one switch. None until the first sharing.
     #[inline]
     pub fn of(&self, switch: SwitchId) -> Option<u32> {
-        let extra = self.links.get(switch.index()).map_or(0, |&(.., extra)| extra);
+        let extra = self.links.get(switch.index()).map_or(0, |link| link.extra);
         (self.even_share > 0).then_some(self.even_share.saturating_add(extra))
     }
 
     #[inline]
     pub fn handle_demand(&mut self, now: Time, from: SwitchId, demand: Demand) {
         if self.links.len() <= from.index() {
-            self.links.resize(from.index() + 1, Default::default());
+            self.links.resize(from.index() + 1, Link::default());
         }
         let link = &mut self.links[from.index()];
-        (link.0, link.1) = (demand, now);
+        // Its packets are taken to have come at an even rate, and those from before its last word have been counted.
+        let (since_ns, age_ns) =
+            (now.as_nanos().saturating_sub(link.said_at.as_nanos()), u64::from(demand.age_ms) * 1_000_000);
+        let new_share = if since_ns > age_ns { 1.0 } else { since_ns as f32 / age_ns.max(1) as f32 };
+        link.traffic += demand.packets as f32 * new_share;
+        (link.demand, link.said_at) = (demand, now);
         self.is_any_full |= demand.is_waiting;
     }
 
@@ -80,41 +97,59 @@ impl Windows {
         std::mem::take(&mut self.shed)
     }
 
-    /// Works out the windows afresh, if that is due.
-    pub fn share_out(&mut self, now: Time, packets_per_s: f32, is_behind: bool, timing: &Timing) {
+    /// Works out the windows afresh, if that is due. The worker could process `packets_per_s`, and does process `throughput`.
+    pub fn share_out(
+        &mut self,
+        now: Time,
+        packets_per_s: f32,
+        throughput: f32,
+        is_behind: bool,
+        timing: &Timing,
+    ) {
         let since = now - self.shared_at;
-        if self.even_share > 0 && since < SHARE_OUT_EVERY[usize::from(!self.is_any_full)] {
+        if self.even_share > 0 && since < SHARE_OUT_EVERY[usize::from(!is_behind && !self.is_any_full)] {
             return;
         }
         self.shared_at = now;
-        self.gather_claims(now);
-        self.packets = self.claims.iter().map(|claim| claim.packets).sum();
+        self.gather_claims(now, is_behind);
         self.shed += f64::from(self.shed_per_s) * since.min(DEMAND_LASTS).as_secs_f64();
         let half = BUDGET.as_secs_f32() * packets_per_s / 2.0;
         self.even_share = ((half / f32::from(timing.fan_in)) as u32).max(1);
-        // A worker at rest gathers its acks, and the switches still count what it has processed meanwhile.
-        let is_at_rest = !is_behind && !self.is_any_full;
-        let half =
-            if is_at_rest { half + timing.ack_delay.as_secs_f32() * packets_per_s / 2.0 } else { half };
-        // A link asks for acks before its window is full, so at rest it needs more before it has filled its share.
-        let counted = if is_at_rest { 0.0 } else { self.even_share as f32 };
-        let late_ms = if is_at_rest { f32::NEG_INFINITY } else { self.lateness_that_fits(half, counted) };
-        let wanted = |claim: &Claim| claim.later_than(late_ms, counted);
-        let scale = (half / self.claims.iter().map(wanted).sum::<f32>()).min(HEADROOM);
+
+        let even_share = self.even_share as f32;
+        let late_ms = self.lateness_that_fits(half, even_share);
+        let wanted = |claim: &Claim| claim.later_than(late_ms, even_share);
+        let all_wanted = self.claims.iter().map(wanted).sum::<f32>().max(f32::MIN_POSITIVE);
+        let claimed = half.min(all_wanted * HEADROOM);
+
+        // What is left follows the traffic, so that a link with a heavy flow has room for as long a burst as the others.
+        // A link keeps its window when it falls idle, so no more is given out than the traffic calls for.
+        let left = (half - claimed).min(BUDGET.as_secs_f32() * throughput);
+        let scale = left / self.links.iter().map(|link| link.traffic).sum::<f32>().max(1.0);
+        let kept = DEMAND_LASTS.div_duration_f32(DEMAND_LASTS + since);
+        for link in &mut self.links {
+            link.extra = (link.traffic * scale) as u32;
+            link.traffic *= kept;
+        }
         for claim in &self.claims {
-            self.links[claim.link].2 = (wanted(claim) * scale).round() as u32;
+            self.links[claim.link].extra += (wanted(claim) / all_wanted * claimed).round() as u32;
         }
     }
 
-    fn gather_claims(&mut self, now: Time) {
+    /// A worker with time to spare gathers its acks, so what a switch has outstanding is no claim unless packets wait there.
+    fn gather_claims(&mut self, now: Time, is_behind: bool) {
         self.claims.clear();
-        (self.is_any_full, self.is_any_overdue, self.shed_per_s) = (false, false, 0);
-        for (link, (demand, said_at, extra)) in self.links.iter_mut().enumerate() {
-            *extra = 0;
-            if now < *said_at + DEMAND_LASTS {
-                self.is_any_full |= demand.is_waiting;
-                self.is_any_overdue |= demand.is_waiting && demand.late_ms >= OVERDUE_MS;
-                self.shed_per_s = self.shed_per_s.saturating_add(demand.shed_per_s);
+        (self.is_any_full, self.is_any_overdue, self.shed_per_s, self.packets) = (false, false, 0, 0.0);
+        for (link, Link { demand, said_at, traffic, .. }) in self.links.iter_mut().enumerate() {
+            if now >= *said_at + DEMAND_LASTS {
+                *traffic = 0.0;
+                continue;
+            }
+            self.is_any_full |= demand.is_waiting;
+            self.is_any_overdue |= demand.is_waiting && demand.late_ms >= OVERDUE_MS;
+            self.shed_per_s = self.shed_per_s.saturating_add(demand.shed_per_s);
+            self.packets += demand.packets as f32;
+            if is_behind || demand.is_waiting {
                 self.claims.push(Claim {
                     link,
                     packets: demand.packets as f32,
@@ -156,7 +191,7 @@ mod tests {
         let timing = Timing { fan_in: 3, ..Timing::new(&ferry_wire::table::RoutingTable::new(0, config)) };
         let (mut windows, now) = (Windows::default(), Time::ZERO + DEMAND_LASTS);
         (0..).zip(demands).for_each(|(id, demand)| windows.handle_demand(now, SwitchId(id), demand));
-        windows.share_out(now, 100_001.0, true, &timing);
+        windows.share_out(now, 100_001.0, 100_001.0, &timing);
         [0, 1, 2].map(|id| windows.of(SwitchId(id)).unwrap())
     }
 
