@@ -26,8 +26,10 @@ impl Hasher {
     pub fn key(&self, key: &Key) -> u64 {
         let (source, destination) = (bits(key.tuple.source), bits(key.tuple.destination));
         let near_end = select_unpredictable(key.way.is_from_client(), source, destination);
-        let far_end = select_unpredictable(key.way == Way::FromTenant, destination, 0);
-        self.mix(near_end, far_end)
+        let (far_end, tenant) =
+            select_unpredictable(key.way == Way::FromTenant, (destination, key.network.0), (0, 0));
+        // An end has 48 bits, which leaves room for half of the tenant's number beside each.
+        self.mix(near_end | u64::from(tenant) << 48, far_end | u64::from(tenant >> 16) << 48)
     }
 
     /// The hash of every key that is addressed to this public port.

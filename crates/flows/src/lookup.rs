@@ -3,9 +3,9 @@
 use std::hint::select_unpredictable;
 use std::net::SocketAddrV4;
 
-use ferry_wire::Side;
 use ferry_wire::packet::checksum::Sum;
 use ferry_wire::packet::{Protocol, icmp, ipv4, tcp, udp};
+use ferry_wire::{Network, Side};
 
 use crate::Discard;
 use crate::pool::Pool;
@@ -24,7 +24,7 @@ pub struct Lookup {
 
 /// The key of a packet that [`read`] turned down for this `reason`, if it is sound and its sender is owed an answer.
 #[cold]
-pub fn read_flowless(side: Side, packet: &[u8], reason: Discard) -> Result<Key, Discard> {
+pub fn read_flowless(network: Network, packet: &[u8], reason: Discard) -> Result<Key, Discard> {
     if !matches!(reason, Discard::NoFlow | Discard::UnsupportedProtocol) {
         return Err(reason);
     }
@@ -34,17 +34,17 @@ pub fn read_flowless(side: Side, packet: &[u8], reason: Discard) -> Result<Key, 
     {
         return Err(reason);
     }
-    let way = match side {
+    let way = match network.side() {
         Side::Tenants => Way::FromTenant,
         Side::Outside => Way::ToVip,
         Side::Backends => Way::FromBackend,
     };
-    Ok(Key { tuple: tuple(ip, 0, 0), kind: Kind::NatEcho, way })
+    Ok(Key { tuple: tuple(ip, 0, 0), kind: Kind::NatEcho, way, network })
 }
 
 /// The packet's key, and whether it is an ICMP error.
 #[inline(always)]
-pub fn read(side: Side, packet: &[u8], pool: &Pool) -> Result<(Key, bool), Discard> {
+pub fn read(network: Network, packet: &[u8], pool: &Pool) -> Result<(Key, bool), Discard> {
     let (ip, options, payload) = ipv4::split(packet)?;
     if !ip.checksum_is_right(options) {
         return Err(Discard::BadChecksum);
@@ -59,9 +59,9 @@ pub fn read(side: Side, packet: &[u8], pool: &Pool) -> Result<(Key, bool), Disca
     match protocol {
         Protocol::Tcp => check_flags(tcp::split(payload)?.0.flags)?,
         Protocol::Udp => _ = udp::split(payload)?,
-        Protocol::Icmp => return read_icmp(side, ip, payload, pool),
+        Protocol::Icmp => return read_icmp(network, ip, payload, pool),
     }
-    Ok((port_key(side, protocol, port_tuple(ip, payload)?, pool), false))
+    Ok((port_key(network, protocol, port_tuple(ip, payload)?, pool), false))
 }
 
 #[inline]
@@ -92,19 +92,24 @@ pub fn port_tuple(ip: &ipv4::Header, payload: &[u8]) -> Result<Tuple, Discard> {
 }
 
 #[inline(always)]
-pub fn port_key(side: Side, protocol: Protocol, tuple: Tuple, pool: &Pool) -> Key {
+pub fn port_key(network: Network, protocol: Protocol, tuple: Tuple, pool: &Pool) -> Key {
     let from_outside = select_unpredictable(pool.contains(tuple.destination), Way::ToPublic, Way::ToVip);
-    let from_inside = select_unpredictable(side == Side::Tenants, Way::FromTenant, Way::FromBackend);
-    let way = select_unpredictable(side == Side::Outside, from_outside, from_inside);
-    Key { tuple, kind: Kind::new(protocol, way), way }
+    let from_inside = select_unpredictable(network != Network::BACKENDS, Way::FromTenant, Way::FromBackend);
+    let way = select_unpredictable(network == Network::OUTSIDE, from_outside, from_inside);
+    Key { tuple, kind: Kind::new(protocol, way), way, network }
 }
 
 #[cold]
-fn read_icmp(side: Side, ip: &ipv4::Header, message: &[u8], pool: &Pool) -> Result<(Key, bool), Discard> {
+fn read_icmp(
+    network: Network,
+    ip: &ipv4::Header,
+    message: &[u8],
+    pool: &Pool,
+) -> Result<(Key, bool), Discard> {
     let (header, quoted) = icmp::split(message)?;
     if !header.is_error() {
         return Ok((
-            echo_key(side, header.kind == icmp::ECHO_REQUEST, echo_tuple(ip, header)?, pool)?,
+            echo_key(network, header.kind == icmp::ECHO_REQUEST, echo_tuple(ip, header)?, pool)?,
             false,
         ));
     }
@@ -122,9 +127,9 @@ fn read_icmp(side: Side, ip: &ipv4::Header, message: &[u8], pool: &Pool) -> Resu
     let key = match protocol(quoted_ip)? {
         Protocol::Icmp => {
             let (echo, _) = icmp::split(payload)?;
-            echo_key(side, echo.kind == icmp::ECHO_REPLY, echo_tuple(quoted_ip, echo)?.reversed(), pool)?
+            echo_key(network, echo.kind == icmp::ECHO_REPLY, echo_tuple(quoted_ip, echo)?.reversed(), pool)?
         }
-        protocol => port_key(side, protocol, port_tuple(quoted_ip, payload)?.reversed(), pool),
+        protocol => port_key(network, protocol, port_tuple(quoted_ip, payload)?.reversed(), pool),
     };
     Ok((key, true))
 }
@@ -145,11 +150,11 @@ fn echo_tuple(ip: &ipv4::Header, echo: &icmp::Header) -> Result<Tuple, Discard> 
 }
 
 /// Only tenants can ping through the tier.
-fn echo_key(side: Side, is_request: bool, tuple: Tuple, pool: &Pool) -> Result<Key, Discard> {
-    let way = match (side, is_request) {
+fn echo_key(network: Network, is_request: bool, tuple: Tuple, pool: &Pool) -> Result<Key, Discard> {
+    let way = match (network.side(), is_request) {
         (Side::Tenants, true) => Way::FromTenant,
         (Side::Outside, false) if pool.contains(tuple.destination) => Way::ToPublic,
         _ => return Err(Discard::NoFlow),
     };
-    Ok(Key { tuple, kind: Kind::NatEcho, way })
+    Ok(Key { tuple, kind: Kind::NatEcho, way, network })
 }

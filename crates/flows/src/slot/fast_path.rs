@@ -5,8 +5,8 @@
 //! out early, and because it takes the switch's word that the packet is sound.
 
 use crate::prefetch;
-use ferry_wire::Side;
 use ferry_wire::packet::{Protocol, ipv4};
+use ferry_wire::{Network, Side};
 use zerocopy::FromBytes;
 
 use super::Slot;
@@ -22,17 +22,19 @@ pub struct Guess {
     hash: u64,
     place: Place,
     way: Way,
+    network: Network,
 }
 
 impl Policy {
     /// Reads the packet as if it were TCP or UDP, with no IP options.
     #[inline]
-    pub fn guess(&self, side: Side, packet: &[u8]) -> Guess {
+    pub fn guess(&self, from: impl Into<Network>, packet: &[u8]) -> Guess {
+        let network = from.into();
         let tuple =
             ipv4::Header::ref_from_prefix(packet).ok().and_then(|(ip, rest)| port_tuple(ip, rest).ok());
-        let key = tuple.map(|tuple| port_key(side, Protocol::Tcp, tuple, &self.pool));
+        let key = tuple.map(|tuple| port_key(network, Protocol::Tcp, tuple, &self.pool));
         let (hash, way) = key.map_or((0, Way::FromTenant), |key| (self.hasher.key(&key), key.way));
-        Guess { hash, place: Place::NOWHERE, way }
+        Guess { hash, place: Place::NOWHERE, way, network }
     }
 }
 
@@ -87,7 +89,7 @@ impl Slot {
     #[inline(always)]
     fn translate_plain(
         &mut self,
-        Guess { place, way, .. }: Guess,
+        Guess { place, way, network, .. }: Guess,
         protocol: Protocol,
         ip: &mut ipv4::Header,
         payload: &mut [u8],
@@ -99,6 +101,7 @@ impl Slot {
             #[inline(always)]
             |record| {
                 let is_its_flow = record.flow.kind == Kind::new(protocol, way)
+                    && record.flow.entry(way) == network
                     && !record.flow.is_renumbered()
                     && record.flow.entering_unless_renumbered(way) == port_tuple(ip, payload).ok()?;
                 if !is_its_flow || record.deadline.has_passed(now_ns) {
