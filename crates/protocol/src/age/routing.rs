@@ -4,15 +4,17 @@
 //! alone [becomes unready](crate::readiness), so silence here is as good as silence everywhere. Three things start the time
 //! afresh: the switch says that it is ready, the leader says that it has kept it ready, or this worker hears no switch at all.
 
-use std::collections::BTreeMap;
-
 use ferry_wire::{SwitchId, Time};
 
 use crate::timing::Timing;
 
-/// The key `None` stands for any switch that has joined without this worker's knowing.
+/// By [`position`]. The switch `None` stands for any that has joined without this worker's knowing.
 #[derive(Default)]
-pub struct Routing(BTreeMap<Option<SwitchId>, Route>);
+pub struct Routing(Vec<Option<Route>>);
+
+fn position(switch: Option<SwitchId>) -> usize {
+    switch.map_or(0, |id| id.index() + 1)
+}
 
 #[derive(Clone, Copy)]
 struct Route {
@@ -25,7 +27,7 @@ struct Route {
 impl Routing {
     /// The router may still be sending to this switch. Returns whether it had been taken to have left.
     pub fn note_ready(&mut self, now: Time, switch: SwitchId) -> bool {
-        self.0.get_mut(&Some(switch)).is_some_and(|route| {
+        self.0.get_mut(position(Some(switch))).and_then(Option::as_mut).is_some_and(|route| {
             route.ready_at = now;
             route.left_by.take().is_some()
         })
@@ -33,12 +35,14 @@ impl Routing {
 
     /// None while the router may still send to it.
     pub fn left_by(&self, switch: Option<SwitchId>) -> Option<Time> {
-        self.0.get(&switch)?.left_by
+        self.0.get(position(switch))?.as_ref()?.left_by
     }
 
     /// Forgets the switches that are no longer listed.
     pub fn retain(&mut self, is_listed: impl Fn(SwitchId) -> bool) {
-        self.0.retain(|id, _| id.is_none_or(&is_listed));
+        for (route, id) in self.0.iter_mut().skip(1).zip(0..=u16::MAX) {
+            route.take_if(|_| !is_listed(SwitchId(id)));
+        }
     }
 
     /// Takes a switch's watermark, and whether this worker has lately heard no switch. A switch that is new to this worker
@@ -51,7 +55,8 @@ impl Routing {
         is_deaf: bool,
         timing: &Timing,
     ) {
-        let route = self.0.entry(switch).or_insert(Route { ready_at: now, left_by: None });
+        self.0.resize(self.0.len().max(position(switch) + 1), None);
+        let route = self.0[position(switch)].get_or_insert(Route { ready_at: now, left_by: None });
         let is_unknown = is_deaf && route.left_by.is_none();
         route.ready_at = if is_unknown { now } else { route.ready_at.max(watermark) };
         route.left_by = Some(route.ready_at + timing.router_leaves_within).filter(|&at| at <= now);
