@@ -80,6 +80,11 @@ impl Link {
         self.ring.as_ref().is_some_and(|ring| !ring.is_spilling)
     }
 
+    /// Whether it is spacing out datagrams, which a link that sends by its ring has no need to.
+    pub fn is_paced(&self, now: Time) -> bool {
+        !self.has_ring() && self.next_at() > now
+    }
+
     /// Whether this bundle is to go by the ring, once there is room.
     pub(super) fn waits_for_ring(&self, bundle: &Bundle) -> bool {
         self.ring.as_ref().is_some_and(|ring| !ring.is_spilling || ring.is_returning) && bundle.suits_ring()
