@@ -18,6 +18,8 @@ const TICK_FOR_DATAGRAMS: Duration = Duration::from_millis(1);
 const TICK_PER_RING: Duration = Duration::from_micros(50);
 /// A packet waits for one tick in its switch and one in its worker. A paused slot waits for one in a switch.
 const LONGEST_TICK: Duration = Duration::from_millis(2);
+/// A tick that would gather fewer packets than this delays them and saves nothing, so the node does not wait.
+const LEAST_PACKETS: f64 = 2.0;
 /// A node counts as busy for this long after its last packet.
 const BUSY_FOR: Duration = Duration::from_millis(50);
 
@@ -48,7 +50,8 @@ impl Moderation {
             let TurnCost { rings, sends_datagrams } = cost();
             let at_full_rate =
                 (TICK_PER_RING * rings as u32).max(TICK_FOR_DATAGRAMS * sends_datagrams.into());
-            self.tick = at_full_rate.mul_f64((per_s / FULL_RATE_PER_S).min(1.0)).min(LONGEST_TICK);
+            let tick = at_full_rate.mul_f64((per_s / FULL_RATE_PER_S).min(1.0)).min(LONGEST_TICK);
+            self.tick = if tick.as_secs_f64() * per_s < LEAST_PACKETS { Duration::ZERO } else { tick };
             self.window = (now, packets);
         }
     }
@@ -66,7 +69,7 @@ mod tests {
             moderation.measure(now, packets, || TurnCost { rings, sends_datagrams });
             (moderation.tick.as_micros(), now < moderation.busy_until)
         };
-        assert_eq!(step(50, 0, true), (0, true));
+        assert_eq!(step(10_000, 0, true), (0, true));
         assert_eq!(step(40_000, 0, true), (400, true));
         assert_eq!(step(4_000_000, 0, true), (1000, true));
         assert_eq!(step(4_000_000, 2, false), (100, true));
