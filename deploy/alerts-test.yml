@@ -63,3 +63,19 @@ tests:
       - expr: count(ALERTS{alertname="FerryShedding", alertstate="firing"})
         eval_time: 12m
         exp_samples: [{labels: "{}", value: 1}]
+
+  # One drop on an idle switch, a trace of them on a busy one, and one percent.
+  - interval: 1m
+    input_series:
+      - {series: 'ferry_switch_socket_drops_total{switch="0", reason="edge"}', values: 0x5 1x9}
+      - {series: 'ferry_switch_datagrams_received_total{switch="0", reason="edge"}', values: 0x15}
+      - {series: 'ferry_switch_socket_drops_total{switch="1", reason="edge"}', values: 0+100x15}
+      - {series: 'ferry_switch_datagrams_received_total{switch="1", reason="edge"}', values: 0+1000000x15}
+      - {series: 'ferry_switch_socket_drops_total{switch="2", reason="edge"}', values: 0+10000x15}
+      - {series: 'ferry_switch_datagrams_received_total{switch="2", reason="edge"}', values: 0+1000000x15}
+      - {series: 'ferry_worker_send_errors_total{worker="1.0", reason="edge"}', values: 0x5 1x9}
+      - {series: 'ferry_worker_send_errors_total{worker="2.0", reason="edge"}', values: 0+60x15}
+    promql_expr_test:
+      - expr: count by (switch, worker) (ALERTS{alertname=~"Ferry(Socket|Worker)Dropping", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{switch="2"}', value: 1}, {labels: '{worker="2.0"}', value: 1}]

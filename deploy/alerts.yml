@@ -103,15 +103,19 @@ groups:
         annotations:
           summary: "Switch {{ $labels.switch }} drops packets, because a worker does not keep up."
 
+      # A few sends fail whenever a path's MTU is found to be smaller.
       - alert: FerryWorkerDropping
-        expr: rate(ferry_worker_full_link_drops_total[5m]) > 0 or rate(ferry_worker_send_errors_total{reason="edge"}[5m]) > 0
+        expr: rate(ferry_worker_full_link_drops_total[5m]) > 0 or increase(ferry_worker_send_errors_total{reason="edge"}[5m]) > 30
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "Worker {{ $labels.worker }} drops packets on their way out: its link is full, or its host will not send them."
 
+      # The kernel also counts datagrams with a bad checksum here. So it takes over 30 drops, and one datagram in a thousand.
       - alert: FerrySocketDropping
-        expr: rate(ferry_switch_socket_drops_total{reason="edge"}[5m]) > 0
+        expr: >-
+          increase(ferry_switch_socket_drops_total{reason="edge"}[5m]) > 30
+          unless rate(ferry_switch_socket_drops_total{reason="edge"}[5m]) < 0.001 * rate(ferry_switch_datagrams_received_total{reason="edge"}[5m])
         for: 1m
         labels: {severity: page}
         annotations:
