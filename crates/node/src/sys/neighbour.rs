@@ -6,7 +6,7 @@
 
 /// What is known of a path's neighbour entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Neighbour {
+pub enum Neighbour {
     Unknown,
     /// The kernel has one datagram at most, and that shows whether the address is known.
     Tried,

@@ -58,8 +58,20 @@ struct Path<S> {
     barrier_pings: u32,
     queue: Queue,
     asked_mtu_at: Option<Time>,
+    check_neighbour: Check,
     is_used: bool,
     is_busy: bool,
+}
+
+/// How often, until the next judgement, a path checks that the host has its silent next hop's link address.
+///
+/// A check empties the socket twice, so one in every turn would keep a working link idle for most of the time.
+#[derive(Clone, Copy, PartialEq)]
+enum Check {
+    Done,
+    Once,
+    /// The address was unknown at the last judgement.
+    EveryTurn,
 }
 
 impl Egress {
@@ -119,9 +131,12 @@ impl<S: Socket> Egress<S> {
                     machine.handle_full_link(now, id.via);
                 }
             }
-            path.socket
-                .iter_mut()
-                .for_each(|it| it.doubt_neighbour_if(|| machine.is_next_hop_silent(id.via)));
+            if let Some(socket) = path.socket.as_mut().filter(|_| path.check_neighbour != Check::Done) {
+                socket.doubt_neighbour_if(|| machine.is_next_hop_silent(id.via));
+                if path.check_neighbour == Check::Once {
+                    path.check_neighbour = Check::Done;
+                }
+            }
             let errors = self.counts.send_errors;
             let socket = path.socket.as_mut().unwrap_or(&mut self.ports[id.source_port()]);
             let fresh = path.fresh.iter().map(|&at| out.egress.get(at));
@@ -139,11 +154,8 @@ impl<S: Socket> Egress<S> {
                 path.asked_mtu_at = Some(now);
                 socket.path_mtu(id.via).into_iter().for_each(|mtu| machine.handle_next_hop_mtu(id.via, mtu));
             }
-            // What waits for a link address says nothing of the link's rate, and its wait counts against the next hop.
+            // The wait for a link address counts against the next hop.
             let awaits_neighbour = socket.awaits_neighbour();
-            if awaits_neighbour {
-                path.queue.acquit();
-            }
             let (datagrams, barrier_pings) =
                 (path.fresh.len() as u32, std::mem::take(&mut path.barrier_pings));
             path.fresh.clear();
@@ -194,6 +206,7 @@ impl<S: Socket> Egress<S> {
             barrier_pings: 0,
             queue: Queue::default(),
             asked_mtu_at: None,
+            check_neighbour: Check::Done,
             is_used: false,
             is_busy: false,
         });
@@ -220,7 +233,15 @@ impl<S: Socket> Egress<S> {
         if self.link_time >= self.judge_at {
             self.judge_at = self.link_time + JUDGE_EVERY;
             let growth: isize = self.paths.values().map(|path| path.queue.growth(self.link_time)).sum();
-            self.paths.values_mut().for_each(|path| path.queue.judge(self.link_time, growth < 0));
+            for path in self.paths.values_mut() {
+                path.check_neighbour = Check::Once;
+                // What waits for a link address says nothing of the link's rate.
+                if path.socket.as_ref().is_some_and(S::awaits_neighbour) {
+                    path.check_neighbour = Check::EveryTurn;
+                    path.queue.acquit();
+                }
+                path.queue.judge(self.link_time, growth < 0);
+            }
         }
     }
 

@@ -10,6 +10,7 @@ use ferry_wire::NodeId;
 use ferry_wire::message::Message;
 
 use super::*;
+use crate::sys::Neighbour;
 
 const TURN: Duration = Duration::from_millis(1);
 const PACKET_BYTES: usize = 1000;
@@ -33,12 +34,12 @@ struct Host {
     queued: RefCell<Vec<usize>>,
 }
 
-struct Fake(Rc<Host>, usize);
+struct Fake(Rc<Host>, usize, Neighbour);
 
 impl Fake {
     fn new(host: &Rc<Host>) -> Self {
         host.queued.borrow_mut().push(0);
-        Self(host.clone(), host.queued.borrow().len() - 1)
+        Self(host.clone(), host.queued.borrow().len() - 1, Neighbour::Known)
     }
 }
 
@@ -54,9 +55,13 @@ impl Socket for Fake {
         may_send: &dyn Fn() -> bool,
         _: &mut UdpCounts,
     ) -> Vec<usize> {
-        let (Self(host, socket), datagrams) = (&*self, Vec::from_iter(datagrams));
+        let (Self(host, socket, neighbour), datagrams) = (self, Vec::from_iter(datagrams));
         let queued = &mut host.queued.borrow_mut()[*socket];
-        let taken = if may_send() { datagrams.len().min(SOCKET_PACKETS - *queued) } else { 0 };
+        let room = neighbour.allowance(|| *queued == 0).min(SOCKET_PACKETS - *queued);
+        let taken = if may_send() { datagrams.len().min(room) } else { 0 };
+        if taken > 0 && *neighbour == Neighbour::Unknown {
+            *neighbour = Neighbour::Tried;
+        }
         let number = |it: &Outgoing| u32::from_be_bytes(*it.parts[1].first_chunk().unwrap());
         host.device.borrow_mut().extend(datagrams[..taken].iter().map(|it| (*socket, number(it))));
         *queued += taken;
@@ -67,17 +72,31 @@ impl Socket for Fake {
     fn queued_bytes(&self) -> usize {
         self.0.queued.borrow()[self.1] * PACKET_BYTES
     }
+
+    fn doubt_neighbour_if(&mut self, is_silent: impl FnOnce() -> bool) {
+        if is_silent() && self.2 == Neighbour::Known {
+            self.2 = Neighbour::Unknown;
+        }
+    }
+
+    fn awaits_neighbour(&self) -> bool {
+        self.2 == Neighbour::Tried
+    }
 }
 
-/// What the egress last said of its barrier pings.
+/// What the egress last said of its barrier pings, and whether the next hop is silent.
 #[derive(Default)]
-struct Told(Option<[bool; 2]>);
+struct Told(Option<[bool; 2]>, bool);
 
 impl Machine for Told {
     fn handle_message(&mut self, _: Time, _: NodeId, _: Message) {}
 
     fn handle_unsent_barrier_pings(&mut self, _: EgressPath, queued_since: Time, on_host_since: Time) {
         self.0 = Some([queued_since, on_host_since].map(|since| since < Time::NEVER));
+    }
+
+    fn is_next_hop_silent(&self, _: SocketAddr) -> bool {
+        self.1
     }
 
     fn poll(&mut self, _: Time, _: &mut Outbox) -> Time {
@@ -338,4 +357,21 @@ fn what_a_full_link_drops_does_not_count_as_having_left_the_kernel() {
     bench.run(ms(1300), 200).link_packets = 1;
     assert_eq!(bench.run(ms(30), 200).mark().run(ms(100), 200).told.0, Some([false, true]));
     assert_eq!(bench.run(ms(100), 200).told.0, Some([false, false]));
+}
+
+#[test]
+fn a_next_hop_that_answers_no_pings_still_gets_all_that_its_link_can_carry() {
+    let mut bench = Bench::new(&[0]);
+    bench.told.1 = true;
+    bench.run(ms(8000), 90);
+    assert!(bench.last_delay < ms(10), "packets wait for {:?}", bench.last_delay);
+    bench.loses_nothing();
+}
+
+#[test]
+fn and_its_full_link_keeps_a_short_queue() {
+    let mut bench = Bench::new(&[0, 1, 2, 3]);
+    bench.told.1 = true;
+    bench.run(ms(2000), 150);
+    assert!(bench.last_delay < ms(40), "packets wait for {:?}", bench.last_delay);
 }
