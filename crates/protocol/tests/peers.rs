@@ -347,12 +347,25 @@ fn an_ipv6_peer_is_bound_by_speaks_for_and_a_spare_address_of_a_prefix_speaks_fo
     assert_eq!([speaker("2001:db8::2/128", "10.2.0.0/16"), prefix].map(fate_from_ipv6), [FORGED; 2]);
 }
 
-// Known issue: journal/bugs/second-address.md
 #[test]
-#[should_panic(expected = "a second address speaks for any tenant")]
 fn so_does_an_exact_ipv6_address_that_no_route_names() {
     let fate = fate_from_ipv6(EdgePeer::new("2001:db8::2/128".parse().unwrap(), Some(Side::Tenants)));
     assert_eq!(fate, FORGED, "a second address speaks for any tenant");
+}
+
+#[test]
+fn the_operator_is_warned_of_a_peer_that_speaks_for_nobody() {
+    let is_named = |peer| {
+        let mut config = routed().config().clone();
+        config.edge.peers.push(peer);
+        config.warnings().iter().any(|it| it.contains("2001:db8::2/128") && it.contains("`speaks_for`"))
+    };
+    let bare = EdgePeer::new("2001:db8::2/128".parse().unwrap(), Some(Side::Tenants));
+    let outside = EdgePeer { side: Some(Side::Outside), ..bare.clone() };
+    assert_eq!(
+        [bare, speaker("2001:db8::2/128", "10.1.0.0/16"), outside].map(is_named),
+        [true, false, false]
+    );
 }
 
 #[test]

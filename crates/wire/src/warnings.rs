@@ -22,7 +22,8 @@ impl Config {
                  keep it to {LONGEST_HOLD:?} unless the paths to a next hop that answers no echo differ by more"
             )
         });
-        self.edge.unbound_peers().map(unbound).chain(long_hold).chain(self.few_slots()).collect()
+        let peers = self.edge.unbound_peers().map(unbound).chain(self.edge.peers_without_hosts());
+        peers.chain(long_hold).chain(self.few_slots()).collect()
     }
 
     /// The warnings for a running tier that had `old`. Its slots cannot change, so it is not told of them again and again.
@@ -86,6 +87,18 @@ impl Config {
 }
 
 impl Edge {
+    /// Names each peer all of whose packets would be dropped, such as a host's second address that no route leads to.
+    fn peers_without_hosts(&self) -> impl Iterator<Item = String> {
+        let sources = Sources::new(self, &[]);
+        self.peers.iter().filter_map(move |&EdgePeer { side, prefix, .. }| {
+            let side = side.filter(|&side| !sources.admit_any(side, prefix))?;
+            Some(format!(
+                "edge.peers: {prefix} is the next hop of no route to {side}, so its packets are dropped; \
+                 list the hosts that it sends for in its `speaks_for`, or remove it"
+            ))
+        })
+    }
+
     pub fn unbound_peers(&self) -> impl Iterator<Item = IpNet> {
         self.peers.iter().filter(|peer| peer.side.is_none()).map(|peer| peer.prefix)
     }
