@@ -8,7 +8,7 @@ use std::net::SocketAddrV4;
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::{Protocol, icmp};
 use ferry_wire::survey::Cause;
-use ferry_wire::{Side, SlotId};
+use ferry_wire::{Network, Side, SlotId};
 
 use crate::Context;
 use crate::record::{Record, Tuple, Way};
@@ -24,6 +24,7 @@ struct Notice {
     slot: SlotId,
     /// The way and the addresses of the packets that its receiver sends.
     way: Way,
+    network: Network,
     sent: Tuple,
     /// A TCP segment, or else the protocol of the packet that an ICMP error quotes.
     transport: Transport,
@@ -41,7 +42,8 @@ impl Context {
             if cause == Cause::RouteRemoved && key.way.entry() != Side::Outside {
                 continue;
             }
-            let notice = |transport| Notice { slot, way: key.way, sent: key.tuple, transport };
+            let notice =
+                |transport| Notice { slot, way: key.way, network: key.network, sent: key.tuple, transport };
             match key.kind.protocol() {
                 _ if self.notices.0.len() >= MOST_NOTICES => {}
                 Protocol::Tcp => {
@@ -64,6 +66,7 @@ impl Context {
             self.notices.0.push_front(Notice {
                 slot,
                 way: key.way,
+                network: key.network,
                 sent: key.tuple,
                 transport: record.tcp.keep_alive(true),
             });
@@ -74,10 +77,10 @@ impl Context {
         !self.notices.0.is_empty()
     }
 
-    /// The next packet that the tier sends of its own accord, with its flow's slot and the side on which it leaves.
-    pub fn take_notice(&mut self) -> Option<(SlotId, Side, Vec<u8>)> {
+    /// The next packet that the tier sends of its own accord, with its flow's slot and the network that it is for.
+    pub fn take_notice(&mut self) -> Option<(SlotId, Network, Vec<u8>)> {
         loop {
-            let Some(Notice { slot, way, sent, transport }) = self.notices.0.pop_front() else {
+            let Some(Notice { slot, way, network, sent, transport }) = self.notices.0.pop_front() else {
                 self.notices.0.shrink_to(64);
                 return None;
             };
@@ -85,7 +88,7 @@ impl Context {
             if !matches!(transport, Transport::Udp) {
                 return Some((
                     slot,
-                    way.entry(),
+                    network,
                     Packet { source, destination, transport, payload: &[] }.to_vec(),
                 ));
             }
@@ -95,7 +98,7 @@ impl Context {
             let transport = Transport::IcmpError { kind: icmp::UNREACHABLE, code: icmp::PORT_UNREACHABLE };
             let error =
                 Packet { source: SocketAddrV4::new(ours, 0), destination, transport, payload: &quoted };
-            return Some((slot, way.entry(), error.to_vec()));
+            return Some((slot, network, error.to_vec()));
         }
     }
 }

@@ -14,6 +14,8 @@ pub struct TenantId(pub u32);
 impl TenantId {
     /// The tenant that has no name: the hosts on `edge.tenants_vni` that are no named tenant's.
     pub const DEFAULT: Self = Self(0);
+    /// A packet's label has 23 bits for its network.
+    pub const MAX: Self = Self(8_000_000);
 }
 
 /// The outside, the backends, or the hosts of one tenant.

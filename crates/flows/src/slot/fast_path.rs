@@ -5,8 +5,8 @@
 //! out early, and because it takes the switch's word that the packet is sound.
 
 use crate::prefetch;
+use ferry_wire::Network;
 use ferry_wire::packet::{Protocol, ipv4};
-use ferry_wire::{Network, Side};
 use zerocopy::FromBytes;
 
 use super::Slot;
@@ -65,10 +65,10 @@ impl Slot {
         self.table.prefetch_record(guess.place);
     }
 
-    /// Translates the packet that `guess` was made for, and gives the side on which it leaves; or does nothing.
+    /// Translates the packet that `guess` was made for, and gives the network that it is for; or does nothing.
     /// The packet must be one that [`Policy::steer`] accepts, and no older than [`Context::age_error`].
     #[inline(always)]
-    pub fn take_fast_path(&mut self, guess: Guess, packet: &mut [u8], cx: &Context) -> Option<Side> {
+    pub fn take_fast_path(&mut self, guess: Guess, packet: &mut [u8], cx: &Context) -> Option<Network> {
         let (ip, rest) = ipv4::Header::mut_from_prefix(packet).ok()?;
         if ip.header_bytes() != size_of::<ipv4::Header>()
             || ip.ttl <= 1
@@ -94,7 +94,7 @@ impl Slot {
         ip: &mut ipv4::Header,
         payload: &mut [u8],
         cx: &Context,
-    ) -> Option<Side> {
+    ) -> Option<Network> {
         let now_ns = self.clock.read_ns(cx.now);
         let to = self.table.prolong(
             place,
@@ -135,6 +135,6 @@ impl Slot {
             self.table.update(place, |record| record.tcp.note_answer());
         }
         rewrite::packet(ip, payload, protocol, to).ok()?;
-        Some(way.exit())
+        Some(self.table.get(place).flow.exit(way))
     }
 }

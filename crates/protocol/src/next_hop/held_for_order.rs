@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ferry_wire::log::Move;
 use ferry_wire::message::Transfer;
-use ferry_wire::{Epoch, Owner, Side, SlotId, Time};
+use ferry_wire::{Epoch, Network, Owner, SlotId, Time};
 use foldhash::HashMap;
 
 use super::NextHops;
@@ -33,7 +33,7 @@ const OVERHEAD_BYTES: usize = 48;
 const LET_GO_PER_TURN: usize = 256;
 
 /// A side, a slot and a destination address: all that a flow's packets in one direction are routed by.
-type Line = (Side, SlotId, u32);
+type Line = (Network, SlotId, u32);
 type Packet = (Line, Box<[u8]>);
 /// A next hop, and a move.
 type WaitId = (SocketAddr, Epoch);
@@ -213,10 +213,10 @@ mod tests {
         let (mut kept, slot, owner) = (HeldForOrder::default(), SlotId(0), Owner::default());
         let of = Move { epoch: Epoch(1), source: owner, destination: owner, slots: vec![slot] };
         kept.begin(Time::ZERO, &of, [heavy, light].into_iter());
-        assert!(kept.keep(light, (Side::Tenants, slot, 2), &[0; 100]));
+        assert!(kept.keep(light, (Network::BACKENDS, slot, 2), &[0; 100]));
         let mut gone = 0;
         for _ in 0..2000 {
-            gone += usize::from(!kept.keep(heavy, (Side::Tenants, slot, 1), &[0; 60_000]));
+            gone += usize::from(!kept.keep(heavy, (Network::BACKENDS, slot, 1), &[0; 60_000]));
             gone += kept.take_due(Time::ZERO).len();
             assert!(kept.bytes() <= MOST_BYTES);
         }

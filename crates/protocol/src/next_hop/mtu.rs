@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use arrayvec::ArrayVec;
-use ferry_wire::Side;
+use ferry_wire::Network;
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::{Protocol, icmp, ipv4, tcp};
 
@@ -14,7 +14,7 @@ const TCP_IP_HEADER_BYTES: usize = size_of::<ipv4::Header>() + size_of::<tcp::He
 
 /// A packet as its sender sent it, noted before translation because an MTU may concern it.
 pub struct Original {
-    pub side: Side,
+    pub side: Network,
     pub source: Ipv4Addr,
     destination: Ipv4Addr,
     start: ArrayVec<u8, QUOTED_BYTES>,
@@ -23,7 +23,7 @@ pub struct Original {
 impl Original {
     /// None if the packet fits `least_mtu`, and so does any segment size that it announces.
     #[inline]
-    pub fn note(side: Side, packet: &[u8], least_mtu: usize) -> Option<Self> {
+    pub fn note(side: Network, packet: &[u8], least_mtu: usize) -> Option<Self> {
         let (ip, _, payload) = ipv4::split(packet).ok()?;
         let mss = if ip.protocol == Protocol::Tcp as u8 { tcp::mss(payload) } else { None };
         let largest = packet.len().max(mss.map_or(0, |mss| usize::from(mss) + TCP_IP_HEADER_BYTES));
@@ -42,7 +42,7 @@ impl Original {
         if ip.protocol == Protocol::Icmp as u8 && !icmp::split(payload).ok()?.0.is_query() {
             return None;
         }
-        let from = if self.side == Side::Outside { self.destination } else { router? };
+        let from = if self.side == Network::OUTSIDE { self.destination } else { router? };
         let [source, destination] = [from, self.source].map(|address| SocketAddrV4::new(address, 0));
         let transport = Transport::FragmentationNeeded { mtu: mtu as u16 };
         Some(Packet { source, destination, transport, payload: &self.start }.to_vec())
