@@ -15,22 +15,28 @@ pub(super) struct Received<'a> {
     pub outer: Ecn,
 }
 
+/// A datagram that is ready to be read.
+pub(super) enum Ready<'received, 'scratch> {
+    Unchanged(&'received [u8]),
+    Rewritten(&'scratch [u8]),
+}
+
 /// Gives `deliver` each datagram, ready to be read. Returns how many packets were dropped as a sign of congestion.
 #[inline]
-pub(super) fn decapsulate(received: Received<'_>, mut deliver: impl FnMut(&[u8])) -> u64 {
+pub(super) fn decapsulate<'a>(received: Received<'a>, mut deliver: impl FnMut(Ready<'a, '_>)) -> u64 {
     let Received { bytes, segment_bytes, outer } = received;
     if bytes.len() > segment_bytes && is_one_packet(bytes) {
         // The sender asked for UDP segmentation inside the tunnel, so the size is that of the inner datagrams' data.
-        return rewrite(bytes, Some(segment_bytes), outer, &mut deliver);
+        return rewrite(bytes, Some(segment_bytes), outer, &mut |it| deliver(Ready::Rewritten(it)));
     }
     let (mut rest, mut dropped) = (bytes, 0);
     loop {
         let datagram;
         (datagram, rest) = rest.split_at(rest.len().min(segment_bytes));
         if outer.concerns_inner() || edge::vxlan_packet(datagram).is_some_and(offload::is_unfinished) {
-            dropped += rewrite(datagram, None, outer, &mut deliver);
+            dropped += rewrite(datagram, None, outer, &mut |it| deliver(Ready::Rewritten(it)));
         } else {
-            deliver(datagram);
+            deliver(Ready::Unchanged(datagram));
         }
         if rest.is_empty() {
             return dropped;
@@ -103,7 +109,8 @@ mod tests {
 
     fn delivered(bytes: &[u8], segment_bytes: usize, outer: u8) -> Vec<Vec<u8>> {
         let mut packets = Vec::new();
-        decapsulate(Received { bytes, segment_bytes, outer: Ecn::of(outer) }, |datagram| {
+        decapsulate(Received { bytes, segment_bytes, outer: Ecn::of(outer) }, |ready| {
+            let (Ready::Unchanged(datagram) | Ready::Rewritten(datagram)) = ready;
             packets.extend(edge::packets(datagram).map(|packet| packet.unwrap().1.to_vec()));
         });
         packets
