@@ -179,9 +179,11 @@ fn a_store_presses_for_an_abort_only_if_the_hold_has_filled_it() {
 /// each 100, and every ack says that it is overloaded.
 fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> [u64; 2] {
     let (mut bench, mut unread) = (Bench::new(), VecDeque::new());
+    let mut carried = 0usize;
     for _ in 0..100 {
         bench.now = bench.now + turn_ms * MS;
-        let mut carried = 0;
+        // It takes a datagram whole, and makes up for that in its next turn.
+        carried = carried.saturating_sub(60);
         while carried < 60
             && let Some((worker, (packets, answer))) = unread.pop_front()
         {
@@ -215,8 +217,7 @@ fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> [u64; 2] {
 #[test]
 fn a_switch_that_keeps_stalling_still_sheds() {
     let shed = [1, 10, 20, 30, 40, 50, 60, 80, 200].map(shed_by_a_switch_that_runs_every);
-    assert!(shed.iter().all(|&[shed, waiting]| shed > 1500 && waiting < 700), "{shed:?}");
-    // At 200 ms each ack is too old to show that the worker lives, so the switch sends it next to nothing.
+    assert!(shed.iter().all(|&[shed, waiting]| (3000..5500).contains(&shed) && waiting < 700), "{shed:?}");
     assert!(shed[..8].iter().all(|&[shed, _]| shed <= 4000), "{shed:?}");
 }
 
@@ -322,10 +323,14 @@ const OVERLOADED: Option<Load> = Some(Load::Overloaded);
 /// All its packets are of one sender, whose deadline is the shortest but for SYNs.
 #[test]
 fn a_packet_is_shed_only_once_it_has_waited_for_its_deadline() {
-    let mut worker = SlowWorker::new();
-    worker.bench.offer(5000);
-    assert_eq!(worker.run(69, 0, OVERLOADED), 0);
-    assert!(worker.run(2, 0, OVERLOADED) > 4000);
+    for (overloaded_ms, deadline_ms) in [(0, 113), (1000, 70)] {
+        let mut worker = SlowWorker::new();
+        worker.run(overloaded_ms, 1, OVERLOADED);
+        worker.bench.offer(5000);
+        assert_eq!(worker.run(deadline_ms - 1, 0, OVERLOADED), 0);
+        // The worker has taken ten in each millisecond.
+        assert!(worker.run(2, 0, OVERLOADED) >= u64::from(5000 - 10 * (deadline_ms + 2)));
+    }
 }
 
 #[test]
@@ -346,20 +351,27 @@ fn shedding_stops_as_soon_as_the_worker_falls_silent_or_has_time_to_spare() {
 
 #[test]
 fn an_ack_that_has_been_long_on_its_way_sheds_nothing() {
-    let mut worker = SlowWorker::new();
-    worker.run(200, 20, None);
-    assert_eq!(worker.run(30, 0, OVERLOADED), 0);
+    let sheds = [Some(Load::Behind), None].map(|meanwhile| {
+        let mut worker = SlowWorker::new();
+        assert_eq!(worker.run(200, 50, meanwhile), 0);
+        worker.run(30, 0, OVERLOADED) > 0
+    });
+    assert_eq!(sheds, [true, false]);
 }
 
 #[test]
 fn nor_does_one_that_has_waited_for_a_frozen_switch() {
-    for frozen_ms in [50, 174, 2000] {
+    let sheds = |frozen_ms, later_ms| {
         let mut worker = SlowWorker::new();
+        worker.run(1000, 1, OVERLOADED);
         worker.run(2, 500, OVERLOADED);
         let arrived_at = worker.bench.now;
         worker.bench.now = arrived_at + frozen_ms * MS;
         worker.bench.read(1000, arrived_at);
-        assert_eq!(worker.run(20, 0, OVERLOADED), 0, "after {frozen_ms} ms");
+        worker.run(later_ms, 0, OVERLOADED) > 0
+    };
+    for frozen_ms in [50, 174, 2000] {
+        assert_eq!([sheds(0, frozen_ms + 20), sheds(frozen_ms, 20)], [true, false], "after {frozen_ms} ms");
     }
 }
 
@@ -372,6 +384,14 @@ fn a_late_copy_of_an_ack_sheds_nothing() {
         worker.bench.switch.handle_datagram(worker.bench.now, from, &ack);
         assert_eq!(worker.run(20, 0, None), 0);
     }
+}
+
+#[test]
+fn new_acks_that_come_as_seldom_as_those_copies_do_shed() {
+    let mut worker = SlowWorker::new();
+    assert_eq!(worker.run(60, 50, OVERLOADED), 0);
+    let shed = (0..20).map(|_| worker.run(1, 0, OVERLOADED).max(worker.run(19, 0, None)));
+    assert!(shed.max() > Some(0));
 }
 
 #[test]
