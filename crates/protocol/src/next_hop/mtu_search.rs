@@ -5,6 +5,9 @@
 //! full-size. If it goes unanswered and its small retransmission is answered, that counts against the size. So no echo is
 //! added, and a next hop that is dead counts against nothing. Probes lower the MTU only to a size that has been answered, so
 //! neither does a firewall that drops all large echoes.
+//!
+//! A probe can also be lost for another reason, so a size is ruled out only by [`MAX_LOSSES`] lost probes of that size
+//! or less. An answer to a size that had been lost shows that the losses were not about size, and they are forgotten.
 
 use std::time::Duration;
 
@@ -12,11 +15,11 @@ use ferry_wire::Time;
 
 /// Echoes come about once a second. Those that come sooner are retransmissions.
 const PROBE_EVERY: Duration = Duration::from_millis(900);
-/// How often the size in use is confirmed again, and a larger one is tried.
-const RECHECK_EVERY: Duration = Duration::from_secs(30);
-/// Smaller sizes are tried when this many probes in a row count against the one in use.
-const MAX_LOSSES: u8 = 4;
-/// Those sizes: what fits an Ethernet, and what fits nearly any path. All sizes here are of outer IP packets.
+/// How often a search begins: the size in use is confirmed again, and larger ones are tried.
+const SEARCH_EVERY: Duration = Duration::from_secs(30);
+/// So many lost probes rule out a size.
+const MAX_LOSSES: usize = 4;
+/// The sizes to fall back on: what fits an Ethernet, and what fits nearly any path. All sizes here are of outer IP packets.
 const FALLBACKS: [usize; 2] = [1500, 1280];
 /// A path that takes more than a jumbo frame is inside one host. It has no router, and gets no probes.
 const LARGEST_FRAME_BYTES: usize = 9216;
@@ -25,21 +28,19 @@ pub struct MtuSearch {
     /// What the host last said.
     host: usize,
     mtu: usize,
-    step: Step,
+    /// None between two searches.
+    search: Option<Search>,
     probe: Option<Probe>,
     probe_at: Time,
-    recheck_at: Time,
+    search_at: Time,
 }
 
-/// What the next probe is for.
-#[derive(Clone, Copy)]
-enum Step {
-    /// The size in use, which has been lost so many times.
-    Confirm { losses: u8 },
-    /// The first of the [`FALLBACKS`] that is less than this.
-    FallBack { below: usize },
-    /// A size above the one in use, and less than this.
-    Raise { below: usize },
+/// What the probes of one search have shown so far.
+#[derive(Default)]
+struct Search {
+    largest_answered: Option<usize>,
+    /// The size of each probe that was lost.
+    lost: Vec<usize>,
 }
 
 struct Probe {
@@ -52,8 +53,7 @@ struct Probe {
 
 impl MtuSearch {
     pub fn new(host: usize) -> Self {
-        let step = Step::Confirm { losses: 0 };
-        Self { host, mtu: host, step, probe: None, probe_at: Time::ZERO, recheck_at: Time::ZERO }
+        Self { host, mtu: host, search: None, probe: None, probe_at: Time::ZERO, search_at: Time::ZERO }
     }
 
     pub fn mtu(&self) -> usize {
@@ -64,7 +64,7 @@ impl MtuSearch {
     /// have said.
     pub fn note_host(&mut self, host: usize, is_silent: bool) {
         if host != self.host {
-            (self.host, self.step, self.probe) = (host, Step::Confirm { losses: 0 }, None);
+            (self.host, self.search_at, self.probe) = (host, Time::ZERO, None);
         }
         self.mtu = if is_silent || host > LARGEST_FRAME_BYTES { host } else { self.mtu.min(host) };
     }
@@ -78,49 +78,58 @@ impl MtuSearch {
         if now < self.probe_at || is_moving || self.host > LARGEST_FRAME_BYTES {
             return None;
         }
-        self.probe_at = now + PROBE_EVERY;
-        self.judge_unanswered();
-        if matches!(self.step, Step::Raise { .. }) && now >= self.recheck_at {
-            self.step = Step::Confirm { losses: 0 };
+        (self.probe, self.probe_at) = (None, now + PROBE_EVERY);
+        // The first probe and its small retransmission were both lost, so size says nothing for now.
+        self.search.take_if(|search| search.largest_answered.is_none() && search.lost.is_empty());
+        if now >= self.search_at {
+            (self.search, self.search_at) = (Some(Search::default()), now + SEARCH_EVERY);
         }
-        if !matches!(self.step, Step::Raise { .. }) {
-            self.recheck_at = now + RECHECK_EVERY;
-        }
-        let bytes = match self.step {
-            Step::Confirm { .. } => self.mtu,
-            Step::FallBack { below } => FALLBACKS.into_iter().find(|&bytes| bytes < below).or_else(|| {
-                self.step = Step::Raise { below: self.mtu };
-                None
-            })?,
-            Step::Raise { below } if below <= self.mtu + 1 => return None,
-            Step::Raise { below } if below > self.host => self.host,
-            Step::Raise { below } => self.mtu.midpoint(below),
-        };
+        let bytes = self.search.as_ref()?.next_size(self.mtu, self.host)?;
         self.probe = Some(Probe { bytes, number, control: None, is_control_answered: false });
         Some(bytes)
     }
 
     pub fn note_answer(&mut self, number: u64) {
-        if let Some(Probe { bytes, .. }) = self.probe.take_if(|probe| probe.number == number) {
-            self.mtu = bytes;
-            if !matches!(self.step, Step::Raise { .. }) {
-                self.step = Step::Raise { below: self.host + 1 };
+        let (Some(probe), Some(search)) = (&mut self.probe, &mut self.search) else { return };
+        if number == probe.number {
+            search.largest_answered = search.largest_answered.max(Some(probe.bytes));
+            if search.losses_up_to(probe.bytes) > 0 {
+                search.lost.clear();
             }
-        } else if let Some(probe) = &mut self.probe {
-            probe.is_control_answered |= probe.control == Some(number);
+            self.probe = None;
+        } else if probe.control == Some(number) && !probe.is_control_answered {
+            probe.is_control_answered = true;
+            search.lost.push(probe.bytes);
+        }
+        if let Some(bytes) = search.largest_answered.filter(|&it| it > self.mtu || search.rules_out(self.mtu))
+        {
+            self.mtu = bytes;
         }
         debug_assert!(self.mtu <= self.host);
     }
+}
 
-    fn judge_unanswered(&mut self) {
-        let Some(Probe { bytes, is_control_answered, .. }) = self.probe.take() else { return };
-        self.step = match self.step {
-            // Small echoes are lost too, so size says nothing until the next recheck.
-            _ if !is_control_answered => Step::Raise { below: self.mtu },
-            Step::Confirm { losses } if losses + 1 < MAX_LOSSES => Step::Confirm { losses: losses + 1 },
-            Step::Confirm { .. } | Step::FallBack { .. } => Step::FallBack { below: bytes },
-            Step::Raise { .. } => Step::Raise { below: bytes },
-        };
+impl Search {
+    fn losses_up_to(&self, bytes: usize) -> usize {
+        self.lost.iter().filter(|&&lost| lost <= bytes).count()
+    }
+
+    fn rules_out(&self, bytes: usize) -> bool {
+        self.losses_up_to(bytes) >= MAX_LOSSES
+    }
+
+    /// None once there is no more to learn.
+    fn next_size(&self, mtu: usize, host: usize) -> Option<usize> {
+        match (self.largest_answered, self.lost.iter().min()) {
+            // A fallback is found first, because its losses count against the size in use too.
+            (None, _) => {
+                let fallbacks = FALLBACKS.into_iter().filter(|&bytes| bytes < host);
+                fallbacks.map(|bytes| bytes.min(mtu)).find(|&bytes| !self.rules_out(bytes))
+            }
+            (Some(answered), _) if answered < mtu => Some(mtu),
+            (Some(_), None) => (mtu < host).then_some(host),
+            (Some(_), Some(&lost)) => (!self.rules_out(mtu + 1)).then(|| mtu.midpoint(lost).max(mtu + 1)),
+        }
     }
 }
 
@@ -168,9 +177,17 @@ mod tests {
         assert_eq!(mtus(9000, 99, |second, bytes| bytes < 200 || second % 4 == 3), [9000; 99]);
     }
 
-    // Known issue: journal/bugs/lost-mtu-probe.md
     #[test]
-    #[should_panic(expected = "the MTU fell below the path's")]
+    fn whichever_probe_is_lost_the_search_ends_at_the_paths_mtu() {
+        for (path, lost) in [1400, 1500, 4470].into_iter().flat_map(|it| (0..70).map(move |lost| (it, lost)))
+        {
+            let mtus = mtus(9000, 99, |second, bytes| bytes <= path && (second != lost || bytes < 200));
+            assert!(mtus[45..].iter().all(|&mtu| mtu == path), "{lost}: {mtus:?}");
+            assert!(path < 1500 || mtus.iter().all(|&mtu| mtu >= 1500), "{lost}: {mtus:?}");
+        }
+    }
+
+    #[test]
     fn one_lost_probe_does_not_rule_out_a_size() {
         let mtus = mtus(9000, 40, |second, bytes| bytes <= 1500 && (second != 4 || bytes < 200));
         assert!(mtus.iter().all(|&mtu| mtu >= 1500), "the MTU fell below the path's: {mtus:?}");
