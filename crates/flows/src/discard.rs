@@ -54,6 +54,8 @@ reasons! {
     NoBackend = "no_backend",
     /// The client's address and port reach every backend of this service through other VIPs, and no other port was found for it.
     BackendClash = "backend_clash",
+    /// It belongs to an unfinished handshake, whose backend no longer takes new connections.
+    BackendRetired = "backend_retired",
     TableFull = "table_full",
     /// The slot has no public port that is free towards this remote end.
     PortsFull = "ports_full",

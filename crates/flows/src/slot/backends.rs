@@ -14,7 +14,7 @@ use crate::clock::Deadline;
 use crate::hash::scale;
 use crate::record::{Flow, Key, Kind, Record, Tuple, Way};
 use crate::table::Place;
-use crate::tcp::{Phase, Segment};
+use crate::tcp::Segment;
 use crate::timeouts::Class;
 use crate::{Cause, Context, Discard, Lookup, balance};
 
@@ -117,24 +117,49 @@ impl Slot {
         None
     }
 
+    /// Stops a handshake whose backend has been retired or has gone down, because another service may have that address now.
+    ///
+    /// A retransmitted SYN cannot go to another backend either: the first one may have accepted it, data and all. So it is
+    /// reset. The record stays, so that every further copy is reset too, while the client's next connection replaces it.
+    pub(super) fn check_handshake(
+        &mut self,
+        place: Place,
+        way: Way,
+        segment: &Segment,
+        now_ns: u64,
+        cx: &mut Context,
+    ) -> Result<(), Discard> {
+        let Record { flow, tcp, .. } = self.table.get(place);
+        match way {
+            Way::ToVip if tcp.repeats_unanswered_syn(segment) && !cx.policy.would_choose(flow) => {
+                Err(Discard::BackendRetired)
+            }
+            // The backend had answered, so the SYN was passed again. This answer is from somebody who never saw the first.
+            Way::FromBackend if tcp.answers_again(segment) && cx.policy.is_draining(flow) => {
+                self.end(place, Cause::Unanswered, now_ns, cx);
+                Err(Discard::BackendRetired)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Whether a client's packet should open a flow afresh, because this one's backend takes no new connections and has
-    /// nothing of it: it never answered the SYN, or the flow is DNS or NTP, no answer is on its way, and another backend can take over.
+    /// nothing of it: the flow is DNS or NTP, no answer is on its way, and another backend can take over.
     pub(super) fn has_nothing_to_drain(
         &self,
         place: Place,
         lookup: &Lookup,
-        payload: &[u8],
+        _payload: &[u8],
         now_ns: u64,
         cx: &Context,
     ) -> bool {
         let Record { flow, tcp, .. } = self.table.get(place);
         let is_between_exchanges = || match lookup.key.class() {
-            Class::Tcp => tcp.phase() == Phase::SynSent && Segment::read(payload).is_ok_and(|it| it.opens()),
             Class::DnsNtp => {
                 tcp.queries_open_since_ns().is_none_or(|since| now_ns >= since + QUERIES_LAST_NS)
                     && cx.policy.vips.get(&flow.server()).is_some_and(|others| !others.is_empty())
             }
-            Class::Udp | Class::Echo => false,
+            Class::Tcp | Class::Udp | Class::Echo => false,
         };
         lookup.key.way == Way::ToVip
             && !lookup.is_error

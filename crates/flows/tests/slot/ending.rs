@@ -97,14 +97,32 @@ fn walk(tier: &mut Tier, purpose: Purpose) -> (u32, u32) {
 }
 
 #[test]
-fn a_retransmitted_syn_does_not_follow_the_first_to_a_backend_that_takes_no_new_connections() {
+fn a_retransmitted_syn_reaches_neither_its_retired_backend_nor_another() {
     for config in draining() {
         let (mut tier, syn) = (Tier::new(&before()), tcp(CLIENT, VIP, SYN, 1000, 0));
         assert_eq!([tier.balances(&syn), tier.balances(&syn)], [BACKEND; 2]);
         tier.configure(&config);
-        assert_eq!(tier.balances(&syn), NEXT_BACKEND);
+        // The resets are lost, so the client tries for as long as Linux does.
+        for wait_s in [1, 2, 4, 8, 16, 32, 64] {
+            tier.wait(SECOND * wait_s);
+            tier.expire();
+            assert_eq!(tier.answers(Outside, &syn, Discard::BackendRetired).reset(), (0, Some(1001)));
+            tier = moved(tier, &config, Duration::ZERO);
+        }
+        assert_eq!(tier.balances(&tcp(CLIENT, VIP, SYN, 2000, 0)), NEXT_BACKEND);
         tier.answers(Backends, &tcp(BACKEND, CLIENT, SYN_ACK, 5000, 1001), Discard::NoFlow).reset();
     }
+}
+
+#[test]
+fn another_service_at_a_retired_address_cannot_finish_a_handshake_that_the_backend_had_answered() {
+    let (mut tier, syn) = (Tier::new(&before()), tcp(CLIENT, VIP, SYN, 1000, 0));
+    tier.balances(&syn);
+    tier.forwards(Backends, &tcp(BACKEND, CLIENT, SYN_ACK, 5000, 1001), Outside);
+    tier.configure(&replaced(None));
+    tier.forwards(Backends, &tcp(BACKEND, CLIENT, SYN_ACK, 5000, 1001), Outside);
+    tier.answers(Backends, &tcp(BACKEND, CLIENT, SYN_ACK, 9000, 1001), Discard::BackendRetired).reset();
+    assert_eq!(resets(&mut tier)[0], (Outside, CLIENT, VIP, 5001));
 }
 
 #[test]
@@ -112,7 +130,7 @@ fn nor_to_one_whose_vip_is_retired() {
     let (mut tier, syn) = (Tier::new(&before()), tcp(CLIENT, VIP, SYN, 1000, 0));
     tier.balances(&syn);
     tier.follow(&[&before(), &Config { vips: Vec::new(), ..before() }]);
-    tier.answers(Outside, &syn, Discard::NoVip).reset();
+    tier.answers(Outside, &syn, Discard::BackendRetired).reset();
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl Checker {
         self.allow_for_no_successor(now);
     }
 
-    pub fn history_begins(&mut self, cluster: ClusterState, nodes: &[Node]) {
+    pub fn history_begins(&mut self, now: Time, cluster: ClusterState, nodes: &[Node]) {
         if let Some(last) = self.histories.all.last() {
             let is_restored = cluster.table.identity.history != cluster.table.identity.tier;
             if !is_restored {
@@ -52,7 +52,7 @@ impl Checker {
         }
         self.histories.all.push(cluster.table.identity);
         (self.owners, self.cluster) = (Owners::new(cluster.table.config.slots), cluster);
-        self.follow_config();
+        self.follow_config(now);
     }
 
     pub(super) fn slots_are_dealt(&mut self) {

@@ -73,7 +73,7 @@ impl World {
             Predecessor { switches: added.iter().map(|&id| (id, None)).collect(), ..Predecessor::default() };
         let cluster = backup.cluster.clone().restore(history, &since, 0);
         self.store.fill(&cluster, backup.index + 1);
-        self.checker.history_begins(cluster, &self.nodes);
+        self.checker.history_begins(self.now, cluster, &self.nodes);
     }
 
     /// The switches and workers that are running, each with the history that it has a life in.

@@ -1,0 +1,37 @@
++++
+status = "mended"
++++
+
+# steered-handshake: a retransmitted SYN went to another backend
+
+## How it showed
+
+A backend was retired between a client's SYN and its retransmission. The second copy opened a new flow to another backend, and nobody was told.
+The first backend may have accepted the first copy, and with TCP Fast Open it may have acted on a request that the second then served too.
+The simulator found this at once, and its checker was given an exception for it.
+
+## Cause
+
+Two rules met. A retransmitted SYN must not reach a retired address, which another service may have by then. And a live flow's backend never changes.
+To choose again kept the first rule and broke the second.
+
+## Fix
+
+The SYN is refused with a reset, which keeps both. A new connection ranks below a right answer, so it is the one to give way.
+
+The record is left as it is. To remove or close it would let the next copy of the SYN choose again whenever the reset is lost. A SYN with another
+sequence number is another connection, and replaces the record as before.
+
+A handshake that the backend has answered goes on. If a second answer comes from another sequence number while the backend is draining, both ends are reset.
+
+The checker's exception is gone. It now allows one refusal for each unanswered SYN whose backend was unlisted after the flow opened.
+
+## Cost
+
+Those clients see "connection refused" after a second, where they were served after a second. A draining backend that uses SYN cookies can lose a handshake
+whose first answer was lost.
+
+## Tests
+
+- `a_retransmitted_syn_reaches_neither_its_retired_backend_nor_another` in `crates/flows/tests/slot/ending.rs`
+- `another_service_at_a_retired_address_cannot_finish_a_handshake_that_the_backend_had_answered` in `crates/flows/tests/slot/ending.rs`
