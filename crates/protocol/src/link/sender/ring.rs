@@ -80,6 +80,11 @@ impl Link {
         self.ring.as_ref().is_some_and(|ring| !ring.is_spilling)
     }
 
+    /// Whether it is spacing out datagrams, which a link that sends by its ring has no need to.
+    pub fn is_paced(&self, now: Time) -> bool {
+        !self.has_ring() && self.next_at() > now
+    }
+
     /// Whether this bundle is to go by the ring, once there is room.
     pub(super) fn waits_for_ring(&self, bundle: &Bundle) -> bool {
         self.ring.as_ref().is_some_and(|ring| !ring.is_spilling || ring.is_returning) && bundle.suits_ring()
@@ -234,7 +239,7 @@ impl Link {
             ring.progress_at = now;
             (self.stored_bytes, self.queued_packets) =
                 (self.stored_bytes - bytes, self.queued_packets - packets);
-            self.admission.handle_admit(now, admit);
+            self.handle_admit(now, admit);
         }
         if has_parked {
             // Forwarded packets use up the window until they are acknowledged, and only what has gone by datagram ever is.
