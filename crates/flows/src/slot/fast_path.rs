@@ -5,7 +5,7 @@
 //! out early, and because it takes the switch's word that the packet is sound.
 
 use crate::prefetch;
-use ferry_wire::Side;
+use ferry_wire::Network;
 use ferry_wire::packet::{Protocol, ipv4};
 use zerocopy::FromBytes;
 
@@ -22,17 +22,19 @@ pub struct Guess {
     hash: u64,
     place: Place,
     way: Way,
+    network: Network,
 }
 
 impl Policy {
     /// Reads the packet as if it were TCP or UDP, with no IP options.
     #[inline]
-    pub fn guess(&self, side: Side, packet: &[u8]) -> Guess {
+    pub fn guess(&self, from: impl Into<Network>, packet: &[u8]) -> Guess {
+        let network = from.into();
         let tuple =
             ipv4::Header::ref_from_prefix(packet).ok().and_then(|(ip, rest)| port_tuple(ip, rest).ok());
-        let key = tuple.map(|tuple| port_key(side, Protocol::Tcp, tuple, &self.pool));
+        let key = tuple.map(|tuple| port_key(network, Protocol::Tcp, tuple, &self.pool));
         let (hash, way) = key.map_or((0, Way::FromTenant), |key| (self.hasher.key(&key), key.way));
-        Guess { hash, place: Place::NOWHERE, way }
+        Guess { hash, place: Place::NOWHERE, way, network }
     }
 }
 
@@ -63,10 +65,10 @@ impl Slot {
         self.table.prefetch_record(guess.place);
     }
 
-    /// Translates the packet that `guess` was made for, and gives the side on which it leaves; or does nothing.
+    /// Translates the packet that `guess` was made for, and gives the network that it is for; or does nothing.
     /// The packet must be one that [`Policy::steer`] accepts, and no older than [`Context::age_error`].
     #[inline(always)]
-    pub fn take_fast_path(&mut self, guess: Guess, packet: &mut [u8], cx: &Context) -> Option<Side> {
+    pub fn take_fast_path(&mut self, guess: Guess, packet: &mut [u8], cx: &Context) -> Option<Network> {
         let (ip, rest) = ipv4::Header::mut_from_prefix(packet).ok()?;
         if ip.header_bytes() != size_of::<ipv4::Header>()
             || ip.ttl <= 1
@@ -87,18 +89,19 @@ impl Slot {
     #[inline(always)]
     fn translate_plain(
         &mut self,
-        Guess { place, way, .. }: Guess,
+        Guess { place, way, network, .. }: Guess,
         protocol: Protocol,
         ip: &mut ipv4::Header,
         payload: &mut [u8],
         cx: &Context,
-    ) -> Option<Side> {
+    ) -> Option<Network> {
         let now_ns = self.clock.read_ns(cx.now);
         let to = self.table.prolong(
             place,
             #[inline(always)]
             |record| {
                 let is_its_flow = record.flow.kind == Kind::new(protocol, way)
+                    && record.flow.entry(way) == network
                     && !record.flow.is_renumbered()
                     && record.flow.entering_unless_renumbered(way) == port_tuple(ip, payload).ok()?;
                 if !is_its_flow || record.deadline.has_passed(now_ns) {
@@ -132,6 +135,6 @@ impl Slot {
             self.table.update(place, |record| record.tcp.note_answer());
         }
         rewrite::packet(ip, payload, protocol, to).ok()?;
-        Some(way.exit())
+        Some(self.table.get(place).flow.exit(way))
     }
 }
