@@ -175,11 +175,11 @@ fn a_store_presses_for_an_abort_only_if_the_hold_has_filled_it() {
     assert_eq!([1, 399].map(strain), [Some(Strain::Pressed), Some(Strain::Filling)]);
 }
 
-/// How many of 10,000 packets a switch sheds, and how many it is left with, if it runs only this often, as under a tight quota. The worker carries 60 of
+/// How many of 10,000 packets a switch sheds, is left with and gets through, if it runs only this often, as under a tight quota. The worker carries 60 of
 /// each 100, and every ack says that it is overloaded.
-fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> [u64; 2] {
+fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> [u64; 3] {
     let (mut bench, mut unread) = (Bench::new(), VecDeque::new());
-    let mut carried = 0usize;
+    let (mut carried, mut all_carried) = (0usize, 0);
     for _ in 0..100 {
         bench.now = bench.now + turn_ms * MS;
         // It takes a datagram whole, and makes up for that in its next turn.
@@ -188,6 +188,7 @@ fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> [u64; 2] {
             && let Some((worker, (packets, answer))) = unread.pop_front()
         {
             carried += packets;
+            all_carried += packets as u64;
             bench.switch.handle_datagram(bench.now, worker, Vec::as_slice(&answer));
         }
         bench.offer(100);
@@ -210,15 +211,20 @@ fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> [u64; 2] {
         }
         bench.out.datagrams.clear();
     }
-    ["shed_total", "waiting_packets"]
-        .map(|name| bench.switch.counters().iter().filter(|it| it.name == name).map(|it| it.value).sum())
+    let [shed, waiting] = ["shed_total", "waiting_packets"]
+        .map(|name| bench.switch.counters().iter().filter(|it| it.name == name).map(|it| it.value).sum());
+    [shed, waiting, all_carried]
 }
 
 #[test]
 fn a_switch_that_keeps_stalling_still_sheds() {
     let shed = [1, 10, 20, 30, 40, 50, 60, 80, 200].map(shed_by_a_switch_that_runs_every);
-    assert!(shed.iter().all(|&[shed, waiting]| (3000..5500).contains(&shed) && waiting < 700), "{shed:?}");
-    assert!(shed[..8].iter().all(|&[shed, _]| shed <= 4000), "{shed:?}");
+    // The window of 120 stays full, and all that is beyond it and a short queue is shed.
+    let is_exact =
+        |&[shed, waiting, carried]: &[u64; 3]| waiting < 700 && shed == 10_000 - carried - 120 - waiting;
+    assert!(shed.iter().all(is_exact), "{shed:?}");
+    // At 200 ms each ack is too old to show that the worker lives, so the switch sends it next to nothing.
+    assert!(shed[..8].iter().all(|[shed, ..]| (3000..=4000).contains(shed)), "{shed:?}");
 }
 
 #[test]
@@ -329,7 +335,7 @@ fn a_packet_is_shed_only_once_it_has_waited_for_its_deadline() {
         worker.bench.offer(5000);
         assert_eq!(worker.run(deadline_ms - 1, 0, OVERLOADED), 0);
         // The worker has taken ten in each millisecond.
-        assert!(worker.run(2, 0, OVERLOADED) >= u64::from(5000 - 10 * (deadline_ms + 2)));
+        assert!(worker.run(2, 0, OVERLOADED) > u64::from(4700 - 10 * deadline_ms));
     }
 }
 

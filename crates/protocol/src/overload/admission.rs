@@ -282,11 +282,24 @@ impl Admission {
         };
         // What a backlog has gained is not kept for long, or a later overload could use it.
         let surplus = grace.saturating_sub(grace_for(now - oldest));
-        self.credit.grace =
-            grace.saturating_sub(surplus.mul_f32(since.div_duration_f32(SURPLUS_LASTS).min(1.0)));
-        self.credit.note_silence(waited, now - oldest, self.load);
+        let faded =
+            if self.waiting_bytes == 0 { 1.0 } else { since.div_duration_f32(SURPLUS_LASTS).min(1.0) };
+        self.credit.grace = grace.saturating_sub(surplus.mul_f64(faded.into()));
+        self.note_silence(now, last, oldest);
         if self.load >= Load::Overloaded {
             self.credit.overloaded_at = now;
+        }
+    }
+
+    /// No acknowledgement has come since `heard_at`, and the oldest packet of the link arrived at `oldest`.
+    fn note_silence(&mut self, now: Time, heard_at: Time, oldest: Time) {
+        let silence = now - heard_at.max(oldest);
+        // As an overload begins, the worker's own queue is as long as a burst may be, and a link may hear nothing meanwhile.
+        let has_burst = self.load >= Load::Overloaded && heard_at < self.overloaded_since + BURST;
+        if silence >= STALL + if has_burst { BUDGET + BURST } else { Duration::ZERO } {
+            // A long one is sure to be a stall, and stops the clock altogether.
+            let lost = silence + silence.saturating_sub(STALL * 2).min(DEADLINE);
+            self.credit.grace = self.credit.grace.max(grace_for(lost.min(now - oldest)));
         }
     }
 
@@ -297,8 +310,8 @@ impl Admission {
     /// Offers each waiting packet to `take`, oldest first, and forgets those that it takes. The `oldest` packet of the link,
     /// numbered or not, arrived then.
     pub fn give_up(&mut self, now: Time, oldest: Time, take: impl FnMut(Waiting) -> bool) -> Credit {
+        self.note_silence(now, self.heard_at, oldest);
         if let Some(backlog) = self.backlog.as_mut().filter(|_| self.waiting_bytes > 0) {
-            self.credit.note_silence(now - self.heard_at.max(oldest), now - oldest, self.load);
             backlog.queue.give_up(take);
             self.waiting_bytes = backlog.queue.bytes();
         }
@@ -370,19 +383,6 @@ impl Backlog {
             0 => DEADLINE,
             _ if sender == Sender::SYNS => SHORTEST_DEADLINE,
             steps => DEADLINE - STEP * steps,
-        }
-    }
-}
-
-impl Credit {
-    /// Packets have waited for so long with no acknowledgement, and the oldest is of this age.
-    fn note_silence(&mut self, silence: Duration, age: Duration, load: Load) {
-        // As an overload begins, the worker's own queue is as long as a burst may be, and a link may hear nothing meanwhile.
-        let is_stall = silence >= if load < Load::Overloaded { STALL } else { STALL + BUDGET + BURST };
-        if is_stall {
-            // A long one stops the clock altogether.
-            let lost = silence + silence.saturating_sub(STALL * 2).min(DEADLINE);
-            self.grace = self.grace.max(grace_for(lost.min(age)));
         }
     }
 }
