@@ -35,6 +35,9 @@ pub fn run(goal: Goal, args: Args) -> Result<ExitCode> {
         return args.format.print(&client.dry_run(goal)?, print_plan);
     }
     let mut operation = client.begin(goal)?;
+    if let Some(warning) = &operation.warning {
+        eprintln!("warning: {warning}");
+    }
     if !args.no_wait {
         operation = follow(&client, &operation)?;
     }
@@ -65,6 +68,9 @@ fn print_plan(out: &mut dyn Write, plan: &Plan) -> io::Result<()> {
     writeln!(out, "These instances would serve: {}", print::list(&plan.serving))?;
     for harm in plan.ignored.iter().chain(&plan.overload) {
         writeln!(out, "This needs --force: {harm}.")?;
+    }
+    if let Some(warning) = &plan.warning {
+        writeln!(out, "Warning: {warning}.")?;
     }
     if plan.transfers.is_empty() {
         return writeln!(out, "Nothing would move.");

@@ -115,7 +115,7 @@ impl Branch {
     /// None for a reason that no fault can cause.
     pub fn of_abort(why: Abort) -> Option<Self> {
         Some(match why {
-            Abort::Deadline => Self::AbortedAtDeadline,
+            Abort::Deadline | Abort::Unanswered => Self::AbortedAtDeadline,
             Abort::Buffer => Self::AbortedForBuffer,
             Abort::NoRoom => Self::AbortedForRoom,
             Abort::Stalled => Self::AbortedAsStalled,

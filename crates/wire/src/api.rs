@@ -212,6 +212,9 @@ pub struct Operation {
     pub began_unix_us: u64,
     pub last_flip_unix_us: Option<u64>,
     pub ended_unix_us: Option<u64>,
+    /// The plan's `warning`. Only the answer to the request that begins the operation has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
 }
 
 impl Operation {
@@ -233,6 +236,7 @@ impl Operation {
             began_unix_us,
             last_flip_unix_us: None,
             ended_unix_us: None,
+            warning: None,
         }
     }
 }
@@ -247,6 +251,9 @@ pub struct Plan {
     /// Which next hops do not answer instances that it would move flows to. If any, it is begun only by force.
     #[serde(default)]
     pub ignored: Option<String>,
+    /// Which next hops answer pings so late that the moves will delay their packets by over 50 ms. It needs no force.
+    #[serde(default)]
+    pub warning: Option<String>,
 }
 
 impl Plan {

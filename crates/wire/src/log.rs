@@ -54,6 +54,8 @@ pub enum Abort {
     Fenced,
     /// The destination does not read the format that the state is in.
     Format,
+    /// A next hop did not answer the barrier pings in time.
+    Unanswered,
 }
 
 /// How a hold went. Only its source knows just how long it was: a destination counts from the final copy, and a party

@@ -256,7 +256,7 @@ class Fleet:
         """How many each serving instance has."""
         return {each["id"]: each["slots"] for each in self.status()["instances"] if each["slots"]}
 
-    def up(self, serving: int, load: Load) -> None:
+    def up(self, serving: int, load: Load, edge_flags: str = "") -> None:
         """Founds the tier as the runbook does, and starts the traffic."""
         source = Path(__file__).with_name("edge")
         subprocess.run(["go", "build", "-C", source, "-buildvcs=false", "-o", self.dir / "edge", "."], check=True)
@@ -264,7 +264,7 @@ class Fleet:
         head = f'switches = {len(self.nodes("switch"))}\npublic = ["{self.public}"]'
         (self.dir / "ferry.toml").write_text(head + CONFIGURATION)
         flags = f"-switches {self.addresses('switch', 4789)} -long {load.long_flows}"
-        flags += f" -pps {load.packets_per_s} -churn {load.new_flows_per_s}"
+        flags += f" -pps {load.packets_per_s} -churn {load.new_flows_per_s} {edge_flags}"
         self.began = time.time()
         self.edge = subprocess.Popen([self.dir / "edge", *flags.split()], stdout=subprocess.PIPE)
         self.start(*self.nodes())

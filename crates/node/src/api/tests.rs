@@ -93,7 +93,13 @@ fn a_follower_waits_out_an_election_and_passes_on_one_key() {
 fn a_dry_run_that_moves_flows_past_a_next_hop_is_refused_unless_forced() {
     let rig = Rig::new(|_, _| {
         let ignored = Some("next hop 192.0.2.1:4789 does not answer instance 2".into());
-        Response::Plan(Plan { serving: Vec::new(), transfers: Vec::new(), overload: None, ignored })
+        Response::Plan(Plan {
+            serving: Vec::new(),
+            transfers: Vec::new(),
+            overload: None,
+            ignored,
+            warning: None,
+        })
     });
     let client = rig.client(rig.token(Token::Viewer));
     let refusal = client.dry_run(Goal::Scale(3)).unwrap_err();

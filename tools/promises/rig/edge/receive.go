@@ -146,6 +146,7 @@ func (e *edge) answerPing(frame []byte) {
 	frame[transportAt] = echoReply
 	seal(frame)
 	if via >= 0 {
-		e.transmit(frame, via)
+		answer := append([]byte(nil), frame...)
+		answerAsRouter(func() { e.transmit(answer, via) })
 	}
 }

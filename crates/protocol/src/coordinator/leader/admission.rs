@@ -65,5 +65,6 @@ fn plan(
             sum.packets_per_s += u64::from(load.packets_per_s);
         }
     }
-    Ok((instances, Plan { serving, transfers: sums.into_values().collect(), overload, ignored }))
+    let warning = detector.echoes.warning(cluster).filter(|_| !sums.is_empty());
+    Ok((instances, Plan { serving, transfers: sums.into_values().collect(), overload, ignored, warning }))
 }
