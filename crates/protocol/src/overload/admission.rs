@@ -89,6 +89,14 @@ pub struct Credit {
     overloaded_at: Time,
 }
 
+/// What a link knows of its packets, numbered or not.
+pub struct Lag {
+    /// When the oldest arrived. The backlog of a stall may fit in the window, and later packets still wait behind it.
+    pub oldest: Time,
+    /// Whether it is catching up after a stall, of either end.
+    pub has_stalled: bool,
+}
+
 impl Admission {
     /// The worker has `fan_in` switches.
     pub fn new(now: Time, fan_in: u16) -> Self {
@@ -223,10 +231,9 @@ impl Admission {
         self.waiting_bytes = backlog.queue.bytes();
     }
 
-    /// Takes what came with an acknowledgement. None sets no limit. `oldest` says when the oldest packet of the link
-    /// arrived, numbered or not: the backlog of a stall may fit in the window, and later packets still wait behind it.
+    /// Takes what came with an acknowledgement. None sets no limit.
     #[inline]
-    pub fn handle_admit(&mut self, now: Time, admit: Option<Admit>, outstanding: u32, oldest: Option<Time>) {
+    pub fn handle_admit(&mut self, now: Time, admit: Option<Admit>, outstanding: u32, lag: Option<Lag>) {
         let Admit { window, load } = admit.unwrap_or(Admit { window: u32::MAX, load: Load::Light });
         let last = std::mem::replace(&mut self.heard_at, now);
         if self.load < Load::Overloaded && load >= Load::Overloaded {
@@ -240,14 +247,15 @@ impl Admission {
             Load::Light | Load::Behind => window.saturating_mul(BURST_WINDOWS).min(self.burst),
             Load::Overloaded | Load::Draining => 0,
         };
-        if let Some(oldest) = oldest {
+        if let Some(Lag { oldest, has_stalled }) = lag {
             self.adjust(now, last, outstanding, oldest);
+            self.note_silence(now, last, oldest, has_stalled);
         }
     }
 
-    /// Whether [`Self::handle_admit`] needs `oldest`. A link whose packets are acknowledged promptly saves the search for it.
+    /// Whether [`Self::handle_admit`] needs a [`Lag`]. A link whose packets are acknowledged promptly saves the search for it.
     #[inline]
-    pub fn needs_oldest(&self, now: Time, outstanding: u32) -> bool {
+    pub fn needs_lag(&self, now: Time, outstanding: u32) -> bool {
         self.waiting_bytes > 0
             || outstanding >= self.window
             || self.round_trip_s > 0.0
@@ -285,17 +293,17 @@ impl Admission {
         let faded =
             if self.waiting_bytes == 0 { 1.0 } else { since.div_duration_f32(SURPLUS_LASTS).min(1.0) };
         self.credit.grace = grace.saturating_sub(surplus.mul_f64(faded.into()));
-        self.note_silence(now, last, oldest);
         if self.load >= Load::Overloaded {
             self.credit.overloaded_at = now;
         }
     }
 
     /// No acknowledgement has come since `heard_at`, and the oldest packet of the link arrived at `oldest`.
-    fn note_silence(&mut self, now: Time, heard_at: Time, oldest: Time) {
+    fn note_silence(&mut self, now: Time, heard_at: Time, oldest: Time, has_stalled: bool) {
         let silence = now - heard_at.max(oldest);
         // As an overload begins, the worker's own queue is as long as a burst may be, and a link may hear nothing meanwhile.
-        let has_burst = self.load >= Load::Overloaded && heard_at < self.overloaded_since + BURST;
+        let has_burst =
+            !has_stalled && self.load >= Load::Overloaded && heard_at < self.overloaded_since + BURST;
         if silence >= STALL + if has_burst { BUDGET + BURST } else { Duration::ZERO } {
             // A long one is sure to be a stall, and stops the clock altogether.
             let lost = silence + silence.saturating_sub(STALL * 2).min(DEADLINE);
@@ -310,7 +318,7 @@ impl Admission {
     /// Offers each waiting packet to `take`, oldest first, and forgets those that it takes. The `oldest` packet of the link,
     /// numbered or not, arrived then.
     pub fn give_up(&mut self, now: Time, oldest: Time, take: impl FnMut(Waiting) -> bool) -> Credit {
-        self.note_silence(now, self.heard_at, oldest);
+        self.note_silence(now, self.heard_at, oldest, false);
         if let Some(backlog) = self.backlog.as_mut().filter(|_| self.waiting_bytes > 0) {
             backlog.queue.give_up(take);
             self.waiting_bytes = backlog.queue.bytes();

@@ -121,7 +121,7 @@ fn a_backlog_of_twenty_seconds_leaves_no_faster_than_one_of_four() {
 
 /// Two workers are each so busy, and one is killed. Returns the longest delay in the slots that the other already had:
 /// in the second in which it inherits, and in the two after that, when it has the same load and no backlog.
-fn delays_at_a_successor(busy_percent: u64, is_word_lost: bool) -> [Duration; 2] {
+fn delays_at_a_successor(busy_percent: u64, killed_after: Duration, is_word_lost: bool) -> [Duration; 2] {
     // Without the word the delay is longer on rings.
     let rings = is_word_lost.then_some(Rings::PLAIN);
     let mut script =
@@ -129,7 +129,7 @@ fn delays_at_a_successor(busy_percent: u64, is_word_lost: bool) -> [Duration; 2]
     script.grow().wait(s(1)).world.surge(Some(us(5000 / busy_percent)), &[1, 1, 1]);
     let its_own = (0..16).filter(|&slot| script.servers(slot) == [B]);
     let its_own: Vec<_> = its_own.map(|slot| format!("{:?}", SlotId(slot))).collect();
-    script.wait(ms(1500)).now(&[A], Harm::Crash, FOR_GOOD).wait(ms(1800));
+    script.wait(killed_after).now(&[A], Harm::Crash, FOR_GOOD).wait(ms(1800));
     if is_word_lost {
         script.at(Cue::Inherited, B, mute(&SWITCHES, Severs::Datagrams), ms(1));
     }
@@ -152,7 +152,7 @@ fn delays_at_a_successor(busy_percent: u64, is_word_lost: bool) -> [Duration; 2]
 
 #[test]
 fn what_a_successor_is_owed_delays_none_of_its_own_flows_by_over_50_ms() {
-    let [as_it_inherits, afterwards] = delays_at_a_successor(40, false);
+    let [as_it_inherits, afterwards] = delays_at_a_successor(40, ms(1500), false);
     assert!(afterwards < ms(25), "it cannot carry the load: {afterwards:?}");
     assert!(as_it_inherits < ms(50), "the heir's own packet waited for {as_it_inherits:?}");
 }
@@ -200,8 +200,9 @@ fn longest_delay(script: &mut Script, slots: &[SlotId], span: Duration) -> Durat
 #[test]
 #[should_panic(expected = "the heir's own packet waited")]
 fn a_successor_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms() {
-    let as_it_inherits = (35..=48)
-        .map(|busy| delays_at_a_successor(busy, true)[0])
+    let as_it_inherits = [1500, 1625, 1750, 1875]
+        .into_iter()
+        .flat_map(|after| (35..=48).map(move |busy| delays_at_a_successor(busy, ms(after), true)[0]))
         .find(|&it| it >= ms(50))
         .unwrap_or_default();
     assert!(as_it_inherits < ms(50), "the heir's own packet waited for {as_it_inherits:?}");

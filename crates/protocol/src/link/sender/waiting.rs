@@ -7,7 +7,7 @@ use ferry_wire::datagram::{Admit, Demand, Label};
 
 use super::Link;
 use crate::link::store::RetransmitBuffer;
-use crate::overload::admission::Credit;
+use crate::overload::admission::{Credit, Lag};
 use crate::overload::queue::{Queue, Waiting};
 use crate::timing::Timing;
 
@@ -33,8 +33,9 @@ impl Link {
     /// Takes the window that comes with an acknowledgement.
     #[inline]
     pub(super) fn handle_admit(&mut self, now: Time, admit: Option<Admit>) {
-        let oldest = self.admission.needs_oldest(now, self.queued_packets).then(|| self.oldest_accepted());
-        self.admission.handle_admit(now, admit, self.queued_packets, oldest);
+        let lag = || Lag { oldest: self.oldest_accepted(), has_stalled: self.catch_up.is_under_way(now) };
+        let lag = self.admission.needs_lag(now, self.queued_packets).then(lag);
+        self.admission.handle_admit(now, admit, self.queued_packets, lag);
     }
 
     /// Takes the window that comes with a request for a lease. A link that has packets goes by their acks, which are in order.
