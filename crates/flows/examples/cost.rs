@@ -68,7 +68,7 @@ fn config(flows: u32, slots: u32) -> Config {
     Config {
         slots,
         public: (0..flows.div_ceil(31_250)).map(public).collect(),
-        vips: vec![Vip { address: VIP, backends: (1..=16).map(backend).collect(), health_check: false }],
+        vips: vec![Vip::new(VIP, (1..=16).map(backend).collect())],
         ..ConfigFile::default().resolve([1, 2]).expect("valid defaults")
     }
 }

@@ -5,21 +5,28 @@
 
 use std::net::SocketAddrV4;
 
-use ferry_wire::config::Backend;
-
 use crate::hash::Hasher;
 use crate::record::Tuple;
 
+/// A backend that takes new connections.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate {
+    pub address: SocketAddrV4,
+    /// What stands for it in the hash.
+    pub name: SocketAddrV4,
+    pub weight: u16,
+}
+
 /// The best of the backends that are `usable`. Weights must not be 0.
 pub fn choose(
-    backends: &[Backend],
+    backends: &[Candidate],
     connection: Tuple,
     hasher: &Hasher,
     usable: impl Fn(SocketAddrV4) -> bool,
 ) -> Option<SocketAddrV4> {
     let (mut best, mut shortest) = (None, f64::INFINITY);
     for backend in backends {
-        let uniform = (hasher.draw(connection, backend.address) as f64 + 1.0) / u64::MAX as f64;
+        let uniform = (hasher.draw(connection, backend.name) as f64 + 1.0) / u64::MAX as f64;
         let weight = f64::from(backend.weight);
         // The wait is at least this, so most backends lose without a logarithm.
         if 1.0 - uniform > shortest * weight {

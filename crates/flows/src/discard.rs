@@ -56,6 +56,8 @@ reasons! {
     BackendClash = "backend_clash",
     /// It belongs to an unfinished handshake, whose backend no longer takes new connections.
     BackendRetired = "backend_retired",
+    /// The service has its `max_flows`.
+    VipFull = "vip_full",
     TableFull = "table_full",
     /// The slot has no public port that is free towards this remote end.
     PortsFull = "ports_full",

@@ -8,14 +8,14 @@ use ferry_wire::removal::Removal;
 use ferry_wire::table::Version;
 
 use crate::Cause;
-use crate::record::Flow;
+use crate::record::{Flow, Kind, Way};
 
 /// Each has the version of its latest removal.
 #[derive(Clone, Debug, Default)]
 pub struct Removals {
     pub latest: Version,
-    /// By VIP and address.
-    backends: BTreeMap<(SocketAddrV4, SocketAddrV4), Version>,
+    /// By VIP, address and kind of flow.
+    backends: BTreeMap<(SocketAddrV4, SocketAddrV4, Kind), Version>,
     /// By side, mask and network.
     hosts: [BTreeMap<Ipv4Addr, BTreeMap<Ipv4Addr, Version>>; 3],
 }
@@ -26,11 +26,16 @@ impl Removals {
         for &(version, removal) in oldest_first {
             all.latest = version;
             match removal {
-                Removal::Backend { vip, backend } => all.backends.insert((vip, backend), version),
-                Removal::Hosts { side, prefix } => all.hosts[side as usize]
-                    .entry(prefix.netmask())
-                    .or_default()
-                    .insert(prefix.network(), version),
+                Removal::Backend { vip, backend, protocol } => {
+                    let kinds = protocol.each().iter().map(|&protocol| Kind::new(protocol, Way::ToVip));
+                    all.backends.extend(kinds.map(|kind| ((vip, backend, kind), version)))
+                }
+                Removal::Hosts { side, prefix } => {
+                    _ = all.hosts[side as usize]
+                        .entry(prefix.netmask())
+                        .or_default()
+                        .insert(prefix.network(), version)
+                }
             };
         }
         all
@@ -46,7 +51,7 @@ impl Removals {
         if self.took_route(side, *host.ip(), after) {
             return Some(Cause::RouteRemoved);
         }
-        let gone_in = self.backends.get(&(flow.server(), host)).filter(|_| side == Side::Backends);
+        let gone_in = self.backends.get(&(flow.server(), host, flow.kind));
         gone_in.is_some_and(|&version| version > after).then_some(Cause::BackendGone)
     }
 

@@ -98,7 +98,7 @@ impl Policy {
     fn has_address(&self, address: Ipv4Addr) -> bool {
         let ports = SocketAddrV4::new(address, 0)..=SocketAddrV4::new(address, u16::MAX);
         self.pool.has_address(address)
-            || self.vips.range(ports.clone()).next().is_some()
+            || self.vips.has_host(address)
             || self.retired_vips.range(ports).next().is_some()
     }
 }

@@ -11,7 +11,7 @@ use crate::removal::{self, Removal};
 use crate::{Config, ConfigFile};
 
 /// The keys that tell the entries of a list apart, such as one VIP or one route from the next.
-const NAMING_KEYS: [&str; 3] = ["address", "side", "prefix"];
+const NAMING_KEYS: [&str; 4] = ["address", "protocol", "side", "prefix"];
 
 /// How the refusal of a change that starts from an old revision begins.
 pub const STALE: &str = "the configuration has changed since it was read";
@@ -41,7 +41,7 @@ impl Config {
         let mut harms = self.withdrawals(old);
         harms.extend(self.vip_harms(old));
         harms.extend(removal::between(old, self).into_iter().map(|removal| match removal {
-            Removal::Backend { vip, backend } => {
+            Removal::Backend { vip, backend, .. } => {
                 format!("vips: {vip} would end its connections to {backend}")
             }
             Removal::Hosts { side, prefix } => {

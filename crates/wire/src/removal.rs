@@ -9,7 +9,7 @@ use std::net::SocketAddrV4;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::config::{BackendState, Edge, Route};
+use crate::config::{BackendState, Edge, Route, VipProtocol};
 use crate::edge_peer::EdgePeer;
 use crate::table::Version;
 use crate::{Config, Side};
@@ -20,7 +20,12 @@ const MOST_REMEMBERED: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Removal {
     /// The backend has become [gone](BackendState::Gone).
-    Backend { vip: SocketAddrV4, backend: SocketAddrV4 },
+    Backend {
+        vip: SocketAddrV4,
+        backend: SocketAddrV4,
+        #[serde(default)]
+        protocol: VipProtocol,
+    },
     /// These tenants or backends have lost their route, or it now leads to other hosts.
     Hosts { side: Side, prefix: Ipv4Net },
 }
@@ -41,7 +46,8 @@ impl Removal {
 pub fn between(old: &Config, new: &Config) -> Vec<Removal> {
     let was_gone: BTreeSet<_> = gone(old).collect();
     let backends = gone(new).filter(|it| !was_gone.contains(it));
-    let mut removals: Vec<_> = backends.map(|(vip, backend)| Removal::Backend { vip, backend }).collect();
+    let mut removals: Vec<_> =
+        backends.map(|(vip, backend, protocol)| Removal::Backend { vip, backend, protocol }).collect();
     for side in [Side::Tenants, Side::Backends] {
         let lost =
             routes(&old.edge, side).flat_map(|route| hosts_lost(route, &old.edge, &new.edge)).collect();
@@ -59,9 +65,14 @@ pub(crate) fn remember(all: &mut Vec<(Version, Removal)>, version: Version, new:
     }
 }
 
-fn gone(config: &Config) -> impl Iterator<Item = (SocketAddrV4, SocketAddrV4)> {
+/// A VIP may still have flows of a protocol that it no longer takes. Those end too, unless another VIP has that protocol.
+fn gone(config: &Config) -> impl Iterator<Item = (SocketAddrV4, SocketAddrV4, VipProtocol)> {
     config.vips.iter().flat_map(|vip| {
-        vip.backends.iter().filter(|it| it.state == BackendState::Gone).map(|it| (vip.address, it.address))
+        vip.backends.iter().filter(|it| it.state == BackendState::Gone).map(|backend| {
+            let has_twin =
+                config.vips.iter().any(|it| it.address == vip.address && it.protocol != vip.protocol);
+            (vip.address, backend.address, if has_twin { vip.protocol } else { VipProtocol::Both })
+        })
     })
 }
 

@@ -106,11 +106,7 @@ fn a_vip_cannot_turn_into_a_public_address_under_its_flows() {
 fn a_table_remembers_a_bounded_number_of_retired_vips_and_all_that_are_in_the_pool() {
     let mut table = RoutingTable::new(0, read(r#"public = ["192.0.2.0"]"#).unwrap());
     let mut change = |host: u8, ports: std::ops::Range<u16>, pool: &str| {
-        let vip = |port| Vip {
-            address: SocketAddrV4::new([192, 0, 2, host].into(), port),
-            backends: vec![],
-            health_check: false,
-        };
+        let vip = |port| Vip::new(SocketAddrV4::new([192, 0, 2, host].into(), port), vec![]);
         let public = read(&format!("public = [{pool:?}]")).unwrap();
         table.apply(&Change::Configured {
             config: Config { vips: ports.map(vip).collect(), ..public }.into(),

@@ -177,11 +177,8 @@ impl Edit {
             Self::AddPublic { addresses } => config.add_public(&addresses)?,
             Self::RetirePublic { addresses } => config.retire_public(&addresses)?,
             Self::AddVip { vip, backends, health_check } => {
-                let vip = Vip {
-                    address: vip,
-                    backends: backends.into_iter().map(weighing(1)).collect(),
-                    health_check,
-                };
+                let vip =
+                    Vip { health_check, ..Vip::new(vip, backends.into_iter().map(weighing(1)).collect()) };
                 if !config.vips.contains(&vip) {
                     config.vips.push(vip);
                 }

@@ -23,7 +23,8 @@ impl Slot {
         let until = Deadline::after(now_ns, self.quarantine.timeout_ns(Class::Udp, policy));
         let (streams, pair) = (&mut self.ports.streams, of_pair(client, backend, policy));
         if pair.iter().all(|&digest| streams.contains(digest, settled_ns)) {
-            for digest in policy.vips.keys().map(|&vip| of_vip(client, vip, backend, policy)).chain(pair) {
+            for digest in policy.vips.addresses().map(|vip| of_vip(client, vip, backend, policy)).chain(pair)
+            {
                 if streams.contains(digest, settled_ns) {
                     streams.insert(digest, until);
                 }

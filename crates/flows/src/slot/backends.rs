@@ -7,15 +7,17 @@
 use std::net::SocketAddrV4;
 
 use ferry_wire::SlotId;
+use ferry_wire::config::Affinity;
 use ferry_wire::packet::icmp;
 
 use super::Slot;
 use crate::clock::Deadline;
 use crate::hash::scale;
 use crate::record::{Flow, Key, Kind, Record, Tuple, Way};
-use crate::table::Place;
+use crate::table::{Party, Place};
 use crate::tcp::Segment;
 use crate::timeouts::Class;
+use crate::vips::Service;
 use crate::{Cause, Context, Discard, Lookup, balance};
 
 /// How long a draining backend may leave a client's retransmissions unanswered. Linux sends three more in that time.
@@ -37,19 +39,27 @@ impl Slot {
     /// A backend sees the client's address and port, and not the VIP. If those already reach it through another VIP, neither
     /// it nor we could tell the two flows apart, so the next best backend is taken. So it is if the backend still sends UDP to
     /// them for a flow that was lost, or for another VIP's that has ended. If no backend is left, a closed flow gives way, or
-    /// else the best backend is shown another port.
+    /// else the best backend is shown another port. With affinity there is no next best.
     pub(super) fn choose_backend(
-        &self,
+        &mut self,
         key: &Key,
         replaced: Option<Place>,
         may_be_orphan: bool,
         now_ns: u64,
         cx: &mut Context,
     ) -> Result<Flow, Discard> {
-        let backends = cx.policy.vips.get(&key.tuple.destination).ok_or(Discard::NoVip)?;
-        let to = |backend| Flow::new(key.kind, key.tuple, backend);
-        let best = |usable: &dyn Fn(Flow) -> bool| {
-            balance::choose(backends, key.tuple, &cx.policy.hasher, |backend| usable(to(backend))).map(to)
+        let service = cx.policy.vips.get(key.tuple.destination, key.kind).ok_or(Discard::NoVip)?;
+        if self.is_at_limit(service, cx) {
+            return Err(Discard::VipFull);
+        }
+        let to = |backend| Flow::new(key.kind, key.tuple, backend).within(service.network);
+        let best_of = |usable: &dyn Fn(Flow) -> bool| {
+            let connection = service.hashed_part(key.tuple);
+            balance::choose(&service.candidates, connection, &cx.policy.hasher, |it| usable(to(it))).map(to)
+        };
+        let best = |usable: &dyn Fn(Flow) -> bool| match service.affinity {
+            Affinity::None => best_of(usable),
+            Affinity::ClientIp => best_of(&|_| true).filter(|&flow| usable(flow)),
         };
         let is_free = |flow, gives_way: fn(&Record) -> bool| {
             self.rival(&flow, replaced, now_ns, cx).is_none_or(gives_way)
@@ -66,6 +76,17 @@ impl Slot {
                 (!is_orphan).then(|| self.renumber(flow, now_ns, cx)).flatten().ok_or(Discard::BackendClash)
             }
         }
+    }
+
+    /// Whether the VIP has this slot's part of its `max_flows`.
+    fn is_at_limit(&mut self, service: &Service, cx: &Context) -> bool {
+        service.max_flows_per_slot.is_some_and(|most| {
+            self.table.count_on(&cx.policy.tenants, most);
+            let held = |&protocol| {
+                self.table.held_by(Party::Vip(service.id.address, Kind::new(protocol, Way::ToVip)))
+            };
+            u64::from(service.id.protocol.each().iter().map(held).sum::<u32>()) >= most
+        })
     }
 
     /// The flow that the backend would confuse with this one.
@@ -157,7 +178,11 @@ impl Slot {
         let is_between_exchanges = || match lookup.key.class() {
             Class::DnsNtp => {
                 tcp.queries_open_since_ns().is_none_or(|since| now_ns >= since + QUERIES_LAST_NS)
-                    && cx.policy.vips.get(&flow.server()).is_some_and(|others| !others.is_empty())
+                    && cx
+                        .policy
+                        .vips
+                        .get(flow.server(), flow.kind)
+                        .is_some_and(|it| !it.candidates.is_empty())
             }
             Class::Tcp | Class::Udp | Class::Echo => false,
         };

@@ -1,9 +1,11 @@
 //! Balancing: the choice of a backend, and the bounds on a table that anyone can fill.
 
+use std::net::SocketAddrV4;
+
 use ferry_flows::{Discard, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
-use ferry_wire::config::{Backend, PublicAddress, Timeouts};
+use ferry_wire::config::{Affinity, Backend, PublicAddress, Timeouts, Vip, VipProtocol};
 use ferry_wire::packet::build::Transport;
 use ferry_wire::packet::icmp;
 
@@ -168,4 +170,76 @@ fn a_retired_vip_keeps_its_port_when_its_address_joins_the_pool() {
         [open_in(0), open_in(1)],
         [Verdict::Reply(Tenants, Discard::PortsFull), Verdict::Forward(Outside)]
     );
+}
+
+#[test]
+fn a_vip_takes_only_its_protocol_and_each_protocol_may_have_its_own_backends() {
+    let mut old = config(4);
+    old.vips[0].protocol = VipProtocol::Tcp;
+    let (mut tier, syn) = (Tier::new(&old), tcp(CLIENT, VIP, SYN, 1, 0));
+    assert_eq!(tier.answers(Outside, &udp(CLIENT, VIP), Discard::NoVip).icmp(), [3, 3]);
+    old.vips[1] = Vip { protocol: VipProtocol::Udp, ..Vip::new(VIP, vec![backend(2, 1)]) };
+    tier.configure(&old);
+    assert_eq!([tier.balances(&syn), tier.balances(&udp(CLIENT, VIP))], [BACKEND, backend(2, 1).address]);
+}
+
+#[test]
+fn a_backend_that_is_gone_for_one_protocol_keeps_the_flows_of_the_other() {
+    let mut old = config(1);
+    old.vips =
+        [VipProtocol::Tcp, VipProtocol::Udp].map(|protocol| Vip { protocol, ..old.vips[0].clone() }).into();
+    let (mut tier, mut new) = (Tier::new(&old), old.clone());
+    tier.balances(&tcp(CLIENT, VIP, SYN, 1, 0));
+    tier.balances(&udp(CLIENT, VIP));
+    new.vips[0].backends[0].make_gone();
+    tier.follow(&[&old, &new]);
+    tier.answers(Backends, &tcp(BACKEND, CLIENT, SYN_ACK, 9, 2), Discard::NoFlow);
+    tier.forwards(Backends, &udp(BACKEND, CLIENT), Outside);
+}
+
+#[test]
+fn with_affinity_a_client_meets_one_host_at_every_port_and_clients_are_spread_by_weight() {
+    let mut config = config(16);
+    let third = end([192, 0, 2, 1], 5060);
+    let at = |port| [1, 2, 3].map(|host| Backend::new(end([172, 16, 0, host], port), host.into())).to_vec();
+    config.vips = [(VIP, 8080), (OTHER_VIP, 8080), (third, 5060)]
+        .map(|(address, port)| Vip { affinity: Affinity::ClientIp, ..Vip::new(address, at(port)) })
+        .into();
+    let (mut tier, mut clients) = (Tier::new(&config), [0_u32; 3]);
+    for n in 0..3000 {
+        let client = |port| SocketAddrV4::new((CLIENT.ip().to_bits() + n).into(), port);
+        // The second has the first one's port, and so would have been given another backend.
+        let packets = [udp(client(7), VIP), udp(client(7), OTHER_VIP), tcp(client(8), third, SYN, 1, 0)];
+        let hosts = packets.map(|packet| tier.balances(&packet).ip().octets()[3]);
+        assert_eq!(hosts, [hosts[0]; 3]);
+        clients[usize::from(hosts[0]) - 1] += 1;
+    }
+    assert!(
+        clients.into_iter().zip([500, 1000, 1500]).all(|(got, fair)| got.abs_diff(fair) < 100),
+        "{clients:?}"
+    );
+}
+
+#[test]
+fn with_affinity_backends_on_one_host_still_share_the_clients() {
+    let mut config = config(1);
+    config.vips[0].affinity = Affinity::ClientIp;
+    config.vips[0].backends.push(Backend::new(SocketAddrV4::new(*BACKEND.ip(), 8081), 1));
+    let mut tier = Tier::new(&config);
+    let first = (0..1000).filter(|&n| tier.balances(&udp(nth_of_many(CLIENT, n), VIP)) == BACKEND).count();
+    assert!(first.abs_diff(500) < 60, "{first}");
+}
+
+#[test]
+fn a_vip_at_its_limit_refuses_new_flows_wherever_its_slot_moves_and_keeps_its_open_ones() {
+    let mut config = config(1);
+    config.vips[0].max_flows = Some(50);
+    let mut tier = Tier::new(&config);
+    (0..50).for_each(|n| _ = tier.balances(&udp(nth(CLIENT, n), VIP)));
+    for _ in 0..2 {
+        tier.answers(Outside, &tcp(CLIENT, VIP, SYN, 1, 0), Discard::VipFull).reset();
+        tier.balances(&udp(nth(CLIENT, 0), VIP));
+        tier.balances(&udp(CLIENT, OTHER_VIP));
+        tier = crate::moving::moved(tier, &config, MILLISECOND);
+    }
 }

@@ -25,7 +25,7 @@ pub fn public(number: u32) -> PublicAddress {
 /// A VIP with its first `backends` backends.
 pub fn vip(number: u32, backends: u32) -> Vip {
     let backends = (0..backends).map(|index| backend(number, index)).collect();
-    Vip { address: SocketAddrV4::new(nth(VIPS, number), 443), backends, health_check: false }
+    Vip::new(SocketAddrV4::new(nth(VIPS, number), 443), backends)
 }
 
 pub fn backend(vip: u32, number: u32) -> Backend {

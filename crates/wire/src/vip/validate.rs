@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
 
-use super::{Backend, Vip};
+use super::{Backend, BackendState, HealthCheck, Vip};
 use crate::Config;
 use crate::validate::{Checked, at_most, require, unicast};
 
 const MAX_VIPS: usize = 4096;
 /// Over all VIPs. With the other bounds, it keeps a configuration inside one write to the log.
 const MAX_BACKENDS: usize = 32_768;
+/// A health check's request must fit the smallest segment that TCP allows.
+const MAX_PATH_BYTES: usize = 128;
 
 impl Config {
     pub(crate) fn validate_vips(&self) -> Checked {
@@ -19,11 +21,10 @@ impl Config {
         let mut seen = BTreeSet::new();
         for (index, vip) in self.vips.iter().enumerate() {
             let field = format!("vips[{index}].address");
-            require(
-                seen.insert(vip.address),
-                &field,
-                format!("{} is listed twice; merge them", vip.address),
-            )?;
+            let is_new =
+                vip.protocol.each().iter().all(|&protocol| seen.insert((vip.address, protocol as u8)));
+            let fix = format!("{} is listed twice; merge them, or give each its own protocol", vip.address);
+            require(is_new, &field, fix)?;
             let fix = format!("{} is in the public pool; give the VIP another address", vip.address.ip());
             require(!pool.contains(vip.address.ip()), field, fix)?;
             vip.validate().map_err(|error| error.inside(format!("vips[{index}]")))?;
@@ -43,23 +44,56 @@ impl Config {
 
     pub(crate) fn vip_harms(&self, old: &Self) -> Vec<String> {
         let serves = |vip: &&Vip| vip.backends.iter().any(Backend::takes_new_connections);
-        let serving: BTreeSet<_> = self.vips.iter().filter(serves).map(|vip| vip.address).collect();
-        let lost = old.vips.iter().filter(serves).filter(|vip| !serving.contains(&vip.address));
-        lost.map(|vip| format!("vips: {} would refuse every new connection", vip.address)).collect()
+        let services = |vip: &Vip| {
+            let address = vip.address;
+            vip.protocol.each().iter().map(move |&protocol| (address, protocol as u8))
+        };
+        let serving: BTreeSet<_> = self.vips.iter().filter(serves).flat_map(services).collect();
+        let lost = old.vips.iter().filter(serves).filter_map(|vip| {
+            match services(vip).filter(|it| !serving.contains(it)).count() {
+                0 => None,
+                lost if lost == vip.protocol.each().len() => {
+                    Some(format!("vips: {} would refuse every new connection", vip.id()))
+                }
+                _ => Some(format!("vips: {} would refuse every new connection in one protocol", vip.id())),
+            }
+        });
+        lost.collect()
     }
 }
 
 impl Vip {
     fn validate(&self) -> Checked {
         service("address", self.address)?;
+        require(self.max_flows != Some(0), "max_flows", "is 0; give at least 1, or leave it out")?;
+        self.health.iter().try_for_each(HealthCheck::validate).map_err(|error| error.inside("health"))?;
         let mut seen = BTreeSet::new();
         for (index, backend) in self.backends.iter().enumerate() {
             let field = format!("backends[{index}]");
             service(&field, backend.address)?;
             let fix = format!("{} is listed twice; list it once, with more weight", backend.address);
-            require(seen.insert(backend.address), field, fix)?;
+            require(seen.insert(backend.address), &field, fix)?;
+            require(
+                backend.drain_until.is_none() || backend.state == BackendState::Draining,
+                format!("{field}.drain_until"),
+                "means nothing unless the backend drains; set state = \"draining\", or leave it out",
+            )?;
         }
         Ok(())
+    }
+}
+
+impl HealthCheck {
+    fn validate(&self) -> Checked {
+        require(self.port != Some(0), "port", "is 0; give the port to check, or leave it out")?;
+        let is_path = |path: &String| {
+            path.starts_with('/')
+                && path.len() <= MAX_PATH_BYTES
+                && path.bytes().all(|it| it.is_ascii_graphic())
+        };
+        let fix =
+            format!("must be a path like /healthz, percent-encoded, of {MAX_PATH_BYTES} characters at most");
+        require(self.http.iter().all(is_path), "http", fix)
     }
 }
 

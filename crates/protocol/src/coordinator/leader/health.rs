@@ -82,7 +82,7 @@ mod tests {
     /// The ports of those of four backends that are down after these rounds.
     fn down_after(rounds: &[[Probe; 4]]) -> Vec<u16> {
         let backends = (1..=4).map(|port| Backend::new(backend(port), 1)).collect();
-        let vips = vec![Vip { address: backend(80), backends, health_check: true }];
+        let vips = vec![Vip { health_check: true, ..Vip::new(backend(80), backends) }];
         let mut table =
             RoutingTable::new(0, ConfigFile { vips, ..ConfigFile::default() }.resolve([0; 2]).unwrap());
         let (mut health, mut records) = (Health::default(), Vec::new());

@@ -1,0 +1,119 @@
+//! The VIPs, in the shape that a new connection needs them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use ferry_wire::config::{Affinity, BackendId, Vip, VipId};
+use ferry_wire::{Config, Network};
+
+use crate::balance::Candidate;
+use crate::record::{Flow, Kind, Tuple, Way};
+
+/// A VIP for both protocols is here twice.
+#[derive(Clone, Debug)]
+pub struct Vips {
+    services: BTreeMap<(SocketAddrV4, Kind), Service>,
+    addresses: BTreeSet<SocketAddrV4>,
+}
+
+/// One VIP, for one protocol.
+#[derive(Clone, Debug)]
+pub struct Service {
+    pub id: VipId,
+    /// Where its backends are.
+    pub network: Network,
+    /// The backends that take new connections.
+    pub candidates: Vec<Candidate>,
+    /// Those that would, but for their health checks.
+    down: Vec<SocketAddrV4>,
+    pub affinity: Affinity,
+    pub max_flows_per_slot: Option<u64>,
+}
+
+impl Vips {
+    pub fn new(config: &Config) -> Self {
+        let services = config.vips.iter().flat_map(|vip| {
+            let key = |&protocol| (vip.address, Kind::new(protocol, Way::ToVip));
+            vip.protocol.each().iter().map(move |protocol| (key(protocol), Service::new(vip, config)))
+        });
+        Self { services: services.collect(), addresses: config.vips.iter().map(|vip| vip.address).collect() }
+    }
+
+    /// Keeps new connections from the backends that are down. If all of a VIP's are, the checks leave no better choice,
+    /// and all are used.
+    pub fn avoid(&mut self, is_down: impl Fn(BackendId) -> bool) {
+        for Service { id, candidates, down, .. } in self.services.values_mut() {
+            let is_down = |it: &Candidate| is_down(BackendId { vip: *id, address: it.address });
+            if !candidates.iter().all(is_down) {
+                down.extend(candidates.extract_if(.., |it| is_down(it)).map(|it| it.address));
+            }
+        }
+    }
+
+    pub fn get(&self, vip: SocketAddrV4, kind: Kind) -> Option<&Service> {
+        self.services.get(&(vip, kind))
+    }
+
+    pub fn len(&self) -> usize {
+        self.addresses.len()
+    }
+
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddrV4> {
+        self.addresses.iter().copied()
+    }
+
+    pub fn has_host(&self, host: Ipv4Addr) -> bool {
+        self.addresses.range(SocketAddrV4::new(host, 0)..=SocketAddrV4::new(host, u16::MAX)).next().is_some()
+    }
+
+    /// Whether a new connection could still get this flow's backend.
+    pub fn would_choose(&self, flow: &Flow) -> bool {
+        self.of(flow).is_some_and(|service| service.candidates.iter().any(|it| it.address == flow.mapping()))
+    }
+
+    /// Whether only its health checks keep new connections from this flow's backend.
+    pub fn is_down(&self, flow: &Flow) -> bool {
+        self.of(flow).is_some_and(|service| service.down.contains(&flow.mapping()))
+    }
+
+    fn of(&self, flow: &Flow) -> Option<&Service> {
+        self.get(flow.server(), flow.kind).filter(|service| service.network == flow.inside())
+    }
+}
+
+impl Service {
+    fn new(vip: &Vip, config: &Config) -> Self {
+        let listed: BTreeSet<_> = vip.backends.iter().map(|backend| backend.address).collect();
+        // With affinity a backend goes by its host, and by its position among that host's backends. So a service's two
+        // ports, which are two VIPs with different backend ports, choose the same host.
+        let name = |address: SocketAddrV4| match vip.affinity {
+            Affinity::None => address,
+            Affinity::ClientIp => {
+                let on_host = |port| SocketAddrV4::new(*address.ip(), port);
+                on_host(listed.range(on_host(0)..address).count() as u16)
+            }
+        };
+        let serving = vip.backends.iter().filter(|backend| backend.takes_new_connections());
+        Self {
+            id: vip.id(),
+            network: Network::BACKENDS,
+            candidates: serving
+                .map(|it| Candidate { address: it.address, name: name(it.address), weight: it.weight })
+                .collect(),
+            down: Vec::new(),
+            affinity: vip.affinity,
+            max_flows_per_slot: vip.max_flows.map(|most| most.div_ceil(config.slots.max(1).into())),
+        }
+    }
+
+    /// The part of a connection's addresses that its backend is chosen by.
+    pub fn hashed_part(&self, connection: Tuple) -> Tuple {
+        match self.affinity {
+            Affinity::None => connection,
+            Affinity::ClientIp => {
+                let client = SocketAddrV4::new(*connection.source.ip(), 0);
+                Tuple { source: client, destination: client }
+            }
+        }
+    }
+}
