@@ -31,8 +31,8 @@ pub fn samples<T: DeserializeOwned>() -> Vec<T> {
     (0..5000).filter_map(sample).collect()
 }
 
-/// Some types are encoded as text, and accept only a duration or an address. A number takes the place of the `#`.
-const SPELLINGS: [&str; 2] = ["#s", "10.0.0.#"];
+/// Some types are encoded as text, and accept only a duration, an address or a time. A number takes the place of the `#`.
+const SPELLINGS: [&str; 3] = ["#s", "10.0.0.#", "2030-01-01T00:00:00.#Z"];
 
 #[derive(Clone, Default)]
 struct Sampler {
