@@ -1,8 +1,10 @@
 //! How long a node lets packets gather before it takes its next turn.
 //!
-//! Every turn costs a wake-up and some system calls, however few packets it has. So a busy node waits a little, as a
-//! network card does before it interrupts, and a quiet one does not wait at all. Nothing needs tuning: the delay
-//! follows the node's own packet rate, and how many rings it must look at in each turn.
+//! Every turn costs a wake-up, some system calls and a visit to each link, however few packets it has. So a node with traffic
+//! waits a little between reads, as a network card does before it interrupts, and an idle one does not wait at all.
+//!
+//! A busy node goes further, and takes one turn a **tick**: its links' timers and its part-filled bundles wait too. Nothing needs
+//! tuning. Both times follow the node's own packet rate, and the links that it visits in each turn.
 
 use std::time::Duration;
 
@@ -10,11 +12,21 @@ use ferry_wire::Time;
 
 /// The rate is measured over at least this.
 const WINDOW: Duration = Duration::from_millis(10);
-/// The delay grows in proportion to the rate, up to this delay at this rate.
-const LONGEST_DELAY: Duration = Duration::from_millis(1);
-const FULL_RATE_PER_S: f64 = 500_000.0;
-/// A look at this many rings costs as much as all the rest of a turn.
+/// A worker's wait between reads grows in proportion to the rate, up to this wait at this rate. A switch waits an eighth as long.
+const LONGEST_WAIT: Duration = Duration::from_millis(1);
+const LONGEST_WAIT_PER_S: f64 = 500_000.0;
+/// A worker's look at this many rings costs as much as all the rest of a turn.
 const RINGS_PER_TURN: f64 = 40.0;
+/// The tick grows from nothing at the first of these rates to its full length at the second. Below the first, a node can afford
+/// a turn for every few packets.
+const TICK_FROM_PER_S: f64 = 20_000.0;
+const FULL_TICK_PER_S: f64 = 100_000.0;
+/// The full tick of a node that sends its packets on as datagrams.
+const TICK_FOR_DATAGRAMS: Duration = Duration::from_millis(1);
+/// The full tick for each ring that a turn visits, if that makes it longer.
+const TICK_PER_RING: Duration = Duration::from_micros(50);
+/// A packet waits for up to one tick in its switch and one in its worker. A paused slot waits for one in a switch.
+const LONGEST_TICK: Duration = Duration::from_millis(2);
 /// A node counts as busy for this long after its last packet.
 const BUSY_FOR: Duration = Duration::from_millis(50);
 
@@ -25,11 +37,31 @@ pub enum TurnOf {
     Worker { rings: usize },
 }
 
+impl TurnOf {
+    fn wait(self, per_s: f64) -> Duration {
+        let at = |weight: f64| LONGEST_WAIT.mul_f64((weight * per_s / LONGEST_WAIT_PER_S).min(1.0));
+        match self {
+            Self::Switch { .. } => at(1.0) / 8,
+            Self::Worker { rings } => at(1.0 + rings as f64 / RINGS_PER_TURN),
+        }
+    }
+
+    fn tick(self, per_s: f64) -> Duration {
+        let (rings, sends_datagrams) = match self {
+            Self::Switch { rings, datagram_links } => (rings, datagram_links > 0),
+            Self::Worker { rings } => (rings, true),
+        };
+        let full = (TICK_PER_RING * rings as u32).max(TICK_FOR_DATAGRAMS * sends_datagrams.into());
+        let share = (per_s - TICK_FROM_PER_S) / (FULL_TICK_PER_S - TICK_FROM_PER_S);
+        full.mul_f64(share.clamp(0.0, 1.0)).min(LONGEST_TICK)
+    }
+}
+
 #[derive(Default)]
 pub struct Moderation {
     /// When the window began, and the count of packets then.
     window: (Time, u64),
-    /// How long after reading its packets the node reads them again.
+    /// How long after reading its packets the node reads them again. It is at least the tick.
     pub delay: Duration,
     /// How long its other work on packets may wait for the next turn.
     pub tick: Duration,
@@ -44,13 +76,9 @@ impl Moderation {
             self.busy_until = now + BUSY_FOR;
         }
         if now - since >= WINDOW {
-            let per_s = (packets - before) as f64 / (now - since).as_secs_f64();
-            let (rings, divisor) = match turn() {
-                TurnOf::Switch { rings: _rings, datagram_links: _datagram_links } => (0, 8),
-                TurnOf::Worker { rings } => (rings, 1),
-            };
-            let turn_costs = 1.0 + rings as f64 / RINGS_PER_TURN;
-            self.delay = LONGEST_DELAY.mul_f64((turn_costs * per_s / FULL_RATE_PER_S).min(1.0)) / divisor;
+            let (per_s, turn) = ((packets - before) as f64 / (now - since).as_secs_f64(), turn());
+            self.tick = turn.tick(per_s);
+            self.delay = turn.wait(per_s).max(self.tick);
             self.window = (now, packets);
         }
     }
@@ -60,14 +88,38 @@ impl Moderation {
 mod tests {
     use super::*;
 
+    /// The delay and the tick in microseconds, and whether the node counts as busy.
+    fn at(per_s: u64, turn: TurnOf) -> (u128, u128, bool) {
+        let (mut moderation, now) = (Moderation::default(), Time::ZERO + Duration::from_millis(100));
+        moderation.measure(now, per_s / 10, || turn);
+        (moderation.delay.as_micros(), moderation.tick.as_micros(), now < moderation.busy_until)
+    }
+
     #[test]
-    fn the_delay_follows_the_rate_and_an_idle_node_is_not_busy() {
-        let (mut moderation, mut now, mut packets) = (Moderation::default(), Time::ZERO, 0);
-        let steps = [(100, 0), (40_000, 0), (40_000, 200), (4_000_000, 0), (0, 200)].map(|(more, rings)| {
-            (now, packets) = (now + Duration::from_millis(100), packets + more / 10);
-            moderation.measure(now, packets, || TurnOf::Worker { rings });
-            (moderation.delay.as_micros(), now < moderation.busy_until)
-        });
-        assert_eq!(steps, [(0, true), (80, true), (480, true), (1000, true), (0, false)]);
+    fn a_node_with_little_traffic_has_no_tick_and_an_idle_one_does_not_wait() {
+        assert_eq!(at(0, TurnOf::Worker { rings: 200 }), (0, 0, false));
+        assert_eq!(at(100, TurnOf::Worker { rings: 0 }), (0, 0, true));
+        assert_eq!(at(10_000, TurnOf::Worker { rings: 0 }), (20, 0, true));
+        assert_eq!(at(10_000, TurnOf::Worker { rings: 200 }), (120, 0, true));
+        assert_eq!(at(20_000, TurnOf::Switch { rings: 0, datagram_links: 64 }), (5, 0, true));
+    }
+
+    #[test]
+    fn a_busy_nodes_tick_follows_its_rate_and_its_links() {
+        assert_eq!(at(60_000, TurnOf::Switch { rings: 0, datagram_links: 64 }), (500, 500, true));
+        assert_eq!(at(125_000, TurnOf::Switch { rings: 1, datagram_links: 63 }), (1000, 1000, true));
+        assert_eq!(at(125_000, TurnOf::Switch { rings: 2, datagram_links: 0 }), (100, 100, true));
+        assert_eq!(at(125_000, TurnOf::Switch { rings: 64, datagram_links: 0 }), (2000, 2000, true));
+        assert_eq!(at(4_000_000, TurnOf::Worker { rings: 0 }), (1000, 1000, true));
+        assert_eq!(at(4_000_000, TurnOf::Worker { rings: 200 }), (2000, 2000, true));
+    }
+
+    #[test]
+    fn the_tick_ends_with_the_traffic() {
+        let (mut moderation, turn) = (Moderation::default(), || TurnOf::Worker { rings: 200 });
+        moderation.measure(Time::ZERO + WINDOW, 10_000, turn);
+        assert_eq!(moderation.tick, LONGEST_TICK);
+        moderation.measure(Time::ZERO + WINDOW * 2, 10_000, turn);
+        assert_eq!([moderation.delay, moderation.tick], [Duration::ZERO; 2]);
     }
 }
