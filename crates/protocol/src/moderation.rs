@@ -61,6 +61,8 @@ impl TurnOf {
 pub struct Moderation {
     /// When the window began, and the count of packets then.
     window: (Time, u64),
+    /// The rate in the window before.
+    last_per_s: f64,
     /// How long after reading its packets the node reads them again. It is at least the tick.
     pub delay: Duration,
     /// How long its other work on packets may wait for the next turn.
@@ -77,7 +79,8 @@ impl Moderation {
         }
         if now - since >= WINDOW {
             let (per_s, turn) = ((packets - before) as f64 / (now - since).as_secs_f64(), turn());
-            self.tick = turn.tick(per_s);
+            // The backlog of a stall looks like a high rate, but only for one window.
+            self.tick = turn.tick(per_s.min(std::mem::replace(&mut self.last_per_s, per_s)));
             self.delay = turn.wait(per_s).max(self.tick);
             self.window = (now, packets);
         }
@@ -91,6 +94,7 @@ mod tests {
     /// The delay and the tick in microseconds, and whether the node counts as busy.
     fn at(per_s: u64, turn: TurnOf) -> (u128, u128, bool) {
         let (mut moderation, now) = (Moderation::default(), Time::ZERO + Duration::from_millis(100));
+        moderation.measure(Time::ZERO + Duration::from_millis(50), per_s / 20, || turn);
         moderation.measure(now, per_s / 10, || turn);
         (moderation.delay.as_micros(), moderation.tick.as_micros(), now < moderation.busy_until)
     }
@@ -115,11 +119,13 @@ mod tests {
     }
 
     #[test]
-    fn the_tick_ends_with_the_traffic() {
+    fn one_burst_begins_no_tick_and_the_tick_ends_with_the_traffic() {
         let (mut moderation, turn) = (Moderation::default(), || TurnOf::Worker { rings: 200 });
         moderation.measure(Time::ZERO + WINDOW, 10_000, turn);
+        assert_eq!(moderation.tick, Duration::ZERO);
+        moderation.measure(Time::ZERO + WINDOW * 2, 20_000, turn);
         assert_eq!(moderation.tick, LONGEST_TICK);
-        moderation.measure(Time::ZERO + WINDOW * 2, 10_000, turn);
+        moderation.measure(Time::ZERO + WINDOW * 3, 20_000, turn);
         assert_eq!([moderation.delay, moderation.tick], [Duration::ZERO; 2]);
     }
 }

@@ -183,6 +183,8 @@ fn a_slot_grows_no_larger() {
         script.world.traffic.knock(SlotId(0), true, true);
         objections.extend(script.run_on(us(100)));
     }
+    // The last refusal may still be on its way.
+    objections.extend(script.run_on(ms(1)));
     assert!(objections.iter().all(|it| it.to_string().contains("there is room for")), "{objections:?}");
     let flows = script.counter(A, "flows");
     assert!((30_720..=32_768).contains(&flows), "the slot has {flows} flows");

@@ -80,9 +80,12 @@ impl Link {
         self.ring.as_ref().is_some_and(|ring| !ring.is_spilling)
     }
 
-    /// Whether it is spacing out datagrams, which a link that sends by its ring has no need to.
+    /// Whether its timers decide how fast it sends: it is spacing out datagrams, or it looks for room in a full ring or window.
     pub fn is_paced(&self, now: Time) -> bool {
-        !self.has_ring() && self.next_at() > now
+        match self.ring.as_ref().filter(|ring| !ring.is_spilling) {
+            Some(ring) => ring.is_full || self.admission.waiting_bytes() > 0,
+            None => self.next_at() > now,
+        }
     }
 
     /// Whether this bundle is to go by the ring, once there is room.
