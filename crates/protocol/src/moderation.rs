@@ -34,7 +34,7 @@ const BUSY_FOR: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy)]
 pub enum TurnOf {
     Switch { rings: usize, datagram_links: usize },
-    Worker { rings: usize },
+    Worker { rings: usize, is_moving: bool },
 }
 
 impl TurnOf {
@@ -42,14 +42,15 @@ impl TurnOf {
         let at = |weight: f64| LONGEST_WAIT.mul_f64((weight * per_s / LONGEST_WAIT_PER_S).min(1.0));
         match self {
             Self::Switch { .. } => at(1.0) / 8,
-            Self::Worker { rings } => at(1.0 + rings as f64 / RINGS_PER_TURN),
+            Self::Worker { rings, .. } => at(1.0 + rings as f64 / RINGS_PER_TURN),
         }
     }
 
     fn tick(self, per_s: f64) -> Duration {
         let (rings, sends_datagrams) = match self {
             Self::Switch { rings, datagram_links } => (rings, datagram_links > 0),
-            Self::Worker { rings } => (rings, true),
+            // Between hosts, the round trips of a move may need all of the time that a packet is allowed.
+            Self::Worker { rings, is_moving } => (rings, !is_moving),
         };
         let full = (TICK_PER_RING * rings as u32).max(TICK_FOR_DATAGRAMS * sends_datagrams.into());
         let share = (per_s - TICK_FROM_PER_S) / (FULL_TICK_PER_S - TICK_FROM_PER_S);
@@ -91,6 +92,10 @@ impl Moderation {
 mod tests {
     use super::*;
 
+    fn worker(rings: usize) -> TurnOf {
+        TurnOf::Worker { rings, is_moving: false }
+    }
+
     /// The delay and the tick in microseconds, and whether the node counts as busy.
     fn at(per_s: u64, turn: TurnOf) -> (u128, u128, bool) {
         let (mut moderation, now) = (Moderation::default(), Time::ZERO + Duration::from_millis(100));
@@ -101,10 +106,10 @@ mod tests {
 
     #[test]
     fn a_node_with_little_traffic_has_no_tick_and_an_idle_one_does_not_wait() {
-        assert_eq!(at(0, TurnOf::Worker { rings: 200 }), (0, 0, false));
-        assert_eq!(at(100, TurnOf::Worker { rings: 0 }), (0, 0, true));
-        assert_eq!(at(10_000, TurnOf::Worker { rings: 0 }), (20, 0, true));
-        assert_eq!(at(10_000, TurnOf::Worker { rings: 200 }), (120, 0, true));
+        assert_eq!(at(0, worker(200)), (0, 0, false));
+        assert_eq!(at(100, worker(0)), (0, 0, true));
+        assert_eq!(at(10_000, worker(0)), (20, 0, true));
+        assert_eq!(at(10_000, worker(200)), (120, 0, true));
         assert_eq!(at(20_000, TurnOf::Switch { rings: 0, datagram_links: 64 }), (5, 0, true));
     }
 
@@ -114,13 +119,14 @@ mod tests {
         assert_eq!(at(125_000, TurnOf::Switch { rings: 1, datagram_links: 63 }), (1000, 1000, true));
         assert_eq!(at(125_000, TurnOf::Switch { rings: 2, datagram_links: 0 }), (100, 100, true));
         assert_eq!(at(125_000, TurnOf::Switch { rings: 64, datagram_links: 0 }), (2000, 2000, true));
-        assert_eq!(at(4_000_000, TurnOf::Worker { rings: 0 }), (1000, 1000, true));
-        assert_eq!(at(4_000_000, TurnOf::Worker { rings: 200 }), (2000, 2000, true));
+        assert_eq!(at(4_000_000, worker(0)), (1000, 1000, true));
+        assert_eq!(at(100_000, TurnOf::Worker { rings: 0, is_moving: true }), (200, 0, true));
+        assert_eq!(at(4_000_000, worker(200)), (2000, 2000, true));
     }
 
     #[test]
     fn one_burst_begins_no_tick_and_the_tick_ends_with_the_traffic() {
-        let (mut moderation, turn) = (Moderation::default(), || TurnOf::Worker { rings: 200 });
+        let (mut moderation, turn) = (Moderation::default(), || worker(200));
         moderation.measure(Time::ZERO + WINDOW, 10_000, turn);
         assert_eq!(moderation.tick, Duration::ZERO);
         moderation.measure(Time::ZERO + WINDOW * 2, 20_000, turn);
