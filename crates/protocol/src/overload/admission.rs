@@ -72,8 +72,8 @@ pub struct Admission {
 #[derive(Default)]
 pub struct Backlog {
     pub queue: Queue,
-    /// Since the last acknowledgement.
-    has_shed: bool,
+    /// When a packet was last shed.
+    shed_at: Option<Time>,
     /// Whether packets waited for an idle worker at the last acknowledgement.
     was_starved: bool,
     /// How many have been shed since when, and the rate before that.
@@ -226,7 +226,7 @@ impl Admission {
             shed(it.packet, if it.sender == Sender::SYNS { NEW } else { OPEN });
             backlog.queue.pop();
             backlog.shed.0 += 1;
-            backlog.has_shed = true;
+            backlog.shed_at = Some(now);
         }
         self.waiting_bytes = backlog.queue.bytes();
     }
@@ -280,7 +280,7 @@ impl Admission {
         };
         self.round_trip_s = (self.round_trip_s + change_s).clamp(0.0, LONGEST_ROUND_TRIP_S);
         self.window = self.stretched_window();
-        let has_shed = self.backlog.as_mut().is_some_and(|it| std::mem::take(&mut it.has_shed));
+        let has_shed = self.backlog.as_ref().and_then(|it| it.shed_at).is_some_and(|at| last - at < STALL);
         let pace = if has_shed { GRACE_RUNS_OUT_IN_OVERLOAD } else { GRACE_RUNS_OUT };
         let grace = self.credit.grace;
         let grace = if self.load > Load::Light {

@@ -191,7 +191,7 @@ mod tests {
         let timing = Timing { fan_in: 3, ..Timing::new(&ferry_wire::table::RoutingTable::new(0, config)) };
         let (mut windows, now) = (Windows::default(), Time::ZERO + DEMAND_LASTS);
         (0..).zip(demands).for_each(|(id, demand)| windows.handle_demand(now, SwitchId(id), demand));
-        windows.share_out(now, 100_001.0, 100_001.0, &timing);
+        windows.share_out(now, 100_001.0, 100_001.0, true, &timing);
         [0, 1, 2].map(|id| windows.of(SwitchId(id)).unwrap())
     }
 

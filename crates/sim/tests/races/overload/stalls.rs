@@ -57,12 +57,14 @@ fn so_is_one_whose_faults_keep_coming() {
 /// A slight overload would take seconds to make the queue half as long again as the stall left it.
 #[test]
 fn an_overload_that_follows_a_stall_soon_has_a_short_queue() {
-    let mut script = Script::with(setup());
-    script.offer(0.7, EVEN).wait(ms(300)).now(&[A], Harm::Freeze, s(1)).wait(ms(1150));
-    script.offer(1.05, EVEN).wait(s(2)).world.checker.longest_delay = Duration::ZERO;
-    let longest = script.wait(ms(500)).world.checker.longest_delay;
-    assert!(longest < ms(250), "{longest:?}, two seconds into an overload that followed a stall");
-    script.finish();
+    for before in [300, 303, 306, 309].map(ms) {
+        let mut script = Script::with(setup());
+        script.offer(0.7, EVEN).wait(before).now(&[A], Harm::Freeze, s(1)).wait(ms(1150));
+        script.offer(1.05, EVEN).wait(s(2)).world.checker.longest_delay = Duration::ZERO;
+        let longest = script.wait(ms(500)).world.checker.longest_delay;
+        assert!(longest < ms(250), "{longest:?}, two seconds into an overload that followed a stall");
+        script.finish();
+    }
 }
 
 /// The queue shrinks by the little that the worker has to spare, and is shed only once its grace has run out.
