@@ -179,16 +179,25 @@ func (c *checker) inLastCall(e record.Event, worker int, sent instant) bool {
 	return true
 }
 
-// superseded says that another worker has served the slot since the packet was sent.
-func (s *slot) superseded(worker int, sent instant) bool {
+// superseded says that another worker took the slot over after this one froze, and has served it since the packet was
+// sent. One that had the slot before the freeze is the source of a move, and the frozen one is then the new owner.
+func (c *checker) superseded(s *slot, worker int, sent, arrived instant) bool {
 	last := len(s.turns) - 1
-	return last >= 0 && s.turns[last].worker != worker && s.turns[last].end > sent
+	if last < 0 || s.turns[last].worker == worker || s.turns[last].end <= sent {
+		return false
+	}
+	first := last
+	for first > 0 && s.turns[first-1].worker == s.turns[last].worker {
+		first--
+	}
+	freeze := c.freezeBefore(worker, sent, arrived)
+	return freeze >= 0 && s.turns[first].begin > c.faults[freeze].Begin
 }
 
 func (c *checker) takeArrival(e record.Event, worker int) {
 	p := &c.packets[e.Packet]
 	f := &c.flows[p.flow]
-	if c.slots[f.slot].superseded(worker, p.sent) && c.inLastCall(e, worker, p.sent) {
+	if c.superseded(&c.slots[f.slot], worker, p.sent, e.At) && c.inLastCall(e, worker, p.sent) {
 		// The documents excuse one thing: the last system call of a fenced worker, which it may make as it wakes.
 		c.report.sentOnWaking++
 		p.arrived = max(p.arrived, e.At)

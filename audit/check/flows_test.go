@@ -53,6 +53,22 @@ func TestAWokenWorkerIsExcusedOneCallFromOnePort(t *testing.T) {
 	}
 }
 
+func TestAMovesDestinationThatWasFrozenIsNoWokenWorker(t *testing.T) {
+	for _, wasOwner := range []bool{false, true} {
+		c := newChecker(tested, []record.Fault{fault(record.Freeze, 3*second, "instance-0")}, Options{})
+		sent := start + 10*second
+		var s slot
+		s.saw(heir, sent-2*second)
+		if wasOwner {
+			s.saw(0, sent-second)
+		}
+		s.saw(heir, sent+2500*ms)
+		if got := c.superseded(&s, 0, sent, sent+3*second); got != wasOwner {
+			t.Errorf("superseded is %t, and should be %t", got, wasOwner)
+		}
+	}
+}
+
 func TestTheTiersOwnACKNeedsARepeatedSYNOfALostConnection(t *testing.T) {
 	for _, test := range []struct {
 		name      string
