@@ -76,3 +76,9 @@ Two gaps stay, and both are within the budget, since the worker was out of reach
 
 The audit's allowance for a held failover also began whenever its own socket overflowed, or three instances were harmed for an instant. Neither can make a switch miss a worker for a second, so they no longer count.
 The lab still allows the whole 30 s where an outage heals early and only the grace applies. The races check the grace.
+
+## Links that fail one after another
+The review's second gap had a cheaper answer than a longer wait for everybody. The switches need a second to call a worker silent, but the leader hears each worker four times a second, and so knows sooner that another is going.
+It now holds a fence back while some other instance has been silent for between 0.4 and 1.9 s, and for no longer than 4 s after the first fell silent. A lone death or a rack's is fenced at 2.2 s as before.
+
+`links_that_fail_one_after_another_end_no_flow` has tiers of 2 to 12 instances whose links fail 0.4 to 1.5 s apart, with most gone within 2.4 s. Some figure must remain: until a second link fails, the first looks just like a death, which must be failed over in five seconds.

@@ -78,6 +78,46 @@ fn most_instances_are_cut_off_for_twenty_seconds() {
     tier(3, 4).unplug(&workers(0..3), s(20)).keeps_every_flow(s(23));
 }
 
+/// Most have failed within 2.4 s of the first.
+#[test]
+fn links_that_fail_one_after_another_end_no_flow() {
+    for (instances, gap_ms) in [(2, 1000), (2, 1500), (3, 1200), (4, 500), (4, 800), (4, 1200), (12, 400)] {
+        for phase in (0..4).map(|it| ms(130) * it) {
+            let mut script = tier(instances, 0);
+            let owners = script.skip(phase).world.cluster().holdings.clone();
+            for host in workers(0..instances) {
+                script.unplug(&[host], s(8)).wait(ms(gap_ms));
+            }
+            assert_eq!(script.wait(s(3)).world.cluster().holdings, owners, "{gap_ms} ms apart, {phase:?}");
+            script.keeps_every_flow(s(8));
+        }
+    }
+}
+
+#[test]
+fn the_first_of_several_deaths_in_a_row_is_failed_over_within_five_seconds() {
+    let mut script = tier(12, 0);
+    let slots_of = |script: &Script, host| Vec::from_iter((0..24).filter(|&it| script.servers(it) == [host]));
+    let slots = slots_of(&script, A);
+    for host in workers(0..5) {
+        script.now(&[host], Harm::Crash, FOR_GOOD).wait(s(1));
+    }
+    let table = &script.world.cluster().table;
+    assert!(slots.iter().all(|&it| table.slots[it as usize].owner.worker.instance() != InstanceId(0)));
+}
+
+/// The log stops just after the fence, so no successor is named until long after A is back.
+// Known issue: journal/bugs/final-fence.md
+#[test]
+#[should_panic(expected = "A has dropped its flows")]
+fn a_worker_that_returns_between_its_fence_and_its_successors_keeps_its_flows() {
+    let mut script = tier(2, 0);
+    script.unplug(&[A], s(4));
+    while script.wait(Duration::from_micros(100)).world.cluster().fenced.is_empty() {}
+    script.now(&[Site::Log], Harm::Crash, s(6)).wait(s(12));
+    assert!(script.world.cluster().table.deaths.iter().all(|&it| it == 0), "A has dropped its flows");
+}
+
 #[test]
 fn every_instance_can_send_and_not_receive() {
     let mut script = tier(3, 0);

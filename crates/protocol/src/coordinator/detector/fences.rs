@@ -2,6 +2,7 @@
 //!
 //! 1. The switches and the leader have both lost the worker.
 //! 2. They did not lose it in an [outage](crate::outage), or the wait for it is over.
+//!    While more instances are still falling silent it is too early to tell, and the leader waits for up to two leases in all.
 //! 3. If it has flows, another worker can take its slots now.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,6 +41,7 @@ impl FailureDetector {
     /// The fences and expiries that are due.
     pub fn decide(&self, now: Time, cluster: &ClusterState, records: &mut Vec<Record>) {
         let due = self.lost_workers(now, cluster).filter(|&it| self.reprieve(now, it, cluster).is_none());
+        let due = due.filter(|&it| !self.may_be_first_of_an_outage(now, it, cluster));
         records.extend(due.map(|owner| Record::Fenced { owner }));
         let expired = cluster.fenced.keys().filter(|&&owner| self.expiry.is_due(now, owner, cluster));
         records.extend(expired.map(|&owner| Record::Expired { owner }));
@@ -99,15 +101,34 @@ impl FailureDetector {
         })
     }
 
+    /// Whether another instance has fallen silent too recently for the switches' reports to show it, and there is still
+    /// time to wait for those and fail this worker over within five seconds.
+    fn may_be_first_of_an_outage(&self, now: Time, worker: Owner, cluster: &ClusterState) -> bool {
+        let timing = cluster.timing();
+        let is_unreported = |(other, _): (Owner, _)| {
+            let recently = timing.report() * 3 / 2..timing.lease - timing.report() / 2;
+            other.worker.instance() != worker.worker.instance()
+                && self
+                    .heard_from(NodeId::Worker(other.worker), cluster)
+                    .is_some_and(|it| recently.contains(&(now - it.heard_at)))
+        };
+        // Its reports may have come late, but it was silent a round before it became a suspect.
+        let silent_for = |(contact, &since): (&Contact, &Time)| {
+            (now - contact.leased_at).max(now - since + timing.lease_round())
+        };
+        let silent_for = self.contact_of(worker).zip(self.suspects.get(&worker)).map(silent_for);
+        may_have_flows(worker, cluster)
+            && silent_for.is_some_and(|it| it < timing.lease * 2)
+            && cluster.table.workers().any(is_unreported)
+    }
+
     fn reprieve(&self, now: Time, worker: Owner, cluster: &ClusterState) -> Option<Reprieve> {
         // Whoever runs the tier has replaced the process, so it will not be back.
         if self.fences.applicants.contains_key(&worker.worker) {
             return None;
         }
-        let may_have_flows = cluster.holdings.contains_key(&worker)
-            || cluster.moves.values().any(|open| open.of.destination == worker);
         let awaited_for = self.awaited_for(now, worker, cluster);
-        let lacks_successor = may_have_flows && !self.has_successor(now, worker, cluster);
+        let lacks_successor = may_have_flows(worker, cluster) && !self.has_successor(now, worker, cluster);
         (awaited_for.is_some() || lacks_successor).then_some(Reprieve { awaited_for, lacks_successor })
     }
 
@@ -156,4 +177,8 @@ impl FailureDetector {
             && self.obstacle(now, cluster).is_none()
             && cluster.table.workers().any(|(other, _)| other != of && can_inherit(other))
     }
+}
+
+fn may_have_flows(worker: Owner, cluster: &ClusterState) -> bool {
+    cluster.holdings.contains_key(&worker) || cluster.moves.values().any(|open| open.of.destination == worker)
 }
