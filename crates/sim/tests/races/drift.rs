@@ -233,6 +233,19 @@ fn and_though_the_coordinators_did_too() {
     (0..8).for_each(|step| start_all_again_after(ms(30) * step));
 }
 
+/// B hears none of the new switches and coordinators for long enough to time their clocks before it hands over.
+#[test]
+fn and_though_the_earlier_owner_had_no_time_to_hear_them() {
+    let mut script = with_an_answer_waiting_at_b();
+    script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(3));
+    script.now(&[&SWITCHES[1..], &COORDINATORS[..], &[C]].concat(), Harm::Crash, ms(10));
+    while script.wait(ms(10)).serving() != [2] {
+        script.begin(Goal::Drain(InstanceId(1)));
+    }
+    script.run_on(s(25));
+    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
+}
+
 /// Which of them comes back first depends on the moment.
 fn start_all_again_after(delay: Duration) {
     let mut script = with_an_answer_waiting_at_b();
@@ -475,6 +488,13 @@ fn answer_on_ports_just_reused(before: Duration, after: Duration, moves: bool) {
 fn an_answer_to_a_port_that_was_just_reused_passes_after_a_silence_of_eight_seconds() {
     for (before, moves) in [(0, false), (0, true), (7, false), (7, true)] {
         answer_on_ports_just_reused(s(before), s(8 - before), moves);
+    }
+}
+
+#[test]
+fn and_after_a_longer_one_if_it_came_early_in_that() {
+    for (before, after) in [(0, 20), (0, 30), (6, 20)] {
+        answer_on_ports_just_reused(s(before), s(after), false);
     }
 }
 
