@@ -1,10 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["B16", "D32"]
-when = "The leader is lost just after a voter was forgotten."
-effect = "If ports or room run short, new UDP can be refused for the router's hold time and a timeout, though no switch is silent."
-remedy = "Bring a coordinator back."
+status = "mended"
 +++
 
 # kept-udp: one dead switch stopped new DNS within minutes
@@ -25,14 +20,20 @@ A slot [gives up on a switch that the router has left](../../docs/design/dead-sw
 Earlier fixes took the leader out of it. Switches send their rosters with each lease, so that a worker needs no leader to learn that one has come or gone. A switch that is told to exit as it joins withdraws its request,
 and a coordinator that hears a switch's last word passes it on to the leader.
 
+One case needed no silent switch. A voter that had been forgotten could come back without waiting for another switch to learn of it, so workers with no leader had to allow for it until the next voters were adopted.
+It now waits like any new switch, and the roster's flag for that case is gone.
+
+## The promise case that refused 99 of 3,600
+It sets the hold time to 1 s and the timeout to 3 s, and opens 200 flows at the start of each second, in a table of 2,000. A slot may give up after the hold time, its margin of 3 s and the timeout with its tenth, which is 7.3 s.
+By then eight bursts have come, or 1,600 flows, and UDP may take three quarters of the table, or 1,500. So the refusals are the last hundred of the eighth burst. That is [router-hold](router-hold.md) with its margins, and not a further fault.
+The case is now that limit's, at the default hold time. `kept-udp:bounded` has the same traffic, and checks when the refusals begin and end.
+
 ## Tests
 - `udp_flows_go_on_opening_beside_a_dead_switch` in `crates/sim/tests/races/watermark.rs`
 - `new_udp_is_refused_for_no_longer_than_the_hold_time_and_a_timeout_whether_or_not_a_coordinator_leads` in `crates/sim/tests/races/dead_switch.rs`, and the rest of that file
-- `nor_does_one_whose_withdrawal_is_lost` in `crates/sim/tests/races/switches.rs`, which stands for the seed
+- `but_that_one_keeps_udp_out_for_no_longer_than_a_dead_switch` in `crates/sim/tests/races/switches.rs`, which stands for the seed
 - `tcp_goes_on_opening_beside_a_dead_switch` in `crates/flows/tests/slot/overdue.rs`
 - `nor_does_it_keep_out_that` in `crates/protocol/tests/rules/floods.rs`
 - `a_sample_of_seeds_in_which_a_switch_outlasts_the_routers_hold_time_passes` in `crates/sim/tests/seeds.rs`
-- Expected to fail: `flows_go_on_ending_though_the_leader_is_lost_just_after_a_switch_was_forgotten` in `crates/sim/tests/races/watermark.rs`
-
-## Known issue
-A voter that has been forgotten could come back with no other switch knowing. So until the next voters are adopted, a worker that hears no leader treats it as a silent switch.
+- `flows_go_on_ending_though_the_leader_is_lost_just_after_a_switch_was_forgotten` in `crates/sim/tests/races/watermark.rs`
+- `a_forgotten_voter_that_comes_back_takes_no_packet_until_another_switch_knows_of_it` in `crates/sim/tests/races/watermark.rs`

@@ -1,28 +1,25 @@
 +++
-status = "open"
+status = "limit"
 severity = "low"
 breaks = ["D32", "D54"]
-when = "While no coordinator leads, half of the switches are stopped for good."
+when = "While no coordinator leads, half of the switches die for good, or are stopped while they hear no instance."
 effect = "All traffic stops until one leads."
 remedy = "Stop no switch for good during an outage of the log."
 +++
 
 # last-voters: stopping most switches while no coordinator leads stops all traffic
 
-Part of it is mended. 
-
 Switches that crash, or are killed, and start again now [recover from their disks](../decisions/switch-recovery.md) and keep the leases going.
-What is left is [mostly a limit](#why-the-rest-is-a-limit), but its case of a lost log is a choice and has no proof, so the bug stays open. The other sections describe the earlier fix, by which a switch stays for its vote.
+A switch that has had SIGTERM stays for its vote even if the log is lost. What is left is [a limit](#why-the-rest-is-a-limit). The other sections describe the earlier fix, by which a switch stays for its vote.
 
 ## Why the rest is a limit
 
 A worker that hears no leader and only a minority of the voters must stop. It cannot tell that run from one in which the leader and the other voters are behind a partition, and have
-named its successor. So the only question is whether a switch that has had SIGTERM may exit. The two tests that are expected to fail ask it not to, in runs that it cannot tell from ones in which it must:
+named its successor. So the only question is whether a switch that has had SIGTERM may exit. The test that is expected to fail asks it not to, though it hears no worker with a lease for five leases.
+That is all that it sees if the tier is being shut down and the workers are gone, when `a_switch_that_has_stayed_for_its_vote_exits_once_the_workers_are_gone` demands that it exit. A longer wait moves the line and does not remove it.
 
-- **It hears no worker with a lease for five leases.** That is all that it sees if the tier is being shut down and the workers are gone, when
-  `a_switch_that_has_stayed_for_its_vote_exits_once_the_workers_are_gone` demands that it exit. A longer wait moves the line and does not remove it.
-- **The log is lost.** No leader will ever take its vote away, so to stay is to stay for ever. `a_switch_does_not_stay_to_resign_through_a_log_that_is_lost` demands, of the very same run, that it exit.
-  This one is a choice between two demands, and not a matter of what the switch can see.
+A lost log was a choice and no limit: two tests demanded opposite things of one run. Open flows rank above the time that a stop takes, so the switch now stays while the log is empty, as it does while the log is down.
+It exits once a tier has been restored or founded in its place, since that tier waits for it.
 
 One more case follows from disks that can be put back. If the leases have lapsed, a switch that has recovered from its disk helps to revive them only together with *every* other voter.
 With one voter dead and another recovered, the third and the worker see just what they would see if the recovered one had an old copy of its file, and the dead one were keeping a successor leased behind a partition.
@@ -53,7 +50,6 @@ are cut off. The leader hears just what it would if those two had crashed, and t
 
 - A switch that is killed has crashed, and nothing tells that from a partition with a leader behind it. The same goes for one whose last word the next leader did not hear.
 - The unit kills it after five minutes, so under systemd a longer outage is only put off. The review says why there is a limit.
-- A switch whose log is lost exits as before, since it could never resign.
 - A switch that has heard no worker with a lease for five leases exits, or else one whose tier has been shut down, or that is cut off from all of it, never would.
 - A switch that has failed to resign though there was a leader exits as before, even if that leader was lost within the last lease (reasoned).
 
@@ -77,7 +73,8 @@ A lease that needs such a switch is renewed with about half of it left, and not 
 - `switches_that_are_stopped_before_a_log_is_rewound_give_no_second_owner` in `crates/sim/tests/races/switches.rs`
 - `switches_that_are_all_stopped_with_no_leader_exit_once_there_is_one` in `crates/sim/tests/races/switches.rs`
 - `switches_that_are_all_stopped_with_no_leader_exit_once_the_workers_are_gone` in `crates/sim/tests/races/switches.rs`
-- `a_switch_does_not_stay_to_resign_through_a_log_that_is_lost` in `crates/sim/tests/races/switches.rs`
+- `traffic_goes_on_if_most_switches_are_stopped_while_the_log_is_lost` in `crates/sim/tests/races/switches.rs`
+- `a_switch_of_a_lost_log_does_not_stay_once_another_tier_has_been_founded` in `crates/sim/tests/races/switches.rs`
 - `a_switch_holds_up_its_host_for_a_limited_time_and_never_the_log` in `crates/ferry/tests/commands/units.rs`
 - `nor_for_one_that_has_come_back_just_ahead_of_a_leaders_renewal` in `crates/sim/tests/races/switches.rs`
 - `it_returns_with_the_leader_though_those_switches_are_not_back` in `crates/sim/tests/races/switches.rs`
@@ -85,7 +82,6 @@ A lease that needs such a switch is renewed with about half of it left, and not 
 
 Expected to fail:
 
-- `traffic_goes_on_if_most_switches_are_stopped_while_the_log_is_lost` in `crates/sim/tests/races/switches.rs`
 - `traffic_returns_after_a_long_cut_from_switches_that_were_stopped_with_no_leader` in `crates/sim/tests/races/switches.rs`
 
 ## Review

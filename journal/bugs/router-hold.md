@@ -25,3 +25,4 @@ The switch does learn how many its socket dropped, but not whose they were. To a
 ## Tests
 - The second run: `flows_whose_packets_go_to_a_frozen_switch_for_the_whole_hold_time_keep_their_ports` in `crates/sim/tests/races/dead_switch.rs`
 - The first, expected to fail: `no_new_udp_is_refused_within_the_hold_time` in `crates/sim/tests/races/dead_switch.rs`
+- Expected to fail, since a switch that exits unheard as it joins looks just like one that froze with its first packets: `nor_does_one_whose_withdrawal_is_lost` in `crates/sim/tests/races/switches.rs`

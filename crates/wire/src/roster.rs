@@ -10,8 +10,6 @@ use crate::{MAX_SWITCHES, SwitchId};
 pub struct Roster {
     /// Of the table that it was taken from.
     pub version: Version,
-    /// That table has a voter that it does not list. That one may come back before any other switch knows.
-    pub lacks_a_voter: bool,
     /// One bit for each id.
     listed: Vec<u8>,
 }
@@ -24,9 +22,7 @@ impl Roster {
             listed.resize(listed.len().max(byte + 1), 0);
             listed[byte] |= 1 << (id % 8);
         }
-        let mut voters = table.voter_sets().flat_map(|set| &set.switches);
-        let lacks_a_voter = voters.any(|&id| table.switch(id).is_none());
-        Self { version: table.version, lacks_a_voter, listed }
+        Self { version: table.version, listed }
     }
 
     pub fn switches(&self) -> impl Iterator<Item = SwitchId> {

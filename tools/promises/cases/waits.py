@@ -1,6 +1,7 @@
 """Nobody dies, but packets wait inside the tier for longer than their flows' timeouts."""
 
 import collections
+import time
 
 from rig import *
 
@@ -93,12 +94,27 @@ def silent_switch(settings, newcomers, death=False):
             expect(not told, f"{len(told)} of 50 flows are refused", "D52")
 
 
-@case("kept-udp", "B16", 25, "kept-udp", SLEEPS, victims=["switch-2"])
+@case("kept-udp", "B16", 25, "router-hold", SLEEPS, victims=["switch-2"])
 @case("leaderless-udp", "B16 D32", 25, load=SLEEPS, victims=COORDINATORS)
 def new_udp(victims):
     """Brief UDP flows go on opening while a switch, or every coordinator, is dead. A third of the room would do."""
     # No packet is sent to the dead switch.
-    with Tier(SMALL_TABLE + '\ntiming = { router_hold_time = "1s" }', instances=1) as t:
+    with Tier(SMALL_TABLE, instances=1) as t:
         t.kill(*victims)
         opened = sum(len(t.ask(range(1 + 200 * n, 201 + 200 * n), wait=1)) for n in range(18))
         expect(opened == 3600, f"{opened} of 3,600 flows opened in 18 s")
+
+
+@case("kept-udp:bounded", "B16", 75, "kept-udp", SLEEPS)
+def new_udp_after_the_hold_time() -> None:
+    """Beside a dead switch, UDP is refused only once it has three quarters of the room, and only for the documented time."""
+    # The default hold time and the timeout, each with its tenth, and one round of leases.
+    bound_s = 33 + 3.3 + 0.5
+    with Tier(SMALL_TABLE, instances=1) as t:
+        t.kill("switch-2")
+        killed = time.monotonic()
+        for n in range(60):
+            after = time.monotonic() - killed
+            opened = len(t.ask(range(1 + 200 * n, 201 + 200 * n), wait=1))
+            may_refuse = 200 * (n + 1) > 1500 and after < bound_s
+            expect(opened == 200 or may_refuse, f"{opened} of 200 flows opened after {after:.1f} s")

@@ -11,6 +11,10 @@
 //!    configuration, since by its own it would steer packets to the wrong slots.
 //!
 //! A table from a leader ends all this, since the switch's next request to join will replace that member.
+//!
+//! A member that the log has replaced must not be recovered, because its packets would be discarded as soon as the workers
+//! heard of that. They may not hear for a long time if the witnesses' disks stall. So a switch erases its file before it
+//! asks for the replacement. In case the file is an old copy, the leader also tells it which incarnation is listed.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -97,7 +101,12 @@ impl Switch {
     /// Begins the new life, once the workers have had their say.
     pub(super) fn finish_recovery(&mut self, now: Time) {
         let is_due = |it: &mut Recovery| matches!(it.step, Step::Answered { until } if now >= until);
-        self.recovery.take_if(|_| self.leaving.is_some() || self.membership.version() > 0);
+        self.recovery.take_if(|Recovery { file, .. }| {
+            self.leaving.is_some()
+                || self.membership.version() > 0
+                || self.membership.is_replaced(file.table.identity, file.incarnation)
+        });
+        self.membership.keeps_listed_member = !self.table_store.is_erased();
         if let Some(Recovery { file: TableFile { table, incarnation }, .. }) = self.recovery.take_if(is_due) {
             self.membership.recover(now, table, incarnation);
             let lifeless_since = self.lifeless_since.take().unwrap_or(now);

@@ -150,13 +150,30 @@ fn a_fence_counts_only_once_it_is_on_the_disk() {
     script.expect_of(&["expired"], s(8), &["log: expired 0.0"]);
 }
 
-/// The first process to restart is given a new life, which cannot be stored yet. The second recovers the old one.
-// Known issue: journal/bugs/replaced-recovery.md
+/// The first process to restart is given a new life, which cannot be stored yet. The second must not recover the old one.
 #[test]
-#[should_panic(expected = "never came out")]
 fn a_switch_that_crashes_twice_while_most_disks_stall_loses_no_packet_when_they_go_on() {
     let mut script = Script::new();
     script.stall_disks(&[1, 2], s(4)).now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(s(1));
     script.now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(ms(2500));
+    script.now(&SWITCHES[..1], cut(&[A]), s(1)).wait(s(3)).end();
+}
+
+/// No leader can tell the second process what became of the first one's request.
+#[test]
+fn nor_if_the_second_process_hears_no_leader_at_first() {
+    let mut script = Script::new();
+    script.stall_disks(&[1, 2], s(4)).now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(s(1));
+    script.now(&SWITCHES[..1], cut(&COORDINATORS), s(2));
+    script.now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(ms(2500));
+    script.now(&SWITCHES[..1], cut(&[A]), s(1)).wait(s(3)).end();
+}
+
+#[test]
+fn nor_if_it_starts_from_an_old_copy_of_the_disk() {
+    let mut script = Script::new();
+    let files = script.world.copy_switch_disk(SwitchId(0));
+    script.stall_disks(&[1, 2], s(4)).now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(s(1));
+    script.restart_with(0, files, ms(10)).wait(ms(2500));
     script.now(&SWITCHES[..1], cut(&[A]), s(1)).wait(s(3)).end();
 }

@@ -425,8 +425,8 @@ fn or_knew_nothing_until_a_moment_before_the_offer() {
     }
 }
 
-/// The old switches hear nothing of switch 3, which becomes the only voter, dies and is forgotten. As a voter it waits for
-/// nobody when it comes back, and that is while the offer is on its way. The flow times out before the offer arrives.
+/// The old switches hear nothing of switch 3, which becomes the only voter, dies and is forgotten. It comes back while the
+/// offer is on its way, and the flow times out before the offer arrives.
 #[test]
 fn or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent() {
     let mut setup = Setup { idle_switches: 3..4, ..Setup::plain(1) };
@@ -444,7 +444,8 @@ fn or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent() {
     let table = &script.wait(ms(1900)).world.cluster().table;
     assert!(table.has_voter(SwitchId(3)) && table.switch(SwitchId(3)).is_none());
     script.now(&[A], mute(&[B], STALLS), ms(480)).begin(Goal::Drain(InstanceId(0)));
-    script.wait(ms(50)).world.traffic.talk_through(flow, SERVER, SwitchId(3));
+    assert!((0..40).any(|_| script.wait(ms(10)).world.lives().any(|(node, _)| switch(3) == node.into())));
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(3));
     assert_eq!(script.wait(s(1)).servers(0), [B]);
     assert_eq!(script.wait(s(8)).counter(switch(3), "packets_total"), 1);
     end_with_no_refusal(script);
@@ -582,10 +583,26 @@ fn a_flow_is_kept_for_a_reply_at_a_new_switch_though_older_rosters_keep_coming()
     end_with_no_refusal(script);
 }
 
-/// The forgotten switch is still a voter, and so could come back with no other knowing.
-// Known issue: journal/bugs/kept-udp.md
+/// Switches 0 and 1 have told A that switch 2 is gone. Then they and A lose the leader, and switch 2 starts again while it
+/// is still a voter. If it took packets, A would end their flows without waiting for them.
 #[test]
-#[should_panic(expected = "a forgotten voter keeps flows from ending")]
+fn a_forgotten_voter_that_comes_back_takes_no_packet_until_another_switch_knows_of_it() {
+    let script = &mut quiet();
+    script.spare_the_witnesses().wait(s(1)).now(&SWITCHES[2..], Harm::Crash, s(4)).wait(s(2));
+    for site in [A, SWITCHES[0], SWITCHES[1]] {
+        script.at(Cue::VotersProposed, site, cut(&COORDINATORS), s(10));
+    }
+    script.forget(2).wait(s(6));
+    let table = &script.world.cluster().table;
+    assert!(table.has_voter(SwitchId(2)) && table.switch(SwitchId(2)).is_some());
+    let has_begun = |script: &Script| script.world.lives().any(|(node, _)| SWITCHES[2] == node.into());
+    assert!(!has_begun(script), "no worker knows of that switch");
+    assert!(has_begun(script.wait(s(8))));
+    script.end();
+}
+
+/// The forgotten switch is still a voter.
+#[test]
 fn flows_go_on_ending_though_the_leader_is_lost_just_after_a_switch_was_forgotten() {
     let script = &mut quiet();
     script.wait(s(1)).now(&SWITCHES[2..], Harm::Crash, FOR_GOOD).world.traffic.switches = vec![SwitchId(0)];

@@ -15,9 +15,12 @@ use crate::coordinator::state::ClusterState;
 pub fn must_wait(node: NodeId, cluster: &ClusterState, detector: &FailureDetector) -> bool {
     let table = &cluster.table;
     let (NodeId::Switch(id), Some(member)) = (node, table.members.get(&node)) else { return false };
-    // With no voters, no switch that is unaware of this one says that there is none. And a switch is proposed as a voter
-    // only once it has been heard, and so has had a table.
-    if !table.has_voters() || table.has_voter(id) || detector.has_heard(node, cluster) {
+    // A switch is proposed as a voter only once it has been heard, and so has had a table. But a voter that was forgotten
+    // and has come back is a newcomer again, since some rosters lack it.
+    let listed_since = cluster.listed_since.get(&id).copied().unwrap_or(0);
+    let is_known = table.voter_sets().any(|set| set.switches.contains(&id) && set.proposed > listed_since);
+    // With no voters, no switch that is unaware of this one says that there is none.
+    if !table.has_voters() || is_known || detector.has_heard(node, cluster) {
         return false;
     }
     let listed_in = member.incarnation.listed_in();
