@@ -10,7 +10,7 @@ its disk. The workers still list that life, and the switch becomes ready. Once t
 
 ## Fix
 A switch erases the table on its disk before it asks the log to replace its member, so no later process can recover that member. That needs no leader at the second start.
-An old copy of the disk would still have the table. So while the witnesses are behind, the leader also tells each applicant which incarnation the log lists.
+An old copy of the disk would still have the table. So would a switch that was forgotten while it was down. So the leader also tells each applicant whose table must wait which incarnation the log lists.
 
 To hand the packets to the next incarnation was considered and not built, since a worker may have processed some of them.
 

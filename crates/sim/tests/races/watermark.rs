@@ -426,7 +426,7 @@ fn or_knew_nothing_until_a_moment_before_the_offer() {
 }
 
 /// The old switches hear nothing of switch 3, which becomes the only voter, dies and is forgotten. It comes back while the
-/// offer is on its way, and the flow times out before the offer arrives.
+/// offer is on its way, and the flow times out before the offer arrives. B cannot learn of it, so it must accept no packet.
 #[test]
 fn or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent() {
     let mut setup = Setup { idle_switches: 3..4, ..Setup::plain(1) };
@@ -444,10 +444,11 @@ fn or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent() {
     let table = &script.wait(ms(1900)).world.cluster().table;
     assert!(table.has_voter(SwitchId(3)) && table.switch(SwitchId(3)).is_none());
     script.now(&[A], mute(&[B], STALLS), ms(480)).begin(Goal::Drain(InstanceId(0)));
-    assert!((0..40).any(|_| script.wait(ms(10)).world.lives().any(|(node, _)| switch(3) == node.into())));
-    script.world.traffic.talk_through(flow, SERVER, SwitchId(3));
+    script.wait(ms(50)).world.traffic.talk_through(flow, SERVER, SwitchId(3));
     assert_eq!(script.wait(s(1)).servers(0), [B]);
-    assert_eq!(script.wait(s(8)).counter(switch(3), "packets_total"), 1);
+    assert!(!script.world.is_ready(SwitchId(3)));
+    assert_eq!(script.wait(s(8)).counter(switch(3), "packets_total"), 0);
+    assert!(script.world.is_ready(SwitchId(3)));
     end_with_no_refusal(script);
 }
 
