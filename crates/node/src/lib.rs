@@ -16,6 +16,7 @@ pub mod logging;
 mod member;
 mod metrics;
 pub mod nat_log;
+mod privileges;
 pub mod program;
 pub mod seal;
 pub mod streams;

@@ -19,8 +19,12 @@ const QUEUED_LINES: usize = 1024;
 pub fn init() -> WorkerGuard {
     let asked = std::env::var("FERRY_LOG").ok().and_then(|filter| filter.parse().ok());
     let filter = asked.unwrap_or_else(|| Targets::new().with_default(Level::INFO));
-    let (writer, guard) =
-        NonBlockingBuilder::default().buffered_lines_limit(QUEUED_LINES).finish(io::stderr());
+    // The writer's thread is started by one that has no privileges, since it cannot be made to give them up later.
+    let start = || {
+        crate::privileges::give_up().ok();
+        NonBlockingBuilder::default().buffered_lines_limit(QUEUED_LINES).finish(io::stderr())
+    };
+    let (writer, guard) = std::thread::spawn(start).join().expect("the writer's thread could not be started");
     let lines = tracing_subscriber::fmt::layer().with_writer(writer).with_target(false);
     let lines = match std::env::var("FERRY_LOG_FORMAT").as_deref() {
         Ok("json") => lines.json().flatten_event(true).boxed(),

@@ -86,3 +86,30 @@ fn fragments_are_reassembled_translated_and_cut_up_again() {
 fn a_next_hop_that_answers_no_arp_is_found_silent() {
     passes("ferry", "dead-neighbour");
 }
+
+// With root, the switch of these cases must use AF_XDP. Without, it must fall back on its socket.
+
+#[test]
+fn xdp_reads_every_queue_and_jumbo_frames() {
+    passes("xdp", "every-queue");
+}
+
+#[test]
+fn xdp_and_the_socket_keep_a_flow_in_order_between_them() {
+    passes("xdp", "order");
+}
+
+#[test]
+fn xdp_does_the_duties_of_the_socket() {
+    ["stock-hosts", "ecn", "ipv6-zero-checksum"].into_iter().for_each(|case| passes("xdp", case));
+}
+
+#[test]
+fn xdp_leaves_no_thread_with_its_privileges() {
+    passes("xdp", "privileges");
+}
+
+#[test]
+fn xdp_is_not_used_unasked_where_it_would_bypass_a_firewall() {
+    passes("xdp", "firewall");
+}

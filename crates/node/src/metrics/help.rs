@@ -36,6 +36,10 @@ pub fn of(name: &str) -> Option<&'static str> {
         "bytes_sent_total" => "Bytes written to the datagram sockets.",
         "receive_errors_total" => "Failed reads of a datagram socket.",
         "send_errors_total" => "Failed writes to a datagram socket.",
+        "xdp_queues" => {
+            "Receive queues that a switch reads by AF_XDP. With 0 it reads the edge from a UDP socket."
+        }
+        "xdp_datagrams_total" => "The edge's datagrams that came by AF_XDP.",
         "socket_drops_total" => "Datagrams that the kernel dropped because a socket was full.",
         "narrow_paths" => "Workers to which the path is narrower than the configured MTU.",
         "path_mtu_bytes" => "The MTU of the narrowest path from this node to a worker.",

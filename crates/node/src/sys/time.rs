@@ -58,6 +58,11 @@ fn read_ns(clock: libc::clockid_t) -> i64 {
     time.tv_sec * 1_000_000_000 + time.tv_nsec
 }
 
+/// The clock that an XDP program can read.
+pub fn boot_time_ns() -> u64 {
+    read_ns(libc::CLOCK_BOOTTIME).unsigned_abs()
+}
+
 /// For how long this thread has been on a core. Unlike [`now`], this costs a system call.
 pub fn cpu_time() -> Duration {
     Duration::from_nanos(read_ns(libc::CLOCK_THREAD_CPUTIME_ID).unsigned_abs())

@@ -1,7 +1,11 @@
 //! The way into a switch: reads the edge's datagrams, and gives them to the state machine in batches.
+//!
+//! They come from a UDP socket, or [by AF_XDP](xdp) where that is allowed.
 
 mod batch;
 mod decapsulate;
+mod frame;
+mod xdp;
 
 use std::io;
 use std::net::SocketAddr;
@@ -14,6 +18,8 @@ use ferry_wire::packet::ecn::Ecn;
 
 use self::batch::Batch;
 use self::decapsulate::Received;
+pub use self::xdp::XdpChoice;
+use self::xdp::{LEAD, XdpEdge};
 use super::arrivals::{Arrivals, Reading};
 use super::reading::drain;
 use crate::counters::Tally;
@@ -24,6 +30,7 @@ const STOOD_STILL: Duration = Duration::from_millis(500);
 
 pub(super) struct Edge {
     socket: Udp,
+    xdp: Option<XdpEdge>,
     arrivals: Arrivals,
     tally: Tally,
     read_at: Time,
@@ -35,7 +42,11 @@ impl Edge {
     pub fn new(socket: Udp) -> io::Result<Self> {
         socket.serve_as_tunnel_endpoint()?;
         let (arrivals, tally) = Default::default();
-        Ok(Self { socket, arrivals, tally, read_at: sys::now(), known_drops: 0 })
+        Ok(Self { socket, xdp: None, arrivals, tally, read_at: sys::now(), known_drops: 0 })
+    }
+
+    pub fn use_xdp(&mut self, choice: &XdpChoice) -> anyhow::Result<()> {
+        XdpEdge::choose(choice, &self.socket).map(|xdp| self.xdp = xdp)
     }
 
     pub fn receive(&mut self, machine: &mut impl Machine, inbox: &mut Inbox, until: Time) -> Found {
@@ -55,20 +66,30 @@ impl Edge {
         let began = Reading { wall: wall_clock(), now: sys::now() };
         let found = drain(&mut self.socket, inbox, until, |now, inbox| {
             let read = Reading { now, wall: wall_clock() };
-            let mut batch = Batch::new(machine, &mut self.tally, now);
-            for Buffer { from, bytes, segment_bytes, traffic_class, timestamp } in inbox.buffers() {
-                let arrived_at = timestamp.map_or(now, |timestamp| self.arrivals.arrival(read, timestamp));
-                batch.push(
-                    arrived_at,
-                    from,
-                    Received { bytes, segment_bytes, outer: Ecn::of(traffic_class) },
-                );
+            let dated = inbox
+                .buffers()
+                .map(|it| (it.timestamp.map_or(now, |at| self.arrivals.arrival(read, at)), it));
+            let mut dated = dated.peekable();
+            while let Some(&(first, _)) = dated.peek() {
+                self.xdp.iter_mut().for_each(|xdp| xdp.catch_up(machine, &mut self.tally, first));
+                let mut batch = Batch::new(machine, &mut self.tally, sys::now());
+                while let Some((arrived_at, buffer)) = dated.next_if(|&(at, _)| at < first + LEAD / 2) {
+                    let Buffer { from, bytes, segment_bytes, traffic_class, .. } = buffer;
+                    batch.push(
+                        arrived_at,
+                        from,
+                        Received { bytes, segment_bytes, outer: Ecn::of(traffic_class) },
+                    );
+                }
             }
         });
-        if found != Found::More {
-            self.arrivals.note_empty(began);
+        if found == Found::More {
+            return found;
         }
-        found
+        self.arrivals.note_empty(began);
+        self.xdp
+            .as_mut()
+            .map_or(found, |xdp| found.max(xdp.drain(machine, &mut self.tally, began.now, until)))
     }
 
     pub fn send_replies(&mut self, replies: &Datagrams<SocketAddr>) {
@@ -83,11 +104,20 @@ impl Edge {
     }
 
     pub fn counts(&self) -> UdpCounts {
-        self.socket.counts()
+        let mut counts = self.socket.counts();
+        if let Some(edge) = &self.xdp {
+            counts.datagrams_received += edge.datagrams;
+            counts.bytes_received += edge.bytes;
+            counts.drops += edge.xdp.drops();
+        }
+        counts
     }
 
     pub fn counters(&self, counters: &mut Vec<Counter>) {
         counters.extend(self.tally.counters());
+        let xdp = self.xdp.as_ref();
+        counters.push(Counter::new("xdp_queues", xdp.map_or(0, |edge| edge.xdp.descriptors().len() as u64)));
+        counters.push(Counter::new("xdp_datagrams_total", xdp.map_or(0, |edge| edge.datagrams)));
     }
 }
 
