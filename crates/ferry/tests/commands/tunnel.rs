@@ -101,7 +101,7 @@ fn xdp_and_the_socket_keep_a_flow_in_order_between_them() {
 
 #[test]
 fn xdp_does_the_duties_of_the_socket() {
-    ["stock-hosts", "ecn", "ipv6-zero-checksum"].into_iter().for_each(|case| passes("xdp", case));
+    ["wakes", "stock-hosts", "ecn", "ipv6-zero-checksum"].into_iter().for_each(|case| passes("xdp", case));
 }
 
 #[test]

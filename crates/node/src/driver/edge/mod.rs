@@ -123,7 +123,7 @@ impl Edge {
 
 impl AsFd for Edge {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.xdp.as_ref().map_or(self.socket.as_fd(), XdpEdge::as_fd)
     }
 }
 
