@@ -48,13 +48,15 @@ reasons! {
     ForeignAddress = "foreign_address",
     /// It is a stray from outside, and too many of those have been answered lately.
     RateLimited = "rate_limited",
+    /// It is a ping to a VIP, which the tier answers itself.
+    VipPing = "vip_ping",
     /// No service has that address and port.
     NoVip = "no_vip",
     /// The service has no backend that takes new connections.
     NoBackend = "no_backend",
     /// The client's address and port reach every backend of this service through other VIPs, and no other port was found for it.
     BackendClash = "backend_clash",
-    /// It belongs to an unfinished handshake, whose backend no longer takes new connections.
+    /// It belongs to an unfinished handshake or query, whose backend no longer takes new connections.
     BackendRetired = "backend_retired",
     /// The service has its `max_flows`.
     VipFull = "vip_full",

@@ -66,8 +66,23 @@ impl Context {
             return Verdict::Discard(Discard::RateLimited);
         }
         self.reply.clear();
+        if reason == Discard::NoFlow && self.write_echo_reply(key, packet).is_some() {
+            return Verdict::Reply(Side::Outside, Discard::VipPing);
+        }
         answer.write(&mut self.reply);
-        Verdict::Reply(key.way.entry(), reason)
+        Verdict::Reply(key.network.side(), reason)
+    }
+
+    /// Answers the packet if it is a ping to a VIP's address.
+    fn write_echo_reply(&mut self, key: &Key, packet: &[u8]) -> Option<()> {
+        let Tuple { source, destination } = key.tuple.reversed();
+        let (ip, _, message) = ipv4::split(packet).ok()?;
+        let (request, data) = icmp::split(message).ok()?;
+        let is_ping = ip.protocol == Protocol::Icmp as u8 && request.kind == icmp::ECHO_REQUEST;
+        (is_ping && key.way == Way::ToVip && self.policy.vips.has_host(*source.ip())).then_some(())?;
+        let reply = Packet { source, destination, transport: Transport::EchoReply, payload: data };
+        reply.write_answer_to(request, &mut self.reply);
+        Some(())
     }
 
     /// The reply that goes with [`Discard::OldConnection`].

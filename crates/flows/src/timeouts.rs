@@ -6,9 +6,20 @@ use ferry_wire::config::{Connectionless, Timeouts};
 use ferry_wire::packet::Protocol;
 
 use crate::clock::Timeout;
+use crate::queries::Queries;
 
 /// For its late packets. After that only its port's hold-down is remembered.
 const CLOSED_FLOW_LASTS: Duration = Duration::from_secs(2);
+/// How long a query waits for its answer, as in Linux's connection tracking. Resolvers give up sooner.
+const UNANSWERED_QUERY_LASTS_NS: u64 = 30_000_000_000;
+/// The part of an answered query's hold-down that is never waived. It guards against copies of the answer.
+const LEAST_HOLD_DOWN_NS: u64 = 20_000_000_000;
+
+/// Those of DNS and NTP.
+#[inline(always)]
+pub fn is_query_port(port: u16) -> bool {
+    matches!(port, 53 | 123)
+}
 
 /// Flows that have one idle timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +38,7 @@ impl Class {
     pub fn of(protocol: Protocol, server_port: u16) -> Self {
         match protocol {
             Protocol::Tcp => Self::Tcp,
-            Protocol::Udp if matches!(server_port, 53 | 123) => Self::DnsNtp,
+            Protocol::Udp if is_query_port(server_port) => Self::DnsNtp,
             Protocol::Udp => Self::Udp,
             Protocol::Icmp => Self::Echo,
         }
@@ -51,6 +62,21 @@ pub struct Waits {
 }
 
 impl Waits {
+    /// How long a DNS or NTP flow lasts, if that is longer than its timeout.
+    pub fn for_queries(&self, queries: Queries) -> u64 {
+        let udp_ns = self.idle[Class::Udp as usize].as_ns();
+        match queries.unanswered {
+            _ if queries.is_stream() => udp_ns,
+            0 => 0,
+            _ => udp_ns.min(UNANSWERED_QUERY_LASTS_NS),
+        }
+    }
+
+    /// How much of an answered query's hold-down a slot may waive when it has no other port.
+    pub fn waivable_hold_down_ns(&self) -> u64 {
+        self.hold_down_ns.saturating_sub(LEAST_HOLD_DOWN_NS)
+    }
+
     pub fn new(timeouts: &Timeouts) -> Self {
         let ns = |wait: Duration| u64::try_from(wait.as_nanos()).unwrap_or(u64::MAX);
         Self {

@@ -39,7 +39,8 @@ impl Slot {
         let is_noted = |digest| self.ports.streams.contains(digest, settled_ns);
         // A flow that is due may not have been removed yet.
         let is_unnoted = |old: &Record| {
-            old.flow != *flow && old.may_stream_until().is_some_and(|it| !it.has_passed(settled_ns))
+            old.flow != *flow
+                && old.may_stream_until(&policy.waits).is_some_and(|it| !it.has_passed(settled_ns))
         };
         flow.client_key().class() != Class::Tcp
             && (self.table.find(&flow.server_key()).is_some_and(|old| is_unnoted(self.table.get(old)))
@@ -50,7 +51,7 @@ impl Slot {
 
 /// For a balanced flow that has ended.
 pub(super) fn note(ports: &mut Ports, record: &Record, policy: &Policy) {
-    let Some(until) = record.may_stream_until() else { return };
+    let Some(until) = record.may_stream_until(&policy.waits) else { return };
     let flow = &record.flow;
     let (client, backend) = (flow.client_at_backend(), flow.mapping());
     // The stream to a renumbered port is not for whoever has that port at the client.

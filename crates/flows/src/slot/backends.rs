@@ -16,7 +16,6 @@ use crate::hash::scale;
 use crate::record::{Flow, Key, Kind, Record, Tuple, Way};
 use crate::table::{Party, Place};
 use crate::tcp::Segment;
-use crate::timeouts::Class;
 use crate::vips::Service;
 use crate::{Cause, Context, Discard, Lookup, balance};
 
@@ -164,32 +163,33 @@ impl Slot {
         }
     }
 
-    /// Whether a client's packet should open a flow afresh, because this one's backend takes no new connections and has
-    /// nothing of it: the flow is DNS or NTP, no answer is on its way, and another backend can take over.
-    pub(super) fn has_nothing_to_drain(
-        &self,
+    /// Whether this is a new DNS or NTP query from a port whose earlier ones were all answered, by a backend that takes no
+    /// more. That flow is complete, so the query opens another.
+    pub(super) fn is_drained(&self, place: Place, lookup: &Lookup, cx: &Context) -> bool {
+        let record = self.table.get(place);
+        !lookup.is_error
+            && is_query_for_old_backend(record, lookup.key.way, cx)
+            && record.tcp.queries().is_settled()
+    }
+
+    /// Ends a DNS or NTP flow whose backend takes no new connections, and leaves its queries unanswered. The exchange is not
+    /// complete, so the client is refused before its next query can get another backend.
+    pub(super) fn check_query(
+        &mut self,
         place: Place,
-        lookup: &Lookup,
-        _payload: &[u8],
+        way: Way,
         now_ns: u64,
-        cx: &Context,
-    ) -> bool {
-        let Record { flow, tcp, .. } = self.table.get(place);
-        let is_between_exchanges = || match lookup.key.class() {
-            Class::DnsNtp => {
-                tcp.queries_open_since_ns().is_none_or(|since| now_ns >= since + QUERIES_LAST_NS)
-                    && cx
-                        .policy
-                        .vips
-                        .get(flow.server(), flow.kind)
-                        .is_some_and(|it| !it.candidates.is_empty())
-            }
-            Class::Tcp | Class::Udp | Class::Echo => false,
-        };
-        lookup.key.way == Way::ToVip
-            && !lookup.is_error
-            && is_between_exchanges()
-            && !cx.policy.would_choose(flow)
+        cx: &mut Context,
+    ) -> Result<(), Discard> {
+        let record = self.table.get(place);
+        if is_query_for_old_backend(record, way, cx)
+            && record.tcp.queries_open_since_ns().is_some_and(|since| now_ns >= since + QUERIES_LAST_NS)
+        {
+            cx.count_ended(Cause::Unanswered);
+            self.remove(place, now_ns, cx);
+            return Err(Discard::BackendRetired);
+        }
+        Ok(())
     }
 
     /// When a flow ends if its backend stays silent, if this segment is a retransmission to a draining backend and not the
@@ -225,6 +225,15 @@ impl Slot {
             self.remove(place, now_ns, cx);
         }
     }
+}
+
+/// Whether a packet is a DNS or NTP query whose flow's backend takes no new connections, while another does.
+fn is_query_for_old_backend(record: &Record, way: Way, cx: &Context) -> bool {
+    let flow = &record.flow;
+    way == Way::ToVip
+        && record.counts_queries()
+        && !cx.policy.would_choose(flow)
+        && cx.policy.vips.get(flow.server(), flow.kind).is_some_and(|it| !it.candidates.is_empty())
 }
 
 /// Tells the client of a connection that has timed out because its draining backend left it waiting.

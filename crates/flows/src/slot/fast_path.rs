@@ -124,8 +124,8 @@ impl Slot {
                     return None;
                 }
                 if protocol == Protocol::Udp && record.counts_queries() {
-                    // Another query may be for another backend.
-                    (way == Way::FromBackend).then(|| record.tcp.note_query(false, now_ns))?;
+                    // Each packet may change how long the flow lasts, or end it.
+                    return None;
                 }
                 record.renew(protocol, way, now_ns, &cx.policy.waits);
                 Some(record.flow.entering_unless_renumbered(way.opposite()).reversed())

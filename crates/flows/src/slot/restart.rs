@@ -31,7 +31,6 @@ impl Slot {
         now_ns: u64,
         cx: &mut Context,
     ) -> Result<(), Discard> {
-        self.check_handshake(place, lookup.key.way, segment, now_ns, cx)?;
         let Record { flow, tcp, .. } = self.table.get(place);
         if lookup.key.way.is_from_client() && tcp.has_taken_sham_answer(segment) {
             // That connection has no server, so it is reset. The next one has the port.

@@ -214,7 +214,10 @@ fn a_dns_client_leaves_a_draining_backend_between_queries_or_once_it_is_silent()
         assert_eq!(tier.balances(&query), BACKEND, "so would the second");
         match is_answered {
             true => (0..2).for_each(|_| _ = tier.forwards(Backends, &udp(BACKEND, CLIENT), Outside)),
-            false => tier.wait(SECOND),
+            false => {
+                tier.wait(SECOND);
+                tier.answers(Outside, &query, Discard::BackendRetired);
+            }
         }
         assert_eq!(tier.balances(&query), NEXT_BACKEND);
     }

@@ -223,3 +223,15 @@ fn nor_is_a_fragment_or_a_packet_for_or_from_more_than_one_host() {
         Tier::new(&config(1)).discards(Tenants, &packet, reason);
     }
 }
+
+#[test]
+fn a_vip_answers_pings_at_the_rate_of_other_replies_and_a_public_address_does_not() {
+    let mut tier = Tier::new(&config(4));
+    let ping = |to| packet(CLIENT, to, Transport::EchoRequest, b"hello");
+    let reply = tier.answers(Outside, &ping(VIP), Discard::VipPing);
+    assert_eq!((reply.source.ip(), reply.destination, &reply.payload[..]), (VIP.ip(), CLIENT, &b"hello"[..]));
+    tier.answers(Outside, &ping(end([203, 0, 113, 1], 0)), Discard::NoFlow);
+    (2..config(4).limits.stray_replies_per_s)
+        .for_each(|_| _ = tier.answers(Outside, &ping(VIP), Discard::VipPing));
+    tier.discards(Outside, &ping(VIP), Discard::RateLimited);
+}

@@ -51,8 +51,14 @@ fn dns_and_ntp_soon_time_out_and_either_end_renews_them() {
             tier.forwards(Outside, &udp(server, mapping), Tenants);
         }
         assert_eq!(tier.maps(&udp(TENANT, server)), mapping);
-        tier.wait(Timeouts::default().dns_ntp);
-        tier.answers(Outside, &udp(server, mapping), Discard::NoFlow);
+        // That flow has become a stream. This one is complete.
+        let answered = tier.maps(&udp(nth(TENANT, 1), server));
+        tier.forwards(Outside, &udp(server, answered), Tenants);
+        let Timeouts { dns_ntp, udp: stream, .. } = Timeouts::default();
+        for (wait, mapping) in [(dns_ntp, answered), (stream - dns_ntp, mapping)] {
+            tier.wait(wait);
+            tier.answers(Outside, &udp(server, mapping), Discard::NoFlow);
+        }
     }
 }
 

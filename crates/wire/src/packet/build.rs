@@ -82,6 +82,15 @@ impl Packet<'_> {
         out.extend_from_slice(self.payload);
     }
 
+    /// Appends the reply to this echo request. It may be fragmented, since the request may have been.
+    pub fn write_answer_to(&self, request: &icmp::Header, out: &mut Vec<u8>) {
+        let start = out.len();
+        self.write_icmp(icmp::ECHO_REPLY, 0, [request.identifier.get(), request.sequence.get()], out);
+        let (ip, _) = ipv4::split_mut(&mut out[start..]).expect("it has just been written");
+        (ip.fragment, ip.checksum) = Default::default();
+        ip.checksum = Sum::of(ip.as_bytes()).checksum();
+    }
+
     fn write_tcp(&self, mut header: tcp::Header, options: &[u8], out: &mut Vec<u8>) {
         let header_bytes = size_of_val(&header) + options.len();
         header.data_offset = ((header_bytes / 4) as u8) << 4;
