@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use ferry_flows::{Discard, Verdict};
+use ferry_flows::Verdict;
 use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::Timeouts;

@@ -6,6 +6,7 @@ use ferry_flows::{Discard, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{self, Backends, Outside, Tenants};
 use ferry_wire::config::FIRST_PORT;
+use ferry_wire::packet::build::Transport;
 use ferry_wire::packet::build::Transport::{EchoReply, EchoRequest, IcmpError};
 
 use crate::tier::*;
