@@ -86,6 +86,7 @@ impl Packet<'_> {
     pub fn write_answer_to(&self, request: &icmp::Header, out: &mut Vec<u8>) {
         let start = out.len();
         self.write_icmp(icmp::ECHO_REPLY, 0, [request.identifier.get(), request.sequence.get()], out);
+        out.extend_from_slice(self.payload);
         let (ip, _) = ipv4::split_mut(&mut out[start..]).expect("it has just been written");
         (ip.fragment, ip.checksum) = Default::default();
         ip.checksum = Sum::of(ip.as_bytes()).checksum();
