@@ -6,6 +6,7 @@ mod cost;
 mod deaths;
 mod excuses;
 mod fairness;
+mod flips;
 mod hosts;
 mod network;
 mod operations;
@@ -13,6 +14,7 @@ mod outages;
 mod overload;
 mod promises;
 mod service;
+mod spikes;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -73,6 +75,8 @@ pub fn judge(recording: &Recording) -> Report {
         reasons: recording.steps.troubles.clone(),
         traffic: traffic(recording),
         deaths: deaths::describe(&case),
+        flip_ms: flips::describe(&case),
+        spikes: spikes::describe(&case),
         ..Report::default()
     };
     judge_steps(&case, &mut report);

@@ -135,6 +135,16 @@ fn an_overlong_pause_fails_unless_its_own_path_was_harmed() {
 }
 
 #[test]
+fn a_spike_counts_the_packets_that_waited_together_and_for_about_as_long() {
+    let mut stage = Stage::rescale();
+    for (slot, at, delay_ms) in [(0, 9010, 30), (1, 9015, 25), (2, 9015, 10), (2, 9100, 28), (1, 5000, 20)] {
+        stage.slow_packet(slot, at, delay_ms);
+    }
+    let spikes = assert_passes(&stage).spikes.into_iter().map(|it| (it.max_ms, it.packets, it.workers));
+    assert_eq!(Vec::from_iter(spikes), [(30.0, 2, 2), (20.0, 1, 1)]);
+}
+
+#[test]
 fn a_late_runner_excuses_no_delay() {
     let mut stage = Stage::rescale();
     stage.slow_packet(1, 1010, 700);

@@ -127,7 +127,7 @@ fn moved_slots(case: &Case) -> Vec<(Span, Vec<bool>)> {
     asked.chain(unasked).collect()
 }
 
-struct Waits {
+pub(super) struct Waits {
     nanos: Histogram<u64>,
     /// Exactly.
     longest: Duration,
@@ -136,12 +136,12 @@ struct Waits {
 }
 
 impl Waits {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let nanos = Histogram::new_with_max(u64::MAX / 2, 3).expect("three digits are within its range");
         Self { nanos, longest: Duration::ZERO, bound: Default::default() }
     }
 
-    fn add(&mut self, wait: Duration, count: u64, began: Time) {
+    pub fn add(&mut self, wait: Duration, count: u64, began: Time) {
         self.count(wait, count);
         self.note_bound(wait, began);
     }
@@ -159,7 +159,7 @@ impl Waits {
         Duration::from_nanos(self.nanos.value_at_quantile(quantile)).min(self.longest)
     }
 
-    fn percentiles(&self) -> Percentiles {
+    pub fn percentiles(&self) -> Percentiles {
         let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|quantile| milliseconds(self.quantile(quantile)));
         Percentiles { p50, p99, p999, max: milliseconds(self.longest), samples: self.nanos.len() }
     }
