@@ -177,6 +177,16 @@ fn a_shortfall_gives_the_figures() {
 }
 
 #[test]
+fn slots_that_have_partly_filled_again_are_spread_like_full_ones() {
+    let mut items = tier(&[400; 2048], 8);
+    for item in &mut items[..1024] {
+        *item = Item { flows: 220, load: 220, restarted: true, ..*item };
+    }
+    replan(&mut items, &[ROOMY; 12]);
+    assert!(imbalance(&sums(&items, 12, |_| 1)) < 1.06);
+}
+
+#[test]
 fn slots_that_successors_started_empty_are_spread_like_full_ones() {
     let mut items = tier(&[400; 2048], 8);
     for item in &mut items[..512] {

@@ -126,8 +126,9 @@ def rack_rounds() -> None:
         sleep(draw.uniform(0.01, 0.2))
         fleet.power_off(*rack)
         blows.append(Blow(fleet.mark(f"round {turn}: {rack} lose power"), FAILOVER_SECONDS))
-        code = scale.result()[0]
-        expect(code in (0, 1, 2), f"in round {turn} the scale exits with {code}", "B11 D56")
+        code, said = scale.result()
+        is_short = code == 2 and "instances are needed and only" in said
+        expect(code in (0, 1) or is_short, f"in round {turn} the scale exits with {code}: {said}", "B11 D56")
         wanted = before if code == 2 else during  # a scale that comes after the loss is refused, for want of instances
         sleep(8)
         backed_off = {f"instance-{each['instance']}" for each in fleet.status().get("size", {}).get("back_off", [])}

@@ -62,12 +62,12 @@ pub fn weigh(items: &[Item], bins: usize) -> (Vec<Weight>, Vec<usize>) {
     (flows.into_iter().zip(load).map(|(flows, load)| Weight { flows, load }).collect(), giants)
 }
 
-/// A slot that a successor started empty will fill like any other. Weighed as it is, it would cost a bin nothing,
+/// A slot that a successor started empty will fill like any other. Weighed as it is, it would cost a bin too little,
 /// and some would be left with far too many.
 fn expected_flows(items: &[Item]) -> Vec<f64> {
     let mut all: Vec<u64> = items.iter().map(|item| item.flows).collect();
     let usual = *all.select_nth_unstable(items.len() * 3 / 4).1;
-    let expected = |item: &Item| if item.restarted && item.flows < usual / 2 { usual } else { item.flows };
+    let expected = |item: &Item| if item.restarted { item.flows.max(usual) } else { item.flows };
     items.iter().map(|item| expected(item) as f64).collect()
 }
 

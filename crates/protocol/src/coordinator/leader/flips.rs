@@ -1,0 +1,62 @@
+//! Tells the switches where slots have moved, ahead of the table's changes.
+//!
+//! A source forwards a slot's packets until their switch has the new route, and after 42 ms the switch also
+//! retransmits them. A change of the table takes longer than that in a large tier, since it waits for the witnesses'
+//! disks and for the next broadcast.
+//!
+//! A route need not wait for the witnesses. They stored the move's plan before it was granted, and its source has
+//! released the slots for good, so no log can give them back to it. The route stays true until a later epoch replaces it.
+
+use std::time::Duration;
+
+use ferry_wire::datagram::Redirect;
+use ferry_wire::log::Record;
+use ferry_wire::message::Order;
+use ferry_wire::{NodeId, Time};
+
+use crate::coordinator::state::ClusterState;
+
+/// For each switch. It is some four times what a message costs the leader, and flips share messages meanwhile.
+const GAP: Duration = Duration::from_micros(40);
+
+#[derive(Default)]
+pub struct Flips {
+    unsent: Vec<Redirect>,
+    send_at: Time,
+}
+
+impl Flips {
+    /// Takes note of a record that this leader has committed.
+    pub fn handle_commit(&mut self, record: &Record, cluster: &ClusterState) {
+        if let Record::Flipped { epoch, .. } = *record
+            && let Some(past) = cluster.past_moves.iter().rfind(|past| past.of.epoch == epoch)
+            && let Some(destination) = cluster.table.member(past.of.destination)
+        {
+            let slots = past.of.slots.iter().map(|&slot| (slot, cluster.table.slots[slot.index()]));
+            self.unsent.push(Redirect {
+                owner: past.of.destination,
+                address: destination.applicant.address,
+                epoch,
+                slots: slots.filter(|(_, it)| it.epoch == epoch).map(|(slot, it)| (slot, it.lineage)).collect(),
+                began: Time::ZERO,
+            });
+        }
+    }
+
+    /// Returns when to call again. Nothing is repeated, since the table follows.
+    pub fn poll(&mut self, now: Time, cluster: &ClusterState, orders: &mut Vec<(NodeId, Order)>) -> Time {
+        if self.unsent.is_empty() {
+            return Time::NEVER;
+        }
+        if now < self.send_at {
+            return self.send_at;
+        }
+        let routes = std::mem::take(&mut self.unsent);
+        self.send_at = now;
+        for (id, _) in cluster.table.switches() {
+            orders.push((NodeId::Switch(id), Order::Flipped(routes.clone())));
+            self.send_at = self.send_at + GAP;
+        }
+        Time::NEVER
+    }
+}
