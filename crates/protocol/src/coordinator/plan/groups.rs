@@ -1,0 +1,33 @@
+//! Keeps together the slots that leave by the same few next hops.
+//!
+//! A route may have dozens of next hops, and each slot uses one. A worker sends to each of its own in every turn, and a
+//! move waits for each to answer a ping. So a worker should have enough for the network to spread its traffic, and no more.
+
+use ferry_wire::{Config, SlotId};
+
+use crate::SOURCE_PORTS;
+use crate::next_hop::spread::Spread;
+
+/// The groups of the route that has most next hops. With four or fewer there is only one.
+pub struct Groups(Spread);
+
+impl Groups {
+    pub fn new(config: &Config) -> Self {
+        Self(Spread::new(config.edge.routes.iter().map(|route| route.via.len()).fold(1, usize::max)))
+    }
+
+    pub fn of(&self, slot: SlotId) -> usize {
+        self.0.choose(slot).0 / SOURCE_PORTS
+    }
+
+    /// Deals the same slots again, group by group, so that each share keeps its size.
+    pub fn gather<'a>(&self, shares: impl Iterator<Item = &'a mut Vec<SlotId>>) {
+        let mut shares = Vec::from_iter(shares);
+        let mut slots = Vec::from_iter(shares.iter().flat_map(|share| share.iter().copied()));
+        slots.sort_by_key(|&slot| self.of(slot));
+        for share in shares.iter_mut().rev() {
+            **share = slots.split_off(slots.len() - share.len());
+            share.sort();
+        }
+    }
+}
