@@ -31,3 +31,26 @@ impl Groups {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// How many next hops each of eight workers uses.
+    fn next_hops_used(next_hops: usize) -> Vec<usize> {
+        let groups = Groups(Spread::new(next_hops));
+        let mut shares = Vec::from_iter((0..8).map(|first| (first..1024).step_by(8).map(SlotId).collect()));
+        groups.gather(shares.iter_mut());
+        assert!(shares.iter().all(|share| share.len() == 128));
+        assert_eq!(BTreeSet::from_iter(shares.iter().flatten()).len(), 1024);
+        let used = |share: &Vec<SlotId>| BTreeSet::from_iter(share.iter().map(|&slot| groups.0.choose(slot).0));
+        shares.iter().map(|share| used(share).len()).collect()
+    }
+
+    #[test]
+    fn a_worker_uses_every_next_hop_of_a_narrow_route_and_four_of_a_wide_one() {
+        assert_eq!([2, 4, 16].map(next_hops_used), [[2; 8], [4; 8], [4; 8]]);
+    }
+}
