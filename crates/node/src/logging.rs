@@ -40,6 +40,7 @@ pub(crate) fn event(node: NodeId, event: &Event) {
         Event::Recovering { incarnation, .. } => {
             debug!(%node, %incarnation, "recovers from its disk, unless a leader answers")
         }
+        Event::Rerouted { epochs } => debug!(%node, ?epochs, "took new routes"),
         Event::Applied { version } => debug!(%node, version, "applied the table"),
         Event::Fenced if matches!(node, NodeId::Switch(_)) => info!(%node, "out of the table"),
         Event::Fenced => warn!(%node, "out of the table: any flows here are dropped"),

@@ -15,6 +15,8 @@ pub enum Event {
     Joined { identity: Identity, incarnation: Incarnation },
     /// A switch or a worker now has this version of the table.
     Applied { version: Version },
+    /// A switch now sends the slots of these moves to their destinations, though its table may lack the flips.
+    Rerouted { epochs: Vec<Epoch> },
     /// This life is over, and its slots are gone. The node starts a new one.
     Fenced,
     /// A switch that has not joined tries this life, by the table on its disk. [`Self::Joined`] follows if a worker answers.

@@ -37,7 +37,10 @@ impl Flips {
                 owner: past.of.destination,
                 address: destination.applicant.address,
                 epoch,
-                slots: slots.filter(|(_, it)| it.epoch == epoch).map(|(slot, it)| (slot, it.lineage)).collect(),
+                slots: slots
+                    .filter(|(_, it)| it.epoch == epoch)
+                    .map(|(slot, it)| (slot, it.lineage))
+                    .collect(),
                 began: Time::ZERO,
             });
         }

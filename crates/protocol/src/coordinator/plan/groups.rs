@@ -45,7 +45,8 @@ mod tests {
         groups.gather(shares.iter_mut());
         assert!(shares.iter().all(|share| share.len() == 128));
         assert_eq!(BTreeSet::from_iter(shares.iter().flatten()).len(), 1024);
-        let used = |share: &Vec<SlotId>| BTreeSet::from_iter(share.iter().map(|&slot| groups.0.choose(slot).0));
+        let used =
+            |share: &Vec<SlotId>| BTreeSet::from_iter(share.iter().map(|&slot| groups.0.choose(slot).0));
         shares.iter().map(|share| used(share).len()).collect()
     }
 
