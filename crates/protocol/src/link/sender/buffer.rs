@@ -1,0 +1,213 @@
+//! The packets that a link keeps until they are processed: how they are stored, handed to another link, and forgotten.
+
+use std::time::Duration;
+
+use ferry_flows::prefetch::{self, LINE_BYTES};
+use ferry_wire::Time;
+use ferry_wire::datagram::{ENTRY_BYTES, HEADER_BYTES, Label, MAX_PACKETS, Origin, RUN_BYTES, Stamp};
+
+use super::{Bundle, Link};
+use crate::link::store::RetransmitBuffer;
+use crate::timing::Timing;
+
+/// How much of its traffic a link puts in one bundle for a worker that is behind.
+const LONGEST_BUNDLE: Duration = Duration::from_millis(2);
+/// The queue keeps room for this many, however idle it is.
+const KEPT_BUNDLES: usize = 64;
+
+impl Link {
+    /// With the packets that wait for their numbers.
+    #[inline]
+    pub fn stored_bytes(&self) -> usize {
+        self.stored_bytes + self.admission.waiting_bytes()
+    }
+
+    /// A link whose worker holds packets may go beyond its own limit, since an abort takes time to arrive.
+    /// The move may complete first, so one that has taken those packets over may too.
+    #[inline]
+    pub fn is_full(&self, store: &RetransmitBuffer) -> bool {
+        let stored = self.stored_bytes();
+        stored >= store.limit(stored) && (stored >= store.share(stored) || !self.may_borrow())
+    }
+
+    #[cold]
+    fn may_borrow(&self) -> bool {
+        self.set_aside_bytes > 0
+            || self.bundles.front().is_some_and(|bundle| bundle.by_datagram)
+            || self.is_from_another && self.taken_over.is_some()
+            || self.admission.oldest() < self.mixed_until
+    }
+
+    pub(super) fn has_unsent(&self) -> bool {
+        self.open.count > 0 || self.sent < self.bundles.len()
+    }
+
+    /// Where the next packet will be stored.
+    #[inline]
+    pub fn prefetch_room(&self) {
+        prefetch::stretch(&self.open.entries, self.open.entries.len(), 3 * LINE_BYTES);
+    }
+
+    /// Stores a numbered packet. The link chooses the label's index.
+    #[inline]
+    pub fn push(&mut self, accepted_at: Time, label: Label, packet: &[u8], timing: &Timing) {
+        self.store(accepted_at, true, label, packet, timing);
+    }
+
+    #[inline]
+    fn store(&mut self, accepted_at: Time, is_unsent: bool, label: Label, packet: &[u8], timing: &Timing) {
+        let bytes = ENTRY_BYTES + packet.len();
+        let room = timing.payload_bytes.min(self.payload_bytes) - HEADER_BYTES - RUN_BYTES;
+        // A worker that is behind takes a bundle whole, and a final copy may be waiting for it.
+        let is_long = self.admission.is_behind()
+            && accepted_at - self.open.accepted_at > LONGEST_BUNDLE + timing.linger;
+        let is_full = self.open.count == MAX_PACKETS || self.open.entries.len() + bytes > room;
+        let is_unlike =
+            is_unsent != self.open.is_unsent || Stamp::of(accepted_at) != Stamp::of(self.open.accepted_at);
+        if is_full || is_long || is_unlike {
+            self.close();
+        }
+        let open = &mut self.open;
+        let label = Label { index: open.count, ..label };
+        label.write_entry(&mut open.entries, packet);
+        open.accepted_at = if open.count == 0 { accepted_at } else { open.accepted_at.min(accepted_at) };
+        open.accepted_by = if open.count == 0 { accepted_at } else { open.accepted_by.max(accepted_at) };
+        open.is_unsent = is_unsent;
+        open.count += 1;
+        open.pending |= label.bit();
+        self.stored_bytes += bytes;
+        self.queued_packets += 1;
+    }
+
+    pub(super) fn close(&mut self) {
+        if self.open.count > 0 {
+            let next = Bundle { entries: self.spares.take(), ..Bundle::default() };
+            self.bundles.push_back(std::mem::replace(&mut self.open, next));
+        }
+    }
+
+    /// Oldest first.
+    pub(super) fn stored(&self) -> impl Iterator<Item = &Bundle> {
+        self.bundles.iter().chain([&self.open]).filter(|bundle| bundle.pending != 0)
+    }
+
+    /// When its oldest packet arrived, whether or not that has a number yet. Never, if it has none.
+    pub fn oldest_accepted(&self) -> Time {
+        let first = self.stored().next().map_or(Time::NEVER, |bundle| bundle.accepted_at);
+        let first = self.taken_over.map_or(first, |(_, accepted_at)| accepted_at.min(first));
+        first.min(self.oldest_in_ring()).min(self.admission.oldest())
+    }
+
+    /// Stores a packet that another link has given up.
+    pub fn take_over(
+        &mut self,
+        now: Time,
+        accepted_at: Time,
+        is_unsent: bool,
+        label: Label,
+        packet: &[u8],
+        timing: &Timing,
+    ) {
+        self.store(accepted_at, is_unsent, label, packet, timing);
+        if !is_unsent {
+            self.succession.expose(accepted_at);
+        }
+        // That was only the oldest of its bundle.
+        self.open.accepted_by = Stamp(Stamp::of(accepted_at).0 + 1).earliest();
+        self.mixed_until = now;
+        self.note_taken_over(accepted_at);
+    }
+
+    /// The packet that it has just stored may be older than those before it.
+    pub(super) fn note_taken_over(&mut self, accepted_at: Time) {
+        let oldest = self.taken_over.map_or(accepted_at, |(_, oldest)| oldest.min(accepted_at));
+        self.taken_over = Some((self.origin(self.bundles.len()).bundle, oldest));
+        self.is_from_another = true;
+    }
+
+    /// Offers each unprocessed packet to `take`, oldest first, with the times between which it came and whether it is surely unsent.
+    /// Forgets those that it takes.
+    pub fn give_up(&mut self, mut take: impl FnMut([Time; 2], bool, Label, &[u8]) -> bool) {
+        self.close();
+        let mut take = |bundle: &Bundle| {
+            let taken = bundle.unprocessed().filter(|&(label, packet)| {
+                take([bundle.accepted_at, bundle.accepted_by], bundle.is_unsent, label, packet)
+            });
+            taken.fold(0, |bits, (label, _)| bits | label.bit())
+        };
+        for position in 0..self.bundles.len() {
+            if position == self.sent {
+                self.give_up_in_ring(&mut take);
+            }
+            let taken = take(&self.bundles[position]);
+            self.forget(position, taken);
+        }
+        if self.sent == self.bundles.len() {
+            self.give_up_in_ring(&mut take);
+        }
+        self.trim();
+    }
+
+    pub(super) fn forget(&mut self, position: usize, packets: u128) {
+        let bundle = &mut self.bundles[position];
+        match (bundle.pending & packets).count_ones() {
+            forgotten if bundle.set_aside => self.admission.note_released(forgotten),
+            forgotten => self.queued_packets -= forgotten,
+        }
+        bundle.pending &= !packets;
+        if bundle.pending == 0 && !bundle.entries.is_empty() {
+            self.stored_bytes -= bundle.entries.len();
+            self.set_aside_bytes -= if bundle.set_aside { bundle.entries.len() } else { 0 };
+            self.spares.put(std::mem::take(&mut bundle.entries));
+        }
+    }
+
+    pub(super) fn trim(&mut self) {
+        while self.bundles.pop_front_if(|bundle| bundle.pending == 0).is_some() {
+            self.taken_over.take_if(|&mut (last, _)| last == self.first.bundle);
+            self.first = self.origin(1);
+            self.sent = self.sent.saturating_sub(1);
+        }
+        // An empty link sends no probe, so a lost ack would pass for a silence when it is next used.
+        if self.bundles.is_empty() {
+            self.arrived = self.mark;
+        }
+    }
+
+    /// Lets go of the room that a backlog took. Returns how many bytes were freed since the last call.
+    pub fn shrink(&mut self) -> usize {
+        self.bundles.shrink_to(KEPT_BUNDLES.max(self.bundles.len() * 2));
+        self.spares.shrink() + self.admission.shrink()
+    }
+
+    pub(super) fn origin(&self, position: usize) -> Origin {
+        Origin { bundle: self.first.bundle.wrapping_add(position as u32), ..self.first }
+    }
+}
+
+impl Bundle {
+    pub(super) fn unprocessed(&self) -> impl Iterator<Item = (Label, &[u8])> {
+        let mut entries = &self.entries[..];
+        std::iter::from_fn(move || Label::read_entry(&mut entries).ok())
+            .filter(|(label, _)| self.pending & label.bit() != 0)
+    }
+
+    pub(super) fn is_whole(&self) -> bool {
+        self.pending.count_ones() == u32::from(self.count)
+    }
+
+    pub(super) fn unprocessed_bytes(&self) -> usize {
+        match self.is_whole() {
+            true => self.entries.len(),
+            false => self.unprocessed().map(|(_, packet)| ENTRY_BYTES + packet.len()).sum(),
+        }
+    }
+
+    pub(super) fn write_unprocessed(&self, out: &mut Vec<u8>) {
+        if self.is_whole() {
+            out.extend_from_slice(&self.entries);
+        } else {
+            self.unprocessed().for_each(|(label, packet)| label.write_entry(out, packet));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! What a link does when acknowledgements do not come: it probes the worker, and reports the trouble.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ferry_wire::api::LinkFault;
+use ferry_wire::{Peer, Time, WorkerId};
+
+use super::{Link, Turn};
+use crate::link::fitness::LONGEST_BACKLOG;
+use crate::timing::{STALL, Timing};
+
+/// How soon a probe follows the last datagram before a lull, since nothing else would show that it was lost.
+const TAIL_PROBE_AFTER: Duration = Duration::from_millis(20);
+
+impl Link {
+    /// Asks a worker for an ack, if it owes one or must show that it lives, and returns when to do so next.
+    pub(super) fn probe(&mut self, to: (Peer, SocketAddr), turn: &mut Turn) -> Time {
+        let is_owed = self.arrived < self.mark;
+        if !is_owed && !self.succession.may_have_successor(turn.now) {
+            return Time::NEVER;
+        }
+        if !is_owed || turn.now >= self.probe_at(turn.timing) {
+            self.probed_at = turn.now;
+            // It takes a mark of its own, so that an ack of it shows that all before it has had its chance.
+            self.advance_mark(1, turn);
+            let header = self.header(turn);
+            turn.out.push(to, |out| header.write(out));
+        }
+        self.probe_at(turn.timing)
+    }
+
+    /// A link whose window is full stands idle if the last that it sent is lost, so its first probe comes early.
+    fn probe_at(&self, timing: &Timing) -> Time {
+        let is_early = self.is_full_and_unprobed(timing);
+        let wait = if is_early { self.window.echo_overdue_after(timing) } else { timing.probe_after() };
+        let usual = self.quiet_since.max(self.probed_at) + wait;
+        // In a large tier the usual wait is over 64 ms, because acks are gathered for that long.
+        let is_tail = self.probed_at < self.flushed_at && !self.has_unsent();
+        if is_tail { usual.min(self.flushed_at + TAIL_PROBE_AFTER) } else { usual }
+    }
+
+    /// Until that probe, a datagram now and then does its work. Unlike a probe, it wastes no room on a full link.
+    pub(super) fn one_more_at(&self, timing: &Timing) -> Time {
+        if self.is_full_and_unprobed(timing) {
+            self.window.one_more_at(self.quiet_since, timing)
+        } else {
+            Time::NEVER
+        }
+    }
+
+    fn is_full_and_unprobed(&self, timing: &Timing) -> bool {
+        self.probed_at <= self.quiet_since && self.mark - self.arrived >= self.window.bytes(timing)
+    }
+
+    /// Whether a packet has been the oldest here for so long that neither a loss nor a move explains it.
+    pub fn is_stalled(&self, now: Time, timing: &Timing) -> bool {
+        let (bundle, since) = self.oldest;
+        self.address.is_some() && bundle == self.first.bundle && now - since >= timing.silence()
+    }
+
+    /// How the network to its worker falls short, if it does. A switch asks this with each report.
+    pub fn review_fitness(&mut self, now: Time, timing: &Timing) -> Vec<(WorkerId, LinkFault)> {
+        let has_more = self.has_unsent() || self.admission.waiting_bytes() > 0;
+        if has_more && now - self.oldest_accepted() > LONGEST_BACKLOG {
+            self.fitness.note(LinkFault::Slow);
+        }
+        // A worker that is behind is the limit itself, and its socket may overflow.
+        let is_disturbed = self.address.is_none()
+            || self.has_ring()
+            || self.admission.is_behind()
+            || self.is_behind(now, timing)
+            || self.succession.may_have_successor(now);
+        self.fitness.review(now, is_disturbed).map(|fault| (self.owner.worker, fault)).collect()
+    }
+
+    /// Counted from when two probes would have drawn an answer.
+    pub(super) fn is_silent_for(&self, span: Duration, now: Time, timing: &Timing) -> bool {
+        self.arrived < self.mark && now - self.quiet_since >= timing.probe_after() * 2 + span
+    }
+
+    /// Whether what it stores is a backlog, which must stay paced if it goes to another link.
+    pub fn is_behind(&self, now: Time, timing: &Timing) -> bool {
+        self.is_silent_for(STALL, now, timing) || self.catch_up.is_surging(now)
+    }
+}
