@@ -1,7 +1,12 @@
-//! The pace at which a backlog leaves a link.
+//! The pace at which a backlog leaves: twelve times as fast as it came.
 //!
 //! A worker processes far faster than traffic comes, and nobody acknowledges what it sends on. Seconds of
 //! packets let go at once would overflow some queue beyond it, where a loss cannot be made good.
+//!
+//! Whoever holds the backlog paces it: a switch what it has stored, and a worker what piled up in its socket and its
+//! rings while it stood still. The backlog is spread evenly over a twelfth of the time that was lost. But a long
+//! interruption says little about its backlog, since the buffers may have filled early on. So the even spread lasts
+//! [`LONGEST_SPREAD`] at most, and a longer backlog goes by the times at which its packets arrived.
 
 use std::time::Duration;
 
@@ -11,9 +16,9 @@ use crate::timing::{LONG_STALL, STALL};
 
 /// How long the backlog of slots that have moved may keep their new owner's other slots waiting.
 const TAKE_OVER_WITHIN: Duration = Duration::from_millis(15);
-/// A backlog leaves this many times as fast as it came,
+/// A backlog leaves this many times as fast as it came.
 const SPEED_UP: u32 = 12;
-/// but within this, since fresh packets wait behind it.
+/// The longest that a backlog is spread over, unless its packets' arrival times call for more.
 const LONGEST_SPREAD: Duration = Duration::from_millis(400);
 /// No network needs packets further apart than this.
 const WIDEST_GAP: Duration = Duration::from_micros(200);
@@ -22,43 +27,70 @@ const SLACK: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct CatchUp {
-    /// By when the backlog is to have left.
-    until: Time,
+    /// When the even spread ends.
+    spread_until: Time,
+    /// By when a backlog that is too long for that should have left.
+    long_until: Time,
+    /// When the last bundle to be sent of such a backlog had arrived.
+    last_arrival: Time,
     surging_until: Time,
     /// When the next bundle may go.
     pub next_at: Time,
 }
 
 impl CatchUp {
+    /// An interruption of this length has just ended.
     pub fn begin(&mut self, now: Time, stalled_for: Duration) {
+        let takes = stalled_for / SPEED_UP;
         if stalled_for >= STALL {
-            self.until = self.until.max(now + (stalled_for / SPEED_UP).min(LONGEST_SPREAD));
+            self.spread_until = self.spread_until.max(now + takes.min(LONGEST_SPREAD));
         }
         if stalled_for >= LONG_STALL {
-            self.surging_until = self.until;
+            self.surging_until = self.spread_until;
+        }
+        if takes > LONGEST_SPREAD {
+            (self.long_until, self.last_arrival) = (now + LONGEST_SPREAD, Time::NEVER);
         }
     }
 
     /// For a link that takes over a part of another's backlog.
     pub fn take_over(&mut self, now: Time) {
-        self.until = self.until.max(now + TAKE_OVER_WITHIN);
-        self.surging_until = self.until;
+        self.spread_until = self.spread_until.max(now + TAKE_OVER_WITHIN);
+        self.surging_until = self.spread_until;
     }
 
+    #[inline]
     pub fn is_under_way(&self, now: Time) -> bool {
-        now < self.until
+        now < self.spread_until.max(self.long_until)
     }
 
+    /// Whether the worker should put off final copies, because the backlog may stand in queues beyond it.
     pub fn is_surging(&self, now: Time) -> bool {
         now < self.surging_until
     }
 
-    /// Gives a bundle that holds this share of the link's store the same share of the time that is left.
+    /// Some packets have left, which were this `share` of the backlog. They get the same share of the time that is left.
     pub fn spend(&mut self, now: Time, packets: u32, share: f64) {
-        if now < self.until {
-            let gap = (self.until - now).mul_f64(share).min(WIDEST_GAP * packets);
-            let due = if now - self.next_at > SLACK { now } else { self.next_at };
-            self.next_at = self.until.min(due + gap);
+        if now < self.spread_until {
+            let gap = (self.spread_until - now).mul_f64(share);
+            self.next_at = self.spread_until.min(self.after(now, gap, packets));
         }
+    }
+
+    /// The same for a bundle that `arrived_at` a known time. A long backlog is paced for as long as its bundles are old.
+    pub fn spend_bundle(&mut self, now: Time, packets: u32, share: f64, arrived_at: Time) {
+        let mut by_arrival = Time::ZERO;
+        if now < self.long_until && now - arrived_at >= STALL {
+            let apart = arrived_at - std::mem::replace(&mut self.last_arrival, arrived_at);
+            by_arrival = self.after(now, apart / SPEED_UP, packets);
+            self.long_until = by_arrival + STALL + (now - arrived_at) / SPEED_UP;
+        }
+        self.spend(now, packets, share);
+        self.next_at = self.next_at.max(by_arrival);
+    }
+
+    fn after(&self, now: Time, gap: Duration, packets: u32) -> Time {
+        let due = if now - self.next_at > SLACK { now } else { self.next_at };
+        due + gap.min(WIDEST_GAP * packets)
     }
 }
