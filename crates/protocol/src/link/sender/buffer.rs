@@ -12,6 +12,8 @@ use crate::timing::Timing;
 
 /// How much of its traffic a link puts in one bundle for a worker that is behind.
 const LONGEST_BUNDLE: Duration = Duration::from_millis(2);
+/// A bundle may be as long as a jumbo frame, whatever the MTU.
+const JUMBO_BYTES: usize = 8800;
 /// The queue keeps room for this many, however idle it is.
 const KEPT_BUNDLES: usize = 64;
 
@@ -57,7 +59,7 @@ impl Link {
     #[inline]
     fn store(&mut self, accepted_at: Time, is_unsent: bool, label: Label, packet: &[u8], timing: &Timing) {
         let bytes = ENTRY_BYTES + packet.len();
-        let room = timing.payload_bytes.min(self.payload_bytes) - HEADER_BYTES - RUN_BYTES;
+        let room = self.bundle_bytes - HEADER_BYTES - RUN_BYTES;
         // A worker that is behind takes a bundle whole, and a final copy may be waiting for it.
         let is_long = self.admission.is_behind()
             && accepted_at - self.open.accepted_at > LONGEST_BUNDLE + timing.linger;
@@ -77,6 +79,19 @@ impl Link {
         open.pending |= label.bit();
         self.stored_bytes += bytes;
         self.queued_packets += 1;
+    }
+
+    /// How long the payload of a bundle may be. One that exceeds the MTU leaves in equal [pieces](super::pieces), which make
+    /// a single trip through the kernel at each end (GSO and GRO), so it costs little more than one jumbo frame does.
+    /// A path that has been losing datagrams gets one bundle in each, so that a loss holds up no other.
+    pub(super) fn longest_bundle(&self, timing: &Timing) -> usize {
+        let is_sound =
+            self.payload_bytes >= timing.payload_bytes && self.window.bytes(timing) == timing.window_bytes;
+        if is_sound {
+            timing.payload_bytes.max(JUMBO_BYTES)
+        } else {
+            timing.payload_bytes.min(self.payload_bytes)
+        }
     }
 
     pub(super) fn close(&mut self) {
