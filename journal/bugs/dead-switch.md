@@ -24,6 +24,16 @@ Nor were the packets saved that a worker has when it [gives up on their switch](
 At that instant a worker could step over the gaps and process what it has set aside. But it drops those after half a second of the switch's silence, and the shipped unit takes a second to start it again.
 To keep them longer would let a dead switch take the room that moves and other switches need. To step over a gap sooner would lose or reorder a packet of a switch that is only frozen.
 
+## The argument that it is a limit
+It has yet to be checked independently, so the status is unchanged.
+
+The edge is plain VXLAN: the router sends each packet once, to one switch, and nothing acknowledges it. Take two runs. In the first, a packet reaches a switch whose host then loses power before it has sent anything more.
+In the second, the packet never comes, and the host loses power at the same moment. Every other node receives the same messages in both runs, so the tier sends the same in both. It cannot send the packet in the second, so it loses it in the first.
+No design escapes this, since there is always a first host and a time before it has passed anything on.
+
+That proves a limit for the time that one hop takes, and no more. Ferry's exposure is longer by choice in three ways: a packet may wait up to `linger` to share a datagram, it may wait for a worker that is behind or out of reach,
+and a worker drops what it has set aside when the switch dies. The first is a trade for CPU that the operator can undo. The other two need a second fault or an overload.
+
 ## Cost
 None. But the fix for [outlived-switch](outlived-switch.md) drops a few more.
 

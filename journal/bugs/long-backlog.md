@@ -1,10 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = []
-when = "A switch returns from a freeze or a cut of over 4.8 s."
-effect = "Its whole backlog leaves within 400 ms, which a shallow queue may drop."
-remedy = "Have the router leave a silent switch within seconds."
+status = "mended"
 +++
 
 # long-backlog: a backlog of over 4.8 s leaves faster than a network is asked to carry
@@ -16,16 +11,13 @@ By reading: [backlogs](../decisions/backlogs.md) admitted it. A backlog is to le
 It is spread over 400 ms at most, since fresh packets wait behind it. Nobody resends what a queue beyond the worker drops.
 
 ## Fix
-None was tried. Without that cap a backlog of a minute would hold its switch's fresh packets up for five seconds, and the worker's wait for calm before a hand-over would have to grow with it.
+After an interruption of over 4.8 s, each bundle also waits for a twelfth of the time between its arrival and that of the one before, for as long as the bundles are over 50 ms old (`link/catch_up.rs`).
+
+To lift the cap of 400 ms would have been simpler, and wrong. A buffer that fills in the first two seconds of a minute's cut would then be spread over five seconds, which is slower than fresh packets come, so it would stay full.
 
 ## Cost
-None.
+A switch that has kept a whole minute of traffic for a worker now holds up its fresh packets for that worker for about five seconds. Promise D53 said 400 ms for any backlog, and now says so only up to 4.8 s. Packets come before time.
+A backlog whose slots move meanwhile still leaves at [its new owner's speed](moved-backlog.md).
 
 ## Tests
-Expected to fail: `a_backlog_of_twenty_seconds_leaves_no_faster_than_one_of_four` in `crates/sim/tests/races/backlogs.rs`. It shows the pace. No run has shown a loss by it.
-
-## Known issue
-When a switch comes back from a freeze or a cut of over 4.8 s, all that it kept leaves within 400 ms, however much that is. Ferry loses none of it, but a shallow queue on the way to the next hop may. Have the router leave a silent switch within seconds.
-
-## The conditions in full
-When a switch comes back from a freeze or a cut of over 4.8 s, all that it kept leaves within 400 ms, however much that is. Ferry loses none of it, but a shallow queue on the way to the next hop may. Have the router leave a silent switch within seconds.
+`a_backlog_of_twenty_seconds_leaves_no_faster_than_one_of_four` in `crates/sim/tests/races/backlogs.rs`.

@@ -150,6 +150,22 @@ fn a_switch_that_is_short_of_time_batches_for_its_own_sake_but_no_longer_than_li
     assert_eq!(trickle(&mut bench), [1, 0, 0, 0, 0, 0, 6, 0, 0, 0]);
 }
 
+/// The kernel takes datagrams in one trip only if all but the last are of one size.
+#[test]
+fn at_an_mtu_of_1500_the_packets_of_a_gap_leave_together_in_datagrams_of_one_size() {
+    let mut bench = Bench::with(&format!("mtu = 1500\n{LINGER_OF_8_MS}"));
+    bench.gap = 8 * MS;
+    assert_eq!(bench.millisecond(1, true), 1);
+    assert_eq!([6; 5].map(|offered| bench.millisecond(offered, true)), [0; 5]);
+    bench.switch.poll(bench.now + 3 * MS, &mut bench.out);
+    let sizes = Vec::from_iter(bench.out.datagrams.iter().map(|(_, datagram)| datagram.len()));
+    let (last, rest) = sizes.split_last().unwrap();
+    assert!(
+        rest.len() == 5 && rest.iter().all(|size| *size == rest[0] && (last..=&1440).contains(&size)),
+        "{sizes:?}"
+    );
+}
+
 /// The store has room for some 540 packets. The worker holds the first that it is sent, and then all the rest.
 #[test]
 fn a_store_presses_for_an_abort_only_if_the_hold_has_filled_it() {

@@ -107,9 +107,7 @@ fn speed_up_after_a_cut(cut_for: Duration) -> u64 {
     (script.wait(ms(200)).counter(A, "packets_total") - before) / 100
 }
 
-// Known issue: journal/bugs/long-backlog.md
 #[test]
-#[should_panic(expected = "the long backlog left")]
 fn a_backlog_of_twenty_seconds_leaves_no_faster_than_one_of_four() {
     let (short, long) = (speed_up_after_a_cut(s(4)), speed_up_after_a_cut(s(20)));
     assert!((10..=15).contains(&short), "{short}");

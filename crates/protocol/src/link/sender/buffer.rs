@@ -1,17 +1,13 @@
-//! The packets that a link keeps until they are processed: how they are stored, handed to another link, and forgotten.
-
-use std::time::Duration;
+//! The packets that a link keeps until they are processed: how much they take, and how they are handed to another link or forgotten.
 
 use ferry_flows::prefetch::{self, LINE_BYTES};
 use ferry_wire::Time;
-use ferry_wire::datagram::{ENTRY_BYTES, HEADER_BYTES, Label, MAX_PACKETS, Origin, RUN_BYTES, Stamp};
+use ferry_wire::datagram::{ENTRY_BYTES, Label, Origin, Stamp};
 
 use super::{Bundle, Link};
 use crate::link::store::RetransmitBuffer;
 use crate::timing::Timing;
 
-/// How much of its traffic a link puts in one bundle for a worker that is behind.
-const LONGEST_BUNDLE: Duration = Duration::from_millis(2);
 /// A bundle may be as long as a jumbo frame, whatever the MTU.
 const JUMBO_BYTES: usize = 8800;
 /// The queue keeps room for this many, however idle it is.
@@ -50,37 +46,6 @@ impl Link {
         prefetch::stretch(&self.open.entries, self.open.entries.len(), 3 * LINE_BYTES);
     }
 
-    /// Stores a numbered packet. The link chooses the label's index.
-    #[inline]
-    pub fn push(&mut self, accepted_at: Time, label: Label, packet: &[u8], timing: &Timing) {
-        self.store(accepted_at, true, label, packet, timing);
-    }
-
-    #[inline]
-    fn store(&mut self, accepted_at: Time, is_unsent: bool, label: Label, packet: &[u8], timing: &Timing) {
-        let bytes = ENTRY_BYTES + packet.len();
-        let room = self.bundle_bytes - HEADER_BYTES - RUN_BYTES;
-        // A worker that is behind takes a bundle whole, and a final copy may be waiting for it.
-        let is_long = self.admission.is_behind()
-            && accepted_at - self.open.accepted_at > LONGEST_BUNDLE + timing.linger;
-        let is_full = self.open.count == MAX_PACKETS || self.open.entries.len() + bytes > room;
-        let is_unlike =
-            is_unsent != self.open.is_unsent || Stamp::of(accepted_at) != Stamp::of(self.open.accepted_at);
-        if is_full || is_long || is_unlike {
-            self.close();
-        }
-        let open = &mut self.open;
-        let label = Label { index: open.count, ..label };
-        label.write_entry(&mut open.entries, packet);
-        open.accepted_at = if open.count == 0 { accepted_at } else { open.accepted_at.min(accepted_at) };
-        open.accepted_by = if open.count == 0 { accepted_at } else { open.accepted_by.max(accepted_at) };
-        open.is_unsent = is_unsent;
-        open.count += 1;
-        open.pending |= label.bit();
-        self.stored_bytes += bytes;
-        self.queued_packets += 1;
-    }
-
     /// How long the payload of a bundle may be. One that exceeds the MTU leaves in equal [pieces](super::pieces), which make
     /// a single trip through the kernel at each end (GSO and GRO), so it costs little more than one jumbo frame does.
     /// A path that has been losing datagrams gets one bundle in each, so that a loss holds up no other.
@@ -104,13 +69,6 @@ impl Link {
     /// Oldest first.
     pub(super) fn stored(&self) -> impl Iterator<Item = &Bundle> {
         self.bundles.iter().chain([&self.open]).filter(|bundle| bundle.pending != 0)
-    }
-
-    /// When its oldest packet arrived, whether or not that has a number yet. Never, if it has none.
-    pub fn oldest_accepted(&self) -> Time {
-        let first = self.stored().next().map_or(Time::NEVER, |bundle| bundle.accepted_at);
-        let first = self.taken_over.map_or(first, |(_, accepted_at)| accepted_at.min(first));
-        first.min(self.oldest_in_ring()).min(self.admission.oldest())
     }
 
     /// Stores a packet that another link has given up.
