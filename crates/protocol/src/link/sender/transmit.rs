@@ -33,7 +33,7 @@ impl Link {
         }
         let to = (self.owner.into(), address);
         self.payload_bytes = turn.fabric.payload_bytes(to);
-        self.bundle_bytes = self.longest_bundle(turn.timing);
+        self.bundle_bytes = self.longest_bundle(turn);
         if self.oldest.0 != self.first.bundle {
             (self.oldest, self.retransmit_at) = ((self.first.bundle, turn.now), turn.now);
         }
