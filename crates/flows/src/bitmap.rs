@@ -11,6 +11,11 @@ pub struct Bitmap {
 
 impl Bitmap {
     #[inline]
+    pub fn prefetch(&self) {
+        crate::prefetch::item(&self.words, 0);
+    }
+
+    #[inline]
     pub fn insert(&mut self, number: usize) {
         let position = number / BITS;
         if self.words.len() <= position {

@@ -32,6 +32,12 @@ pub fn stretch(bytes: &[u8], from: usize, length: usize) {
     (from..from + length).step_by(LINE_BYTES).for_each(|byte| item(bytes, byte));
 }
 
+/// All the lines of a value.
+#[inline(always)]
+pub fn whole<T>(value: &T) {
+    lines(value, size_of::<T>().div_ceil(LINE_BYTES) + usize::from(align_of::<T>() < LINE_BYTES));
+}
+
 /// The line in which a value begins, and those after it, up to this many in all.
 #[inline(always)]
 pub fn lines<T>(value: &T, count: usize) {

@@ -4,8 +4,11 @@
 //! It does to a packet and its flow exactly what the long way would. It is short because it rules the rest
 //! out early, and because it takes the switch's word that the packet is sound.
 
+use std::mem::offset_of;
+
 use crate::prefetch;
 use ferry_wire::Network;
+use ferry_wire::packet::tcp::{self, Flags};
 use ferry_wire::packet::{Protocol, ipv4};
 use zerocopy::FromBytes;
 
@@ -13,7 +16,7 @@ use super::Slot;
 use crate::lookup::{port_key, port_tuple};
 use crate::record::{Kind, Record, Way};
 use crate::table::Place;
-use crate::tcp::Segment;
+use crate::tcp::{Phase, Segment};
 use crate::{Context, Policy, rewrite};
 
 /// Where a packet's flow is likely to be. A wrong guess costs time, and nothing else.
@@ -23,6 +26,8 @@ pub struct Guess {
     place: Place,
     way: Way,
     network: Network,
+    /// The flags of a TCP segment.
+    flags: Option<Flags>,
 }
 
 impl Policy {
@@ -34,7 +39,10 @@ impl Policy {
             ipv4::Header::ref_from_prefix(packet).ok().and_then(|(ip, rest)| port_tuple(ip, rest).ok());
         let key = tuple.map(|tuple| port_key(network, Protocol::Tcp, tuple, &self.pool));
         let (hash, way) = key.map_or((0, Way::FromTenant), |key| (self.hasher.key(&key), key.way));
-        Guess { hash, place: Place::NOWHERE, way, network }
+        let flags =
+            packet.get(size_of::<ipv4::Header>() + offset_of!(tcp::Header, flags)).map(|&it| Flags(it));
+        let flags = flags.filter(|_| packet[offset_of!(ipv4::Header, protocol)] == Protocol::Tcp as u8);
+        Guess { hash, place: Place::NOWHERE, way, network, flags }
     }
 }
 
@@ -53,16 +61,50 @@ impl Slot {
         self.table.prefetch_index(guess.hash);
     }
 
-    /// The third, for the chunk that the bucket leads to. Without this step, no guess finds its flow.
+    /// The third reads the bucket. Without this step, no guess finds its flow.
     #[inline]
     pub fn prefetch_chunk(&self, guess: &mut Guess) {
-        guess.place = self.table.prefetch_chunk(guess.hash);
+        guess.place = self.table.guess(guess.hash);
     }
 
     /// The last, for the record.
     #[inline]
     pub fn prefetch_record(&self, guess: &Guess) {
         self.table.prefetch_record(guess.place);
+    }
+
+    /// Whether the packet seems to open a flow or to change its phase. Such a packet touches a dozen more cache lines, which
+    /// three more steps fetch.
+    #[inline]
+    pub fn expects_change(&self, guess: &Guess) -> bool {
+        self.table.get_guessed(guess.place).is_none_or(|record| {
+            guess.flags.is_some_and(|flags| {
+                flags.any(Flags::SYN | Flags::FIN | Flags::RST) | (record.tcp.phase() != Phase::Established)
+            })
+        })
+    }
+
+    /// The first of those, for the rest of the slot's own fields.
+    #[inline]
+    pub fn prefetch_whole(&self) {
+        prefetch::lines(self, offset_of!(Self, old_answers).div_ceil(prefetch::LINE_BYTES) + 1);
+    }
+
+    /// The second, for what those lead to.
+    #[inline]
+    pub fn prefetch_for_change(&self, guess: &Guess) {
+        self.table.prefetch_for_change(guess.hash, guess.place);
+        if guess.place == Place::NOWHERE && guess.way == Way::FromTenant {
+            self.ports.prefetch();
+        }
+    }
+
+    /// The last, for the place of a new record.
+    #[inline]
+    pub fn prefetch_for_opening(&self, guess: &Guess) {
+        if guess.place == Place::NOWHERE {
+            self.table.prefetch_vacancy();
+        }
     }
 
     /// Translates the packet that `guess` was made for, and gives the network that it is for; or does nothing.

@@ -37,6 +37,11 @@ impl Changes {
         self.changed + self.removed.len()
     }
 
+    #[inline]
+    pub fn prefetch(&self, place: Place) {
+        crate::prefetch::item(&self.marks, place.chunk());
+    }
+
     pub fn note_change(&mut self, place: Place) {
         if self.marks.len() <= place.chunk() {
             self.marks.resize(place.chunk() + 1, Marks::default());
