@@ -57,12 +57,14 @@ fn so_is_one_whose_faults_keep_coming() {
 /// A slight overload would take seconds to make the queue half as long again as the stall left it.
 #[test]
 fn an_overload_that_follows_a_stall_soon_has_a_short_queue() {
-    let mut script = Script::with(setup());
-    script.offer(0.7, EVEN).wait(ms(300)).now(&[A], Harm::Freeze, s(1)).wait(ms(1150));
-    script.offer(1.05, EVEN).wait(s(2)).world.checker.longest_delay = Duration::ZERO;
-    let longest = script.wait(ms(500)).world.checker.longest_delay;
-    assert!(longest < ms(250), "{longest:?}, two seconds into an overload that followed a stall");
-    script.finish();
+    for before in [300, 303, 306, 309].map(ms) {
+        let mut script = Script::with(setup());
+        script.offer(0.7, EVEN).wait(before).now(&[A], Harm::Freeze, s(1)).wait(ms(1150));
+        script.offer(1.05, EVEN).wait(s(2)).world.checker.longest_delay = Duration::ZERO;
+        let longest = script.wait(ms(500)).world.checker.longest_delay;
+        assert!(longest < ms(250), "{longest:?}, two seconds into an overload that followed a stall");
+        script.finish();
+    }
 }
 
 /// The queue shrinks by the little that the worker has to spare, and is shed only once its grace has run out.
@@ -136,4 +138,21 @@ fn packets_that_wait_for_room_in_a_ring_outlast_a_freeze_in_a_move() {
         script.offer(1.6, UNEVEN).wait(ms(500));
         script.at(Cue::Reached(Moment::Granted), victim, Harm::Freeze, lasts).grow().wait(s(2)).finish();
     }
+}
+
+/// The backlog is so light that all of it is numbered, so no packet waits in a switch until the worker is back.
+#[test]
+fn a_backlog_that_fits_in_the_window_earns_as_much_grace_as_one_that_does_not() {
+    let shed = [cut(&SWITCHES), Harm::Freeze].map(|harm| {
+        let mut script = Script::with(Setup { packet_cost: us(3), ..setup() });
+        script.offer(0.2, EVEN).wait(s(1)).world.checker.allow_any_delay();
+        script.now(&[A], harm, ms(1800)).wait(ms(1799));
+        assert_eq!(SWITCHES.map(|it| script.counter(it, "waiting_packets")), [0; 3]);
+        // Everything on its host catches up at once.
+        let shed = script.share_core(A, 2).wait(s(2)).share_core(A, 100).wait(s(1)).shed();
+        assert!(script.reached(Branch::Overloaded));
+        script.finish();
+        shed
+    });
+    assert_eq!(shed, [0; 2]);
 }
