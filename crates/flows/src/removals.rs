@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use ferry_wire::Side;
+use ferry_wire::Network;
 use ferry_wire::removal::Removal;
 use ferry_wire::table::Version;
+use ipnet::Ipv4Net;
+use prefix_trie::PrefixMap;
 
 use crate::Cause;
 use crate::record::{Flow, Kind, Way};
@@ -16,8 +18,8 @@ pub struct Removals {
     pub latest: Version,
     /// By VIP, address and kind of flow.
     backends: BTreeMap<(SocketAddrV4, SocketAddrV4, Kind), Version>,
-    /// By side, mask and network.
-    hosts: [BTreeMap<Ipv4Addr, BTreeMap<Ipv4Addr, Version>>; 3],
+    /// By network and prefix, the one in front of the other.
+    hosts: PrefixMap<(u64, u8), Version>,
 }
 
 impl Removals {
@@ -30,12 +32,8 @@ impl Removals {
                     let kinds = protocol.each().iter().map(|&protocol| Kind::new(protocol, Way::ToVip));
                     all.backends.extend(kinds.map(|kind| ((vip, backend, kind), version)))
                 }
-                Removal::Hosts { side, prefix } => {
-                    _ = all.hosts[side as usize]
-                        .entry(prefix.netmask())
-                        .or_default()
-                        .insert(prefix.network(), version)
-                }
+                Removal::Hosts { side, prefix } => all.hosts.insert(key(side.into(), prefix), version),
+                Removal::Tenant { tenant, prefix } => all.hosts.insert(key(tenant.into(), prefix), version),
             };
         }
         all
@@ -43,12 +41,8 @@ impl Removals {
 
     /// Why a flow must end, if something that it needs was removed `after` this version.
     pub fn cause(&self, flow: &Flow, after: Version) -> Option<Cause> {
-        let (side, host) = if flow.kind.is_nat() {
-            (Side::Tenants, flow.client())
-        } else {
-            (Side::Backends, flow.mapping())
-        };
-        if self.took_route(side, *host.ip(), after) {
+        let host = if flow.kind.is_nat() { flow.client() } else { flow.mapping() };
+        if self.took_route(flow.inside(), *host.ip(), after) {
             return Some(Cause::RouteRemoved);
         }
         let gone_in = self.backends.get(&(flow.server(), host, flow.kind));
@@ -56,8 +50,11 @@ impl Removals {
     }
 
     /// Whether this host lost its route `after` this version.
-    pub fn took_route(&self, side: Side, host: Ipv4Addr, after: Version) -> bool {
-        let mut masks = self.hosts[side as usize].iter();
-        masks.any(|(mask, networks)| networks.get(&(host & mask)).is_some_and(|&version| version > after))
+    pub fn took_route(&self, network: Network, host: Ipv4Addr, after: Version) -> bool {
+        self.hosts.cover_values(&key(network, host.into())).any(|&version| version > after)
     }
+}
+
+fn key(network: Network, prefix: Ipv4Net) -> (u64, u8) {
+    (u64::from(network.0) << 32 | u64::from(prefix.network().to_bits()), 32 + prefix.prefix_len())
 }

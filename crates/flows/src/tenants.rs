@@ -1,17 +1,19 @@
-//! Which hosts belong together, as far as the routes show.
+//! Which hosts of the default tenant belong together, as far as the routes show.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
 use ferry_wire::Side;
 use ferry_wire::config::Route;
+use ipnet::Ipv4Net;
+use prefix_trie::PrefixMap;
 
 use crate::table::Party;
 
-/// For each mask of a route to tenants, and each network under it, the numbers of that route and of its next hops.
+/// For each of its routes, the numbers of that route and of its next hops.
 #[derive(Debug, Default, PartialEq)]
 pub struct Tenants {
-    routes: BTreeMap<Ipv4Addr, BTreeMap<Ipv4Addr, (u16, u16)>>,
+    routes: PrefixMap<Ipv4Net, (u16, u16)>,
     has_many_routes: bool,
     has_many_gateways: bool,
 }
@@ -22,16 +24,11 @@ impl Tenants {
         for (number, route) in (0..).zip(routes.iter().filter(|route| route.side == Side::Tenants)) {
             let hops = BTreeSet::from_iter(route.via.iter().map(|hop| hop.ip().to_canonical()));
             let gateway = *gateways.entry(hops).or_insert(number);
-            let networks = tenants.routes.entry(route.prefix.netmask()).or_default();
-            networks.insert(route.prefix.network(), (number, gateway));
+            tenants.routes.insert(route.prefix.trunc(), (number, gateway));
             tenants.has_many_routes |= number > 0;
             tenants.has_many_gateways |= gateway > 0;
         }
         tenants
-    }
-
-    pub fn has_route(&self, host: Ipv4Addr) -> bool {
-        self.routes.iter().any(|(mask, networks)| networks.contains_key(&(host & mask)))
     }
 
     /// A host's longest route, and that one's next hops. The only route, or gateway, is no party: what was kept from it would
@@ -39,7 +36,7 @@ impl Tenants {
     pub fn parties_of(&self, host: Party) -> impl Iterator<Item = Party> {
         let found = match host {
             Party::Host(host) if self.has_many_routes => {
-                self.routes.iter().rev().find_map(|(mask, networks)| networks.get(&(host & mask)))
+                self.routes.get_lpm(&host.into()).map(|(_, found)| found)
             }
             _ => None,
         };

@@ -45,6 +45,7 @@ pub fn meddle_with_size(world: &mut World, dice: &mut Dice) {
 fn changed_config(world: &World, dice: &mut Dice) -> Config {
     let mut config = world.cluster().config().clone();
     vary(&mut config, dice);
+    crate::tenants::churn(&mut config);
     if world.setup.lopsided {
         // It never rises, so no worker can have a shorter one than the log.
         config.timeouts.udp = (config.timeouts.udp / 2).max(ms(150));

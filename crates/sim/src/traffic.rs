@@ -9,7 +9,7 @@ use ferry_flows::Policy;
 use ferry_wire::config::{Connectionless, Edge};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::tcp::Flags;
-use ferry_wire::{Side, SlotId, SwitchId, edge};
+use ferry_wire::{Network, Side, SlotId, SwitchId, edge};
 
 use crate::dice::Dice;
 use crate::setup::{Setup, VIP};
@@ -42,6 +42,8 @@ pub struct Flow {
     pub nat: bool,
     pub tcp: bool,
     pub client: SocketAddrV4,
+    /// Which tenant a translated connection is of. The default one is 0.
+    pub tenant: usize,
     /// The server or the VIP.
     pub target: SocketAddrV4,
     pub slot: SlotId,
@@ -115,6 +117,9 @@ pub struct Traffic {
     dice: Dice,
     policy: Policy,
     edge: Edge,
+    tenants: Vec<(u32, Network)>,
+    /// Whether some port leads to any one slot in two tenants at once.
+    has_twins: bool,
     /// The switches that the hosts are routed to.
     pub switches: Vec<SwitchId>,
     busy_slots: Vec<SlotId>,
@@ -141,6 +146,8 @@ impl Traffic {
             dice,
             policy: Policy::new(&setup.config),
             edge: setup.config.edge.clone(),
+            tenants: crate::tenants::all(&setup.config),
+            has_twins: setup.has(Wider::Tenants) && !setup.has_few_ports(),
             switches: setup.switches().filter(|id| !setup.idle_switches.contains(&id.0)).collect(),
             busy_slots: setup.busy_slots.clone(),
             lopsided: setup.lopsided,
@@ -322,14 +329,18 @@ impl Traffic {
     pub fn open(&mut self, slot: SlotId, nat: bool, tcp: bool) -> usize {
         let number = self.connections.len();
         let own = SocketAddrV4::new((SERVERS + number as u32).into(), 443);
-        let server = if self.lopsided && number.is_multiple_of(3) { POPULAR } else { own };
+        let server =
+            if (self.lopsided || self.has_twins) && number.is_multiple_of(3) { POPULAR } else { own };
         self.open_to(if nat { server } else { VIP }, slot, tcp)
     }
 
     fn open_to(&mut self, target: SocketAddrV4, slot: SlotId, tcp: bool) -> usize {
         let (number, nat) = (self.connections.len(), target != VIP);
         let host = |network: u32, port| SocketAddrV4::new((network + number as u32).into(), port);
+        let has_twin = self.has_twins && target.ip() == POPULAR.ip();
+        let tenant = if has_twin { 1 } else { number / 3 % self.tenants.len() };
         let flow = |port| Flow {
+            tenant,
             number,
             nat,
             tcp,
@@ -342,12 +353,20 @@ impl Traffic {
             let transport = flow.transport(CLIENT, Flags::SYN, 0, 0);
             probe.clear();
             Packet { source: flow.client, destination: target, transport, payload: &[] }.write(&mut probe);
-            self.policy.steer(flow.side_of(CLIENT), &probe) == Ok(slot)
+            let mut tenants = self.tenants[tenant..=tenant + usize::from(has_twin)].iter();
+            tenants.all(|&(_, network)| {
+                self.policy.steer(if nat { network } else { Network::OUTSIDE }, &probe) == Ok(slot)
+            })
         };
         let flow = (1..=u16::MAX).map(flow).find(lands).expect("some port leads to every slot");
         let switches = [(); 2].map(|()| self.dice.percent(80).then(|| self.any_switch()));
         let sequence = [0; 2].map(|_| self.dice.any() as u32);
-        self.begin(flow, switches, sequence)
+        self.begin(flow, switches, sequence);
+        if has_twin {
+            let sequence = [0; 2].map(|_| self.dice.any() as u32);
+            self.begin(Flow { number: number + 1, tenant: tenant + 1, ..flow }, switches, sequence);
+        }
+        number
     }
 
     fn begin(&mut self, flow: Flow, switches: [Option<SwitchId>; 2], sequence: [u32; 2]) -> usize {
@@ -408,6 +427,7 @@ impl Traffic {
     fn send(&mut self, flow: usize, from: usize, flags: Flags, bytes: usize) {
         let usual = self.connections[flow].switches[from].filter(|id| self.switches.contains(id));
         let switch = usual.unwrap_or_else(|| self.any_switch());
+        let vni = self.vni_of(&self.connections[flow].flow, from);
         let connection = &mut self.connections[flow];
         let flow = connection.flow;
         let ends = if from == CLIENT { Some((flow.client, flow.target)) } else { connection.back };
@@ -437,13 +457,20 @@ impl Traffic {
             self.acknowledged.insert(connection.acknowledgement[from], flow.number);
         }
         let mut datagram = Vec::with_capacity(edge::VXLAN_OVERHEAD + packet.len());
-        edge::write_vxlan(&mut datagram, self.edge.vni(flow.side_of(from)), [2; 6], &packet);
+        edge::write_vxlan(&mut datagram, vni, [2; 6], &packet);
         connection.in_flight += 1;
         self.sent.push((sent, end, connection.acknowledgement[from]));
         self.outgoing.push((sent, datagram));
     }
 
-    /// Reads a packet with a parser that is not the tier's.
+    fn vni_of(&self, flow: &Flow, end: usize) -> u32 {
+        match flow.side_of(end) {
+            Side::Tenants => self.tenants[flow.tenant].0,
+            side => self.edge.vni(side),
+        }
+    }
+
+    /// Reads a packet with a parser that is not the tier's. None if it is of no flow, or has reached another tenant than its flow's.
     pub fn read(&self, vni: u32, packet: &[u8]) -> Option<Seen> {
         let sliced = SlicedPacket::from_ip(packet).ok()?;
         let NetSlice::Ipv4(ip) = sliced.net? else { return None };
@@ -483,14 +510,21 @@ impl Traffic {
                     SERVERS => (destination, SERVER),
                     _ => (source, SERVER),
                 };
-                let first = self.connections.get(named.to_bits() as usize & 0xFFFF)?.flow.number;
+                let first = self.connections.get(named.to_bits() as usize & 0xFFFF)?.flow;
+                let twins = self.connections[first.number..].iter().take(2).map(|it| it.flow);
+                let first = twins
+                    .filter(|it| it.client == first.client)
+                    .find(|it| self.vni_of(it, to) == vni)?
+                    .number;
                 let flow = std::iter::successors(Some(first), |&it| self.connections[it].successor).last()?;
                 return Some(Seen::Refusal { flow, to, stamp: None });
             }
         };
+        let Sent { stamp, flow, .. } = self.sent.get(u32::from_be_bytes(*payload.first_chunk()?) as usize)?.0;
+        let own = (vni == self.tenants[flow.tenant].0).then_some(Side::Tenants);
         Some(Seen::Passed {
-            stamp: self.sent.get(u32::from_be_bytes(*payload.first_chunk()?) as usize)?.0.stamp,
-            side: self.edge.side(vni)?,
+            stamp,
+            side: own.or(self.edge.side(vni).filter(|&side| side != Side::Tenants))?,
             source: SocketAddrV4::new(source, source_port),
             destination: SocketAddrV4::new(destination, destination_port),
         })
@@ -559,6 +593,11 @@ impl Class {
 }
 
 impl Flow {
+    /// Whether the two are of one port of one host. The same address in another tenant is another host.
+    pub fn has_client_of(&self, other: &Self) -> bool {
+        (self.tenant, self.client) == (other.tenant, other.client)
+    }
+
     /// Says nothing of TCP.
     pub fn class(&self) -> Class {
         match self.target.port() {

@@ -38,13 +38,15 @@ pub enum Wider {
     TrueClocks,
     /// A switch is silent for longer than the router's hold time and a flow's timeout, and the router leaves it in time.
     SilentSwitches,
+    /// Three tenants have the same addresses, and two of them open connections that are alike in every header.
+    Tenants,
 }
 
 impl Wider {
     /// The ordinary seeds lie below this.
     pub const FROM: u64 = 10_000_000_000_000_000;
 
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::LongFaults,
         Self::Queries,
         Self::ReusedPorts,
@@ -55,6 +57,7 @@ impl Wider {
         Self::SharedCores,
         Self::TrueClocks,
         Self::SilentSwitches,
+        Self::Tenants,
     ];
 
     pub const fn seeds(self) -> u64 {
@@ -79,6 +82,7 @@ impl Wider {
                 setup.config.switches = setup.config.switches.max(2);
                 setup.socket_datagrams = 16_384;
             }
+            Self::Tenants => crate::tenants::add_to(&mut setup.config),
             Self::ReusedPorts => {}
             Self::TrueClocks => setup.drift_percent = 0,
             Self::SlowLinks => {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use siphasher::sip::SipHasher13;
 
 use crate::api::ConfigChange;
@@ -25,6 +25,7 @@ impl Config {
     pub fn revision(&self) -> String {
         let mut hasher = SipHasher13::new();
         hasher.write(self.keys().to_string().as_bytes());
+        self.tenants.iter().for_each(|it| hasher.write(&crate::encode(&(&it.name, &it.tenant))));
         format!("{:016x}", hasher.finish())
     }
 
@@ -32,6 +33,10 @@ impl Config {
     pub fn differences(&self, old: &Self) -> Vec<String> {
         let mut lines = Vec::new();
         compare("", &old.keys(), &self.keys(), &mut lines);
+        for (name, tenant) in self.tenants.changes_since(&old.tenants) {
+            let was = old.tenants.get(&name).map(|named| &named.tenant);
+            compare(&format!("tenants.{name}"), &json!(was), &json!(tenant), &mut lines);
+        }
         lines
     }
 
@@ -39,17 +44,21 @@ impl Config {
     /// `most_flows` is the number that the fullest instance has now.
     pub fn harms(&self, old: &Self, most_flows: u64) -> Vec<String> {
         let mut harms = self.withdrawals(old);
+        harms.extend(self.harms_to_tenants(old));
         harms.extend(self.vip_harms(old));
-        harms.extend(removal::between(old, self).into_iter().map(|removal| match removal {
-            Removal::Backend { vip, backend, .. } => {
-                format!("vips: {vip} would end its connections to {backend}")
-            }
-            Removal::Hosts { side, prefix } => {
-                let is_rerouted =
-                    self.edge.routes.iter().any(|it| it.side == side && prefix.contains(&it.prefix));
-                let advice = if is_rerouted { SAME_HOSTS } else { "" };
-                format!("edge.routes: the flows of {prefix} on the side {side} would end{advice}")
-            }
+        harms.extend(removal::between(old, self).into_iter().filter_map(|removal| {
+            Some(match removal {
+                Removal::Tenant { .. } => return None,
+                Removal::Backend { vip, backend, .. } => {
+                    format!("vips: {vip} would end its connections to {backend}")
+                }
+                Removal::Hosts { side, prefix } => {
+                    let is_rerouted =
+                        self.edge.routes.iter().any(|it| it.side == side && prefix.contains(&it.prefix));
+                    let advice = if is_rerouted { SAME_HOSTS } else { "" };
+                    format!("edge.routes: the flows of {prefix} on the side {side} would end{advice}")
+                }
+            })
         }));
 
         let translates = |config: &Self| config.public.iter().any(|public| !public.retired);
@@ -75,9 +84,9 @@ impl Config {
         Err(format!("this change would drop live traffic:{}\n{remedy}", indented(harms.iter())))
     }
 
-    /// The file's keys, but for the secret.
+    /// The file's keys, but for the secret and the tenants, which are too many to compare in this form.
     fn keys(&self) -> Value {
-        let file = ConfigFile { hash_key: None, ..ConfigFile::from(self) };
+        let file = ConfigFile { hash_key: None, ..ConfigFile::from(&self.without_tenants()) };
         serde_json::to_value(file).expect("a configuration has only strings for keys")
     }
 }

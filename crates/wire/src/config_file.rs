@@ -1,5 +1,6 @@
 //! A configuration as an operator writes it, in TOML or through the API. Every key has a default.
 
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::ops::RangeInclusive;
 
@@ -7,6 +8,7 @@ use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{Autoscale, Edge, Limits, PublicAddress, Timeouts, TimingConfig, Vip};
+use crate::tenant::Tenant;
 use crate::validate::{MAX_PUBLIC_ADDRESSES, within};
 use crate::{Config, ConfigError, WorkerId};
 
@@ -32,6 +34,8 @@ pub struct ConfigFile {
     pub limits: Limits,
     pub timing: TimingConfig,
     pub autoscale: Option<Autoscale>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub tenants: BTreeMap<String, Tenant>,
     /// It is written last, so that a file which is cut short loses a route, and is refused for that.
     pub edge: Edge,
     /// Only a tier on one machine has a use for it.
@@ -55,6 +59,7 @@ impl Default for ConfigFile {
             limits: Limits::default(),
             timing: TimingConfig::default(),
             autoscale: None,
+            tenants: BTreeMap::new(),
             local: Shape::default(),
         }
     }
@@ -78,6 +83,7 @@ impl ConfigFile {
             edge: self.edge,
             public,
             vips: self.vips,
+            tenants: self.tenants.into_iter().collect(),
             timeouts: self.timeouts,
             limits: self.limits,
             timing: self.timing,
@@ -119,6 +125,7 @@ impl From<&Config> for ConfigFile {
             retired: abridge(config.public.iter().filter(|public| public.retired)),
             edge: config.edge.clone(),
             vips: config.vips.clone(),
+            tenants: config.tenants.iter().map(|it| (it.name.clone(), it.tenant.clone())).collect(),
             timeouts: config.timeouts.clone(),
             limits: config.limits.clone(),
             timing: config.timing.clone(),

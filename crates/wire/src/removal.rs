@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::{BackendState, Edge, Route, VipProtocol};
 use crate::edge_peer::EdgePeer;
 use crate::table::Version;
-use crate::{Config, Side};
+use crate::{Config, Side, TenantId};
 
 /// The table remembers this many, and all those of the latest change. Workers apply one in milliseconds.
 const MOST_REMEMBERED: usize = 4096;
@@ -26,8 +26,10 @@ pub enum Removal {
         #[serde(default)]
         protocol: VipProtocol,
     },
-    /// These tenants or backends have lost their route, or it now leads to other hosts.
+    /// These hosts have lost their route in `edge.routes`, or it now leads to other hosts.
     Hosts { side: Side, prefix: Ipv4Net },
+    /// By a change of named tenants, these hosts are no longer this tenant's.
+    Tenant { tenant: TenantId, prefix: Ipv4Net },
 }
 
 impl Removal {
@@ -78,7 +80,7 @@ fn gone(config: &Config) -> impl Iterator<Item = (SocketAddrV4, SocketAddrV4, Vi
 
 /// The prefixes of `was` whose hosts are still the same ones after a change to `new`, or None if all of them are.
 ///
-/// Nothing names a route's owner, so its hosts are known by their gateway. They stay the same if their route has one of the
+/// Nothing names the owner of a route in `edge.routes`, so its hosts are known by their gateway. They stay the same if their route has one of the
 /// old next hops. A route that is no wider than the old one may have other next hops if it has the same MAC address, or if
 /// an old next hop lists its hosts in `speaks_for`. That is how a gateway is replaced.
 fn parts_kept(was: &Route, new: &Edge) -> Option<Vec<Ipv4Net>> {

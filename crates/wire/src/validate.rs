@@ -47,6 +47,7 @@ impl Config {
         within("mtu", self.mtu, 1280..=u16::MAX)?;
         self.edge.validate().map_err(|error| error.inside("edge"))?;
         self.validate_addresses()?;
+        self.validate_tenants()?;
         self.timeouts.validate().map_err(|error| error.inside("timeouts"))?;
         self.limits.validate().map_err(|error| error.inside("limits"))?;
         self.autoscale.iter().try_for_each(Autoscale::validate).map_err(|error| error.inside("autoscale"))?;
@@ -66,6 +67,7 @@ impl Config {
             let fix = format!("must stay {}; retire an address in place, and add at the end", was.address);
             require(kept, format!("public[{position}]"), fix)?;
         }
+        self.validate_tenants_change(old)?;
         // Nodes hear of a change at different times, and meanwhile one side's packets would pass for the other's.
         for side in Side::ALL {
             let vni = self.edge.vni(side);
@@ -130,7 +132,7 @@ impl Edge {
 }
 
 impl Route {
-    fn validate(&self) -> Checked {
+    pub(crate) fn validate(&self) -> Checked {
         require(!self.via.is_empty(), "via", "is empty; give at least one next hop, as address:port")?;
         self.gateway.map_or(Ok(()), |gateway| unicast("gateway", gateway))?;
         self.mtu.map_or(Ok(()), |mtu| within("mtu", mtu, 576..=u16::MAX))?;

@@ -8,14 +8,14 @@ use std::time::Duration;
 use ferry_wire::datagram::ENTRY_BYTES;
 use ferry_wire::packet::tcp::Flags;
 use ferry_wire::packet::{Protocol, ipv4, tcp};
-use ferry_wire::{Side, SlotId, Time};
+use ferry_wire::{Network, SlotId, Time};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::spares::Spares;
 
 const BLOCK_BYTES: usize = 32 << 10;
 /// When it arrived, how many milliseconds later it was read, its slot, its sender, its side and its length.
-const HEADER_BYTES: usize = 8 + 2 + 4 + 2 + 1 + 2;
+const HEADER_BYTES: usize = 8 + 2 + 4 + 2 + 4 + 2;
 /// Source addresses are counted in this many buckets.
 const SENDERS: usize = 1024;
 
@@ -46,7 +46,7 @@ pub struct Waiting<'a> {
     pub unread_for: Duration,
     pub slot: SlotId,
     pub sender: Sender,
-    pub side: Side,
+    pub side: Network,
     pub packet: &'a [u8],
 }
 
@@ -109,8 +109,8 @@ impl Queue {
         header[8..10].copy_from_slice(&unread_ms.to_le_bytes());
         header[10..14].copy_from_slice(&it.slot.0.to_le_bytes());
         header[14..16].copy_from_slice(&it.sender.0.to_le_bytes());
-        header[16] = it.side as u8;
-        header[17..].copy_from_slice(&(it.packet.len() as u16).to_le_bytes());
+        header[16..20].copy_from_slice(&it.side.0.to_le_bytes());
+        header[20..].copy_from_slice(&(it.packet.len() as u16).to_le_bytes());
         block.extend_from_slice(&header);
         block.extend_from_slice(it.packet);
         self.by_sender[usize::from(it.sender.0)] += 1;
@@ -130,8 +130,8 @@ impl Queue {
             unread_for: Duration::from_millis(short(8).into()),
             slot: SlotId(u32::from_le_bytes(*header[10..].first_chunk()?)),
             sender: Sender(short(14)),
-            side: Side::ALL[usize::from(header[16])],
-            packet: &rest[..usize::from(short(17))],
+            side: Network(u32::from_le_bytes(*header[16..].first_chunk()?)),
+            packet: &rest[..usize::from(short(20))],
         })
     }
 
@@ -190,7 +190,7 @@ mod tests {
                 unread_for: Duration::ZERO,
                 slot: SlotId(n.into()),
                 sender: Sender(n % 2),
-                side: Side::Backends,
+                side: Network::BACKENDS,
                 packet: &vec![n as u8; n.into()],
             });
         }
@@ -203,7 +203,7 @@ mod tests {
             let n = it.slot.0 as u16;
             assert_eq!(
                 (it.sender, it.side, it.packet),
-                (Sender(n % 2), Side::Backends, &vec![n as u8; n.into()][..])
+                (Sender(n % 2), Network::BACKENDS, &vec![n as u8; n.into()][..])
             );
             numbers.push(n);
             true

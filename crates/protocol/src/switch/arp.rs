@@ -1,7 +1,8 @@
 //! A switch answers ARP, so that a host finds its gateway with no static neighbour entry.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 
+use ferry_wire::config::Edge;
 use ferry_wire::edge;
 use ferry_wire::edge_peer::Sides;
 
@@ -15,12 +16,30 @@ impl Life {
     #[cold]
     pub(super) fn answer_arp(&mut self, sides: Sides, from: SocketAddr, datagram: &[u8]) -> bool {
         let Some((vni, request)) = edge::arp_request(datagram) else { return false };
-        let Some(side) = self.edge.side(vni).filter(|&side| sides.contains(side)) else { return false };
-        if request.is_about_its_sender() || !self.edge.is_gateway(side, request.target.into()) {
+        let Some(side) = self.side_of(vni).filter(|&side| sides.contains(side)) else { return false };
+        let (routes, target) = (&self.policy.routes, request.target.into());
+        let senders_route = routes.longest(vni, request.sender.into()).map(|(_, route)| route);
+        // For a named tenant's host, that tenant's routes take the place of the edge's.
+        let of_tenant = senders_route.and_then(|route| routes.tenant(route.network)).map(|named| Edge {
+            gateways: named.tenant.gateways.clone(),
+            routes: named
+                .tenant
+                .routes
+                .iter()
+                .filter(|it| {
+                    [request.sender.into(), target].iter().any(|host: &Ipv4Addr| it.prefix.contains(host))
+                })
+                .cloned()
+                .map(Into::into)
+                .collect(),
+            ..Edge::default()
+        });
+        let Some(edge) = of_tenant.as_ref().or(self.edge.side(vni).map(|_| &self.edge)) else { return false };
+        if request.is_about_its_sender() || !edge.is_gateway(side, target) {
             return false;
         }
         // A VXLAN endpoint does not listen on the port that it sends from.
-        let routes = self.edge.routes.iter().filter(|route| route.side == side);
+        let routes = edge.routes.iter().filter(|route| route.side == side);
         let own = routes.flat_map(|route| route.via.iter().map(|via| (route.mac == request.sender_mac, via)));
         let via = own.filter(|(_, via)| via.ip().to_canonical() == from.ip().to_canonical()).max();
         let mut to = from;

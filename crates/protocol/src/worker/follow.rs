@@ -1,6 +1,6 @@
 //! What a worker does as the table changes: it takes up configurations, placements and inheritances.
 
-use ferry_flows::{Policy, Slot, Start};
+use ferry_flows::{Slot, Start};
 use ferry_wire::NodeId;
 use ferry_wire::event::Event;
 use ferry_wire::message::Cursor;
@@ -28,7 +28,7 @@ impl Life<'_> {
         }
         if changed.config {
             let (state, config) = (&mut *self.state, &self.membership.table().config);
-            state.cx.policy = Policy::of(self.membership.table());
+            state.cx.policy.follow(self.membership.table());
             state.slots.configure(config, self.membership.threads());
             state.egress.configure(config, state.timing.payload_bytes);
         }

@@ -17,6 +17,12 @@ const KEPT_CHARACTERS: usize = 200;
 pub fn decide(context: &LeaderContext, config: &Config, terms: &ChangeTerms) -> Result<Vec<Record>, String> {
     let LeaderContext { cluster, unix_us, .. } = *context;
     let old = cluster.config();
+    // The tier numbers the tenants. Those that do not change become the very ones that it has, which are quick to compare.
+    let tenants = config.tenants.changes_since(&old.tenants);
+    let mut config = Config { tenants: old.tenants.clone(), ..config.clone() };
+    let changes_the_rest = config != *old;
+    config.tenants.apply(&tenants);
+    let config = &config;
     if config == old {
         return Ok(Vec::new());
     }
@@ -31,7 +37,13 @@ pub fn decide(context: &LeaderContext, config: &Config, terms: &ChangeTerms) -> 
     }
     let differences = abridge(config.differences(old));
     let change = ConfigChange { unix_us, author: terms.author.clone(), replaced, differences };
-    Ok(vec![Record::Configured { config: config.clone().into() }, Record::Revised(change)])
+    // The tenants come first, so that an address which is added for one of them is never shared.
+    let records = [
+        (!tenants.is_empty()).then_some(Record::Tenants(tenants)),
+        changes_the_rest.then(|| Record::Configured { config: config.without_tenants().into() }),
+        Some(Record::Revised(change)),
+    ];
+    Ok(records.into_iter().flatten().collect())
 }
 
 fn most_flows(LeaderContext { cluster, detector, .. }: &LeaderContext) -> u64 {

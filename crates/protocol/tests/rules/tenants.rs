@@ -1,0 +1,208 @@
+//! No packet of one tenant's flow reaches another, whatever becomes of names, VNIs and ranges.
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+
+use ferry_protocol::{Machine, Switch, Worker};
+use ferry_wire::log::Record;
+use ferry_wire::message::Order;
+use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::tenant::Tenant;
+use ferry_wire::{NodeId, edge};
+
+use crate::tier::*;
+
+const DEFAULT: u32 = 1;
+const OUTSIDE: u32 = 2;
+const HOST: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 1, 0, 2), 40_000);
+const NEIGHBOUR: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 2, 0, 2), 40_000);
+const SERVER: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 18, 0, 2), 5004);
+/// Every route has this next hop and one MAC address, so nothing but the configuration tells tenants apart.
+const GATEWAY: &str = "127.0.0.7:4789";
+
+/// One switch, and the worker that has every slot.
+struct Bench {
+    tier: Tier,
+    switch: Switch,
+    worker: Worker,
+    peer: SocketAddr,
+}
+
+fn route(prefix: &str) -> String {
+    format!("prefix = '{prefix}', via = ['{GATEWAY}'], mac = '02:00:00:00:00:07'")
+}
+
+fn tenant(vni: u32, prefix: &str) -> Option<Tenant> {
+    Some(toml::from_str(&format!("vni = {vni}\nroutes = [{{ {} }}]", route(prefix))).unwrap())
+}
+
+impl Bench {
+    fn new() -> Self {
+        let (outside, tenants) = (route("0.0.0.0/0"), route("10.0.0.0/8"));
+        let tier = Tier::new(&format!(
+            "edge.routes = [{{ side = 'outside', {outside} }}, {{ side = 'tenants', {tenants} }}]"
+        ));
+        let (switch, worker) =
+            (Switch::new(SWITCHES[0], applicant(0), 1), Worker::new(A, applicant(0), 1, [0; 32]));
+        let mut bench = Self { tier, switch, worker, peer: GATEWAY.parse().unwrap() };
+        bench.change([]);
+        (0..40).for_each(|_| _ = bench.run());
+        bench
+    }
+
+    fn change<const N: usize>(&mut self, changes: [(&str, Option<Tenant>); N]) {
+        self.tell_only_the_worker(changes);
+        self.tier.order(&mut self.switch, self.tier.table());
+    }
+
+    fn tell_only_the_worker<const N: usize>(&mut self, changes: [(&str, Option<Tenant>); N]) {
+        self.tier.log(Record::Tenants(changes.map(|(name, tenant)| (name.into(), tenant)).into()));
+        self.tier.order(&mut self.worker, self.tier.table());
+    }
+
+    /// The VNI and the source of each UDP packet that leaves in the next 50 ms.
+    fn run(&mut self) -> Vec<(u32, SocketAddrV4)> {
+        let (Self { tier, switch, worker, .. }, mut left) = (self, Vec::new());
+        let [of_switch, of_worker] = [NodeId::Switch(SWITCHES[0]), NodeId::Worker(A)].map(|it| tier.life(it));
+        for _ in 0..5 {
+            tier.now = tier.now + ms(10);
+            for (_, payload) in tier.poll(switch).datagrams.iter().filter(|(to, _)| to.0 == of_worker) {
+                worker.handle_datagram(tier.now, of_switch, payload);
+            }
+            worker.work_off(tier.now);
+            let (held, clock) = Default::default();
+            let out = tier.order(
+                worker,
+                Order::Lease {
+                    incarnation: of_worker.incarnation,
+                    asked_at: tier.now,
+                    version: 0,
+                    held,
+                    clock,
+                },
+            );
+            for (_, payload) in out.datagrams.iter().filter(|(to, _)| to.0 == of_switch) {
+                switch.handle_datagram(tier.now, of_worker, payload);
+            }
+            let packets = out.egress.iter().flat_map(|(_, datagram)| edge::packets(datagram).flatten());
+            let source = |it: &[u8]| {
+                SocketAddrV4::new(
+                    [it[12], it[13], it[14], it[15]].into(),
+                    u16::from_be_bytes([it[20], it[21]]),
+                )
+            };
+            left.extend(
+                packets.filter(|(_, packet)| packet[9] == 17).map(|(vni, packet)| (vni, source(packet))),
+            );
+        }
+        left
+    }
+
+    fn send(
+        &mut self,
+        vni: u32,
+        source: SocketAddrV4,
+        destination: SocketAddrV4,
+    ) -> Option<(u32, SocketAddrV4)> {
+        let (packet, mut datagram) =
+            (Packet { source, destination, transport: Transport::Udp, payload: &[] }, Vec::new());
+        edge::write_vxlan(&mut datagram, vni, [2; 6], &packet.to_vec());
+        self.switch.handle_edge(self.tier.now, self.tier.now, self.peer, &datagram);
+        let mut left = self.run();
+        assert!(left.len() <= 1, "{left:?}");
+        left.pop()
+    }
+
+    /// The public port that a host's packet gets, if it passes.
+    fn open(&mut self, vni: u32, host: SocketAddrV4) -> Option<SocketAddrV4> {
+        self.send(vni, host, SERVER).map(|(_, port)| port)
+    }
+
+    /// The VNI that the server's packet for this port reaches.
+    fn stream(&mut self, port: Option<SocketAddrV4>) -> Option<u32> {
+        self.send(OUTSIDE, SERVER, port.expect("the flow opened")).map(|(vni, _)| vni)
+    }
+}
+
+#[test]
+fn three_tenants_with_the_same_addresses_and_ports_each_get_their_own_answers() {
+    let mut bench = Bench::new();
+    bench.change([("one", tenant(5001, "10.1.0.0/16")), ("two", tenant(5002, "10.1.0.0/16"))]);
+    let ports = [DEFAULT, 5001, 5002].map(|vni| bench.open(vni, HOST));
+    assert_eq!(ports.map(|port| bench.stream(port)), [DEFAULT, 5001, 5002].map(Some));
+    assert_eq!([DEFAULT, 5001, 5002].map(|vni| bench.open(vni, HOST)), ports);
+
+    bench.change([("one", None)]);
+    assert_eq!(ports.map(|port| bench.stream(port)), [Some(DEFAULT), None, Some(5002)]);
+    assert_eq!(bench.open(5001, HOST), None);
+}
+
+#[test]
+fn a_range_that_changes_hands_behind_one_gateway_takes_no_flow_along() {
+    let (whole, part) = (|| tenant(5001, "10.0.0.0/8"), || tenant(5001, "10.1.0.0/24"));
+    let hand_overs: [&dyn Fn(&mut Bench); 4] = [
+        &|bench| bench.change([("old", None), ("new", whole())]),
+        &|bench| bench.change([("old", tenant(5001, "10.2.0.0/16")), ("new", part())]),
+        &|bench| bench.change([("new", part())]),
+        // The same name and VNI, and no node sees the table that lacks them.
+        &|bench| {
+            bench.tier.log(Record::Tenants([("old".into(), None)].into()));
+            bench.change([("old", whole())]);
+        },
+    ];
+    for (hand_over, keeps_neighbour) in hand_overs.into_iter().zip([false, true, true, false]) {
+        let mut bench = Bench::new();
+        bench.change([("old", whole())]);
+        let [old, neighbours] = [HOST, NEIGHBOUR].map(|host| bench.open(5001, host));
+        hand_over(&mut bench);
+        let new = bench.open(5001, HOST);
+        assert_eq!(
+            [old, new, neighbours].map(|port| bench.stream(port)),
+            [None, Some(5001), keeps_neighbour.then_some(5001)]
+        );
+    }
+}
+
+#[test]
+fn a_range_that_is_carved_from_the_default_tenant_ends_its_flows_for_good() {
+    let mut bench = Bench::new();
+    let ports = [HOST, NEIGHBOUR].map(|host| bench.open(DEFAULT, host));
+    for new in [tenant(DEFAULT, "10.1.0.0/24"), None] {
+        bench.change([("new", new)]);
+        assert_eq!(ports.map(|port| bench.stream(port)), [None, Some(DEFAULT)]);
+    }
+}
+
+#[test]
+fn a_flow_does_not_cross_even_if_its_worker_has_missed_the_removal() {
+    let mut bench = Bench::new();
+    let port = bench.open(DEFAULT, HOST);
+    bench.tier.log(Record::Tenants([("new".into(), tenant(DEFAULT, "10.1.0.0/24"))].into()));
+    bench.tier.cluster.table.removals.clear();
+    bench.change([]);
+    assert_eq!(bench.stream(port), None);
+}
+
+#[test]
+fn a_switch_that_is_behind_opens_no_flow_in_the_name_of_a_range_s_last_holder() {
+    let mut bench = Bench::new();
+    bench.change([("old", tenant(5001, "10.0.0.0/8"))]);
+    bench.tell_only_the_worker([("new", tenant(5001, "10.1.0.0/24"))]);
+    assert_eq!([HOST, NEIGHBOUR].map(|host| bench.open(5001, host).is_some()), [false, true]);
+}
+
+#[test]
+fn a_tenant_keeps_its_flows_when_its_hosts_get_another_gateway_which_alone_may_then_send_for_them() {
+    let mut bench = Bench::new();
+    let mut moved = tenant(5001, "10.1.0.0/16").unwrap();
+    bench.change([("one", Some(moved.clone()))]);
+    let port = bench.open(5001, HOST);
+    assert_eq!(bench.open(5001, NEIGHBOUR), None, "only the default tenant has a route to it");
+
+    (moved.routes[0].via, moved.routes[0].mac) = (vec!["127.0.0.8:4789".parse().unwrap()], [8; 6]);
+    bench.change([("one", Some(moved.clone()))]);
+    assert_eq!((bench.stream(port), bench.open(5001, HOST)), (Some(5001), None));
+    bench.change([("one", Some(Tenant { peers: vec![bench.peer.ip().into()], ..moved.clone() }))]);
+    assert_eq!(bench.open(5001, HOST), port);
+    bench.peer = moved.routes[0].via[0];
+    assert_eq!(bench.open(5001, HOST), port);
+}

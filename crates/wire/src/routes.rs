@@ -1,0 +1,213 @@
+//! Longest-prefix lookup over all routes: those of `edge.routes` and those of the named tenants.
+//!
+//! A switch asks it whose a packet's source is, and a worker where a packet leaves. There is one trie for each VNI. Routes
+//! that have the same next hops share a *next-hop group*, as in a router, so that 100,000 routes to a thousand hosts need
+//! only a thousand of whatever a worker keeps for a list of next hops.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use ipnet::Ipv4Net;
+use prefix_trie::PrefixMap;
+
+use crate::config::Route;
+use crate::tenant::{Named, Tenants};
+use crate::{Config, Network, Side, TenantId};
+
+/// What a lookup finds.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Target {
+    /// Whose hosts the route leads to.
+    pub network: Network,
+    pub vni: u32,
+    /// The number of its next-hop group. These are dense, and a free one is used again.
+    pub group: u32,
+    pub mac: [u8; 6],
+}
+
+/// What the routes of one group have in common: `via`, `bundled`, `health_check` and `mtu`.
+type Settings = (Vec<SocketAddr>, bool, bool, Option<u16>);
+
+#[derive(Clone, Debug, Default)]
+struct Group {
+    settings: Settings,
+    /// The `mac` and `gateway` of each of its routes.
+    routes: BTreeMap<(Network, Ipv4Net), InnerAddresses>,
+}
+
+type InnerAddresses = ([u8; 6], Option<Ipv4Addr>);
+
+/// The routes of one configuration.
+#[derive(Clone, Debug, Default)]
+pub struct Routes {
+    /// Of the networks that are no named tenant's, by their numbers.
+    edge_vnis: [u32; 3],
+    by_vni: HashMap<u32, PrefixMap<Ipv4Net, Target>>,
+    /// Each one's VNI is here too, which saves a packet a cache miss.
+    named: HashMap<TenantId, (u32, Arc<Named>)>,
+    groups: Vec<Group>,
+    group_numbers: HashMap<Settings, u32>,
+    free_groups: Vec<u32>,
+    /// Whether the first route of some group has come or gone since the last call of `follow`.
+    have_groups_changed: bool,
+    edge_routes: Vec<(Target, Route)>,
+    tenants: Tenants,
+}
+
+impl Routes {
+    /// Takes in another configuration. The routes of a tenant that has not changed are not read. Returns whether
+    /// [`Self::one_for_each_group`] may have changed.
+    pub fn follow(&mut self, config: &Config) -> bool {
+        let vnis = [0, 1, 2].map(|network| config.edge.vni(Network(network).side()));
+        let is_edge_new = vnis != self.edge_vnis
+            || !self.edge_routes.iter().map(|(_, route)| route).eq(&config.edge.routes);
+        let old = std::mem::replace(&mut self.tenants, config.tenants.clone());
+        let replaced: Vec<_> = config.tenants.replaced_since(&old).collect();
+
+        // All removals come first, since a prefix may pass from one tenant to another.
+        for named in replaced.iter().filter_map(|&[was, _]| was) {
+            self.named.remove(&named.id);
+            named
+                .tenant
+                .routes
+                .iter()
+                .for_each(|it| self.remove(named.id.into(), named.tenant.vni, it.clone().into()));
+        }
+        if is_edge_new {
+            for (target, route) in std::mem::take(&mut self.edge_routes) {
+                self.remove(target.network, target.vni, route);
+            }
+            self.edge_vnis = vnis;
+            for route in &config.edge.routes {
+                let target = self.join_group(route.side.into(), config.edge.vni(route.side), route.clone());
+                self.edge_routes.push((target, route.clone()));
+            }
+        }
+        for named in replaced.iter().filter_map(|&[_, is]| is) {
+            self.named.insert(named.id, (named.tenant.vni, Arc::clone(named)));
+            for route in &named.tenant.routes {
+                let target = self.join_group(named.id.into(), named.tenant.vni, route.clone().into());
+                self.by_vni.entry(target.vni).or_default().insert(route.prefix.trunc(), target);
+            }
+        }
+        // A change that gives a route a name reaches the table in two steps. Between them the named tenant has the prefix.
+        for (target, route) in &self.edge_routes {
+            self.by_vni.entry(target.vni).or_default().entry(route.prefix.trunc()).or_insert(*target);
+        }
+        std::mem::take(&mut self.have_groups_changed) || is_edge_new
+    }
+
+    fn join_group(&mut self, network: Network, vni: u32, route: Route) -> Target {
+        let Route { prefix, mac, gateway, .. } = route;
+        let group = *self.group_numbers.entry(settings(route)).or_insert_with_key(|settings| {
+            let number = self.free_groups.pop().unwrap_or_else(|| {
+                self.groups.push(Group::default());
+                self.groups.len() as u32 - 1
+            });
+            self.groups[number as usize].settings = settings.clone();
+            number
+        });
+        let (routes, key) = (&mut self.groups[group as usize].routes, (network, prefix.trunc()));
+        routes.insert(key, (mac, gateway));
+        self.have_groups_changed |= routes.keys().next() == Some(&key);
+        Target { network, vni, group, mac }
+    }
+
+    fn remove(&mut self, network: Network, vni: u32, route: Route) {
+        let (prefix, settings) = (route.prefix.trunc(), settings(route));
+        if let Some(trie) = self.by_vni.get_mut(&vni)
+            && trie.get(&prefix).is_some_and(|target| target.network == network)
+        {
+            trie.remove(&prefix);
+            if trie.is_empty() {
+                self.by_vni.remove(&vni);
+            }
+        }
+        let Some(&group) = self.group_numbers.get(&settings) else { return };
+        let routes = &mut self.groups[group as usize].routes;
+        self.have_groups_changed |= routes.keys().next() == Some(&(network, prefix));
+        routes.remove(&(network, prefix));
+        if routes.is_empty() {
+            self.group_numbers.remove(&settings);
+            self.free_groups.push(group);
+        }
+    }
+
+    /// The longest route to a host in this VNI.
+    #[inline(always)]
+    pub fn longest(&self, vni: u32, host: Ipv4Addr) -> Option<(Ipv4Net, &Target)> {
+        self.by_vni.get(&vni)?.get_lpm(&host.into())
+    }
+
+    /// The route to a host of this network. There is none if the host is now another tenant's, or the tenant is gone.
+    #[inline(always)]
+    pub fn towards(&self, network: Network, host: Ipv4Addr) -> Option<&Target> {
+        self.longest(self.vni(network)?, host).map(|(_, target)| target).filter(|it| it.network == network)
+    }
+
+    #[inline(always)]
+    fn vni(&self, network: Network) -> Option<u32> {
+        self.edge_vnis
+            .get(network.0 as usize)
+            .copied()
+            .or_else(|| Some(self.named.get(&network.tenant()?)?.0))
+    }
+
+    /// Whether any route is in this VNI.
+    #[inline]
+    pub fn has_vni(&self, vni: u32) -> bool {
+        self.by_vni.contains_key(&vni)
+    }
+
+    #[inline]
+    pub fn has_named_tenants(&self) -> bool {
+        !self.named.is_empty()
+    }
+
+    /// None unless the network is a named tenant's, and that one is still there.
+    #[inline]
+    pub fn tenant(&self, network: Network) -> Option<&Arc<Named>> {
+        self.named.get(&network.named_tenant()?).map(|(_, named)| named)
+    }
+
+    /// The `via` of a route.
+    #[inline]
+    pub fn next_hops(&self, target: &Target) -> &[SocketAddr] {
+        &self.groups[target.group as usize].settings.0
+    }
+
+    /// Whether `peer` may send for the hosts of a named tenant's route (RFC 3704, section 2.2).
+    ///
+    /// Linux sends from 127.0.0.1 for a program that has not bound its socket, so that stands for any next hop on loopback.
+    #[inline]
+    pub fn admits(&self, target: &Target, peer: IpAddr) -> bool {
+        let is_peer = |hop: IpAddr| hop == peer || hop.is_loopback() && peer == Ipv4Addr::LOCALHOST;
+        self.next_hops(target).iter().any(|hop| is_peer(hop.ip().to_canonical()))
+            || self
+                .tenant(target.network)
+                .is_some_and(|it| it.tenant.peers.iter().any(|it| it.contains(&peer)))
+    }
+
+    /// All of `edge.routes` in their order, and then the first route of each group that only named tenants use.
+    pub fn one_for_each_group(&self) -> impl Iterator<Item = (Target, Route)> {
+        let named = (0..).zip(&self.groups).filter_map(|(group, Group { settings, routes })| {
+            let (&(network, prefix), &(mac, gateway)) = routes.first_key_value()?;
+            let (vni, _) = *self.named.get(&network.named_tenant()?)?;
+            let (via, bundled, health_check, mtu) = settings.clone();
+            let route = Route { side: Side::Tenants, prefix, via, mac, bundled, gateway, health_check, mtu };
+            Some((Target { network, vni, group, mac }, route))
+        });
+        self.edge_routes.iter().cloned().chain(named)
+    }
+
+    /// No group has so high a number.
+    pub fn group_count(&self) -> usize {
+        self.groups.len()
+    }
+}
+
+fn settings(Route { via, bundled, health_check, mtu, .. }: Route) -> Settings {
+    (via, bundled, health_check, mtu)
+}

@@ -1,0 +1,109 @@
+//! What a change of tenants takes away: the hosts that cease to be a tenant's, and so the flows that must end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
+
+use ipnet::{Ipv4Net, Ipv4Subnets};
+use prefix_trie::PrefixMap;
+
+use super::{Changes, DEFAULT_NAME, Named, Tenants};
+use crate::config::Edge;
+use crate::edge_peer::Sides;
+use crate::{Config, Side, TenantId};
+
+impl Config {
+    /// The prefixes that each tenant would lose, to another or to nobody. One that is removed loses 0.0.0.0/0.
+    pub fn hosts_lost_by(&self, changes: &Changes) -> Vec<(TenantId, Ipv4Net)> {
+        let (old, mut new) = (&self.tenants, self.tenants.clone());
+        new.apply(changes);
+        let (mut lost, mut vnis) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        for [was, is] in new.replaced_since(old) {
+            vnis.extend([was, is].into_iter().flatten().map(|named| named.tenant.vni));
+            if let Some(was) = was.filter(|was| is.is_none_or(|is| is.id != was.id)) {
+                lost.insert(was.id, vec![Ipv4Net::default()]);
+            }
+        }
+        let [before, after] = [old, &new].map(|tenants| owners(&self.edge, tenants, &vnis));
+        for (before, after) in before.values().zip(after.values()) {
+            // Between two edges of prefixes, all hosts have one owner before and one after.
+            let prefixes = before.keys().chain(after.keys());
+            let edges =
+                prefixes.flat_map(|it| [it.network().to_bits(), it.broadcast().to_bits().wrapping_add(1)]);
+            let mut edges = BTreeSet::from_iter(edges).into_iter().peekable();
+            while let Some(first) = edges.next().map(Ipv4Addr::from) {
+                let last = edges.peek().map_or(u32::MAX, |next| next - 1).into();
+                let [was, is] = [before, after].map(|it| it.get_lpm(&first.into()).map(|(_, &id)| id));
+                if let Some(was) = was.filter(|_| was != is) {
+                    lost.entry(was).or_default().extend(Ipv4Subnets::new(first, last, 0));
+                }
+            }
+        }
+        lost.into_iter()
+            .flat_map(|(id, all)| Ipv4Net::aggregate(&all).into_iter().map(move |it| (id, it)))
+            .collect()
+    }
+
+    /// The ways in which going from `old` to this would end a tenant's flows, or refuse all its new ones.
+    pub(crate) fn harms_to_tenants(&self, old: &Self) -> Vec<String> {
+        let lost = old.hosts_lost_by(&self.tenants.changes_since(&old.tenants));
+        let names: BTreeMap<_, _> = old.tenants.iter().map(|named| (named.id, &*named.name)).collect();
+        let ended = lost.into_iter().map(|(id, prefix)| {
+            let name = names.get(&id).unwrap_or(&DEFAULT_NAME);
+            match prefix.prefix_len() {
+                0 => format!("tenants: all flows of {name} would end"),
+                _ => format!("tenants: {name} would lose {prefix}, and the flows of those hosts would end"),
+            }
+        });
+        let known: BTreeSet<_> = old.unusable_tenants().collect();
+        ended.chain(self.unusable_tenants().filter(|line| !known.contains(line))).collect()
+    }
+
+    /// A line for each tenant that has no address to open a flow on, or a next hop whose packets every switch would drop.
+    fn unusable_tenants(&self) -> impl Iterator<Item = String> {
+        let live: BTreeSet<_> = self.public.iter().filter(|it| !it.retired).map(|it| it.address).collect();
+        let kept =
+            self.tenants.iter().flat_map(|it| &it.tenant.public).filter(|it| live.contains(it)).count();
+        let needs_shared = self.edge.routes.iter().any(|route| route.side == Side::Tenants)
+            || self.tenants.iter().any(|it| it.tenant.public.is_empty());
+        let shared = (needs_shared && kept > 0 && kept == live.len()).then(|| {
+            "public: every address in use is some tenant's own, so the others could open no connection".into()
+        });
+        let mut is_peer = BTreeMap::new();
+        let named = self.tenants.iter().filter_map(move |named| {
+            let Named { name, tenant, .. } = &**named;
+            if !tenant.public.is_empty() && !tenant.public.iter().any(|it| live.contains(it)) {
+                return Some(format!(
+                    "tenants.{name}.public: all are retired, so it could open no connection"
+                ));
+            }
+            let mut hops =
+                tenant.routes.iter().flat_map(|route| &route.via).map(|hop| hop.ip().to_canonical());
+            let admits = |hop: &_| Sides::of(*hop, &self.edge.peers).contains(Side::Tenants);
+            let stranger = hops.find(|&hop| !*is_peer.entry(hop).or_insert_with_key(admits));
+            let stranger = stranger.filter(|_| tenant.peers.is_empty())?;
+            Some(format!(
+                "tenants.{name}.routes: packets from {stranger} would be dropped; list it in edge.peers"
+            ))
+        });
+        named.chain(shared)
+    }
+}
+
+/// For each of these VNIs, the tenant of each route.
+fn owners(
+    edge: &Edge,
+    tenants: &Tenants,
+    vnis: &BTreeSet<u32>,
+) -> BTreeMap<u32, PrefixMap<Ipv4Net, TenantId>> {
+    let mut owners: BTreeMap<_, _> = vnis.iter().map(|&vni| (vni, PrefixMap::new())).collect();
+    if let Some(owners) = owners.get_mut(&edge.tenants_vni) {
+        let routes = edge.routes.iter().filter(|route| route.side == Side::Tenants);
+        routes.for_each(|route| _ = owners.insert(route.prefix.trunc(), TenantId::DEFAULT));
+    }
+    for named in tenants.iter() {
+        if let Some(owners) = owners.get_mut(&named.tenant.vni) {
+            named.tenant.routes.iter().for_each(|route| _ = owners.insert(route.prefix.trunc(), named.id));
+        }
+    }
+    owners
+}
