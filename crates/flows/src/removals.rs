@@ -32,8 +32,10 @@ impl Removals {
                     let kinds = protocol.each().iter().map(|&protocol| Kind::new(protocol, Way::ToVip));
                     all.backends.extend(kinds.map(|kind| ((vip, backend, kind), version)))
                 }
-                Removal::Hosts { side, prefix } => all.hosts.insert(key(side.into(), prefix), version),
-                Removal::Tenant { tenant, prefix } => all.hosts.insert(key(tenant.into(), prefix), version),
+                Removal::Hosts { side, prefix } => _ = all.hosts.insert(key(side.into(), prefix), version),
+                Removal::Tenant { tenant, prefix } => {
+                    _ = all.hosts.insert(key(tenant.into(), prefix), version)
+                }
             };
         }
         all

@@ -1,7 +1,6 @@
 //! Which hosts of the default tenant belong together, as far as the routes show.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::Ipv4Addr;
 
 use ferry_wire::Side;
 use ferry_wire::config::Route;

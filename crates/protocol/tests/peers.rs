@@ -264,7 +264,7 @@ fn a_former_gateways_new_route_waits_for_every_switch() {
 
 fn removed_prefixes(cluster: &ClusterState) -> Vec<String> {
     let prefix = |(_, removal): &(_, Removal)| match removal {
-        Removal::Hosts { prefix, .. } => prefix.to_string(),
+        Removal::Hosts { prefix, .. } | Removal::Tenant { prefix, .. } => prefix.to_string(),
         Removal::Backend { backend, .. } => backend.to_string(),
     };
     cluster.table.removals.iter().map(prefix).collect()
