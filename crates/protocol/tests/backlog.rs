@@ -175,17 +175,20 @@ fn a_store_presses_for_an_abort_only_if_the_hold_has_filled_it() {
     assert_eq!([1, 399].map(strain), [Some(Strain::Pressed), Some(Strain::Filling)]);
 }
 
-/// How many of 10,000 packets a switch sheds, and how many it is left with, if it runs only this often, as under a tight quota. The worker carries 60 of
+/// How many of 10,000 packets a switch sheds, is left with and gets through, if it runs only this often, as under a tight quota. The worker carries 60 of
 /// each 100, and every ack says that it is overloaded.
-fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> [u64; 2] {
+fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> [u64; 3] {
     let (mut bench, mut unread) = (Bench::new(), VecDeque::new());
+    let (mut carried, mut all_carried) = (0usize, 0);
     for _ in 0..100 {
         bench.now = bench.now + turn_ms * MS;
-        let mut carried = 0;
+        // It takes a datagram whole, and makes up for that in its next turn.
+        carried = carried.saturating_sub(60);
         while carried < 60
             && let Some((worker, (packets, answer))) = unread.pop_front()
         {
             carried += packets;
+            all_carried += packets as u64;
             bench.switch.handle_datagram(bench.now, worker, Vec::as_slice(&answer));
         }
         bench.offer(100);
@@ -208,16 +211,20 @@ fn shed_by_a_switch_that_runs_every(turn_ms: u32) -> [u64; 2] {
         }
         bench.out.datagrams.clear();
     }
-    ["shed_total", "waiting_packets"]
-        .map(|name| bench.switch.counters().iter().filter(|it| it.name == name).map(|it| it.value).sum())
+    let [shed, waiting] = ["shed_total", "waiting_packets"]
+        .map(|name| bench.switch.counters().iter().filter(|it| it.name == name).map(|it| it.value).sum());
+    [shed, waiting, all_carried]
 }
 
 #[test]
 fn a_switch_that_keeps_stalling_still_sheds() {
     let shed = [1, 10, 20, 30, 40, 50, 60, 80, 200].map(shed_by_a_switch_that_runs_every);
-    assert!(shed.iter().all(|&[shed, waiting]| shed > 1500 && waiting < 700), "{shed:?}");
+    // The window of 120 stays full, and all that is beyond it and a short queue is shed.
+    let is_exact =
+        |&[shed, waiting, carried]: &[u64; 3]| waiting < 700 && shed == 10_000 - carried - 120 - waiting;
+    assert!(shed.iter().all(is_exact), "{shed:?}");
     // At 200 ms each ack is too old to show that the worker lives, so the switch sends it next to nothing.
-    assert!(shed[..8].iter().all(|&[shed, _]| shed <= 4000), "{shed:?}");
+    assert!(shed[..8].iter().all(|[shed, ..]| (3000..=4000).contains(shed)), "{shed:?}");
 }
 
 #[test]
@@ -322,10 +329,14 @@ const OVERLOADED: Option<Load> = Some(Load::Overloaded);
 /// All its packets are of one sender, whose deadline is the shortest but for SYNs.
 #[test]
 fn a_packet_is_shed_only_once_it_has_waited_for_its_deadline() {
-    let mut worker = SlowWorker::new();
-    worker.bench.offer(5000);
-    assert_eq!(worker.run(69, 0, OVERLOADED), 0);
-    assert!(worker.run(2, 0, OVERLOADED) > 4000);
+    for (overloaded_ms, deadline_ms) in [(0, 113), (1000, 70)] {
+        let mut worker = SlowWorker::new();
+        worker.run(overloaded_ms, 1, OVERLOADED);
+        worker.bench.offer(5000);
+        assert_eq!(worker.run(deadline_ms - 1, 0, OVERLOADED), 0);
+        // The worker has taken ten in each millisecond.
+        assert!(worker.run(2, 0, OVERLOADED) > u64::from(4700 - 10 * deadline_ms));
+    }
 }
 
 #[test]
@@ -346,20 +357,27 @@ fn shedding_stops_as_soon_as_the_worker_falls_silent_or_has_time_to_spare() {
 
 #[test]
 fn an_ack_that_has_been_long_on_its_way_sheds_nothing() {
-    let mut worker = SlowWorker::new();
-    worker.run(200, 20, None);
-    assert_eq!(worker.run(30, 0, OVERLOADED), 0);
+    let sheds = [Some(Load::Behind), None].map(|meanwhile| {
+        let mut worker = SlowWorker::new();
+        assert_eq!(worker.run(200, 50, meanwhile), 0);
+        worker.run(30, 0, OVERLOADED) > 0
+    });
+    assert_eq!(sheds, [true, false]);
 }
 
 #[test]
 fn nor_does_one_that_has_waited_for_a_frozen_switch() {
-    for frozen_ms in [50, 174, 2000] {
+    let sheds = |frozen_ms, later_ms| {
         let mut worker = SlowWorker::new();
+        worker.run(1000, 1, OVERLOADED);
         worker.run(2, 500, OVERLOADED);
         let arrived_at = worker.bench.now;
         worker.bench.now = arrived_at + frozen_ms * MS;
         worker.bench.read(1000, arrived_at);
-        assert_eq!(worker.run(20, 0, OVERLOADED), 0, "after {frozen_ms} ms");
+        worker.run(later_ms, 0, OVERLOADED) > 0
+    };
+    for frozen_ms in [50, 174, 2000] {
+        assert_eq!([sheds(0, frozen_ms + 20), sheds(frozen_ms, 20)], [true, false], "after {frozen_ms} ms");
     }
 }
 
@@ -372,6 +390,14 @@ fn a_late_copy_of_an_ack_sheds_nothing() {
         worker.bench.switch.handle_datagram(worker.bench.now, from, &ack);
         assert_eq!(worker.run(20, 0, None), 0);
     }
+}
+
+#[test]
+fn new_acks_that_come_as_seldom_as_those_copies_do_shed() {
+    let mut worker = SlowWorker::new();
+    assert_eq!(worker.run(60, 50, OVERLOADED), 0);
+    let shed = (0..20).map(|_| worker.run(1, 0, OVERLOADED).max(worker.run(19, 0, None)));
+    assert!(shed.max() > Some(0));
 }
 
 #[test]
