@@ -248,6 +248,7 @@ pub fn config(scenario: &Scenario, hosts: Option<&Hosts>, routes: Vec<Route>) ->
         peer.speaks_for = vec![Default::default()];
     }
     Config {
+        tenants: Default::default(),
         slots: Config::default_slots(tier.public_ips as usize).max(least_slots),
         switches: tier.switches,
         hash_key: StdRng::seed_from_u64(scenario.seed).random(),
