@@ -18,6 +18,9 @@ tests:
       - {series: 'ferry_tier_instance_flows{id="1"}', values: 50x5 90x9}
       - {series: 'ferry_tier_switch_lag_versions{switch="1"}', values: 0 0 3 0 0 0 3x9}
       - {series: 'ferry_tier_switch_reachable{switch="1"}', values: 1x5 0x9}
+      - {series: 'ferry_tier_vip_healthy_backends{vip="a:80"}', values: 1x5 0x9}
+      - {series: 'ferry_tier_backend_up{vip="a:80", backend="b:80"}', values: 1x5 0x9}
+      - {series: 'ferry_tier_backend_serving{vip="a:80", backend="b:80"}', values: 1x15}
       - {series: ferry_tier_voters, values: 4x15}
       - {series: ferry_tier_voters_reachable, values: 3x5 2x9}
       - {series: 'ferry_switch_dropped_total{switch="1", reason="store_full"}', values: 0x5 9+9x9}
@@ -51,7 +54,7 @@ tests:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 5m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 14m
-        exp_samples: [{labels: "{}", value: 26}]
+        exp_samples: [{labels: "{}", value: 28}]
 
   # Prometheus scrapes once a minute by default, and not at the instant at which it evaluates.
   - interval: 30s

@@ -173,11 +173,25 @@ groups:
           summary: An instance is over 85% busy, and the autoscaler may add no more. Raise `max`.
 
       - alert: FerryRefusingConnections
-        expr: sum by (reason) (rate(ferry_worker_refused_total{reason=~"table_full|ports_full|no_backend"}[5m])) > 0
+        expr: sum by (reason) (rate(ferry_worker_refused_total{reason=~"table_full|ports_full|no_backend|vip_full"}[5m])) > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "New connections are being refused: {{ $labels.reason }}."
+
+      - alert: FerryVipDown
+        expr: max by (vip, protocol) (ferry_tier_vip_healthy_backends) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.vip }} has no backend that serves and passes its health checks. `ferry vip list` says why."
+
+      - alert: FerryBackendDown
+        expr: max by (vip, protocol, backend) (ferry_tier_backend_serving - ferry_tier_backend_up) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.backend }} fails the health checks of {{ $labels.vip }}. `ferry vip list` says why."
 
       # After a failover, new UDP flows are refused for one timeout. That should be over in two minutes.
       - alert: FerryQuarantineLasting

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"hash/crc32"
 	"net"
 	"net/netip"
 
@@ -37,6 +38,12 @@ func receive(conn *net.UDPConn, own netip.Addr, senders []*sender, arrivals chan
 		previous, dropped = at, droppedNow
 		if reply, to := answerEcho(own, datagram[:length], len(senders)); reply != nil {
 			senders[to].send(reply)
+			continue
+		}
+		if reply, isCheck := answerCheck(datagram[:length]); isCheck {
+			if reply != nil {
+				senders[crc32.ChecksumIEEE(reply)%uint32(len(senders))].send(reply)
+			}
 			continue
 		}
 		what, p := decode(datagram[:length])

@@ -46,7 +46,7 @@ var (
 
 const KernelPort = 8080
 
-// Backends are those of VIP or CheckedVIP. The latter's are on the client's host, which the coordinators can reach.
+// Backends are those of VIP or CheckedVIP. The latter's differ only in their ports.
 func (p *Plan) Backends(vip netip.AddrPort) (backends []netip.AddrPort) {
 	if vip == VIP {
 		return VIPBackends

@@ -80,6 +80,8 @@ enum Command {
     Who(commands::who::Args),
     /// Show or replace a live tier's configuration.
     Config(commands::config::Args),
+    /// List or change VIPs, their backends, and port forwards.
+    Vip(commands::vip::Args),
     /// Take dead switches out of the table, so that nothing waits for them.
     Forget(commands::forget::Args),
     /// Make the keys of a tier that runs on many hosts.
@@ -123,6 +125,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Flow(args) => commands::flow::run(args),
         Command::Audit(args) => commands::audit::run(args),
         Command::Who(args) => commands::who::run(args),
+        Command::Vip(args) => commands::vip::run(args),
         Command::Config(args) => commands::config::run(args),
         Command::Forget(args) => commands::forget::run(args),
         Command::Keys(args) => commands::keys::run(args),

@@ -42,7 +42,7 @@ reasons! {
     NoFlow = "no_flow",
     /// It is for a public port whose flow has another remote end.
     WrongRemote = "wrong_remote",
-    /// It is for another slot's public port: its switch did not yet know that address.
+    /// It is another slot's: its switch did not yet know a public address, a forwarded port or a backend.
     WrongSlot = "wrong_slot",
     /// It is from outside, for an address that is not the tier's.
     ForeignAddress = "foreign_address",

@@ -7,9 +7,8 @@ use ferry_wire::packet::checksum::Sum;
 use ferry_wire::packet::{Protocol, icmp, ipv4, tcp, udp};
 use ferry_wire::{Network, Side};
 
-use crate::Discard;
-use crate::pool::Pool;
 use crate::record::{Key, Kind, Tuple, Way};
+use crate::{Discard, Policy};
 
 /// A packet that has been read, and is ready for its slot.
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +43,7 @@ pub fn read_flowless(network: Network, packet: &[u8], reason: Discard) -> Result
 
 /// The packet's key, and whether it is an ICMP error.
 #[inline(always)]
-pub fn read(network: Network, packet: &[u8], pool: &Pool) -> Result<(Key, bool), Discard> {
+pub fn read(network: Network, packet: &[u8], policy: &Policy) -> Result<(Key, bool), Discard> {
     let (ip, options, payload) = ipv4::split(packet)?;
     if !ip.checksum_is_right(options) {
         return Err(Discard::BadChecksum);
@@ -59,9 +58,9 @@ pub fn read(network: Network, packet: &[u8], pool: &Pool) -> Result<(Key, bool),
     match protocol {
         Protocol::Tcp => check_flags(tcp::split(payload)?.0.flags)?,
         Protocol::Udp => _ = udp::split(payload)?,
-        Protocol::Icmp => return read_icmp(network, ip, payload, pool),
+        Protocol::Icmp => return read_icmp(network, ip, payload, policy),
     }
-    Ok((port_key(network, protocol, port_tuple(ip, payload)?, pool), false))
+    Ok((port_key(network, protocol, port_tuple(ip, payload)?, policy), false))
 }
 
 #[inline]
@@ -92,9 +91,14 @@ pub fn port_tuple(ip: &ipv4::Header, payload: &[u8]) -> Result<Tuple, Discard> {
 }
 
 #[inline(always)]
-pub fn port_key(network: Network, protocol: Protocol, tuple: Tuple, pool: &Pool) -> Key {
-    let from_outside = select_unpredictable(pool.contains(tuple.destination), Way::ToPublic, Way::ToVip);
-    let from_inside = select_unpredictable(network != Network::BACKENDS, Way::FromTenant, Way::FromBackend);
+pub fn port_key(network: Network, protocol: Protocol, tuple: Tuple, policy: &Policy) -> Key {
+    let from_outside =
+        select_unpredictable(policy.pool.contains(tuple.destination), Way::ToPublic, Way::ToVip);
+    let from_inside = select_unpredictable(
+        policy.service_ports.contains(network, tuple.source),
+        Way::FromBackend,
+        Way::FromTenant,
+    );
     let way = select_unpredictable(network == Network::OUTSIDE, from_outside, from_inside);
     Key { tuple, kind: Kind::new(protocol, way), way, network }
 }
@@ -104,12 +108,12 @@ fn read_icmp(
     network: Network,
     ip: &ipv4::Header,
     message: &[u8],
-    pool: &Pool,
+    policy: &Policy,
 ) -> Result<(Key, bool), Discard> {
     let (header, quoted) = icmp::split(message)?;
     if !header.is_error() {
         return Ok((
-            echo_key(network, header.kind == icmp::ECHO_REQUEST, echo_tuple(ip, header)?, pool)?,
+            echo_key(network, header.kind == icmp::ECHO_REQUEST, echo_tuple(ip, header)?, policy)?,
             false,
         ));
     }
@@ -127,9 +131,9 @@ fn read_icmp(
     let key = match protocol(quoted_ip)? {
         Protocol::Icmp => {
             let (echo, _) = icmp::split(payload)?;
-            echo_key(network, echo.kind == icmp::ECHO_REPLY, echo_tuple(quoted_ip, echo)?.reversed(), pool)?
+            echo_key(network, echo.kind == icmp::ECHO_REPLY, echo_tuple(quoted_ip, echo)?.reversed(), policy)?
         }
-        protocol => port_key(network, protocol, port_tuple(quoted_ip, payload)?.reversed(), pool),
+        protocol => port_key(network, protocol, port_tuple(quoted_ip, payload)?.reversed(), policy),
     };
     Ok((key, true))
 }
@@ -149,11 +153,11 @@ fn echo_tuple(ip: &ipv4::Header, echo: &icmp::Header) -> Result<Tuple, Discard> 
     }
 }
 
-/// Only tenants can ping through the tier.
-fn echo_key(network: Network, is_request: bool, tuple: Tuple, pool: &Pool) -> Result<Key, Discard> {
+/// Only inside hosts can ping through the tier.
+fn echo_key(network: Network, is_request: bool, tuple: Tuple, policy: &Policy) -> Result<Key, Discard> {
     let way = match (network.side(), is_request) {
-        (Side::Tenants, true) => Way::FromTenant,
-        (Side::Outside, false) if pool.contains(tuple.destination) => Way::ToPublic,
+        (Side::Tenants | Side::Backends, true) => Way::FromTenant,
+        (Side::Outside, false) if policy.pool.contains(tuple.destination) => Way::ToPublic,
         _ => return Err(Discard::NoFlow),
     };
     Ok(Key { tuple, kind: Kind::NatEcho, way, network })

@@ -18,6 +18,7 @@ pub struct Removals {
     pub latest: Version,
     /// By VIP, address and kind of flow.
     backends: BTreeMap<(SocketAddrV4, SocketAddrV4, Kind), Version>,
+    public_ports: BTreeMap<SocketAddrV4, Version>,
     /// By network and prefix, the one in front of the other.
     hosts: PrefixMap<(u64, u8), Version>,
 }
@@ -32,6 +33,7 @@ impl Removals {
                     let kinds = protocol.each().iter().map(|&protocol| Kind::new(protocol, Way::ToVip));
                     all.backends.extend(kinds.map(|kind| ((vip, backend, kind), version)))
                 }
+                Removal::PublicPort(port) => _ = all.public_ports.insert(port, version),
                 Removal::Hosts { side, prefix } => _ = all.hosts.insert(key(side.into(), prefix), version),
                 Removal::Tenant { tenant, prefix } => {
                     _ = all.hosts.insert(key(tenant.into(), prefix), version)
@@ -46,6 +48,11 @@ impl Removals {
         let host = if flow.kind.is_nat() { flow.client() } else { flow.mapping() };
         if self.took_route(flow.inside(), *host.ip(), after) {
             return Some(Cause::RouteRemoved);
+        }
+        if flow.kind.is_nat()
+            && self.public_ports.get(&flow.mapping()).is_some_and(|&version| version > after)
+        {
+            return Some(Cause::Killed);
         }
         let gone_in = self.backends.get(&(flow.server(), host, flow.kind));
         gone_in.is_some_and(|&version| version > after).then_some(Cause::BackendGone)

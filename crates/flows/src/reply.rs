@@ -47,6 +47,7 @@ impl Context {
         may_be_old: bool,
     ) -> Verdict {
         let key = &lookup.key;
+        self.count_refusal(key, reason);
         // These may be about a live flow, which an answer would end, or else have no route for one.
         if lookup.is_error
             || matches!(reason, Discard::TcpWindow | Discard::WrongSlot | Discard::RouteRemoved)

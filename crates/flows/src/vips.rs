@@ -93,10 +93,12 @@ impl Service {
                 on_host(listed.range(on_host(0)..address).count() as u16)
             }
         };
-        let serving = vip.backends.iter().filter(|backend| backend.takes_new_connections());
+        let tenant = config.tenant_of(vip);
+        let serving =
+            vip.backends.iter().filter(|backend| tenant.is_some() && backend.takes_new_connections());
         Self {
             id: vip.id(),
-            network: Network::BACKENDS,
+            network: tenant.flatten().map_or(Network::BACKENDS, Network::from),
             candidates: serving
                 .map(|it| Candidate { address: it.address, name: name(it.address), weight: it.weight })
                 .collect(),

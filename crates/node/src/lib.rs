@@ -7,7 +7,6 @@ pub mod coordinator;
 pub mod cores;
 mod counters;
 pub mod driver;
-mod health;
 pub mod instance;
 pub mod keys;
 pub mod local;
@@ -24,6 +23,7 @@ pub mod switch;
 mod switch_state;
 pub mod sys;
 mod tier_metrics;
+mod vip_metrics;
 
 /// Marks an error as the fault of a command's options or files. Nothing has been changed.
 #[derive(Debug, thiserror::Error)]

@@ -17,9 +17,14 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Sheet) -> Result<(), String> {
     let (answer, answered) = mpsc::sync_channel(1);
     coordinator.try_call(move |machine, now| {
-        _ = answer.send((machine.overview(now), machine.awaits_founding(now), machine.foreign()));
+        _ = answer.send((
+            machine.overview(now),
+            machine.awaits_founding(now),
+            machine.foreign(),
+            machine.vips(),
+        ));
     });
-    let (overview, awaits_founding, foreign) =
+    let (overview, awaits_founding, foreign, vips) =
         answered.recv_timeout(TIMEOUT).map_err(|_| "the coordinator is too busy to answer")?;
     // Any coordinator tells of these, since they matter most when there is no tier to lead.
     if foreign.is_empty() {
@@ -28,6 +33,7 @@ pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Shee
     for ForeignNode { node, identity, .. } in foreign {
         sheet.add("coordinator", "foreign_nodes", &[("node", &node), ("identity", &identity)], 1);
     }
+    crate::vip_metrics::write(&vips.unwrap_or_default(), sheet);
     match overview {
         Ok(overview) => write(&overview, sheet),
         Err(None) if !awaits_founding => return Err(log.no_leader()),

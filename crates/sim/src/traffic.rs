@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use etherparse::{Icmpv4Type, Ipv4Header, NetSlice, SlicedPacket, TransportSlice};
 use ferry_flows::Policy;
-use ferry_wire::config::{Connectionless, Edge};
+use ferry_wire::config::{Connectionless, Edge, FIRST_EPHEMERAL_PORT};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::tcp::Flags;
 use ferry_wire::{Network, Side, SlotId, SwitchId, edge};
@@ -42,8 +42,10 @@ pub struct Flow {
     pub nat: bool,
     pub tcp: bool,
     pub client: SocketAddrV4,
-    /// Which tenant a translated connection is of. The default one is 0.
+    /// Which tenant its inside end belongs to, if to any. The default one is 0.
     pub tenant: usize,
+    /// Where its client is if it is translated, and its backend if it is balanced.
+    inside: Side,
     /// The server or the VIP.
     pub target: SocketAddrV4,
     pub slot: SlotId,
@@ -120,6 +122,8 @@ pub struct Traffic {
     tenants: Vec<(u32, Network)>,
     /// Whether some port leads to any one slot in two tenants at once.
     has_twins: bool,
+    /// The tenant whose hosts the VIP's backends are.
+    vip_tenant: Option<usize>,
     /// The switches that the hosts are routed to.
     pub switches: Vec<SwitchId>,
     busy_slots: Vec<SlotId>,
@@ -147,6 +151,9 @@ impl Traffic {
             policy: Policy::new(&setup.config),
             edge: setup.config.edge.clone(),
             tenants: crate::tenants::all(&setup.config),
+            vip_tenant: setup.config.vips.first().and_then(|vip| vip.tenant.as_ref()).map(|name| {
+                setup.config.tenants.iter().position(|it| it.name == *name).map_or(0, |at| at + 1)
+            }),
             has_twins: setup.has(Wider::Tenants) && !setup.has_few_ports(),
             switches: setup.switches().filter(|id| !setup.idle_switches.contains(&id.0)).collect(),
             busy_slots: setup.busy_slots.clone(),
@@ -339,7 +346,15 @@ impl Traffic {
         let host = |network: u32, port| SocketAddrV4::new((network + number as u32).into(), port);
         let has_twin = self.has_twins && target.ip() == POPULAR.ip();
         let tenant = if has_twin { 1 } else { number / 3 % self.tenants.len() };
+        let is_from_backend = self.wider.contains(&Wider::Tenants) && !has_twin && number % 7 == 5;
+        let (inside, tenant, first_port) = match self.vip_tenant {
+            _ if nat && is_from_backend => (Side::Backends, tenant, FIRST_EPHEMERAL_PORT),
+            _ if nat => (Side::Tenants, tenant, 1),
+            Some(tenant) => (Side::Tenants, tenant, 1),
+            None => (Side::Backends, tenant, 1),
+        };
         let flow = |port| Flow {
+            inside,
             tenant,
             number,
             nat,
@@ -355,10 +370,12 @@ impl Traffic {
             Packet { source: flow.client, destination: target, transport, payload: &[] }.write(&mut probe);
             let mut tenants = self.tenants[tenant..=tenant + usize::from(has_twin)].iter();
             tenants.all(|&(_, network)| {
-                self.policy.steer(if nat { network } else { Network::OUTSIDE }, &probe) == Ok(slot)
+                let side = flow.side_of(CLIENT);
+                self.policy.steer(if side == Side::Tenants { network } else { side.into() }, &probe)
+                    == Ok(slot)
             })
         };
-        let flow = (1..=u16::MAX).map(flow).find(lands).expect("some port leads to every slot");
+        let flow = (first_port..=u16::MAX).map(flow).find(lands).expect("some port leads to every slot");
         let switches = [(); 2].map(|()| self.dice.percent(80).then(|| self.any_switch()));
         let sequence = [0; 2].map(|_| self.dice.any() as u32);
         self.begin(flow, switches, sequence);
@@ -608,11 +625,7 @@ impl Flow {
     }
 
     pub fn side_of(&self, end: usize) -> Side {
-        match (self.nat, end) {
-            (true, CLIENT) => Side::Tenants,
-            (true, _) | (false, CLIENT) => Side::Outside,
-            (false, _) => Side::Backends,
-        }
+        if self.nat == (end == CLIENT) { self.inside } else { Side::Outside }
     }
 
     fn transport(&self, from: usize, flags: Flags, sequence: u32, acknowledgement: u32) -> Transport {

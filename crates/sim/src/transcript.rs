@@ -89,7 +89,10 @@ impl Transcript {
             Record::Stopped { switch } => step(format_args!("stopped switch {switch}")),
             Record::Spread => step(format_args!("spread")),
             Record::TimeoutsFell => step(format_args!("timeouts fell")),
-            Record::Health { down } => step(format_args!("down: {down:?}")),
+            Record::Health { verdicts } => step(format_args!(
+                "backends up: {:?}",
+                Vec::from_iter(verdicts.iter().map(|(it, up)| (it.address, up)))
+            )),
             Record::Leaving { owner } => step(format_args!("leaving {}", Life(*owner))),
             Record::Left { owner } => step(format_args!("left {}", Life(*owner))),
             Record::Forgot { switch } => step(format_args!("forgot switch {switch}")),

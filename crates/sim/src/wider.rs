@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_wire::config::TimingConfig;
+use ferry_wire::config::{Affinity, TimingConfig};
 use ferry_wire::{NodeId, SlotId, Time};
 
 use crate::check::{Promise, Violation, settled};
@@ -39,6 +39,7 @@ pub enum Wider {
     /// A switch is silent for longer than the router's hold time and a flow's timeout, and the router leaves it in time.
     SilentSwitches,
     /// Three tenants have the same addresses, and two of them open connections that are alike in every header.
+    /// Backends call out too, and the VIP's backends may be a tenant's hosts.
     Tenants,
 }
 
@@ -82,7 +83,12 @@ impl Wider {
                 setup.config.switches = setup.config.switches.max(2);
                 setup.socket_datagrams = 16_384;
             }
-            Self::Tenants => crate::tenants::add_to(&mut setup.config),
+            Self::Tenants => {
+                crate::tenants::add_to(&mut setup.config);
+                let vip = &mut setup.config.vips[0];
+                vip.tenant = dice.pick(&[None, Some("default"), Some("one")]).map(Into::into);
+                vip.affinity = dice.pick(&[Affinity::None, Affinity::ClientIp]);
+            }
             Self::ReusedPorts => {}
             Self::TrueClocks => setup.drift_percent = 0,
             Self::SlowLinks => {

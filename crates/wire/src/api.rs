@@ -43,6 +43,8 @@ pub enum Request {
     },
     /// Says what `Begin` would move.
     DryRun(Goal),
+    /// Lists the VIPs, with the health of their backends.
+    Vips,
     /// Has the running operation start no more moves, and answers with it. It ends once its open ones close.
     Cancel {
         key: Option<String>,
@@ -103,6 +105,7 @@ impl Request {
             Self::DryRun(_)
             | Self::Operation(_)
             | Self::Upgrade
+            | Self::Vips
             | Self::Status
             | Self::History
             | Self::Slots
@@ -117,6 +120,7 @@ impl Request {
 pub enum Response {
     Operation(Operation),
     Plan(Plan),
+    Vips(Vec<crate::config::VipStatus>),
     Upgrade(crate::format::Upgrade),
     Status(Box<Status>),
     History(History),

@@ -49,6 +49,9 @@ impl Config {
         harms.extend(removal::between(old, self).into_iter().filter_map(|removal| {
             Some(match removal {
                 Removal::Tenant { .. } => return None,
+                Removal::PublicPort(port) => {
+                    format!("vips: {port} is in the pool, and a flow that has it would end")
+                }
                 Removal::Backend { vip, backend, .. } => {
                     format!("vips: {vip} would end its connections to {backend}")
                 }

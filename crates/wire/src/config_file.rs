@@ -69,6 +69,7 @@ impl ConfigFile {
     /// The valid configuration that this stands for. `hash_key` is used if the file has none.
     pub fn resolve(self, hash_key: [u64; 2]) -> Result<Config, ConfigError> {
         let config = self.resolve_running(hash_key)?;
+        config.validate_vip_tenants()?;
         config.limits.validate_new().map(|()| config)
     }
 

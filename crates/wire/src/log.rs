@@ -82,9 +82,10 @@ pub enum Record {
     Spread,
     /// No flow has a longer timeout than the configuration any more, so successors need wait no longer.
     TimeoutsFell,
-    /// These backends, and no others, fail their health checks.
+    /// These backends have come to pass their health checks, or to fail them.
     Health {
-        down: BTreeSet<SocketAddrV4>,
+        #[serde(default)]
+        verdicts: Vec<(crate::config::BackendId, bool)>,
     },
     /// Also fences the worker that had this name before.
     Joined {

@@ -28,6 +28,8 @@ pub enum Removal {
     },
     /// These hosts have lost their route in `edge.routes`, or it now leads to other hosts.
     Hosts { side: Side, prefix: Ipv4Net },
+    /// This port of the pool has become a VIP.
+    PublicPort(SocketAddrV4),
     /// By a change of named tenants, these hosts are no longer this tenant's.
     Tenant { tenant: TenantId, prefix: Ipv4Net },
 }
@@ -50,6 +52,13 @@ pub fn between(old: &Config, new: &Config) -> Vec<Removal> {
     let backends = gone(new).filter(|it| !was_gone.contains(it));
     let mut removals: Vec<_> =
         backends.map(|(vip, backend, protocol)| Removal::Backend { vip, backend, protocol }).collect();
+    removals.extend(
+        new.vips_in_pool()
+            .difference(&old.vips_in_pool())
+            .filter(|port| old.public.iter().any(|it| it.address == *port.ip()))
+            .copied()
+            .map(Removal::PublicPort),
+    );
     for side in [Side::Tenants, Side::Backends] {
         let lost =
             routes(&old.edge, side).flat_map(|route| hosts_lost(route, &old.edge, &new.edge)).collect();

@@ -64,8 +64,16 @@ fn each_mistake_names_its_field() {
         ("via = [\"127.0.0.1:4789\"]", "via = []", "edge.routes[0].via: "),
         ("# gateway = \"10.0.0.2", "gateway = \"224.0.0.1", "edge.routes[0].gateway: "),
         ("02:00:00:00:00:02", "02:00", "write a MAC address like"),
-        ("198.51.100.1:80", "203.0.113.1:80", "vips[0].address: 203.0.113.1 is in the public pool"),
-        ("198.51.100.1:80", "203.0.113.1:1536", "vips[0].address: 203.0.113.1 is in the public pool"),
+        (
+            "198.51.100.1:80\"",
+            "198.51.100.1:80\"\ntenant = 'acme'",
+            "vips[0].tenant: 198.51.100.1:80 needs the tenant",
+        ),
+        (
+            "198.51.100.1:80\"",
+            "198.51.100.1:80\"\nhealth.http = '/a b'",
+            "vips[0].health.http: must be a path",
+        ),
         ("172.16.0.3:8080", "172.16.0.3:0", "vips[0].backends[1]: "),
         ("udp = \"2m\"", "udp = \"0s\"", "timeouts.udp: "),
         ("move_buffer = \"64MiB\"", "move_buffer = 0", "limits.move_buffer: "),

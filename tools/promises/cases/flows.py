@@ -29,6 +29,11 @@ def timeouts():
             f"{name}: of 50 replies, {early} pass 0.5 s before the timeout, and {late} pass 2 s after it",
         )
 
+    def answered(numbers, server):
+        mappings = t.ask(numbers, server)
+        t.answer(mappings, server)
+        return mappings
+
     def ping():
         return {
             s.number: s.src for s in t.burst(TENANTS, (echo(tenant(n)[0], SERVER[0], 7, n) for n in range(201, 301)))
@@ -36,8 +41,9 @@ def timeouts():
 
     with Tier(settings) as t, t.rescaling():
         life("udp", 6, lambda: t.ask(range(1, 101)), lambda n, public: udp(SERVER, public, n))
-        life("dns", 3, lambda: t.ask(range(101, 201), DNS), lambda n, public: udp(DNS, public, n))
-        life("ntp", 3, lambda: t.ask(range(601, 701), ntp), lambda n, public: udp(ntp, public, n))
+        life("unanswered dns", 6, lambda: t.ask(range(701, 801), DNS), lambda n, public: udp(DNS, public, n))
+        life("dns", 3, lambda: answered(range(101, 201), DNS), lambda n, public: udp(DNS, public, n))
+        life("ntp", 3, lambda: answered(range(601, 701), ntp), lambda n, public: udp(ntp, public, n))
         life("echo", 4, ping, lambda n, public: echo_reply(SERVER[0], *public, n))
         life("tcp", 8, lambda: t.connect(range(301, 401)), lambda n, public: tcp(SERVER, public, ACK, 5000, 1000))
         life(
@@ -270,18 +276,16 @@ def weights():
         out = t.burst(OUTSIDE, (udp((f"11.{lot}.{n >> 8}.{n & 255}", 999), to) for n in range(count)))
         return collections.Counter(s.dst for s in passed(out, BACKENDS) if s.src[0].startswith(f"11.{lot}."))
 
-    def listen(port):
-        return socket.create_server((t.host, port), backlog=100)
-
     with Tier(routes=TO_TENANTS + TO_OUTSIDE + route("backends", "0.0.0.0/0")) as t:
         t.must("config add-backend 198.51.100.1:80 172.16.0.4:8080 --weight 7")
         got = shares(VIP, 0, 4000)
         fair = all(abs(count - (2800 if host == "172.16.0.4" else 400)) < 120 for (host, _), count in got.items())
         expect(fair and len(got) == 4, f"weights 1, 1, 1, 7 give {sorted(got.values())}", "D16")
-        checked, listeners = ("198.51.100.2", 80), [listen(port) for port in (8080, 8081, 8082)]
+        checked, open_ports = ("198.51.100.2", 80), {8080, 8081, 8082}
+        t.hop.health_checks[checked[0]] = open_ports
         t.must(f"config add-vip 198.51.100.2:80 {t.host}:8080 {t.host}:8081 {t.host}:8082 --health-check")
         old = shares(checked, 1)
-        listeners[0].close()
+        open_ports.remove(8080)
         sleep(5)
         in_use = sorted(port for _, port in shares(checked, 2))
         expect(
@@ -289,13 +293,12 @@ def weights():
             "a backend that is down gets only its open flows",
             "D17",
         )
-        for listener in listeners:
-            listener.close()
+        open_ports.clear()
         sleep(5)
         expect(len(shares(checked, 3)) == 3, "if all are down, all stay in use", "D17")
-        with listen(8080):
-            sleep(4)
-            expect([port for _, port in shares(checked, 4)] == [8080], "one that is back takes all", "D17")
+        open_ports.add(8080)
+        sleep(4)
+        expect([port for _, port in shares(checked, 4)] == [8080], "one that is back takes all", "D17")
 
 
 @case("shared-backend", "B6 D1", 5)

@@ -7,7 +7,7 @@ import socket
 import struct
 import threading
 
-from .packets import ICMP, TCP, UDP, icmp
+from .packets import ACK, ICMP, RST, SYN, TCP, UDP, icmp, tcp
 
 SO_RCVBUFFORCE, SO_TIMESTAMPNS = 33, 35
 
@@ -97,6 +97,7 @@ class Hop:
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 20)
         self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.markers_by = None  # the switch that it answers by, if not the usual one
+        self.health_checks = {}  # for the address of each VIP, the ports at which its checks are accepted
         background(self.receive)
 
     def receive(self):
@@ -106,6 +107,9 @@ class Hop:
             seen = Seen.parse(seconds + nanoseconds / 1e9, self.address, via, data[6], data[22:])
             if seen.proto == ICMP and seen.flags == 8 and seen.ip[8] == 1:
                 self.answer(seen)
+            elif seen.src[0] in self.health_checks and seen.proto == TCP and seen.flags == SYN:
+                flags = SYN if seen.dst[1] in self.health_checks[seen.src[0]] else RST
+                self.tier.send(seen.vni, tcp(seen.dst, seen.src, flags | ACK, 0, (seen.seq + 1) % 2**32))
             else:
                 self.tier.seen.append(seen)
 

@@ -10,7 +10,7 @@ use anyhow::{Result, bail, ensure};
 use ferry_node::api::{Client, Error};
 use ferry_node::config_file;
 use ferry_wire::api::ConfigChange;
-use ferry_wire::config::{Backend, Vip};
+use ferry_wire::config::{Backend, Vip, VipName};
 use ferry_wire::selector::Selector;
 use ferry_wire::{Config, ConfigError, ConfigFile};
 
@@ -64,7 +64,7 @@ enum Edit {
         vip: SocketAddrV4,
         #[arg(required = true)]
         backends: Vec<SocketAddrV4>,
-        /// Have new connections avoid the backends that accept none from the leader.
+        /// Have new connections avoid the backends that accept none through the tunnel.
         #[arg(long)]
         health_check: bool,
     },
@@ -152,7 +152,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
-fn wait_until_in_force(client: &Client, patience: Duration) -> Result<()> {
+pub fn wait_until_in_force(client: &Client, patience: Duration) -> Result<()> {
     let deadline = Instant::now() + patience;
     loop {
         let awaited = client.status()?.awaited;
@@ -179,6 +179,7 @@ impl Edit {
             Self::AddVip { vip, backends, health_check } => {
                 let vip =
                     Vip { health_check, ..Vip::new(vip, backends.into_iter().map(weighing(1)).collect()) };
+                let vip = config.place_vip(vip);
                 if !config.vips.contains(&vip) {
                     config.vips.push(vip);
                 }
@@ -225,7 +226,7 @@ impl Edit {
 }
 
 fn position(config: &Config, vip: SocketAddrV4) -> Result<usize, ConfigError> {
-    let found = config.vips.iter().position(|known| known.address == vip);
+    let found = VipName { address: vip, protocol: None }.find(config.vips.iter().map(Vip::id))?;
     found.ok_or_else(|| ConfigError::new("vip", format!("there is no {vip}; `ferry config` lists them")))
 }
 

@@ -17,4 +17,5 @@ pub mod roll;
 pub mod status;
 pub mod up;
 pub mod upgrade;
+pub mod vip;
 pub mod who;

@@ -1,5 +1,6 @@
 //! The operator's commands, against real local tiers.
 
+mod balancer;
 mod configuring;
 mod egress;
 mod lifetime;

@@ -229,7 +229,7 @@ fn a_new_address_waits_for_a_dead_switch_and_nothing_else_does() {
     tier.kill(Process::Switch(SwitchId(1))).unwrap();
     shell.ok("config add-vip 198.51.100.1:80 172.16.0.2:80");
     shell.fails("config add-public 192.0.2.7 --wait 2s", 1, "still waits for switches 1");
-    shell.fails("config add-vip 192.0.2.7:8080 172.16.0.2:80", 2, "is in the public pool");
+    shell.fails("config add-vip 192.0.2.7:8080 172.16.0.2:80 --wait 0s", 1, "still waits for switches");
     shell.fails("config retire-backend 198.51.100.1:80 172.16.0.9:80", 2, "has no 172.16.0.9:80");
     assert_eq!(status(&shell).ports, ports);
 
@@ -241,25 +241,6 @@ fn a_new_address_waits_for_a_dead_switch_and_nothing_else_does() {
     shell.fails("status --dir .ferry --api 127.0.0.1:1 --keys .ferry/keys", 2, "name two tiers");
     shell.ok("config add-public 192.0.2.7");
     assert_eq!(status(&shell).ports, ports + 64_000);
-}
-
-#[test]
-fn a_backend_is_down_while_it_accepts_no_connection() {
-    let (_turn, shell) = (take_turn(), Shell::new());
-    let host = start_with_quick_checks(&shell);
-    let [_steady, fickle] = [13_000, 13_001].map(|port| TcpListener::bind((host, port)).unwrap());
-    shell.ok(&format!("config add-vip 198.51.100.1:80 {host}:13000 {host}:13001 --health-check"));
-    let address = fickle.local_addr().unwrap();
-    drop(fickle);
-    eventually("it is down", || status(&shell).down.iter().any(|&down| address == down.into()));
-    let _back = TcpListener::bind(address).unwrap();
-    eventually("it is up", || status(&shell).down.is_empty());
-}
-
-fn start_with_quick_checks(shell: &Shell) -> std::net::IpAddr {
-    shell.write("ferry.toml", "timing.health_interval = '200ms'");
-    shell.ok("up ferry.toml");
-    status(shell).instances[0].address.ip()
 }
 
 #[test]

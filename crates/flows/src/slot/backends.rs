@@ -66,7 +66,7 @@ impl Slot {
         };
         let unchanged =
             best(&|flow| is_free(flow, |_| false)).or_else(|| best(&|flow| is_free(flow, Record::is_closed)));
-        match unchanged {
+        let chosen = match unchanged {
             Some(flow) => Ok(flow),
             None => {
                 let flow = best(&|_| true).ok_or(Discard::NoBackend)?;
@@ -74,6 +74,19 @@ impl Slot {
                 let is_orphan = may_be_orphan && self.has_orphan(&flow, now_ns, cx);
                 (!is_orphan).then(|| self.renumber(flow, now_ns, cx)).flatten().ok_or(Discard::BackendClash)
             }
+        };
+        chosen.inspect(|flow| cx.count_balanced(flow))
+    }
+
+    /// Whether a VIP's packet is here only because its switch does not yet know the backend's port, or the VIP's port of the pool.
+    pub(super) fn is_missteered(&self, key: &Key, cx: &Context) -> bool {
+        let Tuple { source, destination } = key.tuple;
+        match key.way {
+            Way::FromBackend => cx.policy.slot_of_client(destination) != self.id,
+            Way::ToVip => {
+                cx.policy.pool.has_address(*destination.ip()) && cx.policy.slot_of_client(source) != self.id
+            }
+            Way::FromTenant | Way::ToPublic => false,
         }
     }
 

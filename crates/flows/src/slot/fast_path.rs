@@ -37,7 +37,7 @@ impl Policy {
         let network = from.into();
         let tuple =
             ipv4::Header::ref_from_prefix(packet).ok().and_then(|(ip, rest)| port_tuple(ip, rest).ok());
-        let key = tuple.map(|tuple| port_key(network, Protocol::Tcp, tuple, &self.pool));
+        let key = tuple.map(|tuple| port_key(network, Protocol::Tcp, tuple, self));
         let (hash, way) = key.map_or((0, Way::FromTenant), |key| (self.hasher.key(&key), key.way));
         let flags =
             packet.get(size_of::<ipv4::Header>() + offset_of!(tcp::Header, flags)).map(|&it| Flags(it));

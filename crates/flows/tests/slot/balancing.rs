@@ -11,6 +11,15 @@ use ferry_wire::packet::icmp;
 
 use crate::tier::*;
 
+impl Tier {
+    /// These backends fail their health checks, at each VIP that has any.
+    pub fn avoid(&mut self, down: &[SocketAddrV4], config: &Config) {
+        self.cx
+            .policy
+            .avoid(&config.checks().map(|(it, _)| it).filter(|it| down.contains(&it.address)).collect());
+    }
+}
+
 fn tier_with(backends: &[Backend]) -> Tier {
     let mut config = config(16);
     config.vips.iter_mut().for_each(|vip| vip.backends = backends.to_vec());
@@ -32,7 +41,7 @@ fn a_backend_that_is_down_keeps_its_flows_and_gets_no_new_ones_while_another_is_
     let mut tier = Tier::new(&config);
     let mut chosen_with = |down: &[u8], clients: std::ops::Range<u32>| {
         tier.configure(&config);
-        tier.cx.policy.avoid(&down.iter().map(|&host| backend(host, 1).address).collect(), &config);
+        tier.avoid(&Vec::from_iter(down.iter().map(|&host| backend(host, 1).address)), &config);
         clients.map(|n| tier.balances(&udp(nth(CLIENT, n), VIP))).collect::<Vec<_>>()
     };
     let open = chosen_with(&[], 0..100);

@@ -195,7 +195,7 @@ fn but_one_that_serves_or_only_fails_its_checks_may_be_silent_for_longer() {
         connect(&mut tier, CLIENT);
         config.vips[0].health_check = true;
         tier.configure(&config);
-        tier.cx.policy.avoid(&down.into_iter().collect(), &config);
+        tier.avoid(&down, &config);
         for _ in 0..10 {
             assert_eq!(tier.balances(&request()), BACKEND);
             tier.wait(SECOND * 60);

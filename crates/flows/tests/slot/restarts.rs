@@ -339,7 +339,7 @@ fn established_and_down() -> (Tier, SocketAddrV4) {
     let down = tier.balances(&tcp(CLIENT, VIP, SYN, 1000, 0));
     tier.forwards(Backends, &tcp(down, CLIENT, SYN_ACK, 5000, 1001), Outside);
     tier.balances(&tcp(CLIENT, VIP, ACK, 1001, 5001));
-    tier.cx.policy.avoid(&[down].into(), &config);
+    tier.avoid(&[down], &config);
     (tier, down)
 }
 

@@ -249,7 +249,7 @@ impl Client {
         self.call(Method::POST, &format!("/v1/switches/{switch}/forget"), NO_BODY)
     }
 
-    fn call<T: DeserializeOwned>(
+    pub(super) fn call<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &str,
@@ -303,7 +303,7 @@ async fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result
     }
 }
 
-fn author() -> Option<String> {
+pub(super) fn author() -> Option<String> {
     ["SUDO_USER", "USER"].into_iter().find_map(|variable| std::env::var(variable).ok())
 }
 

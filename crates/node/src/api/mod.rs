@@ -13,6 +13,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 mod upgrade;
+mod vips;
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -22,6 +23,7 @@ use anyhow::{Context, Result};
 use ferry_wire::ConfigFile;
 use ferry_wire::api::OldTier;
 use ferry_wire::config::Connectionless;
+pub use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -125,6 +125,13 @@ pub fn of(name: &str) -> Option<&'static str> {
         "instance_reachable" => "1 if the leader has lately heard from all the instance's workers.",
         "instance_slots" => "Slots that the log gives to the instance.",
         "instance_flows" => "Flows in the instance's slots.",
+        "vip_healthy_backends" => {
+            "Backends of the VIP that take new connections, and pass their health checks."
+        }
+        "vip_refused_total" => "Packets to the VIP that were refused a flow or a backend.",
+        "backend_up" => "0 while the backend fails its health checks.",
+        "backend_serving" => "1 unless the backend is draining or gone.",
+        "backend_connections_total" => "Flows that were opened to the backend.",
         "voters" => "Switches of which a majority can renew a lease.",
         "voters_reachable" => "Voters that the leader has lately heard from.",
         "can_fail_over" => "1 if the leader hears enough switches to find a dead instance's slots heirs.",

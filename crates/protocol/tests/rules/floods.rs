@@ -30,20 +30,20 @@ struct Bench {
 impl Bench {
     /// The table lists two more switches, which are dead.
     fn new(max_flows: u32) -> Self {
-        Self::after(&[], max_flows)
+        Self::after(&[], max_flows, "")
     }
 
     fn with_no_silent_switch(max_flows: u32) -> Self {
         let [_, first, second] = SWITCHES.map(|switch| Record::Forgot { switch });
         let proposed = Record::VotersProposed { switches: [SWITCHES[0]].into() };
-        Self::after(&[first, second, proposed, Record::VotersAdopted], max_flows)
+        Self::after(&[first, second, proposed, Record::VotersAdopted], max_flows, "")
     }
 
-    fn after(records: &[Record], max_flows: u32) -> Self {
+    fn after(records: &[Record], max_flows: u32, vip_keys: &str) -> Self {
         let routes = ["tenants", "outside", "backends"].map(|side| ROUTE.replace("outside", side)).join("\n");
         let mut tier = Tier::new(&format!(
             "public = ['203.0.113.1']\n{routes}\n[limits]\nmax_flows_per_instance = {max_flows}
-            [[vips]]\naddress = '{VIP}'\nbackends = [{{ address = '{BACKEND}' }}]
+            [[vips]]\naddress = '{VIP}'\n{vip_keys}\nbackends = [{{ address = '{BACKEND}' }}]
             [[vips]]\naddress = '{OTHER_VIP}'\nbackends = [{{ address = '172.16.0.3:80' }}]"
         ));
         records.iter().for_each(|record| tier.log(record.clone()));
@@ -192,6 +192,18 @@ fn a_flood_of_udp_is_refused_before_it_takes_of_the_reserve() {
 fn a_flood_of_udp_leaves_room_to_drain_one_instance_of_two() {
     let flows = flooded(&[VIP], Transport::Udp).flows();
     assert!(flows <= u64::from(MAX_FLOWS) / 2, "the flood holds {flows} flows");
+}
+
+#[test]
+fn so_does_any_flood_at_a_vip_that_has_a_limit_or_takes_no_udp() {
+    for (keys, held) in [("max_flows = 8000", 7800..=8100), ("protocol = 'tcp'", 0..=0)] {
+        let mut bench = Bench::after(&[], MAX_FLOWS, keys);
+        for clients in (0..MAX_FLOWS).step_by(20).map(|first| (first..first + 20).map(far)) {
+            bench.step(Side::Outside, clients.clone().map(|client| build(client, VIP, Transport::Udp)));
+            bench.step(Side::Backends, clients.map(|client| build(BACKEND, client, Transport::Udp)));
+        }
+        assert!(held.contains(&bench.flows()), "with {keys} the flood holds {} flows", bench.flows());
+    }
 }
 
 /// A web server, say. Its host answers only one datagram in twenty, since it limits its errors.

@@ -1,6 +1,9 @@
 //! The load balancer's part of the configuration: VIPs, their backends and their health checks.
 
+mod edit;
+mod service_ports;
 mod validate;
+mod watch;
 
 use std::fmt;
 use std::net::SocketAddrV4;
@@ -11,6 +14,9 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::edit::VipName;
+pub use self::service_ports::{FIRST_EPHEMERAL_PORT, ServicePort};
+pub use self::watch::{BackendStatus, CheckOrder, CheckResult, VipNews, VipStatus};
 use crate::Config;
 use crate::format::is_default;
 use crate::packet::Protocol;
@@ -23,6 +29,9 @@ pub struct Vip {
     pub address: SocketAddrV4,
     #[serde(default, skip_serializing_if = "is_default")]
     pub protocol: VipProtocol,
+    /// The tenant whose hosts the backends are. Without one, they are on `edge.backends_vni`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub affinity: Affinity,
     /// The most flows that it may have in the whole tier. Each slot enforces an equal part of this.
@@ -43,6 +52,7 @@ impl Vip {
         Self {
             address,
             protocol: VipProtocol::Both,
+            tenant: None,
             affinity: Affinity::None,
             max_flows: None,
             backends,
@@ -56,8 +66,19 @@ impl Vip {
         self.health.as_ref().or(self.health_check.then_some(&HealthCheck { port: None, http: None }))
     }
 
+    fn checks(&self) -> impl Iterator<Item = (BackendId, &HealthCheck)> {
+        let present = self.backends.iter().filter(|it| it.state != BackendState::Gone);
+        present.map_while(|backend| Some((self.id_of(backend), self.check()?)))
+    }
+
     pub fn id(&self) -> VipId {
         VipId { address: self.address, protocol: self.protocol }
+    }
+
+    /// Whether the two would take some of the same connections.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.address == other.address
+            && self.protocol.each().iter().any(|it| other.protocol.each().contains(it))
     }
 
     pub fn id_of(&self, backend: &Backend) -> BackendId {
@@ -105,10 +126,6 @@ impl VipProtocol {
             Self::Tcp => &[Protocol::Tcp],
             Self::Udp => &[Protocol::Udp],
         }
-    }
-
-    pub fn overlaps(self, other: Self) -> bool {
-        self == other || self == Self::Both || other == Self::Both
     }
 }
 
@@ -214,13 +231,6 @@ words!(VipProtocol, Affinity, BackendState);
 impl Config {
     /// The backends whose health is checked, each with its check.
     pub fn checks(&self) -> impl Iterator<Item = (BackendId, &HealthCheck)> {
-        self.vips.iter().flat_map(|vip| {
-            let present = vip.backends.iter().filter(|it| it.state != BackendState::Gone);
-            present.map_while(move |backend| Some((vip.id_of(backend), vip.check()?)))
-        })
-    }
-
-    pub fn checked_backends(&self) -> impl Iterator<Item = SocketAddrV4> {
-        self.checks().map(|(backend, _)| backend.address)
+        self.vips.iter().flat_map(Vip::checks)
     }
 }

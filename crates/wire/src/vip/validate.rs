@@ -15,7 +15,6 @@ const MAX_PATH_BYTES: usize = 128;
 
 impl Config {
     pub(crate) fn validate_vips(&self) -> Checked {
-        let pool: BTreeSet<_> = self.public.iter().map(|public| public.address).collect();
         at_most("vips", self.vips.len(), MAX_VIPS, "VIPs")?;
         at_most("vips", self.vips.iter().map(|vip| vip.backends.len()).sum(), MAX_BACKENDS, "backends")?;
         let mut seen = BTreeSet::new();
@@ -25,8 +24,6 @@ impl Config {
                 vip.protocol.each().iter().all(|&protocol| seen.insert((vip.address, protocol as u8)));
             let fix = format!("{} is listed twice; merge them, or give each its own protocol", vip.address);
             require(is_new, &field, fix)?;
-            let fix = format!("{} is in the public pool; give the VIP another address", vip.address.ip());
-            require(!pool.contains(vip.address.ip()), field, fix)?;
             vip.validate().map_err(|error| error.inside(format!("vips[{index}]")))?;
         }
         Ok(())
@@ -34,10 +31,34 @@ impl Config {
 
     pub(crate) fn validate_vip_change(&self, old: &Self) -> Checked {
         // A change may come into force in two steps, and the first has the new pool beside the old VIPs.
-        let pool: BTreeSet<_> = self.public.iter().map(|public| public.address).collect();
+        let added: BTreeSet<_> =
+            self.public.iter().skip(old.public.len()).map(|public| public.address).collect();
         for address in old.vips.iter().map(|vip| vip.address.ip()) {
             let fix = format!("{address} is a VIP; retire that first, in a change of its own");
-            require(!pool.contains(address), "public", fix)?;
+            require(!added.contains(address), "public", fix)?;
+        }
+        self.validate_vip_tenants()?;
+        for (index, vip) in self.vips.iter().enumerate() {
+            let is_kept = old.vips.get(index) == Some(vip)
+                || old.vips.iter().all(|it| !it.overlaps(vip) || it.tenant == vip.tenant);
+            require(
+                is_kept,
+                format!("vips[{index}].tenant"),
+                "cannot be changed; remove the VIP, and add it again",
+            )?;
+        }
+        Ok(())
+    }
+
+    /// This is no part of [`Self::validate`], because nodes are sent the VIPs and the tenants separately.
+    pub(crate) fn validate_vip_tenants(&self) -> Checked {
+        for (index, vip) in self.vips.iter().enumerate() {
+            let fix = format!(
+                "{} needs the tenant {:?}; add that, or remove the VIP first",
+                vip.id(),
+                vip.tenant.as_deref().unwrap_or_default()
+            );
+            require(self.tenant_of(vip).is_some(), format!("vips[{index}].tenant"), fix)?;
         }
         Ok(())
     }

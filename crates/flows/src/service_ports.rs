@@ -1,0 +1,91 @@
+//! Tells a backend's answer from a connection that an inside host opens, by the packet's network and source.
+//!
+//! Every packet asks this, and answers and other packets come in no order that a processor could predict. So the listed
+//! ports are in a cuckoo hash table, where a lookup is two loads and no branch on their result.
+
+use std::net::SocketAddrV4;
+
+use ferry_wire::Network;
+use ferry_wire::config::{FIRST_EPHEMERAL_PORT, ServicePort};
+
+/// An insertion that has displaced so many others starts the table over, with more room and another hash.
+const MOST_DISPLACEMENTS: usize = 100;
+
+#[derive(Clone, Debug, Default)]
+pub struct ServicePorts {
+    /// Their number is a power of two, or none if no port is listed. An empty one is 0.
+    places: Vec<u128>,
+}
+
+impl ServicePorts {
+    pub fn new(ports: impl IntoIterator<Item = ServicePort>) -> Self {
+        let of = |ServicePort(tenant, port)| key(tenant.map_or(Network::BACKENDS, Network::from), port);
+        let mut keys: Vec<_> = ports.into_iter().map(of).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        let (mut table, mut size) = (Self::default(), (keys.len() * 5 / 2).next_power_of_two());
+        while !keys.is_empty() {
+            table.places = vec![0; size];
+            if keys.iter().all(|&key| table.insert(key)) {
+                break;
+            }
+            size *= 2;
+        }
+        table
+    }
+
+    /// Whether a TCP or UDP packet from this source answers for a VIP.
+    #[inline(always)]
+    pub fn contains(&self, network: Network, source: SocketAddrV4) -> bool {
+        let is_listed = !self.places.is_empty() && {
+            let key = key(network, source);
+            let [first, second] = self.places_of(key);
+            (self.places[first] == key) | (self.places[second] == key)
+        };
+        is_listed | (network == Network::BACKENDS) & (source.port() < FIRST_EPHEMERAL_PORT)
+    }
+
+    fn insert(&mut self, mut key: u128) -> bool {
+        let mut place = usize::MAX;
+        (0..MOST_DISPLACEMENTS).any(|_| {
+            let [first, second] = self.places_of(key);
+            place = if place == first { second } else { first };
+            key = std::mem::replace(&mut self.places[place], key);
+            key == 0
+        })
+    }
+
+    #[inline(always)]
+    fn places_of(&self, key: u128) -> [usize; 2] {
+        let fold = |a: u64, b: u64| {
+            let product = u128::from(a ^ 0x9E37_79B9_7F4A_7C15) * u128::from(b ^ 0xD6E8_FEB8_6659_FD93);
+            (product >> 64) as u64 ^ product as u64
+        };
+        let hash = fold(fold(key as u64, (key >> 64) as u64), self.places.len() as u64);
+        [hash, hash >> 32].map(|half| half as usize & (self.places.len() - 1))
+    }
+}
+
+#[inline(always)]
+fn key(network: Network, port: SocketAddrV4) -> u128 {
+    u128::from(network.0) << 64 | u128::from(port.ip().to_bits()) << 16 | u128::from(port.port())
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::TenantId;
+
+    use super::*;
+
+    #[test]
+    fn it_has_exactly_the_listed_ports_in_a_few_times_their_room() {
+        let port =
+            |n: u32| (TenantId(n % 7), SocketAddrV4::new((0x0A00_0000 + n / 21).into(), 80 + (n % 3) as u16));
+        for count in (0..200).chain([5000, 70_000]) {
+            let table =
+                ServicePorts::new((0..count).map(port).map(|(tenant, it)| ServicePort(Some(tenant), it)));
+            assert!((0..2 * count + 9).all(|n| table.contains(port(n).0.into(), port(n).1) == (n < count)));
+            assert!(table.places.len() <= 16 * count as usize);
+        }
+    }
+}

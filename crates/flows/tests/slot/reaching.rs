@@ -1,0 +1,80 @@
+//! Connections that cross the usual roles: backends that call out, and ports that are forwarded to tenants.
+
+use std::net::SocketAddrV4;
+
+use ferry_flows::{Discard, Policy, Verdict};
+use ferry_wire::Config;
+use ferry_wire::Side::{Backends, Outside, Tenants};
+use ferry_wire::config::{Backend, Vip};
+
+use crate::moving::moved;
+use crate::tier::*;
+
+const FORWARDED: SocketAddrV4 = end([203, 0, 113, 1], 8080);
+const WEB: SocketAddrV4 = end([10, 0, 0, 1], 80);
+
+fn forwarding(port: SocketAddrV4, slots: u32) -> Config {
+    let mut config = config(slots);
+    config.vips.push(Vip { tenant: Some("default".into()), ..Vip::new(port, vec![Backend::new(WEB, 1)]) });
+    config
+}
+
+#[test]
+fn a_backend_and_a_tenant_with_one_address_call_out_and_each_gets_its_own_answers_after_a_move() {
+    let mut tier = Tier::new(&config(1));
+    let ports =
+        [Backends, Tenants].map(|side| (side, tier.forwards(side, &udp(TENANT, SERVER), Outside).source));
+    let mut tier = moved(tier, &config(1), MILLISECOND);
+    for (side, port) in ports {
+        assert_eq!(tier.forwards(Outside, &udp(SERVER, port), side).destination, TENANT);
+    }
+}
+
+#[test]
+fn a_forwarded_flow_survives_a_move_and_its_retirement_and_its_port_is_free_once_it_is_gone() {
+    let forward = forwarding(FORWARDED, 1);
+    let mut tier = Tier::new(&forward);
+    assert_eq!(tier.forwards(Outside, &udp(CLIENT, FORWARDED), Tenants).destination, WEB);
+    tier.answers(Backends, &udp(WEB, CLIENT), Discard::NoFlow);
+    let mut tier = moved(tier, &forward, MILLISECOND);
+    tier.follow(&[&forward, &config(1), &config(1)]);
+    assert_eq!(tier.forwards(Tenants, &udp(WEB, CLIENT), Outside).source, FORWARDED);
+
+    let mut gone = forward.clone();
+    gone.vips[2].backends[0].make_gone();
+    tier.follow(&[&forward, &gone, &config(1)]);
+    assert_ne!(tier.maps(&udp(WEB, SERVER)), FORWARDED);
+}
+
+#[test]
+fn the_flow_that_has_a_port_ends_when_that_is_forwarded() {
+    let mut tier = Tier::new(&config(1));
+    let port = tier.maps(&tcp(TENANT, SERVER, SYN, 1, 0));
+    tier.forwards(Outside, &tcp(SERVER, port, SYN_ACK, 7, 2), Tenants);
+    tier.follow(&[&config(1), &forwarding(port, 1)]);
+    tier.answers(Tenants, &tcp(TENANT, SERVER, ACK, 2, 8), Discard::NoFlow).reset();
+}
+
+#[test]
+fn a_switch_that_has_missed_a_forward_costs_packets_and_neither_opens_nor_resets_a_flow() {
+    let (stale, mut tier) = (Policy::new(&config(64)), Tier::new(&forwarding(FORWARDED, 64)));
+    tier.forwards(Outside, &tcp(CLIENT, FORWARDED, SYN, 1, 0), Tenants);
+    for (side, packet) in
+        [(Outside, tcp(CLIENT, FORWARDED, SYN, 1, 0)), (Tenants, tcp(WEB, CLIENT, SYN_ACK, 7, 2))]
+    {
+        let slot = &mut tier.slots[stale.steer(side, &packet).unwrap().index()];
+        assert_eq!(process(slot, &mut tier.cx, side, &packet).0, Verdict::Discard(Discard::WrongSlot));
+    }
+}
+
+#[test]
+fn a_tenants_backend_is_announced_before_it_takes_connections_and_an_ordinary_one_is_not() {
+    let (old, mut wanted) = (config(1), forwarding(FORWARDED, 1));
+    wanted.vips[0].backends.push(backend(2, 1));
+    let mut step = wanted.clone();
+    assert!(step.announce_backends(&old, &wanted) && step.steers_vips_like(&wanted));
+    assert_eq!(step.vips[0], wanted.vips[0]);
+    Tier::new(&step).answers(Outside, &udp(CLIENT, FORWARDED), Discard::NoBackend);
+    assert!(wanted.clone().announce_backends(&step, &wanted), "a second change must not cut the wait short");
+    assert!(!wanted.clone().announce_backends(&wanted, &wanted));
+}

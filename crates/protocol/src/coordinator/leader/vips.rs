@@ -1,0 +1,188 @@
+//! The leader's part in watching the VIPs: it hands out health checks and judges their results, ends drains at their
+//! deadlines, and adds up the workers' counts.
+//!
+//! Each backend is checked once in `timing.health_interval`, each time by the next worker. So a backend's load does not grow
+//! with the tier, and one worker that cannot reach it does not take it out for all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, UNIX_EPOCH};
+
+use ferry_wire::api::ChangeTerms;
+use ferry_wire::config::{
+    Backend, BackendId, BackendStatus, CheckOrder, CheckResult, Vip, VipId, VipNews, VipStatus,
+};
+use ferry_wire::log::Record;
+use ferry_wire::message::Order;
+use ferry_wire::table::{RoutingTable, Version};
+use ferry_wire::{NodeId, Time};
+
+use super::configure;
+use super::context::LeaderContext;
+use crate::coordinator::state::ClusterState;
+
+/// How many checks in a row must contradict what the table says of a backend.
+const FAILURES: u8 = 3;
+const SUCCESSES: u8 = 2;
+const DEADLINES_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct VipWatch {
+    backends: BTreeMap<BackendId, Seen>,
+    refused: BTreeMap<VipId, u64>,
+    /// The configuration to whose VIPs and backends those were last cut down.
+    pruned_for: Version,
+    rounds: usize,
+    round_at: Time,
+    has_new_verdicts: bool,
+    deadlines_at: Time,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    last_check: Option<CheckResult>,
+    /// How many checks in a row have passed, or failed, as the last one did.
+    streak: u8,
+    connections: u64,
+}
+
+impl Seen {
+    fn note(&mut self, result: CheckResult) {
+        let passed = |result| result == CheckResult::Passed;
+        let goes_on = self.last_check.replace(result).map(passed) == Some(passed(result));
+        self.streak = if goes_on { self.streak.saturating_add(1) } else { 1 };
+    }
+
+    /// None while the latest checks disagree.
+    fn is_down(&self) -> Option<bool> {
+        let has_failed = self.last_check? != CheckResult::Passed;
+        (self.streak >= if has_failed { FAILURES } else { SUCCESSES }).then_some(has_failed)
+    }
+}
+
+impl VipWatch {
+    /// Hands out a round of checks if one is due, and returns when the next is.
+    pub fn poll(&mut self, now: Time, cluster: &ClusterState, orders: &mut Vec<(NodeId, Order)>) -> Time {
+        let config = &cluster.table.config;
+        if now < self.round_at {
+            return self.round_at;
+        }
+        (self.round_at, self.rounds) = (now + config.timing.health_interval, self.rounds + 1);
+        self.prune(&cluster.table);
+        let workers: Vec<_> = cluster.holdings.keys().filter(|&&owner| cluster.is_member(owner)).collect();
+        let mut shares = BTreeMap::<_, Vec<_>>::new();
+        let in_turn = workers.iter().cycle().skip(self.rounds % workers.len().max(1));
+        for (check, owner) in config.check_orders().zip(in_turn) {
+            shares.entry(owner.worker).or_default().push(check);
+        }
+        orders.extend(
+            shares.into_iter().map(|(worker, checks)| (NodeId::Worker(worker), Order::CheckHealth(checks))),
+        );
+        self.round_at
+    }
+
+    fn prune(&mut self, table: &RoutingTable) {
+        if std::mem::replace(&mut self.pruned_for, table.configured) != table.configured {
+            let vips = table.config.vips.iter();
+            let listed: BTreeSet<_> =
+                vips.clone().flat_map(|vip| vip.backends.iter().map(|it| vip.id_of(it))).collect();
+            let vips: BTreeMap<_, _> = vips.map(|vip| (vip.id(), vip.check().is_some())).collect();
+            self.refused.retain(|vip, _| vips.contains_key(vip));
+            self.backends.retain(|backend, _| listed.contains(backend));
+            self.backends
+                .iter_mut()
+                .filter(|(it, _)| !vips[&it.vip])
+                .for_each(|(_, seen)| seen.last_check = None);
+        }
+    }
+
+    pub fn handle_news(&mut self, news: &VipNews, table: &RoutingTable) {
+        let add = |total: &mut u64, more| *total = total.saturating_add(more);
+        match news {
+            VipNews::Checked(results) => {
+                for &(backend, result) in results {
+                    let seen = self.backends.entry(backend).or_default();
+                    seen.note(result);
+                    self.has_new_verdicts |= seen.is_down() == Some(!table.unhealthy.contains(&backend));
+                }
+            }
+            VipNews::Counted { opened, refused } => {
+                opened
+                    .iter()
+                    .for_each(|&(it, more)| add(&mut self.backends.entry(it).or_default().connections, more));
+                refused.iter().for_each(|&(vip, more)| add(self.refused.entry(vip).or_default(), more));
+            }
+        }
+    }
+
+    /// Logs the backends that have gone down, or come back.
+    pub fn decide(&mut self, table: &RoutingTable, records: &mut Vec<Record>) {
+        if std::mem::take(&mut self.has_new_verdicts) {
+            let changed = table.config.checks().filter_map(|(backend, _)| {
+                let is_down = self.backends.get(&backend)?.is_down()?;
+                (is_down != table.unhealthy.contains(&backend)).then_some((backend, !is_down))
+            });
+            let verdicts: Vec<_> = changed.collect();
+            records.extend((!verdicts.is_empty()).then_some(Record::Health { verdicts }));
+        }
+    }
+
+    /// The change of configuration that makes the backends gone whose deadlines have passed, if any have.
+    pub fn end_drains(&mut self, context: &LeaderContext) -> Vec<Record> {
+        if context.now < self.deadlines_at {
+            return Vec::new();
+        }
+        self.deadlines_at = context.now + DEADLINES_EVERY;
+        let now = UNIX_EPOCH + Duration::from_micros(context.unix_us);
+        let is_due = |backend: &Backend| backend.drain_until.is_some_and(|deadline| deadline <= now);
+        if !context.cluster.config().vips.iter().flat_map(|vip| &vip.backends).any(is_due) {
+            return Vec::new();
+        }
+        let mut config = context.cluster.config().clone();
+        config
+            .vips
+            .iter_mut()
+            .flat_map(|vip| &mut vip.backends)
+            .filter(|it| is_due(it))
+            .for_each(Backend::make_gone);
+        let terms = ChangeTerms { author: Some("a drain's deadline".into()), ..ChangeTerms::forced() };
+        configure::decide(context, &config, &terms).unwrap_or_default()
+    }
+
+    pub fn status(&self, cluster: &ClusterState) -> Vec<VipStatus> {
+        let of_backend = |backend: BackendId| {
+            let seen = self.backends.get(&backend).copied().unwrap_or_default();
+            BackendStatus {
+                address: backend.address,
+                up: !cluster.table.unhealthy.contains(&backend),
+                last_check: seen.last_check.map(|result| result.to_string()),
+                connections_total: seen.connections,
+            }
+        };
+        let of_vip = |vip: &Vip| VipStatus {
+            config: vip.clone(),
+            refused_total: self.refused.get(&vip.id()).copied().unwrap_or(0),
+            backends: vip.backends.iter().map(|backend| of_backend(vip.id_of(backend))).collect(),
+        };
+        cluster.config().vips.iter().map(of_vip).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::CheckResult::{Passed, Reset, Status, TimedOut};
+    use super::*;
+
+    #[test]
+    fn it_takes_three_failures_running_to_go_down_and_two_successes_to_come_back() {
+        let is_down_after = |results: &[CheckResult]| {
+            let mut seen = Seen::default();
+            results.iter().fold(false, |was_down, &result| {
+                seen.note(result);
+                seen.is_down().unwrap_or(was_down)
+            })
+        };
+        assert!(!is_down_after(&[Reset, TimedOut, Passed, Reset, Reset]));
+        assert!(is_down_after(&[Reset, TimedOut, Status(500), Passed]));
+        assert!(!is_down_after(&[Reset, Reset, Reset, Passed, Passed]));
+    }
+}

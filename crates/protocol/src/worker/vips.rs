@@ -1,0 +1,141 @@
+//! A worker's part in watching the VIPs: it makes the health checks that the leader hands it, and reports its counts.
+//!
+//! A check takes the same path as a client's connection. It comes from the VIP's own address, and from a port that hashes to
+//! one of this worker's slots, so the switches steer the answers here. If that slot moves meanwhile, the answers go to its
+//! new owner, which resets them, and the check is left out of the report.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use ferry_wire::config::{BackendId, CheckOrder, CheckResult, VipNews};
+use ferry_wire::message::News;
+use ferry_wire::packet::{Protocol, ipv4, tcp};
+use ferry_wire::table::Placement;
+use ferry_wire::{Network, SlotId, Time};
+
+use super::health_check::Connection;
+use super::{Life, State};
+
+/// In one step a worker begins so many checks. Each costs about as many hashes as the tier has workers.
+const CHECKS_PER_STEP: usize = 16;
+const STEP_EVERY: Duration = Duration::from_micros(250);
+const COUNTS_EVERY: Duration = Duration::from_secs(2);
+
+/// A check's network, its backend's end, and its own.
+type Ends = (Network, SocketAddrV4, SocketAddrV4);
+
+#[derive(Default)]
+pub struct VipWatch {
+    ordered: Vec<CheckOrder>,
+    /// A check stays here until its timeout, so that the rest of an answer is not counted as refused.
+    running: BTreeMap<Ends, Check>,
+    timeouts: VecDeque<(Time, Ends)>,
+    outgoing: Vec<(Network, SlotId, Vec<u8>)>,
+    results: Vec<(BackendId, CheckResult)>,
+    step_at: Time,
+    results_at: Time,
+    counts_at: Time,
+}
+
+struct Check {
+    backend: BackendId,
+    slot: SlotId,
+    /// Where that slot was when the check began.
+    placement: Placement,
+    connection: Connection,
+}
+
+impl VipWatch {
+    /// Replaces any checks of the last round that have not begun.
+    pub fn handle_order(&mut self, checks: Vec<CheckOrder>) {
+        self.ordered = checks;
+    }
+
+    /// Takes a packet if it answers a health check.
+    #[inline]
+    pub fn takes(&mut self, from: Network, packet: &[u8]) -> bool {
+        !self.running.is_empty() && self.handle_answer(from, packet).is_some()
+    }
+
+    fn handle_answer(&mut self, from: Network, packet: &[u8]) -> Option<()> {
+        let (ip, _, segment) =
+            ipv4::split(packet).ok().filter(|(ip, ..)| ip.protocol == Protocol::Tcp as u8)?;
+        let (header, _, data) = tcp::split(segment).ok()?;
+        let target = SocketAddrV4::new(ip.source(), header.source_port.get());
+        let own = SocketAddrV4::new(ip.destination(), header.destination_port.get());
+        let Check { backend, slot, connection, .. } = self.running.get_mut(&(from, target, own))?;
+        if connection.result.is_none() {
+            self.outgoing.extend(connection.handle(header, data).map(|packet| (from, *slot, packet)));
+            self.results.extend(connection.result.map(|result| (*backend, result)));
+        }
+        Some(())
+    }
+}
+
+impl Life<'_> {
+    /// Does what is due, and returns when to look again. Timeouts and reports wait for the housekeeping's tick.
+    pub fn poll_vips(&mut self) -> Time {
+        let now = self.now;
+        if !self.state.lease.holds(now) {
+            self.state.vips = VipWatch::default();
+            return Time::NEVER;
+        }
+        while let Some((_, ends)) = self.state.vips.timeouts.pop_front_if(|(at, _)| *at <= now) {
+            self.time_out_check(ends);
+        }
+        if now >= self.state.vips.step_at && !self.state.vips.ordered.is_empty() {
+            self.state.vips.step_at = now + STEP_EVERY;
+            let left = self.state.vips.ordered.len().saturating_sub(CHECKS_PER_STEP);
+            self.state.vips.ordered.split_off(left).into_iter().for_each(|order| self.begin_check(order));
+        }
+        let State { vips, egress, cx, .. } = &mut *self.state;
+        for (network, slot, packet) in vips.outgoing.drain(..) {
+            // If the route has just gone, the next check says so.
+            egress.send(network, slot, &packet).ok();
+        }
+        if now >= vips.results_at && !vips.results.is_empty() {
+            vips.results_at = now + self.membership.table().config.timing.health_interval / 4;
+            self.membership.tell_leader(News::Vips(VipNews::Checked(std::mem::take(&mut vips.results))));
+        }
+        if now >= vips.counts_at {
+            vips.counts_at = now + COUNTS_EVERY;
+            cx.vip_counts
+                .take()
+                .into_iter()
+                .for_each(|counts| self.membership.tell_leader(News::Vips(counts)));
+        }
+        if vips.ordered.is_empty() { Time::NEVER } else { vips.step_at }
+    }
+
+    fn begin_check(&mut self, CheckOrder { backend, tenant, check }: CheckOrder) {
+        let (State { vips, egress, cx, slots, .. }, table) = (&mut *self.state, self.membership.table());
+        let is_served = |slot| slots.get(slot).is_some_and(|owned| !owned.held);
+        let Some((source, slot, sequence)) = cx.health_check_source(*backend.vip.address.ip(), is_served)
+        else {
+            return;
+        };
+        let (network, target) =
+            (tenant.map_or(Network::BACKENDS, Network::from), check.target(backend.address));
+        let ends = (network, target, source);
+        if vips.running.contains_key(&ends) {
+            return;
+        }
+        let mut connection = Connection::new(source, target, sequence, check.http.as_deref());
+        if egress.send(network, slot, &connection.syn()).is_err() {
+            return vips.results.push((backend, CheckResult::NoRoute));
+        }
+        vips.running.insert(ends, Check { backend, slot, placement: table.slots[slot.index()], connection });
+        vips.timeouts.push_back((self.now + table.config.timing.health_interval, ends));
+    }
+
+    fn time_out_check(&mut self, ends: Ends) {
+        let State { vips, slots, .. } = &mut *self.state;
+        let unfinished = vips.running.remove(&ends).filter(|check| check.connection.result.is_none());
+        let Some(Check { backend, slot, placement, mut connection }) = unfinished else { return };
+        if slots.get(slot).is_some() && self.membership.table().slots[slot.index()] == placement {
+            vips.outgoing.extend(connection.end(CheckResult::TimedOut).map(|reset| (ends.0, slot, reset)));
+            vips.results.push((backend, CheckResult::TimedOut));
+        }
+    }
+}

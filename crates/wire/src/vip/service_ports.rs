@@ -1,0 +1,121 @@
+//! Which ports of inside hosts answer for a VIP.
+//!
+//! A switch keeps no state for a flow, so it tells a backend's answer from a connection that the same host opens by the
+//! packet's source alone. On `edge.backends_vni` every port below [`FIRST_EPHEMERAL_PORT`] answers for a VIP, so ordinary
+//! backends can come and go without the switches' knowledge. Any other port must be listed.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddrV4;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Backend, BackendState, Vip};
+use crate::config::FIRST_PORT;
+use crate::tenant::DEFAULT_NAME;
+use crate::{Config, TenantId};
+
+/// Where Linux begins to choose the ports of outgoing connections. Windows and macOS begin higher.
+pub const FIRST_EPHEMERAL_PORT: u16 = 32_768;
+/// Beyond this many the oldest are forgotten, so that a snapshot stays inside one write to the log.
+const MAX_RETIRED_PORTS: usize = 8192;
+
+/// A backend's port that must be listed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ServicePort(pub Option<TenantId>, pub SocketAddrV4);
+
+impl Config {
+    /// Whose hosts a VIP's backends are, where `Some(None)` is `edge.backends_vni`. It is None if there is no such tenant.
+    pub fn tenant_of(&self, vip: &Vip) -> Option<Option<TenantId>> {
+        match vip.tenant.as_deref() {
+            None => Some(None),
+            Some(DEFAULT_NAME) => Some(Some(TenantId::DEFAULT)),
+            Some(name) => self.tenants.get(name).map(|named| Some(named.id)),
+        }
+    }
+
+    /// Those of the backends that are not gone, and of their health checks.
+    pub fn service_ports(&self) -> BTreeSet<ServicePort> {
+        let mut ports = self.backend_ports();
+        ports.extend(
+            self.ports(|vip, it| {
+                vip.check().filter(|_| is_present(it)).map(|check| check.target(it.address))
+            }),
+        );
+        ports
+    }
+
+    pub(crate) fn backend_ports(&self) -> BTreeSet<ServicePort> {
+        self.ports(|_, backend| is_present(backend).then_some(backend.address))
+    }
+
+    /// Remembers the ports that were listed `before` this configuration and have left it, since their backends still drain.
+    /// One is forgotten once its backend is gone.
+    pub(crate) fn retire_ports(&self, before: BTreeSet<ServicePort>, retired: &mut Vec<ServicePort>) {
+        let listed = self.ports(|_, backend| Some(backend.address));
+        retired.extend(before);
+        retired.retain(|port| !listed.contains(port));
+        retired.drain(..retired.len().saturating_sub(MAX_RETIRED_PORTS));
+    }
+
+    fn ports(&self, port_of: impl Fn(&Vip, &Backend) -> Option<SocketAddrV4>) -> BTreeSet<ServicePort> {
+        let mut ports = BTreeSet::new();
+        for (vip, tenant) in self.vips.iter().filter_map(|vip| Some((vip, self.tenant_of(vip)?))) {
+            let all = vip.backends.iter().filter_map(|backend| port_of(vip, backend));
+            let listed = all.filter(|&address| must_be_listed(vip, address));
+            ports.extend(listed.map(|address| ServicePort(tenant, address)));
+        }
+        ports
+    }
+
+    /// Makes this the first step of a change from `old` to `wanted`. A new backend whose packets the switches could not yet steer
+    /// is listed as draining, and its VIP is otherwise left as it was. Returns whether there is such a backend.
+    pub fn announce_backends(&mut self, old: &Self, wanted: &Self) -> bool {
+        let in_pool = wanted.vips_in_pool();
+        let in_use: BTreeSet<_> =
+            old.vips.iter().flat_map(|vip| serving(vip).map(|it| (vip.address, it))).collect();
+        let mut has_announced = false;
+        for vip in &wanted.vips {
+            let is_new = |backend: &SocketAddrV4| {
+                (must_be_listed(vip, *backend) || in_pool.contains(&vip.address))
+                    && !in_use.contains(&(vip.address, *backend))
+            };
+            let new: BTreeSet<_> = serving(vip).filter(is_new).collect();
+            if !new.is_empty() {
+                let was = old.vips.iter().find(|it| it.overlaps(vip)).cloned();
+                let mut step = was.unwrap_or_else(|| Vip { backends: Vec::new(), ..vip.clone() });
+                step.backends.retain(|backend| !new.contains(&backend.address));
+                step.backends.extend(
+                    new.iter().map(|&it| Backend { state: BackendState::Draining, ..Backend::new(it, 1) }),
+                );
+                self.vips.retain(|it| !it.overlaps(vip) && !it.overlaps(&step));
+                self.vips.push(step);
+                has_announced = true;
+            }
+        }
+        has_announced
+    }
+
+    /// Whether a switch steers every packet of a VIP as it would under `other`.
+    pub fn steers_vips_like(&self, other: &Self) -> bool {
+        self.service_ports() == other.service_ports() && self.vips_in_pool() == other.vips_in_pool()
+    }
+
+    /// The VIPs that take a port out of the NAT pool.
+    pub fn vips_in_pool(&self) -> BTreeSet<SocketAddrV4> {
+        let pool: BTreeSet<_> = self.public.iter().map(|public| public.address).collect();
+        let addresses = self.vips.iter().map(|vip| vip.address);
+        addresses.filter(|vip| vip.port() >= FIRST_PORT && pool.contains(vip.ip())).collect()
+    }
+}
+
+fn is_present(backend: &Backend) -> bool {
+    backend.state != BackendState::Gone
+}
+
+fn must_be_listed(vip: &Vip, port: SocketAddrV4) -> bool {
+    vip.tenant.is_some() || port.port() >= FIRST_EPHEMERAL_PORT
+}
+
+fn serving(vip: &Vip) -> impl Iterator<Item = SocketAddrV4> {
+    vip.backends.iter().filter(|it| it.takes_new_connections()).map(|it| it.address)
+}

@@ -1,0 +1,96 @@
+//! How VIPs are watched: the health checks that the leader hands out, what workers report, and what an operator is shown.
+
+use std::fmt;
+use std::net::SocketAddrV4;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{BackendId, HealthCheck, Vip, VipId};
+use crate::{Config, TenantId};
+
+/// One health check that a worker is to make now.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CheckOrder {
+    pub backend: BackendId,
+    /// None for a backend on `edge.backends_vni`.
+    pub tenant: Option<TenantId>,
+    pub check: HealthCheck,
+}
+
+/// What came of one health check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CheckResult {
+    Passed,
+    Reset,
+    TimedOut,
+    NoRoute,
+    NotHttp,
+    Status(u16),
+}
+
+impl fmt::Display for CheckResult {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Passed => f.write_str("passed"),
+            Self::Reset => f.write_str("connection refused or reset"),
+            Self::TimedOut => f.write_str("no answer"),
+            Self::NoRoute => f.write_str("no route"),
+            Self::NotHttp => f.write_str("the answer is not HTTP"),
+            Self::Status(status) => write!(f, "HTTP status {status}"),
+        }
+    }
+}
+
+/// What a worker tells the leader about the VIPs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum VipNews {
+    Checked(Vec<(BackendId, CheckResult)>),
+    /// The flows that it has opened, and the packets that it has refused, since its last such report.
+    Counted {
+        opened: Vec<(BackendId, u64)>,
+        refused: Vec<(VipId, u64)>,
+    },
+}
+
+/// A VIP as the leader sees it. The counts begin again with each leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VipStatus {
+    pub config: Vip,
+    /// Packets that were refused a flow or a backend.
+    pub refused_total: u64,
+    /// In the order of `config.backends`.
+    pub backends: Vec<BackendStatus>,
+}
+
+impl VipStatus {
+    /// How many backends take new connections, and pass their health checks.
+    pub fn healthy_backends(&self) -> usize {
+        let both = self.config.backends.iter().zip(&self.backends);
+        both.filter(|(backend, status)| backend.takes_new_connections() && status.up).count()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BackendStatus {
+    #[schema(value_type = String, example = "172.16.0.2:8443")]
+    pub address: SocketAddrV4,
+    /// False only while it fails its health checks.
+    pub up: bool,
+    /// The result of its latest health check, in words.
+    pub last_check: Option<String>,
+    /// Flows that were opened to it.
+    pub connections_total: u64,
+}
+
+impl Config {
+    /// One round of health checks.
+    pub fn check_orders(&self) -> impl Iterator<Item = CheckOrder> {
+        self.vips.iter().flat_map(|vip| {
+            let tenant = self.tenant_of(vip);
+            vip.checks().map_while(move |(backend, check)| {
+                Some(CheckOrder { backend, tenant: tenant?, check: check.clone() })
+            })
+        })
+    }
+}
