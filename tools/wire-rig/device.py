@@ -141,7 +141,7 @@ class Rig:
         entries = ", ".join(f'{{ side = "{side}", prefix = "{address}/32" }}' for side, address in peers)
         return f"""
             public = ["203.0.113.0/{28 if options.instances == 1 else 24}"]
-            switches = {options.switches}
+            switches = {options.switches + options.idle_switches}
             mtu = {options.mtu}
             timeouts.udp = "10m"
             edge.peers = [{entries}]
@@ -153,6 +153,8 @@ class Rig:
         os.environ.update(FERRY_ETCD=str(ETCD), FERRY_XDP=options.xdp, FERRY_API="192.0.2.1:7001", FERRY_KEYS="/run/keys")
         Path("ferry.toml").write_text(self.configuration())
         shell(f"{options.ferry} keys keys --hosts 192.0.2.1")
+        if options.idle_switches:
+            self.hosts.add_idle_host(options.mtu)
         if not options.no_sysctl:
             shell("sysctl -qew net.core.txq_reselection_ms=0", last)
 
@@ -163,10 +165,15 @@ class Rig:
         node("box", self.rest, "log-member --id 0 --members 192.0.2.1:7100 --disk disk")
         node("box", self.rest, "coordinator --id 0 --coordinators 192.0.2.1:7000 --log 192.0.2.1:7100")
         common = f"--coordinators 192.0.2.1:7000 --fabric {self.way.removeprefix('ferry-')}"
-        for number in range(options.switches):
+        for number in range(options.switches + options.idle_switches):
             os.environ["FERRY_STATE_DIR"] = f"/run/switch-{number}"
-            line = f"switch --id {number} --edge 192.0.2.1:{4789 + number} --listen 192.0.2.1:{8000 + number} {common}"
-            line += f" --metrics 192.0.2.1:{10000 + number}"
+            host = "192.0.2.1" if number < options.switches else "192.0.2.3"
+            line = f"switch --id {number} --edge {host}:{4789 + number} --listen {host}:{8000 + number} {common}"
+            line += f" --metrics {host}:{10000 + number}"
+            if number >= options.switches:
+                os.environ["FERRY_XDP"] = "off"
+                node("idle", self.rest, line)
+                continue
             self.parts["switch"] = node("box", self.rest if options.switches > 1 else [self.first], line)
         for number in range(options.instances):
             listen = f"192.0.2.{1 if last == 'box' else 2}:{9000 + number * options.workers}"

@@ -72,6 +72,15 @@ class Hosts:
                 shell(f"ip address add 192.0.2.{own} peer 192.0.2.{peer} dev fabric; ip link set fabric up", host)
                 shell("ethtool -K fabric gro on tso off tx-udp-segmentation off", host)
 
+    def add_idle_host(self, mtu: int) -> None:
+        """It has links of its own to both boxes, so that its traffic is not charged to the switch under test."""
+        shell("ip netns add idle; ip -n idle link set lo up")
+        for host, number in ("box", 1), ("box2", 2):
+            shell(f"""
+                ip link add {host} mtu {mtu} netns idle type veth peer name idle mtu {mtu} netns {host}
+                ip -n idle address add 192.0.2.3 peer 192.0.2.{number} dev {host}; ip -n idle link set {host} up
+                ip -n {host} address add 192.0.2.{number} peer 192.0.2.3 dev idle; ip -n {host} link set idle up""")
+
     def start(self, host: str | None, cores: list[int], command: list[str], **how: Any) -> "subprocess.Popen[str]":
         prefix = ["setpriv", "--pdeathsig", "KILL", "taskset", "-c", ",".join(map(str, cores)), *enter(host)]
         self.children.append(subprocess.Popen(prefix + command, text=True, **how))
