@@ -44,11 +44,19 @@ impl EdgePeer {
 }
 
 impl Sides {
-    /// All those that any entry for the host gives it.
-    #[inline]
+    /// All those that any entry for the host gives it. This scans them, so a switch asks [`Sources`](crate::sources::Sources).
     pub fn of(host: IpAddr, peers: &[EdgePeer]) -> Self {
         let entries = peers.iter().filter(|peer| peer.prefix.contains(&host));
-        Self(entries.fold(0, |bits, peer| bits | peer.side.map_or(u8::MAX, |side| 1 << side as u8)))
+        entries.map(Self::given_by).fold(Self::default(), Self::union)
+    }
+
+    pub(crate) fn given_by(peer: &EdgePeer) -> Self {
+        Self(peer.side.map_or(u8::MAX, |side| 1 << side as u8))
+    }
+
+    #[inline]
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
     }
 
     pub fn is_empty(self) -> bool {
