@@ -110,6 +110,11 @@ fn xdp_leaves_no_thread_with_its_privileges() {
 }
 
 #[test]
+fn xdp_needs_only_the_documented_capabilities_and_works_again_after_a_crash() {
+    passes("xdp", "restart");
+}
+
+#[test]
 fn xdp_is_not_used_unasked_where_it_would_bypass_a_firewall() {
     passes("xdp", "firewall");
 }

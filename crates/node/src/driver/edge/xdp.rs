@@ -109,7 +109,9 @@ impl XdpEdge {
     /// half of [`LEAD`] after this time.
     pub fn catch_up(&mut self, machine: &mut impl Machine, tally: &mut Tally, to: Time) {
         self.xdp.await_redirected();
-        while self.read_batch(machine, tally, to + LEAD, to).0 > 0 {}
+        // Without the second limit, a flood would keep the turn from ending.
+        let until_ns = boot_time_ns_at(to + LEAD).min(sys::boot_time_ns());
+        while self.read_batch(machine, tally, until_ns, to).0 > 0 {}
     }
 
     /// Handles a turn's worth of frames. The socket has nothing that arrived before `socket_read_to`.
@@ -121,8 +123,9 @@ impl XdpEdge {
         until: Time,
     ) -> Found {
         let (mut found, mut budget) = (Found::Nothing, Budget::until(until));
+        let until_ns = boot_time_ns_at(socket_read_to + LEAD);
         loop {
-            match self.read_batch(machine, tally, socket_read_to + LEAD, Time::NEVER) {
+            match self.read_batch(machine, tally, until_ns, Time::NEVER) {
                 (0, false) => return found,
                 (_, false) => return Found::Emptied,
                 (bytes, true) if bytes > 0 && budget.spend(bytes) => found = Found::Emptied,
@@ -131,21 +134,18 @@ impl XdpEdge {
         }
     }
 
-    /// Handles some frames that arrived by `until`, and dates none later than `latest`. Returns their bytes, and whether
+    /// Handles some frames that arrived by `until_ns`, and dates none later than `latest`. Returns their bytes, and whether
     /// others may be left.
     fn read_batch(
         &mut self,
         machine: &mut impl Machine,
         tally: &mut Tally,
-        until: Time,
+        until_ns: u64,
         latest: Time,
     ) -> (usize, bool) {
-        // In these orders, a stall between two readings makes the limit earlier, and the frames older.
-        let (boot_ns, now) = (sys::boot_time_ns(), sys::now());
-        let until_ns =
-            (boot_ns + (until - now).as_nanos() as u64).saturating_sub((now - until).as_nanos() as u64);
         let mut bytes = 0;
         let has_more = self.xdp.receive(until_ns, |frames| {
+            // In this order, a stall between the two readings makes the frames older, and not younger.
             let (now, boot_ns) = (sys::now(), sys::boot_time_ns());
             let mut batch = Batch::new(machine, tally, now);
             for frame in frames {
@@ -165,6 +165,12 @@ impl XdpEdge {
         });
         (bytes, has_more)
     }
+}
+
+/// What the frames' clock shows at this time. A stall between two readings makes the answer too small, so there are two tries.
+fn boot_time_ns_at(time: Time) -> u64 {
+    let once = || (sys::boot_time_ns() + time.as_nanos()).saturating_sub(sys::now().as_nanos());
+    once().max(once())
 }
 
 impl AsFd for XdpEdge {
