@@ -14,7 +14,6 @@ use xdp::{FillRing, Packet, RingConfigBuilder, RxRing, Umem};
 
 use super::Frame;
 
-const FRAME_BYTES: usize = 2048;
 /// The kernel frees a queue some time after its last socket was closed, so a restarted switch may find it taken.
 const BIND_TRIES: u32 = 100;
 const BIND_AGAIN_AFTER: Duration = Duration::from_millis(5);
@@ -55,7 +54,6 @@ impl Queue {
         let layout =
             UmemCfgBuilder { frame_size: FrameSize::TwoK, frame_count: frames, ..Default::default() };
         let mut memory = Umem::map(layout.build()?)?;
-        advise_huge_pages(&mut memory, frames as usize * FRAME_BYTES);
         let mut socket = XdpSocketBuilder::new()?;
         let sizes =
             RingConfigBuilder { rx_count: frames, tx_count: 0, fill_count: frames, completion_count: 1 };
@@ -167,18 +165,6 @@ impl AsFd for Queue {
     fn as_fd(&self) -> BorrowedFd<'_> {
         // SAFETY: the builder keeps the descriptor open for as long as it is borrowed.
         unsafe { BorrowedFd::borrow_raw(self.socket.as_raw_fd()) }
-    }
-}
-
-/// The buffers are used in turn, so on small pages every other frame would miss the TLB. This must come before the kernel
-/// pins them.
-fn advise_huge_pages(memory: &mut Umem, bytes: usize) {
-    // SAFETY: the buffer is given back at once. It is the mapping's first, and the advice changes no contents.
-    unsafe {
-        let Some(first) = memory.alloc() else { return };
-        let start = first.as_ptr().map_addr(|address| address & !(FRAME_BYTES - 1));
-        libc::madvise(start.cast_mut().cast(), bytes, libc::MADV_HUGEPAGE);
-        memory.free_packet(first);
     }
 }
 
