@@ -2,9 +2,9 @@
 status = "open"
 severity = "medium"
 breaks = ["B16"]
-when = "A VIP is flooded with UDP, or with complete TCP handshakes."
+when = "A VIP with no `max_flows` is flooded with UDP, or with complete TCP handshakes."
 effect = "The flood can hold 94% of every flow table, so a drain is refused."
-remedy = "Filter it upstream, or scale up."
+remedy = "Give the VIP its `protocol` and a `max_flows`."
 +++
 
 # syn-flood: 75,000 forged packets a second at one VIP stopped every new connection of the tier
@@ -31,7 +31,8 @@ and later at a third, which left room for a drain. But an honest one-way service
 One witness can tell the two apart: a backend that does not listen for UDP says *port unreachable*. For a second after that, it gets no new UDP from a flooded VIP in a slot where unanswered UDP has a quarter of the room.
 
 No fix can exist for the rest. A forger can send, packet for packet, what the clients of a service would that fills 89% of the tables, and repeat each source within its timeout at no higher rate. The backends then act alike too.
-To refuse those flows is to refuse that service with room to spare, and to end them is to end live flows. So they stay, and the drain does not fit. It needs a limit that the operator sets for each VIP.
+To refuse those flows is to refuse that service with room to spare, and to end them is to end live flows. So they stay, and the drain does not fit. It needs a limit that the operator sets for each VIP, which is `max_flows`.
+A VIP with `protocol = "tcp"` takes no UDP at all. The two marked tests have neither setting.
 
 ## Cost
 
@@ -52,6 +53,7 @@ Each new flow at a VIP costs two steps in a small map, which was not timed.
 - `a_one_way_service_can_fill_a_worker_until_the_autoscaler_acts` in `crates/protocol/tests/rules/floods.rs`
 - `a_flood_of_udp_is_refused_before_it_takes_of_the_reserve` in `crates/protocol/tests/rules/floods.rs`
 - `a_flood_of_udp_leaves_room_to_drain_one_instance_of_two` in `crates/protocol/tests/rules/floods.rs`, expected to fail
+- `so_does_any_flood_at_a_vip_that_has_a_limit_or_takes_no_udp` in `crates/protocol/tests/rules/floods.rs`
 - `but_one_at_a_port_that_the_backend_calls_closed_does` in `crates/protocol/tests/rules/floods.rs`
 - `a_backend_whose_port_is_closed_is_spared_a_flood_for_a_second_and_keeps_its_flows` in `crates/flows/tests/slot/shares.rs`
 - `a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out` in `crates/protocol/tests/rules/floods.rs`

@@ -265,7 +265,7 @@ fn a_former_gateways_new_route_waits_for_every_switch() {
 fn removed_prefixes(cluster: &ClusterState) -> Vec<String> {
     let prefix = |(_, removal): &(_, Removal)| match removal {
         Removal::Hosts { prefix, .. } | Removal::Tenant { prefix, .. } => prefix.to_string(),
-        Removal::Backend { backend, .. } => backend.to_string(),
+        Removal::Backend { backend: end, .. } | Removal::PublicPort(end) => end.to_string(),
     };
     cluster.table.removals.iter().map(prefix).collect()
 }

@@ -8,9 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use ferry_wire::api::ChangeTerms;
-use ferry_wire::config::{
-    Backend, BackendId, BackendStatus, CheckOrder, CheckResult, Vip, VipId, VipNews, VipStatus,
-};
+use ferry_wire::config::{Backend, BackendId, BackendStatus, CheckResult, Vip, VipId, VipNews, VipStatus};
 use ferry_wire::log::Record;
 use ferry_wire::message::Order;
 use ferry_wire::table::{RoutingTable, Version};
