@@ -80,6 +80,8 @@ enum Command {
     Who(commands::who::Args),
     /// Show or replace a live tier's configuration.
     Config(commands::config::Args),
+    /// List, add, change or remove tenants.
+    Tenant(commands::tenant::Args),
     /// Take dead switches out of the table, so that nothing waits for them.
     Forget(commands::forget::Args),
     /// Make the keys of a tier that runs on many hosts.
@@ -107,6 +109,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode> {
     match command {
+        Command::Tenant(args) => commands::tenant::run(args),
         Command::Up(args) => commands::up::run(args),
         Command::Down(args) => commands::down::run(args),
         Command::Init(args) => commands::init::run(args),

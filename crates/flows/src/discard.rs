@@ -61,6 +61,10 @@ reasons! {
     TableFull = "table_full",
     /// The slot has no public port that is free towards this remote end.
     PortsFull = "ports_full",
+    /// Its tenant holds its `max_ports`.
+    PortQuota = "port_quota",
+    /// Its tenant has tried to open more than its `max_new_flows_per_s`.
+    RateQuota = "rate_quota",
     /// The slot's last owner died, and this could be one of its flows.
     Quarantine = "quarantine",
     /// TCP flags that make no sense together.

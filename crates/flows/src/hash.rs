@@ -4,9 +4,9 @@
 //! it, and whoever wants to crowd one bucket must first beat SipHash to reach one slot.
 
 use std::hint::select_unpredictable;
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
-use ferry_wire::SlotId;
+use ferry_wire::{Network, SlotId};
 use siphasher::sip::SipHasher13;
 
 use crate::record::{Key, Tuple, Way};
@@ -35,6 +35,11 @@ impl Hasher {
     /// The hash of every key that is addressed to this public port.
     pub fn public_port(&self, port: SocketAddrV4) -> u64 {
         self.mix(bits(port), 0)
+    }
+
+    /// One of a host's draws for a public address.
+    pub fn host(&self, network: Network, host: Ipv4Addr, draw: u32) -> u64 {
+        self.mix(u64::from(network.0) << 32 | u64::from(host.to_bits()), draw.into())
     }
 
     /// A slot's draw for one remote end.
@@ -74,4 +79,16 @@ fn folded_product(a: u64, b: u64) -> u64 {
 #[inline]
 pub fn scale(hash: u64, count: u64) -> u64 {
     ((u128::from(hash) * u128::from(count)) >> 64) as u64
+}
+
+/// Jump consistent hashing (Lamping and Veach, 2014): a position below `count`, which changes only to the new one when `count` grows.
+pub fn jump(mut hash: u64, count: usize) -> usize {
+    let mut position = 0;
+    loop {
+        hash = hash.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
+        match ((position + 1) << 31) / ((hash >> 33) + 1) {
+            next if next < count as u64 => position = next,
+            _ => return position as usize,
+        }
+    }
 }

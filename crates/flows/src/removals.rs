@@ -6,6 +6,8 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use ferry_wire::Network;
 use ferry_wire::removal::Removal;
 use ferry_wire::table::Version;
+use ferry_wire::tenant::Name;
+use foldhash::HashMap;
 use ipnet::Ipv4Net;
 use prefix_trie::PrefixMap;
 
@@ -16,6 +18,8 @@ use crate::record::{Flow, Kind, Way};
 #[derive(Clone, Debug, Default)]
 pub struct Removals {
     pub latest: Version,
+    /// Of the tenants that have lost hosts, which include those that are gone.
+    pub names: HashMap<Network, Name>,
     /// By VIP, address and kind of flow.
     backends: BTreeMap<(SocketAddrV4, SocketAddrV4, Kind), Version>,
     /// By network and prefix, the one in front of the other.
@@ -33,7 +37,8 @@ impl Removals {
                     all.backends.extend(kinds.map(|kind| ((vip, backend, kind), version)))
                 }
                 Removal::Hosts { side, prefix } => _ = all.hosts.insert(key(side.into(), prefix), version),
-                Removal::Tenant { tenant, prefix } => {
+                Removal::Tenant { tenant, name, prefix } => {
+                    all.names.extend(name.map(|name| (tenant.into(), name)));
                     _ = all.hosts.insert(key(tenant.into(), prefix), version)
                 }
             };

@@ -1,12 +1,13 @@
-//! Which hosts of the default tenant belong together, as far as the routes show.
+//! Whose shares a flow comes out of. A named tenant's hosts belong together. Of the default tenant's, only the routes tell.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
 
-use ferry_wire::Side;
-use ferry_wire::config::Route;
+use ferry_wire::{Config, Side};
 use ipnet::Ipv4Net;
 use prefix_trie::PrefixMap;
 
+use crate::pool::Pool;
 use crate::table::Party;
 
 /// For each of its routes, the numbers of that route and of its next hops.
@@ -15,10 +16,13 @@ pub struct Tenants {
     routes: PrefixMap<Ipv4Net, (u16, u16)>,
     has_many_routes: bool,
     has_many_gateways: bool,
+    pub has_many_tenants: bool,
+    unshared: BTreeSet<Ipv4Addr>,
 }
 
 impl Tenants {
-    pub fn new(routes: &[Route]) -> Self {
+    pub fn new(config: &Config, pool: &Pool) -> Self {
+        let routes = &config.edge.routes;
         let (mut tenants, mut gateways) = (Self::default(), BTreeMap::new());
         for (number, route) in (0..).zip(routes.iter().filter(|route| route.side == Side::Tenants)) {
             let hops = BTreeSet::from_iter(route.via.iter().map(|hop| hop.ip().to_canonical()));
@@ -27,19 +31,29 @@ impl Tenants {
             tenants.has_many_routes |= number > 0;
             tenants.has_many_gateways |= gateway > 0;
         }
+        tenants.has_many_tenants = config.tenants.iter().len() + usize::from(!tenants.routes.is_empty()) > 1;
+        tenants.unshared = pool.unshared().collect();
         tenants
     }
 
-    /// A host's longest route, and that one's next hops. The only route, or gateway, is no party: what was kept from it would
-    /// be kept for nobody.
+    /// Whether this public address is retired, or some tenant's own.
+    pub fn is_unshared(&self, address: &Ipv4Addr) -> bool {
+        self.unshared.contains(address)
+    }
+
+    /// A host's tenant, and in the default tenant its longest route and that one's next hops. The only tenant, route or
+    /// gateway is no party: what was kept from it would be kept for nobody.
     pub fn parties_of(&self, host: Party) -> impl Iterator<Item = Party> {
-        let found = match host {
-            Party::Host(host) if self.has_many_routes => {
-                self.routes.get_lpm(&host.into()).map(|(_, found)| found)
-            }
-            _ => None,
-        };
-        let gateway = found.filter(|_| self.has_many_gateways).map(|&(_, gateway)| Party::Gateway(gateway));
-        found.map(|&(route, _)| Party::Route(route)).into_iter().chain(gateway)
+        let Party::Host(network, host) = host else { return [None; 3].into_iter().flatten() };
+        let is_by_route = self.has_many_routes && network == Side::Tenants.into();
+        let found = is_by_route.then(|| self.routes.get_lpm(&host.into())).flatten().map(|(_, &found)| found);
+        let gateway = found.filter(|_| self.has_many_gateways).map(|(_, gateway)| Party::Gateway(gateway));
+        [
+            self.has_many_tenants.then_some(Party::Tenant(network)),
+            found.map(|(route, _)| Party::Route(route)),
+            gateway,
+        ]
+        .into_iter()
+        .flatten()
     }
 }

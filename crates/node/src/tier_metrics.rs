@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ferry_protocol::Coordinator;
 use ferry_wire::api::ForeignNode;
+use ferry_wire::tenant::TenantStatus;
 use ferry_wire::view::Overview;
 
 use crate::driver::Remote;
@@ -17,9 +18,14 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Sheet) -> Result<(), String> {
     let (answer, answered) = mpsc::sync_channel(1);
     coordinator.try_call(move |machine, now| {
-        _ = answer.send((machine.overview(now), machine.awaits_founding(now), machine.foreign()));
+        _ = answer.send((
+            machine.overview(now),
+            machine.awaits_founding(now),
+            machine.foreign(),
+            machine.tenants(),
+        ));
     });
-    let (overview, awaits_founding, foreign) =
+    let (overview, awaits_founding, foreign, tenants) =
         answered.recv_timeout(TIMEOUT).map_err(|_| "the coordinator is too busy to answer")?;
     // Any coordinator tells of these, since they matter most when there is no tier to lead.
     if foreign.is_empty() {
@@ -29,7 +35,10 @@ pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Shee
         sheet.add("coordinator", "foreign_nodes", &[("node", &node), ("identity", &identity)], 1);
     }
     match overview {
-        Ok(overview) => write(&overview, sheet),
+        Ok(overview) => {
+            write(&overview, sheet);
+            tenants.iter().for_each(|tenant| write_tenant(tenant, sheet));
+        }
         Err(None) if !awaits_founding => return Err(log.no_leader()),
         Err(_) => {}
     }
@@ -77,5 +86,14 @@ fn write(overview: &Overview, sheet: &mut Sheet) {
         let mut add = |name, value| sheet.add("tier", name, &[("switch", &switch.id)], value);
         add("switch_reachable", switch.reachable.into());
         add("switch_lag_versions", status.version.saturating_sub(switch.version));
+    }
+}
+
+fn write_tenant(tenant: &TenantStatus, sheet: &mut Sheet) {
+    let mut add = |name, value| sheet.add("tier", name, &[("tenant", &tenant.name)], value);
+    add("tenant_ports_used", tenant.ports_used);
+    add("tenant_refused_total", tenant.refused);
+    if let Some(quota) = tenant.max_ports {
+        add("tenant_max_ports", quota.into());
     }
 }

@@ -184,6 +184,14 @@ fn a_sample_of_wider_seeds_passes() {
 }
 
 #[test]
+fn no_packet_crosses_between_tenants_that_have_the_same_addresses() {
+    let kind = Wider::Tenants.seeds();
+    for first in [kind, kind + Wider::Queries.seeds() + Wider::ReusedPorts.seeds()] {
+        assert_eq!(survey(first..first + 200, None, threads()).failures, [].into());
+    }
+}
+
+#[test]
 fn a_sample_of_seeds_in_which_a_switch_outlasts_the_routers_hold_time_passes() {
     let (kind, mut branches) = (Wider::SilentSwitches.seeds(), Branches::default());
     for first in [kind, kind + Wider::Queries.seeds() + FEW_PORTS_FROM] {

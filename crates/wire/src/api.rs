@@ -13,6 +13,7 @@ use crate::log::{Abort, Move};
 use crate::problems::Problem;
 use crate::survey::{Answer, Query};
 use crate::table::Version;
+use crate::tenant::{TenantEdit, TenantStatus};
 use crate::view::{Overview, SlotMap};
 use crate::{Config, ConfigFile, CoordinatorId, Identity, Incarnation, InstanceId, Side, SwitchId, WorkerId};
 
@@ -67,6 +68,14 @@ pub enum Request {
         terms: ChangeTerms,
         key: Option<String>,
     },
+    /// What each named tenant uses.
+    Tenants,
+    /// Adds, replaces or removes one tenant. Answers with the status.
+    SetTenant {
+        edit: Box<TenantEdit>,
+        terms: ChangeTerms,
+        key: Option<String>,
+    },
     /// Takes a switch out of the table, on the operator's word that it is not running. Answers with the status.
     Forget {
         switch: SwitchId,
@@ -99,6 +108,7 @@ impl Request {
             | Self::Cancel { key }
             | Self::Finalize { key, .. }
             | Self::Configure { key, .. }
+            | Self::SetTenant { key, .. }
             | Self::Forget { key, .. } => key.as_deref(),
             Self::DryRun(_)
             | Self::Operation(_)
@@ -106,6 +116,7 @@ impl Request {
             | Self::Status
             | Self::History
             | Self::Slots
+            | Self::Tenants
             | Self::Overview
             | Self::Query(..)
             | Self::Config => None,
@@ -115,6 +126,7 @@ impl Request {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Response {
+    Tenants(Vec<TenantStatus>),
     Operation(Operation),
     Plan(Plan),
     Upgrade(crate::format::Upgrade),
@@ -299,6 +311,9 @@ pub struct Status {
     pub ports_used: u64,
     /// What went no further in the last second or so: harm first, and then strays.
     pub discarded: Vec<Discarded>,
+    /// Up to ten named tenants: those that their quotas are refusing, and then those with the most ports.
+    #[serde(default)]
+    pub tenants: Vec<TenantStatus>,
     pub instances: Vec<InstanceStatus>,
     pub switches: Vec<SwitchStatus>,
     /// How many the configuration says that there should be.

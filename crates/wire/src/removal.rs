@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::{BackendState, Edge, Route, VipProtocol};
 use crate::edge_peer::EdgePeer;
 use crate::table::Version;
+use crate::tenant::Name;
 use crate::{Config, Side, TenantId};
 
 /// The table remembers this many, and all those of the latest change. Workers apply one in milliseconds.
@@ -29,7 +30,7 @@ pub enum Removal {
     /// These hosts have lost their route in `edge.routes`, or it now leads to other hosts.
     Hosts { side: Side, prefix: Ipv4Net },
     /// By a change of named tenants, these hosts are no longer this tenant's.
-    Tenant { tenant: TenantId, prefix: Ipv4Net },
+    Tenant { tenant: TenantId, name: Option<Name>, prefix: Ipv4Net },
 }
 
 impl Removal {

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 
 use crate::packet::Protocol;
 use crate::survey::Ends;
+use crate::tenant::{DEFAULT_NAME, Name};
 
 /// A flow is selected if it meets every condition that is given.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -27,6 +28,9 @@ pub struct Selector {
     #[schema(value_type = Option<String>, example = "172.16.0.3")]
     pub backend: Option<Endpoint>,
     pub protocol: Option<Protocol>,
+    /// Only flows of the tenant with this name. `default` is the one that has none. Without this, `host` selects in all tenants.
+    #[schema(value_type = Option<String>, example = "acme")]
+    pub tenant: Option<Name>,
 }
 
 impl Selector {
@@ -38,9 +42,12 @@ impl Selector {
             && self.vip.is_none_or(|vip| balanced && vip.covers(ends.server))
             && self.backend.is_none_or(|backend| balanced && backend.covers(ends.mapping))
             && self.protocol.is_none_or(|protocol| protocol == ends.protocol)
+            && self
+                .tenant
+                .is_none_or(|name| ends.tenant.map_or(!balanced && &name == DEFAULT_NAME, |it| it == name))
     }
 
-    /// Whether it names a host, a port, a VIP or a backend. Nothing less may be killed, so that no slip ends every flow.
+    /// Whether it names a tenant, a host, a port, a VIP or a backend. Nothing less may be killed, so that no slip ends every flow.
     pub fn is_specific(&self) -> bool {
         Self { protocol: None, ..*self } != Self::default()
     }

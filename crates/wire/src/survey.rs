@@ -12,6 +12,7 @@ use crate::api::ForeignNode;
 use crate::packet::Protocol;
 use crate::selector::Selector;
 use crate::table::Version;
+use crate::tenant::Name;
 use crate::{Incarnation, Owner, SlotId};
 
 /// From a coordinator to a worker. Each takes microseconds to answer, and only a kill changes anything.
@@ -106,11 +107,16 @@ pub struct Ends {
     /// What Ferry chose: a public address and port, or a backend.
     #[schema(value_type = String)]
     pub mapping: SocketAddrV4,
+    /// The tenant that its inside end belongs to, if that has a name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub tenant: Option<Name>,
 }
 
 impl fmt::Display for Ends {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} from {} to {}", self.protocol, self.client, self.server)
+        write!(f, "{} from {} to {}", self.protocol, self.client, self.server)?;
+        self.tenant.map_or(Ok(()), |name| write!(f, ", of the tenant {name}"))
     }
 }
 

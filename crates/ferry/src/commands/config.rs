@@ -152,7 +152,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
-fn wait_until_in_force(client: &Client, patience: Duration) -> Result<()> {
+pub fn wait_until_in_force(client: &Client, patience: Duration) -> Result<()> {
     let deadline = Instant::now() + patience;
     loop {
         let awaited = client.status()?.awaited;

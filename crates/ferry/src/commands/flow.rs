@@ -12,6 +12,7 @@ use ferry_node::api::Client;
 use ferry_wire::packet::Protocol;
 use ferry_wire::selector::{Endpoint, Selector};
 use ferry_wire::survey::{FoundFlow, Phase, Survey, Wanted};
+use ferry_wire::tenant::Name;
 
 use crate::print::{self, Format};
 use crate::target::Target;
@@ -53,7 +54,7 @@ enum Action {
     },
     /// End the open flows that meet every condition given, with a reset or an ICMP error to both ends.
     #[command(
-        group = clap::ArgGroup::new("which").args(["host", "port", "vip", "backend"]).required(true).multiple(true),
+        group = clap::ArgGroup::new("which").args(["tenant", "host", "port", "vip", "backend"]).required(true).multiple(true),
         after_help = "Exit codes:\n  0  no such flow is left\n  2  bad input\n  3  some slots were not reached, so run it again"
     )]
     Kill {
@@ -64,6 +65,9 @@ enum Action {
 
 #[derive(clap::Args)]
 struct Select {
+    /// A tenant's name, or `default`. Without it, --host selects that address in every tenant.
+    #[arg(long)]
+    tenant: Option<Name>,
     /// An address, ADDRESS:PORT or a prefix that is any end of the flow: client, server, VIP, public address or backend.
     #[arg(long)]
     host: Option<Endpoint>,
@@ -82,8 +86,8 @@ struct Select {
 }
 
 impl From<Select> for Selector {
-    fn from(Select { host, port, vip, backend, protocol }: Select) -> Self {
-        Self { host, port, vip, backend, protocol }
+    fn from(Select { tenant, host, port, vip, backend, protocol }: Select) -> Self {
+        Self { tenant, host, port, vip, backend, protocol }
     }
 }
 
@@ -170,14 +174,16 @@ fn flows(count: u64) -> String {
 
 fn print_flows(out: &mut dyn Write, flows: &[FoundFlow]) -> io::Result<()> {
     if !flows.is_empty() {
-        writeln!(out, "PROTOCOL\tCLIENT\tSERVER\tMAPPING\tSTATE\tEXPIRES IN\tSLOT\tWORKER")?;
+        let tenant = if flows.iter().any(|it| it.flow.ends.tenant.is_some()) { "\tTENANT" } else { "" };
+        writeln!(out, "PROTOCOL\tCLIENT\tSERVER\tMAPPING\tSTATE\tEXPIRES IN\tSLOT\tWORKER{tenant}")?;
     }
     for FoundFlow { owner, slot, flow } in flows {
         let (ends, state) = (flow.ends, state(flow.phase));
         let kind = if flow.balanced { "backend" } else { "public" };
         let left = humantime::format_duration(Duration::from_secs(flow.expires_in_ms.div_ceil(1000)));
         write!(out, "{}\t{}\t{}\t", ends.protocol, ends.client, ends.server)?;
-        writeln!(out, "{kind} {}\t{state}\t{left}\t{slot}\t{}", ends.mapping, owner.worker)?;
+        let tenant = ends.tenant.map(|name| format!("\t{name}")).unwrap_or_default();
+        writeln!(out, "{kind} {}\t{state}\t{left}\t{slot}\t{}{tenant}", ends.mapping, owner.worker)?;
     }
     Ok(())
 }

@@ -15,6 +15,7 @@ pub mod init;
 pub mod keys;
 pub mod roll;
 pub mod status;
+pub mod tenant;
 pub mod up;
 pub mod upgrade;
 pub mod who;

@@ -56,6 +56,10 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
             instance.busy * 100.0
         )?;
     }
+    if !status.tenants.is_empty() {
+        writeln!(out)?;
+        super::tenant::print_tenants(out, &status.tenants)?;
+    }
     if let Some(operation) = &status.operation {
         writeln!(out)?;
         print::operation(out, operation)?;

@@ -38,7 +38,7 @@ impl Slot {
             let record = self.table.get(place);
             // A flow that is past its timeout still passes the packets that were waiting for it.
             let is_selected = |selector: Selector| {
-                selector.selects(&record.flow.ends(), !record.flow.kind.is_nat())
+                selector.selects(&cx.policy.ends(&record.flow), !record.flow.kind.is_nat())
                     && self.is_open(place, cx.due(now_ns))
             };
             match purpose {
@@ -53,7 +53,7 @@ impl Slot {
             }
             step.matched += 1;
             if step.flows.len() < purpose.most_flows() {
-                step.flows.push(describe(record, now_ns));
+                step.flows.push(describe(record, now_ns, cx));
             }
         }
         killed.into_iter().for_each(|place| self.end(place, Cause::Killed, now_ns, cx));
@@ -103,10 +103,10 @@ fn is_wanted(record: &Record, Wanted { address, remote }: Wanted, now_ns: u64) -
         && !record.deadline.has_passed(now_ns)
 }
 
-fn describe(record: &Record, now_ns: u64) -> FlowState {
+fn describe(record: &Record, now_ns: u64, cx: &Context) -> FlowState {
     let kind = record.flow.kind;
     FlowState {
-        ends: record.flow.ends(),
+        ends: cx.policy.ends(&record.flow),
         balanced: !kind.is_nat(),
         phase: (kind.protocol() == Protocol::Tcp).then(|| record.tcp.phase()),
         expires_in_ms: Duration::from_nanos(record.deadline.as_ns().saturating_sub(now_ns)).as_millis()
@@ -133,7 +133,7 @@ mod tests {
         let flow = |client, port| {
             let source = SocketAddrV4::new([10, 0, 0, 1].into(), client);
             let opening = Tuple { source, destination: "192.0.2.1:53".parse().unwrap() };
-            Flow::new(Kind::NatUdp, opening, pool.offer(id, port).unwrap())
+            Flow::new(Kind::NatUdp, opening, pool.offer(id, crate::pool::Among::Shared, port).unwrap())
         };
         let mut check = |slot: &mut Slot| {
             let mut walk = |from| slot.walk(from, Purpose::CheckPorts, &mut cx);

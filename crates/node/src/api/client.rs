@@ -14,6 +14,7 @@ use ferry_wire::config_change::STALE;
 use ferry_wire::format::Upgrade;
 use ferry_wire::selector::Selector;
 use ferry_wire::survey::{Purpose, Survey, Wanted};
+use ferry_wire::tenant::{Tenant, TenantStatus};
 use ferry_wire::view::SlotMap;
 use ferry_wire::{Config, ConfigFile, FORMATS, SlotId, SwitchId};
 use reqwest::{Method, RequestBuilder, StatusCode};
@@ -23,6 +24,7 @@ use tokio::runtime::Runtime;
 
 use super::failure::Problem;
 use super::looking::{Audit, Kill, Listing, Search};
+use super::tenants::TenantChange;
 use super::upgrade::Finalization;
 use super::{Endpoint, Founding, IDEMPOTENCY_KEY, Reconfiguration, fresh_key};
 
@@ -244,6 +246,27 @@ impl Client {
         }
     }
 
+    /// The named tenants, with what each uses.
+    pub fn tenants(&self) -> Result<Vec<TenantStatus>, Error> {
+        self.call(Method::GET, "/v1/tenants", NO_BODY)
+    }
+
+    pub fn tenant(&self, name: &str) -> Result<Tenant, Error> {
+        self.call(Method::GET, &tenant_path(name, None), NO_BODY)
+    }
+
+    /// Gives a tenant these settings, if it still has those in `expect`. With None, it must be new.
+    pub fn set_tenant(&self, name: &str, expect: Option<Tenant>, tenant: Tenant) -> Result<Status, Error> {
+        let change =
+            TenantChange { tenant, only_new: expect.is_none(), expect, force: self.force, author: author() };
+        self.call(Method::PUT, &tenant_path(name, None), Some(&change))
+    }
+
+    /// Removes a tenant, which ends its flows.
+    pub fn remove_tenant(&self, name: &str) -> Result<Status, Error> {
+        self.call(Method::DELETE, &tenant_path(name, author()), NO_BODY)
+    }
+
     /// Takes a switch that is not running out of the table.
     pub fn forget(&self, switch: SwitchId) -> Result<Status, Error> {
         self.call(Method::POST, &format!("/v1/switches/{switch}/forget"), NO_BODY)
@@ -298,9 +321,19 @@ async fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result
     let Problem { error } = response.json().await.context(status)?;
     match status {
         StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Ok(Err(Error::Denied(error))),
-        StatusCode::BAD_REQUEST | StatusCode::CONFLICT => Ok(Err(Error::Rejected(error))),
+        StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND | StatusCode::CONFLICT => {
+            Ok(Err(Error::Rejected(error)))
+        }
         _ => Err(anyhow!(error)),
     }
+}
+
+/// Escapes both, so that no name can lead to another resource.
+fn tenant_path(name: &str, author: Option<String>) -> String {
+    let mut url = reqwest::Url::parse("https://ferry/v1/tenants").expect("it is a URL");
+    url.path_segments_mut().expect("it has a path").push(name);
+    url.query_pairs_mut().extend_pairs(author.map(|author| ("author", author)));
+    format!("{}?{}", url.path(), url.query().unwrap_or_default())
 }
 
 fn author() -> Option<String> {

@@ -10,6 +10,7 @@ pub mod roll;
 mod routes;
 mod server;
 mod survey;
+mod tenants;
 #[cfg(test)]
 mod tests;
 mod upgrade;

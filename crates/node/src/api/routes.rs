@@ -14,7 +14,7 @@ use utoipa::{IntoParams, OpenApi};
 
 use super::failure::{Failure, NotLeading, Problem};
 use super::server::Asker;
-use super::{Founding, IDEMPOTENCY_KEY, Reconfiguration, looking, upgrade};
+use super::{Founding, IDEMPOTENCY_KEY, Reconfiguration, looking, tenants, upgrade};
 
 const MAX_KEY_BYTES: usize = 128;
 const MAX_AUTHOR_CHARACTERS: usize = 64;
@@ -47,6 +47,7 @@ pub fn router(asker: Asker) -> Router {
         .route("/v1/config", get(config).put(configure))
         .route("/v1/switches/{id}/forget", post(forget))
         .merge(looking::router())
+        .merge(tenants::router())
         .merge(upgrade::router())
         .with_state(asker)
 }
@@ -202,7 +203,7 @@ async fn configure(
 }
 
 /// A name that can be shown in a terminal, and is short enough to keep.
-fn printable(name: String) -> String {
+pub fn printable(name: String) -> String {
     name.chars().take(MAX_AUTHOR_CHARACTERS).map(|it| if it.is_control() { '?' } else { it }).collect()
 }
 
@@ -245,12 +246,16 @@ pub fn document() -> openapi::OpenApi {
         let response = ResponseBuilder::new().description(meaning).content("application/json", problem);
         (status.to_owned(), response.build().into())
     });
-    let mut document =
-        Document::openapi().merge_from(looking::Document::openapi()).merge_from(upgrade::Document::openapi());
+    let mut document = Document::openapi()
+        .merge_from(looking::Document::openapi())
+        .merge_from(tenants::Document::openapi())
+        .merge_from(upgrade::Document::openapi());
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
     for path in document.paths.paths.values_mut() {
-        for operation in [&mut path.get, &mut path.post, &mut path.put].into_iter().flatten() {
+        for operation in
+            [&mut path.get, &mut path.post, &mut path.put, &mut path.delete].into_iter().flatten()
+        {
             operation.responses.responses.extend(failures.clone());
         }
     }

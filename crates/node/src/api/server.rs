@@ -35,7 +35,7 @@ use crate::log::Trouble;
 
 /// For each of a handshake, a request's head, and its body.
 pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
-pub const MAX_BODY_BYTES: usize = 8 << 20;
+pub const MAX_BODY_BYTES: usize = 32 << 20;
 const MAX_HEAD_BYTES: usize = 16 << 10;
 pub const MAX_CONNECTIONS: usize = 256;
 

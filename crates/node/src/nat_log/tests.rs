@@ -23,7 +23,7 @@ const SLOT: SlotId = SlotId(0);
 fn flow(client: u8) -> Ends {
     let [client, server, mapping] =
         [&format!("10.0.0.{client}:1"), "192.0.2.1:53", PORT].map(|end| end.parse().unwrap());
-    Ends { protocol: Protocol::Udp, client, server, mapping }
+    Ends { protocol: Protocol::Udp, client, server, mapping, tenant: None }
 }
 
 fn opened(client: u8) -> Entry {

@@ -6,6 +6,7 @@ use ferry_wire::Time;
 use ferry_wire::api::Fate;
 use ferry_wire::message::News;
 
+use super::tenants::TenantCensus;
 use super::{Counts, Life, State};
 use crate::{Outbox, SHRINK_EVERY};
 
@@ -20,6 +21,7 @@ const FREE_AGAIN: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Housekeeping {
+    pub tenants: TenantCensus,
     not_before: Time,
     tick_at: Time,
     measure_at: Time,
@@ -45,6 +47,9 @@ impl Housekeeping {
 impl Life<'_> {
     /// Does those that are due, and returns when to look again.
     pub fn do_housekeeping(&mut self, out: &mut Outbox) -> Time {
+        if self.now >= self.state.housekeeping.tick_at.max(self.state.housekeeping.not_before) {
+            self.count_tenants();
+        }
         let (
             now,
             State {

@@ -9,11 +9,12 @@ use prefix_trie::PrefixMap;
 use super::{Changes, DEFAULT_NAME, Named, Tenants};
 use crate::config::Edge;
 use crate::edge_peer::Sides;
+use crate::removal::Removal;
 use crate::{Config, Side, TenantId};
 
 impl Config {
     /// The prefixes that each tenant would lose, to another or to nobody. One that is removed loses 0.0.0.0/0.
-    pub fn hosts_lost_by(&self, changes: &Changes) -> Vec<(TenantId, Ipv4Net)> {
+    pub fn hosts_lost_by(&self, changes: &Changes) -> Vec<Removal> {
         let (old, mut new) = (&self.tenants, self.tenants.clone());
         new.apply(changes);
         let (mut lost, mut vnis) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
@@ -38,21 +39,30 @@ impl Config {
                 }
             }
         }
-        lost.into_iter()
-            .flat_map(|(id, all)| Ipv4Net::aggregate(&all).into_iter().map(move |it| (id, it)))
-            .collect()
+        let losers = old.iter().filter(|named| lost.contains_key(&named.id));
+        let names: BTreeMap<_, _> =
+            losers.filter_map(|named| Some((named.id, named.name.parse().ok()?))).collect();
+        let removals = lost.into_iter().flat_map(|(tenant, prefixes)| {
+            let name = names.get(&tenant).copied();
+            Ipv4Net::aggregate(&prefixes).into_iter().map(move |prefix| Removal::Tenant {
+                tenant,
+                name,
+                prefix,
+            })
+        });
+        removals.collect()
     }
 
     /// The ways in which going from `old` to this would end a tenant's flows, or refuse all its new ones.
     pub(crate) fn harms_to_tenants(&self, old: &Self) -> Vec<String> {
         let lost = old.hosts_lost_by(&self.tenants.changes_since(&old.tenants));
-        let names: BTreeMap<_, _> = old.tenants.iter().map(|named| (named.id, &*named.name)).collect();
-        let ended = lost.into_iter().map(|(id, prefix)| {
-            let name = names.get(&id).unwrap_or(&DEFAULT_NAME);
-            match prefix.prefix_len() {
+        let ended = lost.into_iter().filter_map(|removal| {
+            let Removal::Tenant { name, prefix, .. } = removal else { return None };
+            let name = name.as_deref().unwrap_or(DEFAULT_NAME);
+            Some(match prefix.prefix_len() {
                 0 => format!("tenants: all flows of {name} would end"),
                 _ => format!("tenants: {name} would lose {prefix}, and the flows of those hosts would end"),
-            }
+            })
         });
         let known: BTreeSet<_> = old.unusable_tenants().collect();
         ended.chain(self.unusable_tenants().filter(|line| !known.contains(line))).collect()

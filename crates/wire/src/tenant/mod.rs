@@ -10,6 +10,8 @@
 //! configuration share the rest.
 
 mod change;
+mod edit;
+mod status;
 mod validate;
 
 use std::collections::BTreeMap;
@@ -19,6 +21,8 @@ use std::sync::Arc;
 use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};
 
+pub use self::edit::TenantEdit;
+pub use self::status::{TenantStatus, Usage};
 pub use self::validate::validate_changes;
 use crate::config::Route;
 use crate::format::is_default;
@@ -26,6 +30,10 @@ use crate::{Side, TenantId, text};
 
 /// What users call [`TenantId::DEFAULT`].
 pub const DEFAULT_NAME: &str = "default";
+
+/// A tenant's name, in a form that is copied without an allocation.
+pub type Name = arrayvec::ArrayString<MAX_NAME_BYTES>;
+const MAX_NAME_BYTES: usize = 63;
 
 /// One tenant's settings.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

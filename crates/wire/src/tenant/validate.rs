@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 
-use super::{Changes, DEFAULT_NAME, Named, Tenant};
+use super::{Changes, DEFAULT_NAME, MAX_NAME_BYTES, Named, Tenant};
 use crate::config::Route;
 use crate::validate::{Checked, at_most, require, within};
 use crate::{Config, ConfigError, Side, TenantId};
 
 const MAX_TENANTS: usize = 16_384;
-const MAX_NAME_BYTES: usize = 63;
 /// These three are over all tenants. They keep the table inside one message.
 const MAX_ROUTES: usize = 131_072;
 const MAX_VIA_ENTRIES: usize = 200_000;

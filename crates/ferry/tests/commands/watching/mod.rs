@@ -11,6 +11,7 @@ mod metrics;
 mod names;
 mod page;
 mod switches;
+mod tenants;
 
 use std::path::PathBuf;
 use std::process::{Child, Command};

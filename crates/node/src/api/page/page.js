@@ -122,6 +122,17 @@ function showDiscarded({ status }) {
   fill("#discarded div", lines.length > 0 ? lines : [element("p", { textContent: "none" })]);
 }
 
+function showTenants({ status: { tenants } }) {
+  $("#tenants").hidden = tenants.length === 0;
+  const row = ({ name, vni, ports_used, max_ports, refused }) => {
+    const cells = [name, vni, count(ports_used), max_ports === null ? "none" : count(max_ports), count(refused)];
+    const line = element("tr");
+    line.append(...cells.map((textContent) => element("td", { textContent })));
+    return line;
+  };
+  fill("#tenants tbody", tenants.map(row));
+}
+
 function showAutoscale({ status: { autoscale } }) {
   $("#autoscale").hidden = !autoscale;
   if (!autoscale) return;
@@ -160,7 +171,7 @@ function show(overview) {
   const { leader, term, version, slots } = overview.status;
   say("#state", ...state(overview));
   say("#leader", `coordinator ${leader} leads · term ${term} · table ${count(version)} · ${count(slots)} slots`);
-  for (const part of [showProblems, showLoad, showPause, showPool, showSwitches, showDiscarded, showAutoscale, showOperations, showHarbour]) part(overview);
+  for (const part of [showProblems, showLoad, showPause, showPool, showSwitches, showDiscarded, showTenants, showAutoscale, showOperations, showHarbour]) part(overview);
   showPauses(overview, PROMISED_PAUSE_US);
 }
 

@@ -21,6 +21,9 @@ pub fn decide(context: &LeaderContext, request: &Request, records: &mut Vec<Reco
         Request::Finalize { format, .. } => super::upgrade::finalize(&cluster.table, *format),
         Request::Cancel { .. } => cancel(cluster),
         Request::Configure { config, terms, .. } => configure::decide(context, config, terms),
+        Request::SetTenant { edit, terms, .. } => {
+            edit.applied_to(cluster.config()).and_then(|config| configure::decide(context, &config, terms))
+        }
         Request::Forget { switch, .. } => forget(context, *switch),
         _ => unreachable!("what changes nothing has been answered"),
     };

@@ -1,0 +1,121 @@
+//! Named tenants' quotas of ports and of new flows, and the counts that are shown for each tenant.
+//!
+//! Workers share nothing, so each enforces the part of a quota that goes with its slots. The hash spreads a tenant's flows
+//! evenly over those, but for chance, and [`allowance`] adds a margin for that.
+//!
+//! The counts do not move with a slot, and take no memory for each flow. Instead a worker counts its records again about once
+//! a second, and follows the flows that open and end in between. So a count is exact, except just after slots have come or gone.
+
+use std::time::Duration;
+
+use ferry_wire::tenant::{Named, Usage};
+use ferry_wire::{SlotId, TenantId, Time};
+use foldhash::HashMap;
+
+use crate::Discard;
+
+/// One worker's counts.
+#[derive(Clone, Debug, Default)]
+pub struct Quotas {
+    accounts: HashMap<TenantId, Account>,
+    /// The count that is under way has been through the slots below this one.
+    pub next_slot: SlotId,
+    /// The largest part of all slots that the worker has had: during the last count, and during this one.
+    parts: [f64; 2],
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Account {
+    ports: u32,
+    /// Those in the slots that have been counted again.
+    recounted: u32,
+    /// Since the last report.
+    refused: u32,
+    /// When its bucket of attempts is full again.
+    full_at: Time,
+}
+
+impl Quotas {
+    /// Says what part of the tier's slots the worker has.
+    pub fn note_part(&mut self, part: f64) {
+        self.parts[1] = self.parts[1].max(part);
+    }
+
+    /// Counts an attempt to open a flow, and says whether it may go on.
+    pub(crate) fn admit(&mut self, named: &Named, needs_port: bool, now: Time) -> Result<(), Discard> {
+        let part = Some(self.parts[0].max(self.parts[1])).filter(|&part| part > 0.0).unwrap_or(1.0);
+        let account = self.accounts.entry(named.id).or_default();
+        let verdict = if named
+            .tenant
+            .max_new_flows_per_s
+            .is_some_and(|quota| !account.take_attempt(quota, part, now))
+        {
+            Err(Discard::RateQuota)
+        } else if needs_port
+            && named.tenant.max_ports.is_some_and(|quota| account.ports >= allowance(quota, part))
+        {
+            Err(Discard::PortQuota)
+        } else {
+            Ok(())
+        };
+        account.refused = account.refused.saturating_add(verdict.is_err().into());
+        verdict
+    }
+
+    /// A flow has opened, with 1, or ended, with -1.
+    pub(crate) fn note_port(&mut self, slot: SlotId, tenant: TenantId, change: i32) {
+        let account = self.accounts.entry(tenant).or_default();
+        account.ports = account.ports.saturating_add_signed(change);
+        if slot < self.next_slot {
+            account.recounted = account.recounted.saturating_add_signed(change);
+        }
+    }
+
+    /// Takes the tenant of each port of a slot. The slots come in order.
+    pub(crate) fn count(&mut self, slot: SlotId, holders: impl Iterator<Item = TenantId>) {
+        debug_assert!(slot >= self.next_slot, "a slot is counted twice");
+        holders.for_each(|tenant| self.accounts.entry(tenant).or_default().recounted += 1);
+        self.next_slot = SlotId(slot.0 + 1);
+    }
+
+    /// Puts a count that has been through all slots in force, and begins the next.
+    pub fn finish_count(&mut self, now: Time) {
+        self.accounts.retain(|_, account| {
+            account.ports = std::mem::take(&mut account.recounted);
+            account.ports > 0 || account.refused > 0 || account.full_at > now
+        });
+        (self.next_slot, self.parts) = (SlotId(0), [self.parts[1], 0.0]);
+    }
+
+    /// For each tenant that has ports here, or has been refused since the last call.
+    pub fn take_report(&mut self) -> Vec<Usage> {
+        let usage = |(&tenant, account): (_, &mut Account)| Usage {
+            tenant,
+            ports: account.ports,
+            refused: std::mem::take(&mut account.refused),
+        };
+        let mut report: Vec<_> = self.accounts.iter_mut().map(usage).collect();
+        report.sort_unstable_by_key(|usage| usage.tenant);
+        report
+    }
+}
+
+impl Account {
+    /// A token bucket that holds a second's [`allowance`].
+    fn take_attempt(&mut self, quota: u32, part: f64, now: Time) -> bool {
+        let Ok(refill) = Duration::try_from_secs_f64(1.0 / (f64::from(quota) * part)) else { return false };
+        let full_at = self.full_at.max(now) + refill;
+        let has_token = full_at - now <= refill * allowance(quota, part);
+        if has_token {
+            self.full_at = full_at;
+        }
+        has_token
+    }
+}
+
+/// How much of a quota a worker with this `part` of the slots allows. The margin is three standard deviations of the
+/// binomial distribution, and a little more for its skew where the mean is small. A worker that has all slots needs none.
+fn allowance(quota: u32, part: f64) -> u32 {
+    let mean = f64::from(quota) * part;
+    ((mean + (3.0 * mean.sqrt() + 1.0) * (1.0 - part).sqrt()).ceil() as u32).min(quota)
+}

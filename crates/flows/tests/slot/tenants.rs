@@ -1,0 +1,177 @@
+//! Named tenants' shares and quotas, their own addresses, and the address that a host is paired with.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use ferry_flows::{Discard, Verdict};
+use ferry_wire::config::Timeouts;
+use ferry_wire::tenant::{Tenant, TenantRoute};
+use ferry_wire::{Config, Network, Side, TenantId};
+
+use crate::moving::moved;
+use crate::tier::*;
+
+const NOISY: TenantId = TenantId(1);
+const QUIET: TenantId = TenantId(2);
+const RESOLVER: SocketAddrV4 = end([198, 51, 100, 53], 53);
+
+/// Two tenants that have every address. Only the first has these settings.
+fn with_tenants(config: Config, noisy: Tenant) -> Config {
+    let via = vec![end([192, 0, 2, 1], 4789).into()];
+    let route = TenantRoute {
+        prefix: Default::default(),
+        via,
+        mac: [2; 6],
+        bundled: false,
+        gateway: None,
+        health_check: false,
+        mtu: None,
+    };
+    let tenants = [("noisy", 5001, noisy), ("quiet", 5002, Tenant::default())];
+    let tenants =
+        tenants.map(|(name, vni, it)| (name.into(), Tenant { vni, routes: vec![route.clone()], ..it }));
+    Config { tenants: tenants.into_iter().collect(), ..config }
+}
+
+fn with_addresses(slots: u32, addresses: u8) -> Config {
+    Config { public: (1..=addresses).map(public).collect(), ..config(slots) }
+}
+
+/// The public address that the packet gets, or why it is refused.
+fn open(tier: &mut Tier, from: impl Into<Network>, mut packet: Vec<u8>) -> Result<Ipv4Addr, Discard> {
+    let (from, policy) = (from.into(), &tier.cx.policy);
+    let (slot, lookup) = (policy.steer(from, &packet)?, policy.classify(from, &packet)?);
+    match tier.slots[slot.index()].process(&lookup, &mut packet, &mut tier.cx) {
+        Verdict::Forward(_) => Ok(*Seen::read(&packet).source.ip()),
+        Verdict::Reply(_, why) => Err(why),
+        Verdict::Discard(why) => panic!("its client is not told of {why:?}"),
+    }
+}
+
+fn syn(client: SocketAddrV4, server: SocketAddrV4) -> Vec<u8> {
+    tcp(client, server, SYN, 0, 0)
+}
+
+fn opened(tier: &mut Tier, tenant: TenantId, packets: impl Iterator<Item = Vec<u8>>) -> usize {
+    packets.filter_map(|packet| open(tier, tenant, packet).ok()).count()
+}
+
+#[test]
+fn a_tenant_with_no_quota_that_scans_from_a_thousand_addresses_leaves_ports_for_another() {
+    let mut tier = Tier::new(&with_tenants(config(32), Tenant::default()));
+    assert!(
+        opened(&mut tier, NOISY, (0..70_000).map(|n| syn(nth_of_many(TENANT, n), nth(SERVER, n)))) > 60_000
+    );
+    assert_eq!(opened(&mut tier, QUIET, (0..200).map(|n| syn(nth(TENANT, n), CLIENT))), 200);
+}
+
+#[test]
+fn nor_does_it_wear_out_a_resolver_for_another() {
+    let mut tier =
+        Tier::new(&with_tenants(Config { timeouts: Timeouts::default(), ..config(1) }, Tenant::default()));
+    let query = |n| udp(nth_of_many(TENANT, n), RESOLVER);
+    let refused = (0..60_000).filter(|&n| {
+        tier.wait(MILLISECOND);
+        open(&mut tier, NOISY, query(n)).is_err()
+    });
+    assert!(refused.count() > 10_000);
+    assert_eq!(opened(&mut tier, QUIET, (0..200).map(query)), 200);
+}
+
+#[test]
+fn a_quota_of_ports_holds_after_a_move_and_frees_up_as_flows_end() {
+    let config = with_tenants(config(1), Tenant { max_ports: Some(100), ..Tenant::default() });
+    let (mut tier, nth_syn) = (Tier::new(&config), |n| syn(nth(TENANT, n), SERVER));
+    assert_eq!([NOISY, QUIET].map(|it| opened(&mut tier, it, (0..150).map(nth_syn))), [100, 150]);
+
+    let mut tier = moved(tier, &config, Duration::ZERO);
+    tier.slots[0].count_tenants_ports(&mut tier.cx);
+    tier.cx.quotas.finish_count(tier.cx.now);
+    assert_eq!(open(&mut tier, NOISY, nth_syn(200)), Err(Discard::PortQuota));
+    assert_eq!(Vec::from_iter(tier.cx.quotas.take_report().iter().map(|it| it.ports)), [100, 150]);
+
+    // These end in the middle of a count.
+    tier.slots[0].count_tenants_ports(&mut tier.cx);
+    tier.wait(Timeouts::default().tcp_transitory);
+    tier.expire();
+    tier.cx.quotas.finish_count(tier.cx.now);
+    assert_eq!(opened(&mut tier, NOISY, (200..400).map(nth_syn)), 100);
+}
+
+#[test]
+fn sixty_four_workers_refuse_next_to_nothing_below_a_quota_and_allow_little_above_it() {
+    let config = with_tenants(with_addresses(64, 4), Tenant { max_ports: Some(50_000), ..Tenant::default() });
+    let mut workers: Vec<_> = (0..64).map(|_| Tier::new(&config)).collect();
+    workers.iter_mut().for_each(|worker| worker.cx.quotas.note_part(1.0 / 64.0));
+    let mut opens = |&n: &u32| {
+        let packet = syn(nth_of_many(TENANT, n), nth(SERVER, n));
+        let slot = workers[0].cx.policy.steer(NOISY, &packet).unwrap();
+        open(&mut workers[slot.index()], NOISY, packet).is_ok()
+    };
+    let [below, above] = [0..50_000, 50_000..100_000].map(|numbers| numbers.filter(&mut opens).count());
+    assert!(below >= 49_990 && below + above <= 56_000, "{below} and {above}");
+}
+
+#[test]
+fn a_quota_of_attempts_allows_a_second_s_worth_at_once_and_then_its_rate() {
+    let mut tier =
+        Tier::new(&with_tenants(config(8), Tenant { max_new_flows_per_s: Some(100), ..Tenant::default() }));
+    let nth_syn = |n| syn(nth(TENANT, n), SERVER);
+    assert_eq!([NOISY, QUIET].map(|it| opened(&mut tier, it, (0..300).map(nth_syn))), [100, 300]);
+    assert_eq!(open(&mut tier, NOISY, nth_syn(300)), Err(Discard::RateQuota));
+    assert!(open(&mut tier, NOISY, nth_syn(0)).is_ok(), "a packet of an open flow is no attempt");
+    tier.wait(MILLISECOND * 250);
+    assert_eq!(opened(&mut tier, NOISY, (300..600).map(nth_syn)), 25);
+}
+
+#[test]
+fn a_tenant_has_every_port_of_its_own_addresses_and_none_of_any_other() {
+    let own = [2, 4].map(|host| public(host).address);
+    let mut tier =
+        Tier::new(&with_tenants(with_addresses(16, 4), Tenant { public: own.into(), ..Tenant::default() }));
+    let mut addresses = |tenant, flows| -> Vec<_> {
+        (0..flows)
+            .filter_map(|n| open(&mut tier, tenant, syn(nth_of_many(TENANT, n), nth(SERVER, n))).ok())
+            .collect()
+    };
+    let (noisy, quiet) = (addresses(NOISY, 140_000), addresses(QUIET, 100_000));
+    assert_eq!([noisy.len(), quiet.len()], [128_000, 100_000]);
+    assert_eq!(
+        [noisy, quiet].map(BTreeSet::from_iter),
+        [own, [1, 3].map(|host| public(host).address)].map(BTreeSet::from)
+    );
+}
+
+#[test]
+fn a_host_keeps_to_one_address_and_few_hosts_change_theirs_when_the_pool_does() {
+    let pairs = |config: &Config| -> Vec<_> {
+        let mut tier = Tier::new(config);
+        let pair = |host| {
+            let flows = (0..20).map(|n| {
+                open(&mut tier, Side::Tenants, syn(nth_of_many(TENANT, host), nth(SERVER, n))).unwrap()
+            });
+            let addresses = BTreeSet::from_iter(flows);
+            assert_eq!(addresses.len(), 1);
+            addresses
+        };
+        (0..1000).flat_map(pair).collect()
+    };
+    let (before, mut config) = (pairs(&with_addresses(512, 16)), with_addresses(512, 17));
+    assert_eq!(BTreeSet::from_iter(&before).len(), 16);
+    config.public[3].retired = true;
+    for (before, after) in before.into_iter().zip(pairs(&config)) {
+        assert_ne!(after, public(4).address);
+        assert!(before == after || before == public(4).address || after == public(17).address);
+    }
+}
+
+#[test]
+fn pairing_gives_way_so_that_nothing_is_refused_until_the_pool_is_nearly_full() {
+    let (mut tier, mut first) = (Tier::new(&with_addresses(128, 4)), Vec::new());
+    for n in 0..4 * 64_000 * 88 / 100 {
+        let address = open(&mut tier, Side::Tenants, syn(nth_of_many(TENANT, n), nth(SERVER, n))).unwrap();
+        first.extend((n < 1000).then_some(address));
+        assert!(n > 4 * 64_000 * 3 / 4 || address == first[n as usize % 1000], "flow {n} is not paired");
+    }
+}
