@@ -60,7 +60,7 @@ pub enum Request {
     Slots,
     Overview,
     /// Passed on to that worker. If it does not answer, nobody does.
-    Query(WorkerId, Query),
+    Query(WorkerId, Box<Query>),
     Config,
     /// Replaces the configuration.
     Configure {

@@ -186,7 +186,7 @@ async fn walk(asker: &Asker, owner: Owner, slot: SlotId, purpose: Purpose, deadl
 }
 
 async fn query(asker: &Asker, of: Owner, query: Query) -> Option<Answer> {
-    match timeout(QUERY_TIMEOUT, asker.ask(Request::Query(of.worker, query))).await {
+    match timeout(QUERY_TIMEOUT, asker.ask(Request::Query(of.worker, query.into()))).await {
         Ok(Response::Answer(answer)) if answer.incarnation == of.incarnation => Some(answer),
         _ => None,
     }
