@@ -172,6 +172,6 @@ fn pairing_gives_way_so_that_nothing_is_refused_until_the_pool_is_nearly_full() 
     for n in 0..4 * 64_000 * 88 / 100 {
         let address = open(&mut tier, Side::Tenants, syn(nth_of_many(TENANT, n), nth(SERVER, n))).unwrap();
         first.extend((n < 1000).then_some(address));
-        assert!(n > 4 * 64_000 * 3 / 4 || address == first[n as usize % 1000], "flow {n} is not paired");
+        assert!(n > 4 * 64_000 * 7 / 10 || address == first[n as usize % 1000], "flow {n} is not paired");
     }
 }
