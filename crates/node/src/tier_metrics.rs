@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ferry_protocol::Coordinator;
 use ferry_wire::api::ForeignNode;
+use ferry_wire::tenant::TenantStatus;
 use ferry_wire::view::Overview;
 
 use crate::driver::Remote;
@@ -22,9 +23,10 @@ pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Shee
             machine.awaits_founding(now),
             machine.foreign(),
             machine.vips(),
+            machine.tenants(),
         ));
     });
-    let (overview, awaits_founding, foreign, vips) =
+    let (overview, awaits_founding, foreign, vips, tenants) =
         answered.recv_timeout(TIMEOUT).map_err(|_| "the coordinator is too busy to answer")?;
     // Any coordinator tells of these, since they matter most when there is no tier to lead.
     if foreign.is_empty() {
@@ -35,7 +37,10 @@ pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Shee
     }
     crate::vip_metrics::write(&vips.unwrap_or_default(), sheet);
     match overview {
-        Ok(overview) => write(&overview, sheet),
+        Ok(overview) => {
+            write(&overview, sheet);
+            tenants.iter().for_each(|tenant| write_tenant(tenant, sheet));
+        }
         Err(None) if !awaits_founding => return Err(log.no_leader()),
         Err(_) => {}
     }
@@ -83,5 +88,14 @@ fn write(overview: &Overview, sheet: &mut Sheet) {
         let mut add = |name, value| sheet.add("tier", name, &[("switch", &switch.id)], value);
         add("switch_reachable", switch.reachable.into());
         add("switch_lag_versions", status.version.saturating_sub(switch.version));
+    }
+}
+
+fn write_tenant(tenant: &TenantStatus, sheet: &mut Sheet) {
+    let mut add = |name, value| sheet.add("tier", name, &[("tenant", &tenant.name)], value);
+    add("tenant_ports_used", tenant.ports_used);
+    add("tenant_refused_total", tenant.refused);
+    if let Some(quota) = tenant.max_ports {
+        add("tenant_max_ports", quota.into());
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::{BackendState, Edge, Route, VipProtocol};
 use crate::edge_peer::EdgePeer;
 use crate::table::Version;
+use crate::tenant::Name;
 use crate::{Config, Side, TenantId};
 
 /// The table remembers this many, and all those of the latest change. Workers apply one in milliseconds.
@@ -31,7 +32,7 @@ pub enum Removal {
     /// This port of the pool has become a VIP.
     PublicPort(SocketAddrV4),
     /// By a change of named tenants, these hosts are no longer this tenant's.
-    Tenant { tenant: TenantId, prefix: Ipv4Net },
+    Tenant { tenant: TenantId, name: Option<Name>, prefix: Ipv4Net },
 }
 
 impl Removal {

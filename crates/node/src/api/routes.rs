@@ -14,7 +14,7 @@ use utoipa::{IntoParams, OpenApi};
 
 use super::failure::{Failure, NotLeading, Problem};
 use super::server::Asker;
-use super::{Founding, IDEMPOTENCY_KEY, Reconfiguration, looking, upgrade};
+use super::{Founding, IDEMPOTENCY_KEY, Reconfiguration, looking, tenants, upgrade};
 
 const MAX_KEY_BYTES: usize = 128;
 const MAX_AUTHOR_CHARACTERS: usize = 64;
@@ -47,6 +47,7 @@ pub fn router(asker: Asker) -> Router {
         .route("/v1/config", get(config).put(configure))
         .route("/v1/switches/{id}/forget", post(forget))
         .merge(looking::router())
+        .merge(tenants::router())
         .merge(upgrade::router())
         .merge(super::vips::router())
         .with_state(asker)
@@ -248,6 +249,7 @@ pub fn document() -> openapi::OpenApi {
     });
     let mut document = Document::openapi()
         .merge_from(looking::Document::openapi())
+        .merge_from(tenants::Document::openapi())
         .merge_from(upgrade::Document::openapi())
         .merge_from(super::vips::Document::openapi());
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
