@@ -42,7 +42,7 @@ impl ServicePorts {
             let [first, second] = self.places_of(key);
             (self.places[first] == key) | (self.places[second] == key)
         };
-        is_listed | (network == Network::BACKENDS) & (source.port() < FIRST_EPHEMERAL_PORT)
+        is_listed | is_always_a_service(network, source)
     }
 
     fn insert(&mut self, mut key: u128) -> bool {
@@ -64,6 +64,12 @@ impl ServicePorts {
         let hash = fold(fold(key as u64, (key >> 64) as u64), self.places.len() as u64);
         [hash, hash >> 32].map(|half| half as usize & (self.places.len() - 1))
     }
+}
+
+/// Whether this source answers for a VIP even if it is not listed.
+#[inline(always)]
+pub fn is_always_a_service(network: Network, source: SocketAddrV4) -> bool {
+    (network == Network::BACKENDS) & (source.port() < FIRST_EPHEMERAL_PORT)
 }
 
 #[inline(always)]

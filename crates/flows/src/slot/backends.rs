@@ -14,6 +14,7 @@ use super::Slot;
 use crate::clock::Deadline;
 use crate::hash::scale;
 use crate::record::{Flow, Key, Kind, Record, Tuple, Way};
+use crate::service_ports::is_always_a_service;
 use crate::table::{Party, Place};
 use crate::tcp::Segment;
 use crate::vips::Service;
@@ -82,6 +83,7 @@ impl Slot {
     pub(super) fn is_missteered(&self, key: &Key, cx: &Context) -> bool {
         let Tuple { source, destination } = key.tuple;
         match key.way {
+            Way::FromBackend if is_always_a_service(key.network, source) => false,
             Way::FromBackend => cx.policy.slot_of_client(destination) != self.id,
             Way::ToVip => {
                 cx.policy.pool.has_address(*destination.ip()) && cx.policy.slot_of_client(source) != self.id
