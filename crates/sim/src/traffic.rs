@@ -346,7 +346,14 @@ impl Traffic {
         let host = |network: u32, port| SocketAddrV4::new((network + number as u32).into(), port);
         let has_twin = self.has_twins && target.ip() == POPULAR.ip();
         let tenant = if has_twin { 1 } else { number / 3 % self.tenants.len() };
-        let is_from_backend = self.wider.contains(&Wider::Tenants) && !has_twin && number % 7 == 5;
+        // A switch drops a backend's packet as forged unless a route leads to its source.
+        let has_route = self
+            .edge
+            .routes
+            .iter()
+            .any(|it| it.side == Side::Backends && it.prefix.contains(host(TENANTS, 0).ip()));
+        let is_from_backend =
+            self.wider.contains(&Wider::Tenants) && has_route && !has_twin && number % 7 == 5;
         let (inside, tenant, first_port) = match self.vip_tenant {
             _ if nat && is_from_backend => (Side::Backends, tenant, FIRST_EPHEMERAL_PORT),
             _ if nat => (Side::Tenants, tenant, 1),
