@@ -16,6 +16,7 @@ use ferry_wire::Time;
 use parking_lot::Mutex;
 
 use super::station::Station;
+use crate::placement::{Placement, Rounds};
 
 /// A shard leaves a warm cache behind, so it waits at least this long for the thread that had it last.
 const LEAST_TIMEOUT: Duration = Duration::from_micros(300);
@@ -38,10 +39,11 @@ struct Member {
     jobs: Arc<[Job]>,
     unfinished: Arc<AtomicUsize>,
     core: Cores,
+    rounds: Arc<[Rounds]>,
 }
 
 /// Runs the stations to their ends, in the background.
-pub fn start(stations: Vec<Station>, cores: &Cores) -> Result<()> {
+pub fn start(stations: Vec<Station>, Placement { cores, rounds, .. }: &Placement) -> Result<()> {
     let threads = cores.list().len().min(stations.len() * THREADS_PER_SHARD);
     let (unfinished, apart) = (Arc::new(AtomicUsize::new(stations.len())), threads / stations.len().max(1));
     let job = |(index, station): (usize, Station)| Job {
@@ -51,8 +53,13 @@ pub fn start(stations: Vec<Station>, cores: &Cores) -> Result<()> {
     };
     let jobs: Arc<[Job]> = stations.into_iter().enumerate().map(job).collect();
     for number in 0..threads {
-        let member =
-            Member { number, jobs: jobs.clone(), unfinished: unfinished.clone(), core: cores.deal(number) };
+        let member = Member {
+            number,
+            jobs: jobs.clone(),
+            unfinished: unfinished.clone(),
+            core: cores.deal(number),
+            rounds: rounds.clone(),
+        };
         thread::Builder::new().name(format!("traffic-{number}")).spawn(move || member.run())?;
     }
     Ok(())
@@ -65,6 +72,7 @@ impl Member {
             let yielded_at = sys::now();
             thread::yield_now();
             let now = sys::now();
+            self.rounds[self.number].note(now - yielded_at);
             if let Some(job) = self.claim(now, LEAST_TIMEOUT + (now - yielded_at) / 2) {
                 self.serve(job, now + LONGEST_RUN);
             }
