@@ -1,15 +1,15 @@
 +++
 status = "open"
 severity = "medium"
-breaks = ["D13", "D52"]
+breaks = ["D52"]
 when = "A switch is frozen or cut off for over five seconds."
-effect = "UDP answers can be refused. If a host's raw clock also changes its rate by several percent, which no time daemon can cause, a very late one can reach the port's next client."
+effect = "UDP answers that have waited in it can be refused."
 remedy = "Do not restart other switches while one is silent."
 +++
 
 # drifting-ages: after a long wait and a move, an answer is judged by the wrong clock
 
-Part of it is mended. However clocks change their rates, no answer that came within its hold-down reaches another client, and no stream is remapped. A later answer can, if a clock changes its rate. And an answer that has waited long may still be refused.
+Part of it is mended. However clocks change their rates, no answer that came within its hold-down reaches another client, and no stream is remapped. A later answer can, [if a clock changes its rate](changed-rate.md). And an answer that has waited long may still be refused.
 
 ## How it showed
 In 7 of 4,000 [wider seeds](../decisions/simulator.md#wider-seeds) with long faults and queries. An answer reached a switch just after its query had left, and waited there for 10 to 23 s while the slot moved. It was then refused, though its flow lived.
@@ -63,7 +63,7 @@ The first refusal under Known issue needs no drift, so with ordinary clocks it i
 At a worker that has just started, a packet that has waited for over 2.5 s under earlier owners may wait for up to a lease more, and so may those behind it from the same switch for the same slot. The remembered rates take 16 KB a worker at most.
 
 The limits bring a new refusal, with true clocks too: the second case under Known issue. Seed 2790000009316402080 is one such, and passed before, as did all the 600 from 2790000009316402000. They can prolong a quarantine, or make a stray an orphan, by a tenth of a switch's silence.
-The doubt is a tenth of the time between a packet's arrival and the latest reading of its switch, which may be from before the silence. So an answer that has waited only briefly can be refused too.
+The doubt is a tenth of the time between a packet's arrival and the latest reading of its switch, which may be from before the silence. So an answer that has waited only briefly can be refused too. A worker now also keeps the last reading before a silence, so one that came in its first ten seconds is not.
 A slot prefers an eighth of its ports for each server, so it reuses those soon. One slot with one address and the default timeouts refused these shares of the prompt answers from one DNS server:
 
 | queries a second | doubt of 1.2 s | 1.6 s | 3 s | 6 s |
@@ -92,7 +92,7 @@ A tenure has one more rate, and a leader's renewal a new field. That is one reas
 - `the_limits_of_an_age_hold_however_rates_change` in `crates/protocol/src/age/clocks.rs`.
 - `an_answer_passes_though_an_earlier_owner_heard_only_the_other_switches` and `and_though_it_heard_no_switch_at_all` in `crates/sim/tests/races/drift.rs`.
 - `an_answer_to_a_port_that_was_just_reused_passes_after_a_silence_of_eight_seconds` and `an_answer_passes_though_the_leaders_clock_changes_its_rate` in `crates/sim/tests/races/drift.rs`. Each failed before its fix.
-- Expected to fail: `and_after_a_longer_one` and `nor_does_one_that_came_after_its_hold_down_though_a_clock_changes_its_rate` in `crates/sim/tests/races/drift.rs`.
+- Expected to fail: `and_after_a_longer_one` in `crates/sim/tests/races/drift.rs`.
 
 A quarantine that runs from a lost packet goes by the least age that is possible. No race shows that across a move or a change of rate, nor the client that is refused again. The shipped program was not run with a long freeze on ports that had just been reused.
 

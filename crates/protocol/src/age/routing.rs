@@ -2,7 +2,7 @@
 //!
 //! The router leaves a switch that is silent or not ready within its hold time. A switch that is cut off from this worker
 //! alone [becomes unready](crate::readiness), so silence here is as good as silence everywhere. Three things start the time
-//! afresh: the switch says that it is ready, the leader says that it has kept it ready, or this worker hears no switch at all.
+//! afresh: the switch says that it is ready, [another node says so](crate::readiness::gossip), or this worker hears no switch at all.
 
 use ferry_wire::{SwitchId, Time};
 

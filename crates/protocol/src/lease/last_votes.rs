@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ferry_wire::roster::SwitchSet;
 use ferry_wire::table::Version;
 use ferry_wire::{Owner, Time};
 
@@ -43,6 +44,8 @@ pub struct Asked {
     pub is_deaf: bool,
     /// The latest set of voters that it knows of.
     pub voters: Version,
+    /// The switches that it knows to be ready.
+    pub ready: SwitchSet,
 }
 
 impl LastVotes {

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferry_wire::message::{News, Order, Unreached};
+use ferry_wire::roster::SwitchSet;
 use ferry_wire::table::RoutingTable;
 use ferry_wire::{Incarnation, NodeId, Owner, SwitchId, Time};
 
+use super::gossip::LatelyReady;
 use crate::timing::Timing;
 
 #[derive(Default)]
@@ -20,9 +22,16 @@ pub struct Reports {
     /// Paths come back one by one after an outage, so a switch must have fared worse than the others for some time.
     suspected_since: BTreeMap<SwitchId, Time>,
     answer_at: Time,
+    gossip: LatelyReady,
 }
 
 impl Reports {
+    /// Takes the switches that a worker knows to be ready, and gives the answer if other workers know of more.
+    pub fn handle_ready(&mut self, now: Time, ready: &SwitchSet, timing: &Timing) -> Option<Order> {
+        let others = self.gossip.exchange(now, ready, timing);
+        (!others.is_empty()).then(|| Order::KeptReady(others.iter().collect()))
+    }
+
     pub fn handle_news(&mut self, now: Time, from: SwitchId, life: Incarnation, news: &News) {
         if self.first_heard.get(&from).is_none_or(|it| it.0 != life) {
             self.first_heard.insert(from, (life, now));

@@ -3,7 +3,7 @@
 //! A switch with a broken path to one worker loses that worker's share of its traffic, and the other switches could carry
 //! all of it. So it should become unready. But by itself it cannot tell a broken path from a dead worker, which every
 //! switch sees alike, and which must not make them all unready. So each [switch] reports the workers that it does not
-//! reach, and the [leader] compares the reports.
+//! reach, and the [leader] compares the reports. A worker learns by [gossip] which of the switches that it misses stay ready.
 //!
 //! A switch that has no route for some slot may have missed the first assignment of the slots, and would drop live flows'
 //! packets. It is ready only while the leader answers it, since then the tier has no owners yet.
@@ -22,5 +22,6 @@
 //!
 //! Invariant: of the switches that reach any worker, the leader makes at most half unready.
 
+pub mod gossip;
 pub mod leader;
 pub mod switch;

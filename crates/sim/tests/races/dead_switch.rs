@@ -242,9 +242,7 @@ fn no_new_udp_is_refused_within_the_hold_time() {
 }
 
 /// The router sends to switch 0 for as long as that is ready, and at the end to switch 1.
-// Known issue: journal/bugs/leaderless-path.md
 #[test]
-#[should_panic(expected = "was bound to")]
 fn nor_is_a_flow_remapped_behind_a_broken_path_while_no_coordinator_leads() {
     let script = &mut few_ports();
     let open = open_for(script, s(1));
@@ -255,4 +253,62 @@ fn nor_is_a_flow_remapped_behind_a_broken_path_while_no_coordinator_leads() {
     }
     talk(script, &open, 1);
     script.wait(s(1)).end();
+}
+
+/// As above, behind these cuts.
+fn keep_flows_behind(cuts: &[(Site, &[Site])]) {
+    let script = &mut few_ports();
+    let open = open_for(script, s(1));
+    cuts.iter().for_each(|&(site, others)| _ = script.now(&[site], cut(others), s(62)));
+    for _ in 0..60 {
+        talk(script, &open, ready(script)[0]);
+        open_for(script, s(1));
+    }
+    talk(script, &open, 1);
+    script.wait(s(4)).end();
+}
+
+#[test]
+fn nor_if_only_the_switch_or_only_the_worker_has_lost_the_leader() {
+    for unled in [SWITCHES[0], A] {
+        keep_flows_behind(&[(SWITCHES[0], &[A]), (unled, &COORDINATORS)]);
+    }
+}
+
+/// Only B hears switch 0, and only the leader hears both B and A.
+#[test]
+fn nor_if_the_two_workers_have_no_switch_in_common() {
+    keep_flows_behind(&[(SWITCHES[0], &[A, C]), (SWITCHES[0], &COORDINATORS), (B, &SWITCHES[1..])]);
+}
+
+/// A and two switches see just what they would if all on the other side had died, and the other side likewise.
+// Known issue: journal/bugs/router-hold.md
+#[test]
+#[should_panic(expected = "was bound to")]
+fn nor_in_a_partition_with_the_leader_on_one_side_and_most_switches_on_the_other() {
+    let others = &[&COORDINATORS[..], &[SWITCHES[0], B, C]].concat()[..];
+    keep_flows_behind(&[(A, others), (SWITCHES[1], others), (SWITCHES[2], others)]);
+}
+
+#[test]
+fn a_switch_that_dies_behind_a_broken_path_is_given_up_on_while_no_coordinator_leads() {
+    let script = &mut few_ports();
+    script.now(&COORDINATORS, Harm::Crash, FOR_GOOD).now(&SWITCHES[..1], cut(&[A]), FOR_GOOD).wait(s(50));
+    open_for(script.now(&SWITCHES[..1], Harm::Crash, FOR_GOOD), s(39));
+    assert_eq!(open_for(script, s(20)).len(), 100);
+}
+
+/// Another flow's packets fill the socket, so the host drops all that these flows send for six times their timeout.
+#[test]
+fn flows_whose_packets_a_frozen_switchs_full_socket_drops_keep_their_ports() {
+    let script = &mut few_ports();
+    let open = open_for(script, s(1));
+    script.now(&SWITCHES[..1], Harm::Freeze, s(12));
+    talk(script, &[open[0]; 4096], 0);
+    for _ in 0..8 {
+        talk(script.wait(ms(10)), &open, 0);
+        script.wait(ms(1490));
+    }
+    assert_eq!(script.wait(ms(1500)).counter(A, "flows"), 5, "flows ended while their packets were dropped");
+    assert_eq!(script.wait(s(2)).counter(A, "flows"), 0);
 }

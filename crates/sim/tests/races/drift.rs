@@ -431,7 +431,7 @@ fn nor_though_its_owners_clock_does() {
 }
 
 /// Every node sees just what it would if the clocks were true, and these were the new queries' own answers.
-// Known issue: journal/bugs/drifting-ages.md
+// Known issue: journal/bugs/changed-rate.md
 #[test]
 #[should_panic(expected = "the others reached other tenants")]
 fn nor_does_one_that_came_after_its_hold_down_though_a_clock_changes_its_rate() {
