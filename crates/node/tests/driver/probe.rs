@@ -96,10 +96,12 @@ impl Machine for Probe {
         self.heard.send(Heard::Datagram(from, payload.to_vec())).ok();
     }
 
-    fn handle_edge(&mut self, now: Time, arrived_at: Time, _: SocketAddr, datagram: &[u8]) {
-        self.waits.push(now - arrived_at);
-        self.take_time();
-        self.heard.send(Heard::Edge(datagram.to_vec())).ok();
+    fn handle_edge_batch(&mut self, now: Time, batch: &[ferry_protocol::EdgeDatagram<'_>]) {
+        for datagram in batch {
+            self.waits.push(now - datagram.arrived_at);
+            self.take_time();
+            self.heard.send(Heard::Edge(datagram.bytes.to_vec())).ok();
+        }
     }
 
     fn handle_work(&mut self, work: Work) {
