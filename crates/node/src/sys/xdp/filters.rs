@@ -15,20 +15,24 @@ const TC_INGRESS: u32 = 0xFFFF_FFF2;
 /// Names a filter that frames from this device would no longer pass through, if there may be one.
 pub fn bypassed_filter(device: &Device) -> io::Result<Option<&'static str>> {
     let setting = |of: &str| fs::read_to_string(format!("/proc/sys/net/ipv4/conf/{of}/rp_filter"));
-    // Only root may read these, so for anyone else it is enough that they exist.
-    let has_tables =
-        |file| fs::read(file).map_or_else(|it| it.kind() != io::ErrorKind::NotFound, |it| !it.is_empty());
     let filters = [
         ("nftables rules", has_entries(libc::NETLINK_NETFILTER, NFT_GET_RULES, &[0])?),
-        ("iptables", ["/proc/net/ip_tables_names", "/proc/net/ip6_tables_names"].into_iter().any(has_tables)),
         (
             "tc filters",
             has_entries(libc::NETLINK_ROUTE, libc::RTM_GETTFILTER, &[0, device.index, 0, TC_INGRESS, 0])?,
         ),
         ("IPsec policies", has_entries(libc::NETLINK_XFRM, XFRM_GET_POLICIES, &[])?),
         ("strict reverse path filter", setting("all")?.max(setting(&device.name)?).trim() == "1"),
+        ("legacy iptables rules, if it has any", ["ip", "ip6"].into_iter().any(may_have_legacy_tables)),
     ];
     Ok(filters.into_iter().find_map(|(name, is_there)| is_there.then_some(name)))
+}
+
+/// Only root may list the tables. Anyone else must go by whether the kernel has loaded their modules.
+fn may_have_legacy_tables(family: &str) -> bool {
+    let is_loaded = |table| fs::exists(format!("/sys/module/{family}table_{table}")).unwrap_or(true);
+    fs::read(format!("/proc/net/{family}_tables_names"))
+        .map_or_else(|_| ["filter", "raw", "mangle"].into_iter().any(is_loaded), |names| !names.is_empty())
 }
 
 /// Whether a netlink dump has any entry. A kernel that lacks the subsystem has none.
