@@ -100,6 +100,7 @@ class Hosts:
         napi = ask_netlink(link, netdev, NAPI_GET, DUMP, {NAPI_DEVICE: struct.pack("I", index)})[NAPI_ID]
         ask_netlink(link, netdev, NAPI_SET, ACK, {NAPI_ID: napi, NAPI_THREADED: struct.pack("I", 1)})
         (thread,) = struct.unpack("I", ask_netlink(link, netdev, NAPI_GET, 0, {NAPI_ID: napi})[NAPI_PID])
+        assert thread != 0, "the kernel's threads cannot be seen from inside a PID namespace"
         os.sched_setaffinity(thread, [core])
         os.sched_setscheduler(thread, os.SCHED_FIFO, os.sched_param(2))
         return thread
