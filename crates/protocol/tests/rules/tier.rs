@@ -107,6 +107,7 @@ impl Tier {
     pub fn worker_news(&self) -> News {
         let RoutingTable { version, digest, .. } = self.cluster.table;
         News::Worker {
+            ready: Default::default(),
             version,
             digest,
             asked_at: self.now,

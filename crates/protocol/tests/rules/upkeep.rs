@@ -82,7 +82,14 @@ impl Bench {
         let RoutingTable { version, digest, .. } = self.coordinator.cluster().unwrap().table;
         let asked_at = self.tier.now;
         for &worker in workers {
-            let news = News::Worker { version, digest, asked_at, leased: true, reach: Default::default() };
+            let news = News::Worker {
+                version,
+                digest,
+                asked_at,
+                leased: true,
+                reach: Default::default(),
+                ready: Default::default(),
+            };
             self.hear(NodeId::Worker(worker), news);
         }
         for &switch in switches {

@@ -310,5 +310,6 @@ fn flows_whose_packets_a_frozen_switchs_full_socket_drops_keep_their_ports() {
         script.wait(ms(1490));
     }
     assert_eq!(script.wait(ms(1500)).counter(A, "flows"), 5, "flows ended while their packets were dropped");
-    assert_eq!(script.wait(s(2)).counter(A, "flows"), 0);
+    // The longest timeout that fits in the freeze is the 5 s of DNS.
+    assert_eq!(script.wait(s(5)).counter(A, "flows"), 0);
 }
