@@ -12,6 +12,7 @@ use ferry_node::config_file;
 use ferry_wire::api::ConfigChange;
 use ferry_wire::config::{Backend, Vip, VipName};
 use ferry_wire::selector::Selector;
+use ferry_wire::survey::Wanted;
 use ferry_wire::{Config, ConfigError, ConfigFile};
 
 use super::flow;
@@ -109,6 +110,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
             }
         }
         args.edit.clone().map(|edit| edit.apply(&mut config)).transpose()?;
+        for &address in config.vips_in_pool().difference(&old.vips_in_pool()).filter(|_| !args.force) {
+            let fix = format!(
+                "a tenant's flow has {address}, and would be ended; try again later, or give --force"
+            );
+            ensure!(
+                client.find(Wanted { address, remote: None })?.flows.is_empty(),
+                ConfigError::new("vip", fix)
+            );
+        }
         config.validate_change(old)?;
         Ok(config)
     };

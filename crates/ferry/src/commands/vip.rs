@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use ferry_node::api::{Client, Method};
+use ferry_wire::ConfigError;
 use ferry_wire::config::{
     Affinity, Backend, BackendState, HealthCheck, Vip, VipName, VipProtocol, VipStatus,
 };
@@ -161,7 +162,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
             of.change(&client, Method::PUT, Some(json!({ "weight": weight })))?
         }
         Action::Drain { of, timeout } => {
-            ensure!(timeout <= Some(LONGEST_DRAIN), "--timeout: give a year at most, or leave it out");
+            ensure!(
+                timeout <= Some(LONGEST_DRAIN),
+                ConfigError::new("--timeout", "give a year at most, or leave it out")
+            );
             let until =
                 timeout.map(|it| humantime::format_rfc3339_millis(SystemTime::now() + it).to_string());
             of.change(
@@ -186,7 +190,8 @@ impl Backends {
         let (vip, listed) = (self.vip, client.vip(self.vip)?.backends);
         for address in self.backends.iter().filter(|_| method != Method::PUT) {
             let is_listed = listed.iter().any(|backend| backend.address == *address);
-            ensure!(is_listed, "backends: {vip} has no {address}; `ferry vip show {vip}` lists them");
+            let fix = format!("{vip} has no {address}; `ferry vip show {vip}` lists them");
+            ensure!(is_listed, ConfigError::new("backends", fix));
         }
         let change = |&backend| client.change_vip(method.clone(), vip, Some(backend), body.as_ref());
         Ok(self.backends.iter().map(change).collect::<Result<Vec<_>, _>>()?.concat())

@@ -95,7 +95,7 @@ fn concurrent_changes_of_one_vip_all_succeed_and_a_bad_one_changes_nothing() {
         ("set 198.51.100.1:53/tcp --health-http healthz", "health.http: must be a path"),
         ("remove-backend 198.51.100.1:53/tcp 172.16.0.1:53 172.16.0.2:53", "has no 172.16.0.2:53"),
     ] {
-        shell.fails(&format!("vip {line}"), 1, complaint);
+        shell.fails(&format!("vip {line}"), 2, complaint);
     }
     assert_eq!(shell.ok("config"), before);
     shell.ok("vip remove 198.51.100.1:53/udp");
