@@ -5,10 +5,15 @@
 //! shared core. So each end of a link wants a *gap* of a fixed multiple of the time that its input has lately queued. A
 //! longer gap frees time, which shortens the queues, so the gap settles by itself at what the load requires. With time to
 //! spare it is a fraction of a millisecond, and a link that has been idle for the gap sends at once.
+//!
+//! The links of one switch send their part-filled bundles [at the same moments](next_flush).
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use ferry_wire::Time;
+use ferry_wire::{SwitchId, Time};
+
+use crate::timing::Timing;
 
 /// The gap is this many times the queueing delay.
 const MULTIPLE: u32 = 16;
@@ -18,6 +23,36 @@ const MEMORY: Duration = Duration::from_millis(100);
 const LONGEST_DELAY: Duration = Duration::from_millis(1);
 /// Two clocks drift apart by less than one part in this many.
 const DRIFT: u32 = 1000;
+/// The moments at which a switch sends are at most this far apart for each switch of the tier. A small tier has few
+/// links, and gains little by sending on all at once.
+const PERIOD_PER_SWITCH: Duration = Duration::from_micros(100);
+
+/// From when a link with this `gap` may send its next part-filled bundle, and by when it should.
+///
+/// If each link kept its own time, every turn of a switch would send a few datagrams, with a system call of their own and
+/// with the kernel's code out of the cache again. So the gap is rounded up to `linger`, or a half of that, or a quarter and so
+/// on, and the link sends at multiples of that period. Links with different gaps then still meet. Each switch counts from
+/// another moment, or all would send to a worker at once.
+pub fn next_flush(
+    flushed_at: Time,
+    gap: Duration,
+    switch: SwitchId,
+    timing: &Timing,
+) -> RangeInclusive<Time> {
+    let [linger, gap, longest] =
+        [timing.linger, gap.min(timing.linger), PERIOD_PER_SWITCH * timing.fan_in.into()]
+            .map(|span| span.as_nanos() as u64);
+    if gap == 0 {
+        return flushed_at..=flushed_at;
+    }
+    let period = linger >> (linger / gap.min(longest.max(1))).ilog2();
+    // Multiples of the golden ratio spread evenly, whichever ids are in use.
+    let offset = (linger * u64::from(switch.0.wrapping_mul(40_503))) >> u16::BITS;
+    let latest = flushed_at.as_nanos() + gap.max(period);
+    let due = latest - (latest + offset) % period;
+    // Where links do not meet by themselves, sending a little early saves waking once for each.
+    Time::from_nanos(due - gap.saturating_sub(period) / 4)..=Time::from_nanos(due)
+}
 
 #[derive(Clone, Default)]
 pub struct Batching {
@@ -69,7 +104,26 @@ pub fn wrapping_us(now: Time) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
+
+    #[test]
+    fn the_links_of_a_switch_send_together_within_linger_and_other_switches_at_other_moments() {
+        let config = ferry_wire::ConfigFile::default().resolve([1, 2]).unwrap();
+        let (linger, table) = (Duration::from_millis(8), ferry_wire::table::RoutingTable::new(0, config));
+        let timing = Timing { fan_in: 200, linger, ..Timing::new(&table) };
+        let moments = |switch| {
+            BTreeSet::from_iter((0..64).map(|link| {
+                let (flushed_at, gap) = (Time::ZERO + linger / 64 * link, linger / 3 + linger / 64 * link);
+                let due = *next_flush(flushed_at, gap, SwitchId(switch), &timing).end();
+                assert!(due > flushed_at && due - flushed_at <= linger);
+                due.as_nanos() % linger.as_nanos() as u64
+            }))
+        };
+        assert!((0..200).all(|switch| moments(switch).len() == 2));
+        assert_eq!(BTreeSet::from_iter((0..200).flat_map(moments)).len(), 400);
+    }
 
     #[test]
     fn the_gap_follows_the_queue_and_not_the_distance_the_clocks_or_one_stall() {

@@ -7,7 +7,7 @@ use ferry_wire::datagram::{BASE_PAYLOAD_BYTES, HEADER_BYTES, Header, Origin, RUN
 use ferry_wire::{Peer, Time};
 
 use super::{Link, Turn};
-use crate::link::batching::wrapping_us;
+use crate::link::batching::{next_flush, wrapping_us};
 use crate::timing::Timing;
 
 /// A worker that has been silent for less than this may only be far away, and its packets must not wait.
@@ -40,9 +40,8 @@ impl Link {
         if turn.now >= self.retransmit_at.min(self.one_more_at(turn.timing)).max(self.next_at()) {
             self.retransmit(to, turn);
         }
-        let gap = turn.gap.max(self.asked_gap).min(turn.timing.linger);
-        // Sending a little early saves waking once for each link.
-        if turn.now + gap / 4 >= self.flushed_at + gap && self.is_ready(turn.now, turn.timing) {
+        let flush = next_flush(self.flushed_at, turn.gap.max(self.asked_gap), self.first.switch, turn.timing);
+        if turn.now >= *flush.start() && self.is_ready(turn.now, turn.timing) {
             self.close();
         }
         while self.sent < self.bundles.len() && self.is_ready(turn.now, turn.timing) {
@@ -50,7 +49,7 @@ impl Link {
             (self.sent, self.flushed_at) = (self.sent + 1, turn.now);
         }
         self.send_staged(to, turn);
-        let flush_at = if self.is_ready(turn.now, turn.timing) { self.flushed_at + gap } else { Time::NEVER };
+        let flush_at = if self.is_ready(turn.now, turn.timing) { *flush.end() } else { Time::NEVER };
         let paced = Some(self.next_at()).filter(|&at| at > turn.now);
         let one_more_at =
             Some(self.one_more_at(turn.timing)).filter(|&at| at > turn.now).unwrap_or(Time::NEVER);
