@@ -39,6 +39,8 @@ pub struct FabricSender {
 
 struct Destination {
     socket: Udp,
+    /// As for the shared socket.
+    queued_bytes: usize,
     waiting: VecDeque<Vec<u8>>,
     waiting_bytes: usize,
 }
@@ -89,10 +91,14 @@ impl FabricSender {
     /// A datagram that finds no room is lost, as in any full queue, and the link retransmits it.
     fn enqueue(&mut self, shared: &Udp, to: SocketAddr, parts: [&[u8]; 2]) {
         if !self.destinations.contains_key(&to)
-            && let Ok(socket) = shared.local_addr().and_then(|own| Udp::bind((own.ip(), 0).into()))
+            && let Ok(mut socket) = shared.local_addr().and_then(|own| Udp::bind((own.ip(), 0).into()))
         {
             socket.forbid_fragments();
-            self.destinations.insert(to, Destination { socket, waiting: VecDeque::new(), waiting_bytes: 0 });
+            socket.never_wait();
+            self.destinations.insert(
+                to,
+                Destination { socket, queued_bytes: 0, waiting: VecDeque::new(), waiting_bytes: 0 },
+            );
         }
         match self.destinations.get_mut(&to).filter(|it| it.waiting_bytes < WAITING_BYTES) {
             Some(destination) => {
@@ -105,8 +111,14 @@ impl FabricSender {
 
     fn flush(&mut self) -> Time {
         let mut is_any_waiting = false;
-        for (&to, Destination { socket, waiting, waiting_bytes }) in &mut self.destinations {
-            while !waiting.is_empty() && socket.queued_bytes() < OWN_BYTES {
+        for (&to, Destination { socket, queued_bytes, waiting, waiting_bytes }) in &mut self.destinations {
+            while !waiting.is_empty() {
+                if *queued_bytes >= OWN_BYTES {
+                    *queued_bytes = socket.queued_bytes();
+                }
+                if *queued_bytes >= OWN_BYTES {
+                    break;
+                }
                 let mut bytes = 0;
                 let fits = |datagram: &&Vec<u8>| {
                     bytes += datagram.len();
@@ -115,7 +127,9 @@ impl FabricSender {
                 let count = waiting.iter().take_while(fits).count();
                 let batch = waiting.iter().take(count).map(|datagram| Outgoing::of_flow(to, None, datagram));
                 self.counts.send_errors += socket.offer(batch, &|| true, &mut self.counts).len() as u64;
-                *waiting_bytes -= waiting.drain(..count).map(|datagram| datagram.len()).sum::<usize>();
+                let sent_bytes: usize = waiting.drain(..count).map(|datagram| datagram.len()).sum();
+                *waiting_bytes -= sent_bytes;
+                *queued_bytes += sent_bytes + count * OVERHEAD_BYTES;
             }
             is_any_waiting |= !waiting.is_empty();
         }
