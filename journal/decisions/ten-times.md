@@ -1,72 +1,41 @@
-# Ten times the tier
+# Ten times Harborline
 
-**The problem.** `tenfold` takes 400 instances to 640 and back, under 1,000 switches, as 1,640 processes on 32 cores. It must settle
-in 5 s, and its first run took 5.9. A longer lease more than halved that, so we blamed the lease requests.
+This is arithmetic. Nothing in it has been built or run at this size.
 
-A profile said otherwise. Growing took 0.8 s and 676 moves. Shrinking took 2.2 s and 4,962 moves, for 5,975 slots, and for over a
-second of it nine cores did nothing but TLS handshakes.
+## The problem
 
-- The [planner](planner.md) hands out slots in the order that it is given them, so it needs each worker's together, in *runs*. It
-  was given them in the table's order, in which a new tier has dealt them out like cards. So nearly every slot went between a pair
-  of its own, with a connection and three records in the log. The planner's tests list each worker's slots together, and never saw
-  it.
-- The keys were on P-384, which nobody had chosen: it is the default of the library that makes them. The key exchange is no
-  stronger than P-256.
+Ten times Harborline is 250 Mpps and 120 million connections. Every switch has a link to every worker, so links grow with the square of the tier while packets grow only in proportion.
+A link that carries *r* packets a second, and sends once in each gap *g* if it has anything, sends (1 − e^(−*rg*)) / *g* datagrams a second.
 
-## What was tried
+A datagram [costs](udp-between-hosts.md#the-roofline) 4.2 µs in the two kernels with warm caches. The table takes 6 µs with Ferry's own work, a gap of 8 ms, and an acknowledgement for each link every 64 ms.
+An instance has four workers, since one worker saturates at about 300 kpps of plain VXLAN. Leases and path probes are left out.
 
-One run each, each row on top of those before. The host's other tenants move these figures by tens of percent.
-
-| | grow, s | shrink, s | moves to shrink | a switch, µs a packet | coordinator, MiB |
+| tier | links | pps a link | packets a datagram | datagrams a second | cores for them |
 | --- | --- | --- | --- | --- | --- |
-| before | 1.06 | 3.50 | 4,930 | 236 | 216 |
-| each worker's slots in runs | 0.89 | 0.82 | 618 | 176 | 194 |
-| keys on P-256 | 1.17 | 1.22 | 618 | 188 | 192 |
-| nodes visit only the links that have work; the leader sends the table to 64 nodes a turn, and admits 32 a write | 1.01 | 0.88 | 619 | 151 | 58 |
-| an idle worker wakes every 80 ms, not 20 (dropped) | 0.83 | 0.63 | 628 | 177 | 54 |
+| Harborline: 200 switches, 256 workers, 25 Mpps | 51,200 | 490 | 4.0 | 7.1 M | 42 |
+| the same with a link for each instance | 12,800 | 1,950 | 16 | 1.8 M | 11 |
+| one tier: 2,000 switches, 2,560 workers | 5,120,000 | 49 | 1.2 | 283 M | 1,700 |
+| the same with a link for each instance | 1,280,000 | 195 | 2.0 | 146 M | 880 |
+| ten cells of Harborline's size | 512,000 | 490 | 4.0 | 71 M | 420 |
+| ten cells, with a link for each instance | 128,000 | 1,950 | 16 | 18 M | 110 |
 
-The first change is nearly all of the time. P-256's gain is lost in the noise here: that run and the next waited five times as
-long for their host as the two before. It is kept on the profile's word. Longer sleeps saved no CPU that we could see. The
-coordinator's peak had been copies of the table and of its changes, made for hundreds of members in one turn.
+The packets themselves need about 1,500 cores in every one of the last four rows, at 6 µs each for mixed sizes in switch and instance together. So one large tier would spend more on datagrams than on packets.
 
-Old and new were then run alternately, three times each. "New" kept each emptied worker's slots in one run, which at this size is
-what the final code does too.
+## How it would be built
 
-| | `7a4e013` | new |
-| --- | --- | --- |
-| slowest operation, s | 4.83, 4.56, 3.87 | 0.87, 0.97, 0.90 |
-| coordinator, MiB | 235, 187, 189 | 51, 56, 53 |
-| CPU for each packet, instances and switches, µs | 419, 434, 419 | 339, 347, 332 |
+**As ten cells.** A cell is an ordinary tier, with its own log. The routers divide the tenants, the public addresses and the VIPs among the cells, so that both directions of a flow reach the same one.
+That needs no new code, and a fault in one cell's log or configuration costs a tenth. The price is that flows cannot move between cells: each needs its own headroom, and no tenant or VIP can outgrow one.
 
-The final code was run once, on a host that was taking a fifth of the CPU away: 2.92 s.
+**With few, fast switches.** A link's rate is the tier's rate over switches times workers. Keep it above 1,000 packets a second. A cell of 50 switches at 500 kpps gets as full datagrams as a link for each instance would give it.
 
-## How many runs of slots?
+## A link for each instance
 
-A pair of workers has one move open at a time. So a *giver* with many flows needs several *takers*, or it spends the operation
-waiting for commits. Cutting its slots into several runs gives it those.
+This is not built. It would save 31 of Harborline's 42 cores above. `harborline-udp` cannot show it, since its instances have one worker each. Three ways were thought through.
 
-| `harborline-5mpps`, on a quiet host | grow, s | shrink, s |
-| --- | --- | --- |
-| slot by slot | 0.91, 0.90, 0.92 | 1.08, 1.01, 0.99 (failed on delay) |
-| one run for each emptied worker | 0.96, 0.94 | 1.06, 1.10 |
-| **up to six for each emptied worker** | 0.90 | 0.78 |
-| two for every giver, when growing too | 1.22, 0.77 | 1.38 (failed on delay), 0.89 |
+- *One socket for the instance, with the kernel steering each segment of a GSO run to its worker.* A run that arrives whole, as on a virtual device or after GRO, is steered once, by its first segment.
+- *One link in the protocol.* Marks, windows and leases would become the instance's, and a slow worker would hold up the others' packets. Workers share nothing today, and the rules for successors go by worker.
+- *One datagram for the instance, below the protocol.* A switch's links now send at the same moments, so its driver could put the sealed datagrams for one instance end to end. It would send them to one worker, chosen by the switch's id,
+  whose driver passes the others on through a queue in memory. Each part keeps its own seal, marks and window.
 
-The kept row was measured once. Two more tries, on a busy host, failed on delay, with 2.71 and 1.67 s to grow and 1.27 and 1.31 s to shrink.
-So did all six tries on such a host with one run of slots, or six, for every giver.
-
-Cutting a growing tier's surplus into runs also makes it faster, but the pauses longer, probably because a taker then has more
-installs in hand:
-
-| `eighth`, runs for each giver | first grow, s | pause p99, ms |
-| --- | --- | --- |
-| one (kept) | 0.32, 0.29, 0.26 | 1.33, 1.33, 1.32 |
-| two | 0.23, 0.22, 0.18 | 1.95, 1.43, 2.13 |
-| six | 0.21, 0.20, 0.22 | 2.56, 2.76, 2.62 |
-
-The pause matters more, so growing is as it was.
-
-## What is left
-
-At rest the tier still takes about 18 of the 32 cores, much of it in waking up. By arithmetic, 256,000 of its datagrams a second are lease
-requests and their answers. Asking fewer switches would change how a worker is found dead, and was not tried.
+The third is the one to build. It has three things to get right. Every marked datagram of a link must take the same way, or the worker sees reordering. A worker that stalls must not hold up its siblings for long.
+And at an MTU of 1,500 the whole must be cut into equal pieces, or nothing is gained.
