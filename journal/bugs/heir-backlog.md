@@ -2,7 +2,7 @@
 status = "open"
 severity = "low"
 breaks = ["B14"]
-when = "After a failover, the successor's first message to the switches is lost or late."
+when = "After a failover, the successor's first message to a switch is lost three times, or is 25 ms late."
 effect = "Its own flows wait about 60 ms behind the dead instance's backlog."
 remedy = "Keep headroom."
 +++
@@ -39,7 +39,8 @@ Another was built earlier, and left out. While a slot awaited an heir, workers s
 The race fell from 74 to 37 ms on UDP, and from 77 to 52 on rings. Of 50 runs at other loads and moments, 5 took over 50 ms where 19 had.
 But [the shipped program showed no gain](#review), and with 200 switches and 64 workers the requests rose from 26,000 a second to 223,000, for as long as no heir could be named.
 
-Two more have not been built. The heir might repeat its word. Or a link might let its other slots pass what is owed, which needs a second queue.
+The heir now repeats its word after 5 and 15 ms, so one lost datagram no longer matters. Pacing would not help, since the heir's own packets would wait behind the paced ones.
+To end the bug, a link must let its other slots pass what is owed, which needs a second queue.
 
 ## Cost
 A redirect has one more field. If the word is lost, the heir's new flows wait 25 ms. The dead flows' packets of the last half second get no reset, and their next ones do.
@@ -49,12 +50,13 @@ A redirect has one more field. If the word is lost, the heir's new flows wait 25
 - `a_successor_is_given_next_to_nothing_that_came_before_it_began` in `crates/sim/tests/races/successors.rs`
 - `a_successor_is_given_all_that_came_after_the_table_named_it` in `crates/sim/tests/races/successors.rs`
 - `a_switch_that_has_the_table_waits_only_a_moment_for_the_successors_word` in `crates/sim/tests/races/successors.rs`
+- `a_successor_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms` in `crates/sim/tests/races/backlogs.rs`
 
-Expected to fail: `a_successor_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms` in `crates/sim/tests/races/backlogs.rs`.
+Expected to fail: `nor_does_one_whose_repeats_of_it_are_lost_too` in `crates/sim/tests/races/backlogs.rs`.
 The seeds do not show it, since a fault [excuses every delay for a while](backlog-delays-others.md#fix). The judge of scenarios bounds a delay only during an operation, so it shows only where one runs just then.
 
 ## Known issue
-If an heir's first word to the switches is lost, or comes 25 ms after the table, it is given up to 0.6 s of the dead instance's traffic at once. The flows that it already had can then be delayed by over 50 ms, for a moment: 62 ms in the simulator, at a worker that was 45% busy. They lose nothing. The more time the heirs have to spare, the shorter the delay.
+If an heir's first word to the switches is lost three times, or comes 25 ms after the table, it is given up to 0.6 s of the dead instance's traffic at once. The flows that it already had can then be delayed by over 50 ms, for a moment: 62 ms in the simulator, at a worker that was 45% busy. They lose nothing. The more time the heirs have to spare, the shorter the delay.
 
 ## Review
 A second reader ran `autoscaler` with reminders and without. It failed in 2 runs of 18 with them, and in 1 of 18 without, each time as the heirs began. The median of the longest delays was 34 ms against 38.
@@ -102,4 +104,4 @@ Every run is below, in order, on fresh seeds, four at a time on 16 cores. The ot
 | no | UDP | 263987073 | pass | 38.2 ms |
 
 ## The conditions in full
-If a successor's first word to the switches is lost, or comes 25 ms after the table, it is given up to 0.6 s of the dead instance's traffic at once. The flows that it already had can then be delayed by over 50 ms, for a moment: 62 ms in the simulator, at a worker that was 45% busy. They lose nothing. The more time the successors have to spare, the shorter the delay.
+If a successor's first word to the switches is lost three times, or comes 25 ms after the table, it is given up to 0.6 s of the dead instance's traffic at once. The flows that it already had can then be delayed by over 50 ms, for a moment: 62 ms in the simulator, at a worker that was 45% busy. They lose nothing. The more time the successors have to spare, the shorter the delay.

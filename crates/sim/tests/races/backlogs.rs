@@ -12,7 +12,11 @@ use crate::script::*;
 
 /// A worker is frozen for 400 ms, and its idle switch gets 100 packets so far into that.
 fn spread_out_after_a_freeze(rings: Option<Rings>, came_after: Duration) {
-    let mut script = Script::silent(Setup { rings, ..Setup::plain(2) }, 0);
+    spread_out_in(Setup { rings, ..Setup::plain(2) }, came_after);
+}
+
+fn spread_out_in(setup: Setup, came_after: Duration) {
+    let mut script = Script::silent(setup, 0);
     let flow = script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
     script.wait(ms(100)).now(&[A], Harm::Freeze, ms(400)).wait(came_after);
     assert_eq!(script.world.pace(100, |traffic, _| traffic.talk(flow, 0)), Ok(()));
@@ -29,11 +33,20 @@ fn what_piled_up_in_a_frozen_workers_socket_is_spread_out_though_its_switch_had_
 }
 
 /// The switch has seen too short a silence to spill the ring.
-// Known issue: journal/bugs/backlog-burst.md
 #[test]
-#[should_panic(expected = "they left in a burst")]
 fn what_piled_up_in_a_ring_late_in_a_freeze_is_spread_out() {
     spread_out_after_a_freeze(Some(Rings::PLAIN), ms(200));
+}
+
+#[test]
+fn what_piled_up_at_any_moment_of_a_freeze_is_spread_out() {
+    for (switches, rings) in [(3, None), (3, Some(Rings::PLAIN)), (200, None)] {
+        for came_after in [10, 200, 380].map(ms) {
+            let mut setup = Setup { rings, ..Setup::plain(2) };
+            setup.config.switches = switches;
+            spread_out_in(setup, came_after);
+        }
+    }
 }
 
 /// One switch of three is cut off for so long from a worker that is 60% busy. Returns the longest delay at another, afterwards.
@@ -119,7 +132,12 @@ fn a_backlog_of_twenty_seconds_leaves_no_faster_than_one_of_four() {
 
 /// Two workers are each so busy, and one is killed. Returns the longest delay in the slots that the other already had:
 /// in the second in which it inherits, and in the two after that, when it has the same load and no backlog.
-fn delays_at_a_successor(busy_percent: u64, killed_after: Duration, is_word_lost: bool) -> [Duration; 2] {
+fn delays_at_a_successor(
+    busy_percent: u64,
+    killed_after: Duration,
+    words_lost_for: Duration,
+) -> [Duration; 2] {
+    let is_word_lost = !words_lost_for.is_zero();
     // Without the word the delay is longer on rings.
     let rings = is_word_lost.then_some(Rings::PLAIN);
     let mut script =
@@ -129,7 +147,7 @@ fn delays_at_a_successor(busy_percent: u64, killed_after: Duration, is_word_lost
     let its_own: Vec<_> = its_own.map(|slot| format!("{:?}", SlotId(slot))).collect();
     script.wait(killed_after).now(&[A], Harm::Crash, FOR_GOOD).wait(ms(1800));
     if is_word_lost {
-        script.at(Cue::Inherited, B, mute(&SWITCHES, Severs::Datagrams), ms(1));
+        script.at(Cue::Inherited, B, mute(&SWITCHES, Severs::Datagrams), words_lost_for);
     }
     [s(1), s(2)].map(|span| {
         script.world.transcript = Transcript::new(Detail::Packets);
@@ -150,7 +168,7 @@ fn delays_at_a_successor(busy_percent: u64, killed_after: Duration, is_word_lost
 
 #[test]
 fn what_a_successor_is_owed_delays_none_of_its_own_flows_by_over_50_ms() {
-    let [as_it_inherits, afterwards] = delays_at_a_successor(40, ms(1500), false);
+    let [as_it_inherits, afterwards] = delays_at_a_successor(40, ms(1500), Duration::ZERO);
     assert!(afterwards < ms(25), "it cannot carry the load: {afterwards:?}");
     assert!(as_it_inherits < ms(50), "the heir's own packet waited for {as_it_inherits:?}");
 }
@@ -194,13 +212,22 @@ fn longest_delay(script: &mut Script, slots: &[SlotId], span: Duration) -> Durat
     longest.expect("none of its packets passed")
 }
 
+#[test]
+fn a_successor_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms() {
+    expect_no_delay_with_words_lost_for(ms(1));
+}
+
 // Known issue: journal/bugs/heir-backlog.md
 #[test]
 #[should_panic(expected = "the heir's own packet waited")]
-fn a_successor_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms() {
+fn nor_does_one_whose_repeats_of_it_are_lost_too() {
+    expect_no_delay_with_words_lost_for(ms(17));
+}
+
+fn expect_no_delay_with_words_lost_for(span: Duration) {
     let as_it_inherits = [1500, 1625, 1750, 1875]
         .into_iter()
-        .flat_map(|after| (35..=48).map(move |busy| delays_at_a_successor(busy, ms(after), true)[0]))
+        .flat_map(|after| (35..=48).map(move |busy| delays_at_a_successor(busy, ms(after), span)[0]))
         .find(|&it| it >= ms(50))
         .unwrap_or_default();
     assert!(as_it_inherits < ms(50), "the heir's own packet waited for {as_it_inherits:?}");
