@@ -27,6 +27,8 @@ pub struct Timing {
     pub fan_in: u16,
     /// The longest that a part-filled bundle waits at a switch, whatever [gap](crate::link::batching) its ends ask for.
     pub linger: Duration,
+    /// The same while either end is short of CPU. It is twice as long, unless the operator has set `linger`.
+    pub crowded_linger: Duration,
     /// The longest that a worker gathers acks. Only a loss waits for an ack, and a gap draws one at once.
     /// It grows with the number of switches, so that a worker sends some 3,000 acks a second however many there are.
     pub ack_delay: Duration,
@@ -55,6 +57,7 @@ impl Timing {
             router_leaves_within: config.timing.router_leaves_within(),
             fan_in: table.fan_in(),
             linger: table.linger(),
+            crowded_linger: config.timing.linger.unwrap_or(table.linger() * 2),
             ack_delay: ack_delay.max(Duration::from_millis(1)),
             short_ack_delay: ack_delay / 8,
             busy_ack_delay: (ack_delay / 8).max(Duration::from_millis(1)),

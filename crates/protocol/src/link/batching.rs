@@ -21,6 +21,12 @@ const MULTIPLE: u32 = 16;
 const MEMORY: Duration = Duration::from_millis(100);
 /// A longer delay counts as this. It may be a stall, which fewer datagrams would not have prevented.
 const LONGEST_DELAY: Duration = Duration::from_millis(1);
+/// A node is short of CPU if this share of its input queues for longer than any [tick](crate::moderation) explains.
+const CROWDED_SHARE: f32 = 0.25;
+const CROWDED_DELAY: Duration = Duration::from_millis(2);
+/// The gap that it then asks for, which is more than any delay calls for. It may exceed the default `linger`, since a node
+/// that falls behind must also acknowledge more often, and so falls further behind.
+const CROWDED_GAP: Duration = Duration::from_millis(50);
 /// Two clocks drift apart by less than one part in this many.
 const DRIFT: u32 = 1000;
 /// The moments at which a switch sends are at most this far apart for each switch of the tier. A small tier has few
@@ -39,15 +45,16 @@ pub fn next_flush(
     switch: SwitchId,
     timing: &Timing,
 ) -> RangeInclusive<Time> {
-    let [linger, gap, longest] =
-        [timing.linger, gap.min(timing.linger), PERIOD_PER_SWITCH * timing.fan_in.into()]
-            .map(|span| span.as_nanos() as u64);
+    let linger = if gap >= CROWDED_GAP { timing.crowded_linger } else { timing.linger };
+    let [linger, gap, longest] = [linger, gap.min(linger), PERIOD_PER_SWITCH * timing.fan_in.into()]
+        .map(|span| span.as_nanos() as u64);
     if gap == 0 {
         return flushed_at..=flushed_at;
     }
     let period = linger >> (linger / gap.min(longest.max(1))).ilog2();
     // Multiples of the golden ratio spread evenly, whichever ids are in use.
-    let offset = (linger * u64::from(switch.0.wrapping_mul(40_503))) >> u16::BITS;
+    let offset =
+        (timing.crowded_linger.as_nanos() as u64 * u64::from(switch.0.wrapping_mul(40_503))) >> u16::BITS;
     let latest = flushed_at.as_nanos() + gap.max(period);
     let due = latest - (latest + offset) % period;
     // Where links do not meet by themselves, sending a little early saves waking once for each.
@@ -57,6 +64,8 @@ pub fn next_flush(
 #[derive(Clone, Default)]
 pub struct Batching {
     delay_s: f32,
+    /// How much of its input has lately queued for over [`CROWDED_DELAY`].
+    late_share: f32,
     measured_at: Time,
 }
 
@@ -64,6 +73,7 @@ impl Batching {
     pub fn measure(&mut self, now: Time, queued_for: Duration) {
         let weight = (now - std::mem::replace(&mut self.measured_at, now)).div_duration_f32(MEMORY).min(1.0);
         self.delay_s += weight * (queued_for.min(LONGEST_DELAY).as_secs_f32() - self.delay_s);
+        self.late_share += weight * (f32::from(queued_for > CROWDED_DELAY) - self.late_share);
     }
 
     pub fn is_fresh(&self, now: Time) -> bool {
@@ -71,6 +81,9 @@ impl Batching {
     }
 
     pub fn gap(&self) -> Duration {
+        if self.late_share > CROWDED_SHARE {
+            return CROWDED_GAP;
+        }
         Duration::from_micros((self.delay_s * 1e6) as u64) * MULTIPLE
     }
 }
@@ -108,11 +121,29 @@ mod tests {
 
     use super::*;
 
+    fn large_tier(linger: Option<Duration>) -> Timing {
+        let mut config = ferry_wire::ConfigFile::default().resolve([1, 2]).unwrap();
+        (config.switches, config.timing.linger) = (200, linger);
+        Timing::new(&ferry_wire::table::RoutingTable::new(0, config))
+    }
+
+    #[test]
+    fn only_a_node_that_is_short_of_cpu_exceeds_the_default_linger_and_none_exceeds_one_that_is_set() {
+        let wait_ms = |(queued_us, linger)| {
+            let mut batching = Batching::default();
+            batching.measure(Time::ZERO + MEMORY, Duration::from_micros(queued_us));
+            (*next_flush(Time::ZERO, batching.gap(), SwitchId(0), &large_tier(linger)).end() - Time::ZERO)
+                .as_millis()
+        };
+        assert_eq!(
+            [(1500, None), (3000, None), (3000, Some(Duration::from_millis(8)))].map(wait_ms),
+            [8, 16, 8]
+        );
+    }
+
     #[test]
     fn the_links_of_a_switch_send_together_within_linger_and_other_switches_at_other_moments() {
-        let config = ferry_wire::ConfigFile::default().resolve([1, 2]).unwrap();
-        let (linger, table) = (Duration::from_millis(8), ferry_wire::table::RoutingTable::new(0, config));
-        let timing = Timing { fan_in: 200, linger, ..Timing::new(&table) };
+        let timing @ Timing { linger, .. } = large_tier(None);
         let moments = |switch| {
             BTreeSet::from_iter((0..64).map(|link| {
                 let (flushed_at, gap) = (Time::ZERO + linger / 64 * link, linger / 3 + linger / 64 * link);
