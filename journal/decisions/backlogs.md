@@ -98,3 +98,9 @@ took 0.15 s longer.
 Twenty fault scenarios were then run four at a time, at ordinary priority, on a machine with twice as much work as cores. Six
 failed on a delay of 56 to 204 ms, with the runner itself up to 125 ms late. With real-time priority the same six seeds passed,
 within 21 ms.
+
+## The worker's own pace, after all
+
+The switch's pace goes by the silence that it has seen, so [a switch that had been idle paced nothing](../bugs/backlog-burst.md). The option that we had dismissed above turned out to be the simple one.
+A worker does know its backlog's size: it reads its socket into a queue, and can see how much its rings hold. It now spreads that with the same code as a switch, and nothing is sent twice.
+The cap of 400 ms [no longer speeds up a long backlog](../bugs/long-backlog.md) either. Both were tried only in the simulator.
