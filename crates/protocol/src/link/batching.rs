@@ -29,9 +29,8 @@ const CROWDED_DELAY: Duration = Duration::from_millis(2);
 const CROWDED_GAP: Duration = Duration::from_millis(50);
 /// Two clocks drift apart by less than one part in this many.
 const DRIFT: u32 = 1000;
-/// The moments at which a switch sends are at most this far apart for each switch of the tier. A small tier has few
-/// links, and gains little by sending on all at once.
-const PERIOD_PER_SWITCH: Duration = Duration::from_micros(100);
+/// A tier with fewer switches has so few links that it would only be delayed by sending on all at once.
+const LARGE_TIER_SWITCHES: u16 = 25;
 
 /// From when a link with this `gap` may send its next part-filled bundle, and by when it should.
 ///
@@ -45,20 +44,20 @@ pub fn next_flush(
     switch: SwitchId,
     timing: &Timing,
 ) -> RangeInclusive<Time> {
-    let linger = if gap >= CROWDED_GAP { timing.crowded_linger } else { timing.linger };
-    let [linger, gap, longest] = [linger, gap.min(linger), PERIOD_PER_SWITCH * timing.fan_in.into()]
-        .map(|span| span.as_nanos() as u64);
-    if gap == 0 {
-        return flushed_at..=flushed_at;
+    if timing.fan_in < LARGE_TIER_SWITCHES || gap.min(timing.linger).is_zero() {
+        let gap = gap.min(timing.linger);
+        // Sending a little early saves waking once for each link.
+        return flushed_at + gap.saturating_sub(gap / 4)..=flushed_at + gap;
     }
-    let period = linger >> (linger / gap.min(longest.max(1))).ilog2();
+    let linger = if gap >= CROWDED_GAP { timing.crowded_linger } else { timing.linger };
+    let [longest, linger, gap] =
+        [timing.crowded_linger, linger, gap.min(linger)].map(|it| it.as_nanos() as u64);
+    let period = linger >> (linger / gap).ilog2();
     // Multiples of the golden ratio spread evenly, whichever ids are in use.
-    let offset =
-        (timing.crowded_linger.as_nanos() as u64 * u64::from(switch.0.wrapping_mul(40_503))) >> u16::BITS;
-    let latest = flushed_at.as_nanos() + gap.max(period);
-    let due = latest - (latest + offset) % period;
-    // Where links do not meet by themselves, sending a little early saves waking once for each.
-    Time::from_nanos(due - gap.saturating_sub(period) / 4)..=Time::from_nanos(due)
+    let offset = (longest * u64::from(switch.0.wrapping_mul(40_503))) >> u16::BITS;
+    let latest = flushed_at.as_nanos() + period;
+    let due = Time::from_nanos(latest - (latest + offset) % period);
+    due..=due
 }
 
 #[derive(Clone, Default)]
