@@ -30,7 +30,22 @@ Sealing is 8%, nearly all of it cache misses on keys. At that cost datagrams alo
    To raise the default would be simpler. But a busy node's own tick already asks for the longest gap, so hosts with cores to spare would double their delay for nothing.
 3. **A bundle may be as long as a jumbo frame at any MTU.** See [below](#an-mtu-of-1500).
 
-RUNS
+These are all the runs, of a copy of the scenario that was cut to 11 or 12 s. Each is one run with a fresh seed, so small differences mean nothing. Other changes to the product came in between, among them longer overload windows before the fourth row.
+
+| build | `linger` | ns in instance and switch | datagrams of packets | longest delay in a scale | shed | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| a5c8ed13 | default, 8 ms | 2,422 + 2,765 | 25.6 M | 243 ms | 232,000 | fail |
+| with one turn a tick | default | 2,200 + 2,576 | 25.7 M | 181 | 69,000 | fail |
+| the same | 16 ms | 2,002 + 2,355 | 18.9 M | 140 | 27,000 | fail |
+| with change 1 | default | 2,332 + 2,672 | 18.7 M | 1,321 | 3,000,000 | fail |
+| the same | 16 ms | 1,981 + 2,219 | 12.7 M | 46 | 7,200, while the flows were first opened | fail |
+| with changes 1 and 2 | default | | | | | stopped after 45 s, with no result |
+| the same | default | 1,904 + 2,394 | 16.3 M | 37 | none | pass |
+
+Change 1 alone takes a quarter off the datagrams, yet its run at the default was the worst of all. The tier fell behind in the first scale, and had twice the acknowledgements of the next run. Whether the change made that worse is not known.
+The cost of a packet falls little, because polling threads spend whatever time is freed on shorter turns. The whole scenario and higher rates have not been run.
+
+At first change 1 applied to tiers of any size. Four races that run close to their limits then failed, and a tier of three switches has nothing to gain, so it now begins at 25 switches.
 
 ## An MTU of 1,500
 
@@ -45,7 +60,7 @@ One instance and three switches on four cores carried 100 kpps of plain VXLAN, s
 | 1,500, with changes 1 and 3 | 8,655 | 7,856 | 7,703 | 33 |
 | 8,900, with changes 1 and 3 | 8,006 | 7,507 | 6,958 | 33 |
 
-With the bundled edge at 200 kpps, one run each gave 4,633, 3,552 and 2,577 ns. There `mtu` also limits the bundles to the next hop.
+Change 1 then still rounded these gaps, by 0.5 ms at most. With the bundled edge at 200 kpps, one run each gave 4,633, 3,552 and 2,577 ns. There `mtu` also limits the bundles to the next hop.
 
 Three races failed with long bundles, and each showed a case where they do harm. A successor is given whole bundles, so a long one may span only `linger` and 2 ms. A buffer that is filling should not wait for one.
 And a worker that is behind takes a bundle whole: with long ones a scale under overload took a median of 630 ms at eight start times, against 513. So an overloaded worker still pays the old price.
