@@ -298,7 +298,7 @@ fn a_successor_is_given_next_to_nothing_that_came_before_it_began() {
     }
 }
 
-/// The successor's datagrams to switch 0 are lost just as it begins.
+/// The successor's datagrams to switch 0 are lost as it begins, until it has repeated its word for the last time.
 #[test]
 fn a_switch_that_has_the_table_waits_only_a_moment_for_the_successors_word() {
     let mut script = Script::silent(Setup::plain(1), 0);
@@ -308,7 +308,7 @@ fn a_switch_that_has_the_table_waits_only_a_moment_for_the_successors_word() {
         SERVER,
         SwitchId(0),
     );
-    script.at(Cue::Inherited, B, mute(&SWITCHES[..1], Severs::Datagrams), ms(3));
+    script.at(Cue::Inherited, B, mute(&SWITCHES[..1], Severs::Datagrams), ms(18));
     while script.servers(0) != [B] {
         script.wait(ms(1));
     }
