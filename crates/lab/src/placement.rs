@@ -236,6 +236,7 @@ impl Seats {
 
     fn loads(&self) -> Vec<f64> {
         let mut loads: Vec<_> = self.stolen.iter().map(|(share, _)| STOLEN_COUNTS * share).collect();
+        loads.iter_mut().zip(&self.crowding).for_each(|(load, crowding)| *load += crowding);
         self.threads.values().for_each(|seat| loads[seat.core] += seat.load);
         loads
     }
