@@ -13,6 +13,7 @@ The watermark waited for the packets in the socket, and not for those that the k
 ## Fix
 A switch that wakes and finds that its host has dropped packets reports those as still waiting, for the longest timeout that can have run out during the stall. At the defaults that is the 5 s of DNS.
 The stall counts for no longer than the router's hold time, so new flows are kept out for no longer than beside a dead switch.
+A quarantine that is in force lasts through that time too. Two of 200 seeds with long faults showed it, and the simulator now allows for it after such an overflow.
 
 A switch that runs and is overloaded holds nothing back. Its losses are those of a full link, and a flood could otherwise keep every flow of the tier from ending.
 

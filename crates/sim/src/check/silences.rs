@@ -111,6 +111,28 @@ impl Silences {
         caught.for_each(|span| span.backlog_until = now);
     }
 
+    /// The packets that a frozen switch's socket dropped count as its backlog, for the longest timeout that fits in the freeze.
+    pub fn overflowed(&mut self, now: Time, timeouts: &[Duration], lease: Duration) {
+        let earlier =
+            |began: Time, span: &Span| if span.to + ms(1) >= began { began.min(span.from) } else { began };
+        let began = self.spans.iter().rev().filter(|span| !span.is_of_control).fold(now, earlier);
+        // The switch counts from its last report, by its own clock, and allows a tenth for drift.
+        let lasted = (now - began + lease / 4) * 6 / 5;
+        if let Some(&timeout) = timeouts.iter().filter(|&&timeout| timeout <= lasted).max() {
+            // Nothing has to recover after that, and each worker asks again within a quarter of a lease.
+            let backlog_until = now + (timeout * 6 / 5 + lease / 2).saturating_sub(self.recovery);
+            let ends = End::Nothing;
+            self.spans.push(Span {
+                from: now,
+                to: now,
+                backlog_until,
+                ends,
+                is_of_control: false,
+                stops_switches: true,
+            });
+        }
+    }
+
     pub fn clear(&mut self) {
         self.spans.clear();
     }
