@@ -5,10 +5,15 @@
 //! shared core. So each end of a link wants a *gap* of a fixed multiple of the time that its input has lately queued. A
 //! longer gap frees time, which shortens the queues, so the gap settles by itself at what the load requires. With time to
 //! spare it is a fraction of a millisecond, and a link that has been idle for the gap sends at once.
+//!
+//! The links of one switch send their part-filled bundles [at the same moments](next_flush).
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use ferry_wire::Time;
+use ferry_wire::{SwitchId, Time};
+
+use crate::timing::Timing;
 
 /// The gap is this many times the queueing delay.
 const MULTIPLE: u32 = 16;
@@ -16,12 +21,50 @@ const MULTIPLE: u32 = 16;
 const MEMORY: Duration = Duration::from_millis(100);
 /// A longer delay counts as this. It may be a stall, which fewer datagrams would not have prevented.
 const LONGEST_DELAY: Duration = Duration::from_millis(1);
+/// A node is short of CPU if this share of its input queues for longer than any [tick](crate::moderation) explains.
+const CROWDED_SHARE: f32 = 0.25;
+const CROWDED_DELAY: Duration = Duration::from_millis(2);
+/// The gap that it then asks for, which is more than any delay calls for. It may exceed the default `linger`, since a node
+/// that falls behind must also acknowledge more often, and so falls further behind.
+const CROWDED_GAP: Duration = Duration::from_millis(50);
 /// Two clocks drift apart by less than one part in this many.
 const DRIFT: u32 = 1000;
+/// A tier with fewer switches has so few links that it would only be delayed by sending on all at once.
+const LARGE_TIER_SWITCHES: u16 = 25;
+
+/// From when a link with this `gap` may send its next part-filled bundle, and by when it should.
+///
+/// If each link kept its own time, every turn of a switch would send a few datagrams, with a system call of their own and
+/// with the kernel's code out of the cache again. So the gap is rounded up to `linger`, or a half of that, or a quarter and so
+/// on, and the link sends at multiples of that period. Links with different gaps then still meet. Each switch counts from
+/// another moment, or all would send to a worker at once.
+pub fn next_flush(
+    flushed_at: Time,
+    gap: Duration,
+    switch: SwitchId,
+    timing: &Timing,
+) -> RangeInclusive<Time> {
+    if timing.fan_in < LARGE_TIER_SWITCHES || gap.min(timing.linger).is_zero() {
+        let gap = gap.min(timing.linger);
+        // Sending a little early saves waking once for each link.
+        return flushed_at + gap.saturating_sub(gap / 4)..=flushed_at + gap;
+    }
+    let linger = if gap >= CROWDED_GAP { timing.crowded_linger } else { timing.linger };
+    let [longest, linger, gap] =
+        [timing.crowded_linger, linger, gap.min(linger)].map(|it| it.as_nanos() as u64);
+    let period = linger >> (linger / gap).ilog2();
+    // Multiples of the golden ratio spread evenly, whichever ids are in use.
+    let offset = (longest * u64::from(switch.0.wrapping_mul(40_503))) >> u16::BITS;
+    let latest = flushed_at.as_nanos() + period;
+    let due = Time::from_nanos(latest - (latest + offset) % period);
+    due..=due
+}
 
 #[derive(Clone, Default)]
 pub struct Batching {
     delay_s: f32,
+    /// How much of its input has lately queued for over [`CROWDED_DELAY`].
+    late_share: f32,
     measured_at: Time,
 }
 
@@ -29,6 +72,7 @@ impl Batching {
     pub fn measure(&mut self, now: Time, queued_for: Duration) {
         let weight = (now - std::mem::replace(&mut self.measured_at, now)).div_duration_f32(MEMORY).min(1.0);
         self.delay_s += weight * (queued_for.min(LONGEST_DELAY).as_secs_f32() - self.delay_s);
+        self.late_share += weight * (f32::from(queued_for > CROWDED_DELAY) - self.late_share);
     }
 
     pub fn is_fresh(&self, now: Time) -> bool {
@@ -36,6 +80,9 @@ impl Batching {
     }
 
     pub fn gap(&self) -> Duration {
+        if self.late_share > CROWDED_SHARE {
+            return CROWDED_GAP;
+        }
         Duration::from_micros((self.delay_s * 1e6) as u64) * MULTIPLE
     }
 }
@@ -69,7 +116,44 @@ pub fn wrapping_us(now: Time) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
+
+    fn large_tier(linger: Option<Duration>) -> Timing {
+        let mut config = ferry_wire::ConfigFile::default().resolve([1, 2]).unwrap();
+        (config.switches, config.timing.linger) = (200, linger);
+        Timing::new(&ferry_wire::table::RoutingTable::new(0, config))
+    }
+
+    #[test]
+    fn only_a_node_that_is_short_of_cpu_exceeds_the_default_linger_and_none_exceeds_one_that_is_set() {
+        let wait_ms = |(queued_us, linger)| {
+            let mut batching = Batching::default();
+            batching.measure(Time::ZERO + MEMORY, Duration::from_micros(queued_us));
+            (*next_flush(Time::ZERO, batching.gap(), SwitchId(0), &large_tier(linger)).end() - Time::ZERO)
+                .as_millis()
+        };
+        assert_eq!(
+            [(1500, None), (3000, None), (3000, Some(Duration::from_millis(8)))].map(wait_ms),
+            [8, 16, 8]
+        );
+    }
+
+    #[test]
+    fn the_links_of_a_switch_send_together_within_linger_and_other_switches_at_other_moments() {
+        let timing @ Timing { linger, .. } = large_tier(None);
+        let moments = |switch| {
+            BTreeSet::from_iter((0..64).map(|link| {
+                let (flushed_at, gap) = (Time::ZERO + linger / 64 * link, linger / 3 + linger / 64 * link);
+                let due = *next_flush(flushed_at, gap, SwitchId(switch), &timing).end();
+                assert!(due > flushed_at && due - flushed_at <= linger);
+                due.as_nanos() % linger.as_nanos() as u64
+            }))
+        };
+        assert!((0..200).all(|switch| moments(switch).len() == 2));
+        assert_eq!(BTreeSet::from_iter((0..200).flat_map(moments)).len(), 400);
+    }
 
     #[test]
     fn the_gap_follows_the_queue_and_not_the_distance_the_clocks_or_one_stall() {
