@@ -27,6 +27,9 @@ const LONGEST_WAIT: Duration = Duration::from_millis(150);
 /// Packets sent and shed.
 type Counts = [f64; 2];
 
+/// The packets of staying and of moving slots, by how many their senders had in the interval.
+type ByWeight = BTreeMap<u32, [Counts; 2]>;
+
 /// A packet that neither opens nor closes a connection, as it was sent or shed.
 struct Passage {
     /// The interval, the worker and the switch.
@@ -36,11 +39,13 @@ struct Passage {
     is_moving: bool,
     /// Its slot flipped while it may still have been waiting, so it may have been shed for the destination.
     may_change_links: bool,
+    /// And the destination was overloaded then.
+    is_in_doubt: bool,
     is_shed: bool,
 }
 
-/// Over all of a source's moves, compares the packets of slots that were moving with its others of that time, if their
-/// senders are light: a heavier one is rightly shed more. Over the whole run, compares each worker's light senders with its heavy ones.
+/// Over all of a source's moves, compares the packets of slots that were moving with its others of that time, among
+/// senders of about the same weight. Over the whole run, compares each worker's light senders with its heavy ones.
 pub(super) fn judge(case: &Case, report: &mut Report) {
     let mut by_sender = BTreeMap::<_, (f64, BTreeMap<Ipv4Addr, f64>)>::new();
     for_each_passage(case, |it| {
@@ -49,7 +54,7 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
         *senders.entry(it.sender).or_default() += f64::from(!it.is_shed);
     });
     let changes = plans_and_closes(case);
-    let (mut by_move, mut by_weight) = (BTreeMap::<_, [Counts; 2]>::new(), BTreeMap::<_, [Counts; 2]>::new());
+    let (mut by_move, mut by_weight) = (BTreeMap::<_, ByWeight>::new(), BTreeMap::<_, [Counts; 2]>::new());
     for_each_passage(
         case,
         |Passage {
@@ -58,14 +63,17 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
              sender,
              is_moving,
              may_change_links,
+             is_in_doubt,
              is_shed,
          }| {
             let (all, senders) = &by_sender[&link];
             let weight = senders[&sender] / all;
             let is_light = weight < LIGHT_BELOW;
-            if is_light {
+            if !is_in_doubt {
                 let past = changes.get(&worker).map_or(0, |all| all.partition_point(|&at| at <= sent));
-                let both = by_move.entry((worker, (switch, sent.as_nanos() / STRETCH_NS, past))).or_default();
+                let packets = senders[&sender] as u32;
+                let stratum = (switch, sent.as_nanos() / STRETCH_NS, past, packets.checked_ilog2());
+                let both = by_move.entry((worker, stratum)).or_default().entry(packets).or_default();
                 both[usize::from(is_moving)][usize::from(is_shed)] += 1.0;
             }
             if (is_light || weight >= HEAVY_FROM) && !may_change_links {
@@ -74,7 +82,9 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
             }
         },
     );
-    for (worker, percent) in excesses(by_move, 1) {
+    for (worker, percent) in
+        excesses(by_move.into_iter().map(|(key, it)| (key, comparable(&it))).collect(), 1)
+    {
         report
             .reasons
             .push(format!("worker {worker}'s moving slots shed {percent:.1}% more than its others"));
@@ -84,6 +94,20 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
             "worker {worker}'s light senders lost {percent:.1}% too much beside its heavy ones"
         ));
     }
+}
+
+/// A heavier sender is rightly shed more. So the moving packets up to the median weight are set against the staying ones from it on.
+fn comparable(packets: &ByWeight) -> [Counts; 2] {
+    let sent = |[staying, moving]: &[Counts; 2]| staying[0] + moving[0];
+    let (half, mut lighter, mut sums) = (packets.values().map(sent).sum::<f64>() / 2.0, 0.0, [[0.0; 2]; 2]);
+    for both in packets.values() {
+        let counts = [lighter + sent(both) >= half, lighter < half];
+        for group in (0..2).filter(|&group| counts[group]) {
+            sums[group] = [0, 1].map(|kind| sums[group][kind] + both[group][kind]);
+        }
+        lighter += sent(both);
+    }
+    sums
 }
 
 fn for_each_passage(case: &Case, mut take: impl FnMut(Passage)) {
@@ -103,6 +127,12 @@ fn for_each_passage(case: &Case, mut take: impl FnMut(Passage)) {
                         sender,
                         is_moving: source.is_some(),
                         may_change_links,
+                        is_in_doubt: may_change_links
+                            && case.overloads.may_shed_for_another(
+                                worker,
+                                slot,
+                                Span::between(sent, sent + LONGEST_WAIT),
+                            ),
                         is_shed,
                     });
                 }
