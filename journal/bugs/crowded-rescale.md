@@ -11,6 +11,9 @@ remedy = "Give each worker its own core."
 
 The delay was mended by [the window and the deadline](../decisions/window-and-deadline.md), which replaced the overload control that is described below. The shedding is left, and begins sooner than it did: a source that has half of its core for 450 ms sheds about a tenth of that time's packets, where it used to delay them by half a second.
 
+**What is left may be a limit.** The marked test offers 80% of a core's work to a worker that keeps a quarter of its core for good. The backlog then grows by 2.2 s of waiting in each second, so any tier must shed or break
+every bound on delay. `a_core_that_falls_to_a_quarter_delays_no_packet_by_over_250_ms_even_in_a_move` runs the same script and demands that it sheds. Nobody else has checked this argument, so the entry stays open.
+
 ## How it showed
 A tier grew from three instances to six, with its switches and the runner, on three cores of a busy machine. Two runs of three shed 14,729 and 20,239 packets, until seconds after the rescale had ended, and delayed none by over 156 ms.
 At 2514181 three runs shed nothing, and their longest delays were 111 to 442 ms. In the simulator, a source that has half its core for 450 ms of a move sheds 855 to 1,353 packets.

@@ -1,10 +1,5 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["D39", "D45", "D52"]
-when = "A partition of some seconds between switches and instances heals."
-effect = "In the next second a switch can shed some hundreds of packets, though the load is light. No flow ends."
-remedy = "None: senders retransmit."
+status = "mended"
 +++
 
 # shed-after-cut: a switch sheds packets just after a partition has healed
@@ -20,8 +15,16 @@ In two of two runs of the audit `mixed`, with `--shared-hosts 2 --narrow`, at ab
 | d0d3e2ec | 805899 | A partition of 6.8 s. The audit had its cores to itself. | 615, within a second of the heal |
 
 ## Cause
-It has not been traced. One guess, from reading: a light backlog fits the window, so all of it is numbered during the cut and none waits. A link whose queue is empty gets no grace. After the heal the numbered backlog is paced,
-and fills a window that has shrunk, so new packets wait behind it with only the ordinary deadline.
+A light backlog fits the window, so all of it is numbered during the cut and none waits. Grace was reckoned from the oldest waiting packet, so such a link got none. After the heal the worker is busy with the backlog,
+on a host where everything else is catching up too, and its window shrinks. New packets then wait behind the numbered ones with only the ordinary deadline.
+
+The four packets that were [once shed with no fault](../runs/promise-runs.md) fit a second cause, which was found by reading. One wait for a core of 55 ms, in the middle of a turn, made a worker say that it was overloaded, and also cut the speed that its windows go by.
+
+## Fix
+Grace goes by the link's oldest packet, numbered or not. A worker is overloaded only after three intervals without rest, and a stall is one interval. See [the decision](../decisions/room-for-bursts.md).
 
 ## Tests
-No race shows it yet. `make audit AUDIT="--seed 805899 --shared-hosts 2 --narrow"` has shown it.
+- `a_backlog_that_fits_in_the_window_earns_as_much_grace_as_one_that_does_not` in `crates/sim/tests/races/overload/stalls.rs`
+- `one_long_wait_for_a_core_is_no_overload` in `crates/protocol/src/overload/meter.rs`
+
+The audit with seed 805899 was run for three minutes on a crowded machine, once before the fix and once after. Neither run shed anything, so that the audits' losses had this cause is inferred.

@@ -11,6 +11,9 @@ remedy = "Keep headroom."
 
 Most of this was mended by [the window and the deadline](../decisions/window-and-deadline.md), which replaced the overload control that is described below. What is left is a worker at over 90%: the backlog of a freeze of 1 s shrinks too slowly to clear and too fast to be shed, so packets are late for about four seconds.
 
+**What is left may be a limit.** A freeze of 1 s at a load of L leaves L seconds of work, which takes L / (1 - L) seconds to clear. So packets are late for seconds at any load over two thirds, unless the tier sheds packets that it could carry, and
+a lost packet ranks above a late one. Nobody else has checked this argument, so the entry stays open.
+
 ## How it showed
 A freeze of 300 ms shed 4,514 packets at 60% busy, and 15,580 at 73%. The autoscaler aims at 70%.
 

@@ -9,7 +9,8 @@ use std::time::Duration;
 use ferry_wire::Time;
 use ferry_wire::datagram::{Admit, Demand, Load};
 
-use super::queue::{Queue, Sender, Waiting};
+use super::queue::{Queue, Waiting};
+use super::senders::Rank;
 use super::{BUDGET, BURST};
 use crate::timing::{RETRANSMIT_SET_ASIDE, STALL};
 
@@ -17,14 +18,12 @@ use crate::timing::{RETRANSMIT_SET_ASIDE, STALL};
 pub const NEW: &str = "new";
 pub const OPEN: &str = "open";
 
-/// How long a light sender's packet may wait.
+/// How long a packet may wait if all senders are alike, if its own is the heaviest, and at most.
 const DEADLINE: Duration = Duration::from_millis(100);
-/// A sender is heavy from this share of the queue on. Its deadline is a step sooner, and another for each doubling up to half.
-const HEAVY_FROM: u64 = 16;
-const STEPS: u32 = 4;
-const STEP: Duration = Duration::from_micros(7500);
-/// Room in the window comes in bursts. So while a heavier sender can be shed in its place, a packet may wait this much longer.
-const LEEWAY: Duration = Duration::from_millis(20);
+const HEAVIEST_DEADLINE: Duration = Duration::from_millis(70);
+const LONGEST_DEADLINE: Duration = Duration::from_millis(120);
+/// Room in the window comes in bursts. So if all the others could be shed in its place, a packet may wait this much longer.
+const LEEWAY: Duration = Duration::from_millis(35);
 /// For SYNs once they are a heavy sender. No packet is shed sooner, and by any clock it is over 50 ms.
 const SHORTEST_DEADLINE: Duration = Duration::from_millis(56);
 /// An overload that has just begun may soon pass, so at first nobody's deadline is shorter than this.
@@ -42,6 +41,7 @@ const FIRST_WINDOWS: u32 = 768;
 const BURST_WINDOWS: u32 = (BURST.as_millis() / BUDGET.as_millis()) as u32;
 /// See [`Admission::round_trip_s`].
 const LONGEST_ROUND_TRIP_S: f32 = 0.5;
+const EXPIRE_HELD_EVERY: Duration = Duration::from_millis(2);
 /// The rate of shedding is measured over this.
 const RATE_OVER: Duration = Duration::from_millis(50);
 
@@ -49,12 +49,12 @@ pub struct Admission {
     /// Those of the queue. Every packet looks at this and the next two, so they are kept out of the box.
     waiting_bytes: usize,
     window: u32,
-    /// The packets that a worker has held or forwarded. They count against the window until any hold must be over.
+    /// The packets that a worker has held or forwarded. They still count against the window, until they [expire](Self::expire_held).
     held: u32,
     /// The window as it was granted, and how far a packet that has only just arrived may exceed that.
     granted: u32,
     burst: u32,
-    held_until: Time,
+    held_counted_at: Time,
     /// When the worker last acknowledged something, and how busy it then was.
     heard_at: Time,
     load: Load,
@@ -106,7 +106,7 @@ impl Admission {
             held: 0,
             granted: 0,
             burst: 0,
-            held_until: now,
+            held_counted_at: now,
             heard_at: now,
             load: Load::Light,
             overloaded_since: now,
@@ -167,7 +167,7 @@ impl Admission {
     /// The worker has held or forwarded these.
     pub fn note_held(&mut self, now: Time, packets: u32) {
         if self.held == 0 {
-            self.held_until = now + RETRANSMIT_SET_ASIDE;
+            self.held_counted_at = now;
         }
         self.held += packets;
     }
@@ -177,13 +177,19 @@ impl Admission {
         self.held = self.held.saturating_sub(packets);
     }
 
-    /// Stops counting what has been held for too long, and returns when to do so next.
+    /// Stops counting held packets, at a window's worth in the time that any hold may take, and returns when to do so next.
+    /// If they all went at once, they could shut the window meanwhile, and the worker would idle with no way to say so.
     #[inline]
     pub fn expire_held(&mut self, now: Time) -> Time {
-        if now >= self.held_until {
-            self.held = 0;
+        if self.held == 0 {
+            return Time::NEVER;
         }
-        if self.held > 0 && self.waiting_bytes > 0 { self.held_until } else { Time::NEVER }
+        let expired =
+            (self.window as f32 * (now - self.held_counted_at).div_duration_f32(RETRANSMIT_SET_ASIDE)) as u32;
+        if expired > 0 {
+            (self.held, self.held_counted_at) = (self.held.saturating_sub(expired), now);
+        }
+        if self.waiting_bytes > 0 { now + EXPIRE_HELD_EVERY } else { Time::NEVER }
     }
 
     /// Puts a packet at the end of the queue.
@@ -211,19 +217,21 @@ impl Admission {
     /// Sheds the oldest packets for as long as they are past their deadlines, and shows each to `shed` with its reason.
     /// A link that `is_short_of_memory` has shorter deadlines, since a full buffer would drop the packets of all senders alike.
     #[inline]
-    pub fn shed(&mut self, now: Time, is_short_of_memory: bool, mut shed: impl FnMut(&[u8], &'static str)) {
+    pub fn shed(&mut self, is_short_of_memory: bool, mut shed: impl FnMut(&[u8], &'static str)) {
         let Some(backlog) = self.backlog.as_mut().filter(|_| self.load > Load::Light) else { return };
         let is_short = is_short_of_memory || self.load == Load::Draining;
-        // Nothing is shed for a worker that is silent, unless a hold explains that.
-        let now = if self.held > 0 && now - self.heard_at < STALL { now } else { self.heard_at };
+        // Nothing is shed for a worker that is silent.
+        let now = self.heard_at;
         let least = FIRST_DEADLINE.saturating_sub((now - self.overloaded_since) / FIRST_DEADLINE_FALLS_BY);
         while let Some(it) = backlog.queue.front()
             && let age = now - it.arrived_at
             && age >= it.unread_for + SHORTEST_DEADLINE
             && self.credit.overloaded_at > it.arrived_at + it.unread_for
-            && age >= self.credit.grace + backlog.deadline(it.sender, least, is_short)
+            && let Some(rank) = backlog.queue.rank_of_front()
+            && age >= self.credit.grace + deadline(&rank, least, is_short)
+            && let Some(it) = backlog.queue.front()
         {
-            shed(it.packet, if it.sender == Sender::SYNS { NEW } else { OPEN });
+            shed(it.packet, if it.sender.is_syn() { NEW } else { OPEN });
             backlog.queue.pop();
             backlog.shed.0 += 1;
             backlog.shed_at = Some(now);
@@ -375,23 +383,20 @@ impl Admission {
     }
 }
 
-impl Backlog {
-    fn deadline(&self, sender: Sender, least: Duration, is_short: bool) -> Duration {
-        let [own, heaviest, syns] =
-            [sender, self.queue.heaviest(), Sender::SYNS].map(|it| self.deadline_by_weight(it));
-        own.saturating_sub(heaviest.min(syns)).min(LEEWAY)
-            + if is_short { SHORTEST_DEADLINE } else { own.max(least) }
-    }
-
-    fn deadline_by_weight(&self, sender: Sender) -> Duration {
-        // In a short queue, a few packets are no sign of a heavy sender.
-        let (own, all) =
-            (u64::from(self.queue.packets_of(sender)), u64::from(self.queue.packets()).max(8 * HEAVY_FROM));
-        match (0..STEPS).take_while(|&step| own * HEAVY_FROM >= all << step).count() as u32 {
-            0 => DEADLINE,
-            _ if sender == Sender::SYNS => SHORTEST_DEADLINE,
-            steps => DEADLINE - STEP * steps,
-        }
+/// None is shorter than `least`, unless the queue must be kept short. The order among the senders stays the same.
+fn deadline(rank: &Rank, least: Duration, is_short: bool) -> Duration {
+    let own = match (rank.is_syn_flood, rank.has_lighter && !rank.follows_syn_flood) {
+        (true, _) => SHORTEST_DEADLINE,
+        (false, true) => HEAVIEST_DEADLINE,
+        (false, false) => DEADLINE,
+    };
+    // The root keeps a clear gap behind a heavy sender that has only a small part of the queue.
+    let leeway = Duration::from_micros((LEEWAY.as_micros() as f32 * rank.heavier.sqrt()) as u64);
+    let short_leeway = leeway.min(LONGEST_DEADLINE - DEADLINE);
+    if is_short {
+        SHORTEST_DEADLINE + short_leeway
+    } else {
+        (own + leeway).min(LONGEST_DEADLINE).max(least + short_leeway)
     }
 }
 

@@ -6,37 +6,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferry_wire::datagram::ENTRY_BYTES;
-use ferry_wire::packet::tcp::Flags;
-use ferry_wire::packet::{Protocol, ipv4, tcp};
 use ferry_wire::{Network, SlotId, Time};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use super::senders::Sender;
+use super::senders::{Rank, Senders};
 use crate::spares::Spares;
 
 const BLOCK_BYTES: usize = 32 << 10;
 /// When it arrived, how many milliseconds later it was read, its slot, its sender, its side and its length.
-const HEADER_BYTES: usize = 8 + 2 + 4 + 2 + 4 + 2;
-/// Source addresses are counted in this many buckets.
-const SENDERS: usize = 1024;
-
-/// Whose a packet is: a keyed hash of its source address. All SYNs count as one sender, since a flood of them has no true source.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Sender(u16);
-
-impl Sender {
-    pub const SYNS: Self = Self(0);
-
-    /// No other flag counts: a switch cannot tell whether a packet has a flow, so anyone could claim that.
-    pub fn of(packet: &[u8], key: u64) -> Self {
-        let segment = ipv4::split(packet).ok().filter(|(ip, ..)| ip.protocol == Protocol::Tcp as u8);
-        let header = segment.and_then(|(.., segment)| tcp::split(segment).ok());
-        if header.is_some_and(|(header, ..)| header.flags.any(Flags::SYN) && !header.flags.any(Flags::ACK)) {
-            return Self::SYNS;
-        }
-        let source = packet.get(12..16).unwrap_or_default();
-        Self(1 + (xxh3_64_with_seed(source, key) % (SENDERS as u64 - 1)) as u16)
-    }
-}
+const HEADER_BYTES: usize = 8 + 2 + 4 + 8 + 4 + 2;
 
 /// A packet that has no number yet.
 #[derive(Clone, Copy)]
@@ -50,43 +28,25 @@ pub struct Waiting<'a> {
     pub packet: &'a [u8],
 }
 
+#[derive(Default)]
 pub struct Queue {
     /// None is empty. The first is read from `start` on.
     blocks: VecDeque<Vec<u8>>,
     start: usize,
     spares: Spares,
-    packets: u32,
     bytes: usize,
-    by_sender: [u32; SENDERS],
-    heaviest: Sender,
-}
-
-impl Default for Queue {
-    fn default() -> Self {
-        Self {
-            blocks: VecDeque::new(),
-            start: 0,
-            spares: Spares::default(),
-            packets: 0,
-            bytes: 0,
-            by_sender: [0; SENDERS],
-            heaviest: Sender::SYNS,
-        }
-    }
+    senders: Senders,
 }
 
 impl Queue {
     pub fn packets(&self) -> u32 {
-        self.packets
+        self.senders.packets()
     }
 
-    pub fn packets_of(&self, sender: Sender) -> u32 {
-        self.by_sender[usize::from(sender.0)]
-    }
-
-    /// The sender with the most packets, as of the last that each has added.
-    pub fn heaviest(&self) -> Sender {
-        self.heaviest
+    /// How the oldest packet compares with the others.
+    pub fn rank_of_front(&mut self) -> Option<Rank> {
+        let (sender, network) = self.front().map(|it| (it.sender, it.side))?;
+        Some(self.senders.rank(sender, network))
     }
 
     /// What they will take in the retransmit buffer.
@@ -108,16 +68,14 @@ impl Queue {
         header[..8].copy_from_slice(&it.arrived_at.as_nanos().to_le_bytes());
         header[8..10].copy_from_slice(&unread_ms.to_le_bytes());
         header[10..14].copy_from_slice(&it.slot.0.to_le_bytes());
-        header[14..16].copy_from_slice(&it.sender.0.to_le_bytes());
-        header[16..20].copy_from_slice(&it.side.0.to_le_bytes());
-        header[20..].copy_from_slice(&(it.packet.len() as u16).to_le_bytes());
+        header[14..18].copy_from_slice(&it.sender.source.to_le_bytes());
+        header[18..22].copy_from_slice(&it.sender.destination.to_le_bytes());
+        header[22..26].copy_from_slice(&it.side.0.to_le_bytes());
+        header[26..].copy_from_slice(&(it.packet.len() as u16).to_le_bytes());
         block.extend_from_slice(&header);
         block.extend_from_slice(it.packet);
-        self.by_sender[usize::from(it.sender.0)] += 1;
-        if self.packets_of(it.sender) > self.packets_of(self.heaviest) {
-            self.heaviest = it.sender;
-        }
-        (self.packets, self.bytes) = (self.packets + 1, self.bytes + ENTRY_BYTES + it.packet.len());
+        self.senders.add(it.sender, it.side);
+        self.bytes += ENTRY_BYTES + it.packet.len();
     }
 
     /// The oldest.
@@ -125,21 +83,25 @@ impl Queue {
     pub fn front(&self) -> Option<Waiting<'_>> {
         let (header, rest) = self.blocks.front()?[self.start..].split_first_chunk::<HEADER_BYTES>()?;
         let short = |at: usize| u16::from_le_bytes([header[at], header[at + 1]]);
+        let long = |at: usize| header[at..].first_chunk().map(|&bytes| u32::from_le_bytes(bytes));
         Some(Waiting {
             arrived_at: Time::from_nanos(u64::from_le_bytes(*header.first_chunk()?)),
             unread_for: Duration::from_millis(short(8).into()),
-            slot: SlotId(u32::from_le_bytes(*header[10..].first_chunk()?)),
-            sender: Sender(short(14)),
-            side: Network(u32::from_le_bytes(*header[16..].first_chunk()?)),
-            packet: &rest[..usize::from(short(20))],
+            slot: SlotId(long(10)?),
+            sender: Sender { source: long(14)?, destination: long(18)? },
+            side: Network(long(22)?),
+            packet: &rest[..usize::from(short(26))],
         })
     }
 
     /// Forgets the oldest.
     pub fn pop(&mut self) {
-        let Some((sender, length)) = self.front().map(|it| (it.sender, it.packet.len())) else { return };
-        self.by_sender[usize::from(sender.0)] -= 1;
-        (self.packets, self.bytes) = (self.packets - 1, self.bytes - ENTRY_BYTES - length);
+        let Some((sender, network, length)) = self.front().map(|it| (it.sender, it.side, it.packet.len()))
+        else {
+            return;
+        };
+        self.senders.remove(sender, network);
+        self.bytes -= ENTRY_BYTES + length;
         self.start += HEADER_BYTES + length;
         if let Some(block) = self.blocks.pop_front_if(|block| block.len() == self.start) {
             self.spares.put(block);
@@ -189,7 +151,7 @@ mod tests {
                 arrived_at: Time::from_nanos(n.into()),
                 unread_for: Duration::ZERO,
                 slot: SlotId(n.into()),
-                sender: Sender(n % 2),
+                sender: Sender { source: n.into(), destination: !u32::from(n) },
                 side: Network::BACKENDS,
                 packet: &vec![n as u8; n.into()],
             });
@@ -203,7 +165,11 @@ mod tests {
             let n = it.slot.0 as u16;
             assert_eq!(
                 (it.sender, it.side, it.packet),
-                (Sender(n % 2), Network::BACKENDS, &vec![n as u8; n.into()][..])
+                (
+                    Sender { source: n.into(), destination: !u32::from(n) },
+                    Network::BACKENDS,
+                    &vec![n as u8; n.into()][..]
+                )
             );
             numbers.push(n);
             true
@@ -216,7 +182,7 @@ mod tests {
         let numbers = Vec::from_iter((0..2000).chain([65_000, 65_000, 3]));
         let mut queue = queue_of(numbers.clone());
         (0..1000).for_each(|_| queue.pop());
-        assert_eq!((queue.packets(), queue.packets_of(Sender(1))), (1003, 501));
+        assert_eq!(queue.packets(), 1003);
         assert_eq!(numbers_in(queue), numbers[1000..]);
     }
 

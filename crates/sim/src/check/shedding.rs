@@ -87,32 +87,61 @@ impl Shedding {
         self.share(now, sent, counted).into_iter().for_each(|share| share.offered += 1.0);
     }
 
-    /// For each moment, the sums of two groups. `group` is given a client's least and greatest share of its link's
-    /// packets, in that spell and the next, and whether it is moving.
-    fn pairs(
-        &self,
-        group: fn([f64; 2], Option<bool>) -> Option<usize>,
-    ) -> impl Iterator<Item = (u64, [Share; 2])> {
+    /// For each moment of each link, its clients whose packets cannot have changed links.
+    fn weighed(&self) -> impl Iterator<Item = (u64, Vec<Weighed>)> {
         self.moments.iter().map(move |(&(moment, switch, worker), clients)| {
             let at = Time::ZERO + MOMENT * moment as u32;
-            let mut pair = [Share::default(); 2];
-            for (&(flow, slot, is_moving), share) in clients {
+            let weigh = |(&(flow, slot, is_moving), &share): (&Client, &Share)| {
                 let soon = (switch, slot, moment)..=(switch, slot, count_of(MOMENT, at + MAY_CHANGE_LINKS));
-                if self.changes.range(soon).next().is_some() {
-                    continue;
-                }
-                let [first, next] = [at, at + SPELL].map(|at| {
-                    let packets = |sender| self.spells.get(&((count_of(SPELL, at), switch, worker), sender));
-                    packets(Some(flow)).zip(packets(None)).map_or(0.0, |(own, all)| own / all)
+                let [own, all] = [Some(flow), None].map(|sender| {
+                    let packets = |at| self.spells.get(&((count_of(SPELL, at), switch, worker), sender));
+                    [at, at + SPELL].map(|at| packets(at).copied().unwrap_or_default())
                 });
-                let weight = [first.min(next), first.max(next)];
-                if let Some(sum) = group(weight, is_moving).map(|group| &mut pair[group]) {
-                    (sum.offered, sum.shed) = (sum.offered + share.offered, sum.shed + share.shed);
-                }
-            }
-            (moment, pair)
+                let [first, next] = [0, 1].map(|spell| own[spell] / all[spell].max(1.0));
+                let (least, most, packets) = (first.min(next), first.max(next), (own[0] + own[1]) as u32);
+                self.changes.range(soon).next().is_none().then_some(Weighed {
+                    least,
+                    most,
+                    packets,
+                    is_moving,
+                    share,
+                })
+            };
+            (moment, clients.iter().filter_map(weigh).collect())
         })
     }
+}
+
+/// One client in one moment.
+struct Weighed {
+    /// Its least and greatest share of its link's packets, in that spell and the next, and its packets in both.
+    least: f64,
+    most: f64,
+    packets: u32,
+    is_moving: Option<bool>,
+    share: Share,
+}
+
+fn sum_of(clients: &[Weighed], counts: impl Fn(&Weighed) -> bool) -> Share {
+    let shares = clients.iter().filter(|it| counts(it)).map(|it| it.share);
+    shares.fold(Share::default(), |sum, it| Share {
+        offered: sum.offered + it.offered,
+        shed: sum.shed + it.shed,
+    })
+}
+
+/// Pairs of staying and moving clients that are within a factor of two in weight. A heavier sender is rightly shed more, so
+/// the moving ones up to the median weight are set against the staying ones from it on.
+fn staying_and_moving(mut clients: Vec<Weighed>) -> Vec<[Share; 2]> {
+    clients.sort_by_key(|it| it.packets);
+    let pair = |alike: &[Weighed]| {
+        let median = alike[alike.len() / 2].packets;
+        [
+            sum_of(alike, |it| it.is_moving == Some(false) && it.packets >= median),
+            sum_of(alike, |it| it.is_moving == Some(true) && it.packets <= median),
+        ]
+    };
+    clients.chunk_by(|one, other| one.packets.ilog2() == other.packets.ilog2()).map(pair).collect()
 }
 
 impl Checker {
@@ -162,19 +191,18 @@ impl Checker {
     }
 
     pub(super) fn judge_shares(&mut self) {
-        // A heavier sender is rightly shed more, so only light ones can show what moving costs.
-        let by_move = self
-            .shedding
-            .pairs(|[_, most], is_moving| is_moving.filter(|_| most <= LIGHT_UP_TO).map(usize::from));
-        let of_moving = excess(by_move.map(|(_, pair)| pair), 1);
+        let of_moving =
+            excess(self.shedding.weighed().flat_map(|(_, clients)| staying_and_moving(clients)), 1);
         // The backlog of a fault may be shed whole, but even then light senders lose no more than heavy ones.
         let of_light = [(false, 2), (true, 1)].into_iter().find_map(|(is_disturbed, power)| {
-            let by_weight = self.shedding.pairs(|[least, most], _| {
-                (least >= HEAVY_FROM).then_some(0).or((most <= LIGHT_UP_TO).then_some(1))
-            });
-            let alike =
-                by_weight.filter(|(moment, _)| self.shedding.disturbed.contains(moment) == is_disturbed);
-            excess(alike.map(|(_, pair)| pair), power)
+            let alike = self
+                .shedding
+                .weighed()
+                .filter(|(moment, _)| self.shedding.disturbed.contains(moment) == is_disturbed);
+            let heavy_and_light = |(_, all): (u64, Vec<_>)| {
+                [sum_of(&all, |it| it.least >= HEAVY_FROM), sum_of(&all, |it| it.most <= LIGHT_UP_TO)]
+            };
+            excess(alike.map(heavy_and_light), power)
         });
         if let Some(excess) = of_moving {
             let what =
@@ -205,6 +233,28 @@ fn excess(pairs: impl Iterator<Item = [Share; 2]>, power: i32) -> Option<f64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_bias_against_moving_slots_is_noticed_among_light_senders_and_among_heavy_ones() {
+        for (clients, packets) in [(64, 20), (4, 500)] {
+            let is_noticed = |shed_if_moving| {
+                let client = |n: u32| {
+                    let (weight, is_moving) = (1.0 / f64::from(clients), n.is_multiple_of(2));
+                    let share = Share { offered: 10.0, shed: if is_moving { shed_if_moving } else { 5.0 } };
+                    Weighed {
+                        least: weight,
+                        most: weight,
+                        packets: packets + n / 2 % 7,
+                        is_moving: Some(is_moving),
+                        share,
+                    }
+                };
+                excess((0..200).flat_map(|_| staying_and_moving((0..clients).map(client).collect())), 1)
+                    .is_some()
+            };
+            assert_eq!([5.0, 6.0].map(is_noticed), [false, true]);
+        }
+    }
 
     #[test]
     fn light_senders_that_lose_as_much_as_a_flood_are_noticed() {

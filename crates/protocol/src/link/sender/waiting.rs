@@ -57,7 +57,7 @@ impl Link {
         self.admission.expire_held(now);
         self.admission.measure(now);
         loop {
-            self.admission.shed(now, is_short_of_memory, &mut shed);
+            self.admission.shed(is_short_of_memory, &mut shed);
             if !self.may_admit(now) {
                 return;
             }

@@ -38,28 +38,35 @@ fn a_core_that_falls_to_a_quarter_delays_no_packet_by_over_250_ms_even_in_a_move
     }
 }
 
-/// The share of their packets that 60 clients lose, who together offer half of what the worker carries, while one more sends
-/// so many packets for each of theirs. They come through all switches, and the flood through so many.
-fn lost_beside_a_flood(times: u16, flooded_switches: u16) -> f64 {
+/// The share of their packets that 60 clients lose, who together offer half of what the worker carries, while a flood from so many
+/// other `sources` has so many packets for each of theirs. They come through all switches, and the flood through so many.
+fn lost_beside_a_flood(times: u16, flooded_switches: u16, sources: usize) -> f64 {
     let mut script = Script::silent(setup(), 0);
-    let flows =
-        Vec::from_iter((0..61).map(|n| script.wait(ms(10)).world.traffic.open(SlotId(n % 16), true, false)));
+    let flows = Vec::from_iter(
+        (0..60 + sources as u32).map(|n| script.wait(ms(10)).world.traffic.open(SlotId(n % 16), true, false)),
+    );
     script.wait(ms(100)).world.transcript = Transcript::new(Detail::Packets);
     for turn in 0..10_000 {
-        script.world.traffic.talk_through(flows[1 + usize::from(turn / 3 % 60)], CLIENT, SwitchId(turn % 3));
+        script.world.traffic.talk_through(
+            flows[sources + usize::from(turn / 3 % 60)],
+            CLIENT,
+            SwitchId(turn % 3),
+        );
         for n in 0..times {
-            script.world.traffic.talk_through(flows[0], CLIENT, SwitchId((turn + n) % flooded_switches));
+            let source = (usize::from(turn) * usize::from(times) + usize::from(n)) % sources;
+            script.world.traffic.talk_through(flows[source], CLIENT, SwitchId((turn + n) % flooded_switches));
         }
         script.wait(us(200));
     }
     assert!(script.wait(ms(300)).shed() > 4000 * u64::from(times - 1));
-    let (mut light, flood) = (BTreeSet::new(), format!("number: {},", flows[0]));
+    let (mut light, flood) =
+        (BTreeSet::new(), Vec::from_iter(flows[..sources].iter().map(|flow| format!("number: {flow},"))));
     let mut sent = 0.0;
     for (_, line) in &script.world.transcript.lines {
         let Some(stamp) = line.split("stamp: ").nth(1).and_then(|rest| rest.split(',').next()) else {
             continue;
         };
-        if line.contains(" reads ") && !line.contains(&flood) {
+        if line.contains(" reads ") && !flood.iter().any(|flow| line.contains(flow)) {
             sent += f64::from(light.insert(stamp));
         } else if line.contains("sent Passed") {
             light.remove(stamp);
@@ -72,9 +79,19 @@ fn lost_beside_a_flood(times: u16, flooded_switches: u16) -> f64 {
 #[test]
 fn light_senders_lose_under_one_percent_beside_a_flood() {
     for (times, flooded_switches) in [(2, 3), (4, 3), (4, 1), (20, 3), (20, 1)] {
-        let lost = lost_beside_a_flood(times, flooded_switches);
+        let lost = lost_beside_a_flood(times, flooded_switches, 1);
         println!("MEASURE flood {times} {flooded_switches} {lost}");
         assert!(lost < 0.01, "{lost} beside {times} times as much, through {flooded_switches} switches");
+    }
+}
+
+/// Each source has a fortieth of the flood, and is 6 or 30 times as heavy as a client.
+#[test]
+fn so_they_do_beside_one_from_many_sources() {
+    for times in [4, 20] {
+        let lost = lost_beside_a_flood(times, 3, 40);
+        println!("MEASURE sources {times} {lost}");
+        assert!(lost < 0.01, "{lost} beside {times} times as much");
     }
 }
 
