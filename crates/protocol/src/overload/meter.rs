@@ -13,6 +13,9 @@ use crate::Work;
 const MEMORY: Duration = Duration::from_millis(20);
 /// A turn that takes this many times as long as its packets explain was a stall, and says nothing of the speed that follows.
 const STALLED_FROM: f32 = 8.0;
+/// Waits for a core slow a worker by this much at most, as far as its windows go. It needs work for each slice of time that
+/// it gets, or its speed and its windows would shrink each other to nothing.
+const MOST_SLOWDOWN: f32 = 8.0;
 /// The worker is behind if its turns have filled this share of the last interval.
 const INTERVAL: Duration = Duration::from_millis(10);
 const FULL: f32 = 0.96;
@@ -32,9 +35,10 @@ pub struct Meter {
     pub load: f32,
     /// How many packets it has lately processed in a second.
     pub throughput: f32,
-    /// Recent packets, and the seconds that they took by the wall clock and on a core. All three fade alike.
+    /// Recent packets, and the seconds that they took by the wall clock, on a core, and there without moves. All fade alike.
     packets: f32,
     wall_s: f32,
+    core_s: f32,
     on_core_s: f32,
     /// The worker's count of packets after the last turn, and at the last [`Self::take_packets`].
     processed: u64,
@@ -62,6 +66,7 @@ impl Default for Meter {
             throughput: 0.0,
             packets: 1.0,
             wall_s: 1e-4,
+            core_s: 1e-4,
             on_core_s: 1e-4,
             processed: 0,
             taken: 0,
@@ -78,7 +83,7 @@ impl Meter {
 
     /// How many packets it would process in a second if it were never idle.
     pub fn packets_per_s(&self) -> f32 {
-        self.packets / self.wall_s.max(1e-9)
+        self.packets / self.wall_s.min(self.core_s * MOST_SLOWDOWN).max(1e-9)
     }
 
     /// The time on a core that one packet takes.
@@ -107,6 +112,7 @@ impl Meter {
             let on_core_s = work.on_core.saturating_sub(work.on_moves).as_secs_f32().min(took_s);
             self.packets = self.packets * kept + packets;
             self.wall_s = self.wall_s * kept + took_s;
+            self.core_s = self.core_s * kept + work.on_core.as_secs_f32().min(took_s);
             self.on_core_s = self.on_core_s * kept + on_core_s;
         }
         self.interval.packets += packets;
@@ -179,6 +185,19 @@ mod tests {
     fn the_packets_of_an_earlier_incarnation_do_not_count_towards_the_speed() {
         let mut bench = Bench(Meter::new(1_000_000), Time::ZERO, 1_000_000);
         assert!(bench.run(1, 0, 1).packets_per_s() < 10_100.0);
+    }
+
+    #[test]
+    fn one_long_wait_for_a_core_is_no_overload() {
+        let mut bench = Bench::default();
+        bench.run(200, 9, 1);
+        assert_eq!(bench.run(1, 0, 300).level, Load::Behind);
+        assert_eq!(bench.run(20, 0, 1).level, Load::Overloaded);
+    }
+
+    #[test]
+    fn a_worker_that_is_starved_of_its_core_keeps_an_eighth_of_its_speed() {
+        assert_eq!(Bench::default().run(200, 0, 40).packets_per_s().round(), 1250.0);
     }
 
     #[test]

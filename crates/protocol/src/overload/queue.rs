@@ -1,4 +1,4 @@
-//! The packets that wait at a switch for one worker's window, in order of arrival, and how many each sender has among them.
+//! The packets that wait at a switch for one worker's window, in order of arrival.
 //!
 //! They lie end to end in large blocks, which are used again, so a packet costs one copy and no allocation.
 
@@ -14,7 +14,7 @@ use crate::spares::Spares;
 
 const BLOCK_BYTES: usize = 32 << 10;
 /// When it arrived, how many milliseconds later it was read, its slot, its sender, its side and its length.
-const HEADER_BYTES: usize = 8 + 2 + 4 + 8 + 4 + 2;
+const HEADER_BYTES: usize = 8 + 2 + 4 + 4 + 4 + 2;
 
 /// A packet that has no number yet.
 #[derive(Clone, Copy)]
@@ -68,10 +68,9 @@ impl Queue {
         header[..8].copy_from_slice(&it.arrived_at.as_nanos().to_le_bytes());
         header[8..10].copy_from_slice(&unread_ms.to_le_bytes());
         header[10..14].copy_from_slice(&it.slot.0.to_le_bytes());
-        header[14..18].copy_from_slice(&it.sender.source.to_le_bytes());
-        header[18..22].copy_from_slice(&it.sender.destination.to_le_bytes());
-        header[22..26].copy_from_slice(&it.side.0.to_le_bytes());
-        header[26..].copy_from_slice(&(it.packet.len() as u16).to_le_bytes());
+        header[14..18].copy_from_slice(&it.sender.0.to_le_bytes());
+        header[18..22].copy_from_slice(&it.side.0.to_le_bytes());
+        header[22..].copy_from_slice(&(it.packet.len() as u16).to_le_bytes());
         block.extend_from_slice(&header);
         block.extend_from_slice(it.packet);
         self.senders.add(it.sender, it.side);
@@ -88,9 +87,9 @@ impl Queue {
             arrived_at: Time::from_nanos(u64::from_le_bytes(*header.first_chunk()?)),
             unread_for: Duration::from_millis(short(8).into()),
             slot: SlotId(long(10)?),
-            sender: Sender { source: long(14)?, destination: long(18)? },
-            side: Network(long(22)?),
-            packet: &rest[..usize::from(short(26))],
+            sender: Sender(long(14)?),
+            side: Network(long(18)?),
+            packet: &rest[..usize::from(short(22))],
         })
     }
 
@@ -151,7 +150,7 @@ mod tests {
                 arrived_at: Time::from_nanos(n.into()),
                 unread_for: Duration::ZERO,
                 slot: SlotId(n.into()),
-                sender: Sender { source: n.into(), destination: !u32::from(n) },
+                sender: Sender(n.into()),
                 side: Network::BACKENDS,
                 packet: &vec![n as u8; n.into()],
             });
@@ -165,11 +164,7 @@ mod tests {
             let n = it.slot.0 as u16;
             assert_eq!(
                 (it.sender, it.side, it.packet),
-                (
-                    Sender { source: n.into(), destination: !u32::from(n) },
-                    Network::BACKENDS,
-                    &vec![n as u8; n.into()][..]
-                )
+                (Sender(n.into()), Network::BACKENDS, &vec![n as u8; n.into()][..])
             );
             numbers.push(n);
             true

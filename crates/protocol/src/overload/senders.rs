@@ -1,7 +1,7 @@
 //! Whose packets fill a queue, so that the heaviest senders can be shed first.
 //!
-//! A flood may come from one address, from many addresses of one tenant, or from anywhere to one address. So each packet is
-//! counted under its source, its tenant and its destination. The counts are kept in a count-min sketch, which has a fixed
+//! A flood may come from one address, or from many addresses of one tenant. So each packet is
+//! counted under its source and under its tenant. The counts are kept in a count-min sketch, which has a fixed
 //! size however many addresses a flood forges. A packet is ranked by comparing its counts with those of a random sample
 //! of the queue, so no fixed share decides who is heavy.
 
@@ -13,45 +13,37 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Each name is counted in two of these cells. With one, a light sender in a thousand would share the fate of a flood.
 const CELL_BITS: u32 = 12;
 const SAMPLES: usize = 64;
-/// An address that many clients use is no flood for that. It weighs as much as a source with this part of its packets.
-const DESTINATION_DISCOUNT: u32 = 8;
 /// A difference of so few packets is chance.
 const NOISE: u32 = 8;
 /// A network's SYNs are a flood from this part of the queue on.
 const SYN_FLOOD_FROM: u32 = 16;
 
-/// Keyed hashes of a packet's addresses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Sender {
-    /// [`Self::SYNS`] for any SYN, since a flood of them has no true source.
-    pub(super) source: u32,
-    pub(super) destination: u32,
-}
+/// A keyed hash of a packet's source address, which is odd. A flood of SYNs has no true source, so for a SYN it is a hash of
+/// the destination, and even.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sender(pub(super) u32);
 
 impl Sender {
-    const SYNS: u32 = 0;
-
     /// No flag but SYN counts: a switch cannot tell whether a packet has a flow, so anyone could claim that.
     pub fn of(packet: &[u8], key: u64) -> Self {
         let segment = ipv4::split(packet).ok().filter(|(ip, ..)| ip.protocol == Protocol::Tcp as u8);
         let header = segment.and_then(|(.., segment)| tcp::split(segment).ok());
         let is_syn = header.is_some_and(|(it, ..)| it.flags.any(Flags::SYN) && !it.flags.any(Flags::ACK));
-        let hash = |at: usize| xxh3_64_with_seed(packet.get(at..at + 4).unwrap_or_default(), key) as u32 | 1;
-        Self { source: if is_syn { Self::SYNS } else { hash(12) }, destination: hash(16) }
+        let hash = |at: usize| xxh3_64_with_seed(packet.get(at..at + 4).unwrap_or_default(), key) as u32;
+        Self(if is_syn { hash(16) & !1 } else { hash(12) | 1 })
     }
 
     /// Whether the packet would open a TCP connection.
     pub fn is_syn(self) -> bool {
-        self.source == Self::SYNS
+        self.0 & 1 == 0
     }
 
-    /// The cells of its source, its destination and its network. Tenants may use the same addresses.
+    /// The cells of its source and of its network. Tenants may use the same addresses.
     #[inline]
-    fn cells(self, network: Network) -> [[usize; 2]; 3] {
-        // The SYNs that flood one public address are not those of another.
-        let is_for_one = self.is_syn() && network.side() == Side::Outside;
-        let source = if is_for_one { self.destination ^ 1 } else { self.source };
-        [(1, source), (2, self.destination), (3, 0)].map(|(kind, name)| {
+    fn cells(self, network: Network) -> [[usize; 2]; 2] {
+        // All of a tenant's SYNs count together. Those from outside count by the public address that they are for.
+        let source = if self.is_syn() && network.side() != Side::Outside { 0 } else { self.0 };
+        [(1, source), (2, 0)].map(|(kind, name)| {
             let name = u64::from(network.0) << 32 | u64::from(name);
             let hash = xxh3_64_with_seed(&name.to_le_bytes(), kind) as usize;
             [hash, hash >> CELL_BITS].map(|bits| bits % (1 << CELL_BITS))
@@ -73,7 +65,7 @@ pub struct Rank {
 /// In packets.
 #[derive(Clone, Copy, Default)]
 struct Weight {
-    /// Of its source, its tenant or its destination, whichever is the heaviest.
+    /// Of its source or its tenant, whichever is the heavier.
     group: u32,
     /// This decides between packets whose groups weigh about the same.
     source: u32,
@@ -169,15 +161,12 @@ impl Senders {
     }
 
     fn weigh(&self, sender: Sender, network: Network) -> Weight {
-        let [source, destination, of_network] =
+        let [source, of_network] =
             sender.cells(network).map(|[one, other]| self.cells[one].min(self.cells[other]));
         // With no other tenant to compare it with, the default one is just half of all traffic.
         let tenant = if network.tenant().is_some() && self.of_named_tenants > 0 { of_network } else { 0 };
         let is_syn_flood = sender.is_syn() && source >= (self.packets / SYN_FLOOD_FROM).max(NOISE);
-        Weight {
-            group: source.max(tenant).max(destination / DESTINATION_DISCOUNT),
-            source: if is_syn_flood { Weight::SYN_FLOOD } else { source },
-        }
+        Weight { group: source.max(tenant), source: if is_syn_flood { Weight::SYN_FLOOD } else { source } }
     }
 }
 
@@ -189,12 +178,12 @@ mod tests {
 
     type Packet = (Sender, Network);
 
-    fn packet(network: impl Into<Network>, source: u32, destination: u32) -> Packet {
-        (Sender { source: 2 * source + 1, destination: 2 * destination + 1 }, network.into())
+    fn packet(network: impl Into<Network>, source: u32) -> Packet {
+        (Sender(2 * source + 1), network.into())
     }
 
     fn syn(network: impl Into<Network>, destination: u32) -> Packet {
-        (Sender { source: Sender::SYNS, destination: 2 * destination + 1 }, network.into())
+        (Sender(2 * destination), network.into())
     }
 
     /// The flood has two packets for each of the others'. All of it must go before any of them.
@@ -212,17 +201,16 @@ mod tests {
 
     #[test]
     fn none_of_thousands_of_light_senders_is_taken_for_the_heavy_one() {
-        assert_goes_first(|_| packet(Side::Outside, 9999, 0), |n| packet(Side::Outside, n, 0));
+        assert_goes_first(|_| packet(Side::Outside, 9999), |n| packet(Side::Outside, n));
     }
 
     #[test]
-    fn many_heavy_sources_go_before_the_light_ones_of_the_same_address() {
-        assert_goes_first(|n| packet(Side::Outside, 9999 + n % 40, 0), |n| packet(Side::Outside, n % 200, 0));
+    fn many_heavy_sources_go_before_the_light_ones() {
+        assert_goes_first(|n| packet(Side::Outside, 9999 + n % 40), |n| packet(Side::Outside, n % 200));
     }
 
     #[test]
-    fn a_flood_with_forged_sources_goes_before_the_clients_of_other_addresses() {
-        assert_goes_first(|n| packet(Side::Outside, 9999 + n, 0), |n| packet(Side::Outside, n, 1));
+    fn syns_that_flood_one_public_address_go_before_those_for_another() {
         assert_goes_first(|_| syn(Side::Outside, 0), |_| syn(Side::Outside, 1));
     }
 
@@ -231,10 +219,10 @@ mod tests {
         for (flooder, neighbour) in
             [(1, 2), (0, 1), (1, 0)].map(|(one, other)| (TenantId(one), TenantId(other)))
         {
-            assert_goes_first(|n| packet(flooder, n, n), |_| packet(neighbour, 0, 0));
-            assert_goes_first(|_| packet(flooder, 0, 0), |_| packet(neighbour, 0, 0));
+            assert_goes_first(|n| packet(flooder, n), |_| packet(neighbour, 0));
+            assert_goes_first(|_| packet(flooder, 0), |_| packet(neighbour, 0));
             assert_goes_first(|n| syn(flooder, n), |n| syn(neighbour, n));
-            assert_goes_first(|n| packet(flooder, n, n), |n| syn(neighbour, n));
+            assert_goes_first(|n| packet(flooder, n), |n| syn(neighbour, n));
         }
     }
 }

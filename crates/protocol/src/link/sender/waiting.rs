@@ -33,7 +33,11 @@ impl Link {
     /// Takes the window that comes with an acknowledgement.
     #[inline]
     pub(super) fn handle_admit(&mut self, now: Time, admit: Option<Admit>) {
-        let lag = || Lag { oldest: self.oldest_accepted(), has_stalled: self.catch_up.is_under_way(now) };
+        let lag = || Lag {
+            oldest: self.oldest_accepted(),
+            has_stalled: self.catch_up.is_under_way(now),
+            took_over_at: self.mixed_until,
+        };
         let lag = self.admission.needs_lag(now, self.queued_packets).then(lag);
         self.admission.handle_admit(now, admit, self.queued_packets, lag);
     }
