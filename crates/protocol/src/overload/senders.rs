@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const CELL_BITS: u32 = 12;
 const SAMPLES: usize = 64;
 /// A difference of so few packets is chance.
-const NOISE: u32 = 8;
+const NOISE: u32 = 4;
 /// A network's SYNs are a flood from this part of the queue on.
 const SYN_FLOOD_FROM: u32 = 16;
 
@@ -165,7 +165,7 @@ impl Senders {
             sender.cells(network).map(|[one, other]| self.cells[one].min(self.cells[other]));
         // With no other tenant to compare it with, the default one is just half of all traffic.
         let tenant = if network.tenant().is_some() && self.of_named_tenants > 0 { of_network } else { 0 };
-        let is_syn_flood = sender.is_syn() && source >= (self.packets / SYN_FLOOD_FROM).max(NOISE);
+        let is_syn_flood = sender.is_syn() && source >= (self.packets / SYN_FLOOD_FROM).max(2 * NOISE);
         Weight { group: source.max(tenant), source: if is_syn_flood { Weight::SYN_FLOOD } else { source } }
     }
 }
