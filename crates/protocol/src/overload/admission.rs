@@ -225,6 +225,8 @@ impl Admission {
         // Nothing is shed for a worker that is silent.
         let now = self.heard_at;
         let least = FIRST_DEADLINE.saturating_sub((now - self.overloaded_since) / FIRST_DEADLINE_FALLS_BY);
+        // Grace serves the same purpose, so the two do not add up.
+        let least = least.saturating_sub(self.credit.grace);
         while let Some(it) = backlog.queue.front()
             && let age = now - it.arrived_at
             && age >= it.unread_for + SHORTEST_DEADLINE

@@ -15,7 +15,7 @@ const MEMORY: Duration = Duration::from_millis(20);
 const STALLED_FROM: f32 = 8.0;
 /// Waits for a core slow a worker by this much at most, as far as its windows go. It needs work for each slice of time that
 /// it gets, or its speed and its windows would shrink each other to nothing.
-const MOST_SLOWDOWN: f32 = 8.0;
+const MOST_SLOWDOWN: f32 = 16.0;
 /// The worker is behind if its turns have filled this share of the last interval.
 const INTERVAL: Duration = Duration::from_millis(10);
 const FULL: f32 = 0.96;
@@ -196,8 +196,8 @@ mod tests {
     }
 
     #[test]
-    fn a_worker_that_is_starved_of_its_core_keeps_an_eighth_of_its_speed() {
-        assert_eq!(Bench::default().run(200, 0, 40).packets_per_s().round(), 1250.0);
+    fn a_worker_that_is_starved_of_its_core_keeps_a_sixteenth_of_its_speed() {
+        assert_eq!(Bench::default().run(200, 0, 40).packets_per_s().round(), 625.0);
     }
 
     #[test]

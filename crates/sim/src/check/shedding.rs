@@ -191,8 +191,12 @@ impl Checker {
     }
 
     pub(super) fn judge_shares(&mut self) {
-        let of_moving =
-            excess(self.shedding.weighed().flat_map(|(_, clients)| staying_and_moving(clients)), 1);
+        let by_move = self.shedding.weighed().flat_map(|(moment, mut clients)| {
+            // Amid a fault a packet may wait for seconds, so two spells do not show how heavy senders compare in its queue.
+            clients.retain(|it| it.most <= LIGHT_UP_TO || !self.shedding.disturbed.contains(&moment));
+            staying_and_moving(clients)
+        });
+        let of_moving = excess(by_move, 1);
         // The backlog of a fault may be shed whole, but even then light senders lose no more than heavy ones.
         let of_light = [(false, 2), (true, 1)].into_iter().find_map(|(is_disturbed, power)| {
             let alike = self
