@@ -27,4 +27,6 @@ Grace goes by the link's oldest packet, numbered or not. A worker is overloaded 
 - `a_backlog_that_fits_in_the_window_earns_as_much_grace_as_one_that_does_not` in `crates/sim/tests/races/overload/stalls.rs`
 - `one_long_wait_for_a_core_is_no_overload` in `crates/protocol/src/overload/meter.rs`
 
-The audit with seed 805899 was run for three minutes on a crowded machine, once before the fix and once after. Neither run shed anything, so that the audits' losses had this cause is inferred.
+The audit with seed 805899 was run for three minutes, on three cores of a crowded machine, once before the fix and once after. Before, the switch that had been cut off shed 58 packets as a partition of 5.7 s healed.
+After, that switch shed none. **But another shed 215**, a second after a partition of 6.8 s, while a large run shared its cores, and instances waited for them for 30 ms at a time. That was not traced.
+It fits [crowded-rescale](crowded-rescale.md), since slots were then moving to two instances that had just joined again.

@@ -12,7 +12,7 @@ Most were found as strict as before, or as strict about a new rule. These were n
 | The race of a small retransmit buffer on rings lost its distances of 1,000 and 1,200 µs. | Little, since such buffers are now refused in files. | |
 | `may_be_given_up_on` uses the shortest timeout for every flow, and asks for no shortage. | A late packet that is refused without need. | Go by the flow's own timeout. |
 | `allow_for_no_successor` covers every slot, and crashed spares, while the log is lost. | Drops, needless shedding and unreadiness in that time. | Excuse only the crashed owner's slots. |
-| The simulator compares shedding in moving and staying slots only for light senders. Its rule that no worker idles while a packet waits was widened three times, and does not apply amid faults. | A bias against a moving slot's heavy senders; about 15 ms of idleness in 100. | |
+| The simulator's rule that no worker idles while a packet waits was widened three times, and does not apply amid faults. | About 15 ms of idleness in 100. | A worker would have to notice sooner than in 10 ms that it is idle. |
 | A rescale that crowds its source's core must shed nothing for 150 ms, and not 450. Full rings may take 160 ms, and not 100. | Nothing hidden: the product is [worse there](../bugs/crowded-rescale.md). | |
 | `races/detours.rs` allows a worker 116 slots after retries, and not 108. That is the worst value seen. | Relays that gain slots with each retry. | File it, with 108 as the marked test. |
 | Six races of large final copies became two. | [slow-copy](../bugs/slow-copy.md), which now has its own race. | |
@@ -20,7 +20,6 @@ Most were found as strict as before, or as strict about a new rule. These were n
 | `fleet:rack-rounds` accepts any exit 2. | A run in which every scale is refused. | Accept it only for want of instances. |
 | The audit's `Challenged` allows any number of the tier's own ACKs after two SYNs. | A storm of ACKs. | Allow one for each repeated SYN. |
 | The case `kept-udp` sets the router's hold time to 1 s, and still fails. | | Trace it. |
-| [shed-after-cut](../bugs/shed-after-cut.md) is exempt from having a marked test. | | Write the race. |
 
 ## Changed until a test passed
 
@@ -30,3 +29,18 @@ Most were found as strict as before, or as strict about a new rule. These were n
 ## Not read a second time
 
 The lab's judge and the audit as the overload control changed them, and its changes to `tests/backlog.rs` and `tests/rules/rings.rs`.
+
+## Overload: made strict again, and changed since
+
+These came with [the room for bursts](../decisions/room-for-bursts.md). **None has had a second reader yet.**
+
+| test or checker | change |
+| --- | --- |
+| The lab's judge | It checks that no worker idles while a packet waits. It allows a twentieth of the wait, 10 ms, a move's pause and twice the runner's lateness. The shed packets of one fixture had to move inside its overload. |
+| Fairness to moving slots, in the lab and the simulator | Senders of any weight are compared, within a factor of two, the lighter moving ones against the heavier staying ones. That leaves out up to half of the light senders' packets. Amid faults the simulator still compares only light senders: with all, a race with a freeze failed, which was not traced. The lab leaves out what an overloaded destination may have shed. |
+| `a_freeze_in_the_middle_of_a_turn_is_no_wait_for_a_core`, `waits_for_a_core_excuse_no_shedding_that_begins_with_an_operation` | Each reaches its rule again, and has a control that is excused. |
+| `a_switch_that_keeps_stalling_still_sheds` | The floor is 3,000 again, and the count must be exact at every interval, 200 ms included. Its worker now carries the 60 that it is said to. |
+| The three tests of late acknowledgements | Each has a control that sheds. |
+| `a_packet_is_shed_only_once_it_has_waited_for_its_deadline`, `a_receipt_in_a_ring_sheds_what_is_overdue_...` | They follow the new deadline of 113 ms as an overload begins. The first still checks the 70 ms of one that has lasted. |
+| `a_worker_that_was_overloaded_before_gives_a_move_a_fixed_share` | This is the race that flipped with the hash's multiplier. It took 500 to 1,020 ms at 16 starts, against a limit of 800. In the slowest, the last move took 600 ms, as on a source that is full but no longer overloaded. It now spreads its traffic evenly, with the same limit. The old workload is a second race, in which the move or the congestion must be over by then. |
+| `an_overload_that_follows_a_stall_soon_has_a_short_queue`, and the marked race of heir-backlog | Each tries three more moments. At its one old moment the second had stopped showing its bug. |

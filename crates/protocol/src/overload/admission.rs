@@ -12,7 +12,7 @@ use ferry_wire::datagram::{Admit, Demand, Load};
 use super::queue::{Queue, Waiting};
 use super::senders::Rank;
 use super::{BUDGET, BURST};
-use crate::timing::{LONG_STALL, RETRANSMIT_SET_ASIDE, STALL};
+use crate::timing::{RETRANSMIT_SET_ASIDE, STALL};
 
 /// The reasons that a packet is shed under: it would open a connection, or belongs to one.
 pub const NEW: &str = "new";
@@ -95,8 +95,8 @@ pub struct Lag {
     pub oldest: Time,
     /// Whether it is catching up after a stall, of either end.
     pub has_stalled: bool,
-    /// When it last took packets over from another link.
-    pub took_over_at: Time,
+    /// When it last took over a fault's backlog from another link.
+    pub took_over_at: Option<Time>,
 }
 
 impl Admission {
@@ -262,8 +262,8 @@ impl Admission {
         if let Some(Lag { oldest, has_stalled, took_over_at }) = lag {
             self.adjust(now, last, outstanding, oldest);
             self.note_silence(now, last, oldest, has_stalled);
-            // A fault's backlog may come with its slots. No overload leaves packets this old.
-            if took_over_at >= last && now - oldest >= LONG_STALL && self.credit.grace.is_zero() {
+            // A fault's backlog that came with its slots brought no grace if all of it was numbered.
+            if took_over_at >= Some(last) && self.credit.grace.is_zero() {
                 self.credit.grace = grace_for(now - oldest);
             }
         }

@@ -36,7 +36,7 @@ impl Link {
         let lag = || Lag {
             oldest: self.oldest_accepted(),
             has_stalled: self.catch_up.is_under_way(now),
-            took_over_at: self.mixed_until,
+            took_over_at: Some(self.mixed_until).filter(|&at| self.catch_up.is_surging(at)),
         };
         let lag = self.admission.needs_lag(now, self.queued_packets).then(lag);
         self.admission.handle_admit(now, admit, self.queued_packets, lag);
