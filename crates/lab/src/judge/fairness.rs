@@ -39,7 +39,7 @@ struct Passage {
     is_moving: bool,
     /// Its slot flipped while it may still have been waiting, so it may have been shed for the destination.
     may_change_links: bool,
-    /// And the destination was overloaded then.
+    /// Another worker that had its slot meanwhile was overloaded.
     is_in_doubt: bool,
     is_shed: bool,
 }
@@ -72,8 +72,10 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
             if !is_in_doubt {
                 let past = changes.get(&worker).map_or(0, |all| all.partition_point(|&at| at <= sent));
                 let packets = senders[&sender] as u32;
+                // Weights within an eighth of each other count as equal.
+                let rounded = packets >> packets.max(8).ilog2().saturating_sub(3);
                 let stratum = (switch, sent.as_nanos() / STRETCH_NS, past, packets.checked_ilog2());
-                let both = by_move.entry((worker, stratum)).or_default().entry(packets).or_default();
+                let both = by_move.entry((worker, stratum)).or_default().entry(rounded).or_default();
                 both[usize::from(is_moving)][usize::from(is_shed)] += 1.0;
             }
             if (is_light || weight >= HEAVY_FROM) && !may_change_links {
@@ -127,12 +129,11 @@ fn for_each_passage(case: &Case, mut take: impl FnMut(Passage)) {
                         sender,
                         is_moving: source.is_some(),
                         may_change_links,
-                        is_in_doubt: may_change_links
-                            && case.overloads.may_shed_for_another(
-                                worker,
-                                slot,
-                                Span::between(sent, sent + LONGEST_WAIT),
-                            ),
+                        is_in_doubt: case.overloads.may_shed_for_another(
+                            worker,
+                            slot,
+                            Span::between(sent, sent + LONGEST_WAIT),
+                        ),
                         is_shed,
                     });
                 }

@@ -393,7 +393,7 @@ impl Admission {
 
 /// None is shorter than `least`, unless the queue must be kept short. The order among the senders stays the same.
 fn deadline(rank: &Rank, least: Duration, is_short: bool) -> Duration {
-    let own = match (rank.is_syn_flood, rank.has_lighter && !rank.follows_syn_flood) {
+    let own = match (rank.is_syn_flood, rank.is_heavy && !rank.follows_syn_flood) {
         (true, _) => SHORTEST_DEADLINE,
         (false, true) => HEAVIEST_DEADLINE,
         (false, false) => DEADLINE,

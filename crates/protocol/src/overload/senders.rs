@@ -10,7 +10,7 @@ use ferry_wire::packet::{Protocol, ipv4, tcp};
 use ferry_wire::{Network, Side};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Each name is counted in two of these cells. With one, a light sender in a thousand would share the fate of a flood.
+/// Each name is counted in three of these cells. With one, a light sender in a thousand would share the fate of a flood.
 const CELL_BITS: u32 = 12;
 const SAMPLES: usize = 64;
 /// A difference of so few packets is chance.
@@ -40,13 +40,13 @@ impl Sender {
 
     /// The cells of its source and of its network. Tenants may use the same addresses.
     #[inline]
-    fn cells(self, network: Network) -> [[usize; 2]; 2] {
+    fn cells(self, network: Network) -> [[usize; 3]; 2] {
         // All of a tenant's SYNs count together. Those from outside count by the public address that they are for.
         let source = if self.is_syn() && network.side() != Side::Outside { 0 } else { self.0 };
         [(1, source), (2, 0)].map(|(kind, name)| {
             let name = u64::from(network.0) << 32 | u64::from(name);
             let hash = xxh3_64_with_seed(&name.to_le_bytes(), kind) as usize;
-            [hash, hash >> CELL_BITS].map(|bits| bits % (1 << CELL_BITS))
+            [0, 1, 2].map(|nth| (hash >> (nth * CELL_BITS)) % (1 << CELL_BITS))
         })
     }
 }
@@ -55,8 +55,8 @@ impl Sender {
 pub struct Rank {
     /// The share of them that should be shed before it.
     pub heavier: f32,
-    /// Whether it should be shed before any of them.
-    pub has_lighter: bool,
+    /// Whether it should be shed before any of them, or its sender has most of the queue.
+    pub is_heavy: bool,
     /// Whether it is part of a flood of SYNs, and whether such a flood should be shed before it.
     pub is_syn_flood: bool,
     pub follows_syn_flood: bool,
@@ -153,7 +153,8 @@ impl Senders {
         let heavier: u32 = self.weights.iter().map(|other| u32::from(other.exceeds(own))).sum();
         Rank {
             heavier: heavier as f32 / self.weights.len().max(1) as f32,
-            has_lighter: self.weights.iter().any(|&other| own.exceeds(other)),
+            is_heavy: own.group >= (self.packets / 2).max(SAMPLES as u32)
+                || self.weights.iter().any(|&other| own.exceeds(other)),
             is_syn_flood: own.source == Weight::SYN_FLOOD,
             follows_syn_flood: heavier > 0
                 && self.weights.iter().any(|it| it.source == Weight::SYN_FLOOD && it.exceeds(own)),
@@ -161,8 +162,11 @@ impl Senders {
     }
 
     fn weigh(&self, sender: Sender, network: Network) -> Weight {
-        let [source, of_network] =
-            sender.cells(network).map(|[one, other]| self.cells[one].min(self.cells[other]));
+        let [source, of_network] = sender
+            .cells(network)
+            .map(|cells| cells.iter().fold(u32::MAX, |least, &it| least.min(self.cells[it])));
+        // Smaller counts may be only those of the other names in its cells.
+        let source = source.max(self.packets >> (CELL_BITS - 2));
         // With no other tenant to compare it with, the default one is just half of all traffic.
         let tenant = if network.tenant().is_some() && self.of_named_tenants > 0 { of_network } else { 0 };
         let is_syn_flood = sender.is_syn() && source >= (self.packets / SYN_FLOOD_FROM).max(2 * NOISE);
