@@ -9,8 +9,8 @@ use std::time::Duration;
 use ferry_wire::Time;
 use ferry_wire::datagram::{Admit, Demand, Load};
 
-use super::BUDGET;
 use super::queue::{Queue, Sender, Waiting};
+use super::{BUDGET, BURST};
 use crate::timing::{RETRANSMIT_SET_ASIDE, STALL};
 
 /// The reasons that a packet is shed under: it would open a connection, or belongs to one.
@@ -34,6 +34,8 @@ const GRACE_RUNS_OUT_IN_OVERLOAD: f32 = 8.0;
 const SURPLUS_LASTS: Duration = Duration::from_millis(200);
 /// The windows of all switches together, for a worker that has yet to grant any.
 const FIRST_WINDOWS: u32 = 768;
+/// The room for a burst, in windows.
+const BURST_WINDOWS: u32 = (BURST.as_millis() / BUDGET.as_millis()) as u32;
 /// See [`Admission::round_trip_s`].
 const LONGEST_ROUND_TRIP_S: f32 = 0.5;
 /// The rate of shedding is measured over this.
@@ -45,6 +47,9 @@ pub struct Admission {
     window: u32,
     /// The packets that a worker has held or forwarded. They count against the window until any hold must be over.
     held: u32,
+    /// The window as it was granted, and how far a packet that has only just arrived may exceed that.
+    granted: u32,
+    burst: u32,
     held_until: Time,
     /// When the worker last acknowledged something, and how busy it then was.
     heard_at: Time,
@@ -52,6 +57,7 @@ pub struct Admission {
     /// If this is longer than the [`BUDGET`], the window is stretched to cover it. It grows while packets wait for a worker that is idle, as they
     /// do for one that is far away, and shrinks otherwise.
     round_trip_s: f32,
+    credit: Credit,
     /// Only while packets wait, or have lately.
     backlog: Option<Box<Backlog>>,
 }
@@ -60,7 +66,6 @@ pub struct Admission {
 #[derive(Default)]
 pub struct Backlog {
     pub queue: Queue,
-    credit: Credit,
     /// Since the last acknowledgement.
     has_shed: bool,
     /// Whether packets waited for an idle worker at the last acknowledgement.
@@ -85,10 +90,13 @@ impl Admission {
             waiting_bytes: 0,
             window: (FIRST_WINDOWS / u32::from(fan_in)).max(1),
             held: 0,
+            granted: 0,
+            burst: 0,
             held_until: now,
             heard_at: now,
             load: Load::Light,
             round_trip_s: 0.0,
+            credit: Credit::default(),
             backlog: None,
         }
     }
@@ -121,15 +129,24 @@ impl Admission {
         !self.is_behind() && self.waiting_bytes > 0
     }
 
-    /// Whether a link with so many packets `outstanding` may number another.
+    /// Whether a link with so many packets `outstanding` may number another, of this `age`.
     #[inline]
-    pub fn has_room(&self, outstanding: u32) -> bool {
-        outstanding + self.held < self.window
+    pub fn has_room(&self, outstanding: u32, age: impl FnOnce() -> Duration) -> bool {
+        let used = outstanding + self.held;
+        used < self.window || used < self.burst_limit(age())
     }
 
-    /// Whether a worker that gathers its acknowledgements should send them now, before the window is used up.
+    /// The time that a packet has spent already is taken off the time that it may queue at the worker.
+    #[cold]
+    fn burst_limit(&self, age: Duration) -> u32 {
+        let left = BURST.saturating_sub(age).div_duration_f32(BURST);
+        self.granted.saturating_add((self.burst as f32 * left).round() as u32)
+    }
+
+    /// Whether a worker that gathers its acknowledgements should send them now, while there is still room for a burst.
     pub fn wants_acks(&self, outstanding: u32) -> bool {
-        !self.is_behind() && !self.has_room(outstanding + outstanding / 3)
+        let half = self.window.max(self.granted.saturating_add(self.burst)) / 2;
+        !self.is_behind() && (self.waiting_bytes > 0 || outstanding + self.held > half)
     }
 
     /// The worker has held or forwarded these.
@@ -157,12 +174,9 @@ impl Admission {
     /// Puts a packet at the end of the queue.
     pub fn push(&mut self, it: Waiting) {
         let backlog = self.backlog.get_or_insert_default();
-        if self.waiting_bytes == 0 {
-            backlog.credit.grace = Duration::ZERO;
-        }
         // A switch that has stood still has a backlog too.
         if it.unread_for >= STALL {
-            backlog.credit.grace = backlog.credit.grace.max(grace_for(it.unread_for));
+            self.credit.grace = self.credit.grace.max(grace_for(it.unread_for));
         }
         backlog.queue.push(it);
         self.waiting_bytes = backlog.queue.bytes();
@@ -190,8 +204,8 @@ impl Admission {
         while let Some(it) = backlog.queue.front()
             && let age = now - it.arrived_at
             && age >= it.unread_for + SHORTEST_DEADLINE
-            && backlog.credit.overloaded_at > it.arrived_at + it.unread_for
-            && age >= backlog.credit.grace + backlog.deadline(it.sender, is_short)
+            && self.credit.overloaded_at > it.arrived_at + it.unread_for
+            && age >= self.credit.grace + backlog.deadline(it.sender, is_short)
         {
             shed(it.packet, if it.sender == Sender::SYNS { NEW } else { OPEN });
             backlog.queue.pop();
@@ -201,23 +215,42 @@ impl Admission {
         self.waiting_bytes = backlog.queue.bytes();
     }
 
-    /// Takes what came with an acknowledgement. None sets no limit.
+    /// Takes what came with an acknowledgement. None sets no limit. `oldest` says when the oldest packet of the link
+    /// arrived, numbered or not: the backlog of a stall may fit in the window, and later packets still wait behind it.
     #[inline]
-    pub fn handle_admit(&mut self, now: Time, admit: Option<Admit>) {
+    pub fn handle_admit(&mut self, now: Time, admit: Option<Admit>, outstanding: u32, oldest: Option<Time>) {
         let Admit { window, load } = admit.unwrap_or(Admit { window: u32::MAX, load: Load::Light });
         let last = std::mem::replace(&mut self.heard_at, now);
         (self.window, self.load) = (window, load);
-        if self.waiting_bytes > 0 || self.round_trip_s > 0.0 {
-            self.adjust(now, last);
+        self.granted = window;
+        self.burst = match load {
+            Load::Light => window.saturating_mul(BURST_WINDOWS),
+            // Such a worker grants each link a large window in turn, and their bursts would add up.
+            Load::Behind => window.saturating_mul(BURST_WINDOWS).min(self.burst),
+            Load::Overloaded | Load::Draining => 0,
+        };
+        if let Some(oldest) = oldest {
+            self.adjust(now, last, outstanding, oldest);
         }
     }
 
+    /// Whether [`Self::handle_admit`] needs `oldest`. A link whose packets are acknowledged promptly saves the search for it.
+    #[inline]
+    pub fn needs_oldest(&self, now: Time, outstanding: u32) -> bool {
+        self.waiting_bytes > 0
+            || outstanding >= self.window
+            || self.round_trip_s > 0.0
+            || !self.credit.grace.is_zero()
+            || now >= self.heard_at + STALL
+    }
+
     /// Brings the grace and the round trip up to date, for the time since the `last` acknowledgement.
-    fn adjust(&mut self, now: Time, last: Time) {
-        let (oldest, since) = (self.oldest(), now - last);
+    fn adjust(&mut self, now: Time, last: Time, outstanding: u32, oldest: Time) {
+        let since = now - last;
         let waited = now - last.max(oldest);
         // What the worker only holds or forwards is for another worker, whose window this is not.
-        let is_starved = self.is_starving_worker() && self.held == 0;
+        let is_full = self.waiting_bytes > 0 || outstanding >= self.stretched_window();
+        let is_starved = is_full && !self.is_behind() && self.held == 0;
         // One such acknowledgement may only be the first after a stall.
         let was_starved =
             self.backlog.as_mut().is_some_and(|it| std::mem::replace(&mut it.was_starved, is_starved));
@@ -227,11 +260,10 @@ impl Admission {
             (false, true) => -since.as_secs_f32() / 4.0,
         };
         self.round_trip_s = (self.round_trip_s + change_s).clamp(0.0, LONGEST_ROUND_TRIP_S);
-        self.window = (self.window as f32 * (self.round_trip_s / BUDGET.as_secs_f32()).max(1.0)) as u32;
-        let Some(backlog) = &mut self.backlog else { return };
-        let pace =
-            if std::mem::take(&mut backlog.has_shed) { GRACE_RUNS_OUT_IN_OVERLOAD } else { GRACE_RUNS_OUT };
-        let grace = backlog.credit.grace;
+        self.window = self.stretched_window();
+        let has_shed = self.backlog.as_mut().is_some_and(|it| std::mem::take(&mut it.has_shed));
+        let pace = if has_shed { GRACE_RUNS_OUT_IN_OVERLOAD } else { GRACE_RUNS_OUT };
+        let grace = self.credit.grace;
         let grace = if self.load > Load::Light {
             grace.saturating_sub(since.mul_f32(pace))
         } else {
@@ -239,24 +271,27 @@ impl Admission {
         };
         // What a backlog has gained is not kept for long, or a later overload could use it.
         let surplus = grace.saturating_sub(grace_for(now - oldest));
-        backlog.credit.grace =
+        self.credit.grace =
             grace.saturating_sub(surplus.mul_f32(since.div_duration_f32(SURPLUS_LASTS).min(1.0)));
-        backlog.note_silence(waited, now - oldest);
+        self.credit.note_silence(waited, now - oldest, self.load);
         if self.load >= Load::Overloaded {
-            backlog.credit.overloaded_at = now;
+            self.credit.overloaded_at = now;
         }
     }
 
-    /// Offers each waiting packet to `take`, oldest first, and forgets those that it takes.
-    pub fn give_up(&mut self, now: Time, take: impl FnMut(Waiting) -> bool) -> Credit {
-        let oldest = self.oldest();
-        let Some(backlog) = self.backlog.as_mut().filter(|_| oldest != Time::NEVER) else {
-            return Credit::default();
-        };
-        backlog.note_silence(now - self.heard_at.max(oldest), now - oldest);
-        backlog.queue.give_up(take);
-        self.waiting_bytes = backlog.queue.bytes();
-        backlog.credit
+    fn stretched_window(&self) -> u32 {
+        (self.granted as f32 * (self.round_trip_s / BUDGET.as_secs_f32()).max(1.0)) as u32
+    }
+
+    /// Offers each waiting packet to `take`, oldest first, and forgets those that it takes. The `oldest` packet of the link,
+    /// numbered or not, arrived then.
+    pub fn give_up(&mut self, now: Time, oldest: Time, take: impl FnMut(Waiting) -> bool) -> Credit {
+        if let Some(backlog) = self.backlog.as_mut().filter(|_| self.waiting_bytes > 0) {
+            self.credit.note_silence(now - self.heard_at.max(oldest), now - oldest, self.load);
+            backlog.queue.give_up(take);
+            self.waiting_bytes = backlog.queue.bytes();
+        }
+        self.credit
     }
 
     /// Adds the packets that another link has given up.
@@ -264,10 +299,10 @@ impl Admission {
         let backlog = self.backlog.get_or_insert_default();
         if self.waiting_bytes == 0 {
             // Nothing was waiting for this worker, so it has not been silent. What it last said may be of any age.
-            (backlog.credit, self.heard_at, self.load) = (credit, now, Load::Light);
+            (self.credit.overloaded_at, self.heard_at, self.load) = (credit.overloaded_at, now, Load::Light);
         }
-        backlog.credit.grace = backlog.credit.grace.max(credit.grace);
-        backlog.credit.overloaded_at = backlog.credit.overloaded_at.max(credit.overloaded_at);
+        self.credit.grace = self.credit.grace.max(credit.grace);
+        self.credit.overloaded_at = self.credit.overloaded_at.max(credit.overloaded_at);
         backlog.queue.merge(packets);
         self.waiting_bytes = backlog.queue.bytes();
     }
@@ -282,7 +317,7 @@ impl Admission {
         };
         let age_ms = age.as_millis() as i64;
         let backlog = self.backlog.as_ref().filter(|_| self.waiting_bytes > 0);
-        let grace_ms = backlog.map_or(0, |it| it.credit.grace.as_millis() as i64);
+        let grace_ms = backlog.map_or(0, |_| self.credit.grace.as_millis() as i64);
         Demand {
             packets: outstanding + backlog.map_or(0, |it| it.queue.packets()),
             age_ms: age_ms.min(u16::MAX.into()) as u16,
@@ -325,13 +360,17 @@ impl Backlog {
             steps => DEADLINE - STEP * steps,
         }
     }
+}
 
+impl Credit {
     /// Packets have waited for so long with no acknowledgement, and the oldest is of this age.
-    fn note_silence(&mut self, silence: Duration, age: Duration) {
-        if silence >= STALL {
-            // A short one may only be the worker's queue. A long one is sure to be a stall, and stops the clock altogether.
+    fn note_silence(&mut self, silence: Duration, age: Duration, load: Load) {
+        // As an overload begins, the worker's own queue is as long as a burst may be, and a link may hear nothing meanwhile.
+        let is_stall = silence >= if load < Load::Overloaded { STALL } else { STALL + BUDGET + BURST };
+        if is_stall {
+            // A long one stops the clock altogether.
             let lost = silence + silence.saturating_sub(STALL * 2).min(DEADLINE);
-            self.credit.grace = self.credit.grace.max(grace_for(lost.min(age)));
+            self.grace = self.grace.max(grace_for(lost.min(age)));
         }
     }
 }

@@ -1,6 +1,10 @@
 //! How fast a worker processes packets, and whether it has time to spare.
 //!
 //! Both go by the wall clock. So it does not matter whether its time goes on packets, on moves or on waiting for a core.
+//!
+//! A worker that never rests may still have time to spare. Each turn has a cost of its own, and copies and other threads take
+//! what packets leave, so short turns fill the clock at almost any load. It is **behind** only if its turns also leave
+//! packets unread.
 
 use std::time::Duration;
 
@@ -13,20 +17,29 @@ use crate::Work;
 const MEMORY: Duration = Duration::from_millis(20);
 /// A turn that takes this many times as long as its packets explain was a stall, and says nothing of the speed that follows.
 const STALLED_FROM: f32 = 8.0;
-/// The worker is behind if its turns have filled this share of the last interval.
+/// The worker is busy if its turns have filled this share of the last interval, and behind if those with a backlog have.
 const INTERVAL: Duration = Duration::from_millis(10);
 const FULL: f32 = 0.96;
+/// So much arrives during a turn of this length that it counts as one with a backlog, even if it has read all there was.
+const LONG_TURN: Duration = Duration::from_millis(2);
 /// It is overloaded once it has been behind for this long, which is over 50 ms by any clock.
 const OVERLOADED_AFTER: Duration = Duration::from_millis(55);
+/// And for this many intervals. A stall in the middle of a turn is one interval, however long.
+const OVERLOADED_AFTER_INTERVALS: u8 = 3;
 /// Its load is an average over about this many intervals.
 const LOAD_INTERVALS: u32 = 8;
 
 pub struct Meter {
+    /// Whether it has just had no rest.
+    pub is_busy: bool,
     /// Since when it has had no time to spare.
     pub behind_since: Option<Time>,
+    intervals_behind: u8,
     pub level: Load,
     /// The share of its time that has lately gone on anything but moves.
     pub load: f32,
+    /// How many packets it has lately processed in a second.
+    pub throughput: f32,
     /// Recent packets, and the seconds that they took by the wall clock and on a core. All three fade alike.
     packets: f32,
     wall_s: f32,
@@ -40,7 +53,10 @@ pub struct Meter {
 #[derive(Default)]
 struct Interval {
     began: Time,
+    packets: f32,
     occupied: Duration,
+    /// The part of that which went on turns that left no backlog.
+    caught_up: Duration,
     on_moves: Duration,
     has_held: bool,
 }
@@ -49,9 +65,12 @@ impl Default for Meter {
     /// It starts as if one slow packet had been processed, which the first real ones outweigh.
     fn default() -> Self {
         Self {
+            is_busy: false,
             behind_since: None,
+            intervals_behind: 0,
             level: Load::Light,
             load: 0.0,
+            throughput: 0.0,
             packets: 1.0,
             wall_s: 1e-4,
             on_core_s: 1e-4,
@@ -89,7 +108,8 @@ impl Meter {
     }
 
     /// A turn is over. `processed` counts all the packets that the worker has ever processed.
-    pub fn handle_work(&mut self, work: Work, processed: u64) {
+    /// It `has_backlog` if it knows of packets that it has yet to come to.
+    pub fn handle_work(&mut self, work: Work, processed: u64, has_backlog: bool) {
         let took = work.ended - work.began;
         let packets = (processed - std::mem::replace(&mut self.processed, processed)) as f32;
         if packets > 0.0 {
@@ -101,7 +121,12 @@ impl Meter {
             self.wall_s = self.wall_s * kept + took_s;
             self.on_core_s = self.on_core_s * kept + on_core_s;
         }
+        self.interval.packets += packets;
         self.interval.occupied += took;
+        // Only a busy worker reads its socket ahead. Any other may have a backlog there, and not know.
+        if self.is_busy && !has_backlog && packets > 0.0 && took < LONG_TURN + work.on_moves {
+            self.interval.caught_up += took;
+        }
         self.interval.on_moves += work.on_moves;
         if work.ended - self.interval.began >= INTERVAL {
             self.end_interval(work.ended);
@@ -109,23 +134,28 @@ impl Meter {
     }
 
     fn end_interval(&mut self, now: Time) {
-        let Interval { began, occupied, on_moves, has_held } =
+        let Interval { began, packets, occupied, caught_up, on_moves, has_held } =
             std::mem::replace(&mut self.interval, Interval { began: now, ..Interval::default() });
         let length = now - began;
-        if occupied.div_duration_f32(length) >= FULL {
+        self.is_busy = occupied.div_duration_f32(length) >= FULL || self.is_busy && has_held;
+        if (occupied - caught_up).div_duration_f32(length) >= FULL {
             self.behind_since.get_or_insert(began);
+            self.intervals_behind = self.intervals_behind.saturating_add(1);
         } else if !has_held {
-            self.behind_since = None;
+            (self.behind_since, self.intervals_behind) = (None, 0);
         }
         self.level = match self.behind_since {
             None => Load::Light,
             Some(since) if now - since < OVERLOADED_AFTER => Load::Behind,
+            Some(_) if self.intervals_behind < OVERLOADED_AFTER_INTERVALS => Load::Behind,
             // A hold may prolong an overload, but begins none.
             Some(_) if has_held => self.level.max(Load::Behind),
             Some(_) => Load::Overloaded,
         };
         let load = occupied.saturating_sub(on_moves).div_duration_f32(length).min(1.0);
-        self.load += length.div_duration_f32(INTERVAL * LOAD_INTERVALS).min(1.0) * (load - self.load);
+        let weight = length.div_duration_f32(INTERVAL * LOAD_INTERVALS).min(1.0);
+        self.load += weight * (load - self.load);
+        self.throughput += weight * (packets / length.as_secs_f32() - self.throughput);
     }
 }
 
@@ -144,7 +174,7 @@ mod tests {
                 let began = *now + ms(idle_ms);
                 (*now, *packets) = (began + ms(turn_ms), *packets + 10);
                 let work = Work { began, ended: *now, on_core: ms(1), on_moves: ms(0), neighbours: ms(0) };
-                meter.handle_work(work, *packets);
+                meter.handle_work(work, *packets, idle_ms == 0);
             }
             meter
         }

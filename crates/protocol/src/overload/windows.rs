@@ -11,7 +11,7 @@ use ferry_wire::{SwitchId, Time};
 use super::BUDGET;
 use crate::timing::Timing;
 
-/// How often the windows are worked out while some link has used up its own, and otherwise.
+/// How often the windows are worked out while the worker is busy or some link has used up its own, and otherwise.
 const SHARE_OUT_EVERY: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(10)];
 /// What a switch has said counts for this long. One that has packets for this worker speaks far more often.
 const DEMAND_LASTS: Duration = Duration::from_millis(100);
@@ -80,29 +80,34 @@ impl Windows {
         std::mem::take(&mut self.shed)
     }
 
-    /// Works out the windows afresh, if that is due.
-    pub fn share_out(&mut self, now: Time, packets_per_s: f32, is_behind: bool, timing: &Timing) {
+    /// Whether it is time to work out the windows afresh.
+    pub fn is_due(&self, now: Time, is_busy: bool) -> bool {
+        let is_at_rest = !is_busy && !self.is_any_full;
+        self.even_share == 0 || now - self.shared_at >= SHARE_OUT_EVERY[usize::from(is_at_rest)]
+    }
+
+    /// Works out the windows of a worker that could process `packets_per_s`, and does process `throughput`.
+    pub fn share_out(&mut self, now: Time, packets_per_s: f32, throughput: f32, timing: &Timing) {
         let since = now - self.shared_at;
-        if self.even_share > 0 && since < SHARE_OUT_EVERY[usize::from(!self.is_any_full)] {
-            return;
-        }
         self.shared_at = now;
         self.gather_claims(now);
         self.packets = self.claims.iter().map(|claim| claim.packets).sum();
         self.shed += f64::from(self.shed_per_s) * since.min(DEMAND_LASTS).as_secs_f64();
         let half = BUDGET.as_secs_f32() * packets_per_s / 2.0;
         self.even_share = ((half / f32::from(timing.fan_in)) as u32).max(1);
-        // A worker at rest gathers its acks, and the switches still count what it has processed meanwhile.
-        let is_at_rest = !is_behind && !self.is_any_full;
-        let half =
-            if is_at_rest { half + timing.ack_delay.as_secs_f32() * packets_per_s / 2.0 } else { half };
-        // A link asks for acks before its window is full, so at rest it needs more before it has filled its share.
-        let counted = if is_at_rest { 0.0 } else { self.even_share as f32 };
-        let late_ms = if is_at_rest { f32::NEG_INFINITY } else { self.lateness_that_fits(half, counted) };
-        let wanted = |claim: &Claim| claim.later_than(late_ms, counted);
-        let scale = (half / self.claims.iter().map(wanted).sum::<f32>()).min(HEADROOM);
+        let even_share = self.even_share as f32;
+        let late_ms = self.lateness_that_fits(half, even_share);
+        let wanted = |claim: &Claim| claim.later_than(late_ms, even_share);
+        let all_wanted = self.claims.iter().map(wanted).sum::<f32>().max(f32::MIN_POSITIVE);
+        let claimed = half.min(all_wanted * HEADROOM);
         for claim in &self.claims {
-            self.links[claim.link].2 = (wanted(claim) * scale).round() as u32;
+            self.links[claim.link].2 = (wanted(claim) / all_wanted * claimed).round() as u32;
+        }
+        // What is left follows the traffic, so that a link with a heavy flow has room for as long a burst as the others.
+        // A link keeps its window when it falls idle, so no more is given out than the traffic calls for.
+        let scale = (half - claimed).min(BUDGET.as_secs_f32() * throughput) / self.packets.max(1.0);
+        for (demand, _, extra) in self.links.iter_mut().filter(|link| now < link.1 + DEMAND_LASTS) {
+            *extra += (demand.packets as f32 * scale) as u32;
         }
     }
 
@@ -156,7 +161,7 @@ mod tests {
         let timing = Timing { fan_in: 3, ..Timing::new(&ferry_wire::table::RoutingTable::new(0, config)) };
         let (mut windows, now) = (Windows::default(), Time::ZERO + DEMAND_LASTS);
         (0..).zip(demands).for_each(|(id, demand)| windows.handle_demand(now, SwitchId(id), demand));
-        windows.share_out(now, 100_001.0, true, &timing);
+        windows.share_out(now, 100_001.0, 100_001.0, &timing);
         [0, 1, 2].map(|id| windows.of(SwitchId(id)).unwrap())
     }
 

@@ -1,5 +1,7 @@
 //! Where a link meets [overload control](crate::overload): packets take their numbers as the worker's window allows.
 
+use std::time::Duration;
+
 use ferry_wire::Time;
 use ferry_wire::datagram::{Admit, Demand, Label};
 
@@ -10,34 +12,35 @@ use crate::overload::queue::{Queue, Waiting};
 use crate::timing::Timing;
 
 impl Link {
-    /// Whether a packet that has just come may be numbered at once.
+    /// Whether a packet that has just been read may be numbered at once.
     #[inline]
-    pub fn is_open(&self, _now: Time, _arrived_at: Time) -> bool {
-        self.admission.waiting_bytes() == 0 && self.has_room()
+    pub fn is_open(&self, now: Time, arrived_at: Time) -> bool {
+        self.admission.waiting_bytes() == 0 && self.has_room(|| now - arrived_at)
     }
 
     /// An owner that is fenced sets no limit, so that the rules for its successor find every packet numbered.
     #[inline]
-    fn has_room(&self) -> bool {
-        self.admission.has_room(self.queued_packets) || self.address.is_none()
+    fn has_room(&self, age: impl FnOnce() -> Duration) -> bool {
+        self.admission.has_room(self.queued_packets, age) || self.address.is_none()
     }
 
     /// Whether a packet waits that could be numbered now.
     #[inline]
-    pub fn may_admit(&self, _now: Time) -> bool {
-        self.admission.waiting_bytes() > 0 && self.has_room()
+    pub fn may_admit(&self, now: Time) -> bool {
+        self.admission.waiting_bytes() > 0 && self.has_room(|| now - self.admission.oldest())
     }
 
     /// Takes the window that comes with an acknowledgement.
     #[inline]
     pub(super) fn handle_admit(&mut self, now: Time, admit: Option<Admit>) {
-        self.admission.handle_admit(now, admit);
+        let oldest = self.admission.needs_oldest(now, self.queued_packets).then(|| self.oldest_accepted());
+        self.admission.handle_admit(now, admit, self.queued_packets, oldest);
     }
 
     /// Takes the window that comes with a request for a lease. A link that has packets goes by their acks, which are in order.
     pub fn handle_idle_admit(&mut self, now: Time, admit: Option<Admit>) {
         if self.stored_bytes() == 0 {
-            self.admission.handle_admit(now, admit);
+            self.handle_admit(now, admit);
         }
     }
 

@@ -137,3 +137,20 @@ fn packets_that_wait_for_room_in_a_ring_outlast_a_freeze_in_a_move() {
         script.at(Cue::Reached(Moment::Granted), victim, Harm::Freeze, lasts).grow().wait(s(2)).finish();
     }
 }
+
+/// The backlog is so light that all of it is numbered, so no packet waits in a switch until the worker is back.
+#[test]
+fn a_backlog_that_fits_in_the_window_earns_as_much_grace_as_one_that_does_not() {
+    let shed = [cut(&SWITCHES), Harm::Freeze].map(|harm| {
+        let mut script = Script::with(Setup { packet_cost: us(3), ..setup() });
+        script.offer(0.2, EVEN).wait(s(1)).world.checker.allow_any_delay();
+        script.now(&[A], harm, ms(1800)).wait(ms(1799));
+        assert_eq!(SWITCHES.map(|it| script.counter(it, "waiting_packets")), [0; 3]);
+        // Everything on its host catches up at once.
+        let shed = script.share_core(A, 2).wait(s(2)).share_core(A, 100).wait(s(1)).shed();
+        assert!(script.reached(Branch::Overloaded));
+        script.finish();
+        shed
+    });
+    assert_eq!(shed, [0; 2]);
+}
