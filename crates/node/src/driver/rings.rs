@@ -1,6 +1,7 @@
 //! How a switch and a worker find that they share a host, and come to share a [ring](ferry_protocol::ring).
 //!
-//! Each worker listens on a Unix socket that is named for its address. The name is abstract, so it belongs to the
+//! Each worker listens on a Unix socket that is named for its address, and for the layout of its rings.
+//! The name is abstract, so it belongs to the
 //! network namespace, and vanishes with the process. A switch that can connect there makes the ring's two memories, and
 //! passes them over. Each end deals only with a process of its own user, which could read the tier's keys anyway.
 
@@ -10,7 +11,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::thread;
 use std::time::Duration;
 
-use ferry_protocol::ring::{Memory, Offer, Ring};
+use ferry_protocol::ring::{LAYOUT, Memory, Offer, Ring};
 use nix::sys::socket::{getsockopt, sockopt};
 use socket2::{Domain, SockAddr, Socket, Type};
 use tracing::debug;
@@ -33,7 +34,7 @@ pub enum Fabric {
 }
 
 fn name(worker: SocketAddr) -> io::Result<SockAddr> {
-    SockAddr::unix(format!("\0ferry-rings/{worker}"))
+    SockAddr::unix(format!("\0ferry-rings/{LAYOUT}/{worker}"))
 }
 
 fn check_user(connection: &Socket) -> io::Result<()> {

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use ferry_wire::Time;
 use ferry_wire::datagram::{Label, Strain};
+use ferry_wire::table::Version;
 
 use super::{Bundle, Link, TIMEOUT, Turn};
 use crate::ring::{Closed, Progress, Ring, Run, Writer};
@@ -106,6 +107,12 @@ impl Link {
             parked,
             is_wanted: false,
         });
+    }
+
+    /// Shows the worker that the switch has a routing table. Otherwise a source would learn that only with its next lease from
+    /// here. It would tell of its [releases](crate::slots::releases) until then, and the link would spill while it waited for that.
+    pub fn tell_version(&self, version: Version) {
+        self.ring.iter().for_each(|ring| ring.writer.tell_version(version));
     }
 
     pub fn close_ring(&mut self, now: Time) {
