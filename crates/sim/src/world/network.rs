@@ -16,6 +16,8 @@ use crate::{Branch, ms, us};
 
 /// How long a store waits before it answers that it does not know.
 const LOG_TIMEOUT: Duration = ms(2000);
+/// Only a busy node asks for a coalescing delay of this length.
+const LONG_DELAY: Duration = ms(1);
 const IPV4_UDP_AND_SEAL_BYTES: usize = 20 + 8 + 32;
 
 impl World {
@@ -139,7 +141,10 @@ impl World {
                 };
                 process.queue(input, self.setup.socket_datagrams);
                 if !node.frozen {
-                    let woken = self.now + self.dice.up_to(coalescing_delay + TURN * 4);
+                    // Of many inputs, one would always draw a short wait. So a long one is waited out whole.
+                    let whole =
+                        if coalescing_delay >= LONG_DELAY { coalescing_delay } else { Duration::ZERO };
+                    let woken = self.now + whole + self.dice.up_to(coalescing_delay - whole + TURN * 4);
                     node.due = node.due.min(woken.max(process.busy_until));
                 }
             }

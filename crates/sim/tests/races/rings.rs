@@ -115,3 +115,27 @@ fn a_switch_with_no_ring_does_not_starve_the_rings_of_an_overloaded_worker() {
     script.wait(s(2)).world.surge(None, &[1, 1, 1]);
     script.wait(ms(300)).end();
 }
+
+/// A worker with 48 rings has a tick of 2 ms, and a switch and a worker that use UDP have one of 1 ms each.
+#[test]
+fn busy_nodes_take_long_turns_through_a_move_and_forward_at_once_when_idle_again() {
+    for (switches, rings) in [(48, Some(Rings::PLAIN)), (1, None)] {
+        let mut setup = Setup { rings, ..Setup::plain(16) };
+        setup.config.switches = switches.max(3);
+        let mut script = Script::with(setup);
+        let longest_delay = |script: &mut Script| std::mem::take(&mut script.world.checker.longest_delay);
+        script.world.surge(Some(us(8)), &vec![1; switches.into()]);
+        longest_delay(script.wait(ms(50)));
+        let busy = longest_delay(script.wait(ms(50)));
+        assert!((ms(1)..ms(4)).contains(&busy), "{busy:?} with {switches} switches");
+
+        let moving = longest_delay(script.grow().wait(ms(300)));
+        assert!(script.reached(Branch::Flipped) && moving < ms(10), "{moving:?} with {switches} switches");
+
+        script.world.surge(None, &[]);
+        longest_delay(script.wait(s(1)));
+        let idle = longest_delay(script.wait(s(1)));
+        assert!((us(1)..us(600)).contains(&idle), "{idle:?} with {switches} switches");
+        script.end();
+    }
+}
