@@ -45,6 +45,8 @@ pub struct Routes {
     /// Of the networks that are no named tenant's, by their numbers.
     edge_vnis: [u32; 3],
     by_vni: HashMap<u32, PrefixMap<Ipv4Net, Target>>,
+    /// For each of `edge_vnis` that has just one route, as most do: its mask, its network address, and where it leads.
+    only: [Option<(u32, u32, Target)>; 3],
     /// Each one's VNI is here too, which saves a packet a cache miss.
     named: HashMap<TenantId, (u32, Arc<Named>)>,
     groups: Vec<Group>,
@@ -96,6 +98,11 @@ impl Routes {
         for (target, route) in &self.edge_routes {
             self.by_vni.entry(target.vni).or_default().entry(route.prefix.trunc()).or_insert(*target);
         }
+        self.only = vnis.map(|vni| {
+            let mut routes = self.by_vni.get(&vni)?.iter();
+            let (prefix, &target) = routes.next().filter(|_| routes.next().is_none())?;
+            Some((prefix.netmask().to_bits(), prefix.network().to_bits(), target))
+        });
         std::mem::take(&mut self.have_groups_changed) || is_edge_new
     }
 
@@ -144,7 +151,11 @@ impl Routes {
     /// The route to a host of this network. There is none if the host is now another tenant's, or the tenant is gone.
     #[inline(always)]
     pub fn towards(&self, network: Network, host: Ipv4Addr) -> Option<&Target> {
-        self.longest(self.vni(network)?, host).map(|(_, target)| target).filter(|it| it.network == network)
+        let target = match self.only.get(network.0 as usize) {
+            Some(Some((mask, address, target))) => (host.to_bits() & mask == *address).then_some(target),
+            _ => self.longest(self.vni(network)?, host).map(|(_, target)| target),
+        };
+        target.filter(|it| it.network == network)
     }
 
     #[inline(always)]
