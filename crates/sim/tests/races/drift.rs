@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferry_sim::fault::{Harm, Site};
 use ferry_sim::traffic::{CLIENT, Class, SERVER};
 use ferry_sim::{Setup, ms};
-use ferry_wire::api::Goal;
+use ferry_wire::api::{Goal, Request, Response};
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
@@ -175,10 +175,29 @@ fn with_an_answer_waiting_at_b() -> Script {
     script
 }
 
+/// Restarts the other switches, and drains B so long `after`. If C restarts too, the drain also waits until the leader has found it
+/// ready, since until then the slot would rightly go to A.
+fn restart_and_drain_b(script: &mut Script, also: &[Site], after: Duration) {
+    let (began, mut is_ready) = (script.world.now, !also.contains(&C));
+    let newest = script.world.cluster().table.workers().map(|(owner, _)| owner.incarnation).max();
+    script.now(&SWITCHES[1..], Harm::Crash, ms(10)).now(also, Harm::Crash, ms(10));
+    while !is_ready {
+        script.request(Request::Status).wait(ms(1));
+        is_ready = script.world.responses.values().any(|response| {
+            let Response::Status(status) = response else { return false };
+            status
+                .instances
+                .iter()
+                .any(|it| it.id == InstanceId(2) && it.ready && Some(it.incarnation) > newest)
+        });
+        assert!(script.world.now - began < ms(250), "C has had time to learn the switches' rates");
+    }
+    script.wait(began + after - script.world.now).begin(Goal::Drain(InstanceId(1)));
+}
+
 /// The other switches start again together, so B has no rate against their new lives when it hands over.
 fn final_copy_as_the_other_switches_start_again(mut script: Script, also: &[Site], after: Duration) {
-    script.now(&SWITCHES[1..], Harm::Crash, ms(10)).now(also, Harm::Crash, ms(10));
-    script.wait(after).begin(Goal::Drain(InstanceId(1)));
+    restart_and_drain_b(&mut script, also, after);
     assert_eq!(script.wait(s(5)).serving(), [2]);
     script.run_on(s(20));
     assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
@@ -336,8 +355,7 @@ fn nor_does_one_that_came_after_its_hold_down_though_its_age_is_in_doubt() {
     assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(5)).serving(), [1]);
     old.iter().for_each(|&flow| script.world.traffic.talk_through(flow, SERVER, SwitchId(0)));
     ask(script.wait(s(3)));
-    script.wait(s(40)).now(&SWITCHES[1..], Harm::Crash, ms(10)).now(&[C], Harm::Crash, ms(10));
-    script.wait(ms(30)).begin(Goal::Drain(InstanceId(1)));
+    restart_and_drain_b(script.wait(s(40)), &[C], ms(30));
     assert_eq!(script.wait(s(5)).serving(), [2]);
     assert_eq!(script.wait(s(5)).counter(C, "packets_total"), 15);
     assert_eq!(script.counter(C, "refused_total"), 15, "the others reached other tenants");
