@@ -145,7 +145,7 @@ mod tests {
         let timing @ Timing { linger, .. } = large_tier(None);
         let moments = |switch| {
             BTreeSet::from_iter((0..64).map(|link| {
-                let (flushed_at, gap) = (Time::ZERO + linger / 64 * link, linger / 3 + linger / 64 * link);
+                let (flushed_at, gap) = (Time::ZERO + linger / 64 * link, linger / 3 * (1 + link % 4));
                 let due = *next_flush(flushed_at, gap, SwitchId(switch), &timing).end();
                 assert!(due > flushed_at && due - flushed_at <= linger);
                 due.as_nanos() % linger.as_nanos() as u64
