@@ -38,6 +38,19 @@ in which they were read. The prototype's measured gain of about 40 ns in the wor
 Not built: the first 2 KiB of all of a switch's rings on one huge page, worth about 30 ns in the prototype. A page of receipts for each worker needs a reply to the ring's offer.
 mimalloc's purging was not tuned, and jemalloc was not tried.
 
+## Profile-guided optimization
+`tools/pgo/build` trains on two small tiers: one with rings and bundles, and one with UDP and plain VXLAN. We timed it on a third, with 4 instances, 8 switches,
+750,000 flows and 1 Mpps, on three cores of a busy machine. The builds ran alternately, and every run passed. It was not timed at full size.
+
+| build | instance + switch, ns a packet | median sum |
+| --- | --- | --- |
+| 8a53ebb8 | 537 + 747, 587 + 810, 544 + 747 | 1291 |
+| 2c846dc7 | 540 + 627, 564 + 670, 547 + 611 | 1167 |
+| 2c846dc7 with the profile | 504 + 584, 424 + 577, 520 + 624 | 1088 |
+
+That is about 7%. `make build` does not use it, since it needs a tool that Rust does not install by default. We considered keeping the profile in the repository instead.
+It has 4.8 MB, and stops matching as the code changes. Link-time optimization and a newer instruction set, which the prototype also had, were not tried.
+
 ## The tick's rule, and the races that shaped it
 | rule tried | what broke | change |
 | --- | --- | --- |
