@@ -33,7 +33,11 @@ impl Link {
     /// Takes the window that comes with an acknowledgement.
     #[inline]
     pub(super) fn handle_admit(&mut self, now: Time, admit: Option<Admit>) {
-        let lag = || Lag { oldest: self.oldest_accepted(), has_stalled: self.catch_up.is_under_way(now) };
+        let lag = || Lag {
+            oldest: self.oldest_accepted(),
+            has_stalled: self.catch_up.is_under_way(now),
+            took_over_at: Some(self.mixed_until).filter(|&at| self.catch_up.is_surging(at)),
+        };
         let lag = self.admission.needs_lag(now, self.queued_packets).then(lag);
         self.admission.handle_admit(now, admit, self.queued_packets, lag);
     }
@@ -57,7 +61,7 @@ impl Link {
         self.admission.expire_held(now);
         self.admission.measure(now);
         loop {
-            self.admission.shed(now, is_short_of_memory, &mut shed);
+            self.admission.shed(is_short_of_memory, &mut shed);
             if !self.may_admit(now) {
                 return;
             }
