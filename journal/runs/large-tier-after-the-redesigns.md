@@ -3,6 +3,8 @@
 **`harborline-half` is slower than at 8a53ebb8, and sheds packets during a scale where 8a53ebb8 hardly did. The causes are partly
 found. Two mends of the processor time are in the history, and not in the product. The shedding has no mend.**
 
+The processor time has since been [mended](../decisions/packet-cost.md).
+
 ## How it showed
 
 On a crowded 32-core EPYC (family 25), run alternately. That host is too slow for either commit to pass.
