@@ -25,9 +25,9 @@ Two stalls in a row still passed for distance. So a reading that leaves over 300
 
 A switch that really is 0.37 to 0.5 s away, there and back, still does the harm. Nothing tells a worker which way the time went, and in doubt an heir must refuse. Not to use such a reading at all would stop that switch's traffic.
 
-**An open move does it too, for longer.** In seed 160000009316400715 a move's source died in the hold, and was fenced only 12.7 s later, [since the voters kept being replaced](late-heirs.md#fix). One switch kept its packets all that time.
-A destination counts the packets for any worker, and has one watermark for all its slots. So the quarantine of a slot that was not moving lasted until the fence. Seed 9417303999 has open moves and a late fence too, there for the dead source's late reports.
-A watermark for each slot would mend it: one that had settled before the move needs only the worker's own packets. That has not been tried.
+**An open move did it too, for longer. That is mended.** In seed 160000009316400715 a move's source died in the hold, and was fenced only 12.7 s later, [since the voters kept being replaced](late-heirs.md#fix). One switch kept its packets all that time.
+A destination counts the packets for any worker, and had one watermark for all its slots. So the quarantine of a slot that was not moving lasted until the fence. Seed 9417303999 has open moves and a late fence too, there for the dead source's late reports.
+Seed 1000000000000182 showed it again. Now the quarantine of a slot that the worker's table already gives it waits only for the worker's own packets, whatever else is moving in.
 
 **So do moves with no further fault, by about half a second.** [An audit at a841be38](../runs/audit-results.md#thirty-minutes-at-a841be38) showed that. The case `quarantine` was then run for diagnosis in other scenes, many at once. It allows 5.2 s for a timeout of 5.
 
@@ -39,7 +39,7 @@ A watermark for each slot would mend it: one that had settled before the move ne
 | the same | a841be38 | 8 | 3 | 5.56 s |
 | those scales, and nothing frozen | a841be38 | 8 | 7 | 5.57 s |
 
-That fits a watermark which waits for the switches' next renewals after a move, but it was not traced in the code. No fix was tried, and no test shows this way: two scripted races, with one drain just before the end and with scales all through, ended the quarantine on time.
+That fits a watermark which waits for the switches' next renewals after a move, but it was not traced in the code. The case has not been run since the fix above, and no test shows this way: two scripted races, with one drain just before the end and with scales all through, ended the quarantine on time.
 
 ## Cost
 A worker's first packets from a switch that is over 100 ms away wait for one more round trip, and for 2 s if it is over 300 ms away, by reasoning.
@@ -48,14 +48,14 @@ A worker's first packets from a switch that is over 100 ms away wait for one mor
 `a_slow_first_answer_makes_no_packet_seem_older_unless_the_switch_is_far_away` in `crates/protocol/src/age/clocks.rs`. The seed passes, but it did so before this fix too, since other changes had sent it elsewhere.
 In `crates/sim/tests/races/successors.rs`, `one_slow_reading_of_a_switchs_clock_prolongs_no_quarantine` stands for the seed, and `two_slow_readings_of_a_switchs_clock_prolong_no_quarantine` for the stalls in a row.
 `a_far_switch_makes_no_packet_seem_half_a_second_too_old`, in `crates/protocol/src/age/clocks.rs`, is expected to fail.
-So is `nor_do_they_while_a_move_from_the_dead_worker_is_open` in `crates/sim/tests/races/ports.rs`. The test before it is the same race without the move, and passes.
+`nor_do_they_while_a_move_from_the_dead_worker_is_open` in `crates/sim/tests/races/ports.rs` is the open move, and passes.
 
 ## Known issue
-After an instance dies, new UDP flows in its slots can be refused for about 0.15 s longer than the documented timeout and half a second. That takes a switch whose every answer to the new owner takes nearly half a second, for over two seconds. A client that tries again is served. They are also refused for as long as a move to the new owner is open and a switch keeps packets for a silent instance, as when the move's source has died and its fence is late. A rescale near the end of that timeout can add up to 0.6 s to it, with no further fault.
+After an instance dies, new UDP flows in its slots can be refused for about 0.15 s longer than the documented timeout and half a second. That takes a switch whose every answer to the new owner takes nearly half a second, for over two seconds. A client that tries again is served. A rescale near the end of that timeout can add up to 0.6 s to it, with no further fault.
 
 ## Review
 An independent review wrote the two races. The first fails without the fix, and the second showed what was left. A second review read the fix for that. It only passes over readings, and an age is never too small by any that is used, so no quarantine is shorter.
 It filled a new worker beside a switch whose datagrams were up to 400 ms late. None was lost, and the longest wait was 0.9 s.
 
 ## The conditions in full
-After an instance dies, new UDP flows in its slots can be refused for about 0.15 s longer than the documented timeout and half a second. That takes a switch whose every answer to the new owner takes nearly half a second, for over two seconds. A client that tries again is served. They are also refused for as long as a move to the new owner is open and a switch keeps packets for a silent instance, as when the move's source has died and its fence is late. A rescale near the end of that timeout can add up to 0.6 s to it, with no further fault.
+After an instance dies, new UDP flows in its slots can be refused for about 0.15 s longer than the documented timeout and half a second. That takes a switch whose every answer to the new owner takes nearly half a second, for over two seconds. A client that tries again is served. A rescale near the end of that timeout can add up to 0.6 s to it, with no further fault.
