@@ -58,7 +58,7 @@ impl Disasters {
         }
     }
 
-    fn recover(&mut self, world: &mut World, dice: &mut Dice) {
+    pub fn recover(&mut self, world: &mut World, dice: &mut Dice) {
         if self.stopped || world.setup.defect == Some(Defect::InitAsNew) || dice.percent(30) {
             self.found_another(world, dice);
         } else {
