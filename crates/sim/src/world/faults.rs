@@ -123,6 +123,9 @@ impl World {
             let gone =
                 gone || matches!(node.id, NodeId::Worker(id) if self.terminated.contains_key(&id.instance()));
             node.due = if gone && node.process.is_none() { Time::NEVER } else { self.now };
+            if node.due == Time::NEVER {
+                self.checker.stays_down(self.now, node.id);
+            }
         }
         self.leave_idle_switches_off();
     }

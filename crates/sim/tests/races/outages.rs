@@ -78,6 +78,32 @@ fn most_instances_are_cut_off_for_twenty_seconds() {
     tier(3, 4).unplug(&workers(0..3), s(20)).keeps_every_flow(s(23));
 }
 
+/// Some instances crash, and B alone stays down. Four leases later, more packets come for it than a switch can store.
+/// Returns what the checker objects to by the time that B's slots must have a successor.
+fn flood_one_that_stays_down(crashing: &[Site], delays_the_fence: bool) -> Vec<Promise> {
+    let mut script = tier(2, 0);
+    script.configure(|config| config.limits.switch_store.0 = 128 << 10).wait(s(1));
+    let slot = (0..4).find(|&slot| script.servers(slot) == [B]).unwrap();
+    script.now(crashing, Harm::Crash, ms(1600)).wait(ms(1500));
+    let Site::Node(down) = B else { unreachable!() };
+    script.world.heal(Some(down));
+    if delays_the_fence {
+        (0..3).for_each(|id| script.world.stall_switch_disk(SwitchId(id), s(9)));
+    }
+    script.wait(s(8));
+    let flooded = script.world.pace(10_000, |traffic, _| traffic.flood(SlotId(slot)));
+    assert!(SWITCHES.iter().any(|&it| script.counter(it, "dropped_total") > 0), "no store has filled");
+    let objections = flooded.err().into_iter().chain(script.run_on(ms(4500))).map(|it| it.promise).collect();
+    assert_eq!(script.servers(slot), [A]);
+    objections
+}
+
+#[test]
+fn a_store_may_fill_in_the_grace_after_an_outage_but_not_so_long_after_a_single_death() {
+    assert_eq!(flood_one_that_stays_down(&[A, B], false), []);
+    assert!(flood_one_that_stays_down(&[B], true).contains(&Promise::NothingLost));
+}
+
 /// Most have failed within 2.4 s of the first.
 #[test]
 fn links_that_fail_one_after_another_end_no_flow() {
