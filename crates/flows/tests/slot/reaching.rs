@@ -78,3 +78,11 @@ fn a_tenants_backend_is_announced_before_it_takes_connections_and_an_ordinary_on
     assert!(wanted.clone().announce_backends(&step, &wanted), "a second change must not cut the wait short");
     assert!(!wanted.clone().announce_backends(&wanted, &wanted));
 }
+
+// Known issue: journal/bugs/forgotten-backend.md
+#[test]
+#[should_panic(expected = "left by the NAT")]
+fn an_answer_of_a_backend_that_a_lost_log_knew_does_not_leave_by_the_nat() {
+    let verdict = Tier::new(&config(1)).send(Tenants, &udp(WEB, CLIENT)).0;
+    assert_ne!(verdict, Verdict::Forward(Outside), "it left by the NAT");
+}

@@ -41,3 +41,12 @@ fn an_address_that_was_added_since_the_backup_comes_back_retired_unless_the_back
     restored.apply(&Record::Preceded((&lost).into()), 0);
     assert_eq!(restored.table.config.public, pool);
 }
+
+#[test]
+fn a_restore_remembers_the_ports_of_retired_backends() {
+    let mut cluster = ClusterState::new(1, config(&format!("{VIP}\ntenant = 'default'")));
+    let mut wanted = cluster.config().clone();
+    wanted.vips.clear();
+    cluster.apply(&Record::Configured { config: wanted.into() }, 0);
+    assert_eq!(cluster.restore(2, &Predecessor::default(), 0).table.retired_ports.len(), 1);
+}
