@@ -39,12 +39,49 @@ struct Group {
 
 type InnerAddresses = ([u8; 6], Option<Ipv4Addr>);
 
+/// The routes of one VNI.
+#[derive(Clone, Debug, Default)]
+struct Table {
+    /// A copy of them all, longest first, if they are few. To read these in order is quicker than to walk the trie.
+    few: Vec<ShortcutEntry>,
+    trie: Box<PrefixMap<Ipv4Net, Target>>,
+}
+
+/// A prefix's mask and its network, and its route.
+type ShortcutEntry = (u32, u32, Target);
+
+impl Table {
+    const MOST_SCANNED: usize = 16;
+
+    fn change(&mut self, change: impl FnOnce(&mut PrefixMap<Ipv4Net, Target>)) {
+        change(&mut self.trie);
+        self.few.clear();
+        if self.trie.len() <= Self::MOST_SCANNED {
+            let entry = |(prefix, &target): (Ipv4Net, _)| {
+                (prefix.netmask().to_bits(), prefix.network().to_bits(), target)
+            };
+            self.few.extend(self.trie.iter().map(entry));
+            self.few.sort_unstable_by_key(|&(mask, ..)| !mask);
+        }
+    }
+
+    #[inline(always)]
+    fn longest(&self, host: Ipv4Addr) -> Option<(Ipv4Net, &Target)> {
+        if self.few.is_empty() {
+            return self.trie.get_lpm(&host.into());
+        }
+        let (mask, network, target) =
+            self.few.iter().find(|(mask, network, _)| host.to_bits() & mask == *network)?;
+        Some((Ipv4Net::new((*network).into(), mask.leading_ones() as u8).ok()?, target))
+    }
+}
+
 /// The routes of one configuration.
 #[derive(Clone, Debug, Default)]
 pub struct Routes {
     /// Of the networks that are no named tenant's, by their numbers.
     edge_vnis: [u32; 3],
-    by_vni: HashMap<u32, PrefixMap<Ipv4Net, Target>>,
+    by_vni: HashMap<u32, Table>,
     /// Each one's VNI is here too, which saves a packet a cache miss.
     named: HashMap<TenantId, (u32, Arc<Named>)>,
     groups: Vec<Group>,
@@ -89,12 +126,18 @@ impl Routes {
             self.named.insert(named.id, (named.tenant.vni, Arc::clone(named)));
             for route in &named.tenant.routes {
                 let target = self.join_group(named.id.into(), named.tenant.vni, route.clone().into());
-                self.by_vni.entry(target.vni).or_default().insert(route.prefix.trunc(), target);
+                self.by_vni
+                    .entry(target.vni)
+                    .or_default()
+                    .change(|trie| _ = trie.insert(route.prefix.trunc(), target));
             }
         }
         // A change that gives a route a name reaches the table in two steps. Between them the named tenant has the prefix.
         for (target, route) in &self.edge_routes {
-            self.by_vni.entry(target.vni).or_default().entry(route.prefix.trunc()).or_insert(*target);
+            self.by_vni
+                .entry(target.vni)
+                .or_default()
+                .change(|trie| _ = trie.entry(route.prefix.trunc()).or_insert(*target));
         }
         std::mem::take(&mut self.have_groups_changed) || is_edge_new
     }
@@ -117,11 +160,11 @@ impl Routes {
 
     fn remove(&mut self, network: Network, vni: u32, route: Route) {
         let (prefix, settings) = (route.prefix.trunc(), settings(route));
-        if let Some(trie) = self.by_vni.get_mut(&vni)
-            && trie.get(&prefix).is_some_and(|target| target.network == network)
+        if let Some(table) = self.by_vni.get_mut(&vni)
+            && table.trie.get(&prefix).is_some_and(|target| target.network == network)
         {
-            trie.remove(&prefix);
-            if trie.is_empty() {
+            table.change(|trie| _ = trie.remove(&prefix));
+            if table.trie.is_empty() {
                 self.by_vni.remove(&vni);
             }
         }
@@ -138,7 +181,7 @@ impl Routes {
     /// The longest route to a host in this VNI.
     #[inline(always)]
     pub fn longest(&self, vni: u32, host: Ipv4Addr) -> Option<(Ipv4Net, &Target)> {
-        self.by_vni.get(&vni)?.get_lpm(&host.into())
+        self.by_vni.get(&vni)?.longest(host)
     }
 
     /// The route to a host of this network. There is none if the host is now another tenant's, or the tenant is gone.
@@ -210,4 +253,26 @@ impl Routes {
 
 fn settings(Route { via, bundled, health_check, mtu, .. }: Route) -> Settings {
     (via, bundled, health_check, mtu)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_prefix_wins_as_a_table_grows_beyond_a_scan_and_shrinks_again() {
+        let (mut table, host) = (Table::default(), Ipv4Addr::new(10, 1, 2, 3));
+        let prefix = |length| Ipv4Net::new_assert(host, length).trunc();
+        let target =
+            |length: u8| Target { network: Network::OUTSIDE, vni: 1, group: length.into(), mac: [2; 6] };
+        for length in 1..=32 {
+            table.change(|trie| _ = trie.insert(prefix(length), target(length)));
+            assert_eq!(table.longest(host), Some((prefix(length), &target(length))));
+            assert_eq!(table.longest(!host), None);
+        }
+        for length in (2..=32).rev() {
+            table.change(|trie| _ = trie.remove(&prefix(length)));
+            assert_eq!(table.longest(host), Some((prefix(length - 1), &target(length - 1))));
+        }
+    }
 }
