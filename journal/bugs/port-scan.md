@@ -2,9 +2,9 @@
 status = "open"
 severity = "medium"
 breaks = ["B16", "D28"]
-when = "A tenant that shares a route scans from hundreds of addresses."
-effect = "It can take every public port of its neighbours."
-remedy = "Give it a route of its own, or block it upstream."
+when = "Customers share one route of one tenant, and one of them scans from hundreds of addresses."
+effect = "It can take every public port that the others on that route could have."
+remedy = "Make each customer a named tenant."
 +++
 
 # port-scan: one tenant with 5,000 packets a second took every public port
@@ -78,3 +78,9 @@ A fourth found that at 64 records a step, one host took every port before it was
 
 ## The conditions in full
 A tenant that shares its route with others, and scans from some dozens of addresses, gets a few of their new connections refused. From a few hundred it can take every public port that they could have. `ferry who` names its hosts; give it a route of its own, block them upstream, or add public addresses.
+
+## With named tenants
+
+It is mended between [named tenants](../decisions/tenants.md). Each is one party to the reserve however many addresses it has, and `max_ports` stops it sooner. After a scan from a thousand addresses
+with no quota, another tenant opens 200 connections of 200: `a_tenant_with_no_quota_that_scans_from_a_thousand_addresses_leaves_ports_for_another` in `crates/flows/tests/slot/tenants.rs`.
+The marked test stays, for customers that the configuration does not tell apart.

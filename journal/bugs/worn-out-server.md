@@ -2,9 +2,9 @@
 status = "open"
 severity = "medium"
 breaks = ["B16"]
-when = "One tenant opens hundreds of flows a second for each public address to one server."
+when = "Sixteen hosts of the default tenant, or sixteen named tenants with no quota, open hundreds of flows a second for each public address to one server."
 effect = "Every tenant's new flows to that server are refused."
-remedy = "Limit that tenant upstream, or add public addresses."
+remedy = "Make each customer a named tenant, with a `max_new_flows_per_s`."
 +++
 
 # worn-out-server: one tenant can keep all the others from one server
@@ -49,3 +49,9 @@ The fix was read: a ration only refuses, and cannot give out a port that is held
 
 ## The conditions in full
 A tenant that opens several hundred flows a second for each public address to one server, such as a resolver, from sixteen or more addresses, gets every tenant's new flows to that server refused. For two minutes after an instance's death one address is enough in that instance's slots, for DNS, NTP and pings. Other servers are hardly affected, and open flows not at all. And a host that is a server's only client is refused with ports to spare: it gets a fifth fewer queries than many hosts would, and an eighth fewer other short flows. Limit that tenant upstream, or add public addresses.
+
+## With named tenants
+
+A [named tenant](../decisions/tenants.md) has one ration, however many hosts it has, so one alone no longer keeps another from a server: `nor_does_it_wear_out_a_resolver_for_another` in
+`crates/flows/tests/slot/tenants.rs`. `max_new_flows_per_s` bounds what several can do together. Without quotas sixteen tenants still can, and so can one in the two minutes after an instance's death.
+The default tenant is still rationed by host, so both marked tests stay.

@@ -1,0 +1,71 @@
+# Tenants have numbers that are never used twice
+
+## The problem
+
+Ferry had one address space for all private hosts, and guessed from next hops and MAC addresses whether a range had changed hands. A review found three cases in which
+the guess was wrong, and a server's stream reached the range's next holder: the route kept a next hop, it kept its MAC address, or it was carved from a wider route.
+A second VNI was dropped, routes stopped at 1,024, one customer could take every port, and passive FTP worked 9 times in 20.
+
+## What names a tenant in a flow
+
+| option | verdict |
+| --- | --- |
+| The VNI | It comes again with the next customer, and cannot tell apart customers who share one, as all did so far. |
+| A position in the configuration | It changes when another tenant is removed. |
+| A number that is never used twice | Chosen. A packet leaves only by a route with its flow's number, so nothing crosses even if a worker has missed a removal. |
+
+Only the last was built. The numbers are not in the file or in the log's changes: every node derives them from the order of the changes. Had the API chosen them, two
+requests at once could have given two tenants one number.
+
+A record grew from 59 bytes to 63. A packet's label first grew from 16 bytes to 19. That was a wrong guess: `so_do_busy_ones_that_must_soon_go_back_to_whole_packets`
+then failed, with a backlog that went from 3,999 packets to 4,056. The label is now packed into 16 bytes again. That leaves 23 bits, and so eight million tenants in a tier's life.
+
+The guess by next hops stays for `edge.routes`, since released files have no names. There it can still be wrong in the same three ways.
+
+## A change among 100,000 routes
+
+A change used to carry the whole configuration, which each packet thread decoded, checked and indexed. Now it carries only the tenants that change. To build the index on another
+thread was the alternative. It was not tried, because the state machines have no threads, and the log would still have taken megabytes for each change.
+
+The `routes` example gave these figures, in three alternating runs of the dev profile on a busy machine. Each tenant has ten routes, and tenants are drawn by Zipf's law.
+The guess that a trie alone would be quick enough was wrong, so a VNI with up to sixteen routes is now scanned in order.
+
+| tenants | a worker's lookup in the trie, in ns | by a scan | a switch's, in the trie | by a scan | a change, in ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 70, 71, 55 | 31, 32, 31 | 65, 63, 58 | 23, 24, 23 | 0.11, 0.09, 0.08 |
+| 10,000 | 232, 210, 150 | 115, 124, 49 | 208, 201, 147 | 73, 67, 39 | 0.52, 0.54, 0.32 |
+
+So 10,000 tenants do slow a packet, probably by cache misses. Nothing prefetches a route yet.
+
+On real processes, one switch and one worker shared a core, with 10,000 tenants, 100,000 routes and 1,000 next hops that were all dead. A script sent one packet at a time while `ferry tenant add` ran.
+It was the dev profile, on a machine with a load of over 100, so the figures are upper bounds.
+
+| during | longest round trip of four runs, in ms |
+| --- | --- |
+| nothing | 7.5, 6.3, 4.5, 4.1 |
+| adding a tenant behind a known next hop | 7.9, 8.1, 6.9, 7.3 |
+| adding one behind a new next hop | 14.1, 16.0, 14.3, 13.8 |
+
+An earlier set had 9.5 ms for the second row, and 12.8 and 18.2 ms for the third. So the first kind of change costs about 2 ms, and the second misses the aim of 5 ms: a worker
+rebuilds what it keeps for all next hops. A command took 0.23 to 0.42 s. The leader checks all routes three times for it, which could be once.
+
+With those 1,000 dead next hops, a rescale held slots for 2.4 and 3.2 ms, against 0.5 ms with two tenants. When the next hop that carried the traffic answered no pings either, it held them for
+31 ms, and a packet took 0.53 s. With two tenants that case took 4 ms. It has not been traced.
+
+## Quotas
+
+| option | verdict |
+| --- | --- |
+| Each slot allows its part | By arithmetic, a quota of 1,000 over 512 slots needs a margin that allows over 4,000. A count for each tenant in each slot would also cost nearly an entry for each flow. |
+| The leader hands out credit | A new flow would depend on a coordinator. |
+| Each worker allows its part | Chosen. With 64 workers, a quota of 50,000 refused at most 10 flows below it and allowed at most 55,424. |
+
+The worker counts its records again each second. To move the counts with a slot would be exact, but would lengthen a move's pause.
+
+## Paired addresses
+
+A host's address is a jump consistent hash, and a slot searches that address first. One host is now seen at one address, and passive FTP worked 20 times in 20 through 12 rescales.
+With 128 slots, four addresses and a thousand hosts, nothing was refused up to 88% of the pool. The guess was that every flow would be paired up to 75%. The first was not at 74.7%.
+
+With 16,384 slots an address has four ports in each, and pairing often gives way. To give each address to a group of 64 slots would mend that. It changes how replies are
+steered, and puts all of a host's load on one group, so it was not built.
