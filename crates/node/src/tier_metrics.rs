@@ -22,10 +22,11 @@ pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Shee
             machine.overview(now),
             machine.awaits_founding(now),
             machine.foreign(),
+            machine.vips(),
             machine.tenants(),
         ));
     });
-    let (overview, awaits_founding, foreign, tenants) =
+    let (overview, awaits_founding, foreign, vips, tenants) =
         answered.recv_timeout(TIMEOUT).map_err(|_| "the coordinator is too busy to answer")?;
     // Any coordinator tells of these, since they matter most when there is no tier to lead.
     if foreign.is_empty() {
@@ -34,6 +35,7 @@ pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Shee
     for ForeignNode { node, identity, .. } in foreign {
         sheet.add("coordinator", "foreign_nodes", &[("node", &node), ("identity", &identity)], 1);
     }
+    crate::vip_metrics::write(&vips.unwrap_or_default(), sheet);
     match overview {
         Ok(overview) => {
             write(&overview, sheet);

@@ -1,7 +1,7 @@
 //! The replicated log: its records, and the two things that a coordinator asks of its store.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -82,9 +82,10 @@ pub enum Record {
     Spread,
     /// No flow has a longer timeout than the configuration any more, so successors need wait no longer.
     TimeoutsFell,
-    /// These backends, and no others, fail their health checks.
+    /// These backends have come to pass their health checks, or to fail them.
     Health {
-        down: BTreeSet<SocketAddrV4>,
+        #[serde(default)]
+        verdicts: Vec<(crate::config::BackendId, bool)>,
     },
     /// Also fences the worker that had this name before.
     Joined {

@@ -10,8 +10,9 @@ use anyhow::{Result, bail, ensure};
 use ferry_node::api::{Client, Error};
 use ferry_node::config_file;
 use ferry_wire::api::ConfigChange;
-use ferry_wire::config::{Backend, Vip};
+use ferry_wire::config::{Backend, Vip, VipName};
 use ferry_wire::selector::Selector;
+use ferry_wire::survey::Wanted;
 use ferry_wire::{Config, ConfigError, ConfigFile};
 
 use super::flow;
@@ -64,7 +65,7 @@ enum Edit {
         vip: SocketAddrV4,
         #[arg(required = true)]
         backends: Vec<SocketAddrV4>,
-        /// Have new connections avoid the backends that accept none from the leader.
+        /// Have new connections avoid the backends that accept none through the tunnel.
         #[arg(long)]
         health_check: bool,
     },
@@ -109,6 +110,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
             }
         }
         args.edit.clone().map(|edit| edit.apply(&mut config)).transpose()?;
+        for &address in config.vips_in_pool().difference(&old.vips_in_pool()).filter(|_| !args.force) {
+            let fix = format!(
+                "a tenant's flow has {address}, and would be ended; try again later, or give --force"
+            );
+            ensure!(
+                client.find(Wanted { address, remote: None })?.flows.is_empty(),
+                ConfigError::new("vip", fix)
+            );
+        }
         config.validate_change(old)?;
         Ok(config)
     };
@@ -179,6 +189,7 @@ impl Edit {
             Self::AddVip { vip, backends, health_check } => {
                 let vip =
                     Vip { health_check, ..Vip::new(vip, backends.into_iter().map(weighing(1)).collect()) };
+                let vip = config.place_vip(vip);
                 if !config.vips.contains(&vip) {
                     config.vips.push(vip);
                 }
@@ -225,7 +236,7 @@ impl Edit {
 }
 
 fn position(config: &Config, vip: SocketAddrV4) -> Result<usize, ConfigError> {
-    let found = config.vips.iter().position(|known| known.address == vip);
+    let found = VipName { address: vip, protocol: None }.find(config.vips.iter().map(Vip::id))?;
     found.ok_or_else(|| ConfigError::new("vip", format!("there is no {vip}; `ferry config` lists them")))
 }
 

@@ -18,4 +18,5 @@ pub mod status;
 pub mod tenant;
 pub mod up;
 pub mod upgrade;
+pub mod vip;
 pub mod who;

@@ -272,7 +272,7 @@ impl Client {
         self.call(Method::POST, &format!("/v1/switches/{switch}/forget"), NO_BODY)
     }
 
-    fn call<T: DeserializeOwned>(
+    pub(super) fn call<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &str,
@@ -336,7 +336,7 @@ fn tenant_path(name: &str, author: Option<String>) -> String {
     format!("{}?{}", url.path(), url.query().unwrap_or_default())
 }
 
-fn author() -> Option<String> {
+pub(super) fn author() -> Option<String> {
     ["SUDO_USER", "USER"].into_iter().find_map(|variable| std::env::var(variable).ok())
 }
 
