@@ -37,6 +37,8 @@ pub struct Shedding {
     spells: BTreeMap<(When, Option<usize>), f64>,
     /// The moments in which a packet was read that was shed amid a fault.
     disturbed: BTreeSet<u64>,
+    /// When the last packet that was read in each moment was shed. Behind a fault's backlog that may be seconds later.
+    last_shed: BTreeMap<u64, Time>,
     /// The worker to which each switch last sent each slot, and the moments in which that was seen to change.
     routes: BTreeMap<(SwitchId, SlotId), WorkerId>,
     changes: BTreeSet<(SwitchId, SlotId, u64)>,
@@ -91,8 +93,9 @@ impl Shedding {
     fn weighed(&self) -> impl Iterator<Item = (u64, Vec<Weighed>)> {
         self.moments.iter().map(move |(&(moment, switch, worker), clients)| {
             let at = Time::ZERO + MOMENT * moment as u32;
+            let waits_until = self.last_shed.get(&moment).map_or(at, |&it| it).max(at + MAY_CHANGE_LINKS);
             let weigh = |(&(flow, slot, is_moving), &share): (&Client, &Share)| {
-                let soon = (switch, slot, moment)..=(switch, slot, count_of(MOMENT, at + MAY_CHANGE_LINKS));
+                let soon = (switch, slot, moment)..=(switch, slot, count_of(MOMENT, waits_until));
                 let [own, all] = [Some(flow), None].map(|sender| {
                     let packets = |at| self.spells.get(&((count_of(SPELL, at), switch, worker), sender));
                     [at, at + SPELL].map(|at| packets(at).copied().unwrap_or_default())
@@ -177,6 +180,7 @@ impl Checker {
         if self.troubles.disturbed(read_at) {
             self.shedding.disturbed.insert(count_of(MOMENT, read_at));
         }
+        self.shedding.last_shed.insert(count_of(MOMENT, read_at), now);
         let wrong = match now - read_at < LEAST_WAIT {
             true => Some("that is too soon".into()),
             false => self.idleness_in(sent.flow.slot, read_at..now),
@@ -191,12 +195,8 @@ impl Checker {
     }
 
     pub(super) fn judge_shares(&mut self) {
-        let by_move = self.shedding.weighed().flat_map(|(moment, mut clients)| {
-            // Amid a fault a packet may wait for seconds, so two spells do not show how heavy senders compare in its queue.
-            clients.retain(|it| it.most <= LIGHT_UP_TO || !self.shedding.disturbed.contains(&moment));
-            staying_and_moving(clients)
-        });
-        let of_moving = excess(by_move, 1);
+        let of_moving =
+            excess(self.shedding.weighed().flat_map(|(_, clients)| staying_and_moving(clients)), 1);
         // The backlog of a fault may be shed whole, but even then light senders lose no more than heavy ones.
         let of_light = [(false, 2), (true, 1)].into_iter().find_map(|(is_disturbed, power)| {
             let alike = self
