@@ -49,6 +49,7 @@ pub fn router(asker: Asker) -> Router {
         .merge(looking::router())
         .merge(tenants::router())
         .merge(upgrade::router())
+        .merge(super::vips::router())
         .with_state(asker)
 }
 
@@ -249,12 +250,14 @@ pub fn document() -> openapi::OpenApi {
     let mut document = Document::openapi()
         .merge_from(looking::Document::openapi())
         .merge_from(tenants::Document::openapi())
-        .merge_from(upgrade::Document::openapi());
+        .merge_from(upgrade::Document::openapi())
+        .merge_from(super::vips::Document::openapi());
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
     for path in document.paths.paths.values_mut() {
-        for operation in
-            [&mut path.get, &mut path.post, &mut path.put, &mut path.delete].into_iter().flatten()
+        for operation in [&mut path.get, &mut path.post, &mut path.put, &mut path.patch, &mut path.delete]
+            .into_iter()
+            .flatten()
         {
             operation.responses.responses.extend(failures.clone());
         }
