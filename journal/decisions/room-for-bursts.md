@@ -29,7 +29,19 @@ Two pairs of large runs, in turn, had only an early form of the first change, an
 | without bursts | 344, 253 | 110, 121 |
 | with them | 0, 45 | 96, 79 |
 
-The price, in the simulator: a step to 20 times takes up to 178 ms, where it was 170. A core that falls to a quarter during a move takes up to 210, where it was 170.
+The price, in the simulator: a step to 20 times takes up to 180 ms, where it was 170. A core that falls to a quarter during a move takes up to 210, where it was 170.
+
+## On real processes
+These are `rescue-small` with other steps, in a dev build, on six cores of a busy machine. Every run that the runner kept up with is listed.
+
+| case | rings | UDP |
+| --- | --- | --- |
+| A step from 3,000 to 200,000 packets a second, at 100 µs a packet: longest delay, ms | 157, 162 | **217**, 165, 175, 173, **213**, 160 |
+| A freeze of 1 s at 38,000 a second, at 20 µs a packet: shed | 0, at 82% | 0, at 86% |
+| The same at 39,500 | 0, at 85% | **29,898**, at 90% |
+
+**So the step misses its 200 ms on UDP in two runs of six,** though it keeps the 250 that are promised. The late packets were sent within 10 ms of the step. The second of those runs also shed two packets of the final sweep. Neither was traced.
+Four runs with a step to 900,000 and back were of no use: the runner fell behind, and it dates what is overdue by the new, lower rate.
 
 ## What failed
 - **To call a worker behind only if its turns leave packets unread** (55d07c03). The guess was that short turns fill the clock at any load. It changed the verdict in 4 of about 1,500 busy intervals, and was dropped.

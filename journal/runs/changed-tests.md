@@ -37,9 +37,10 @@ These came with [the room for bursts](../decisions/room-for-bursts.md). **None h
 | test or checker | change |
 | --- | --- |
 | The lab's judge | It checks that no worker idles while a packet waits. It allows a twentieth of the wait, 10 ms, a move's pause and twice the runner's lateness. The shed packets of one fixture had to move inside its overload. |
-| Fairness to moving slots, in the lab and the simulator | Senders of any weight are compared, within a factor of two, the lighter moving ones against the heavier staying ones. That leaves out up to half of the light senders' packets. Amid faults the simulator still compares only light senders: with all, a race with a freeze failed, which was not traced. The lab leaves out what an overloaded destination may have shed. |
+| Fairness to moving slots, in the lab and the simulator | Senders of any weight are compared, within a factor of two, the lighter moving ones against the heavier staying ones. That leaves out up to half of the light senders' packets. The simulator left out a packet if its slot moved within 150 ms. It now does so until the last packet of that moment has been shed, which behind a fault's backlog is later. That was changed after seed 1000001900000521 and a race with a freeze had failed. The lab leaves out what an overloaded destination may have shed. |
 | `a_freeze_in_the_middle_of_a_turn_is_no_wait_for_a_core`, `waits_for_a_core_excuse_no_shedding_that_begins_with_an_operation` | Each reaches its rule again, and has a control that is excused. |
 | `a_switch_that_keeps_stalling_still_sheds` | The floor is 3,000 again, and the count must be exact at every interval, 200 ms included. Its worker now carries the 60 that it is said to. |
+| The tests that run `rescue-small` and `rescale-at-70` | They run at the highest priority that `nice` can give, with the same limits. Without the right to raise it, a busy machine can still fail them. |
 | The three tests of late acknowledgements | Each has a control that sheds. |
 | `a_packet_is_shed_only_once_it_has_waited_for_its_deadline`, `a_receipt_in_a_ring_sheds_what_is_overdue_...` | They follow the new deadline of 113 ms as an overload begins. The first still checks the 70 ms of one that has lasted. |
 | `a_worker_that_was_overloaded_before_gives_a_move_a_fixed_share` | This is the race that flipped with the hash's multiplier. It took 500 to 1,020 ms at 16 starts, against a limit of 800. In the slowest, the last move took 600 ms, as on a source that is full but no longer overloaded. It now spreads its traffic evenly, with the same limit. The old workload is a second race, in which the move or the congestion must be over by then. |
