@@ -15,6 +15,8 @@ The delay was mended by [the window and the deadline](../decisions/window-and-de
 every bound on delay. `a_core_that_falls_to_a_quarter_delays_no_packet_by_over_250_ms_even_in_a_move` runs the same script and demands that it sheds. Nobody else has checked this argument, so the entry stays open.
 
 ## How it showed
+An audit on three crowded cores shed 215 packets a second after a partition, as slots moved back. See [shed-after-cut](shed-after-cut.md#tests).
+
 A tier grew from three instances to six, with its switches and the runner, on three cores of a busy machine. Two runs of three shed 14,729 and 20,239 packets, until seconds after the rescale had ended, and delayed none by over 156 ms.
 At 2514181 three runs shed nothing, and their longest delays were 111 to 442 ms. In the simulator, a source that has half its core for 450 ms of a move sheds 855 to 1,353 packets.
 
