@@ -82,7 +82,13 @@ impl Life<'_> {
                 watermark.settled_at = now;
             }
             watermark.review(now, timing, directory);
-            slots.expire(self.membership.table(), acks, watermark, cx, slots.count().div_ceil(TICKS_PER_LAP));
+            slots.expire(
+                self.membership.table(),
+                acks,
+                |listed_at| watermark.lag_of_listed(now, listed_at),
+                cx,
+                slots.count().div_ceil(TICKS_PER_LAP),
+            );
             // Only the watermark can end it, and by now no switch waits for the ack of an earlier packet.
             if slots.take_quarantine_end(Time::ZERO + (now - Time::ZERO).saturating_sub(timing.ack_delay * 2))
             {
