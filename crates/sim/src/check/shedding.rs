@@ -39,7 +39,7 @@ pub struct Shedding {
     disturbed: BTreeSet<u64>,
     /// When the last packet that was read in each moment was shed. Behind a fault's backlog that may be seconds later.
     last_shed: BTreeMap<u64, Time>,
-    /// The worker to which each switch last sent each slot, and the moments in which that was seen to change.
+    /// The worker to which each switch sends each slot that it has had packets for, and the moments in which that changed.
     routes: BTreeMap<(SwitchId, SlotId), WorkerId>,
     changes: BTreeSet<(SwitchId, SlotId, u64)>,
 }
@@ -75,9 +75,9 @@ impl Shedding {
         Some(moment.entry((client_of(sent)?, sent.flow.slot, counted.is_moving)).or_default())
     }
 
-    fn follow_route(&mut self, now: Time, sent: &Sent, worker: WorkerId) {
-        if self.routes.insert((sent.switch, sent.flow.slot), worker).is_some_and(|last| last != worker) {
-            self.changes.insert((sent.switch, sent.flow.slot, count_of(MOMENT, now)));
+    fn follow_route(&mut self, now: Time, switch: SwitchId, slot: SlotId, worker: WorkerId) {
+        if self.routes.insert((switch, slot), worker).is_some_and(|last| last != worker) {
+            self.changes.insert((switch, slot, count_of(MOMENT, now)));
         }
     }
 
@@ -148,18 +148,29 @@ fn staying_and_moving(mut clients: Vec<Weighed>) -> Vec<[Share; 2]> {
 }
 
 impl Checker {
-    /// A switch with these counters has read a packet. Only with the log's own table is it known for which
-    /// worker: the slot's owner there, or a later one that has redirected it.
-    pub(super) fn count_offer(&mut self, now: Time, sent: &Sent, switch: &Counters) -> Option<Counted> {
-        let (slot, logged) = (sent.flow.slot, self.cluster.table.slots[sent.flow.slot.index()]);
+    /// The slot's owner in the log, or a later one that has redirected the switch.
+    fn route(&self, switch: SwitchId, slot: SlotId) -> WorkerId {
+        let logged = self.cluster.table.slots[slot.index()];
         let redirect =
-            self.overloads.redirects.get(&(sent.switch, slot)).filter(|&&(epoch, _)| epoch > logged.epoch);
-        let worker = redirect.map_or(logged.owner.worker, |&(_, to)| to);
+            self.overloads.redirects.get(&(switch, slot)).filter(|&&(epoch, _)| epoch > logged.epoch);
+        redirect.map_or(logged.owner.worker, |&(_, to)| to)
+    }
+
+    /// Waiting packets change links with their slot, even if the switch reads no new packet of it for a long time.
+    pub(super) fn follow_routes(&mut self, now: Time) {
+        for (switch, slot) in Vec::from_iter(self.shedding.routes.keys().copied()) {
+            self.shedding.follow_route(now, switch, slot, self.route(switch, slot));
+        }
+    }
+
+    /// A switch with these counters has read a packet. Only with the log's own table is it known for which worker.
+    pub(super) fn count_offer(&mut self, now: Time, sent: &Sent, switch: &Counters) -> Option<Counted> {
+        let (slot, worker) = (sent.flow.slot, self.route(sent.switch, sent.flow.slot));
         self.note_offer(now, worker);
         if self.setup.packet_cost.is_zero() {
             return None;
         }
-        self.shedding.follow_route(now, sent, worker);
+        self.shedding.follow_route(now, sent.switch, slot, worker);
         if switch.get("table_version") != self.cluster.table.version {
             return None;
         }
@@ -181,6 +192,10 @@ impl Checker {
             self.shedding.disturbed.insert(count_of(MOMENT, read_at));
         }
         self.shedding.last_shed.insert(count_of(MOMENT, read_at), now);
+        // A redirect changes a route with no record in the log.
+        if std::mem::take(&mut self.overloads.has_new_redirects) {
+            self.follow_routes(now);
+        }
         let wrong = match now - read_at < LEAST_WAIT {
             true => Some("that is too soon".into()),
             false => self.idleness_in(sent.flow.slot, read_at..now),
@@ -237,6 +252,17 @@ fn excess(pairs: impl Iterator<Item = [Share; 2]>, power: i32) -> Option<f64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Setup;
+
+    #[test]
+    fn a_slot_that_moves_after_its_traffic_has_ended_is_seen_to_change_links() {
+        let (mut checker, switch, slot) = (Checker::new(&Setup::plain(4)), SwitchId(0), SlotId(1));
+        checker.shedding.follow_route(Time::ZERO, switch, slot, checker.route(switch, slot));
+        checker.cluster.table.slots[slot.index()].owner.worker = WorkerId(16);
+        checker.follow_routes(Time::ZERO + MOMENT * 7);
+        checker.follow_routes(Time::ZERO + MOMENT * 9);
+        assert_eq!(checker.shedding.changes, [(switch, slot, 7)].into());
+    }
 
     #[test]
     fn a_bias_against_moving_slots_is_noticed_among_light_senders_and_among_heavy_ones() {
