@@ -118,3 +118,13 @@ fn xdp_needs_only_the_documented_capabilities_and_works_again_after_a_crash() {
 fn xdp_is_not_used_unasked_where_it_would_bypass_a_firewall() {
     passes("xdp", "firewall");
 }
+
+#[test]
+fn xdp_gives_way_to_a_filter_that_is_added_later() {
+    ["later-firewall", "later-filters"].into_iter().for_each(|case| passes("xdp", case));
+}
+
+#[test]
+fn xdp_is_off_by_default_even_for_root() {
+    passes("xdp", "unasked");
+}

@@ -323,8 +323,6 @@ impl Tier {
         let mut command = Command::new(&*self.program.lock());
         command.args(self.arguments(process)).process_group(0);
         command.stdin(OwnedFd::from(self.claim.try_clone()?)).stdout(output.try_clone()?).stderr(output);
-        // A tier for trying things out leaves the machine's network card alone, unless it is asked.
-        command.env("FERRY_XDP", std::env::var_os("FERRY_XDP").unwrap_or("off".into()));
         if self.options.detached {
             command.env_remove(process::PARENT_VARIABLE);
         } else {

@@ -52,6 +52,7 @@ impl Edge {
     pub fn receive(&mut self, machine: &mut impl Machine, inbox: &mut Inbox, until: Time) -> Found {
         let found = self.read(machine, inbox, until);
         let now = sys::now();
+        self.xdp.iter_mut().for_each(|xdp| xdp.yield_to_filters(now));
         if now - std::mem::replace(&mut self.read_at, now) > STOOD_STILL {
             let drops = self.counts().drops;
             if std::mem::replace(&mut self.known_drops, drops) != drops {
@@ -116,7 +117,7 @@ impl Edge {
     pub fn counters(&self, counters: &mut Vec<Counter>) {
         counters.extend(self.tally.counters());
         let xdp = self.xdp.as_ref();
-        counters.push(Counter::new("xdp_queues", xdp.map_or(0, |edge| edge.xdp.descriptors().len() as u64)));
+        counters.push(Counter::new("xdp_queues", xdp.map_or(0, |edge| edge.queues as u64)));
         counters.push(Counter::new("xdp_datagrams_total", xdp.map_or(0, |edge| edge.datagrams)));
     }
 }

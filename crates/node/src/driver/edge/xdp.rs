@@ -17,23 +17,25 @@ use anyhow::{Context, Result, bail, ensure};
 use ferry_protocol::{Found, Machine};
 use ferry_wire::Time;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
-use tracing::info;
+use tracing::{error, info, warn};
 
 use super::batch::Batch;
 use super::frame;
 use crate::counters::Tally;
 use crate::driver::reading::Budget;
 use crate::privileges;
-use crate::sys::xdp::{self, Device, PEER_PAUSE, Xdp};
+use crate::sys::xdp::{self, Device, Filters, PEER_PAUSE, Xdp};
 use crate::sys::{self, Udp};
 
 /// How far the frames may run ahead of the socket. It allows for the error in a socket's timestamp.
 pub(super) const LEAD: Duration = PEER_PAUSE.checked_div(2).expect("2 is not 0");
+/// How long a filter that is added to the host may be bypassed.
+const LOOK_FOR_FILTERS_EVERY: Duration = Duration::from_millis(100);
 
 /// Where a switch may use AF_XDP: the value of `--xdp`.
 #[derive(Clone, Debug)]
 pub enum XdpChoice {
-    /// On the device that has the edge's address, if that is possible and bypasses no filter.
+    /// On the device that has the edge's address, if that is possible, and for as long as it bypasses no filter.
     Auto,
     Off,
     /// On these, or the switch does not start.
@@ -58,6 +60,11 @@ pub(super) struct XdpEdge {
     ready: Epoll,
     /// The host's own addresses, sorted.
     local: Vec<IpAddr>,
+    /// Only with [`XdpChoice::Auto`].
+    filters: Option<Filters>,
+    look_for_filters_at: Time,
+    /// How many queues still have their frames redirected.
+    pub queues: usize,
     /// The arrival of the last frame.
     read_to: Time,
     pub datagrams: u64,
@@ -82,16 +89,15 @@ impl XdpEdge {
         let host = address.ip();
         ensure!(!host.is_unspecified() && !host.is_loopback(), "--edge is a wildcard or a loopback address");
         privileges::check_for_xdp()?;
-        let devices = match names {
-            Some(names) => names.iter().map(|name| Device::named(name)).collect::<Result<_>>()?,
+        let (devices, filters) = match names {
+            Some(names) => (names.iter().map(|name| Device::named(name)).collect::<Result<_>>()?, None),
             None => {
                 let device = Device::with_address(host)?;
-                if let Some(filter) =
-                    xdp::bypassed_filter(&device).context("cannot list the host's filters")?
-                {
+                let filters = Filters::watch(&device).context("cannot watch the host's filters")?;
+                if let Some(filter) = filters.present().context("cannot list the host's filters")? {
                     bail!("it would bypass this host's {filter}; to allow that, give --xdp {}", device.name);
                 }
-                vec![device]
+                (vec![device], Some(filters))
             }
         };
         let (xdp, ready) = (Xdp::attach(address, &devices)?, Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?);
@@ -101,8 +107,38 @@ impl XdpEdge {
         let mut local = xdp::local_addresses()?;
         local.sort();
         let devices = Vec::from_iter(devices.into_iter().map(|device| device.name)).join(",");
-        info!(devices, queues = xdp.descriptors().len(), "reads the edge by AF_XDP");
-        Ok(Self { xdp, ready, local, read_to: Time::ZERO, datagrams: 0, bytes: 0 })
+        let queues = xdp.descriptors().len();
+        info!(devices, queues, "reads the edge by AF_XDP");
+        Ok(Self {
+            xdp,
+            ready,
+            local,
+            filters,
+            look_for_filters_at: Time::ZERO,
+            queues,
+            read_to: Time::ZERO,
+            datagrams: 0,
+            bytes: 0,
+        })
+    }
+
+    /// Gives the edge back to the socket, for good, if the host may have gained a filter. Rule 2 keeps the order.
+    pub fn yield_to_filters(&mut self, now: Time) {
+        let Some(filters) = self.filters.as_ref().filter(|_| now >= self.look_for_filters_at) else { return };
+        self.look_for_filters_at = now + LOOK_FOR_FILTERS_EVERY;
+        let reason = match filters.added() {
+            Ok(None) => return,
+            Ok(Some(filter)) => format!("it would bypass this host's new {filter}"),
+            Err(error) => format!("cannot watch the host's filters: {error}"),
+        };
+        self.filters = None;
+        match self.xdp.stop_redirecting() {
+            Ok(()) => {
+                self.queues = 0;
+                warn!(reason, "reads the edge from a UDP socket from now on, without AF_XDP");
+            }
+            Err(error) => error!(reason, "cannot stop using AF_XDP, so restart this switch: {error:#}"),
+        }
     }
 
     /// Handles every frame that may be older than a datagram which has just been read from the socket, and arrived within

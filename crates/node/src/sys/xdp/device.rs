@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use socket2::{Domain, Socket, Type};
 
+#[derive(Clone)]
 pub struct Device {
     pub name: String,
     pub(super) index: u32,

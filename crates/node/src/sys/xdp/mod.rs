@@ -14,7 +14,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use anyhow::{Context, Result};
 
 pub use self::device::{Device, local_addresses};
-pub use self::filters::bypassed_filter;
+pub use self::filters::Filters;
 pub use self::program::PEER_PAUSE;
 use self::program::Program;
 use self::queue::Queue;
@@ -64,6 +64,11 @@ impl Xdp {
             programs.push(program);
         }
         Ok(Self { programs, queues })
+    }
+
+    /// Leaves every later frame to the kernel. The programs stay attached, since some drivers would reset their link.
+    pub fn stop_redirecting(&mut self) -> Result<()> {
+        self.programs.iter_mut().try_for_each(Program::stop_redirecting)
     }
 
     pub fn descriptors(&self) -> impl ExactSizeIterator<Item = BorrowedFd<'_>> {

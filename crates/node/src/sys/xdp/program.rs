@@ -76,6 +76,13 @@ impl Program {
         Ok(XskMap::try_from(map(&mut self.loaded, "SOCKETS")?)?.set(queue, socket, 0)?)
     }
 
+    /// No device has the index 0, so the program then passes every frame, on all queues at once.
+    pub fn stop_redirecting(&mut self) -> Result<()> {
+        let mut settings = Array::<_, Settings>::try_from(map(&mut self.loaded, "SETTINGS")?)?;
+        let stopped = Settings { device: 0, ..settings.get(&0, 0)? };
+        Ok(settings.set(0, stopped, 0)?)
+    }
+
     /// For each queue, when its last redirected frame arrived.
     pub fn last_stamps_ns(&self) -> impl Iterator<Item = u64> {
         (0..self.last_stamps.len()).step_by(STAMP_BYTES).map(|at| {
