@@ -14,7 +14,7 @@ use prefix_trie::PrefixMap;
 
 use crate::config::Route;
 use crate::tenant::{Named, Tenants};
-use crate::{Config, Network, Side, TenantId};
+use crate::{Config, Network, Side, TenantId, prefix_map};
 
 /// What a lookup finds.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -33,6 +33,8 @@ type Settings = (Vec<SocketAddr>, bool, bool, Option<u16>);
 #[derive(Clone, Debug, Default)]
 struct Group {
     settings: Settings,
+    /// The addresses that its next hops send from, sorted.
+    senders: Vec<IpAddr>,
     /// The `mac` and `gateway` of each of its routes.
     routes: BTreeMap<(Network, Ipv4Net), InnerAddresses>,
 }
@@ -86,6 +88,8 @@ pub struct Routes {
     only: [Option<ShortcutEntry>; 3],
     /// Each one's VNI is here too, which saves a packet a cache miss.
     named: HashMap<TenantId, (u32, Arc<Named>)>,
+    /// The `peers` of each named tenant that has any.
+    peers: HashMap<TenantId, prefix_map::PrefixMap<()>>,
     groups: Vec<Group>,
     group_numbers: HashMap<Settings, u32>,
     free_groups: Vec<u32>,
@@ -108,6 +112,7 @@ impl Routes {
         // All removals come first, since a prefix may pass from one tenant to another.
         for named in replaced.iter().filter_map(|&[was, _]| was) {
             self.named.remove(&named.id);
+            self.peers.remove(&named.id);
             named
                 .tenant
                 .routes
@@ -126,6 +131,9 @@ impl Routes {
         }
         for named in replaced.iter().filter_map(|&[_, is]| is) {
             self.named.insert(named.id, (named.tenant.vni, Arc::clone(named)));
+            if !named.tenant.peers.is_empty() {
+                self.peers.insert(named.id, named.tenant.peers.iter().map(|&prefix| (prefix, ())).collect());
+            }
             for route in &named.tenant.routes {
                 let target = self.join_group(named.id.into(), named.tenant.vni, route.clone().into());
                 self.by_vni
@@ -153,6 +161,7 @@ impl Routes {
                 self.groups.len() as u32 - 1
             });
             self.groups[number as usize].settings = settings.clone();
+            self.groups[number as usize].senders = senders(&settings.0);
             number
         });
         let (routes, key) = (&mut self.groups[group as usize].routes, (network, prefix.trunc()));
@@ -229,15 +238,10 @@ impl Routes {
     }
 
     /// Whether `peer` may send for the hosts of a named tenant's route (RFC 3704, section 2.2).
-    ///
-    /// Linux sends from 127.0.0.1 for a program that has not bound its socket, so that stands for any next hop on loopback.
     #[inline]
     pub fn admits(&self, target: &Target, peer: IpAddr) -> bool {
-        let is_peer = |hop: IpAddr| hop == peer || hop.is_loopback() && peer == Ipv4Addr::LOCALHOST;
-        self.next_hops(target).iter().any(|hop| is_peer(hop.ip().to_canonical()))
-            || self
-                .tenant(target.network)
-                .is_some_and(|it| it.tenant.peers.iter().any(|it| it.contains(&peer)))
+        let listed = || self.peers.get(&target.network.named_tenant()?)?.containing(peer).iter().next();
+        self.groups[target.group as usize].senders.binary_search(&peer).is_ok() || listed().is_some()
     }
 
     /// All of `edge.routes` in their order, and then the first route of each group that only named tenants use.
@@ -262,9 +266,51 @@ fn settings(Route { via, bundled, health_check, mtu, .. }: Route) -> Settings {
     (via, bundled, health_check, mtu)
 }
 
+/// Linux sends from 127.0.0.1 for a program that has not bound its socket, so that stands for any next hop on loopback.
+fn senders(via: &[SocketAddr]) -> Vec<IpAddr> {
+    let mut senders = Vec::from_iter(via.iter().map(|hop| hop.ip().to_canonical()));
+    if senders.iter().any(IpAddr::is_loopback) {
+        senders.push(Ipv4Addr::LOCALHOST.into());
+    }
+    senders.sort_unstable();
+    senders
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ConfigFile;
+    use crate::table::{Change, RoutingTable};
+    use crate::tenant::{Tenant, TenantRoute};
+
+    #[test]
+    fn a_tenant_admits_its_present_next_hops_and_peers_and_no_former_one() {
+        let mut table = RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        let mut routes = Routes::default();
+        let mut admitted = |via: &[u8], peers: &[&str]| {
+            let route = TenantRoute {
+                prefix: "10.0.0.0/24".parse().unwrap(),
+                via: via.iter().map(|&host| ([192, 0, 2, host], 4789).into()).collect(),
+                mac: [2; 6],
+                bundled: false,
+                gateway: None,
+                health_check: false,
+                mtu: None,
+            };
+            let peers = peers.iter().map(|it| it.parse().unwrap()).collect();
+            let tenant = Tenant { vni: 100, routes: vec![route], peers, ..Tenant::default() };
+            table.apply(&Change::Tenants {
+                changes: [("a".into(), Some(tenant))].into(),
+                removals: Vec::new(),
+            });
+            routes.follow(&table.config);
+            let (_, target) = routes.longest(100, [10, 0, 0, 2].into()).unwrap();
+            Vec::from_iter((0..=255).filter(|&host| routes.admits(target, [192, 0, 2, host].into())))
+        };
+        assert_eq!(admitted(&[9, 3, 7], &["192.0.2.40/32", "192.0.2.20/31", "::/0"]), [3, 7, 9, 20, 21, 40]);
+        assert_eq!(admitted(&[5], &["192.0.2.41/32"]), [5, 41]);
+        assert_eq!(admitted(&[5], &[]), [5]);
+    }
 
     #[test]
     fn the_longest_prefix_wins_as_a_table_grows_beyond_a_scan_and_shrinks_again() {
