@@ -50,7 +50,7 @@ The profile also showed the switch sending by a socket for each destination, on 
   The program is C, and its object is committed, since neither clang nor a nightly Rust should be needed to build Ferry. The object embeds its source, so a test knows when it is stale.
 - **Order between the two ways in.** The first idea was to merge by timestamp alone. That is wrong: the kernel stamps a socket's datagram later than XDP stamps the next frame. So a peer stays on the socket until it pauses.
   Jumbo frames were first meant to go to the socket too, which would have kept every busy peer of such a network there. They take several buffers instead.
-- **The default.** XDP runs before the firewall, and a firewall may be all that stops a forged peer. So `auto` declines when the host has any filter. The capabilities come in a drop-in and not in the unit,
+- **The default** (since changed; see the review below). XDP runs before the firewall, and a firewall may be all that stops a forged peer. So `auto` declines when the host has any filter. The capabilities come in a drop-in and not in the unit,
   because some drivers reset the link when a program is attached, and that would hurt an instance on the same host.
 
 ## What failed
@@ -60,3 +60,12 @@ The profile also showed the switch sending by a socket for each destination, on 
 - **The first port of `compare` sent 64 bytes when asked for mixed sizes**, and gave 2.5 times the kernel. It was noticed because the fabric's cost had not risen with the size. Those figures were thrown away.
 - **One switch with 192 links is not one switch of 200.** Alone it may hold a packet for only 40 µs, so it sent 1.4 packets a datagram and carried 57,000 a second (8a53ebb8: 45,000). With `timing.linger` at 8 ms it took 0.70 cores,
   since workers still acknowledged as in a small tier. `--idle-switches 199` measures the real thing, with no special build.
+
+## Review
+- **The default is now `off`, and the drop-in sets `auto`.** A review found that a released command line, run as root, would attach a program unasked. That is what the drop-in was meant to prevent: a link that resets takes an instance on the same host with it.
+  And filters that are themselves BPF programs are not found. The price is that a switch with no drop-in and no option has the figures of `--xdp off`, which miss the aims.
+- **`auto` gives way to a later filter.** It looked only at the start, and a firewall that loads later in the boot is ordinary. A running switch lacks the capability to list rules, so it subscribes to netlink's notices before it gives that up.
+  The program then stays attached and passes everything. The cases `later-firewall` and `later-filters` cover nftables, tc and `rp_filter`. IPsec and legacy iptables have no test.
+- **A named tenant's `peers` and `via` were still scanned for each packet.** Both are now binary searches. That was not timed.
+- The `xdp_` tests pass as root, as root without `CAP_BPF`, and as an ordinary user. Their probe now asks for the same kernel and capabilities as the documents do.
+- Left: an address that the host gains after the switch has started is not refused as a source, and no test reaches the wait in `await_redirected`.

@@ -23,3 +23,8 @@ single slots without regard to groups, so a worker collects a few more next hops
 
 It was not timed by itself, since the tick came in the same build. Together they took a shortened `harborline` from 8.1 to 8.4 million egress datagrams
 at 20 Mpps to 2.7 to 3.0 million at 25 Mpps. For the prototype's version the gain by itself was 22 ns a packet, which is within the noise of one run.
+
+## Review
+
+A review found no effect on safety: `gather` only permutes slots among shares of unchanged sizes, and a slot's next hop does not depend on its worker.
+The price is in the spread of load. A worker whose slots fall in a short last group has fewer than four paths: with five, nine or thirteen next hops it has one, from one source port.
