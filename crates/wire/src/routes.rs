@@ -231,12 +231,6 @@ impl Routes {
         self.named.get(&network.named_tenant()?).map(|(_, named)| named)
     }
 
-    /// The `via` of a route.
-    #[inline]
-    pub fn next_hops(&self, target: &Target) -> &[SocketAddr] {
-        &self.groups[target.group as usize].settings.0
-    }
-
     /// Whether `peer` may send for the hosts of a named tenant's route (RFC 3704, section 2.2).
     #[inline]
     pub fn admits(&self, target: &Target, peer: IpAddr) -> bool {
@@ -246,7 +240,7 @@ impl Routes {
 
     /// All of `edge.routes` in their order, and then the first route of each group that only named tenants use.
     pub fn one_for_each_group(&self) -> impl Iterator<Item = (Target, Route)> {
-        let named = (0..).zip(&self.groups).filter_map(|(group, Group { settings, routes })| {
+        let named = (0..).zip(&self.groups).filter_map(|(group, Group { settings, routes, .. })| {
             let (&(network, prefix), &(mac, gateway)) = routes.first_key_value()?;
             let (vni, _) = *self.named.get(&network.named_tenant()?)?;
             let (via, bundled, health_check, mtu) = settings.clone();
