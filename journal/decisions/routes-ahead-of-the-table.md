@@ -42,3 +42,10 @@ plane, and neither had the later work on the packet path. There is one run of ea
 
 Later runs at 20 and 25 Mpps had 2,700 to 27,000 bundles. The routes reached the switches in 23 to 28 ms (p99 41 to 55).
 The target of a p99 under 35 ms is missed: the log's own p99 is about 20 ms in a scale, and the scenario adds up to 20.
+
+## Review
+
+- A review found that nothing checked the argument's premise, that the witnesses have stored the plan. See [false-flip](../bugs/false-flip.md).
+- A lost flip whose destination is dead, with or without its source, now has a race, and passes.
+- To see whether the races still reach their scenes, all 800 were run by datagram with and without the message, and the branches that each reached were compared. Those that make a switch late do it by a cut or a freeze, which holds this message back too.
+  One change was systematic: a destination that misses the release now learns of it from a packet, so `ProofByTable` fell from 17 runs to the one race that is written for it.

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::Harm;
-use ferry_sim::ms;
-use ferry_wire::api::Outcome;
+use ferry_sim::fault::{Cue, Harm};
+use ferry_sim::{Branch, Setup, ms};
+use ferry_wire::api::{Goal, Outcome};
+use ferry_wire::{InstanceId, SlotId, SwitchId};
 
 use crate::script::*;
 
@@ -48,5 +49,53 @@ fn a_log_that_loses_an_announced_flip_logs_it_again_though_the_source_is_dead() 
         (vec![B], 1, 1),
         "{}",
         script.world.transcript
+    );
+}
+
+/// Whether a new connection in the slot works through switch 2.
+fn opens_through_the_last_switch(script: &mut Script, slot: u32) -> bool {
+    script.world.traffic.switches = vec![SwitchId(2)];
+    let flow = script.world.traffic.open(SlotId(slot), true, true);
+    script.run_on(s(1));
+    script.world.traffic.is_answered(flow)
+}
+
+#[test]
+fn a_switch_that_alone_has_a_lost_flip_finds_the_successor_of_its_dead_destination() {
+    for dead in [&[B][..], &[A, B]] {
+        let mut script = paused_with_stalled_disks();
+        let disks = script.world.copy_the_disks();
+        script.wait(ms(20)).now(&COORDINATORS, Harm::Crash, ms(100)).now(dead, Harm::Crash, FOR_GOOD);
+        script.now(&SWITCHES[..2], Harm::Crash, ms(100)).now(&SWITCHES[2..], cut(&COORDINATORS), FOR_GOOD);
+        script.world.rewind_the_disks(disks);
+        script.world.talking = false;
+        for _ in 0..300 {
+            script.run_on(ms(100));
+            assert!(script.servers(1).len() <= 1);
+        }
+        assert!(opens_through_the_last_switch(&mut script, 1), "{}", script.world.transcript);
+    }
+}
+
+/// The disks lose a move from A to B that was released, and the witnesses that stored its plan are cut off. The log gives
+/// the same epoch to a move from A to C, and takes A's word of the release to be about that one.
+// Known issue: journal/bugs/false-flip.md
+#[test]
+#[should_panic(expected = "a worker that never had it")]
+fn a_rewound_log_announces_no_flip_of_a_move_that_the_witnesses_never_stored() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let disks = script.wait(s(1)).world.copy_the_disks();
+    CONTROL_PLANE.into_iter().for_each(|site| _ = script.at(Cue::Held, site, Harm::Crash, s(1)));
+    script.now(&SWITCHES[2..], cut(&COORDINATORS), ms(500));
+    assert_eq!(script.begin(Goal::Drain(InstanceId(0))).wait(ms(500)).servers(0), [B]);
+    script.now(&[B, SWITCHES[0], SWITCHES[1]], cut(&COORDINATORS), FOR_GOOD).world.rewind_the_disks(disks);
+    script.run_on(s(4));
+    script.begin(Goal::Drain(InstanceId(0))).run_on(s(2));
+    // A new leader asks how each open move ended.
+    script.now(&COORDINATORS, Harm::Crash, ms(100)).run_on(s(4));
+    assert_eq!((script.serving(), script.servers(0)), (vec![2], vec![B]), "{}", script.world.transcript);
+    assert!(
+        opens_through_the_last_switch(&mut script, 0),
+        "a switch sends the slot to a worker that never had it"
     );
 }
