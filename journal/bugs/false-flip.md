@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = []
+breaks = ["D102"]
 when = "The log is put back to before a move that was released, the witnesses that stored its plan are cut off, and the log then plans another move of the same slot."
 effect = "The switches that hear that leader send the slot to a worker that never had it, so its flows lose their packets though their owner lives."
 remedy = "Restore the log, and restart those switches."

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferry_sim::fault::{Cue, Harm};
-use ferry_sim::{Branch, Setup, ms};
+use ferry_sim::{Setup, ms};
 use ferry_wire::api::{Goal, Outcome};
 use ferry_wire::{InstanceId, SlotId, SwitchId};
 
