@@ -12,6 +12,8 @@ pub struct Pace {
     gap_ns: f64,
     due: f64,
     as_of: Time,
+    /// When the last that was taken was due. What is overdue from a higher rate would otherwise seem far older than it is.
+    last_due: Time,
     /// All that has ever come due.
     pub asked: f64,
 }
@@ -41,7 +43,9 @@ impl Pace {
     pub fn take(&mut self) -> Option<Time> {
         self.is_due().then(|| {
             self.due -= 1.0;
-            Time::from_nanos(self.as_of.as_nanos().saturating_sub((self.due * self.gap_ns) as i64 as u64))
+            let due_ns = self.as_of.as_nanos().saturating_sub((self.due * self.gap_ns) as i64 as u64);
+            self.last_due = self.last_due.max(Time::from_nanos(due_ns));
+            self.last_due
         })
     }
 
@@ -105,5 +109,22 @@ impl Line {
             return self.to;
         }
         self.from + (self.to - self.from) * (now - self.start).div_duration_f64(self.over)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_down_makes_overdue_packets_no_older_than_those_before_them() {
+        let (mut pace, tick) = (Pace::default(), Duration::from_millis(10));
+        let start = Time::ZERO + Duration::from_secs(100);
+        pace.advance(1_000_000.0, tick, start + tick);
+        pace.take().unwrap();
+        pace.advance(1000.0, tick, start + 2 * tick);
+        let times = Vec::from_iter(std::iter::from_fn(|| pace.take()));
+        assert_eq!(times.len(), 10_009);
+        assert!(times.is_sorted() && times[0] >= start, "{:?}", times[0]);
     }
 }
