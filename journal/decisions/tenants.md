@@ -69,3 +69,25 @@ With 128 slots, four addresses and a thousand hosts, nothing was refused up to 8
 
 With 16,384 slots an address has four ports in each, and pairing often gives way. To give each address to a group of 64 slots would mend that. It changes how replies are
 steered, and puts all of a host's load on one group, so it was not built.
+
+## Review
+
+A review found no way for a packet of an open flow to reach another tenant. It found five faults around that rule, and each now has a test.
+
+- A tenant that exchanged its own address for a new one left the old one shared until every switch had the new one, because a rollout puts off retirements. Other tenants' flows could get it, and kept it.
+- A removed tenant's VIP could wait in a rollout too, and then led to the next tenant of that name. `Config::change_tenants` now closes both at once.
+- A fragment from a range's last holder could join a packet of the next, within a second. The tenant is now in the key.
+- Once the table had forgotten a removed tenant's name, its flows passed for the default tenant's, and `ferry who` did not see their ports freed.
+- A route in `edge.routes` took hosts from a named tenant without `--force`. It is now refused. If forced, those flows still only time out, and their servers are not told.
+
+How full the pool was at the first refusal of a TCP connection, in one run each:
+
+| slots, addresses | a thousand hosts | one host | a named tenant beside another | its first flow that was not paired |
+| --- | --- | --- | --- | --- |
+| 512, 16 | 93.1% | 89.1% | 91.2% | 47.5% |
+| 512, 12 | 92.5% | 87.8% | 90.6% | 52.2% |
+| 2,048, 48 | 90.6% | 85.9% | 87.2% | 16.3% |
+| 4,096, 16 | 73.9% | 74.4% | not run | not run |
+
+The first two columns are the same at 8a53ebb8, so pairing refuses nothing. A named tenant that alone fills the pool is stopped two or three points sooner, probably by its share of the last ports.
+The test of pairing had been lowered to 70%, which left it slack. It now asks for 74%.

@@ -172,6 +172,18 @@ fn pairing_gives_way_so_that_nothing_is_refused_until_the_pool_is_nearly_full() 
     for n in 0..4 * 64_000 * 88 / 100 {
         let address = open(&mut tier, Side::Tenants, syn(nth_of_many(TENANT, n), nth(SERVER, n))).unwrap();
         first.extend((n < 1000).then_some(address));
-        assert!(n > 4 * 64_000 * 7 / 10 || address == first[n as usize % 1000], "flow {n} is not paired");
+        assert!(n > 4 * 64_000 * 74 / 100 || address == first[n as usize % 1000], "flow {n} is not paired");
     }
+}
+
+#[test]
+fn a_flow_whose_tenants_removal_was_missed_is_not_logged_as_the_default_tenants() {
+    let mut tier = Tier::new(&with_tenants(config(1), Tenant::default()));
+    tier.cx.port_notes = Some(Vec::new());
+    open(&mut tier, NOISY, syn(TENANT, SERVER)).unwrap();
+    tier.cx.policy = ferry_flows::Policy::new(&config(1));
+    tier.wait(Timeouts::default().tcp_transitory);
+    tier.expire();
+    let names = tier.cx.port_notes.iter().flatten().map(|note| note.flow.tenant.as_deref());
+    assert_eq!(Vec::from_iter(names), [Some("noisy"), Some("(removed)")]);
 }

@@ -522,3 +522,16 @@ fn a_new_file_leaves_no_gap() {
         matches!(gaps[..], [Gap { from, until }] if until == later && from > opened + Duration::from_millis(400))
     );
 }
+
+#[test]
+fn a_port_is_freed_even_by_a_worker_that_has_forgotten_its_tenants_name() {
+    let of = |name: &str| Ends { tenant: name.parse().ok(), ..flow(1) };
+    let freed_by = |name| {
+        let opened = Entry::Opened { slot: SLOT, flow: of("acme") };
+        let freed = Entry::Freed { slot: SLOT, flow: of(name), cause: None };
+        file(&[(1, took(1, true)), (10, opened), (30, freed), (99, Entry::Alive)])
+    };
+    let forgotten = freed_by(ferry_wire::tenant::FORGOTTEN_NAME);
+    assert_eq!([20, 40].map(|at| ask(&[&forgotten], at)), ["1 10..30 Freed", "nobody"]);
+    assert_eq!(ask(&[&freed_by("other")], 40), "1 10.. Unknown");
+}

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use ferry_wire::SlotId;
 use ferry_wire::survey::Ends;
+use ferry_wire::tenant::FORGOTTEN_NAME;
 use serde::{Deserialize, Serialize};
 
 use super::history::{Change, History, SlotHistory};
@@ -222,7 +223,7 @@ impl History {
         for &(at, change) in earlier {
             match change {
                 Change::Opened(flow) => holder = Some((flow, Some(at))),
-                Change::Freed(flow) => _ = holder.take_if(|holder| holder.0 == flow),
+                Change::Freed(flow) => _ = holder.take_if(|holder| frees(flow, holder.0)),
                 Change::Emptied => holder = None,
             }
         }
@@ -233,7 +234,7 @@ impl History {
             (None, _) => return None,
         };
         let end = later.iter().find_map(|&(at, change)| match change {
-            Change::Freed(freed) => (freed == flow).then_some((Some(at), Ending::Freed)),
+            Change::Freed(freed) => frees(freed, flow).then_some((Some(at), Ending::Freed)),
             Change::Emptied => Some((Some(at), Ending::OwnerDied)),
             Change::Opened(_) => Some((None, Ending::Unknown)),
         });
@@ -265,6 +266,12 @@ impl SlotHistory {
         }
         gaps
     }
+}
+
+/// Whether the line that says `freed` is about this flow. A flow may outlive the memory of its tenant's name.
+fn frees(freed: Ends, flow: Ends) -> bool {
+    let is_forgotten = freed.tenant.as_deref() == Some(FORGOTTEN_NAME) && flow.tenant.is_some();
+    flow == Ends { tenant: if is_forgotten { flow.tenant } else { freed.tenant }, ..freed }
 }
 
 fn merge(mut gaps: Vec<Gap>) -> Vec<Gap> {

@@ -10,9 +10,10 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use ferry_wire::Time;
 use ferry_wire::packet::ecn::Ecn;
 use ferry_wire::packet::ipv4::{self, FRAGMENT_OFFSET, MORE_FRAGMENTS};
+use ferry_wire::routes::Routes;
+use ferry_wire::{TenantId, Time};
 
 use crate::tally::Tally;
 
@@ -26,8 +27,8 @@ const MOST_PIECES: usize = 128;
 /// What a fragment that never became part of a packet is counted under.
 const REASON: &str = "fragment";
 
-/// The peer and its VNI, so that nobody can add to another's packet; then the source, destination, protocol and identification.
-type Key = (IpAddr, u32, u32, u32, u8, u16);
+/// The peer, the VNI and the named tenant, so that nobody can add to another's packet; then the source, destination, protocol and identification.
+type Key = (IpAddr, u32, Option<TenantId>, u32, u32, u8, u16);
 
 #[derive(Default)]
 pub(super) struct Fragments {
@@ -63,6 +64,7 @@ impl Fragments {
         now: Time,
         (peer, vni): (IpAddr, u32),
         fragment: &[u8],
+        routes: &Routes,
         dropped: &mut Tally,
     ) -> Option<Vec<u8>> {
         let Some((ip, _, payload)) = ipv4::split(fragment).ok().filter(|(ip, ..)| ip.is_fragment()) else {
@@ -70,7 +72,9 @@ impl Fragments {
             return None;
         };
         self.expire(now, dropped);
-        let key = (peer, vni, ip.source.get(), ip.destination.get(), ip.protocol, ip.identification.get());
+        let tenant = routes.longest(vni, ip.source()).and_then(|(_, route)| route.network.named_tenant());
+        let key =
+            (peer, vni, tenant, ip.source.get(), ip.destination.get(), ip.protocol, ip.identification.get());
         let serial = *self.serials.entry(key).or_insert(self.next_serial);
         self.next_serial += 1;
         let partial = self.waiting.entry(serial).or_insert_with(|| Partial::new(key, now));
@@ -209,7 +213,7 @@ mod tests {
         let (mut fragments, mut dropped) = (Fragments::default(), Tally::default());
         let add = |piece: &Vec<u8>| {
             assert!(fragments.bytes <= MOST_BYTES + (1 << 17));
-            fragments.add(Time::ZERO, PEER, piece, &mut dropped)
+            fragments.add(Time::ZERO, PEER, piece, &Routes::default(), &mut dropped)
         };
         let whole = pieces.into_iter().filter_map(add).collect();
         fragments.expire(Time::ZERO + TIMEOUT, &mut dropped);
@@ -255,9 +259,12 @@ mod tests {
     fn another_peer_cannot_add_to_a_packet() {
         let (pieces, mut fragments, dropped) =
             (pieces(&packet(1, 2000), 1500), Fragments::default(), &mut Tally::default());
-        fragments.add(Time::ZERO, PEER, &pieces[0], dropped);
-        assert_eq!(fragments.add(Time::ZERO, ([127, 0, 0, 2].into(), 1), &pieces[1], dropped), None);
-        assert!(fragments.add(Time::ZERO, PEER, &pieces[1], dropped).is_some());
+        fragments.add(Time::ZERO, PEER, &pieces[0], &Routes::default(), dropped);
+        assert_eq!(
+            fragments.add(Time::ZERO, ([127, 0, 0, 2].into(), 1), &pieces[1], &Routes::default(), dropped),
+            None
+        );
+        assert!(fragments.add(Time::ZERO, PEER, &pieces[1], &Routes::default(), dropped).is_some());
     }
 
     #[test]

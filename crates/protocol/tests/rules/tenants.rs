@@ -6,6 +6,7 @@ use ferry_protocol::{Machine, Switch, Worker};
 use ferry_wire::log::Record;
 use ferry_wire::message::Order;
 use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::packet::{fragment, ipv4};
 use ferry_wire::tenant::Tenant;
 use ferry_wire::{NodeId, edge};
 
@@ -103,9 +104,15 @@ impl Bench {
         source: SocketAddrV4,
         destination: SocketAddrV4,
     ) -> Option<(u32, SocketAddrV4)> {
-        let (packet, mut datagram) =
-            (Packet { source, destination, transport: Transport::Udp, payload: &[] }, Vec::new());
-        edge::write_vxlan(&mut datagram, vni, [2; 6], &packet.to_vec());
+        self.send_packet(
+            vni,
+            &Packet { source, destination, transport: Transport::Udp, payload: &[] }.to_vec(),
+        )
+    }
+
+    fn send_packet(&mut self, vni: u32, packet: &[u8]) -> Option<(u32, SocketAddrV4)> {
+        let mut datagram = Vec::new();
+        edge::write_vxlan(&mut datagram, vni, [2; 6], packet);
         self.switch.handle_edge(self.tier.now, self.tier.now, self.peer, &datagram);
         let mut left = self.run();
         assert!(left.len() <= 1, "{left:?}");
@@ -205,4 +212,58 @@ fn a_tenant_keeps_its_flows_when_its_hosts_get_another_gateway_which_alone_may_t
     assert_eq!(bench.open(5001, HOST), port);
     bench.peer = moved.routes[0].via[0];
     assert_eq!(bench.open(5001, HOST), port);
+}
+
+#[test]
+fn a_route_of_the_default_tenant_takes_no_hosts_from_a_named_one_without_force() {
+    let with = |edge: &str| {
+        config(&format!("{edge}\ntenants.acme = {{ vni = 1, routes = [{{ {} }}] }}", route("10.0.0.0/8")))
+    };
+    let [inside, apart] = ["10.1.0.0/24", "192.168.0.0/24"].map(|prefix| {
+        let new = with(&format!("edge.routes = [{{ side = 'tenants', {} }}]", route(prefix)));
+        new.check_harmless(&with("edge.routes = []"), 0)
+    });
+    assert!(inside.unwrap_err().contains("acme would lose 10.1.0.0/24"));
+    assert_eq!(apart, Ok(()));
+}
+
+#[test]
+fn a_fragment_from_a_range_s_last_holder_joins_no_packet_of_the_next() {
+    let packet = Packet { source: HOST, destination: SERVER, transport: Transport::Udp, payload: &[7; 1000] };
+    let (mut packet, mut pieces) = (packet.to_vec(), Vec::new());
+    let mut ip = *ipv4::split(&packet).unwrap().0;
+    ip.fragment.set(0);
+    ip.write_with_checksum(&mut packet[..20]);
+    fragment::split(&packet, 576, |piece| pieces.push(piece.to_vec()));
+    for changes_hands in [false, true] {
+        let mut bench = Bench::new();
+        bench.change([("old", tenant(5001, "10.0.0.0/8"))]);
+        assert_eq!(bench.send_packet(5001, &pieces[1]), None);
+        if changes_hands {
+            bench.change([("old", None), ("new", tenant(5001, "10.0.0.0/8"))]);
+        }
+        assert_eq!(bench.send_packet(5001, &pieces[0]).is_none(), changes_hands);
+    }
+}
+
+#[test]
+fn arp_is_answered_by_the_gateways_of_the_asker_s_own_tenant_and_in_its_vni() {
+    let mut bench = Bench::new();
+    let with_gateway = |vni, last: u8| {
+        tenant(vni, "10.1.0.0/16").map(|it| Tenant { gateways: vec![[10, 1, 0, last].into()], ..it })
+    };
+    bench.change([("one", with_gateway(5001, 101)), ("two", with_gateway(5002, 102))]);
+    let answers = |bench: &mut Bench| {
+        [(5001u32, 101), (5001, 102), (5002, 101), (5002, 102)].map(|(vni, last)| {
+            let vxlan = [[8, 0, 0, 0], (vni << 8).to_be_bytes()].concat();
+            let frame = [&vxlan[..], &[0xFF; 6], &[2; 6], &[8, 6, 0, 1, 8, 0, 6, 4, 0, 1]].concat();
+            let request = [&frame[..], &[2; 6], &HOST.ip().octets(), &[0; 6], &[10, 1, 0, last]].concat();
+            bench.switch.handle_edge(bench.tier.now, bench.tier.now, bench.peer, &request);
+            let out = bench.tier.poll(&mut bench.switch);
+            out.edge_replies.iter().inspect(|(_, reply)| assert!(reply.starts_with(&vxlan))).count()
+        })
+    };
+    assert_eq!(answers(&mut bench), [1, 0, 0, 1]);
+    bench.change([("one", None)]);
+    assert_eq!(answers(&mut bench), [0, 0, 0, 1]);
 }

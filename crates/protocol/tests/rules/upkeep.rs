@@ -8,6 +8,7 @@ use ferry_wire::config::{Backend, Vip};
 use ferry_wire::log::{Abort, Head, Record, Reply, Request, Snapshot};
 use ferry_wire::message::{Message, News, Order, Progress, Report};
 use ferry_wire::table::{RoutingTable, Version};
+use ferry_wire::tenant::{Tenant, TenantEdit};
 use ferry_wire::{Config, CoordinatorId, NodeId, SwitchId, WorkerId, encode};
 
 use crate::tier::*;
@@ -248,4 +249,54 @@ fn a_cancelled_move_is_closed_although_the_leader_does_not_hear_its_source() {
         }
     }
     assert!(bench.tier.now < until, "it is still open after five minutes");
+}
+
+/// The tenant `acme` has the second of two addresses.
+fn with_an_own_address() -> Bench {
+    Bench::new(Tier::new(
+        "public = ['203.0.113.1', '203.0.113.2']\ntenants.acme = { vni = 5001, public = ['203.0.113.2'] }",
+    ))
+}
+
+/// Which addresses of the pool workers are told to open no flows on.
+fn retired(bench: &Bench) -> Vec<bool> {
+    bench.coordinator.cluster().unwrap().table.config.public.iter().map(|it| it.retired).collect()
+}
+
+#[test]
+fn an_address_that_a_tenant_exchanges_serves_nobody_else_while_a_switch_lacks_the_new_one() {
+    let mut bench = with_an_own_address();
+    let tenant = Tenant { vni: 5001, public: vec![[203, 0, 113, 3].into()], ..Tenant::default() };
+    let edit = TenantEdit { name: "acme".into(), tenant: Some(tenant), expect: None };
+    bench.configure(edit.applied_to(bench.tier.cluster.config()).unwrap());
+    assert_eq!(retired(&bench), [false, true, true]);
+}
+
+#[test]
+fn a_file_can_still_share_an_address_that_a_tenant_gives_up_or_pass_it_to_another() {
+    for public in [vec![], vec![[203, 0, 113, 2].into()]] {
+        let mut bench = with_an_own_address();
+        let tenants = [("other".into(), Tenant { vni: 5002, public, ..Tenant::default() })];
+        bench.configure(Config {
+            tenants: tenants.into_iter().collect(),
+            ..bench.tier.cluster.config().clone()
+        });
+        assert_eq!(retired(&bench), [false, false]);
+    }
+}
+
+#[test]
+fn a_vip_whose_removal_waits_for_a_switch_does_not_lead_to_the_next_tenant_of_that_name() {
+    let mut bench = Bench::new(Tier::new(
+        "tenants.acme.vni = 5001\n\
+         vips = [{ address = '198.51.100.1:22', tenant = 'acme', backends = [{ address = '10.0.0.2:22' }] }]",
+    ));
+    let old = bench.tier.cluster.config().clone();
+    // A new peer makes the change wait for the switches, and the old VIPs stay until then.
+    let mut new = Config { vips: Vec::new(), ..old.without_tenants() };
+    new.edge.peers.push(toml::from_str("side = 'tenants'\nprefix = '192.0.2.0/24'").unwrap());
+    bench.configure(new.clone());
+    bench.configure(Config { tenants: old.tenants, ..new });
+    let in_force = &bench.coordinator.cluster().unwrap().table.config;
+    assert!(!in_force.vips[0].backends.iter().any(Backend::takes_new_connections));
 }

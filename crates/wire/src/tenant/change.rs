@@ -7,12 +7,30 @@ use ipnet::{Ipv4Net, Ipv4Subnets};
 use prefix_trie::PrefixMap;
 
 use super::{Changes, DEFAULT_NAME, Named, Tenants};
-use crate::config::Edge;
+use crate::config::{BackendState, Edge};
 use crate::edge_peer::Sides;
 use crate::removal::Removal;
 use crate::{Config, Side, TenantId};
 
 impl Config {
+    /// Changes the tenants, and closes what they leave behind: an address that one gives up is retired, and a removed one's VIPs
+    /// take no new connections. The rest of a change may wait for a switch, and meanwhile neither may pass to another tenant.
+    pub fn change_tenants(&mut self, changes: &Changes) {
+        let old = changes.keys().filter_map(|name| self.tenants.get(name));
+        let mut given_up: BTreeSet<_> = old.flat_map(|named| &named.tenant.public).collect();
+        for kept in changes.values().flatten().flat_map(|tenant| &tenant.public) {
+            given_up.remove(kept);
+        }
+        self.public.iter_mut().for_each(|public| public.retired |= given_up.contains(&public.address));
+
+        let is_removed = |name: &String| changes.get(name).is_some_and(Option::is_none);
+        let vips = self.vips.iter_mut().filter(|vip| vip.tenant.as_ref().is_some_and(is_removed));
+        for backend in vips.flat_map(|vip| &mut vip.backends).filter(|it| it.takes_new_connections()) {
+            backend.state = BackendState::Draining;
+        }
+        self.tenants.apply(changes);
+    }
+
     /// The prefixes that each tenant would lose, to another or to nobody. One that is removed loses 0.0.0.0/0.
     pub fn hosts_lost_by(&self, changes: &Changes) -> Vec<Removal> {
         let (old, mut new) = (&self.tenants, self.tenants.clone());
@@ -26,18 +44,8 @@ impl Config {
         }
         let [before, after] = [old, &new].map(|tenants| owners(&self.edge, tenants, &vnis));
         for (before, after) in before.values().zip(after.values()) {
-            // Between two edges of prefixes, all hosts have one owner before and one after.
-            let prefixes = before.keys().chain(after.keys());
-            let edges =
-                prefixes.flat_map(|it| [it.network().to_bits(), it.broadcast().to_bits().wrapping_add(1)]);
-            let mut edges = BTreeSet::from_iter(edges).into_iter().peekable();
-            while let Some(first) = edges.next().map(Ipv4Addr::from) {
-                let last = edges.peek().map_or(u32::MAX, |next| next - 1).into();
-                let [was, is] = [before, after].map(|it| it.get_lpm(&first.into()).map(|(_, &id)| id));
-                if let Some(was) = was.filter(|_| was != is) {
-                    lost.entry(was).or_default().extend(Ipv4Subnets::new(first, last, 0));
-                }
-            }
+            hosts_lost(before, after)
+                .for_each(|(tenant, hosts)| lost.entry(tenant).or_default().extend(hosts));
         }
         let losers = old.iter().filter(|named| lost.contains_key(&named.id));
         let names: BTreeMap<_, _> =
@@ -65,7 +73,24 @@ impl Config {
             })
         });
         let known: BTreeSet<_> = old.unusable_tenants().collect();
-        ended.chain(self.unusable_tenants().filter(|line| !known.contains(line))).collect()
+        let unusable = self.unusable_tenants().filter(|line| !known.contains(line));
+        ended.chain(self.taken_by_edge_routes(&old.edge)).chain(unusable).collect()
+    }
+
+    /// A line for each prefix that a named tenant loses to a longer route of the default tenant.
+    fn taken_by_edge_routes(&self, old: &Edge) -> Vec<String> {
+        if self.edge == *old {
+            return Vec::new();
+        }
+        let vni = self.edge.tenants_vni;
+        let [before, after] = [old, &self.edge].map(|edge| owners(edge, &self.tenants, &[vni].into()));
+        let lines = hosts_lost(&before[&vni], &after[&vni]).filter_map(|(tenant, prefixes)| {
+            let name = &self.tenants.iter().find(|named| named.id == tenant)?.name;
+            Some(prefixes.map(move |it| {
+                format!("edge.routes: the tenant {name} would lose {it}, and those hosts' flows")
+            }))
+        });
+        lines.flatten().collect()
     }
 
     /// A line for each tenant that has no address to open a flow on, or a next hop whose packets every switch would drop.
@@ -97,6 +122,22 @@ impl Config {
         });
         named.chain(shared)
     }
+}
+
+/// The ranges of one VNI that change hands between two sets of routes, each with the tenant that loses it.
+fn hosts_lost(
+    before: &PrefixMap<Ipv4Net, TenantId>,
+    after: &PrefixMap<Ipv4Net, TenantId>,
+) -> impl Iterator<Item = (TenantId, Ipv4Subnets)> {
+    // Between two edges of prefixes, all hosts have one owner before and one after.
+    let prefixes = before.keys().chain(after.keys());
+    let edges = prefixes.flat_map(|it| [it.network().to_bits(), it.broadcast().to_bits().wrapping_add(1)]);
+    let edges = Vec::from_iter(BTreeSet::from_iter(edges));
+    (0..edges.len()).filter_map(move |at| {
+        let (first, last) = (Ipv4Addr::from(edges[at]), edges.get(at + 1).map_or(u32::MAX, |next| next - 1));
+        let [was, is] = [before, after].map(|it| it.get_lpm(&first.into()).map(|(_, &id)| id));
+        Some((was.filter(|_| was != is)?, Ipv4Subnets::new(first, last.into(), 0)))
+    })
 }
 
 /// For each of these VNIs, the tenant of each route.

@@ -30,6 +30,8 @@ use crate::{Side, TenantId, text};
 
 /// What users call [`TenantId::DEFAULT`].
 pub const DEFAULT_NAME: &str = "default";
+/// Stands for a tenant that was removed so many removals ago that the table has forgotten its name. No tenant can have it.
+pub const FORGOTTEN_NAME: &str = "(removed)";
 
 /// A tenant's name, in a form that is copied without an allocation.
 pub type Name = arrayvec::ArrayString<MAX_NAME_BYTES>;

@@ -19,10 +19,10 @@ pub fn decide(context: &LeaderContext, config: &Config, terms: &ChangeTerms) -> 
     let old = cluster.config();
     // The tier numbers the tenants. Those that do not change become the very ones that it has, which are quick to compare.
     let tenants = config.tenants.changes_since(&old.tenants);
-    let mut config = Config { tenants: old.tenants.clone(), ..config.clone() };
-    let changes_the_rest = config != *old;
-    config.tenants.apply(&tenants);
-    let config = &config;
+    let mut with_new_tenants = old.clone();
+    with_new_tenants.change_tenants(&tenants);
+    let config = &Config { tenants: with_new_tenants.tenants.clone(), ..config.clone() };
+    let changes_the_rest = *config != with_new_tenants;
     if config == old {
         return Ok(Vec::new());
     }
