@@ -117,7 +117,8 @@ impl Silences {
             |began: Time, span: &Span| if span.to + ms(1) >= began { began.min(span.from) } else { began };
         let began = self.spans.iter().rev().filter(|span| !span.is_of_control).fold(now, earlier);
         // The switch counts from its last report, by its own clock, and allows a tenth for drift.
-        let lasted = (now - began + lease / 4) * 6 / 5;
+        // It got no packets once the router had left it.
+        let lasted = (now - began + lease / 4).min(self.router_leaves_within) * 6 / 5;
         if let Some(&timeout) = timeouts.iter().filter(|&&timeout| timeout <= lasted).max() {
             // Nothing has to recover after that, and each worker asks again within a quarter of a lease.
             let backlog_until = now + (timeout * 6 / 5 + lease / 2).saturating_sub(self.recovery);
