@@ -1,10 +1,11 @@
 //! The leader's part: it compares the switches' reports, and says which of them are to become unready.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ferry_wire::message::{News, Order, Unreached};
 use ferry_wire::roster::SwitchSet;
-use ferry_wire::table::RoutingTable;
+use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::{Incarnation, NodeId, Owner, SwitchId, Time};
 
 use super::gossip::LatelyReady;
@@ -18,11 +19,34 @@ pub struct Reports {
     heard_at: BTreeMap<SwitchId, Time>,
     /// When each life of a switch was first heard.
     first_heard: BTreeMap<SwitchId, (Incarnation, Time)>,
+    tables: BTreeMap<SwitchId, Tables>,
     unreached: BTreeMap<SwitchId, (Time, Unreached)>,
     /// Paths come back one by one after an outage, so a switch must have fared worse than the others for some time.
     suspected_since: BTreeMap<SwitchId, Time>,
     answer_at: Time,
+    /// As of the last poll.
+    lease: Duration,
     gossip: LatelyReady,
+}
+
+/// The versions that one switch has reported.
+struct Tables {
+    /// It has had this one for long enough to have reported any worker in it that it misses.
+    settled: Version,
+    /// The one that will be settled next, and when that was first reported.
+    next: (Version, Time),
+}
+
+impl Tables {
+    fn note(&mut self, now: Time, version: Version, lease: Duration) {
+        // It misses a worker after half a lease, and says so with its next report.
+        if now - self.next.1 > lease * 3 / 4 {
+            self.settled = self.next.0;
+        }
+        if self.settled == self.next.0 {
+            self.next = (version, now);
+        }
+    }
 }
 
 impl Reports {
@@ -37,6 +61,10 @@ impl Reports {
             self.first_heard.insert(from, (life, now));
         }
         self.since.get_or_insert(now);
+        if let News::Switch { version, .. } = *news {
+            let first = Tables { settled: version, next: (version, now) };
+            self.tables.entry(from).or_insert(first).note(now, version, self.lease);
+        }
         match news {
             News::Switch { departure: None, .. } => _ = self.heard_at.insert(from, now),
             News::Switch { .. } => _ = self.heard_at.remove(&from),
@@ -47,6 +75,7 @@ impl Reports {
 
     /// Answers the reports if that is due, and returns when it next is.
     pub fn poll(&mut self, now: Time, table: &RoutingTable, orders: &mut Vec<(NodeId, Order)>) -> Time {
+        self.lease = table.config.timing.lease;
         if self.unreached.is_empty() {
             self.suspected_since.clear();
             return Time::NEVER;
@@ -74,9 +103,16 @@ impl Reports {
         let workers: BTreeSet<_> = table.workers().map(|(owner, _)| owner).collect();
         let listed =
             |list: &[Owner]| BTreeSet::from_iter(list.iter().copied().filter(|it| workers.contains(it)));
+        // A switch that does not miss a worker may only be late to learn of it.
+        let mut settled = Vec::from_iter(self.heard_at.keys().map(|id| self.tables[id].settled));
+        settled.sort_unstable();
+        let of_most = settled.get(settled.len().saturating_sub(1) / 2).copied();
+        let well_known = BTreeSet::from_iter(
+            workers.iter().copied().filter(|it| Some(it.incarnation.listed_in()) <= of_most),
+        );
         let miss = |(&switch, (_, report)): (_, &(_, Unreached))| {
             let for_long = listed(&report.for_long);
-            Misses { switch, all: &listed(&report.lately) | &for_long, for_long }
+            Misses { switch, all: &listed(&report.lately) | &for_long, for_long: &for_long & &well_known }
         };
         let reports = Vec::from_iter(self.unreached.iter().map(miss));
         // A switch that has just started has yet to miss any worker, which says nothing of whom it reaches.

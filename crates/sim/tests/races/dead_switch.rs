@@ -290,6 +290,19 @@ fn nor_in_a_partition_with_the_leader_on_one_side_and_most_switches_on_the_other
     keep_flows_behind(&[(A, others), (SWITCHES[1], others), (SWITCHES[2], others)]);
 }
 
+/// A spare dies as it joins, and only switch 0 has the table that lists it.
+#[test]
+fn a_switch_stays_ready_if_the_others_do_not_know_of_the_worker_that_it_misses() {
+    for late_by in [1500, 2000, 2500, 3000, 6000].map(ms) {
+        let script = &mut Script::new();
+        let version = script.spare_the_witnesses().world.cluster().table.version;
+        script.now(&COORDINATORS, mute(&SWITCHES[1..], STALLS), late_by).now(&[C], Harm::Crash, ms(10));
+        while script.wait(ms(1)).world.cluster().table.version == version {}
+        script.now(&[C], Harm::Crash, FOR_GOOD);
+        assert!(stay_ready(script, s(8), &[0, 1, 2]), "with tables that are {late_by:?} late");
+    }
+}
+
 #[test]
 fn a_switch_that_dies_behind_a_broken_path_is_given_up_on_while_no_coordinator_leads() {
     let script = &mut few_ports();
