@@ -35,7 +35,8 @@ One comparison for each packet, not measured. At the shipped program's cost of a
 ## Tests
 In `crates/sim/tests/races/delays.rs`: `a_burst_for_another_slot_does_not_prolong_a_hold` for the first cause, and `a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms`, which is expected to fail, for the second.
 So are `one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms`, in which a burst stands for what a source is sent as another move's destination, and
-`a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms`.
+`a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms`. That one used to rely on random traffic to make both holds long: a slot that has sent nothing since its offer is released in 0.1 ms.
+It now sends a packet in each slot, and checks that both holds outlast the step.
 
 ## Known issue
 If traffic for the moving slots surges to more than a worker can carry while a move waits out its whole `hold_deadline`, packets can be delayed by over 50 ms: about 60 ms in the simulator. None is lost. Nearby next hops that answer the tier's echo requests keep holds far too short for that.

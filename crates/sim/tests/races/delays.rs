@@ -375,6 +375,9 @@ fn a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms() {
         let flows = [0, 1, 2, 3, 4, 5].map(|slot| script.world.traffic.open(SlotId(slot), true, false));
         script.grow().wait(s(1)).silence_the_next_hop();
         script.skip(ms(1)).begin(Goal::Scale(3)).world.checker.allow_any_delay();
+        // A slot that has sent nothing since its offer would be released at once.
+        script.wait(ms(10));
+        flows.iter().for_each(|&flow| script.world.traffic.talk(flow, CLIENT));
         while script.world.transcript.to_string().matches(" holds ").count() < 2 {
             script.wait(us(100));
         }
@@ -383,6 +386,7 @@ fn a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms() {
         let step =
             script.world.pace(170 * stepping, |traffic, nth| traffic.talk(held[nth % stepping], CLIENT));
         assert_eq!(step, Ok(()));
+        assert!(!script.world.transcript.to_string().contains(" releases "), "the step has missed a hold");
         script.wait(ms(500)).world.checker.longest_delay
     });
     assert!(one < ms(50), "{one:?}");
