@@ -508,3 +508,47 @@ fn the_very_first_connection_from_such_a_port_gets_another_backend() {
     let backend = insist_at_vip(&mut tier, NEW);
     assert_ne!(backend.expect("the port is still kept for a backend that takes no new connections"), down);
 }
+
+fn connect_and_close(tier: &mut Tier) -> SocketAddrV4 {
+    let port = connect(tier, 100, 700);
+    tier.wait(MILLISECOND * 100);
+    tier.maps(&tcp(TENANT, SERVER, FIN_ACK, 101, 701));
+    tier.forwards(Outside, &tcp(SERVER, port, FIN_ACK, 701, 102), Tenants);
+    tier.maps(&tcp(TENANT, SERVER, ACK, 102, 702));
+    tier.wait(MILLISECOND * 100);
+    port
+}
+
+/// One switch has a backlog, and the whole connection has gone through the others meanwhile.
+#[test]
+fn a_copy_of_a_syn_that_its_connections_close_has_overtaken_causes_no_reset() {
+    let mut tier = Tier::new(&config(1));
+    let port = connect_and_close(&mut tier);
+    tier.cx.age = MILLISECOND * 150;
+    assert_eq!(tier.maps(&tcp(TENANT, SERVER, SYN, 100, 0)), port);
+    assert_eq!(tier.maps(&tcp(TENANT, SERVER, ACK, 101, 701)), port);
+    tier.cx.age = Duration::ZERO;
+    // A server that takes the copy for a new connection is told that it is none.
+    tier.answers(Outside, &tcp(SERVER, port, SYN_ACK, NEW, 101), Discard::NoFlow).reset();
+}
+
+#[test]
+fn a_client_that_always_begins_with_the_same_number_connects_again_after_a_close() {
+    let mut tier = Tier::new(&config(1));
+    connect_and_close(&mut tier);
+    let port = connect(&mut tier, 100, NEW);
+    tier.wait(SECOND * 600);
+    assert_eq!(tier.maps(&tcp(TENANT, SERVER, ACK, 101, NEW + 1)), port);
+}
+
+#[test]
+fn a_copy_of_a_syn_that_was_refused_may_still_be_accepted() {
+    let mut tier = Tier::new(&config(1));
+    let port = tier.maps(&tcp(TENANT, SERVER, SYN, 100, 0));
+    tier.wait(MILLISECOND * 100);
+    tier.forwards(Outside, &tcp(SERVER, port, RST_ACK, 0, 101), Tenants);
+    tier.cx.age = MILLISECOND * 50;
+    let port = connect(&mut tier, 100, NEW);
+    tier.wait(SECOND * 600);
+    assert_eq!(tier.maps(&tcp(TENANT, SERVER, ACK, 101, NEW + 1)), port);
+}
