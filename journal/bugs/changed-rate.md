@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 severity = "low"
 breaks = ["D13"]
 when = "A switch is silent for over ten seconds, and meanwhile a host's raw clock changes its rate by several percent, which no time daemon can cause."
@@ -11,7 +11,7 @@ remedy = "Keep `timeouts.port_hold_down` above the time that any server takes to
 
 This was part of [drifting-ages](drifting-ages.md). It is not mended.
 
-## Why no system could do better
+## Cause
 Take two runs in which a switch is frozen for 80 s, and a tenant gets a port 42 s into that. In one the clocks are true, and the tenant's own answer reaches the frozen switch a second later.
 In the other the switch's clock gains 3.6 s in the first half of the freeze and loses them in the second, and the same bytes arrive 3.6 s sooner, as the answer to the port's last client.
 
@@ -21,6 +21,10 @@ Ferry refuses both if the earlier answer can have come within its port's hold-do
 with no fault at all, the same answer reaches the next client if its server or the network is those few seconds slower. That is so in any NAT that uses a port twice.
 
 To refuse both always was tried. With steady clocks it refused prompt answers in 11 races, and in 25 of 200 seeds with long faults.
+
+## Why it is a bug
+It was first listed as a limit. But the two runs show only that one promise must give way, and Ferry ranks a packet for the wrong client as worse than a lost one. That the network can do the same harm does not make the tier's share of it unavoidable.
+There is also a third choice, which has not been tried: while a switch is silent, give no port to a second client of the same server. That would cost only new connections.
 
 ## Tests
 - Within the hold-down: `a_late_answer_reaches_no_other_client_though_the_frozen_switchs_clock_changes_its_rate` in `crates/sim/tests/races/drift.rs`

@@ -25,7 +25,7 @@ At that instant a worker could step over the gaps and process what it has set as
 To keep them longer would let a dead switch take the room that moves and other switches need. To step over a gap sooner would lose or reorder a packet of a switch that is only frozen.
 
 ## The argument that it is a limit
-It has yet to be checked independently, so the status is unchanged.
+A review found it sound for the time of one hop. The entry also covers the longer exposure described at the end of this section, which has no proof, so it stays open.
 
 The edge is plain VXLAN: the router sends each packet once, to one switch, and nothing acknowledges it. Take two runs. In the first, a packet reaches a switch whose host then loses power before it has sent anything more.
 In the second, the packet never comes, and the host loses power at the same moment. Every other node receives the same messages in both runs, so the tier sends the same in both. It cannot send the packet in the second, so it loses it in the first.

@@ -3,7 +3,7 @@ status = "limit"
 severity = "medium"
 breaks = ["B16", "D49", "D52"]
 when = "A switch is silent, and ports or room run short or an instance dies."
-effect = "New UDP is refused for up to the router's hold time and a timeout: 39 s for DNS. If the router is slower than the setting says, or feeds both sides of a lasting partition, a flow can be remapped."
+effect = "New UDP is refused for up to the router's hold time and a timeout: 39 s for DNS. If the router is slower than the setting says, a flow can be remapped."
 remedy = "Set `timing.router_hold_time` to what your router takes."
 +++
 
@@ -16,12 +16,9 @@ So it must refuse, in both runs. The same goes for room, and for a successor, wh
 
 Now let the router in the second run never leave. The two runs then look the same for ever. Either one dead switch stops new flows for good, or at some time a live flow ends. So some bound on the router must be assumed, and a router that breaks it can cost a flow its port.
 
-## A partition with a leased worker on each side
-Let the leader, one switch and worker B be on one side, and most switches and worker A on the other, while the router reaches both. A's side sees just what it would if all on the other side had died, and must then give up on that switch.
-The leader's side sees just what it would if A and most switches had died, and must then keep its last switch ready. So the router never leaves a switch that A has given up on. To avoid that, one of those two deaths would have to stop new UDP, or all traffic, for good.
+This covers only a switch that fails its health check. One that stays ready behind a partition is [a bug](partition-remap.md).
 
 ## Tests
 - The second run: `flows_whose_packets_go_to_a_frozen_switch_for_the_whole_hold_time_keep_their_ports` in `crates/sim/tests/races/dead_switch.rs`
 - The first, expected to fail: `no_new_udp_is_refused_within_the_hold_time` in `crates/sim/tests/races/dead_switch.rs`
 - Expected to fail, since a switch that exits unheard as it joins looks just like one that froze with its first packets: `nor_does_one_whose_withdrawal_is_lost` in `crates/sim/tests/races/switches.rs`
-- Expected to fail: `nor_in_a_partition_with_the_leader_on_one_side_and_most_switches_on_the_other` in `crates/sim/tests/races/dead_switch.rs`

@@ -18,3 +18,11 @@ A bit can be 3 s old when it arrives. That would have added 3 s to every wait fo
 
 ## What it does not do
 The switch with the broken path stays ready until a coordinator leads. To withdraw it safely, somebody must see to it that no more than half of the switches do.
+
+## Review
+A review read this together with the other changes to silent switches, fences and voters.
+
+- Two entries had been called limits, though each shows only a conflict between two promises. [changed-rate](../bugs/changed-rate.md) and [partition-remap](../bugs/partition-remap.md) are open bugs. The argument for [last-voters](../bugs/last-voters.md) holds.
+- The leader took a switch that reported no miss to reach every worker, even one that its table did not list yet. A spare that died as it joined could so make a healthy switch unready. That is mended.
+- A seed that was put down to a finished quarantine coming back was the open move of [long-quarantine](../bugs/long-quarantine.md). That part is mended.
+- Nine seeds failed because the simulator's operator waited for a switch to exit before restoring the log for which that switch stayed. [The changed tests](../runs/changed-tests.md) list this and three more.

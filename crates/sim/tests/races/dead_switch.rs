@@ -282,7 +282,7 @@ fn nor_if_the_two_workers_have_no_switch_in_common() {
 }
 
 /// A and two switches see just what they would if all on the other side had died, and the other side likewise.
-// Known issue: journal/bugs/router-hold.md
+// Known issue: journal/bugs/partition-remap.md
 #[test]
 #[should_panic(expected = "was bound to")]
 fn nor_in_a_partition_with_the_leader_on_one_side_and_most_switches_on_the_other() {

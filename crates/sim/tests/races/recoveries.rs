@@ -177,3 +177,13 @@ fn nor_if_it_starts_from_an_old_copy_of_the_disk() {
     script.restart_with(0, files, ms(10)).wait(ms(2500));
     script.now(&SWITCHES[..1], cut(&[A]), s(1)).wait(s(3)).end();
 }
+
+// Known issue: journal/bugs/unerased-table.md
+#[test]
+#[should_panic(expected = "a hung disk keeps a switch out")]
+fn a_switch_whose_disk_hangs_joins_again_after_a_crash() {
+    let mut script = Script::new();
+    script.world.stall_switch_disk(SwitchId(0), s(60));
+    script.now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(s(10));
+    assert!(script.world.is_ready(SwitchId(0)), "a hung disk keeps a switch out");
+}

@@ -1,0 +1,19 @@
++++
+status = "open"
+severity = "low"
+breaks = ["D54"]
+when = "A switch crashes, and its state directory hangs or cannot be written when it starts again."
+effect = "It does not join, and stays unready, though a coordinator leads. The other switches carry its traffic."
+remedy = "Mend the disk, or start the switch with another `--state-dir` and never go back to the old one."
++++
+
+# unerased-table: a switch that cannot erase its table does not join
+
+## Cause
+Since the fix for [replaced-recovery](replaced-recovery.md), a switch erases the table on its disk before it asks the log to replace its last incarnation. It waits for that without a limit. A disk that is merely full can still erase.
+
+## Fix
+None has been tried. To join after a bounded wait would bring back the lost packets of replaced-recovery, after a second crash with no leader in reach.
+
+## Tests
+Expected to fail: `a_switch_whose_disk_hangs_joins_again_after_a_crash` in `crates/sim/tests/races/recoveries.rs`.
