@@ -79,9 +79,7 @@ fn a_switch_that_alone_has_a_lost_flip_finds_the_successor_of_its_dead_destinati
 
 /// The disks lose a move from A to B that was released, and the witnesses that stored its plan are cut off. The log gives
 /// the same epoch to a move from A to C, and takes A's word of the release to be about that one.
-// Known issue: journal/bugs/false-flip.md
 #[test]
-#[should_panic(expected = "a worker that never had it")]
 fn a_rewound_log_announces_no_flip_of_a_move_that_the_witnesses_never_stored() {
     let mut script = Script::silent(Setup::plain(1), 0);
     let disks = script.wait(s(1)).world.copy_the_disks();

@@ -14,6 +14,7 @@ use ferry_wire::log::Record;
 use ferry_wire::message::Order;
 use ferry_wire::{NodeId, Time};
 
+use super::witnesses::Witnesses;
 use crate::coordinator::state::ClusterState;
 
 /// For each switch. It is some four times what a message costs the leader, and flips share messages meanwhile.
@@ -27,8 +28,10 @@ pub struct Flips {
 
 impl Flips {
     /// Takes note of a record that this leader has committed.
-    pub fn handle_commit(&mut self, record: &Record, cluster: &ClusterState) {
+    pub fn handle_commit(&mut self, record: &Record, cluster: &ClusterState, witnesses: &Witnesses) {
         if let Record::Flipped { epoch, .. } = *record
+            // A rewound log may flip a move that was never granted, on the word of a release that it has lost.
+            && witnesses.has_plan(epoch)
             && let Some(past) = cluster.past_moves.iter().rfind(|past| past.of.epoch == epoch)
             && let Some(destination) = cluster.table.member(past.of.destination)
         {
