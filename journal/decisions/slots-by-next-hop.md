@@ -27,4 +27,5 @@ at 20 Mpps to 2.7 to 3.0 million at 25 Mpps. For the prototype's version the gai
 ## Review
 
 A review found no effect on safety: `gather` only permutes slots among shares of unchanged sizes, and a slot's next hop does not depend on its worker.
-The price is in the spread of load. A worker whose slots fall in a short last group has fewer than four paths: with five, nine or thirteen next hops it has one, from one source port.
+The price is in the spread of load. A worker whose slots fall in a short last group had fewer than four paths: with five, nine or thirteen next hops it had one, from one source port.
+The remainder is now shared out among the other groups, so 14 next hops make groups of five, five and four. That was not timed.
