@@ -7,11 +7,8 @@ Most were found as strict as before, or as strict about a new rule. These were n
 
 | change | what it could hide | remedy |
 | --- | --- | --- |
-| `harm_a_disk` in the simulator keeps a switch down for two leases. It was 1 ms until a seed failed (e0db728e). | [replaced-recovery](../bugs/replaced-recovery.md), and any other fault of a quick restart. | Mend that bug, and put the 1 ms back. |
-| `nor_does_one_whose_withdrawal_is_lost` was unmarked with the router's hold time set to 20 s. `and_though_the_coordinators_did_too` no longer reaches its scene. | Two cases of [kept-udp](../bugs/kept-udp.md), which are not mended. | Stage both again at the default. |
+| `and_though_the_coordinators_did_too` no longer reaches its scene, and nothing shows that its new sibling does. | A prompt answer that is refused after a move. | Assert the scene. |
 | The race of a small retransmit buffer on rings lost its distances of 1,000 and 1,200 µs. | Little, since such buffers are now refused in files. | |
-| `may_be_given_up_on` uses the shortest timeout for every flow, and asks for no shortage. | A late packet that is refused without need. | Go by the flow's own timeout. |
-| `allow_for_no_successor` covers every slot, and crashed spares, while the log is lost. | Drops, needless shedding and unreadiness in that time. | Excuse only the crashed owner's slots. |
 | The simulator's rule that no worker idles while a packet waits was widened three times, and does not apply amid faults. | About 15 ms of idleness in 100. | A worker would have to notice sooner than in 10 ms that it is idle. |
 | A rescale that crowds its source's core must shed nothing for 150 ms, and not 450. Full rings may take 160 ms, and not 100. | Nothing hidden: the product is [worse there](../bugs/crowded-rescale.md). | |
 | `races/detours.rs` allows a worker 116 slots after retries, and not 108. That is the worst value seen. | Relays that gain slots with each retry. | File it, with 108 as the marked test. |
@@ -19,7 +16,6 @@ Most were found as strict as before, or as strict about a new rule. These were n
 | Three tests of the watermark went with the landmarks (68047fbf). | Diverged rosters, by the two gaps that [the witnesses](../../docs/design/witnesses.md) admit. | A marked race for each gap. |
 | `fleet:rack-rounds` accepts any exit 2. | A run in which every scale is refused. | Accept it only for want of instances. |
 | The audit's `Challenged` allows any number of the tier's own ACKs after two SYNs. | A storm of ACKs. | Allow one for each repeated SYN. |
-| The case `kept-udp` sets the router's hold time to 1 s, and still fails. | | Trace it. |
 
 ## Changed until a test passed
 
@@ -29,6 +25,20 @@ Most were found as strict as before, or as strict about a new rule. These were n
 ## Not read a second time
 
 The lab's judge and the audit as the overload control changed them, and its changes to `tests/backlog.rs` and `tests/rules/rings.rs`.
+
+## Silent switches and outages
+
+Each of these was changed after a test failed.
+
+| test or checker | change | second reader |
+| --- | --- | --- |
+| `Silences::overflowed` | A new excuse: a quarantine may last while a switch whose socket overflowed holds the watermark. The review bounded it by the router's hold time. It still dates the freeze from the first of any faults that overlap. | yes |
+| `or_at_a_forgotten_voter_that_came_back_after_the_offer_was_sent` | The switch must be unready and accept no packet, by the new rule that it waits like any newcomer. | yes |
+| `nor_does_a_switch_that_has_stopped_if_a_holds_first_barrier_pings_are_lost` | Its 50.9 ms was the paced backlog of the frozen switch, 700 ms after the move. That switch now has a twelfth of its freeze after it wakes, which is 58 ms. All other packets keep 50 ms. | yes |
+| `await_exits` | The simulator's operator replaces a lost log if a switch stays for it. The deadline for the exit is unchanged. | not yet |
+| `Checker::stays_down` | The slots of a worker that died in an outage, and never returns, are excused for six leases and not three. A fence waits out a grace of five. | not yet |
+
+`a_scale_just_after_a_burst_of_new_flows_ends_in_balance` is unchanged, and passes by chance: it fails with 27 of 60 seeds. Its 80 flows are under 1% of the planner's weights. A new race with 2,000 flows passes with all of 20 seeds.
 
 ## Overload: made strict again, and changed since
 
