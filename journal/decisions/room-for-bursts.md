@@ -54,3 +54,15 @@ Four runs with a step to 900,000 and back were of no use: the runner fell behind
 
 ## Not built
 A flood from outside with a forged source for each packet still costs light senders as much as itself. To count all sources that a switch has not lately seen as one sender would mend that, at the cost of a filter of some megabytes.
+
+## A source's deadline falls gradually too
+
+`one_that_crowds_it_for_longer_sheds_only_what_the_core_cannot_carry` shed 1,074 packets on rings, where it allows 1,055. A trace in steps of 10 ms showed that 443 of them went in one step.
+The first packet to be shed made the source ask for short deadlines, and those ignored the limit for an overload that has just begun. Now only a shortage of memory ignores it.
+
+| shed at 80% load, over seven start times | before | after |
+| --- | --- | --- |
+| rings | 861 to 1,196 | 593 to 903 |
+| UDP | 368 to 640 | 145 to 411 |
+
+The cost is that a destination may be handed up to 57 ms more of queue in the first second of an overload. That was not measured on real processes.

@@ -226,7 +226,7 @@ impl Admission {
         let now = self.heard_at;
         let least = FIRST_DEADLINE.saturating_sub((now - self.overloaded_since) / FIRST_DEADLINE_FALLS_BY);
         // Grace serves the same purpose, so the two do not add up.
-        let least = least.saturating_sub(self.credit.grace);
+        let least = if is_short_of_memory { Duration::ZERO } else { least.saturating_sub(self.credit.grace) };
         while let Some(it) = backlog.queue.front()
             && let age = now - it.arrived_at
             && age >= it.unread_for + SHORTEST_DEADLINE
@@ -391,7 +391,7 @@ impl Admission {
     }
 }
 
-/// None is shorter than `least`, unless the queue must be kept short. The order among the senders stays the same.
+/// None is shorter than `least`, even if the queue must be kept short. The order among the senders stays the same.
 fn deadline(rank: &Rank, least: Duration, is_short: bool) -> Duration {
     let own = match (rank.is_syn_flood, rank.is_heavy && !rank.follows_syn_flood) {
         (true, _) => SHORTEST_DEADLINE,
@@ -402,7 +402,7 @@ fn deadline(rank: &Rank, least: Duration, is_short: bool) -> Duration {
     let leeway = Duration::from_micros((LEEWAY.as_micros() as f32 * rank.heavier.sqrt()) as u64);
     let short_leeway = leeway.min(LONGEST_DEADLINE - DEADLINE);
     if is_short {
-        SHORTEST_DEADLINE + short_leeway
+        SHORTEST_DEADLINE.max(least) + short_leeway
     } else {
         (own + leeway).min(LONGEST_DEADLINE).max(least + short_leeway)
     }

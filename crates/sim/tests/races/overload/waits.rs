@@ -69,6 +69,16 @@ fn one_that_crowds_it_for_longer_sheds_only_what_the_core_cannot_carry() {
     }
 }
 
+/// The first packet that was shed for a source once cut its deadline from 113 to 56 ms, and half of the queue went with it.
+#[test]
+fn a_source_that_has_just_become_overloaded_keeps_its_queue() {
+    let mut script = Script::with(setup());
+    script.open_quiet_flows(22_000).offer(0.8, EVEN).wait(s(1)).grow().wait(ms(20)).share_core(A, 50);
+    assert!((0..1000).any(|_| script.wait(ms(1)).shed() > 0));
+    let shed = script.wait(ms(40)).shed();
+    assert!((shed as f64) < CARRIES * 0.8 * 0.04, "{shed} were shed, which is more than came meanwhile");
+}
+
 /// What is shed, and the longest delay, if the source is left with a quarter of its core for good.
 fn crowd_a_source_for_good() -> (u64, Duration) {
     let mut script = Script::with(setup());
