@@ -61,7 +61,10 @@ A gap of 5 ms between turns ends an overload, as scenarios define it, and all is
 That may be why the case `overload` had waits of 4.2 s with a fifth of its time stolen. No fix was tried: to shed through a gap, the definition and both checkers must change.
 
 ## Tests
-`the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short` in `crates/sim/tests/races/overload/stalls.rs` is expected to fail. The others in that file pass.
+`the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short` in `crates/sim/tests/races/overload/stalls.rs` is expected to fail, and so is `nor_does_it_wait_behind_a_backlog_that_is_not_shed`. The others in that file pass.
+
+`seeds_whose_faults_leave_a_long_backlog_pass` in `crates/sim/tests/seeds.rs` is expected to fail again, by seed 1955000179. A cut and then a freeze leave 2.8 s of packets at one switch. Nothing is shed, and their worker never rests.
+A packet that comes 2.4 s after the faults finds 2,700 ahead of it, and takes 268 ms. Other seeds' timing may hide that again, so the second race above shows the same without chance.
 
 ## Tests of the earlier overload control
 Those that tested its arithmetic were deleted with it.

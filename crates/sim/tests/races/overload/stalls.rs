@@ -90,6 +90,19 @@ fn a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog() {
     script.world.run_for(s(8)).unwrap_or_else(|violation| panic!("behind a fault's backlog: {violation}"));
 }
 
+/// The same with a backlog that came no faster than the worker works it off, so that it is never late enough to be shed.
+// Known issue: journal/bugs/stall-sheds.md
+#[test]
+#[should_panic(expected = "behind a backlog that is not shed: BoundedPause")]
+fn nor_does_it_wait_behind_a_backlog_that_is_not_shed() {
+    let mut setup = setup();
+    setup.config.timing.lease = ms(500);
+    let mut script = Script::with(setup);
+    script.now(&SWITCHES[..1], cut(&[A]), s(4)).offer(1.0, [1, 0, 0]).wait(s(4)).offer(0.0, EVEN);
+    let verdict = script.world.run_for(s(6));
+    verdict.unwrap_or_else(|violation| panic!("behind a backlog that is not shed: {violation}"));
+}
+
 #[test]
 fn a_worker_that_keeps_stalling_in_a_steep_overload_has_a_bounded_queue() {
     let mut script = Script::with(setup());
