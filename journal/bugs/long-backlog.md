@@ -16,7 +16,7 @@ After an interruption of over 4.8 s, each bundle also waits for a twelfth of the
 To lift the cap of 400 ms would have been simpler, and wrong. A buffer that fills in the first two seconds of a minute's cut would then be spread over five seconds, which is slower than fresh packets come, so it would stay full.
 
 ## Cost
-A switch that has kept a whole minute of traffic for a worker now holds up its fresh packets for that worker for about five seconds. Promise D53 said 400 ms for any backlog, and now says so only up to 4.8 s. Packets come before time.
+A switch that has kept a whole minute of traffic for a worker now holds up its fresh packets for that worker for about five seconds. Promise D53 says 400 ms for any backlog, and [is now kept only up to 4.8 s](slow-backlog.md). Packets come before time.
 A backlog whose slots move meanwhile still leaves at [its new owner's speed](moved-backlog.md).
 
 ## Tests

@@ -74,3 +74,11 @@ From sitting 3, in ns a packet. The profile includes idle polling, which is 45 i
 
 No single line has more than 11 ns. The largest are the first write to a ring's lines (11), the route (9) and the first touch of a record (9).
 Ticks of 4 ms would spread the cost of rings, egress and system calls over twice the packets. We did not try that, since p99 in a scale is already 15 ms against an aim of 10.
+
+## Review
+
+A review read the tick, the version in the ring and the cached freshness, and found no wrong answer. It timed nothing.
+
+It traced why three races in `drift.rs` now wait 115 ms for a restarted instance. The product is no slower: the instance is down for 10 ms, and joins after the 100 ms of `JOIN_RETRY`, which has not changed.
+The drain that began after 30 ms was planned to the dead incarnation, rolled back at the join, and planned again a millisecond later. With three seeds of eight the slot then went to another instance.
+With the others it flipped after 119 ms, so the hand-over that those races test comes within a few milliseconds of where it was.

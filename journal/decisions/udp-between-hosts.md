@@ -70,3 +70,8 @@ And a worker that is behind takes a bundle whole: with long ones a scale under o
 - [One datagram for all of an instance's workers](ten-times.md#a-link-for-each-instance).
 - A worker that is behind acknowledges every 8 ms, even if no window is full. That is the feedback which turns a crowded core into a collapse.
 - Keys and replay windows in a flat array, prefetched for each batch. The profile promises 2 to 3%.
+
+## Review
+
+A review found that the doubled linger and a full hold can [add up to over 50 ms](../bugs/long-linger.md). It also restored promise D53, which the pacing of long backlogs [does not keep](../bugs/slow-backlog.md).
+It read the pacing, the common moments and the pieces, and found no way for them to lose or reorder a packet. It timed nothing.

@@ -130,6 +130,25 @@ fn a_backlog_of_twenty_seconds_leaves_no_faster_than_one_of_four() {
     );
 }
 
+// Known issue: journal/bugs/slow-backlog.md
+#[test]
+#[should_panic(expected = "a long backlog took over 400 ms")]
+fn a_backlog_of_twenty_seconds_leaves_within_400_ms() {
+    let left_after = |seconds: u64| {
+        let mut script = Script::new();
+        script.world.talking = false;
+        script.world.surge(Some(ms(2)), &[1, 0, 0]);
+        let accepted = script.counter(switch(0), "packets_total");
+        script.now(&[switch(0)], cut(&[A]), s(seconds)).wait(s(seconds)).world.surge(None, &[]);
+        let backlog = script.counter(switch(0), "packets_total") - accepted;
+        let before = script.counter(A, "packets_total");
+        assert!((0..1000).any(|_| script.wait(ms(1)).counter(A, "packets_total") > before));
+        (before + backlog).saturating_sub(script.wait(ms(400)).counter(A, "packets_total"))
+    };
+    assert_eq!(left_after(4), 0);
+    assert_eq!(left_after(20), 0, "a long backlog took over 400 ms");
+}
+
 /// Two workers are each so busy, and one is killed. Returns the longest delay in the slots that the other already had:
 /// in the second in which it inherits, and in the two after that, when it has the same load and no backlog.
 fn delays_at_a_successor(

@@ -3,6 +3,8 @@
 use std::sync::atomic::Ordering;
 
 use bytesize::ByteSize;
+use std::time::Duration;
+
 use ferry_sim::fault::{Cue, Harm, Site};
 use ferry_sim::{Branch, Rings, Setup, ms, us};
 use ferry_wire::InstanceId;
@@ -138,4 +140,29 @@ fn busy_nodes_take_long_turns_through_a_move_and_forward_at_once_when_idle_again
         assert!((us(1)..us(600)).contains(&idle), "{idle:?} with {switches} switches");
         script.end();
     }
+}
+
+/// The longest delay in eight scales of a tier of 200 switches, in which every hold lasts until its deadline. Datagrams take
+/// up to 6 ms, so the workers take themselves to be short of CPU. The switches with traffic have no ring to A.
+fn longest_delay_with_slow_datagrams(linger: Option<Duration>) -> Duration {
+    let rings = on_rings().then_some(Rings { is_mixed: true, ..Rings::PLAIN });
+    let mut setup = Setup { latency: ms(6), rings, socket_datagrams: 4096, ..Setup::plain(16) };
+    (setup.config.switches, setup.config.timing.linger) = (200, linger);
+    let mut script = Script::with(setup);
+    script.silence_the_next_hop().world.surge(Some(us(200)), &[0, 1].repeat(16));
+    script.wait(s(1)).world.checker.allow_any_delay();
+    script.world.checker.longest_delay = Default::default();
+    for instances in [2, 1].repeat(4) {
+        script.begin(Goal::Scale(instances)).wait(ms(900));
+    }
+    script.world.checker.longest_delay
+}
+
+// Known issue: journal/bugs/long-linger.md
+#[test]
+#[should_panic(expected = "a hold came on top of a doubled linger")]
+fn a_worker_that_is_short_of_cpu_delays_no_packet_by_over_50_ms_in_a_move() {
+    let [set, doubled] = [Some(ms(8)), None].map(longest_delay_with_slow_datagrams);
+    assert!(set < ms(50), "{set:?} with a linger that is set");
+    assert!(doubled < ms(50), "a hold came on top of a doubled linger: {doubled:?}, not {set:?}");
 }
