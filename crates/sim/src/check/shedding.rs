@@ -101,7 +101,7 @@ impl Shedding {
                     [at, at + SPELL].map(|at| packets(at).copied().unwrap_or_default())
                 });
                 let [first, next] = [0, 1].map(|spell| own[spell] / all[spell].max(1.0));
-                let (least, most, packets) = (first.min(next), first.max(next), (own[0] + own[1]) as u32);
+                let (least, most, packets) = (first.min(next), first.max(next), own[0].max(own[1]) as u32);
                 self.changes.range(soon).next().is_none().then_some(Weighed {
                     least,
                     most,
@@ -117,7 +117,8 @@ impl Shedding {
 
 /// One client in one moment.
 struct Weighed {
-    /// Its least and greatest share of its link's packets, in that spell and the next, and its packets in both.
+    /// Its least and greatest share of its link's packets, in that spell and the next, and its packets in the busier one.
+    /// By their sum, a heavy sender that stops would pass for a light one.
     least: f64,
     most: f64,
     packets: u32,
