@@ -218,6 +218,21 @@ mod tests {
         assert_goes_first(|_| syn(Side::Outside, 0), |_| syn(Side::Outside, 1));
     }
 
+    /// Each packet of the flood has a new source. A tenant with a thousand hosts has a tenth of the queue.
+    // Known issue: journal/bugs/tenants-shed-first.md
+    #[test]
+    #[should_panic(expected = "the tenant is shed before the flood")]
+    fn a_tenant_is_not_shed_before_a_far_larger_flood_from_outside() {
+        let mut senders = Senders::default();
+        for n in 0..10_000 {
+            let (sender, network) =
+                if n % 10 == 0 { packet(TenantId(1), n) } else { packet(Side::Outside, n) };
+            senders.add(sender, network);
+        }
+        let (sender, network) = packet(TenantId(1), 0);
+        assert!(!senders.rank(sender, network).is_heavy, "the tenant is shed before the flood");
+    }
+
     #[test]
     fn any_flood_of_a_tenant_goes_before_a_neighbour_with_the_same_addresses() {
         for (flooder, neighbour) in

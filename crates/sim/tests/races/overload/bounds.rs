@@ -23,6 +23,30 @@ fn a_step_to_twenty_times_what_a_worker_carries_delays_no_packet_by_over_200_ms(
     }
 }
 
+/// The destination takes all the slots, so it is as overloaded as the source was.
+// Known issue: journal/bugs/moved-overload.md
+#[test]
+#[should_panic(expected = "as its overload moved")]
+fn a_drain_of_an_overloaded_worker_into_an_idle_one_delays_no_packet_by_over_250_ms() {
+    for after in (160..320).step_by(10).map(ms) {
+        let mut setup = Setup {
+            packet_cost: us(300),
+            latency: us(500),
+            reorders: true,
+            rings: Some(Rings { bytes: 8 << 10, ..Rings::PLAIN }),
+            threads: vec![1, 1],
+            ..Setup::plain(3)
+        };
+        setup.config.limits.move_buffer = ByteSize::kib(16);
+        let mut script = Script::with(setup);
+        script.world.surge(Some(us(150)), &EVEN);
+        script.world.checker.allow_any_delay();
+        script.wait(after).begin(Goal::Drain(InstanceId(0))).wait(ms(600));
+        let longest = script.world.checker.longest_delay;
+        assert!(longest < ms(250), "a packet took {longest:?} as its overload moved");
+    }
+}
+
 /// The checker fails any packet that takes over 250 ms.
 #[test]
 fn a_core_that_falls_to_a_quarter_delays_no_packet_by_over_250_ms_even_in_a_move() {
