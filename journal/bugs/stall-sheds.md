@@ -65,6 +65,7 @@ That may be why the case `overload` had waits of 4.2 s with a fifth of its time 
 
 `seeds_whose_faults_leave_a_long_backlog_pass` in `crates/sim/tests/seeds.rs` is expected to fail again, by seed 1955000179. A cut and then a freeze leave 2.8 s of packets at one switch. Nothing is shed, and their worker never rests.
 A packet that comes 2.4 s after the faults finds 2,700 ahead of it, and takes 268 ms. Other seeds' timing may hide that again, so the second race above shows the same without chance.
+Seed 1900000411 once took 268 ms too, and was put down to this bug. So `every_overloads_queue_is_short` can fail by it.
 
 ## Tests of the earlier overload control
 Those that tested its arithmetic were deleted with it.

@@ -66,3 +66,13 @@ The first packet to be shed made the source ask for short deadlines, and those i
 | UDP | 368 to 640 | 145 to 411 |
 
 The cost is that a destination may be handed up to 57 ms more of queue in the first second of an overload. That was not measured on real processes.
+
+## Review
+A review read the windows, the grace and the ranking, and traced three failed seeds. It found nothing that loses an accepted packet.
+
+- Two seeds were faults of checkers: see [the changed tests](../runs/changed-tests.md#verdicts).
+- The third is a real delay, [moved-overload](../bugs/moved-overload.md), and is open.
+- Ranking by tenant has a cost that was not weighed: [tenants-shed-first](../bugs/tenants-shed-first.md), also open.
+- The runner no longer dates an overdue packet before the one that preceded it. The four runs that this spoiled were not repeated.
+
+The step's 217 ms on UDP, and the two packets shed in a sweep, are still not traced.

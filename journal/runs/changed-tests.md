@@ -42,7 +42,7 @@ Each of these was changed after a test failed.
 
 ## Overload: made strict again, and changed since
 
-These came with [the room for bursts](../decisions/room-for-bursts.md). **None has had a second reader yet.**
+These came with [the room for bursts](../decisions/room-for-bursts.md). A second reader's verdicts follow the table.
 
 | test or checker | change |
 | --- | --- |
@@ -55,3 +55,25 @@ These came with [the room for bursts](../decisions/room-for-bursts.md). **None h
 | `a_packet_is_shed_only_once_it_has_waited_for_its_deadline`, `a_receipt_in_a_ring_sheds_what_is_overdue_...` | They follow the new deadline of 113 ms as an overload begins. The first still checks the 70 ms of one that has lasted. |
 | `a_worker_that_was_overloaded_before_gives_a_move_a_fixed_share` | This is the race that flipped with the hash's multiplier. It took 500 to 1,020 ms at 16 starts, against a limit of 800. In the slowest, the last move took 600 ms, as on a source that is full but no longer overloaded. It now spreads its traffic evenly, with the same limit. The old workload is a second race, in which the move or the congestion must be over by then. |
 | `an_overload_that_follows_a_stall_soon_has_a_short_queue`, and the marked race of heir-backlog | Each tries three more moments. At its one old moment the second had stopped showing its bug. |
+
+### Verdicts
+
+| change | verdict |
+| --- | --- |
+| The race of the fixed share | Accepted for its rule. Both races fail with the mutant that takes the share away. But the workload was changed after a failure, and nothing now bounds a move whose source is just full. |
+| The horizon of the fairness checker | Accepted. In seed 1900000436, two heavy slots moved to idle workers 0.5 to 0.8 s after their packets were read, and lost nothing. The light ones that stayed were shed afterwards. The old checker compared the two. |
+| Fairness to moving slots at all weights | Stricter for heavy senders. It has fewer light packets to go by, so it notices only a somewhat larger bias among those. |
+| `a_switch_that_keeps_stalling_still_sheds`, the new controls, the lab's rule on idleness, and the further moments after a stall | Stricter. The case of 200 ms has lost its floor, but must account for every packet. |
+| The deadline of 113 ms | As strict about time. The first test asks for fewer shed packets, and the second has a narrower span. |
+| The lab leaves out what an overloaded destination may have shed | Looser there, and needed: the record does not say for which worker such a packet was shed. |
+| The marked race of heir-backlog | Accepted. It keeps the old moment and the limit, and adds cases. |
+| The two scenarios under `nice` | No assertion is weaker, and both assume that a worker has a whole core. But their conditions are easier: they no longer meet [crowded-rescale](../bugs/crowded-rescale.md), which only its marked race now shows. |
+| The fairness checker weighs a sender by its busier spell (d295cd05), since seed 1900000284 | Accepted. It changes who is compared with whom, and no threshold. |
+| `seeds_whose_faults_leave_a_long_backlog_pass` is marked again (4faf7e58) | Looser, and no fix. While one of its five seeds is late, a late packet in the others goes unnoticed. Any other violation still fails it. |
+
+The review changed two checkers itself. **These have had no second reader.**
+
+| checker | change |
+| --- | --- |
+| Whether a worker was overloaded | A freeze no longer ends an overload, if the worker had no rest before it and has none after. In seed 1900000961 it had none, and a packet was judged as shed for a worker that was never overloaded. |
+| Fairness | It sees a slot change links when the log or a redirect says so, and not with the slot's next packet. Its commit names seed 1900000436, but the horizon alone lets that pass. |
