@@ -206,8 +206,9 @@ impl Routes {
         target.filter(|it| it.network == network)
     }
 
+    /// None for a tenant that is gone.
     #[inline(always)]
-    fn vni(&self, network: Network) -> Option<u32> {
+    pub fn vni(&self, network: Network) -> Option<u32> {
         self.edge_vnis
             .get(network.0 as usize)
             .copied()

@@ -187,3 +187,15 @@ fn a_flow_whose_tenants_removal_was_missed_is_not_logged_as_the_default_tenants(
     let names = tier.cx.port_notes.iter().flatten().map(|note| note.flow.tenant.as_deref());
     assert_eq!(Vec::from_iter(names), [Some("noisy"), Some("(removed)")]);
 }
+
+#[test]
+fn a_flow_has_the_same_slot_whatever_number_its_tenant_was_given() {
+    let config = with_tenants(config(512), Tenant::default());
+    let quiet = config.tenants.get("quiet").map(|it| (it.name.clone(), it.tenant.clone()));
+    let renumbered = Config { tenants: quiet.into_iter().collect(), ..config.clone() };
+    let [before, after] = [(config, QUIET), (renumbered, TenantId(1))].map(|(config, number)| {
+        let policy = ferry_flows::Policy::new(&config);
+        Vec::from_iter((0..20).map(|n| policy.steer(number, &syn(nth(TENANT, n), SERVER)).unwrap()))
+    });
+    assert_eq!(before, after);
+}
