@@ -91,3 +91,7 @@ How full the pool was at the first refusal of a TCP connection, in one run each:
 
 The first two columns are the same at 8a53ebb8, so pairing refuses nothing. A named tenant that alone fills the pool is stopped two or three points sooner, probably by its share of the last ports.
 The test of pairing had been lowered to 70%, which left it slack. It now asks for 74%.
+
+A simulated tenant had been renamed after seed 10300000000000000049 failed. With the new name no founding gave a tenant's number to another, so the seeds no longer tried that case.
+With the first name, seeds 10300000000000000508, 10300000000000000689 and 10300000000000000699 of the first 3,000 failed, each after a founding. The number was part of the hash that picks a slot,
+so flows were not in the slots that the checker expected. The hash now has the VNI in its place, and those seeds pass with the first name and the same foundings.
