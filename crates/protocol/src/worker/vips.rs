@@ -2,16 +2,16 @@
 //!
 //! A check takes the same path as a client's connection. It comes from the VIP's own address, and from a port that hashes to
 //! one of this worker's slots, so the switches steer the answers here. If that slot moves meanwhile, the answers go to its
-//! new owner, which resets them, and the check is left out of the report.
+//! new owner, which resets them. Both workers tell the leader, which counts the check as failed only if neither had an answer.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddrV4;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use ferry_wire::config::{BackendId, CheckOrder, CheckResult, VipNews};
 use ferry_wire::message::News;
 use ferry_wire::packet::{Protocol, ipv4, tcp};
-use ferry_wire::table::Placement;
+use ferry_wire::table::{Placement, RoutingTable, Version};
 use ferry_wire::{Network, SlotId, Time};
 
 use super::health_check::Connection;
@@ -36,6 +36,11 @@ pub struct VipWatch {
     step_at: Time,
     results_at: Time,
     counts_at: Time,
+    /// The backends that are checked in each network, at each port, and from each address.
+    checked: BTreeMap<(Network, SocketAddrV4, Ipv4Addr), Vec<BackendId>>,
+    /// The configuration that those were last read from.
+    checked_in: Option<Version>,
+    answered_after_move: BTreeSet<BackendId>,
 }
 
 struct Check {
@@ -59,11 +64,7 @@ impl VipWatch {
     }
 
     fn handle_answer(&mut self, from: Network, packet: &[u8]) -> Option<()> {
-        let (ip, _, segment) =
-            ipv4::split(packet).ok().filter(|(ip, ..)| ip.protocol == Protocol::Tcp as u8)?;
-        let (header, _, data) = tcp::split(segment).ok()?;
-        let target = SocketAddrV4::new(ip.source(), header.source_port.get());
-        let own = SocketAddrV4::new(ip.destination(), header.destination_port.get());
+        let ([target, own], header, data) = read_segment(packet)?;
         let Check { backend, slot, connection, .. } = self.running.get_mut(&(from, target, own))?;
         if connection.result.is_none() {
             self.outgoing.extend(connection.handle(header, data).map(|packet| (from, *slot, packet)));
@@ -71,6 +72,32 @@ impl VipWatch {
         }
         Some(())
     }
+
+    /// Notes a refused packet if it answers a check that its slot's last owner began.
+    #[cold]
+    pub fn note_refused(&mut self, from: Network, packet: &[u8], table: &RoutingTable) {
+        let Some(([target, own], header, data)) = read_segment(packet) else { return };
+        if from == Network::OUTSIDE || data.is_empty() && !header.flags.any(tcp::Flags::SYN) {
+            return;
+        }
+        if self.checked_in.replace(table.configured) != Some(table.configured) {
+            self.checked.clear();
+            for CheckOrder { backend, tenant, check } in table.config.check_orders() {
+                let network = tenant.map_or(Network::BACKENDS, Network::from);
+                let ends = (network, check.target(backend.address), *backend.vip.address.ip());
+                self.checked.entry(ends).or_default().push(backend);
+            }
+        }
+        self.answered_after_move.extend(self.checked.get(&(from, target, *own.ip())).into_iter().flatten());
+    }
+}
+
+/// A TCP segment's source and destination, its header, and its data.
+fn read_segment(packet: &[u8]) -> Option<([SocketAddrV4; 2], &tcp::Header, &[u8])> {
+    let (ip, _, segment) = ipv4::split(packet).ok().filter(|(ip, ..)| ip.protocol == Protocol::Tcp as u8)?;
+    let (header, _, data) = tcp::split(segment).ok()?;
+    let source = SocketAddrV4::new(ip.source(), header.source_port.get());
+    Some(([source, SocketAddrV4::new(ip.destination(), header.destination_port.get())], header, data))
 }
 
 impl Life<'_> {
@@ -94,7 +121,9 @@ impl Life<'_> {
             // If the route has just gone, the next check says so.
             egress.send(network, slot, &packet).ok();
         }
-        if now >= vips.results_at && !vips.results.is_empty() {
+        if now >= vips.results_at && !(vips.results.is_empty() && vips.answered_after_move.is_empty()) {
+            let answered = std::mem::take(&mut vips.answered_after_move).into_iter();
+            vips.results.extend(answered.map(|backend| (backend, CheckResult::AnsweredAfterMove)));
             vips.results_at = now + self.membership.table().config.timing.health_interval / 4;
             self.membership.tell_leader(News::Vips(VipNews::Checked(std::mem::take(&mut vips.results))));
         }
@@ -136,6 +165,8 @@ impl Life<'_> {
         if slots.get(slot).is_some() && self.membership.table().slots[slot.index()] == placement {
             vips.outgoing.extend(connection.end(CheckResult::TimedOut).map(|reset| (ends.0, slot, reset)));
             vips.results.push((backend, CheckResult::TimedOut));
+        } else {
+            vips.results.push((backend, CheckResult::TimedOutAfterMove));
         }
     }
 }

@@ -27,6 +27,10 @@ pub enum CheckResult {
     NoRoute,
     NotHttp,
     Status(u16),
+    /// It timed out after its slot had moved, so another worker may have had the answer.
+    TimedOutAfterMove,
+    /// This worker has had an answer to another's check.
+    AnsweredAfterMove,
 }
 
 impl fmt::Display for CheckResult {
@@ -34,7 +38,8 @@ impl fmt::Display for CheckResult {
         match self {
             Self::Passed => f.write_str("passed"),
             Self::Reset => f.write_str("connection refused or reset"),
-            Self::TimedOut => f.write_str("no answer"),
+            Self::TimedOut | Self::TimedOutAfterMove => f.write_str("no answer"),
+            Self::AnsweredAfterMove => f.write_str("interrupted by a move"),
             Self::NoRoute => f.write_str("no route"),
             Self::NotHttp => f.write_str("the answer is not HTTP"),
             Self::Status(status) => write!(f, "HTTP status {status}"),

@@ -5,6 +5,7 @@
 //! with the tier, and one worker that cannot reach it does not take it out for all.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddrV4;
 use std::time::{Duration, UNIX_EPOCH};
 
 use ferry_wire::api::ChangeTerms;
@@ -21,6 +22,8 @@ use crate::coordinator::state::ClusterState;
 /// How many checks in a row must contradict what the table says of a backend.
 const FAILURES: u8 = 3;
 const SUCCESSES: u8 = 2;
+/// One check's answer may be reported before the last one's timeout, but never before that of the one before.
+const MOST_MOVED_ANSWERS: u8 = 2;
 const DEADLINES_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -40,11 +43,24 @@ struct Seen {
     last_check: Option<CheckResult>,
     /// How many checks in a row have passed, or failed, as the last one did.
     streak: u8,
+    /// Answers that have reached another worker than the one that asked. Each cancels a timeout that followed a move.
+    moved_answers: u8,
     connections: u64,
 }
 
 impl Seen {
     fn note(&mut self, result: CheckResult) {
+        match result {
+            CheckResult::AnsweredAfterMove => {
+                self.moved_answers = MOST_MOVED_ANSWERS.min(self.moved_answers + 1);
+                return;
+            }
+            CheckResult::TimedOutAfterMove if self.moved_answers > 0 => {
+                self.moved_answers -= 1;
+                return;
+            }
+            _ => {}
+        }
         let passed = |result| result == CheckResult::Passed;
         let goes_on = self.last_check.replace(result).map(passed) == Some(passed(result));
         self.streak = if goes_on { self.streak.saturating_add(1) } else { 1 };
@@ -165,9 +181,14 @@ impl VipWatch {
     }
 }
 
+/// The backends that fail the checks of any VIP.
+pub fn down(table: &RoutingTable) -> BTreeSet<SocketAddrV4> {
+    table.unhealthy.iter().map(|backend| backend.address).collect()
+}
+
 #[cfg(test)]
 mod tests {
-    use super::CheckResult::{Passed, Reset, Status, TimedOut};
+    use super::CheckResult::{AnsweredAfterMove, Passed, Reset, Status, TimedOut, TimedOutAfterMove};
     use super::*;
 
     #[test]
@@ -182,5 +203,29 @@ mod tests {
         assert!(!is_down_after(&[Reset, TimedOut, Passed, Reset, Reset]));
         assert!(is_down_after(&[Reset, TimedOut, Status(500), Passed]));
         assert!(!is_down_after(&[Reset, Reset, Reset, Passed, Passed]));
+    }
+
+    #[test]
+    fn a_backend_that_fails_for_two_vips_is_down_once() {
+        let mut table = RoutingTable::new(0, ferry_wire::ConfigFile::default().resolve([0; 2]).unwrap());
+        let backend = Backend::new("172.16.0.2:80".parse().unwrap(), 1);
+        let vips = ["192.0.2.1:80", "192.0.2.2:80"].map(|it| Vip::new(it.parse().unwrap(), Vec::new()));
+        table.unhealthy.extend(vips.map(|vip| vip.id_of(&backend)));
+        assert_eq!(down(&table), [backend.address].into());
+    }
+
+    #[test]
+    fn while_every_checks_slot_moves_a_silent_backend_goes_down_and_a_slow_one_does_not() {
+        let goes_down = |results: &[CheckResult]| {
+            let mut seen = Seen::default();
+            results.repeat(FAILURES.into()).into_iter().any(|result| {
+                seen.note(result);
+                seen.is_down() == Some(true)
+            })
+        };
+        let (answer, timeout) = (AnsweredAfterMove, TimedOutAfterMove);
+        assert!(goes_down(&[timeout]) && goes_down(&[answer, TimedOut]));
+        assert!(!goes_down(&[answer, timeout]) && !goes_down(&[timeout, answer]));
+        assert!(!goes_down(&[answer, answer, timeout, timeout]));
     }
 }
