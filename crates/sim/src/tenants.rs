@@ -9,11 +9,11 @@ pub fn add_to(config: &mut Config) {
     toggle(config, "two", 5002);
 }
 
-/// A third comes and goes, which must not disturb them. Its name comes last, so a tier that is founded anew gives them the same
-/// numbers, and their flows the slots that the hosts expect.
+/// A third comes and goes, which must not disturb them. Its name lies between theirs, so a tier that is founded anew
+/// may give it the number that the second had.
 pub fn churn(config: &mut Config) {
     if !config.tenants.is_empty() {
-        toggle(config, "visitor", 5003);
+        toggle(config, "passing", 5003);
     }
 }
 
