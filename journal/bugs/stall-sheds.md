@@ -63,8 +63,8 @@ That may be why the case `overload` had waits of 4.2 s with a fifth of its time 
 ## Tests
 `the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short` in `crates/sim/tests/races/overload/stalls.rs` is expected to fail, and so is `nor_does_it_wait_behind_a_backlog_that_is_not_shed`. The others in that file pass.
 
-`seeds_whose_faults_leave_a_long_backlog_pass` in `crates/sim/tests/seeds.rs` is expected to fail again, by seed 1955000179. A cut and then a freeze leave 2.8 s of packets at one switch. Nothing is shed, and their worker never rests.
-A packet that comes 2.4 s after the faults finds 2,700 ahead of it, and takes 268 ms. Other seeds' timing may hide that again, so the second race above shows the same without chance.
+`the_seed_in_which_a_cut_and_a_freeze_leave_a_long_backlog_passes` in `crates/sim/tests/seeds.rs` runs seed 1955000179, and is expected to fail. A cut and then a freeze leave 2.8 s of packets at one switch. Nothing is shed, and their worker never rests.
+A packet that comes 2.4 s after the faults finds 2,700 ahead of it, and takes 268 ms. Any change of timing may hide that again, so the second race above shows the same without chance.
 Seed 1900000411 once took 268 ms too, and was put down to this bug. So `every_overloads_queue_is_short` can fail by it.
 
 ## Tests of the earlier overload control
@@ -82,7 +82,7 @@ The worker was then short of a core: at 2514181 four runs shed nothing, but thre
 Still failing: `the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short` and `a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog` in `crates/sim/tests/races/overload/stalls.rs`,
 and `a_worker_that_keeps_stalling_in_a_steep_overload_has_a_bounded_queue` and `the_queue_of_a_worker_that_has_a_sliver_of_a_core_stays_short` there too.
 The second is the seeds' long backlog as a script, and does not rest on chance: it failed with each of twelve seeds that were tried, and its packet takes 4 s.
-Whether the five seeds break the bound changes with the product. So `seeds_whose_faults_leave_a_long_backlog_pass` in `crates/sim/tests/seeds.rs` judges all five, and is expected to fail while any does. For now that is 1910004360, whose packet takes 834 ms.
+Whether the five seeds break the bound changes with the product. So `seeds_whose_faults_leave_a_long_backlog_pass` in `crates/sim/tests/seeds.rs` runs the four that now keep it.
 
 ## Review
 Freezes of a worker, twice over, and of one or all switches shed nothing in the simulator at up to 90%. The runs on UDP were made, and two bugs of the fix were found: a margin with no end let a slight overload keep a stall's queue for 7 s, and a second stall was taken for the worker's capacity.

@@ -53,19 +53,22 @@ fn every_seed_that_ever_failed_passes() {
 }
 
 /// Each has broken the bound on time: see journal/bugs/stall-sheds.md.
+#[test]
+fn seeds_whose_faults_leave_a_long_backlog_pass() {
+    for seed in [1910004360, ON_RINGS + 1920000092, 1910001291, 1910001689] {
+        assert_eq!(run(seed, None, Detail::Nothing).verdict, Ok(()), "seed {seed}");
+    }
+}
+
 // Known issue: journal/bugs/stall-sheds.md
 #[test]
 #[should_panic(expected = "a fault's backlog outlasted its recovery")]
-fn seeds_whose_faults_leave_a_long_backlog_pass() {
-    let mut late = Vec::new();
-    for seed in [1955000179, 1910004360, ON_RINGS + 1920000092, 1910001291, 1910001689] {
-        if let Err(violation) = run(seed, None, Detail::Nothing).verdict {
-            assert_eq!(violation.promise, Promise::BoundedPause, "seed {seed}");
-            assert!(!violation.what.contains("; also "), "seed {seed}: {violation}");
-            late.push(format!("{seed}: {violation}"));
-        }
+fn the_seed_in_which_a_cut_and_a_freeze_leave_a_long_backlog_passes() {
+    if let Err(violation) = run(1955000179, None, Detail::Nothing).verdict {
+        assert_eq!(violation.promise, Promise::BoundedPause, "{violation}");
+        assert!(!violation.what.contains("; also "), "{violation}");
+        panic!("a fault's backlog outlasted its recovery: {violation}");
     }
-    assert!(late.is_empty(), "a fault's backlog outlasted its recovery: {late:#?}");
 }
 
 #[test]
