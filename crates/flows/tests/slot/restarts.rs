@@ -527,15 +527,16 @@ fn a_copy_of_a_syn_that_its_connections_close_has_overtaken_causes_no_reset() {
     tier.cx.age = MILLISECOND * 150;
     assert_eq!(tier.maps(&tcp(TENANT, SERVER, SYN, 100, 0)), port);
     assert_eq!(tier.maps(&tcp(TENANT, SERVER, ACK, 101, 701)), port);
-    tier.cx.age = Duration::ZERO;
-    // A server that takes the copy for a new connection is told that it is none.
-    tier.answers(Outside, &tcp(SERVER, port, SYN_ACK, NEW, 101), Discard::NoFlow).reset();
+    let mut tier = moved(tier, &config(1), MILLISECOND);
+    tier.forwards(Outside, &tcp(SERVER, port, FIN_ACK, 701, 102), Tenants);
 }
 
 #[test]
 fn a_client_that_always_begins_with_the_same_number_connects_again_after_a_close() {
     let mut tier = Tier::new(&config(1));
     connect_and_close(&mut tier);
+    // Ages are not exact, so its SYN may seem to be from before the close.
+    tier.cx.age = MILLISECOND * 150;
     let port = connect(&mut tier, 100, NEW);
     tier.wait(SECOND * 600);
     assert_eq!(tier.maps(&tcp(TENANT, SERVER, ACK, 101, NEW + 1)), port);
