@@ -79,7 +79,8 @@ impl Slot {
         chosen.inspect(|flow| cx.count_balanced(flow))
     }
 
-    /// Whether a VIP's packet is here only because its switch does not yet know the backend's port, or the VIP's port of the pool.
+    /// Whether a packet is here only because its switch has missed that a backend's port was added or removed, or that a
+    /// VIP has a port of the pool.
     pub(super) fn is_missteered(&self, key: &Key, cx: &Context) -> bool {
         let Tuple { source, destination } = key.tuple;
         match key.way {
@@ -88,7 +89,11 @@ impl Slot {
             Way::ToVip => {
                 cx.policy.pool.has_address(*destination.ip()) && cx.policy.slot_of_client(source) != self.id
             }
-            Way::FromTenant | Way::ToPublic => false,
+            Way::FromTenant => {
+                cx.policy.removals.backend_ports.contains(&source)
+                    && cx.policy.slot_of_translated(key) != self.id
+            }
+            Way::ToPublic => false,
         }
     }
 

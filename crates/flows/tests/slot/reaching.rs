@@ -86,3 +86,25 @@ fn an_answer_of_a_backend_that_a_lost_log_knew_does_not_leave_by_the_nat() {
     let verdict = Tier::new(&config(1)).send(Tenants, &udp(WEB, CLIENT)).0;
     assert_ne!(verdict, Verdict::Forward(Outside), "it left by the NAT");
 }
+
+/// The flow would get another port once the switch had caught up.
+#[test]
+fn a_switch_that_has_missed_a_forwards_removal_opens_no_flow_in_the_wrong_slot() {
+    let (forward, mut gone) = (forwarding(FORWARDED, 64), forwarding(FORWARDED, 64));
+    gone.vips[2].backends[0].make_gone();
+    let (mut tier, packet) = (Tier::new(&forward), udp(WEB, SERVER));
+    tier.follow(&[&forward, &gone, &config(64)]);
+    let slot = &mut tier.slots[Policy::new(&forward).steer(Tenants, &packet).unwrap().index()];
+    assert_eq!(process(slot, &mut tier.cx, Tenants, &packet).0, Verdict::Discard(Discard::WrongSlot));
+    tier.maps(&packet);
+}
+
+// Known issue: journal/bugs/forwarded-hold-down.md
+#[test]
+#[should_panic(expected = "reached the forward's host")]
+fn a_late_answer_to_a_port_that_has_just_been_forwarded_reaches_nobody() {
+    let mut tier = Tier::new(&config(1));
+    let port = tier.maps(&udp(end([10, 0, 0, 9], 40_000), SERVER));
+    tier.follow(&[&config(1), &forwarding(port, 1)]);
+    assert_eq!(tier.delivers(SERVER, &[port]), 0, "it reached the forward's host");
+}
