@@ -44,3 +44,16 @@ So the port still says which flows may end early, and the flow's behaviour says 
 
 What is left: above 330 lookups a second, a *second* answer to a query that comes over 20 s after the first can reach the port's next client. At 1,000 a second no NAT that ignores contents could keep a port for over 64 s.
 After a failover, a flow to port 53 that was silent for over `dns_ntp` gets a new port, as it did before without any failover.
+
+## Review
+
+A review found these, and mended them:
+
+- **A silent backend stayed in use while the tier kept rescaling.** A check that timed out was discarded if its slot had moved. The case `health` failed in 2 runs of 4. Now a slot's new owner reports an answer that it gets, and only that cancels the timeout. The case then passed 9 runs of 9, and a backend that took 0.6 s to answer stayed up through 397 rescales.
+- **A switch that had missed a backend's removal** opened that host's next flow from the same port in the wrong slot, so that it was later remapped. The packet is now dropped.
+- **`ferry_coordinator_backends_down`** had come to count a backend once for each VIP.
+- **A late copy of a SYN got its connection's other late segments reset.** This is older than the balancer, whose reports only changed the simulator's draws so that `a_stall_of_a_second_sheds_and_refuses_nothing_at_forty_percent` met it.
+  The first mend was wrong: it opened no flow for a SYN with the old number whose age put it before the close. Ages err by 200 ms, so it reset real connections that reused the number, in 5 seeds of 3,000, such as 10300000000000000108.
+  Now the SYN opens a flow as it always did, and the late segments pass until the server answers it.
+
+It filed [second-answer](../bugs/second-answer.md), which format 6 did not have and which is no limit, and [forwarded-hold-down](../bugs/forwarded-hold-down.md).

@@ -81,3 +81,20 @@ fn one_address_carries_a_thousand_lookups_a_second_and_no_port_that_is_owed_an_a
 fn while_there_are_other_ports_an_answered_query_has_its_whole_hold_down() {
     assert!(soonest_reuse(200)[0] >= SECOND * 120);
 }
+
+// Known issue: journal/bugs/second-answer.md
+#[test]
+#[should_panic(expected = "a second answer reached another client")]
+fn a_second_answer_within_the_hold_down_reaches_no_other_client_though_ports_are_short() {
+    let (mut tier, mut ports) = (Tier::new(&with_defaults(Config::default_slots(1))), Vec::new());
+    for n in 0..50_000 {
+        tier.wait(MILLISECOND);
+        if n % 1000 == 0 {
+            tier.expire();
+        }
+        let port = tier.maps(&udp(nth_of_many(TENANT, n), RESOLVER));
+        tier.forwards(Outside, &udp(RESOLVER, port), Tenants);
+        ports.push(port);
+    }
+    assert_eq!(tier.delivers(RESOLVER, &ports[..1000]), 0, "a second answer reached another client");
+}
