@@ -177,14 +177,22 @@ fn every_documented_endpoint_needs_a_token_and_every_change_the_operators() {
     assert_eq!(
         closed_to_viewers,
         [
+            "DELETE /v1/tenants/{name}",
+            "DELETE /v1/vips/{vip}",
+            "DELETE /v1/vips/{vip}/backends/{backend}",
             "GET /v1/config",
+            "PATCH /v1/vips/{vip}",
+            "PATCH /v1/vips/{vip}/backends/{backend}",
             "POST /v1/cancel",
             "POST /v1/flows/kill",
             "POST /v1/init",
             "POST /v1/operations",
             "POST /v1/switches/{id}/forget",
             "POST /v1/upgrade/finalize",
-            "PUT /v1/config"
+            "PUT /v1/config",
+            "PUT /v1/tenants/{name}",
+            "PUT /v1/vips/{vip}",
+            "PUT /v1/vips/{vip}/backends/{backend}"
         ]
     );
 }
