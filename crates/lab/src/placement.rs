@@ -5,8 +5,6 @@
 //! work it has done, and threads go from the fullest cores to the emptiest.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread;
 use std::time::Duration;
@@ -31,13 +29,7 @@ pub const LEAST_WORKER_LOAD: f64 = 0.15;
 /// How often a thread says what it has done. Hundreds do, and the runner hears them on the cores of the log.
 pub const REPORT_EVERY: Duration = Duration::from_millis(90);
 /// How often the threads are evened out.
-const EVERY: Duration = Duration::from_millis(10);
-/// How often the kernel is asked what the hypervisor has taken.
-const THEFT_EVERY: Duration = Duration::from_millis(30);
-/// A core whose rounds are longer than this counts as fuller than its threads say.
-const USUAL_ROUND: Duration = Duration::from_millis(3);
-/// Rounds that are longer by this much count for a whole core's work.
-const EXCESS_PER_CORE: Duration = Duration::from_millis(20);
+const EVERY: Duration = Duration::from_millis(30);
 const TRADES_AT_A_TIME: usize = 4;
 /// Loads are shares of a core. This is what a thread costs its neighbours just by being there.
 const LEAST_LOAD: f64 = 0.005;
@@ -58,29 +50,8 @@ const MEMORY: Duration = Duration::from_millis(150);
 #[derive(Clone)]
 pub struct Placement {
     pub cores: Cores,
-    /// For each of them.
-    pub rounds: Arc<[Rounds]>,
     /// A packet thread must never wait for one on the other cores, as it might for a lock.
     reports: Sender<(Pid, Option<Load>)>,
-}
-
-/// How long a core takes to go round the tier's threads, as the runner's own thread there finds it. It shows within
-/// milliseconds that a core is overrun, long before the threads' reports do.
-#[derive(Default)]
-#[repr(align(64))] // So that no two share a cache line.
-pub struct Rounds {
-    /// The sum of their squares, in square microseconds. Over a span, that gives the length of the round in which a packet comes.
-    squares: AtomicU64,
-}
-
-impl Rounds {
-    pub fn note(&self, round: Duration) {
-        self.squares.fetch_add((round.as_micros() as u64).saturating_pow(2), Ordering::Relaxed);
-    }
-
-    fn take_mean(&self, span: Duration) -> Duration {
-        Duration::from_micros(self.squares.swap(0, Ordering::Relaxed) / span.as_micros() as u64)
-    }
 }
 
 /// What a thread has done so far.
@@ -106,7 +77,7 @@ impl Load {
     /// The share of a core that the thread needs. Work alone cannot tell a core that is just full from one that is
     /// overrun, since neither has any time left. But on the second each thread waits longer for its turn.
     fn need_since(&self, before: &Self) -> f64 {
-        let span = (self.at - before.at).max(THEFT_EVERY);
+        let span = (self.at - before.at).max(EVERY);
         let share = self.worked.saturating_sub(before.worked).div_duration_f64(span).min(1.0);
         let round = span.div_f64(self.rounds.saturating_sub(before.rounds).max(1) as f64);
         share.powf(BULK) * (1.0 + round.div_duration_f64(OVERRUN_ROUND).min(1.0))
@@ -119,8 +90,6 @@ struct Seats {
     threads: BTreeMap<Pid, Seat>,
     /// For each core: the share of its time that has lately been stolen, and all that has been.
     stolen: Vec<(f64, Option<Duration>)>,
-    /// For each core, the load that its long rounds count for.
-    crowding: Vec<f64>,
 }
 
 struct Seat {
@@ -143,10 +112,8 @@ impl Placement {
         };
         others.confine(THIS_THREAD)?;
         let ((reports, heard), seats) = (mpsc::channel(), Seats::new(cores.clone()));
-        let rounds: Arc<[Rounds]> = packets.iter().map(|_| Rounds::default()).collect();
-        let seen = rounds.clone();
-        thread::Builder::new().name("placement".into()).spawn(move || seats.keep_even(&heard, &seen))?;
-        Ok(Some(Self { cores, rounds, reports }))
+        thread::Builder::new().name("placement".into()).spawn(move || seats.keep_even(&heard))?;
+        Ok(Some(Self { cores, reports }))
     }
 
     pub fn note(&self, load: Load) {
@@ -161,26 +128,16 @@ impl Placement {
 
 impl Seats {
     fn new(cores: Cores) -> Self {
-        Self {
-            crowding: vec![0.0; cores.list().len()],
-            stolen: vec![(0.0, None); cores.list().len()],
-            cores,
-            threads: BTreeMap::new(),
-        }
+        Self { stolen: vec![(0.0, None); cores.list().len()], cores, threads: BTreeMap::new() }
     }
 
-    fn keep_even(mut self, reports: &Receiver<(Pid, Option<Load>)>, rounds: &[Rounds]) {
-        let mut theft_at = Time::ZERO;
+    fn keep_even(mut self, reports: &Receiver<(Pid, Option<Load>)>) {
         loop {
             match reports.try_recv() {
                 Ok((thread, Some(spoke))) => self.note(thread, spoke),
                 Ok((thread, None)) => _ = self.threads.remove(&thread),
                 Err(TryRecvError::Empty) => {
-                    if sys::now() >= theft_at {
-                        theft_at = sys::now() + THEFT_EVERY;
-                        KernelStats::current().iter().for_each(|stats| self.note_theft(stats));
-                    }
-                    self.note_rounds(rounds);
+                    KernelStats::current().iter().for_each(|stats| self.note_theft(stats));
                     for (thread, core) in self.even_out() {
                         self.cores.deal(core).confine(thread).ok();
                     }
@@ -191,19 +148,12 @@ impl Seats {
         }
     }
 
-    fn note_rounds(&mut self, rounds: &[Rounds]) {
-        for (crowding, rounds) in self.crowding.iter_mut().zip(rounds) {
-            let excess = rounds.take_mean(EVERY).saturating_sub(USUAL_ROUND);
-            *crowding += (excess.div_duration_f64(EXCESS_PER_CORE).min(1.0) - *crowding) / 3.0;
-        }
-    }
-
     fn note_theft(&mut self, stats: &KernelStats) {
         for (&core, (share, total)) in self.cores.list().iter().zip(&mut self.stolen) {
             let before = std::mem::replace(total, stats.cpu_time.get(core).and_then(CpuTime::steal_duration));
             let more =
                 total.zip(before).map_or(Duration::ZERO, |(total, before)| total.saturating_sub(before));
-            *share += THEFT_EVERY.div_duration_f64(MEMORY) * (more.div_duration_f64(THEFT_EVERY) - *share);
+            *share += EVERY.div_duration_f64(MEMORY) * (more.div_duration_f64(EVERY) - *share);
         }
     }
 
@@ -236,7 +186,6 @@ impl Seats {
 
     fn loads(&self) -> Vec<f64> {
         let mut loads: Vec<_> = self.stolen.iter().map(|(share, _)| STOLEN_COUNTS * share).collect();
-        loads.iter_mut().zip(&self.crowding).for_each(|(load, crowding)| *load += crowding);
         self.threads.values().for_each(|seat| loads[seat.core] += seat.load);
         loads
     }
@@ -302,28 +251,10 @@ mod tests {
     }
 
     #[test]
-    fn a_thread_leaves_a_core_with_long_rounds_before_any_reports_more_work() {
-        let (mut seats, rounds) = (Seats::new("0-1".parse().unwrap()), <[Rounds; 2]>::default());
-        for thread in 0..8 {
-            seats.threads.insert(
-                Pid::from_raw(thread),
-                Seat { core: thread as usize % 2, load: 0.1, spoke: Default::default() },
-            );
-        }
-        let mut moves_after = |round: Duration| {
-            (0..EVERY.as_millis() / round.as_millis()).for_each(|_| rounds[0].note(round));
-            seats.note_rounds(&rounds);
-            Vec::from_iter(seats.even_out().into_values())
-        };
-        assert_eq!([moves_after(Duration::from_millis(2)), moves_after(EVERY)], [vec![], vec![1]]);
-    }
-
-    #[test]
     fn a_thread_that_waits_long_for_its_turns_needs_more_than_it_gets() {
-        let at = Time::ZERO + THEFT_EVERY;
-        let need = |rounds| {
-            Load { at, worked: THEFT_EVERY / 4, rounds, ..Load::default() }.need_since(&Load::default())
-        };
+        let at = Time::ZERO + EVERY;
+        let need =
+            |rounds| Load { at, worked: EVERY / 4, rounds, ..Load::default() }.need_since(&Load::default());
         assert!(need(300) < 0.25 && need(5) > 0.35);
     }
 }

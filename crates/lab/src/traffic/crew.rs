@@ -16,7 +16,6 @@ use ferry_wire::Time;
 use parking_lot::Mutex;
 
 use super::station::Station;
-use crate::placement::{Placement, Rounds};
 
 /// A shard leaves a warm cache behind, so it waits at least this long for the thread that had it last.
 const LEAST_TIMEOUT: Duration = Duration::from_micros(300);
@@ -39,11 +38,10 @@ struct Member {
     jobs: Arc<[Job]>,
     unfinished: Arc<AtomicUsize>,
     core: Cores,
-    rounds: Arc<[Rounds]>,
 }
 
 /// Runs the stations to their ends, in the background.
-pub fn start(stations: Vec<Station>, Placement { cores, rounds, .. }: &Placement) -> Result<()> {
+pub fn start(stations: Vec<Station>, cores: &Cores) -> Result<()> {
     let threads = cores.list().len().min(stations.len() * THREADS_PER_SHARD);
     let (unfinished, apart) = (Arc::new(AtomicUsize::new(stations.len())), threads / stations.len().max(1));
     let job = |(index, station): (usize, Station)| Job {
@@ -53,13 +51,8 @@ pub fn start(stations: Vec<Station>, Placement { cores, rounds, .. }: &Placement
     };
     let jobs: Arc<[Job]> = stations.into_iter().enumerate().map(job).collect();
     for number in 0..threads {
-        let member = Member {
-            number,
-            jobs: jobs.clone(),
-            unfinished: unfinished.clone(),
-            core: cores.deal(number),
-            rounds: rounds.clone(),
-        };
+        let member =
+            Member { number, jobs: jobs.clone(), unfinished: unfinished.clone(), core: cores.deal(number) };
         thread::Builder::new().name(format!("traffic-{number}")).spawn(move || member.run())?;
     }
     Ok(())
@@ -72,7 +65,6 @@ impl Member {
             let yielded_at = sys::now();
             thread::yield_now();
             let now = sys::now();
-            self.rounds[self.number].note(now - yielded_at);
             if let Some(job) = self.claim(now, LEAST_TIMEOUT + (now - yielded_at) / 2) {
                 self.serve(job, now + LONGEST_RUN);
             }
