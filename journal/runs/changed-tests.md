@@ -69,9 +69,9 @@ These came with [the room for bursts](../decisions/room-for-bursts.md). A second
 | The marked race of heir-backlog | Accepted. It keeps the old moment and the limit, and adds cases. |
 | The two scenarios under `nice` | No assertion is weaker, and both assume that a worker has a whole core. But their conditions are easier: they no longer meet [crowded-rescale](../bugs/crowded-rescale.md), which only its marked race now shows. |
 | The fairness checker weighs a sender by its busier spell (d295cd05), since seed 1900000284 | Accepted. It changes who is compared with whom, and no threshold. |
-| `seeds_whose_faults_leave_a_long_backlog_pass` is marked again (4faf7e58) | Looser, and no fix. While one of its five seeds is late, a late packet in the others goes unnoticed. Any other violation still fails it. |
+| `seeds_whose_faults_leave_a_long_backlog_pass` is marked again (4faf7e58) | No fix, and it hid a late packet in the four other seeds. Since dcda859e only seed 1955000179 is marked. |
 
-The review changed two checkers itself. **These have had no second reader.**
+The review changed two checkers itself. A second reader accepted both.
 
 | checker | change |
 | --- | --- |
