@@ -2,8 +2,8 @@
 status = "open"
 severity = "high"
 breaks = ["B3", "B14"]
-when = "Harborline's example runs on one machine of 32 cores, at 12.5 Mpps or more."
-effect = "A scale delays packets by over 50 ms, and some are shed. On a machine that is too slow for the rate, millions are shed, and others wait for over 15 s."
+when = "Harborline's example runs on one machine of 32 cores, at 12.5 Mpps or more, or at 5 Mpps over UDP."
+effect = "At 12.5 Mpps a scale delays packets by up to 121 ms. At 25 Mpps they wait for up to 12 s, and some are shed. Over UDP they wait for up to 7 s, and millions are shed."
 remedy = "Size a tier by the measured rates."
 +++
 
@@ -25,9 +25,9 @@ A copy then gets its least share, so the scale takes longer, and flows that do n
 
 ## Fix
 None for the full rate, which needs cheaper packets or more cores. For half of it only the first cause is mended: a review builds no new tree unless the switches have changed.
-The build that was timed went a little further: it kept them in a vector, and prefetched more of each link. Even that was not enough, and [no run passed](../../docs/performance.md#the-scale-at-half-the-rate).
+The build that was timed went a little further: it kept them in a vector, and prefetched more of each link. Even that was not enough, and [no run passed](../runs/earlier-performance.md#the-scale-at-half-the-rate).
 
-At a841be38, which has that mend, [no run of eight passed](../../docs/performance.md#all-the-fixes), and four shed packets. In turn with them 2514181 passed four, and shed nothing.
+At a841be38, which has that mend, [no run of eight passed](../runs/earlier-performance.md#all-the-fixes), and four shed packets. In turn with them 2514181 passed four, and shed nothing.
 The shedding was not traced. Three of the four were a second or more behind. The other was at rest on a quiet host, with delays of up to 150 ms, which fits [stall-sheds](stall-sheds.md).
 
 With the other two causes taken out as well, two runs of two passed. But each keeps a promise, so they stay.
@@ -41,19 +41,19 @@ Not tried: to put the word of releases into the request for a lease, which chang
 None.
 
 ## Tests
-Only `make evening` shows it, and that was not run again. No test in `make test` can: the run needs 32 cores and 24 GB to itself, and its verdict is a matter of the machine's speed,
+Only `make evening` and its variants show it. No test in `make test` can: the run needs 32 cores and 24 GB to itself, and its verdict is a matter of the machine's speed,
 which the simulator does not have. What a full machine does to a pause has its race under [core-wait](core-wait.md).
 
 `a_review_builds_no_new_list_while_the_switches_stay_the_same` in `crates/protocol/src/age/watermark.rs` is for the cause that is mended.
 
 ## Known issue
-The full example of 25 million packets a second has never passed on one machine of 32 cores: packets are delayed by over 50 ms during the scale, or the machine cannot carry the rate at all. Since the fixes for correctness, half that rate fails too. At `a841be38` it passed none of eight runs: a scale delayed packets by 54 to 96 ms in five, and by 0.9 to 2.7 s in three on a crowded host. The switches shed 5,290 to 55,307 packets in each of those three, and 21,591 in one of the five, while no scale was running. No accepted packet was lost.
-Size a tier by [the rates that were measured](../../docs/performance.md), with cores to spare for a scale. No test is large enough: `make evening` shows it.
+[At fa8572a1](../../docs/performance.md), on 32 cores of an EPYC of family 25, in turn with 8a53ebb8:
+
+- `harborline` carried 16.4 to 18.6 Mpps of its 25, and 8a53ebb8 15.9 to 18.6. All runs were invalid. A packet cost a tenth less, and 0 to 14,389 were shed, against 144,527 to 376,765.
+- `harborline-half` passed one run of three, and 8a53ebb8 none. Neither shed. But the longest delays were 47 to 121 ms against 57 to 69, and the slowest scales took 3.4 to 7.4 s against 3.0 to 4.0. That has not been traced.
+- `harborline-udp` passed none of three, and shed 2.2 to 7.3 million packets a run. 8a53ebb8 was not run beside it.
+
+No accepted packet was lost. Size a tier by those rates, with cores to spare for a scale.
 
 ## Review
 Only read. It has no marked test, for the reason above.
-
-## The conditions in full
-The full example of 25 million packets a second has never passed on one machine of 32 cores: packets are delayed by over 50 ms during the scale, or the machine cannot carry the rate at all. Since the fixes for correctness, half that rate fails too. At `a841be38` it passed none of eight runs: a scale delayed packets by 54 to 96 ms in five, and by 0.9 to 2.7 s in three on a crowded host. The switches shed 5,290 to 55,307 packets in each of those three, and 21,591 in one of the five, while no scale was running. No accepted packet was lost. Size a tier by [the rates that were measured](../../docs/performance.md), with cores to spare for a scale. No test is large enough: `make evening` shows it.
-
-Since format 7 it is worse: see [the comparison](../../docs/performance.md#against-the-last-release). [The trials](../runs/large-tier-after-the-redesigns.md) found four causes, and have two mends that are not yet in the product.

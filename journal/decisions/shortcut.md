@@ -36,7 +36,7 @@ not retire until its page walk ends, and the processor can run only about one pa
 
 In `throughput` itself, with the kernel, single runs: 243 before, 150 to 157 with the third row and 136 to 137 with the last.
 Letting a worker read packets for 250 µs in one turn, in place of 100, gave 128 and 133, and 600 µs gave 136 and 156. A worker now
-takes 300 µs, unless it is in a move. [performance.md](../../docs/performance.md) has the final figures.
+takes 300 µs, unless it is in a move. [The record of earlier builds](../runs/earlier-performance.md#earlier-builds) has the final figures.
 
 What is left, in a run at 148 ns: the short way 28%, prefetching 20%, the kernel's two copies 10%, the rest of the kernel about 20%,
 reading bundles 5%, our own copies 4%, the long way 4%, and authenticating the bundles 3%.

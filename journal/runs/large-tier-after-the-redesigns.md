@@ -1,9 +1,9 @@
 # The large tier after the redesigns
 
-**`harborline-half` is slower than at 8a53ebb8, and sheds packets during a scale where 8a53ebb8 hardly did. The causes are partly
-found. Two mends of the processor time are in the history, and not in the product. The shedding has no mend.**
+At 2d9b32af a packet of `harborline-half` cost two to three times what it did at 8a53ebb8, and millions were shed. This page records the search for the causes.
 
-The processor time has since been [mended](../decisions/packet-cost.md).
+The processor time has since been [mended](../decisions/packet-cost.md). [At fa8572a1](../../docs/performance.md#against-the-last-release) a packet costs about what it did at 8a53ebb8, and three runs shed nothing.
+**Its scales are still slower, and two of those runs failed on delay.**
 
 ## How it showed
 
