@@ -228,6 +228,42 @@ At 0cc028f5 every case but `big-log` ran once. That one was left out beforehand,
 - `upgrade:by-restarts` again gives no verdict with an old program of format 6.
 - `evening` held, though its longest hold was 82 ms and its switches shed 1,217 packets. `audit:udp`, `flood:syns` and the other eleven fleet cases held too.
 
+At fb25394a every case but `big-log` ran, as a development build on all 32 cores, with 8a53ebb8 as the old program. **170 held, 18 were broken and 4 gave no verdict.**
+With all cores busy the load average passed 120, and **the host took 16 to 47% of the time** of the timed cases that did not hold. The run before lost 0.3% at most in such cases, so delays and shedding cannot be compared with it.
+No audit found a remapped, doubled, reordered or corrupted packet, a port given twice, or two owners.
+
+| case | class | what it saw |
+| --- | --- | --- |
+| `audit:udp` (seed 730008), `audit:mixed` (370513) | lost packets | 348 and 277 packets got no answer, in five bursts. The switches counted 613 and 344 as shed, each within about a second of a burst. A core was stalled for a third of each run. That fits [stall-sheds](../bugs/stall-sheds.md), but this run cannot show that [shed-after-cut](../bugs/shed-after-cut.md) is mended. |
+| those two, and `audit:rings` (231202) | wrong answer, by the audit | 2, 6 and 1 "wrongly reset". The five that it prints were read: each is a retransmitted SYN that was reset, after which the backend's SYN-ACK still passed. Four fit the fix of [steered-handshake](../bugs/steered-handshake.md), since the backend had just got weight 0 or failed its checks. The audit does not know that rule. **Flow 25850 of `audit:udp` is not traced:** its backend had no outage, and two switches had just been frozen. |
+| all three audits | late | The other 39, 238 and 8 "lost" or "late heir" packets were each followed by a refusal on their flow within 8 s. In the seven that were read it took 78 ms to 2.2 s. `audit:udp` also had 164 packets paused. That fits [core-wait](../bugs/core-wait.md). |
+| `flood:udp`, `flood:syns`, `flood:scan` | lost packets | At worst 0, 145 and 200 of 200 open connections passed, and 0, 0 and 92 new ones, while the switches shed. `flood:udp` dipped in nearly every reading. |
+| `fleet:rack-rounds` | imbalance with no bug file; late | Up to 1.31 times the mean number of slots, where it allows 1.25. In round 5 the log's members stopped answering in time, a scale exited with 3, and the case ended. Its delay line had been up to 478 ms late. |
+| `full-link` | late | A backlog took 537 ms, which fits [slow-backlog](../bugs/slow-backlog.md). It also counted 30 drops more than it saw, where it allows 19 for barrier pings. That was not traced. |
+| `slow-hop:uneven` | late | One rescale of 12 aborted a move, and the longest hold was 51.5 ms. |
+| `switches`, `switches:late-hop`, `switches:small-buffer` | known bug | [order-across-switches](../bugs/order-across-switches.md): 593, 283 and 247 overtaken, and none lost. |
+| `empty-tier-refuses`, `full-link:queue`, `kept-udp` | known bug or limit | [udp-after-death](../bugs/udp-after-death.md), [slow-to-drop](../bugs/slow-to-drop.md) and [router-hold](../bugs/router-hold.md). `kept-udp:bounded` held. |
+| `heir-streams:crowded` | most likely a fault of the case | **987 packets reached another client.** See below. |
+| `config` | fault of the case and of D72 | Both say that a public address may not become a VIP, which is now a port forward. Its later findings follow from that accepted change. |
+| `tells` | most likely a fault of the case | It wants three `ferry_tier_tenant_*` metrics from a tier with no named tenant. |
+| `evening`, `nat-log`, `full-link:drain`, `upgrade:by-restarts` | no verdict | Flows did not open within 0.15 s, moves came too late, the link was never full, and the old program has format 6. |
+
+`heir-streams:crowded` took 296 s, where it should take 190. Its streams are silent while it sends its flood, so a flood that outlasts the UDP timeout lets their ports go free, as they should. The case does not time its flood, so that is inferred. A copy of it gave:
+
+| build | the flood ended after | streams during the flood | new flows | packets to another client |
+| --- | --- | --- | --- | --- |
+| fb25394a | 63 s | silent | 31,021 | 0 |
+| fb25394a | 150 s | silent | 63,001 | 1,002 |
+| 8a53ebb8 | 150 s | silent | 63,034 | 1,034 |
+| fb25394a | 150 s | going on | 30,985 | 0 |
+
+The failed run had 62,980 new flows. The case should keep its streams going during the flood.
+The audit's "not shed, by that switch's count" can mislead: it said so of 58 lost packets whose two switches counted 81 as shed in their next readings.
+
+Five cases were then run once more on a quieter machine, which does not undo the first run. `nat-log` and `full-link:drain` held. `fleet:rack-rounds` ran to its end, and was uneven once, with 1.27.
+`flood:udp` broke again, with at worst 28 of 200 open and 45 of 200 new connections passing. `evening` gave no verdict again, nor in a third run beside one of 8a53ebb8, which stopped at the same line.
+In its three runs a leader was deposed 4, 3 and 1 times with no fault, and at 8a53ebb8 none was. So no case has checked B3 at this commit.
+
 ## The list as it was first made
 
 It had everything that the brief and the documents promised at 2514181. *From* names a file and its section, as they were then.
