@@ -125,6 +125,9 @@ Every run of [`make promises`](../../docs/promises.md#the-check) that is recorde
 | 0cc028f5 | seed 275860, for 5m, with options `--shared-hosts 2 --narrow` | 0.2% | **fail**: remapped: 5 times; lost: 174 times; wrongly reset: 5 times |
 | 0cc028f5 | seed 177415, for 5m, with options `--shared-hosts 1 --at-rings` | 0.3% | **fail**: remapped: 3 times; retired and given out: 1 times |
 | 0cc028f5 | seed 581325, for 5m, with options `(none)` | 0.2% | pass |
+| fb25394a | seed 370513, for 5m, with options `--shared-hosts 2 --narrow` | 19.2% | **fail**: lost: 481 times; wrongly reset: 6 times; late heir: 34 times |
+| fb25394a | seed 231202, for 5m, with options `--shared-hosts 1 --at-rings` | 21.1% | **fail**: lost: 6 times; wrongly reset: 1 times; late heir: 2 times |
+| fb25394a | seed 730008, for 5m, with options `(none)` | 19.1% | **fail**: lost: 387 times; wrongly reset: 2 times; paused: 164 times |
 
 <!-- end of runs -->
 

@@ -27,6 +27,7 @@ Every run that was recorded, the failed ones too:
 | 2d9b32af | 191 | `audit:mixed`, `audit:rings`, `empty-tier-refuses`, `fleet:rack-rounds`, `fleet:rack`, `fleet:roll`, `flood:scan`, `flood:syns`, `flood:udp`, `full-link:queue`, `kept-udp`, `many-hops`, `many-hops:two`, `shared-backend`, `switches`, `switches:late-hop`, `switches:small-buffer`, `upgrade:by-restarts` |
 | d0d3e2ec | 12 | `audit:mixed`, `audit:udp`, `evening`, `fleet:rack-rounds`, `flood:syns` |
 | 0cc028f5 | 191 | `audit:mixed`, `audit:rings`, `empty-tier-refuses`, `fleet:rack-rounds`, `flood:scan`, `flood:udp`, `full-link:queue`, `kept-udp`, `switches`, `switches:late-hop`, `switches:small-buffer`, `upgrade:by-restarts` |
+| fb25394a | 192 | `audit:mixed`, `audit:rings`, `audit:udp`, `config`, `empty-tier-refuses`, `evening`, `fleet:rack-rounds`, `flood:scan`, `flood:syns`, `flood:udp`, `full-link`, `full-link:drain`, `full-link:queue`, `heir-streams:crowded`, `kept-udp`, `nat-log`, `slow-hop:uneven`, `switches`, `switches:late-hop`, `switches:small-buffer`, `tells`, `upgrade:by-restarts` |
 
 <!-- end of runs -->
 
