@@ -1,15 +1,16 @@
 +++
 status = "open"
-severity = "high"
+severity = "low"
 breaks = ["B14", "D30"]
-when = "A next hop limits or delays its answers to pings, as hardware routers do."
-effect = "Each move can delay its packets by up to 530 ms, and rarely by 6 s."
-remedy = "Exempt the tier's addresses from the limit."
+when = "A next hop always takes over 30 ms to answer a ping, or for 8 s answers too few for any move."
+effect = "Moved flows' packets for that next hop wait for its answer, and can take over 50 ms. An operation warns of a slow one as it begins."
+remedy = "Let next hops answer 100 pings a second from the tier's addresses, promptly."
 +++
 
 # late-answer: a move delays the packets for a next hop that is slow to answer an echo by half a second
 
-Part of it is mended. 
+Most of it is mended, by [retrying and pacing moves](../decisions/paced-moves.md). That covers a router that limits its pings, one that answers only some in time, one that has just fallen mute, and lost answers.
+[What is left](#known-issue) is below. The sections before it describe the design in which every unanswered hold ended in a release.
 
 ## How it showed
 In a review of the fix of [unanswered-release](unanswered-release.md), in the simulator. A next hop was near and forwarded everything, but answered one echo a second, or had just stopped answering.
@@ -83,15 +84,18 @@ The audit with seed 247267 was run again once, and passed. Its slowest packet to
 That is no exact repeat. It had 91 faults of the 93, and ended before the last two, under which it had failed. And some core was stalled for 1.0% of it, where that had been 9.9%.
 Seed 255658 was run again once too, and passed with 103 faults. Its slowest packet that no fault excused took 31 ms. Both runs came before the two changes of the review.
 
-Expected to fail:
+Mended by the retries:
+- `a_router_that_answers_100_pings_a_second_has_no_packet_delayed_by_50_ms_or_reordered` in `crates/sim/tests/races/next_hops/routers.rs`.
 - `a_next_hop_that_rations_its_echoes_delays_no_packet_by_over_50_ms` in `crates/sim/tests/races/next_hops.rs`.
 - `a_call_adds_nothing_to_the_wait_for_a_next_hop_that_rations_its_echoes` in `crates/sim/tests/races/next_hops.rs`. See [what was tried](unanswered-release.md#fix).
 - `nor_does_one_that_has_just_fallen_mute` in `crates/sim/tests/races/next_hops.rs`.
+
+Expected to fail:
 - `a_move_behind_far_switches_adds_no_more_than_50_ms` in `crates/sim/tests/races/next_hops.rs`.
 - `nor_does_one_of_nearly_the_whole_hold` in `crates/sim/tests/races/next_hops.rs`. The fix of [late-agreement](late-agreement.md#cost) brought it.
 - `a_rationing_next_hop_whose_last_answer_is_old_is_not_taken_for_silent` in `crates/sim/tests/races/next_hops.rs`. It fails with copies turned off too, though they make it likelier (reasoned).
 
-The seeds do not show it: `crates/sim/src/check/stragglers.rs` excuses the wait. Nor does `slow-hop` of `tools/promises`, which judges only how long a hold was.
+The seeds no longer excuse the wait. Only a race that sets up a late next hop may ask for that. `router` of `tools/promises` judges every packet on real processes.
 
 ## Two seeds with a slow clock
 In seed 9440000078, and in 1000001900000736 at 037f062c, a source asked for the long wait and was then fenced, so the destination sat it out. Its clock ran 4% slow, and 6 s took 6.25.
@@ -106,7 +110,11 @@ A second reader agreed, and took away the checker's spare 0.1 s, which no seed n
 - A fast clock shortens the wait as much: at 4%, a stall of 5.85 s is reordered. [unanswered-release](unanswered-release.md#known-issue) now says so.
 
 ## Known issue
-If a next hop rations its ICMP echoes, answers them late or has only just stopped answering, each move can delay the moved flows' packets for it by up to 530 ms, though it forwards them all, or by up to 6 s if it answers the new instance and not the old. So can a switch that stops, if that next hop routes all the tier's addresses to it, if over 32 paths await an answer, or if a path that had long been slow has just turned quick. So can one lost marker, while hundreds of other next hops answer none. So can a broken connection between the two instances, in a pause of over 5 ms, for as long as it is broken. Answers come back through the switches, so a move also delays those packets by the way from a switch: by 80 ms more if the switches are 80 ms from the instances. The death of the old instance in a move can delay them by up to 6 s, as the new one's clock counts. If it stands still for 20 to 30 ms as the pause begins, packets for a silent or far next hop wait up to 60 ms. The wait loses and reorders nothing. But a move whose answers are lost for a few milliseconds can use up a ration of under a dozen echoes a second. If its last answer is over 0.2 s old, that next hop can then be taken for silent though it lives, and a route with `health_check` leaves it, which can reorder its flows. Exempt the tier's addresses from any limit on echoes, and give the tier several.
+- A next hop that always answers after more than 30 ms has its moved packets wait for the answer, and for up to 530 ms if none comes. Switches that are far from the instances do the same. The operation warns of it.
+  A source learns that a path has drained no sooner than one round trip after its last packet, so no design that rests on answers can keep both promises here.
+- So it is with a next hop that a source has given up after 8 s of retries, or with an unanswered move from a source that is overloaded or cut off from the switches. The wait can then be 6 s, and there is no warning beforehand.
+- If a source stands still for 20 to 30 ms as the pause begins, packets for a silent next hop wait up to 60 ms.
+- A move can use up a ration of under a dozen echoes a second, and that next hop can then be taken for silent. A route with `health_check` leaves it, which can reorder its flows.
 
 ## Review
 A review found this. Another tried to break the fix, and found two new bugs in it. Both are mended, and each has a test that failed.
@@ -126,6 +134,3 @@ A third review read those two changes, and their merge with [scouts](backlog-sil
 
 A fourth review tried to break the sparing of echoes. Its two tests fail without their rules. It found one new bug, which is mended:
 **with one set of copies, a stopped switch and 5 to 20 ms of loss delayed packets by 66 ms**, where copies with every repeat had kept the 50. Hence the second set.
-
-## The conditions in full
-If a next hop rations its ICMP echoes, answers them late or has only just stopped answering, each move can delay the moved flows' packets for it by up to 530 ms, though it forwards them all, or by up to 6 s if it answers the new instance and not the old. So can a switch that stops, if that next hop routes all the tier's addresses to it, if over 32 paths await an answer, or if a path that had long been slow has just turned quick. So can one lost barrier ping, while hundreds of other next hops answer none. So can a broken connection between the two instances, in a pause of over 5 ms, for as long as it is broken. Answers come back through the switches, so a move also delays those packets by the way from a switch: by 80 ms more if the switches are 80 ms from the instances. The death of the old instance in a move can delay them by up to 6 s, as the new one's clock counts. If it stands still for 20 to 30 ms as the pause begins, packets for a silent or far next hop wait up to 60 ms. The wait loses and reorders nothing. But a move whose answers are lost for a few milliseconds can use up a ration of under a dozen echoes a second. If its last answer is over 0.2 s old, that next hop can then be taken for silent though it lives, and a route with `health_check` leaves it, which can reorder its flows. Exempt the tier's addresses from any limit on echoes, and give the tier several.

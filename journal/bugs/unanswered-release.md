@@ -1,15 +1,18 @@
 +++
 status = "open"
-severity = "medium"
+severity = "low"
 breaks = ["B9"]
-when = "The path from a move's source to a next hop stalls for seconds, or that next hop answers no ping."
+when = "The path from a move's source to a next hop stalls for over 14 s (6 s if that next hop always answers late, and less once 64 MiB wait), or that next hop answers no ping."
 effect = "The move can reorder packets, and says that it went unconfirmed."
 remedy = "Let next hops answer pings promptly."
 +++
 
 # unanswered-release: a path that stalls, or is far, is reordered at the next hop
 
-Part of it is mended. 
+Most of it is mended. Towards a next hop that answers pings in time, a source now [resumes and tries again](../decisions/paced-moves.md) for 8 s, whatever the amount of traffic.
+What follows applies only after that, or to a next hop that is silent or always late. The two tests that are expected to fail now use one that is always late.
+With a prompt one, their stalls are `a_source_resumes_if_the_path_to_a_prompt_next_hop_stalls_and_moves_once_it_is_clear` in `crates/sim/tests/races/next_hops.rs`
+and `so_no_amount_of_traffic_in_such_a_stall_is_reordered` in `crates/sim/tests/races/next_hops.rs`, which pass.
 
 ## How it showed
 In the simulator: a source that had measured 45 ms to its next hop, and a path that stalled for 100 ms during a hold. Both moves went on after 30 ms, and the destination's packets overtook the source's.

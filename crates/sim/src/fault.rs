@@ -48,6 +48,8 @@ pub enum Ailment {
     Lossy,
     /// It answers so many echoes in each second, and no more.
     Rations(u8),
+    /// Likewise, but by a token bucket that holds a tenth of a second's worth, as a hardware router does.
+    Polices(u32),
 }
 
 /// As the victims see it.

@@ -278,9 +278,7 @@ fn so_it_does_while_the_routes_change() {
 }
 
 /// Their repeats would be more than the 4,000 a second that a worker allows itself.
-// Known issue: journal/bugs/dead-hop.md
 #[test]
-#[should_panic(expected = "a dead next hop was found late")]
 fn so_it_does_if_a_thousand_die_at_once() {
     assert_found_in_time(|after| time_to_find_dead([1000, 1000, 1000], ms(1), after, |_, _| false));
 }

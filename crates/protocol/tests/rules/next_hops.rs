@@ -49,6 +49,27 @@ fn with_a_mute_next_hop() -> Workers {
     workers
 }
 
+/// It has answered A too late for a hold, so no move is tried again for it. From now on it answers nothing.
+fn with_a_late_next_hop() -> Workers {
+    let mut workers = with_a_mute_next_hop();
+    let (key, switch) =
+        (workers.tier.cluster.table.config.hash_key, workers.tier.life(NodeId::Switch(SWITCHES[0])));
+    let (mut on_the_way, mut answers) = (VecDeque::<BarrierPing>::new(), 0);
+    while answers < 3 || !on_the_way.is_empty() {
+        workers.tier.now = workers.tier.now + ms(1);
+        workers.renew(B);
+        on_the_way.extend(workers.renew(A).egress.iter().map(|(_, datagram)| barrier_ping_in(datagram, key)));
+        let now = workers.tier.now;
+        while let Some(barrier_ping) = on_the_way.pop_front_if(|it| now - it.sent_at >= ms(40)) {
+            let mut answer = Vec::new();
+            Header::BarrierPing.write_with(&barrier_ping, &mut answer);
+            workers.machine(A).handle_datagram(now, switch, &answer);
+            answers += 1;
+        }
+    }
+    workers
+}
+
 fn path() -> EgressPath {
     EgressPath { via: address(4790), port: 0 }
 }
@@ -88,13 +109,13 @@ fn with_a_silent_next_hop() -> Workers {
 
 #[test]
 fn a_full_link_to_one_next_hop_blocks_no_move() {
-    assert!(release(with_a_mute_next_hop(), true).serves(B));
+    assert!(release(with_a_late_next_hop(), true).serves(B));
 }
 
 /// Once they have left, the wait is the deadline, and half a second more if an answer may come.
 #[test]
 fn a_destination_keeps_back_while_the_sources_last_packets_are_still_on_its_host() {
-    for (workers, wait_ms) in [(with_a_mute_next_hop(), 530), (with_a_silent_next_hop(), 30)] {
+    for (workers, wait_ms) in [(with_a_late_next_hop(), 530), (with_a_silent_next_hop(), 30)] {
         let mut workers = release(workers, true);
         assert_eq!(workers.keeps_back(2, 4000), 4000);
         workers.machine(A).handle_unsent_barrier_pings(path(), Time::NEVER, Time::NEVER);
@@ -109,7 +130,7 @@ fn a_silent_next_hop_whose_packets_have_left_is_not_waited_for_after_the_release
 
 #[test]
 fn a_source_resumes_unless_its_destination_agrees_to_keep_back() {
-    let mut workers = with_a_mute_next_hop();
+    let mut workers = with_a_late_next_hop();
     hold(&mut workers, false);
     assert!(matches!(workers.progress(false), Progress::Aborted { why: Abort::Deadline, .. }));
 }
@@ -163,7 +184,7 @@ fn a_destination_that_never_hears_of_it_keeps_the_source_only_until_the_wait_has
 /// A new leader has heard neither party's first word.
 #[test]
 fn both_parties_remember_that_a_move_went_unconfirmed() {
-    let mut workers = release(with_a_mute_next_hop(), false);
+    let mut workers = release(with_a_late_next_hop(), false);
     let hold = Hold { held_us: 0, unconfirmed_by: Some(path().via) };
     for who in [A, B] {
         assert_eq!(workers.ask(who).progress, [Progress::Released { flows: 0, hold }]);
@@ -381,18 +402,22 @@ fn each_repeat_begins_at_another_address() {
 }
 
 /// From the offer.
-fn time_to_install(next_hops: u8) -> Duration {
+fn time_to_install(next_hops: u8) -> (Progress, Duration) {
     let mut workers = with_next_hops(next_hops);
     let (began, offer) = (workers.tier.now, workers.offer());
     let confirmed = workers.tell(A, B, &offer.transfers);
     workers.tell(B, A, &confirmed.transfers);
-    assert!(matches!((0..1100).find_map(|_| workers.tick(true)), Some(Progress::PreCopied { .. })));
-    workers.tier.now - began
+    let progress = (0..1100).find_map(|_| workers.tick(true)).expect("the move stands still");
+    (progress, workers.tier.now - began)
 }
 
 /// A hold's barrier pings would queue behind them, and its packets would be held for order for the answers.
 #[test]
 fn a_move_lets_many_barrier_pings_be_answered_before_its_hold() {
     let [few, many] = [100, 200].map(time_to_install);
-    assert!(few < ms(50) && many > ms(400), "{few:?}, {many:?}");
+    assert!(
+        matches!(few.0, Progress::Aborted { why: Abort::Unanswered, held_us: 0 }) && few.1 < ms(120),
+        "{few:?}"
+    );
+    assert!(matches!(many.0, Progress::PreCopied { .. }) && many.1 > ms(400), "{many:?}");
 }

@@ -1,6 +1,7 @@
 //! The one case in which time gives way to order: a destination keeps packets back for a next hop that is late to answer.
 //!
-//! That excuses a delay only after the release, only while the source asks for it, and only if the next hop really was
+//! No seed excuses that wait. A race that sets up a next hop which always answers late may ask for it to be excused.
+//! Even then a delay is excused only after the release, only while the source asks for it, and only if the next hop really was
 //! far, or its answers really were lost. It is a known issue all the same: see journal/bugs/late-answer.md.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,8 @@ const LONGEST_REPEAT: Duration = ms(110);
 
 #[derive(Default)]
 pub struct Stragglers {
+    /// Whether a race expects a wait.
+    pub is_wait_expected: bool,
     /// From the release until when each next hop was waited for, in each move.
     waits: BTreeMap<(SocketAddr, Epoch), (Time, Time)>,
     /// Those of the waits that the source still asks for, and since when.
@@ -112,6 +115,9 @@ impl Checker {
         accepted: Time,
         now: Time,
     ) -> Duration {
+        if !self.stragglers.is_wait_expected {
+            return Duration::ZERO;
+        }
         let Stragglers { waits, late_until, .. } = &self.stragglers;
         let late_until = late_until.get(&via).map_or(Time::ZERO, |&until| until.min(now));
         // Answers to a source that is fenced are lost for good.

@@ -54,7 +54,8 @@ fn a_next_hop_that_rations_its_answers_keeps_no_spare_out() {
                 "{each_second} {phase:?} {later:?}"
             );
         }
-        assert_eq!(script.grow().wait(s(1)).serving(), [0, 1]);
+        // The source may retry for 8 s before it gives up on an answer.
+        assert_eq!(script.expect_waits().grow().wait(s(9)).serving(), [0, 1]);
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! None of this is in the log. A new leader plans afresh from where the slots are.
 
+mod pace;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +12,7 @@ use ferry_wire::api::{Operation, OperationId, Outcome};
 use ferry_wire::log::{Abort, Move, Record};
 use ferry_wire::{Epoch, NodeId, Owner, SlotId, Time};
 
+use self::pace::Pace;
 use crate::coordinator::detector::FailureDetector;
 use crate::coordinator::plan::choice::Proposal;
 use crate::coordinator::plan::detours::Detours;
@@ -35,6 +38,7 @@ pub struct OperationDriver {
     pub operation: OperationId,
     plan: Option<Plan>,
     pub detours: Detours,
+    pace: Pace,
     progress_at: Time,
     /// Since when no plan has fitted, or had enough instances.
     short_since: Option<Time>,
@@ -77,7 +81,15 @@ struct Open {
 impl OperationDriver {
     pub fn new(operation: OperationId, now: Time) -> Self {
         let detours = Detours::default();
-        Self { operation, plan: None, detours, progress_at: now, short_since: None, plan_at: now }
+        Self {
+            operation,
+            plan: None,
+            detours,
+            pace: Pace::default(),
+            progress_at: now,
+            short_since: None,
+            plan_at: now,
+        }
     }
 
     pub fn slots_left(&self) -> u32 {
@@ -106,6 +118,11 @@ impl OperationDriver {
             }
             return;
         }
+        // A grant that must wait for its turn is proposed again with the next batch.
+        records.retain(|record| match *record {
+            Record::Granted { epoch } => self.pace.take_step(now, epoch),
+            _ => true,
+        });
         let at_rest = cluster.moves.is_empty() && records.is_empty();
         self.review_plan(now, cluster, detector, at_rest);
 
@@ -116,7 +133,7 @@ impl OperationDriver {
         let mut end = None;
         match self.plan.as_mut().filter(|plan| !plan.stale) {
             Some(plan) if !plan.legs.is_empty() => {
-                plan.start_moves(now, &self.detours, cluster, detector, records)
+                plan.start_moves(now, &self.detours, &mut self.pace, cluster, detector, records)
             }
             // It has balanced the instances that there are, and waits for another.
             Some(plan) if at_rest && cluster.serving() < operation.instances => {
@@ -200,6 +217,7 @@ impl OperationDriver {
 
     /// Takes note of a record as soon as it is decided. If the write fails, this leader is gone anyway.
     pub fn follow(&mut self, now: Time, record: &Record) {
+        self.pace.follow(now, record);
         let Some(plan) = &mut self.plan else { return };
         let (epoch, aborted) = match *record {
             Record::Flipped { epoch, .. } => (epoch, None),
@@ -224,6 +242,8 @@ impl OperationDriver {
                     plan.legs.insert(0, onward);
                 }
             }
+            // Smaller moves would need more pings in all. The pace says when to try again.
+            Some(Abort::Unanswered) => leg.slots.rotate_right(count),
             Some(why) => {
                 // A relay that has no room, say, is as useless as one that is far.
                 if matches!(why, Abort::Deadline | Abort::Stalled) || to != leg.destination {
@@ -258,6 +278,7 @@ impl Plan {
         &mut self,
         now: Time,
         detours: &Detours,
+        pace: &mut Pace,
         cluster: &ClusterState,
         detector: &FailureDetector,
         records: &mut Vec<Record>,
@@ -276,7 +297,8 @@ impl Plan {
             let to = self.next_stop(now, leg, detours, cluster, detector);
             let Some(to) = to.filter(|&to| !detector.is_untried(now, to, cluster)) else { continue };
             let parties = [leg.source, to];
-            if parties.iter().all(|worker| busy.get(worker).is_none_or(|&moves| moves < MOVES_PER_WORKER)) {
+            let has_room = |worker| busy.get(worker).is_none_or(|&moves| moves < MOVES_PER_WORKER);
+            if parties.iter().all(has_room) && pace.take_step(now, epoch) {
                 parties.into_iter().for_each(|worker| *busy.entry(worker).or_default() += 1);
                 records.push(Record::Planned(self.legs[index].next_move(epoch, to, detector)));
                 epoch.0 += 1;

@@ -1,0 +1,85 @@
+//! How fast the leader starts moves and their holds, so that a next hop which limits pings can answer them all.
+//!
+//! A move sends barrier pings when it is planned and again when it is granted. Nobody knows a next hop's limit, and several
+//! next hops may share one. So the pace is found as in congestion control. There is none until a move is aborted for want of
+//! an answer. From then on plans and grants keep a gap, which such an abort doubles and each flip shortens.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ferry_wire::log::{Abort, Record};
+use ferry_wire::{Epoch, Time};
+
+/// Enough for four paths at 40 pings a second. A router must not stay over its limit for long, or it would drop the
+/// probes of health checks too.
+const FIRST_GAP: Duration = Duration::from_millis(100);
+/// Enough for eight paths at 40 pings a second. If moves go unanswered even so, the pace is not the cause.
+const LONGEST_GAP: Duration = Duration::from_millis(200);
+/// A gap that has shrunk below this is dropped.
+const SHORTEST_GAP: Duration = Duration::from_millis(2);
+/// Each flip takes off one part in so many.
+const SHRINK_PARTS: u32 = 8;
+
+#[derive(Default)]
+pub struct Pace {
+    gap: Duration,
+    last_step_at: Time,
+    /// The open moves that have taken a step since the gap last grew. The others say nothing about the new gap.
+    tested: BTreeSet<Epoch>,
+}
+
+impl Pace {
+    /// When the next plan or grant may be.
+    pub fn next_step_at(&self) -> Time {
+        self.last_step_at + self.gap
+    }
+
+    /// Whether a move may be planned or granted now. If so, that is taken to be done.
+    pub fn take_step(&mut self, now: Time, epoch: Epoch) -> bool {
+        let is_due = now >= self.next_step_at();
+        if is_due {
+            self.last_step_at = now;
+            self.tested.insert(epoch);
+        }
+        is_due
+    }
+
+    /// Learns from how a move has ended.
+    pub fn follow(&mut self, now: Time, record: &Record) {
+        match *record {
+            Record::Flipped { epoch, .. } => {
+                self.tested.remove(&epoch);
+                let shorter = self.gap - self.gap / SHRINK_PARTS;
+                self.gap = if shorter < SHORTEST_GAP { Duration::ZERO } else { shorter };
+            }
+            Record::RolledBack { epoch, why, .. }
+                if self.tested.remove(&epoch) && why == Abort::Unanswered =>
+            {
+                self.gap = if self.gap.is_zero() { FIRST_GAP } else { (self.gap * 2).min(LONGEST_GAP) };
+                self.last_step_at = now;
+                self.tested.clear();
+            }
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wave_of_aborts_slows_the_pace_once_and_flips_restore_it() {
+        let (mut pace, now, wave) = (Pace::default(), Time::ZERO, || (0..20).map(Epoch));
+        assert!(wave().all(|epoch| pace.take_step(now, epoch)));
+        wave().for_each(|epoch| {
+            pace.follow(now, &Record::RolledBack { epoch, why: Abort::Unanswered, held_us: 0 })
+        });
+        let later = now + FIRST_GAP;
+        assert_eq!([now, later, later].map(|at| pace.take_step(at, Epoch(0))), [false, true, false]);
+        wave().for_each(|epoch| {
+            pace.follow(later, &Record::Flipped { epoch, flows: 0, hold: Default::default() })
+        });
+        assert!(wave().all(|epoch| pace.take_step(later, epoch)));
+    }
+}

@@ -1,0 +1,307 @@
+//! One move at its source: its stages from the offer to the release, and when each may begin.
+
+use std::time::Duration;
+
+use ferry_wire::Time;
+use ferry_wire::event::Event;
+use ferry_wire::log::{Abort, Hold, Move};
+use ferry_wire::message::{News, Progress, Transfer};
+use ferry_wire::table::Placement;
+
+use super::Party;
+use super::barrier::{Barrier, Verdict};
+use super::export::Export;
+use super::pre_copy::PART_RECORDS;
+use super::retries::{self, Retries};
+use super::stragglers::Stragglers;
+
+/// With more changes than this, a granted move sends them ahead, so as not to have them in its pause.
+const FINAL_COPY_RECORDS: usize = 96;
+/// Slots that change as fast as they are copied are held all the same after this many more passes,
+/// unless a pause has no time for their changes.
+const MAX_CATCH_UPS: u8 = 3;
+/// Or after this long, in mid-pass if need be. Soon after, the leader would ask about the move, and so abort it.
+const LONGEST_CATCH_UP: Duration = Duration::from_millis(100);
+
+pub struct Sending {
+    pub of: Move,
+    pub stage: Stage,
+    pub copy: Export,
+    pub barrier: Barrier,
+    pub held_since: Option<Time>,
+    /// How many passes over the slots have begun since the grant.
+    catch_ups: u8,
+    /// Never, until the first of those begins.
+    catch_up_until: Time,
+    /// When it was offered, and how many packets its slots had had by then.
+    offered: (Time, u64),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stage {
+    /// The slots before this position in the move have been exported.
+    PreCopying {
+        next: usize,
+    },
+    PreCopied,
+    Granted,
+    /// The barrier pings are leaving, and the changes follow in the next turn.
+    Held,
+    HandedOver {
+        flows: u64,
+    },
+}
+
+/// How a move ends for its source.
+pub enum End {
+    Release { flows: u64 },
+    Abort(Abort),
+}
+
+impl From<Abort> for End {
+    fn from(why: Abort) -> Self {
+        Self::Abort(why)
+    }
+}
+
+impl Sending {
+    /// Begins a move.
+    pub fn offer(party: &mut Party, of: Move) -> Self {
+        let mut flows = 0;
+        for &slot in &of.slots {
+            if let Some(owned) = party.slots.get_mut(slot) {
+                owned.flows.begin_export();
+                flows += u64::from(owned.flows.flows());
+            }
+        }
+        let offer = Transfer::Offer { of: of.clone(), flows, roster: party.roster.clone() };
+        party.membership.tell_worker(of.destination, of.epoch, offer);
+        Self {
+            stage: Stage::PreCopying { next: 0 },
+            copy: Export::new(of.slots.len()),
+            barrier: Barrier::new(party, &of),
+            held_since: None,
+            catch_ups: 0,
+            catch_up_until: Time::NEVER,
+            offered: (party.now, packets(party, &of)),
+            of,
+        }
+    }
+
+    fn tell(&self, party: &mut Party, transfer: Transfer) {
+        party.membership.tell_worker(self.of.destination, self.of.epoch, transfer);
+    }
+
+    /// The leader's own figure for the load is up to half a second old.
+    pub fn report_pre_copy(&self, party: &mut Party) {
+        let (since, before) = self.offered;
+        let busy_s = packets(party, &self.of).saturating_sub(before) as f32 * party.packet_cost_s;
+        let busy_ppm = (busy_s / (party.now - since).as_secs_f32() * 1e6) as u32;
+        party.membership.tell_leader(News::Move(self.of.epoch, Progress::PreCopied { busy_ppm }));
+    }
+
+    fn hold(&mut self, party: &mut Party) {
+        for &slot in &self.of.slots {
+            if let Some(owned) = party.slots.get_mut(slot) {
+                owned.held = true;
+            }
+        }
+        (self.stage, self.held_since) = (Stage::Held, Some(party.now));
+        self.barrier.hold(party, &self.of);
+        party.membership.note(party.now, Event::Held { epoch: self.of.epoch, slots: self.of.slots.clone() });
+    }
+
+    pub fn has_part_to_send(&self) -> bool {
+        matches!(self.stage, Stage::PreCopying { next } if next < self.of.slots.len())
+            && self.copy.has_room_for_part()
+    }
+
+    /// True if it was full.
+    pub fn send_part(&mut self, party: &mut Party) -> bool {
+        let Stage::PreCopying { next } = &mut self.stage else { return false };
+        let (part, is_full) = self.copy.part(party, &self.of.slots, next);
+        self.tell(party, part);
+        is_full
+    }
+
+    fn final_copy(&mut self, party: &mut Party) {
+        let (final_copy, flows) = self.copy.final_copy(party, &self.of.slots);
+        self.stage = Stage::HandedOver { flows };
+        self.tell(party, final_copy);
+    }
+
+    pub fn confirm(&mut self, now: Time, number: u32, flows: u64, digest: u64) -> Result<(), Abort> {
+        // Only a final copy leaves the copy equal to the slots, so only then can the flows be compared.
+        let miscounted = matches!(self.stage, Stage::HandedOver { flows: sent } if sent != flows);
+        self.copy.confirm(now, number, digest, miscounted)
+    }
+
+    /// When the hold must end, once it has begun.
+    fn deadline(&self, party: &Party) -> Time {
+        self.held_since
+            .map_or(Time::NEVER, |since| since + party.membership.table().config.timing.hold_deadline)
+    }
+
+    /// Takes whatever step is due, and says when to look again, or how the move ends.
+    pub fn advance(
+        &mut self,
+        party: &mut Party,
+        retries: &mut Retries,
+        part_takes: Duration,
+    ) -> Result<Time, End> {
+        self.barrier.poll(party);
+        let deadline = self.deadline(party);
+        if party.now >= deadline && !self.copy.is_confirmed() {
+            return Err(End::Abort(Abort::Deadline));
+        }
+        // Without a lease the last packets cannot be sent, and nothing may overtake them.
+        if !party.leased || self.copy.has_stalled(party.now) {
+            return Err(End::Abort(Abort::Stalled));
+        }
+        if party.membership.table().member(self.of.destination).is_none() {
+            return Err(End::Abort(Abort::Stalled));
+        }
+        if party.now >= self.catch_up_until && matches!(self.stage, Stage::PreCopying { .. }) {
+            (self.stage, self.catch_ups) = (Stage::Granted, MAX_CATCH_UPS);
+        }
+        // A destination may rest for longer than the leader waits. It takes a final copy at once, and all that is ahead of that.
+        let is_out_of_time = self.stage == Stage::Granted && party.now >= self.catch_up_until;
+        if self.catch_ups == 0 && matches!(self.stage, Stage::PreCopying { .. }) {
+            self.barrier.during_pre_copy(party, &self.of, retries)?;
+        }
+        if party.now >= self.name_stragglers_at(party) {
+            self.barrier.name_stragglers(party, &self.of);
+        }
+        match self.stage {
+            // After a stall, the export would only prolong a pause that is bound to abort.
+            Stage::Held if party.now + self.export_takes(party, part_takes) >= deadline => {
+                return Err(End::Abort(Abort::Deadline));
+            }
+            Stage::Held => self.final_copy(party),
+            _ if !self.copy.is_confirmed() && !is_out_of_time => {}
+            Stage::PreCopying { next } if next < self.of.slots.len() => {}
+            // A long queue is waited out here, since the leader gives a move only a short time once it has granted it.
+            Stage::PreCopying { .. } if self.catch_ups == 0 && party.now < party.drains_until => {
+                return Ok(party.drains_until);
+            }
+            // So is what the slots' last move has had this worker keep back, which no barrier ping follows yet.
+            Stage::PreCopying { .. }
+                if self.catch_ups == 0 && party.held_for_order.concerns(&self.of.slots) => {}
+            Stage::PreCopying { .. } if self.catch_ups == 0 => {
+                if let Verdict::WaitUntil(at) = self.barrier.before_hold(party, &self.of, retries)? {
+                    return Ok(at);
+                }
+                self.stage = Stage::PreCopied;
+                self.report_pre_copy(party);
+            }
+            Stage::PreCopied => {}
+            // What this worker has just sent may stand in a queue, for the destination to overtake.
+            Stage::Granted | Stage::PreCopying { .. }
+                if party.now < party.calm_at.max(party.drains_until) =>
+            {
+                return Ok(party.calm_at.max(party.drains_until));
+            }
+            // A catch-up comes only after the grant, so one that has ended is back at that stage.
+            Stage::Granted | Stage::PreCopying { .. } => self.catch_up_or_final_copy(party, part_takes)?,
+            Stage::HandedOver { flows } => {
+                return match self.barrier.before_release(party, &self.of, retries, deadline)? {
+                    Verdict::Proceed => Err(End::Release { flows }),
+                    Verdict::WaitUntil(at) => Ok(at),
+                };
+            }
+        }
+        Ok(self.deadline(party))
+    }
+
+    fn changed_records(&self, party: &Party) -> usize {
+        self.of
+            .slots
+            .iter()
+            .filter_map(|&slot| party.slots.get(slot))
+            .map(|owned| owned.flows.unexported())
+            .sum()
+    }
+
+    /// How long the changes would take. Less than a part counts for nothing.
+    fn export_takes(&self, party: &Party, part_takes: Duration) -> Duration {
+        part_takes * (self.changed_records(party) / PART_RECORDS) as u32
+    }
+
+    /// When its barrier pings next need a look.
+    pub fn look_at(&mut self, party: &mut Party) -> Time {
+        self.barrier.look_at(party, self.name_stragglers_at(party))
+    }
+
+    fn name_stragglers_at(&self, party: &Party) -> Time {
+        self.held_since
+            .map_or(Time::NEVER, |since| self.barrier.name_stragglers_at(party, since, self.copy.round_trip))
+    }
+
+    fn catch_up_or_final_copy(&mut self, party: &mut Party, part_takes: Duration) -> Result<(), End> {
+        let hold_deadline = party.membership.table().config.timing.hold_deadline;
+        if self.catch_ups < MAX_CATCH_UPS && self.changed_records(party) > FINAL_COPY_RECORDS {
+            self.catch_ups += 1;
+            self.catch_up_until = self.catch_up_until.min(party.now + LONGEST_CATCH_UP);
+            self.stage = Stage::PreCopying { next: 0 };
+        } else if self.export_takes(party, part_takes) > hold_deadline / 2 {
+            // The destination needs as long again, so the hold would only pause the slots and then abort.
+            return Err(End::Abort(Abort::Deadline));
+        } else {
+            self.hold(party);
+            // Nothing leaves until the turn ends, and a long export must not shorten the wait for the barrier pings.
+            if self.changed_records(party) < PART_RECORDS {
+                self.final_copy(party);
+            }
+        }
+        Ok(())
+    }
+
+    /// The point of no return.
+    pub fn release(self, party: &mut Party, flows: u64) -> Option<Stragglers> {
+        let Move { epoch, destination, .. } = self.of;
+        party.next_hops.unwatch(&self.of);
+        for &slot in &self.of.slots {
+            if let Some(old) = party.slots.placement(slot) {
+                let placement = Placement { owner: destination, epoch, ..old };
+                party.slots.place(slot, placement);
+                party.slots.releases.note(party.now, slot, placement, party.membership.table());
+            }
+        }
+        party.membership.note(party.now, Event::Released { epoch });
+        let next_hops = self.barrier.unconfirmed_by(party);
+        retries::note_unconfirmed(party, &next_hops);
+        let hold = Hold { held_us: self.held_us(party.now), unconfirmed_by: next_hops.first().copied() };
+        if let Some(via) = hold.unconfirmed_by {
+            party.slots.unconfirmed.insert(epoch, via);
+            party.membership.note(party.now, Event::Unconfirmed { epoch, next_hops });
+        }
+        self.tell(party, Transfer::Release(hold));
+        party.membership.tell_leader(News::Move(epoch, Progress::Released { flows, hold }));
+        self.barrier.stragglers
+    }
+
+    pub fn resume(self, party: &mut Party, why: Abort) {
+        party.next_hops.unwatch(&self.of);
+        for &slot in &self.of.slots {
+            if let Some(owned) = party.slots.get_mut(slot) {
+                owned.flows.end_export();
+                owned.held = false;
+            }
+            party.slots.stir(slot);
+        }
+        if self.held_since.is_some() {
+            party.membership.note(party.now, Event::Resumed { epoch: self.of.epoch, why });
+        }
+        self.tell(party, Transfer::Abort(why));
+        let held_us = self.held_us(party.now);
+        party.membership.tell_leader(News::Move(self.of.epoch, Progress::Aborted { why, held_us }));
+    }
+
+    fn held_us(&self, now: Time) -> u32 {
+        self.held_since.map_or(0, |since| (now - since).as_micros() as u32)
+    }
+}
+
+fn packets(party: &Party, of: &Move) -> u64 {
+    of.slots.iter().filter_map(|&slot| party.slots.get(slot)).map(|owned| owned.packets).sum()
+}

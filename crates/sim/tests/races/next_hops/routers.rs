@@ -1,0 +1,116 @@
+//! Rescales behind a router that limits or delays its answers to pings.
+
+use std::time::Duration;
+
+use ferry_sim::fault::Ailment;
+use ferry_sim::traffic::CLIENT;
+use ferry_sim::{NEXT_HOPS, Setup, ms};
+use ferry_wire::api::{Goal, Operation, Outcome, Request, Response};
+use ferry_wire::{InstanceId, SlotId};
+
+use crate::script::*;
+
+/// A tier in which every slot has a flow that sends a packet every few milliseconds.
+struct BusyTier {
+    script: Script,
+    talk: Box<dyn Fn(&mut Script)>,
+    was_silent: bool,
+}
+
+impl BusyTier {
+    fn new(instances: usize, workers_each: u16, serving: u16, health_check: bool) -> Self {
+        let slots = 16 * instances as u32 * u32::from(workers_each);
+        let mut setup = Setup { threads: vec![workers_each; instances], ..Setup::plain(slots) };
+        setup.config.edge.routes.iter_mut().for_each(|route| route.health_check = health_check);
+        let mut script = Script::silent(setup, 0);
+        let flows: Vec<_> =
+            (0..slots).map(|slot| script.world.traffic.open(SlotId(slot), true, false)).collect();
+        script.wait(s(1)).begin(Goal::Scale(serving)).wait(s(2));
+        let talk = move |script: &mut Script| {
+            for some in flows.chunks(flows.len() / 4) {
+                some.iter().for_each(|&flow| script.world.traffic.talk(flow, CLIENT));
+                script.wait(ms(1));
+            }
+        };
+        Self { script, talk: Box::new(talk), was_silent: false }
+    }
+
+    fn afflict(mut self, ailment: Ailment) -> Self {
+        self.script.world.afflict(0, ailment, s(3600));
+        self.script.wait(s(2));
+        self
+    }
+
+    /// Runs an operation to its completion, and says how long that took.
+    #[track_caller]
+    fn run(&mut self, goal: Goal) -> (Operation, Duration) {
+        (0..50).for_each(|_| (self.talk)(&mut self.script));
+        let began = self.script.begin(goal).world.now;
+        (0..3).for_each(|_| (self.talk)(&mut self.script));
+        while self.script.world.cluster().running().is_some() {
+            (0..5).for_each(|_| (self.talk)(&mut self.script));
+            let mut workers = self.script.world.nodes.iter().filter(|node| node.owner().is_some());
+            self.was_silent |= workers.any(|worker| worker.counters().get("silent_next_hops") > 0);
+        }
+        let operation = self.script.world.cluster().operations.back().unwrap().clone();
+        assert_eq!(operation.outcome, Some(Outcome::Complete), "{operation:?}");
+        assert!(operation.flows_moved > 0);
+        (operation, self.script.world.now - began)
+    }
+}
+
+/// The checker sees to the order.
+fn rescale_at_100_pings_a_second(tier: BusyTier, sizes: [u16; 2], within: Duration) {
+    let mut tier = tier.afflict(Ailment::Polices(100));
+    for size in sizes {
+        let (operation, took) = tier.run(Goal::Scale(size));
+        let delay = tier.script.world.checker.longest_delay;
+        eprintln!("XX {size} {took:?} {delay:?} {} {}", operation.aborted_moves, operation.slots_moved);
+        assert!(delay < ms(50) && took < within, "a packet took {delay:?}, and the operation {took:?}");
+        assert!(operation.aborted_moves > 0 && operation.unconfirmed_moves == 0, "{operation:?}");
+    }
+    assert!(!tier.was_silent, "the router was taken for dead");
+    tier.script.end();
+}
+
+#[test]
+fn a_router_that_answers_100_pings_a_second_has_no_packet_delayed_by_50_ms_or_reordered() {
+    for health_check in [false, true] {
+        rescale_at_100_pings_a_second(BusyTier::new(5, 4, 3, health_check), [5, 3], s(15));
+    }
+}
+
+#[test]
+fn a_router_that_answers_at_once_slows_no_rescale() {
+    let (operation, took) = BusyTier::new(5, 4, 3, false).run(Goal::Scale(5));
+    assert!(operation.aborted_moves == 0 && took < ms(100), "{took:?}: {operation:?}");
+}
+
+/// It is never silent, and never answers on all of a move's four paths.
+#[test]
+fn a_host_that_answers_too_few_pings_for_any_move_blocks_no_drain() {
+    let mut tier = BusyTier::new(2, 1, 1, false).afflict(Ailment::Polices(10));
+    tier.script.world.checker.allow_any_delay();
+    let (operation, took) = tier.run(Goal::Drain(InstanceId(0)));
+    assert!((s(8)..s(12)).contains(&took), "{took:?}");
+    assert_eq!(operation.unconfirmed_by, [NEXT_HOPS[0]]);
+    tier.script.end();
+}
+
+#[test]
+fn an_operation_says_before_it_begins_that_a_next_hop_always_answers_too_late() {
+    for (distance, is_late) in [(25, false), (60, true)] {
+        let mut script = Script::new();
+        script.distance(A, ms(distance)).wait(s(15)).world.talking = false;
+        let goal = Goal::Drain(InstanceId(0));
+        for request in [Request::DryRun(goal.clone()), Request::Begin { goal, force: false, key: None }] {
+            let token = script.world.request(script.world.leader(), request);
+            let warning = match &script.wait(ms(50)).world.responses[&token] {
+                Response::Plan(plan) => plan.warning.clone(),
+                Response::Operation(operation) if operation.slots_moved == 0 => operation.warning.clone(),
+                other => panic!("{other:?}"),
+            };
+            assert_eq!(warning.map(|it| it.contains(&NEXT_HOPS[0].to_string())), is_late.then_some(true));
+        }
+    }
+}
