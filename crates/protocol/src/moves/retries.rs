@@ -66,8 +66,8 @@ impl Retries {
             unanswered.iter().for_each(|it| party.next_hops.give_up_on(it.path.via, now + GIVE_UP_FOR));
             return false;
         }
-        // A source that is cut off can get no answer, and one that is overloaded sheds packets until its slots have moved.
-        if !party.hears_switches || party.is_overloaded && self.tries > TRIES_IF_OVERLOADED {
+        // A source that is overloaded sheds packets until its slots have moved.
+        if party.is_overloaded && self.tries > TRIES_IF_OVERLOADED {
             return false;
         }
         party.next_hops.back_off(now, &unanswered);
@@ -103,9 +103,12 @@ pub fn ask_about_quiet_next_hops(party: &mut Party, (destination, epoch): (Owner
     }
 }
 
-/// These next hops have answered the destination's call.
+/// These next hops have answered the destination's call. If no switch reaches this worker, that explains their silence
+/// here, and no retry would get an answer.
 pub fn handle_answering(party: &mut Party, next_hops: &[SocketAddr]) {
-    next_hops.iter().for_each(|&via| party.next_hops.note_alive_elsewhere(via, party.now + PATIENCE));
+    if party.hears_switches {
+        next_hops.iter().for_each(|&via| party.next_hops.note_alive_elsewhere(via, party.now + PATIENCE));
+    }
 }
 
 /// A move has been released without the answers of these next hops.
