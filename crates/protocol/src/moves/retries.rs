@@ -23,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(8);
 /// and has had so many tries. In a paced operation it may spend most of that time waiting for its turn.
 const LEAST_TRIES: u32 = 6;
 /// Enough to set the pace of an operation.
-const TRIES_IF_OVERLOADED: u32 = 2;
+const TRIES_IF_OVERLOADED: u32 = 1;
 /// Aborts that come closer together than this are of moves that ran side by side, and count as one try.
 const ONE_TRY: Duration = Duration::from_millis(100);
 /// Tries count together only while they come closer than this. An operation that moves nothing for so long ends.
