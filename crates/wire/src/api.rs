@@ -44,6 +44,8 @@ pub enum Request {
     },
     /// Says what `Begin` would move.
     DryRun(Goal),
+    /// Lists the VIPs, with the health of their backends.
+    Vips,
     /// Has the running operation start no more moves, and answers with it. It ends once its open ones close.
     Cancel {
         key: Option<String>,
@@ -113,6 +115,7 @@ impl Request {
             Self::DryRun(_)
             | Self::Operation(_)
             | Self::Upgrade
+            | Self::Vips
             | Self::Status
             | Self::History
             | Self::Slots
@@ -129,6 +132,7 @@ pub enum Response {
     Tenants(Vec<TenantStatus>),
     Operation(Operation),
     Plan(Plan),
+    Vips(Vec<crate::config::VipStatus>),
     Upgrade(crate::format::Upgrade),
     Status(Box<Status>),
     History(History),
