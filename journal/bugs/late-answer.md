@@ -112,7 +112,7 @@ A second reader agreed, and took away the checker's spare 0.1 s, which no seed n
 ## Known issue
 - A next hop that always answers after more than 30 ms has its moved packets wait for the answer, and for up to 530 ms if none comes. Switches that are far from the instances do the same. The operation warns of it.
   A source learns that a path has drained no sooner than one round trip after its last packet, so no design that rests on answers can keep both promises here.
-- So it is with a next hop that a source has given up after 8 s of retries, or with an unanswered move from a source that is overloaded. The wait can then be 6 s, and there is no warning beforehand.
+- So it is with a next hop that a source has given up after 8 s of retries, or with an unanswered move from a source that is overloaded or hears under half of the switches. The wait can then be 6 s, and there is no warning beforehand.
 - If a source stands still for 20 to 30 ms as the pause begins, packets for a silent next hop wait up to 60 ms.
 - A move can use up a ration of under a dozen echoes a second, and that next hop can then be taken for silent. A route with `health_check` leaves it, which can reorder its flows.
 

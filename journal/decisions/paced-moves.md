@@ -31,7 +31,7 @@ In the simulator, with a token bucket of 100 a second and a burst of 10. The lon
 - That the moves' pings were the whole load. Workers that start together probed together, every second, so 64 of them exceeded the limit at rest.
 - That a small first gap would do, since it doubles. The router then stays over its limit for half a second, which is as long as a health check waits.
 - That every source can afford to wait. One that no switch reaches never gets an answer, and an overloaded one sheds packets meanwhile. Three races showed it.
-- That a source which hears no switch should never retry. In seed 3000000416 a switch then came back, and a packet waited 66 ms. It now retries until the next hop is silent.
+- That a source which hears no switch should never retry. In seed 3000000416 a switch then came back, and a packet waited 66 ms. To retry until the next hop was silent kept slots on a source whose switches kept stalling. It now retries once.
 
 ## Costs
 - A next hop that has only just died aborts moves until it counts as silent, and the operation is then paced for about two seconds more.

@@ -141,7 +141,9 @@ impl Barrier {
         if !unanswered.is_empty() && retries.try_again(party, of, unanswered) {
             return Err(Abort::Unanswered);
         }
-        debug_assert!(self.worth_a_retry(party).next().is_none() || party.is_overloaded);
+        debug_assert!(
+            self.worth_a_retry(party).next().is_none() || party.is_overloaded || !party.hears_switches()
+        );
         Ok(())
     }
 

@@ -23,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(8);
 /// and has had so many tries. In a paced operation it may spend most of that time waiting for its turn.
 const LEAST_TRIES: u32 = 6;
 /// Enough to set the pace of an operation.
-const TRIES_IF_OVERLOADED: u32 = 1;
+const TRIES_IF_IN_TROUBLE: u32 = 1;
 /// Aborts that come closer together than this are of moves that ran side by side, and count as one try.
 const ONE_TRY: Duration = Duration::from_millis(100);
 /// Tries count together only while they come closer than this. An operation that moves nothing for so long ends.
@@ -67,7 +67,8 @@ impl Retries {
             return false;
         }
         // A source that is overloaded sheds packets until its slots have moved.
-        if party.is_overloaded && self.tries > TRIES_IF_OVERLOADED {
+        // One that hears few switches is unlikely to get an answer, however often it tries.
+        if self.tries > TRIES_IF_IN_TROUBLE && (party.is_overloaded || !party.hears_switches()) {
             return false;
         }
         party.next_hops.back_off(now, &unanswered);
@@ -103,10 +104,10 @@ pub fn ask_about_quiet_next_hops(party: &mut Party, (destination, epoch): (Owner
     }
 }
 
-/// These next hops have answered the destination's call. If no switch reaches this worker, that explains their silence
+/// These next hops have answered the destination's call. If few switches reach this worker, that explains their silence
 /// here, and no retry would get an answer.
 pub fn handle_answering(party: &mut Party, next_hops: &[SocketAddr]) {
-    if party.hears_switches {
+    if party.hears_switches() {
         next_hops.iter().for_each(|&via| party.next_hops.note_alive_elsewhere(via, party.now + PATIENCE));
     }
 }
