@@ -97,7 +97,7 @@ impl Barrier {
 
     fn judge_offer(&self, party: &mut Party, of: &Move, retries: &mut Retries) -> Result<Verdict, Abort> {
         let abort_at = self.in_flight.clear_at(party.next_hops, WAIT_BEFORE_HOLD);
-        if party.now < abort_at && self.worth_a_retry(party).next().is_some() {
+        if party.now < abort_at && retries.may_wait(party.now) && self.worth_a_retry(party).next().is_some() {
             return Ok(Verdict::WaitUntil(abort_at));
         }
         self.abort_if_unanswered(party, of, retries).map(|()| Verdict::Proceed)
@@ -141,9 +141,7 @@ impl Barrier {
         if !unanswered.is_empty() && retries.try_again(party, of, unanswered) {
             return Err(Abort::Unanswered);
         }
-        debug_assert!(
-            self.worth_a_retry(party).next().is_none() || party.is_overloaded || !party.hears_switches()
-        );
+        debug_assert!(self.worth_a_retry(party).next().is_none() || retries.is_overloaded(party.now));
         Ok(())
     }
 

@@ -23,11 +23,15 @@ const PATIENCE: Duration = Duration::from_secs(8);
 /// and has had so many tries. In a paced operation it may spend most of that time waiting for its turn.
 const LEAST_TRIES: u32 = 6;
 /// Enough to set the pace of an operation.
-const TRIES_IF_IN_TROUBLE: u32 = 1;
+const TRIES_IF_OVERLOADED: u32 = 1;
+/// While its switches stall, an overloaded worker is idle and swamped by turns. So an overload and a stall are each
+/// remembered for this long.
+const LATELY: Duration = Duration::from_secs(1);
 /// Aborts that come closer together than this are of moves that ran side by side, and count as one try.
 const ONE_TRY: Duration = Duration::from_millis(100);
-/// Tries count together only while they come closer than this. An operation that moves nothing for so long ends.
-const FORGET_AFTER: Duration = Duration::from_secs(30);
+/// Tries count together only while they come closer than this. In a paced operation the sources take turns, and
+/// one whose turn comes late must not begin its [`PATIENCE`] afresh.
+const FORGET_AFTER: Duration = Duration::from_secs(300);
 /// A next hop stays given up for this long after the last release without its answer.
 const GIVE_UP_FOR: Duration = Duration::from_secs(10);
 /// The destination is asked to call a next hop that has answered nothing for this long,
@@ -43,6 +47,8 @@ pub struct Retries {
     first_try_at: Time,
     last_try_at: Time,
     inquiry: Option<Inquiry>,
+    overloaded_until: Time,
+    stalled_until: Time,
 }
 
 /// The unanswered pings of the last move to be aborted. The next try may come after their next hops have fallen silent,
@@ -54,6 +60,16 @@ struct Inquiry {
 }
 
 impl Retries {
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        now < self.overloaded_until
+    }
+
+    /// Whether a move may be put off at all for want of an answer. The answers come through the switches, so a slower pace
+    /// brings none while those stall, and an overloaded source would shed packets for nothing.
+    pub fn may_wait(&self, now: Time) -> bool {
+        !(self.is_overloaded(now) && now < self.stalled_until)
+    }
+
     /// Whether a move that lacks these answers is to be aborted.
     pub fn try_again(&mut self, party: &mut Party, of: &Move, unanswered: Vec<Pending>) -> bool {
         let now = party.now;
@@ -67,8 +83,7 @@ impl Retries {
             return false;
         }
         // A source that is overloaded sheds packets until its slots have moved.
-        // One that hears few switches is unlikely to get an answer, however often it tries.
-        if self.tries > TRIES_IF_IN_TROUBLE && (party.is_overloaded || !party.hears_switches()) {
+        if !self.may_wait(now) || self.is_overloaded(now) && self.tries > TRIES_IF_OVERLOADED {
             return false;
         }
         party.next_hops.back_off(now, &unanswered);
@@ -83,6 +98,12 @@ impl Retries {
     /// Returns when to poll again.
     pub fn poll(&mut self, party: &mut Party) -> Time {
         let now = party.now;
+        if party.is_overloaded {
+            self.overloaded_until = now + LATELY;
+        }
+        if party.follows_a_stall {
+            self.stalled_until = now + LATELY;
+        }
         if let Some(inquiry) = self.inquiry.as_mut().filter(|it| now >= it.ask_at) {
             let hops = &*party.next_hops;
             inquiry.unanswered.retain(|&it| hops.is_outstanding(it) && hops.may_answer(it.path.via));
