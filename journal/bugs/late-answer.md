@@ -76,7 +76,7 @@ They count among a worker's 4,000 repeats a second, and may take half of its bur
 - `a_cut_between_the_workers_as_a_hold_is_answered_delays_no_packet_for_longer_than_it_lasts` in `crates/sim/tests/races/next_hops.rs` fails if the destination does not ask.
 - `nor_does_it_if_the_only_address_that_leads_to_another_has_been_retired` in `crates/sim/tests/races/next_hops.rs` takes 530 ms without the retired addresses. The audit was not run again.
 - `a_barrier_pings_copies_count_among_those` and `each_repeat_begins_at_another_address` in `crates/protocol/tests/rules/next_hops.rs`.
-- `a_repeat_keeps_to_the_address_at_which_another_path_has_just_been_answered` in `crates/protocol/src/next_hop/mod.rs`.
+- `a_repeat_keeps_to_the_address_at_which_another_path_has_just_been_answered` in `crates/protocol/src/next_hop/path.rs`.
 
 `a_bundle_that_waits_for_its_gap_goes_ahead_of_a_barrier_ping` now expects eight markers behind its bundle, where it expected one. `each_repeat_begins_at_another_address` expected copies with every repeat, and now with the first and the last within 50 ms.
 
@@ -112,7 +112,7 @@ A second reader agreed, and took away the checker's spare 0.1 s, which no seed n
 ## Known issue
 - A next hop that always answers after more than 30 ms has its moved packets wait for the answer, and for up to 530 ms if none comes. Switches that are far from the instances do the same. The operation warns of it.
   A source learns that a path has drained no sooner than one round trip after its last packet, so no design that rests on answers can keep both promises here.
-- So it is with a next hop that a source has given up after 8 s of retries, or with an unanswered move from a source that is overloaded or hears under half of the switches. The wait can then be 6 s, and there is no warning beforehand.
+- So it is with a next hop that a source has given up after 8 s of retries, or with an unanswered move from a source that is overloaded. The wait can then be 6 s, and there is no warning beforehand.
 - If a source stands still for 20 to 30 ms as the pause begins, packets for a silent next hop wait up to 60 ms.
 - A move can use up a ration of under a dozen echoes a second, and that next hop can then be taken for silent. A route with `health_check` leaves it, which can reorder its flows.
 

@@ -31,12 +31,35 @@ In the simulator, with a token bucket of 100 a second and a burst of 10. The lon
 - That the moves' pings were the whole load. Workers that start together probed together, every second, so 64 of them exceeded the limit at rest.
 - That a small first gap would do, since it doubles. The router then stays over its limit for half a second, which is as long as a health check waits.
 - That every source can afford to wait. One that no switch reaches never gets an answer, and an overloaded one sheds packets meanwhile. Three races showed it.
-- That a source which hears no switch should never retry. In seed 3000000416 a switch then came back, and a packet waited 66 ms. To retry until the next hop was silent kept slots on a source whose switches kept stalling. It now retries once.
+- That a source which hears no switch should never retry. In seed 3000000416 a switch then came back, and a packet waited 66 ms. To retry once was no better: see the review.
 
 ## Costs
 - A next hop that has only just died aborts moves until it counts as silent, and the operation is then paced for about two seconds more.
 - Draining an instance that is cut off from a live next hop takes 8 s longer.
+- One next hop that answers too few pings for any move paces the whole operation, and each source gives up on it by itself. At 20 or 30 pings a second, 12 to 20 workers took 31 and 39 s, where a prompt next hop takes under 0.1 s.
+  Its packets still waited 385 to 530 ms. The leader could give up for all sources at once, but an abort does not name the next hop.
 
 ## Many next hops
 A turn with any ping due used to scan every path, and so did each offer, hold and release: 50,000 paths with 10,000 next hops. Pings are now in a queue by time, and paths in use are listed.
 A new worker probes 10,000 next hops in 2.5 s, where it took 50 s. These figures are counted from the code, and were not timed.
+
+## Review
+All figures are from the simulator.
+
+**A source that heard few switches retried once, and that delayed packets by 6 s.** Its second try came before the next hop counted as silent, so it released. The next hop answered the destination, which took that for a stalled path.
+The exception is gone. A drain of such a source now takes under 2 s, and no packet waits after the flip, in ten of ten timings.
+
+The exception was meant for an overloaded source whose switches keep stalling. Such a source is idle between their bursts, so it seldom counted as overloaded at the moment of a retry.
+
+| an overloaded source | stalling switches: timings of 12 with no flip in 1.4 s | 8 to 16 workers at 125% load and 100 pings a second: longest delay in four timings |
+| --- | --- | --- |
+| never retries | 0 | 373 to 686 ms |
+| retries once, and remembers its overload for a second | 5 | 148 to 267 ms |
+| **the same, but never within a second of a stall** | 0 | 153 to 171 ms |
+
+The price is that this growth takes 2.3 to 3.1 s, where it takes 0.2 to 0.5 s with no retries, and the tier sheds packets meanwhile.
+
+**Sources forgot their tries after 30 s,** so in a long paced operation each began its 8 s afresh. At 30 pings a second, 32 to 40 workers took 81 s. With a memory of five minutes it takes 43 s.
+
+**`a_slot_that_changes_faster_than_it_is_copied_still_moves` failed once, by 2 ms.** Its longer case gave the same delays with retries and without, in six of six seeds. Without them, one seed of 26 failed, at 56 ms.
+There a switch sent the new owner 255 KB in one turn, half of it was dropped, and the repair took another round trip of 28 ms. That is [move-burst](../bugs/move-burst.md). SOCKETS

@@ -4,6 +4,7 @@ use ferry_sim::fault::{Ailment, Harm};
 use ferry_sim::{NEXT_HOPS, Setup, ms};
 use ferry_wire::api::{CutOff, Goal, Outcome, Request, Response};
 use ferry_wire::config::Autoscale;
+use ferry_wire::log::Abort;
 use ferry_wire::{InstanceId, Side};
 
 use crate::script::*;
@@ -54,8 +55,15 @@ fn a_next_hop_that_rations_its_answers_keeps_no_spare_out() {
                 "{each_second} {phase:?} {later:?}"
             );
         }
-        // The source may retry for 8 s before it gives up on an answer.
-        assert_eq!(script.expect_waits().grow().wait(s(9)).serving(), [0, 1]);
+        let first = script.expect_waits().grow().wait(s(1)).world.cluster().past_moves.back();
+        assert_eq!(first.map(|past| past.of.destination.worker.instance()), Some(InstanceId(1)));
+        // The source may retry for 8 s before it gives up on an answer. Nothing else may keep the spare waiting.
+        assert_eq!(script.wait(s(8)).serving(), [0, 1]);
+        let moves = &script.world.cluster().past_moves;
+        assert!(
+            moves.iter().all(|past| past.aborted.is_none_or(|why| why == Abort::Unanswered)),
+            "{moves:?}"
+        );
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferry_sim::fault::Ailment;
 use ferry_sim::traffic::CLIENT;
-use ferry_sim::{NEXT_HOPS, Setup, ms};
+use ferry_sim::{Branch, NEXT_HOPS, Setup, ms};
 use ferry_wire::api::{Goal, Operation, Outcome, Request, Response};
 use ferry_wire::{InstanceId, SlotId};
 
@@ -65,7 +65,6 @@ fn rescale_at_100_pings_a_second(tier: BusyTier, sizes: [u16; 2], within: Durati
     for size in sizes {
         let (operation, took) = tier.run(Goal::Scale(size));
         let delay = tier.script.world.checker.longest_delay;
-        eprintln!("XX {size} {took:?} {delay:?} {} {}", operation.aborted_moves, operation.slots_moved);
         assert!(delay < ms(50) && took < within, "a packet took {delay:?}, and the operation {took:?}");
         assert!(operation.aborted_moves > 0 && operation.unconfirmed_moves == 0, "{operation:?}");
     }
@@ -95,6 +94,27 @@ fn a_host_that_answers_too_few_pings_for_any_move_blocks_no_drain() {
     assert!((s(8)..s(12)).contains(&took), "{took:?}");
     assert_eq!(operation.unconfirmed_by, [NEXT_HOPS[0]]);
     tier.script.end();
+}
+
+/// No answer can reach it. If it released before its next hop counted as silent, the destination would wait for one.
+#[test]
+fn a_source_that_hears_no_switch_leaves_its_destination_nothing_to_wait_for() {
+    for cut_for in (0..1000).step_by(100).map(ms) {
+        let mut script = Script::silent(Setup::plain(2), 0);
+        script.wait(ms(2100)).stream(ms(5)).wait(ms(5)).now(&[A], cut(&SWITCHES), s(60)).wait(cut_for);
+        script.begin(Goal::Drain(InstanceId(0)));
+        assert!(
+            (0..300).any(|_| script.wait(ms(10)).reached(Branch::Flipped)),
+            "{}",
+            script.world.transcript
+        );
+        script.stream = None;
+        let before = script.world.next_hops[0].packets;
+        script.stream(ms(100));
+        assert!(script.world.next_hops[0].packets > before, "nothing passed, after a cut of {cut_for:?}");
+        let delay = script.wait(s(7)).world.checker.longest_delay;
+        assert!(delay < ms(50), "a packet took {delay:?}, after a cut of {cut_for:?}");
+    }
 }
 
 #[test]
