@@ -62,4 +62,7 @@ The price is that this growth takes 2.3 to 3.1 s, where it takes 0.2 to 0.5 s wi
 **Sources forgot their tries after 30 s,** so in a long paced operation each began its 8 s afresh. At 30 pings a second, 32 to 40 workers took 81 s. With a memory of five minutes it takes 43 s.
 
 **`a_slot_that_changes_faster_than_it_is_copied_still_moves` failed once, by 2 ms.** Its longer case gave the same delays with retries and without, in six of six seeds. Without them, one seed of 26 failed, at 56 ms.
-There a switch sent the new owner 255 KB in one turn, half of it was dropped, and the repair took another round trip of 28 ms. That is [move-burst](../bugs/move-burst.md). SOCKETS
+There a switch sent the new owner 255 KB in one turn, half of it was dropped, and the repair took another round trip of 28 ms. That is [move-burst](../bugs/move-burst.md).
+The simulated socket holds 256 datagrams, a third of the megabyte that queues must have. With 768, the same 26 seeds take 37 to 49 ms. The race is unchanged, so it can fail again after any change of timing.
+
+**`router:late` failed its first run,** with 105.6 ms against a bound of 100. That was a debug build, with 20 workers on three cores of a busy machine. The same run's holds of 30 ms took 41 to 50, which is enough to explain it. The bound is unchanged.
