@@ -2,7 +2,7 @@
 status = "open"
 severity = "low"
 breaks = ["B9"]
-when = "The path from a move's source to a next hop stalls for over 14 s (6 s if that next hop always answers late, and less once 64 MiB wait), or that next hop answers no ping."
+when = "The path from a move's source to a next hop stalls for over 14 s (6 s if that next hop always answers late or the source is overloaded, and less once 64 MiB wait), or that next hop answers no ping."
 effect = "The move can reorder packets, and says that it went unconfirmed."
 remedy = "Let next hops answer pings promptly."
 +++

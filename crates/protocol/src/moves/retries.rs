@@ -125,12 +125,9 @@ pub fn ask_about_quiet_next_hops(party: &mut Party, (destination, epoch): (Owner
     }
 }
 
-/// These next hops have answered the destination's call. If few switches reach this worker, that explains their silence
-/// here, and no retry would get an answer.
+/// These next hops have answered the destination's call.
 pub fn handle_answering(party: &mut Party, next_hops: &[SocketAddr]) {
-    if party.hears_switches() {
-        next_hops.iter().for_each(|&via| party.next_hops.note_alive_elsewhere(via, party.now + PATIENCE));
-    }
+    next_hops.iter().for_each(|&via| party.next_hops.note_alive_elsewhere(via, party.now + PATIENCE));
 }
 
 /// A move has been released without the answers of these next hops.
