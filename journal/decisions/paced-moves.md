@@ -44,7 +44,7 @@ A turn with any ping due used to scan every path, and so did each offer, hold an
 A new worker probes 10,000 next hops in 2.5 s, where it took 50 s. These figures are counted from the code, and were not timed.
 
 ## Review
-All figures are from the simulator.
+The figures are from the simulator, except in the last paragraph.
 
 **A source that heard few switches retried once, and that delayed packets by 6 s.** Its second try came before the next hop counted as silent, so it released. The next hop answered the destination, which took that for a stalled path.
 The exception is gone. A drain of such a source now takes under 2 s, and no packet waits after the flip, in ten of ten timings.
@@ -66,3 +66,4 @@ There a switch sent the new owner 255 KB in one turn, half of it was dropped, an
 The simulated socket holds 256 datagrams, a third of the megabyte that queues must have. With 768, the same 26 seeds take 37 to 49 ms. The race is unchanged, so it can fail again after any change of timing.
 
 **`router:late` failed its first run,** with 105.6 ms against a bound of 100. That was a debug build, with 20 workers on three cores of a busy machine. The same run's holds of 30 ms took 41 to 50, which is enough to explain it. The bound is unchanged.
+A second run on those cores took 91.2 ms, with holds of up to 41. Nothing was mended in between, so it needs a run on idle cores. In the same sitting `router` took 33.5 ms and `router:busy` 34.8, once each.

@@ -77,9 +77,11 @@ mod tests {
         });
         let later = now + FIRST_GAP;
         assert_eq!([now, later, later].map(|at| pace.take_step(at, Epoch(0))), [false, true, false]);
-        wave().for_each(|epoch| {
-            pace.follow(later, &Record::Flipped { epoch, flows: 0, hold: Default::default() })
-        });
+        // By an eighth at a time, 100 ms fall below 2 ms in just so many flips.
+        for epoch in (0..30).map(Epoch) {
+            assert!(pace.next_step_at() > later);
+            pace.follow(later, &Record::Flipped { epoch, flows: 0, hold: Default::default() });
+        }
         assert!(wave().all(|epoch| pace.take_step(later, epoch)));
     }
 }
