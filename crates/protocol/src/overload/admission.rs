@@ -74,6 +74,8 @@ pub struct Backlog {
     pub queue: Queue,
     /// When a packet was last shed.
     shed_at: Option<Time>,
+    /// How many have been numbered beyond the window since it last had room.
+    pub spared: u32,
     /// Whether packets waited for an idle worker at the last acknowledgement.
     was_starved: bool,
     /// How many have been shed since when, and the rate before that.
@@ -218,9 +220,13 @@ impl Admission {
 
     /// Sheds the oldest packets for as long as they are past their deadlines, and shows each to `shed` with its reason.
     /// A link that `is_short_of_memory` has shorter deadlines, since a full buffer would drop the packets of all senders alike.
+    ///
+    /// True if it stops at an overdue packet that must be numbered even if the window is full. A window that has shrunk may
+    /// stay full for longer than any deadline, and the few packets of light senders would then go with the flood.
     #[inline]
-    pub fn shed(&mut self, is_short_of_memory: bool, mut shed: impl FnMut(&[u8], &'static str)) {
-        let Some(backlog) = self.backlog.as_mut().filter(|_| self.load > Load::Light) else { return };
+    pub fn shed(&mut self, is_short_of_memory: bool, mut shed: impl FnMut(&[u8], &'static str)) -> bool {
+        let Some(backlog) = self.backlog.as_mut().filter(|_| self.load > Load::Light) else { return false };
+        let mut is_spared = false;
         let is_short = is_short_of_memory || self.load == Load::Draining;
         // Nothing is shed for a worker that is silent.
         let now = self.heard_at;
@@ -231,16 +237,25 @@ impl Admission {
             && let age = now - it.arrived_at
             && age >= it.unread_for + SHORTEST_DEADLINE
             && self.credit.overloaded_at > it.arrived_at + it.unread_for
+            && age >= self.credit.grace + least
             && let Some(rank) = backlog.queue.rank_of_front()
             && age >= self.credit.grace + deadline(&rank, least, is_short)
             && let Some(it) = backlog.queue.front()
         {
+            let as_light = (1.0 - rank.heavier) * backlog.queue.packets() as f32;
+            is_spared = rank.heavier > 0.5
+                && as_light < self.granted as f32 * DEADLINE.div_duration_f32(BUDGET)
+                && backlog.spared < self.granted;
+            if is_spared {
+                break;
+            }
             shed(it.packet, if it.sender.is_syn() { NEW } else { OPEN });
             backlog.queue.pop();
             backlog.shed.0 += 1;
             backlog.shed_at = Some(now);
         }
         self.waiting_bytes = backlog.queue.bytes();
+        is_spared
     }
 
     /// Takes what came with an acknowledgement. None sets no limit.

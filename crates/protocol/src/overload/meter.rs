@@ -1,6 +1,8 @@
 //! How fast a worker processes packets, and whether it has time to spare.
 //!
 //! Both go by the wall clock. So it does not matter whether its time goes on packets, on moves or on waiting for a core.
+//! But on a crowded host even a few packets can fill the clock. So a worker that runs out of packets is not behind,
+//! however long its turns have taken.
 
 use std::time::Duration;
 
@@ -53,6 +55,7 @@ struct Interval {
     occupied: Duration,
     on_moves: Duration,
     has_held: bool,
+    has_run_out: bool,
 }
 
 impl Default for Meter {
@@ -101,6 +104,22 @@ impl Meter {
         self.interval.has_held = true;
     }
 
+    /// The turn that is ending has left no packet to process. Only a worker that is behind can tell, since others may leave
+    /// packets in their sockets. If packets wait in a switch meanwhile, it `was_starved`: its waits for a core made its
+    /// windows too small, so it forgets them.
+    pub fn note_running_out(&mut self, was_starved: bool) {
+        self.interval.has_run_out |= self.level > Load::Light;
+        if was_starved {
+            self.wall_s = self.core_s;
+        }
+    }
+
+    /// Whether the packets of this turn so far will take a whole interval. `taken` counts all that the worker has ever taken up.
+    #[inline]
+    pub fn is_turn_full(&self, taken: u64) -> bool {
+        (taken - self.processed) as f32 * self.on_core_s > INTERVAL.as_secs_f32() * self.packets
+    }
+
     /// A turn is over. `processed` counts all the packets that the worker has ever processed.
     pub fn handle_work(&mut self, work: Work, processed: u64) {
         let took = work.ended - work.began;
@@ -124,10 +143,10 @@ impl Meter {
     }
 
     fn end_interval(&mut self, now: Time) {
-        let Interval { began, packets, occupied, on_moves, has_held } =
+        let Interval { began, packets, occupied, on_moves, has_held, has_run_out } =
             std::mem::replace(&mut self.interval, Interval { began: now, ..Interval::default() });
         let length = now - began;
-        if occupied.div_duration_f32(length) >= FULL {
+        if occupied.div_duration_f32(length) >= FULL && !has_run_out {
             self.behind_since.get_or_insert(began);
             self.intervals_behind = self.intervals_behind.saturating_add(1);
         } else if !has_held {

@@ -14,7 +14,7 @@ use crate::spares::Spares;
 
 const BLOCK_BYTES: usize = 32 << 10;
 /// When it arrived, how many milliseconds later it was read, its slot, its sender, its side and its length.
-const HEADER_BYTES: usize = 8 + 2 + 4 + 4 + 4 + 2;
+const HEADER_BYTES: usize = 8 + 2 + 4 + 8 + 4 + 2;
 
 /// A packet that has no number yet.
 #[derive(Clone, Copy)]
@@ -35,17 +35,28 @@ pub struct Queue {
     start: usize,
     spares: Spares,
     bytes: usize,
+    packets: u32,
     senders: Senders,
+    /// After so many more packets have come or gone, the senders must be counted again.
+    changes_left: u32,
 }
 
 impl Queue {
     pub fn packets(&self) -> u32 {
-        self.senders.packets()
+        self.packets
     }
 
     /// How the oldest packet compares with the others.
     pub fn rank_of_front(&mut self) -> Option<Rank> {
         let (sender, network) = self.front().map(|it| (it.sender, it.side))?;
+        if self.changes_left == 0 {
+            let blocks = self.blocks.iter().zip([self.start].into_iter().chain(std::iter::repeat(0)));
+            let all = blocks.flat_map(|(block, start)| {
+                std::iter::successors(read(&block[start..]), |&(_, rest)| read(rest))
+            });
+            self.senders.count(self.packets, all.map(|(it, _)| (it.sender, it.side)));
+            self.changes_left = self.packets;
+        }
         Some(self.senders.rank(sender, network))
     }
 
@@ -68,38 +79,26 @@ impl Queue {
         header[..8].copy_from_slice(&it.arrived_at.as_nanos().to_le_bytes());
         header[8..10].copy_from_slice(&unread_ms.to_le_bytes());
         header[10..14].copy_from_slice(&it.slot.0.to_le_bytes());
-        header[14..18].copy_from_slice(&it.sender.0.to_le_bytes());
-        header[18..22].copy_from_slice(&it.side.0.to_le_bytes());
-        header[22..].copy_from_slice(&(it.packet.len() as u16).to_le_bytes());
+        header[14..18].copy_from_slice(&it.sender.source.to_le_bytes());
+        header[18..22].copy_from_slice(&it.sender.target.to_le_bytes());
+        header[22..26].copy_from_slice(&it.side.0.to_le_bytes());
+        header[26..].copy_from_slice(&(it.packet.len() as u16).to_le_bytes());
         block.extend_from_slice(&header);
         block.extend_from_slice(it.packet);
-        self.senders.add(it.sender, it.side);
+        (self.packets, self.changes_left) = (self.packets + 1, self.changes_left.saturating_sub(1));
         self.bytes += ENTRY_BYTES + it.packet.len();
     }
 
     /// The oldest.
     #[inline]
     pub fn front(&self) -> Option<Waiting<'_>> {
-        let (header, rest) = self.blocks.front()?[self.start..].split_first_chunk::<HEADER_BYTES>()?;
-        let short = |at: usize| u16::from_le_bytes([header[at], header[at + 1]]);
-        let long = |at: usize| header[at..].first_chunk().map(|&bytes| u32::from_le_bytes(bytes));
-        Some(Waiting {
-            arrived_at: Time::from_nanos(u64::from_le_bytes(*header.first_chunk()?)),
-            unread_for: Duration::from_millis(short(8).into()),
-            slot: SlotId(long(10)?),
-            sender: Sender(long(14)?),
-            side: Network(long(18)?),
-            packet: &rest[..usize::from(short(22))],
-        })
+        Some(read(&self.blocks.front()?[self.start..])?.0)
     }
 
     /// Forgets the oldest.
     pub fn pop(&mut self) {
-        let Some((sender, network, length)) = self.front().map(|it| (it.sender, it.side, it.packet.len()))
-        else {
-            return;
-        };
-        self.senders.remove(sender, network);
+        let Some(length) = self.front().map(|it| it.packet.len()) else { return };
+        (self.packets, self.changes_left) = (self.packets - 1, self.changes_left.saturating_sub(1));
         self.bytes -= ENTRY_BYTES + length;
         self.start += HEADER_BYTES + length;
         if let Some(block) = self.blocks.pop_front_if(|block| block.len() == self.start) {
@@ -138,6 +137,24 @@ impl Queue {
     }
 }
 
+/// The first packet in this part of a block, and what follows it.
+#[inline]
+fn read(block: &[u8]) -> Option<(Waiting<'_>, &[u8])> {
+    let (header, rest) = block.split_first_chunk::<HEADER_BYTES>()?;
+    let short = |at: usize| u16::from_le_bytes([header[at], header[at + 1]]);
+    let long = |at: usize| header[at..].first_chunk().map(|&bytes| u32::from_le_bytes(bytes));
+    let (packet, rest) = rest.split_at(short(26).into());
+    let it = Waiting {
+        arrived_at: Time::from_nanos(u64::from_le_bytes(*header.first_chunk()?)),
+        unread_for: Duration::from_millis(short(8).into()),
+        slot: SlotId(long(10)?),
+        sender: Sender { source: long(14)?, target: long(18)? },
+        side: Network(long(22)?),
+        packet,
+    };
+    Some((it, rest))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -150,7 +167,7 @@ mod tests {
                 arrived_at: Time::from_nanos(n.into()),
                 unread_for: Duration::ZERO,
                 slot: SlotId(n.into()),
-                sender: Sender(n.into()),
+                sender: Sender { source: n.into(), target: !u32::from(n) },
                 side: Network::BACKENDS,
                 packet: &vec![n as u8; n.into()],
             });
@@ -164,7 +181,7 @@ mod tests {
             let n = it.slot.0 as u16;
             assert_eq!(
                 (it.sender, it.side, it.packet),
-                (Sender(n.into()), Network::BACKENDS, &vec![n as u8; n.into()][..])
+                (Sender { source: n.into(), target: !u32::from(n) }, Network::BACKENDS, &vec![n as u8; n.into()][..])
             );
             numbers.push(n);
             true

@@ -1,57 +1,60 @@
 //! Whose packets fill a queue, so that the heaviest senders can be shed first.
 //!
-//! A flood may come from one address, or from many addresses of one tenant. So each packet is
-//! counted under its source and under its tenant. The counts are kept in a count-min sketch, which has a fixed
-//! size however many addresses a flood forges. A packet is ranked by comparing its counts with those of a random sample
-//! of the queue, so no fixed share decides who is heavy.
+//! A flood may come from one address, from many addresses of one tenant, or from a new forged address for each packet. So a
+//! packet is weighed by its source, by its tenant, and, if its source is rare, by how many other rare sources send the same
+//! kind of packet to the same address.
+//!
+//! Nothing is counted until a packet is old enough to be shed. The counts are then taken from a random sample of the queue,
+//! so their cost does not depend on how many addresses a flood forges.
 
+use foldhash::HashMap;
 use ferry_wire::packet::tcp::Flags;
 use ferry_wire::packet::{Protocol, ipv4, tcp};
 use ferry_wire::{Network, Side};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Each name is counted in three of these cells. With one, a light sender in a thousand would share the fate of a flood.
-const CELL_BITS: u32 = 12;
-const SAMPLES: usize = 64;
-/// A difference of so few packets is chance.
+/// About so many packets of a queue are counted, and a packet is compared with so many of those.
+const COUNTED: u32 = 1024;
+const COMPARED: usize = 64;
+/// A difference of so few packets is chance. A source that has no more is rare.
 const NOISE: u32 = 4;
-/// A network's SYNs are a flood from this part of the queue on.
+/// SYNs are a flood from this part of the queue on.
 const SYN_FLOOD_FROM: u32 = 16;
+/// The kind of a packet is its IP protocol, or this reserved number for a TCP SYN.
+const SYN: u8 = 255;
 
-/// A keyed hash of a packet's source address, which is odd. A flood of SYNs has no true source, so for a SYN it is a hash of
-/// the destination, and even.
+/// What a packet is weighed by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Sender(pub(super) u32);
+pub struct Sender {
+    /// A keyed hash of its source address.
+    pub(super) source: u32,
+    /// The same of its destination, with its kind in the lowest byte.
+    pub(super) target: u32,
+}
 
 impl Sender {
     /// No flag but SYN counts: a switch cannot tell whether a packet has a flow, so anyone could claim that.
     pub fn of(packet: &[u8], key: u64) -> Self {
-        let segment = ipv4::split(packet).ok().filter(|(ip, ..)| ip.protocol == Protocol::Tcp as u8);
-        let header = segment.and_then(|(.., segment)| tcp::split(segment).ok());
-        let is_syn = header.is_some_and(|(it, ..)| it.flags.any(Flags::SYN) && !it.flags.any(Flags::ACK));
-        let hash = |at: usize| xxh3_64_with_seed(packet.get(at..at + 4).unwrap_or_default(), key) as u32;
-        Self(if is_syn { hash(16) & !1 } else { hash(12) | 1 })
+        let (source, destination, protocol, payload) = match ipv4::split(packet) {
+            Ok((ip, _, payload)) => (12..16, 16..20, ip.protocol, payload),
+            // An IPv6 host may use any address of its /64.
+            Err(_) => (8..16, 24..40, packet.get(6).map_or(0, |&it| it), packet.get(40..).unwrap_or_default()),
+        };
+        let is_syn = protocol == Protocol::Tcp as u8
+            && tcp::split(payload).is_ok_and(|(it, ..)| it.flags.any(Flags::SYN) && !it.flags.any(Flags::ACK));
+        let [source, destination] =
+            [source, destination].map(|at| xxh3_64_with_seed(packet.get(at).unwrap_or_default(), key) as u32);
+        Self { source, target: destination << 8 | u32::from(if is_syn { SYN } else { protocol }) }
     }
 
     /// Whether the packet would open a TCP connection.
     pub fn is_syn(self) -> bool {
-        self.0 & 1 == 0
-    }
-
-    /// The cells of its source and of its network. Tenants may use the same addresses.
-    #[inline]
-    fn cells(self, network: Network) -> [[usize; 3]; 2] {
-        // All of a tenant's SYNs count together. Those from outside count by the public address that they are for.
-        let source = if self.is_syn() && network.side() != Side::Outside { 0 } else { self.0 };
-        [(1, source), (2, 0)].map(|(kind, name)| {
-            let name = u64::from(network.0) << 32 | u64::from(name);
-            let hash = xxh3_64_with_seed(&name.to_le_bytes(), kind) as usize;
-            [0, 1, 2].map(|nth| (hash >> (nth * CELL_BITS)) % (1 << CELL_BITS))
-        })
+        self.target as u8 == SYN
     }
 }
 
 /// How a packet compares with the others in its queue.
+#[derive(Clone, Copy)]
 pub struct Rank {
     /// The share of them that should be shed before it.
     pub heavier: f32,
@@ -62,116 +65,132 @@ pub struct Rank {
     pub follows_syn_flood: bool,
 }
 
-/// In packets.
-#[derive(Clone, Copy, Default)]
+/// In packets of the sample. Each field decides between packets that are about equal in those before it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Weight {
-    /// Of its source or its tenant, whichever is the heavier.
+    /// The largest of the sets that the packet is counted in.
     group: u32,
-    /// This decides between packets whose groups weigh about the same.
+    is_syn_flood: bool,
     source: u32,
 }
 
 impl Weight {
-    /// Stands for the source of a flood of SYNs. No queue is as long.
-    const SYN_FLOOD: u32 = 1 << 30;
-
     #[inline]
     fn exceeds(self, other: Self) -> bool {
         let is_more = |one: u32, other: u32| one > other + other / 3 + NOISE;
-        is_more(self.group, other.group)
-            | !is_more(other.group, self.group) & is_more(self.source, other.source)
+        let within_group = match self.is_syn_flood == other.is_syn_flood {
+            true => is_more(self.source, other.source),
+            false => self.is_syn_flood,
+        };
+        is_more(self.group, other.group) | !is_more(other.group, self.group) & within_group
     }
 }
 
-/// The counts of one queue.
+/// A set of one network's packets. Tenants may use the same addresses.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Set {
+    All,
+    /// All of a tenant's SYNs count together. Those from outside count by their target.
+    Syns(u32),
+    /// The packets of rare sources that have one kind, and one target.
+    RareOfKind(u8),
+    RareFor(u32),
+}
+
+impl Set {
+    fn syns_like(sender: Sender, network: Network) -> Self {
+        Self::Syns(if network.side() == Side::Outside { sender.target } else { 0 })
+    }
+}
+
+/// The counts of one queue at one moment.
+#[derive(Default)]
 pub struct Senders {
-    cells: Box<[u32; 1 << CELL_BITS]>,
-    packets: u32,
-    of_named_tenants: u32,
-    /// Some packets that have lately been added, and their weights as of a few packets ago.
     sample: Vec<(Sender, Network)>,
-    weights: Vec<Weight>,
-    added: u64,
-    changes_since_weighing: u32,
-}
-
-impl Default for Senders {
-    fn default() -> Self {
-        Self {
-            cells: Box::new([0; _]),
-            packets: 0,
-            of_named_tenants: 0,
-            sample: Vec::new(),
-            weights: Vec::new(),
-            added: 0,
-            changes_since_weighing: 0,
-        }
-    }
+    sources: HashMap<(Network, u32), u32>,
+    sets: HashMap<(Network, Set), u32>,
+    has_named_tenants: bool,
+    compared: Vec<Weight>,
+    /// Most packets share a few weights, so each is ranked once.
+    ranks: HashMap<Weight, Rank>,
+    draws: u64,
 }
 
 impl Senders {
-    pub fn packets(&self) -> u32 {
-        self.packets
-    }
-
-    pub fn add(&mut self, sender: Sender, network: Network) {
-        if self.packets == 0 {
-            self.sample.clear();
+    /// Counts a `queue` of so many `packets`, in place of what it had.
+    pub fn count(&mut self, packets: u32, queue: impl Iterator<Item = (Sender, Network)>) {
+        let Self { sample, sources, sets, compared, ranks, draws, .. } = self;
+        _ = (sample.clear(), sources.clear(), sets.clear(), compared.clear(), ranks.clear());
+        sample.extend(queue.filter(|_| packets <= COUNTED || draw_below(packets, draws) < COUNTED));
+        for &(sender, network) in &*sample {
+            *sources.entry((network, sender.source)).or_default() += 1;
         }
-        self.count(sender, network, 1);
-        self.added += 1;
-        // Reservoir sampling. It goes by the length of the queue, so the sample is renewed as fast as that is.
-        let draw = xxh3_64_with_seed(&self.added.to_le_bytes(), 0) as u32 % self.packets;
-        if self.sample.len() < SAMPLES {
-            self.sample.push((sender, network));
-        } else if let Some(place) = self.sample.get_mut(draw as usize) {
-            *place = (sender, network);
+        self.has_named_tenants = sample.iter().any(|(_, network)| network.named_tenant().is_some());
+        for &(sender, network) in &*sample {
+            let mut add = |set| *sets.entry((network, set)).or_default() += 1;
+            // With no other tenant to compare it with, the default one is just half of all traffic.
+            if self.has_named_tenants && network.tenant().is_some() {
+                add(Set::All);
+            }
+            if sender.is_syn() {
+                add(Set::syns_like(sender, network));
+            } else if sources[&(network, sender.source)] <= NOISE {
+                add(Set::RareOfKind(sender.target as u8));
+                if network.side() == Side::Outside {
+                    add(Set::RareFor(sender.target));
+                }
+            }
         }
-    }
-
-    pub fn remove(&mut self, sender: Sender, network: Network) {
-        self.count(sender, network, -1);
-    }
-
-    #[inline]
-    fn count(&mut self, sender: Sender, network: Network, change: i32) {
-        let apply = |count: &mut u32| *count = count.wrapping_add_signed(change);
-        sender.cells(network).as_flattened().iter().for_each(|&cell| apply(&mut self.cells[cell]));
-        apply(&mut self.packets);
-        if network.named_tenant().is_some() {
-            apply(&mut self.of_named_tenants);
+        let stride = self.sample.len().div_ceil(COMPARED).max(1);
+        for part in self.sample.chunks(stride) {
+            let (sender, network) = part[draw_below(part.len() as u32, &mut self.draws) as usize];
+            self.compared.push(self.weigh(sender, network));
         }
-        self.changes_since_weighing = self.changes_since_weighing.saturating_add(1);
     }
 
     pub fn rank(&mut self, sender: Sender, network: Network) -> Rank {
-        if self.changes_since_weighing > self.packets / 16 {
-            self.changes_since_weighing = 0;
-            self.weights = self.sample.iter().map(|&(sender, network)| self.weigh(sender, network)).collect();
-        }
         let own = self.weigh(sender, network);
-        let heavier: u32 = self.weights.iter().map(|other| u32::from(other.exceeds(own))).sum();
-        Rank {
-            heavier: heavier as f32 / self.weights.len().max(1) as f32,
-            is_heavy: own.group >= (self.packets / 2).max(SAMPLES as u32)
-                || self.weights.iter().any(|&other| own.exceeds(other)),
-            is_syn_flood: own.source == Weight::SYN_FLOOD,
-            follows_syn_flood: heavier > 0
-                && self.weights.iter().any(|it| it.source == Weight::SYN_FLOOD && it.exceeds(own)),
-        }
+        *self.ranks.entry(own).or_insert_with(|| {
+            let heavier = || self.compared.iter().filter(|other| other.exceeds(own));
+            Rank {
+                heavier: heavier().count() as f32 / self.compared.len().max(1) as f32,
+                is_heavy: own.group as usize >= (self.sample.len() / 2).max(COMPARED)
+                    || self.compared.iter().any(|&other| own.exceeds(other)),
+                is_syn_flood: own.is_syn_flood,
+                follows_syn_flood: heavier().any(|it| it.is_syn_flood),
+            }
+        })
     }
 
     fn weigh(&self, sender: Sender, network: Network) -> Weight {
-        let [source, of_network] = sender
-            .cells(network)
-            .map(|cells| cells.iter().fold(u32::MAX, |least, &it| least.min(self.cells[it])));
-        // Smaller counts may be only those of the other names in its cells.
-        let source = source.max(self.packets >> (CELL_BITS - 2));
-        // With no other tenant to compare it with, the default one is just half of all traffic.
-        let tenant = if network.tenant().is_some() && self.of_named_tenants > 0 { of_network } else { 0 };
-        let is_syn_flood = sender.is_syn() && source >= (self.packets / SYN_FLOOD_FROM).max(2 * NOISE);
-        Weight { group: source.max(tenant), source: if is_syn_flood { Weight::SYN_FLOOD } else { source } }
+        let all = self.sample.len() as u32;
+        let count = |set| self.sets.get(&(network, set)).map_or(0, |&it| it);
+        let source = self.sources.get(&(network, sender.source)).map_or(1, |&it| it);
+        let alike = if sender.is_syn() {
+            count(Set::syns_like(sender, network))
+        } else if source <= NOISE {
+            // The clients of a popular VIP are rare sources too, but their replies weigh as much. So such packets count only
+            // as far as they outnumber all others, and never for more than a source that has a quarter of the queue.
+            let excess = |packets: u32| (2 * packets).saturating_sub(all) / 8;
+            let for_target = count(Set::RareFor(sender.target));
+            // Beside tenants, which count whole, a public address does too.
+            let for_target = if self.has_named_tenants { for_target } else { excess(for_target) };
+            for_target + excess(count(Set::RareOfKind(sender.target as u8)))
+        } else {
+            0
+        };
+        Weight {
+            group: source.max(alike).max(count(Set::All)),
+            is_syn_flood: sender.is_syn() && alike >= (all / SYN_FLOOD_FROM).max(2 * NOISE),
+            source,
+        }
     }
+}
+
+/// Traffic has patterns that a fixed stride would follow.
+fn draw_below(limit: u32, draws: &mut u64) -> u32 {
+    *draws += 1;
+    (((xxh3_64_with_seed(&draws.to_le_bytes(), 0) >> 32) * u64::from(limit)) >> 32) as u32
 }
 
 #[cfg(test)]
@@ -182,21 +201,29 @@ mod tests {
 
     type Packet = (Sender, Network);
 
+    fn of_kind(kind: u8, network: impl Into<Network>, source: u32, destination: u32) -> Packet {
+        (Sender { source, target: destination << 8 | u32::from(kind) }, network.into())
+    }
+
     fn packet(network: impl Into<Network>, source: u32) -> Packet {
-        (Sender(2 * source + 1), network.into())
+        of_kind(Protocol::Tcp as u8, network, source, 0)
     }
 
     fn syn(network: impl Into<Network>, destination: u32) -> Packet {
-        (Sender(2 * destination), network.into())
+        of_kind(SYN, network, 0, destination)
     }
 
     /// The flood has two packets for each of the others'. All of it must go before any of them.
     #[track_caller]
     fn assert_goes_first(flood: impl Fn(u32) -> Packet, others: impl Fn(u32) -> Packet) {
+        assert_goes_first_at(2, flood, others);
+    }
+
+    #[track_caller]
+    fn assert_goes_first_at(times: u32, flood: impl Fn(u32) -> Packet, others: impl Fn(u32) -> Packet) {
         let mut senders = Senders::default();
-        for (sender, network) in (0..5000).flat_map(|n| [flood(2 * n), flood(2 * n + 1), others(n)]) {
-            senders.add(sender, network);
-        }
+        let queue = (0..5000).flat_map(|n| (times * n..times * (n + 1)).map(&flood).chain([others(n)]));
+        senders.count(5000 * (times + 1), queue);
         let mut heavier = |(sender, network)| senders.rank(sender, network).heavier;
         let of_flood = (0..10_000).map(|n| heavier(flood(n))).sum::<f32>() / 10_000.0;
         let of_others = (0..5000).map(|n| heavier(others(n))).fold(1.0, f32::min);
@@ -218,19 +245,30 @@ mod tests {
         assert_goes_first(|_| syn(Side::Outside, 0), |_| syn(Side::Outside, 1));
     }
 
-    /// Each packet of the flood has a new source. A tenant with a thousand hosts has a tenth of the queue.
-    // Known issue: journal/bugs/tenants-shed-first.md
     #[test]
-    #[should_panic(expected = "the tenant is shed before the flood")]
+    fn the_syns_of_a_host_that_scans_go_before_those_of_its_neighbours() {
+        assert_goes_first(|n| syn(Side::Tenants, n), |n| of_kind(SYN, Side::Tenants, 1 + n % 2, 0));
+    }
+
+    #[test]
+    fn a_forged_flood_goes_before_a_busy_server_and_before_the_clients_of_another_address() {
+        let udp = |source, destination| of_kind(Protocol::Udp as u8, Side::Outside, source, destination);
+        assert_goes_first_at(19, |n| udp(n, 1), |_| packet(Side::Outside, u32::MAX));
+        assert_goes_first(|n| udp(n, 1), |n| udp(u32::MAX - n, 2));
+        // It may be spread over all the public addresses.
+        assert_goes_first(|n| udp(n, n % 16), |n| packet(Side::Outside, u32::MAX - n));
+    }
+
+    /// Each packet of the flood has a new source. A tenant with a thousand hosts has a tenth of the queue.
+    #[test]
     fn a_tenant_is_not_shed_before_a_far_larger_flood_from_outside() {
         let mut senders = Senders::default();
-        for n in 0..10_000 {
-            let (sender, network) =
-                if n % 10 == 0 { packet(TenantId(1), n) } else { packet(Side::Outside, n) };
-            senders.add(sender, network);
-        }
+        let queue =
+            (0..10_000).map(|n| if n % 10 == 0 { packet(TenantId(1), n) } else { packet(Side::Outside, n) });
+        senders.count(10_000, queue);
         let (sender, network) = packet(TenantId(1), 0);
         assert!(!senders.rank(sender, network).is_heavy, "the tenant is shed before the flood");
+        assert_goes_first(|n| packet(Side::Outside, n), |n| packet(TenantId(1), n));
     }
 
     #[test]

@@ -61,23 +61,25 @@ impl Link {
         self.admission.expire_held(now);
         self.admission.measure(now);
         loop {
-            self.admission.shed(is_short_of_memory, &mut shed);
-            if !self.may_admit(now) {
+            let is_spared = self.admission.shed(is_short_of_memory, &mut shed);
+            let has_room = self.may_admit(now);
+            if !has_room && !is_spared {
                 return;
             }
-            self.admit_oldest(&mut number, timing);
+            self.admit_oldest(has_room, &mut number, timing);
         }
     }
 
     /// Numbers all that wait, whatever the window.
     pub fn admit_all(&mut self, mut number: impl FnMut(&Waiting) -> Label, timing: &Timing) {
         while self.admission.waiting_bytes() > 0 {
-            self.admit_oldest(&mut number, timing);
+            self.admit_oldest(true, &mut number, timing);
         }
     }
 
-    fn admit_oldest(&mut self, number: impl FnOnce(&Waiting) -> Label, timing: &Timing) {
-        let backlog = self.admission.lend();
+    fn admit_oldest(&mut self, has_room: bool, number: impl FnOnce(&Waiting) -> Label, timing: &Timing) {
+        let mut backlog = self.admission.lend();
+        backlog.spared = if has_room { 0 } else { backlog.spared + 1 };
         if let Some(it) = backlog.queue.front() {
             self.push(it.arrived_at, number(&it), it.packet, timing);
             if it.arrived_at < self.mixed_until {
