@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use ferry_node::config_file;
-use ferry_node::local::{Folder, Options, Shape, Tier};
+use ferry_node::local::{Folder, Options, Shape, Tier, stock_etcd_if_needed};
 use ferry_wire::api::{Goal, Outcome};
 use indicatif::ProgressBar;
 use serde::Serialize;
@@ -53,7 +53,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let config = config_file::founding(file)?;
     print::warnings(config.warnings());
     let options = Options::new(&dir, std::env::current_exe()?, config);
-    let tier = Tier::lay_out(Options { shape, host: args.host, detached: true, ..options })?;
+    let stock_etcd = stock_etcd_if_needed()?;
+    let tier = Tier::lay_out(Options { shape, stock_etcd, host: args.host, detached: true, ..options })?;
     tier.start()?;
     std::thread::scope(|scope| {
         let watch = signals.handle();

@@ -3,7 +3,6 @@
 use std::ffi::OsString;
 use std::net::SocketAddr;
 
-use super::layout::LOG_MEMBERS;
 use super::{Process, Tier};
 use crate::driver::Fabric;
 
@@ -14,7 +13,9 @@ impl Tier {
             Process::Log(id) => {
                 let members = ("members", self.log_members());
                 let disk = ("disk", self.folder.disk(id).into());
-                ("log-member", id.into(), vec![members, disk, ("listen", text(layout.log(id)))])
+                let mut flags = vec![members, disk, ("listen", text(layout.log(id)))];
+                flags.extend(self.options.stock_etcd.as_ref().map(|etcd| ("stock-etcd", etcd.into())));
+                ("log-member", id.into(), flags)
             }
             Process::Coordinator(id) => ("coordinator", id.0.into(), vec![("log", self.log_members())]),
             Process::Switch(id) => {
@@ -41,7 +42,7 @@ impl Tier {
     }
 
     fn log_members(&self) -> OsString {
-        list((0..LOG_MEMBERS).map(|member| match self.options.log_relays {
+        list((0..self.layout.log_members).map(|member| match self.options.log_relays {
             true => self.layout.relay(member).listen,
             false => self.layout.log(member),
         }))

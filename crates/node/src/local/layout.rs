@@ -58,8 +58,14 @@ pub struct Layout {
     pub host: IpAddr,
     pub shape: Shape,
     pub switches: u16,
+    #[serde(default = "full_log")]
+    pub log_members: u8,
     /// A kind of process for which this has no host runs on `host`.
     pub placement: Placement,
+}
+
+fn full_log() -> u8 {
+    LOG_MEMBERS
 }
 
 impl Layout {
@@ -92,11 +98,12 @@ impl Layout {
                 UdpSocket::bind(&candidates[..]).context("cannot claim a loopback address; is `lo` up?")?
             }
         };
-        Ok((Self { host: claim.local_addr()?.ip(), shape, switches, placement: Placement::default() }, claim))
+        let (host, placement) = (claim.local_addr()?.ip(), Placement::default());
+        Ok((Self { host, shape, switches, log_members: LOG_MEMBERS, placement }, claim))
     }
 
     pub fn processes(&self) -> impl Iterator<Item = Process> + use<> {
-        let log = (0..LOG_MEMBERS).map(Process::Log);
+        let log = (0..self.log_members).map(Process::Log);
         let coordinators = self.coordinators().map(Process::Coordinator);
         let switches = (0..self.switches).map(|id| Process::Switch(SwitchId(id)));
         let instances = (0..self.shape.instances + self.shape.spares).map(InstanceId);
@@ -142,7 +149,7 @@ impl Layout {
     }
 
     pub fn relays(&self) -> Vec<Relay> {
-        (0..LOG_MEMBERS).map(|member| self.relay(member)).collect()
+        (0..self.log_members).map(|member| self.relay(member)).collect()
     }
 
     /// The first port of a member of the log.

@@ -6,6 +6,7 @@ mod layout;
 mod name;
 mod process;
 mod prometheus;
+mod stock_etcd;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -32,6 +33,7 @@ pub use self::layout::{LOG_MEMBERS, Layout, Listener, Placement, Relay, Transpor
 pub use self::name::Process;
 pub use self::process::die_with_parent_if_asked;
 use self::process::{Identity, Spawner};
+pub use self::stock_etcd::stock_etcd_if_needed;
 use crate::api::Client;
 use crate::cores::Cores;
 use crate::keys;
@@ -60,6 +62,8 @@ pub struct Options {
     pub keep_to_udp: fn(Process) -> bool,
     /// Whether the log is reached through [`Layout::relays`], which the caller then serves.
     pub log_relays: bool,
+    /// Runs the log on this unmodified etcd. It then has one member, and not three.
+    pub stock_etcd: Option<PathBuf>,
     pub share: Option<Share>,
 }
 
@@ -78,6 +82,7 @@ impl Options {
             cores: None,
             keep_to_udp: |_| false,
             log_relays: false,
+            stock_etcd: None,
             share: None,
         }
     }
@@ -127,6 +132,9 @@ impl Tier {
         let switches = options.config.switches.saturating_add(options.spare_switches);
         let (mut layout, claim) = Layout::claim(options.host, options.shape, switches)?;
         layout.placement = options.share.as_ref().map(|share| share.placement.clone()).unwrap_or_default();
+        if options.stock_etcd.is_some() {
+            layout.log_members = 1;
+        }
         let folder = Folder::new(&options.dir)?;
         let _folder_lock = folder.create(&layout, &options.config, options.share.as_ref())?;
         let (children, terminating, spawner) = (Mutex::default(), Mutex::default(), Spawner::new()?);
