@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use ferry_node::program::{self, serve};
-use ferry_node::{coordinator, instance, log, switch};
+use ferry_node::{announce, coordinator, instance, log, switch};
 use ferry_wire::InstanceId;
 use ferry_wire::api::Goal;
 
@@ -78,6 +78,8 @@ enum Command {
     Audit(commands::audit::Args),
     /// Say from the NAT logs who had a public address and port at some time.
     Who(commands::who::Args),
+    /// Compress finished NAT logs, and delete those past their retention.
+    Prune(commands::prune::Args),
     /// Show or replace a live tier's configuration.
     Config(commands::config::Args),
     /// List, add, change or remove tenants.
@@ -90,6 +92,8 @@ enum Command {
     Keys(commands::keys::Args),
     /// Run one ingress switch.
     Switch(switch::Options),
+    /// Have BIRD announce a switch by BGP for as long as it is ready.
+    Announce(announce::Options),
     /// Run one instance. On SIGTERM it drains, and then exits.
     Instance(instance::Options),
     /// Run one coordinator.
@@ -128,11 +132,13 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Flow(args) => commands::flow::run(args),
         Command::Audit(args) => commands::audit::run(args),
         Command::Who(args) => commands::who::run(args),
+        Command::Prune(args) => commands::prune::run(args),
         Command::Vip(args) => commands::vip::run(args),
         Command::Config(args) => commands::config::run(args),
         Command::Forget(args) => commands::forget::run(args),
         Command::Keys(args) => commands::keys::run(args),
         Command::Switch(options) => serve(|| switch::run(options, &())),
+        Command::Announce(options) => serve(|| announce::run(options)),
         Command::Instance(options) => serve(|| instance::run(options, &())),
         Command::Coordinator(options) => serve(|| coordinator::run(options, &())),
         Command::LogMember(options) => serve(|| log::member::run(options)),

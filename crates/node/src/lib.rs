@@ -1,6 +1,7 @@
 //! Sockets, threads, TLS, etcd and the API: runs the state machines.
 
 mod address;
+pub mod announce;
 pub mod api;
 pub mod config_file;
 pub mod coordinator;
@@ -22,6 +23,7 @@ pub mod streams;
 pub mod switch;
 mod switch_state;
 pub mod sys;
+mod systemd;
 mod tier_metrics;
 mod vip_metrics;
 

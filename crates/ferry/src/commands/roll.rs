@@ -1,8 +1,9 @@
 //! `ferry roll` replaces every instance in turn.
 
-use std::io;
 use std::process::{Command, ExitCode};
+use std::sync::mpsc;
 use std::time::Duration;
+use std::{io, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ferry_node::api::Client;
@@ -42,7 +43,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         println!("These instances would be replaced: {}", print::list(&roll.left));
         return Ok(ExitCode::SUCCESS);
     }
-    let mut terminal = Terminal { client: &client, restart: args.restart, resumable: args.resume };
+    let mut terminal = Terminal {
+        client: &client,
+        restart: args.restart,
+        join_within: args.join_within,
+        resumable: args.resume,
+    };
     for (done, &id) in (1..).zip(&roll.left) {
         // Not a refusal, whatever the cause: things may have changed by now.
         roll.replace(id, args.join_within, &mut terminal).map_err(|error| {
@@ -61,6 +67,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 struct Terminal<'a> {
     client: &'a Client,
     restart: Option<String>,
+    join_within: Duration,
     /// Whether the log has an operation of this roll. Until then, `--resume` would find an earlier roll.
     resumable: bool,
 }
@@ -81,7 +88,13 @@ impl Attendant for Terminal<'_> {
         };
         let mut shell = Command::new("sh");
         shell.args(["-c", command]).env("FERRY_INSTANCE", id).env("FERRY_HOST", host);
-        let exit = shell.status().context("--restart: cannot run sh")?;
+        // `systemctl restart` waits until the instance has joined, which may be never. It is left to finish.
+        let (ended, end) = mpsc::channel();
+        thread::spawn(move || ended.send(shell.status()));
+        let limit = humantime::format_duration(self.join_within);
+        let exit = (end.recv_timeout(self.join_within))
+            .map_err(|_| anyhow!("the restart command still runs after {limit}"))?
+            .context("--restart: cannot run sh")?;
         ensure!(exit.success(), "the restart command failed ({exit})");
         Ok(())
     }

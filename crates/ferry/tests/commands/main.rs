@@ -3,12 +3,14 @@
 mod balancer;
 mod configuring;
 mod egress;
+mod installed;
 mod lifetime;
 mod narrow;
 mod next_hops;
 mod operating;
 mod rig;
 mod shipped;
+mod stored;
 mod tunnel;
 mod units;
 mod upgrade;

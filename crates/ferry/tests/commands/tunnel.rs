@@ -128,3 +128,13 @@ fn xdp_gives_way_to_a_filter_that_is_added_later() {
 fn xdp_is_off_by_default_even_for_root() {
     passes("xdp", "unasked");
 }
+
+#[test]
+fn behind_bird_each_switch_is_restarted_and_no_packet_is_lost() {
+    passes("ferry", "bgp-restarts");
+}
+
+#[test]
+fn behind_bird_the_router_leaves_a_failed_switch_within_the_hold_time() {
+    passes("ferry", "bgp-faults");
+}

@@ -535,3 +535,14 @@ fn a_port_is_freed_even_by_a_worker_that_has_forgotten_its_tenants_name() {
     assert_eq!([20, 40].map(|at| ask(&[&forgotten], at)), ["1 10..30 Freed", "nobody"]);
     assert_eq!(ask(&[&freed_by("other")], 40), "1 10.. Unknown");
 }
+
+#[test]
+fn a_file_is_not_pruned_while_its_worker_may_still_write() {
+    let dir = tempfile::tempdir().unwrap();
+    let _scribe = Scribe::new(dir.path(), Arc::default()).unwrap();
+    let path = fs::read_dir(dir.path()).unwrap().next().unwrap().unwrap().path();
+    fs::File::open(&path).unwrap().set_modified(second(0)).unwrap();
+    let pruning = Pruning { keep: Some(Duration::ZERO), dry_run: false };
+    pruning.run(dir.path(), |_, outcome| panic!("{outcome:?}")).unwrap();
+    assert!(path.exists());
+}
