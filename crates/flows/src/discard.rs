@@ -85,7 +85,7 @@ impl From<packet::Error> for Discard {
     fn from(error: packet::Error) -> Self {
         match error {
             packet::Error::Version => Self::NotIpv4,
-            packet::Error::Truncated | packet::Error::Length => Self::Malformed,
+            packet::Error::Truncated | packet::Error::Length | packet::Error::Extensions => Self::Malformed,
         }
     }
 }

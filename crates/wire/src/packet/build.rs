@@ -1,11 +1,11 @@
 //! Whole packets with right checksums: the resets and errors that Ferry sends, and packets for tests.
 
-use std::net::SocketAddrV4;
+use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 
 use zerocopy::IntoBytes;
 
 use super::checksum::Sum;
-use super::{Protocol, icmp, ipv4, tcp, udp};
+use super::{Protocol, fragment, icmp, icmpv6, ip, ipv4, ipv6, tcp, udp};
 
 pub const TTL: u8 = 64;
 
@@ -24,7 +24,7 @@ pub enum Transport {
     EchoRequest,
     /// The destination port is the identifier.
     EchoReply,
-    /// The payload is the quoted packet, and the ports are not used.
+    /// The payload is the quoted packet, and the ports are not used. The numbers are ICMP's, even in IPv6.
     IcmpError {
         kind: u8,
         code: u8,
@@ -35,16 +35,17 @@ pub enum Transport {
     },
 }
 
+/// It is IPv4 if both its addresses are.
 #[derive(Clone, Copy, Debug)]
-pub struct Packet<'a> {
-    pub source: SocketAddrV4,
-    pub destination: SocketAddrV4,
+pub struct Packet<'a, End = SocketAddrV4> {
+    pub source: End,
+    pub destination: End,
     pub transport: Transport,
     /// Short enough for the packet to stay under 64 KiB.
     pub payload: &'a [u8],
 }
 
-impl Packet<'_> {
+impl<End: Copy + Into<SocketAddr>> Packet<'_, End> {
     pub fn to_vec(&self) -> Vec<u8> {
         let mut out = Vec::new();
         self.write(&mut out);
@@ -53,7 +54,7 @@ impl Packet<'_> {
 
     /// Appends the packet to `out`.
     pub fn write(&self, out: &mut Vec<u8>) {
-        let (source_port, destination_port) = (self.source.port(), self.destination.port());
+        let (source_port, destination_port) = (self.source.into().port(), self.destination.into().port());
         match self.transport {
             Transport::Tcp { flags, sequence, acknowledgement, window, window_scale } => {
                 let header = tcp::Header {
@@ -82,14 +83,13 @@ impl Packet<'_> {
         out.extend_from_slice(self.payload);
     }
 
-    /// Appends the reply to this echo request. It may be fragmented, since the request may have been.
+    /// Makes `out` the reply to this echo request. It may be fragmented, since the request may have been.
     pub fn write_answer_to(&self, request: &icmp::Header, out: &mut Vec<u8>) {
-        let start = out.len();
-        self.write_icmp(icmp::ECHO_REPLY, 0, [request.identifier.get(), request.sequence.get()], out);
+        let words = [request.identifier.get(), request.sequence.get()];
+        out.clear();
+        self.write_icmp(icmp::ECHO_REPLY, 0, words, out);
         out.extend_from_slice(self.payload);
-        let (ip, _) = ipv4::split_mut(&mut out[start..]).expect("it has just been written");
-        (ip.fragment, ip.checksum) = Default::default();
-        ip.checksum = Sum::of(ip.as_bytes()).checksum();
+        fragment::allow(out, u32::from(words[0]) << 16 | u32::from(words[1]));
     }
 
     fn write_tcp(&self, mut header: tcp::Header, options: &[u8], out: &mut Vec<u8>) {
@@ -104,8 +104,8 @@ impl Packet<'_> {
 
     fn write_udp(&self, out: &mut Vec<u8>) {
         let mut header = udp::Header {
-            source_port: self.source.port().into(),
-            destination_port: self.destination.port().into(),
+            source_port: self.source.into().port().into(),
+            destination_port: self.destination.into().port().into(),
             total_bytes: ((size_of::<udp::Header>() + self.payload.len()) as u16).into(),
             ..Default::default()
         };
@@ -117,22 +117,41 @@ impl Packet<'_> {
     fn write_icmp(&self, kind: u8, code: u8, words: [u16; 2], out: &mut Vec<u8>) {
         let [identifier, sequence] = words.map(Into::into);
         let mut header = icmp::Header { kind, code, identifier, sequence, ..Default::default() };
-        self.write_ip(Protocol::Icmp, size_of_val(&header), out);
-        header.checksum = (Sum::of(header.as_bytes()) + Sum::of(self.payload)).checksum();
+        let mut covered = self.write_ip(Protocol::Icmp, size_of_val(&header), out);
+        if self.source.into().is_ipv4() && self.destination.into().is_ipv4() {
+            covered = Sum::default();
+        } else {
+            (header.kind, header.code) = icmpv6::from_icmp(kind, code);
+        }
+        header.checksum = (covered + Sum::of(header.as_bytes()) + Sum::of(self.payload)).checksum();
         out.extend_from_slice(header.as_bytes());
     }
 
     /// Returns the sum of the pseudo-header.
     fn write_ip(&self, protocol: Protocol, transport_header_bytes: usize, out: &mut Vec<u8>) -> Sum {
         let payload_bytes = transport_header_bytes + self.payload.len();
+        let hosts = [self.source, self.destination].map(|end| end.into().ip());
+        let [IpAddr::V4(source), IpAddr::V4(destination)] = hosts else {
+            let [source, destination] = hosts.map(|host| ip::to_ipv6(host).octets());
+            let header = ipv6::Header {
+                class_and_label: [0x60, 0, 0, 0],
+                payload_bytes: (payload_bytes as u16).into(),
+                next_header: if protocol == Protocol::Icmp { ipv6::ICMP } else { protocol as u8 },
+                hop_limit: TTL,
+                source,
+                destination,
+            };
+            out.extend_from_slice(header.as_bytes());
+            return header.pseudo_header(header.next_header, payload_bytes as u16);
+        };
         let mut header = ipv4::Header {
             version_and_words: 0x45,
             total_bytes: ((size_of::<ipv4::Header>() + payload_bytes) as u16).into(),
             fragment: ipv4::DONT_FRAGMENT.into(),
             ttl: TTL,
             protocol: protocol as u8,
-            source: self.source.ip().to_bits().into(),
-            destination: self.destination.ip().to_bits().into(),
+            source: source.to_bits().into(),
+            destination: destination.to_bits().into(),
             ..Default::default()
         };
         header.checksum = Sum::of(header.as_bytes()).checksum();

@@ -25,8 +25,8 @@ impl Sum {
     /// What a sum gains when a field at an even offset goes from `old` to `new`.
     #[inline]
     pub fn change<const BYTES: usize>(old: [u8; BYTES], new: [u8; BYTES]) -> Self {
-        const { assert!(BYTES == 2 || BYTES == 4) };
-        Self((Self::of(&old).0 ^ u64::from(u32::MAX)) + Self::of(&new).0)
+        const { assert!(BYTES == 2 || BYTES.is_multiple_of(4)) };
+        Self(BYTES.div_ceil(4) as u64 * u64::from(u32::MAX) - Self::of(&old).0 + Self::of(&new).0)
     }
 
     /// The checksum of what was summed.

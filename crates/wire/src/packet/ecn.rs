@@ -1,7 +1,6 @@
 //! Explicit congestion notification (RFC 3168), and how it crosses a tunnel (RFC 6040).
 
-use super::checksum::Sum;
-use super::ipv4;
+use super::ip;
 
 /// The two low bits of an IP header's traffic class.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,13 +28,13 @@ impl Ecn {
     /// Carries this outer codepoint over to the inner packet (RFC 6040, section 4.2). False if the packet must be
     /// dropped, because loss is the only sign of congestion that its sender understands.
     pub fn decapsulate(self, packet: &mut [u8]) -> bool {
-        let Ok((ip, _)) = ipv4::split_mut(packet) else { return true };
-        match (Self::of(ip.traffic_class), self) {
+        let Ok((header, _)) = ip::split_quoted(packet) else { return true };
+        match (header.ecn(), self) {
             (Self::NotCapable, Self::Congested) => return false,
             (_, Self::Congested) | (Self::Capable0, Self::Capable1) => {
-                let marked = ip.traffic_class & !3 | self as u8;
-                ip.checksum = Sum::change([0, ip.traffic_class], [0, marked]).update(ip.checksum);
-                ip.traffic_class = marked;
+                if let Ok((mut header, _)) = ip::split_mut(packet) {
+                    header.set_ecn(self);
+                }
             }
             _ => {}
         }

@@ -9,7 +9,11 @@ pub mod checksum;
 pub mod ecn;
 pub mod fragment;
 pub mod icmp;
+pub mod icmpv6;
+pub mod ip;
 pub mod ipv4;
+pub mod ipv6;
+pub mod ndp;
 pub mod offload;
 pub mod tcp;
 pub mod udp;
@@ -24,10 +28,12 @@ use utoipa::ToSchema;
 pub enum Error {
     #[error("the packet ends inside a header")]
     Truncated,
-    #[error("the IP version is not 4")]
+    #[error("the IP version is not the one expected")]
     Version,
     #[error("a length field is too small for its header, or too large for the packet")]
     Length,
+    #[error("the extension headers are too long, repeated or out of order")]
+    Extensions,
 }
 
 /// The protocols that have flows.

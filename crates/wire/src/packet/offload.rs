@@ -8,7 +8,7 @@ use std::mem::offset_of;
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::checksum::{Checksum, Sum};
-use super::{Protocol, ipv4, tcp, udp};
+use super::{Protocol, ip, ipv6, tcp, udp};
 
 /// Nothing says which segment size a TCP sender asked for, so its large packets are cut to a size that nearly every
 /// path carries.
@@ -17,21 +17,32 @@ pub const TCP_PACKET_BYTES: usize = 1280;
 /// Whether the packet's TCP or UDP checksum has been left to a card. The payload is read only if the field says so.
 #[inline]
 pub fn is_unfinished(packet: &[u8]) -> bool {
-    let Ok((ip, options, payload)) = ipv4::split(packet) else { return false };
+    // Once for each family, so that IPv4 is compiled without IPv6's branches.
+    if ipv6::is_ipv6(packet) { is_unfinished_ipv6(packet) } else { has_only_pseudo_header(packet) }
+}
+
+#[inline(never)]
+fn is_unfinished_ipv6(packet: &[u8]) -> bool {
+    has_only_pseudo_header(packet)
+}
+
+#[inline(always)]
+fn has_only_pseudo_header(packet: &[u8]) -> bool {
+    let Ok((ip, payload)) = ip::split(packet) else { return false };
     let Some(field) = checksum_offset(ip).and_then(|at| payload.get(at..)?.first_chunk::<2>()) else {
         return false;
     };
     let pseudo_header = ip.pseudo_header(payload.len() as u16);
     // One right checksum in 65,536 looks the same.
     pseudo_header.checksum() == field.map(|byte| !byte)
-        && !ip.is_fragment()
-        && ip.checksum_is_right(options)
+        && !ip::is_fragment(packet)
+        && !matches!(ip, ip::Header::V4(ip, options) if !ip.checksum_is_right(options))
         && !(pseudo_header + Sum::of(payload)).is_right()
 }
 
-#[inline]
-fn checksum_offset(ip: &ipv4::Header) -> Option<usize> {
-    match Protocol::from_number(ip.protocol)? {
+#[inline(always)]
+fn checksum_offset(ip: ip::Header) -> Option<usize> {
+    match ip.protocol()? {
         Protocol::Tcp => Some(offset_of!(tcp::Header, checksum)),
         Protocol::Udp => Some(offset_of!(udp::Header, checksum)),
         Protocol::Icmp => None,
@@ -41,12 +52,12 @@ fn checksum_offset(ip: &ipv4::Header) -> Option<usize> {
 /// Gives `emit` the packets that a card would have sent for an [unfinished](is_unfinished) one. `udp_segment_bytes` is
 /// the size of the datagrams' data, if the packet stands for several.
 pub fn finish(packet: &[u8], udp_segment_bytes: Option<usize>, mut emit: impl FnMut(&[u8])) {
-    let Ok((ip, _, payload)) = ipv4::split(packet) else { return };
-    let is_tcp = ip.protocol == Protocol::Tcp as u8;
+    let Ok((ip, payload)) = ip::split(packet) else { return };
+    let is_tcp = ip.protocol() == Some(Protocol::Tcp);
     let data = if is_tcp { tcp::split(payload).map(|it| it.2) } else { udp::split(payload).map(|it| it.1) };
     let Ok(data) = data else { return emit(packet) };
     let transport_bytes = if is_tcp { payload.len() - data.len() } else { size_of::<udp::Header>() };
-    let headers = &packet[..ip.header_bytes() + transport_bytes];
+    let headers = &packet[..ip.bytes() + transport_bytes];
     let most =
         if is_tcp { TCP_PACKET_BYTES - headers.len() } else { udp_segment_bytes.unwrap_or(usize::MAX) };
     let (count, mut segment) = (data.len().div_ceil(most).max(1), Vec::new());
@@ -55,16 +66,16 @@ pub fn finish(packet: &[u8], udp_segment_bytes: Option<usize>, mut emit: impl Fn
         segment.clear();
         segment.extend_from_slice(headers);
         segment.extend_from_slice(&rest[..rest.len().min(most)]);
-        let mut header = *ip;
-        header.total_bytes.set(segment.len() as u16);
-        header.identification.set(ip.identification.get().wrapping_add(number as u16));
-        if is_tcp && count > 1 {
-            // The sender did not choose this size, so "fragmentation needed" could not make it choose a smaller one.
-            header.fragment.set(0);
+        if let Ok((ip::HeaderMut::V4(header), _)) = ip::split_mut(&mut segment) {
+            header.identification.set(header.identification.get().wrapping_add(number as u16));
+            if is_tcp && count > 1 {
+                // The sender did not choose this size, so "fragmentation needed" could not make it choose a smaller one.
+                header.fragment.set(0);
+            }
         }
-        let (head, transport) = segment.split_at_mut(ip.header_bytes());
-        header.write_with_checksum(head);
-        let pseudo_header = header.pseudo_header(transport.len() as u16);
+        ip::set_length(&mut segment).expect("it is no longer than the packet that it is cut from");
+        let transport = &mut segment[ip.bytes()..];
+        let pseudo_header = ip.pseudo_header(transport.len() as u16);
         if is_tcp {
             finish_tcp(transport, pseudo_header, number * most, number + 1 == count);
         } else {
