@@ -35,9 +35,12 @@ pub enum Transport {
     },
 }
 
+/// An IPv4 packet.
+pub type Packet<'a> = IpPacket<'a, SocketAddrV4>;
+
 /// It is IPv4 if both its addresses are.
 #[derive(Clone, Copy, Debug)]
-pub struct Packet<'a, End = SocketAddrV4> {
+pub struct IpPacket<'a, End = SocketAddr> {
     pub source: End,
     pub destination: End,
     pub transport: Transport,
@@ -45,7 +48,7 @@ pub struct Packet<'a, End = SocketAddrV4> {
     pub payload: &'a [u8],
 }
 
-impl<End: Copy + Into<SocketAddr>> Packet<'_, End> {
+impl<End: Copy + Into<SocketAddr>> IpPacket<'_, End> {
     pub fn to_vec(&self) -> Vec<u8> {
         let mut out = Vec::new();
         self.write(&mut out);
