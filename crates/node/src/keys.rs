@@ -23,6 +23,8 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
+use crate::log::Credentials;
+
 const FOUNDED: &str = "founded";
 const FABRIC_SECRET: &str = "fabric.secret";
 
@@ -132,6 +134,7 @@ pub struct Keys {
     pub client: Arc<ClientConfig>,
     /// Admits any certificate of the tier: whoever accepts must check the role with [`Role::holds`].
     pub server: Arc<ServerConfig>,
+    log: Credentials,
 }
 
 impl Keys {
@@ -186,7 +189,22 @@ impl Keys {
         client.resumption = rustls::client::Resumption::disabled();
         server.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+        let log = Credentials {
+            roots: read(&Self::authority_path(dir))?,
+            identity: Some((read(&role.certificate_path(dir))?, read(&role.key_path(dir))?)),
+            server_name: Some(Role::Log.dns_name().into()),
+        };
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), log })
+    }
+
+    /// For members of the log that have the tier's own certificates.
+    pub fn log_credentials(&self) -> Credentials {
+        self.log.clone()
+    }
+
+    /// Tells these keys from those of any other tier.
+    pub fn tier(&self) -> String {
+        format!("{:016x}", xxhash_rust::xxh3::xxh3_64(self.log.roots.as_bytes()))
     }
 
     /// This role's certificate and key, for TLS of another kind than ours.
@@ -261,6 +279,18 @@ pub(crate) fn write_private(path: &Path, text: &str) -> Result<()> {
 fn read(path: &Path) -> Result<String> {
     fs::read_to_string(path)
         .map_err(|error| anyhow!("cannot read {}: {error}; copy it from the tier's keys", path.display()))
+}
+
+/// Reads a file without the byte order mark that some editors put first.
+pub(crate) fn read_text(path: &Path) -> Result<String> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').into())
+}
+
+/// At least one.
+pub(crate) fn parse_certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>> {
+    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+    all.ok().filter(|all| !all.is_empty()).context("it is not a certificate in PEM")
 }
 
 fn read_pem<T: PemObject>(path: &Path) -> Result<T> {

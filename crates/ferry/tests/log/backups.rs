@@ -142,7 +142,11 @@ async fn a_restore_from_afar_is_not_outrun_by_the_leader_of_the_empty_log() {
     members.impair(ALL.map(|member| (CLIENT, Process::Log(member))), far);
 
     let file = golden(RELEASED, "restored.backup");
-    let options = backup::Options { file, log: members.addresses(), keys: members.keys() };
+    let options = backup::Options {
+        file,
+        log: ferry_node::log::Access::to(&members.addresses()),
+        keys: members.keys(),
+    };
     let restoring =
         backup::Restoring { options, added_switches: Vec::new(), old_timeouts: Default::default() };
     let restore = thread::spawn(move || backup::restore(&restoring).map(drop));

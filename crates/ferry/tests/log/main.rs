@@ -6,5 +6,6 @@ mod damage;
 mod disks;
 mod members;
 mod migration;
+mod stock;
 mod trouble;
 mod writer;

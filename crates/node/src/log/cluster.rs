@@ -9,7 +9,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::rpc::{Connection, Op, Status, Txn};
-use crate::keys::Role;
+use super::{Access, Credentials};
+use crate::keys::{Keys, Role};
 
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const ASK_INTERVAL: Duration = Duration::from_millis(40);
@@ -29,9 +30,16 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(members: &[SocketAddr], keys: &Path, role: Role) -> Result<Self> {
-        ensure!(!members.is_empty(), "log: no member is given; list the address of each");
-        let members = members.iter().map(|&member| Connection::new(member, keys, role));
+    /// As one member of the log sees them.
+    fn of_members(members: &[SocketAddr], keys: &Path) -> Result<Self> {
+        Self::new(&Access::to(members), &Keys::load(keys, Role::Log)?.log_credentials())
+    }
+
+    pub fn new(access: &Access, credentials: &Credentials) -> Result<Self> {
+        ensure!(!access.members.is_empty(), "log: no member is given; list the address of each");
+        let prefix = access.prefix.as_deref().unwrap_or_default();
+        let members =
+            access.members.iter().map(|member| Connection::with(member.clone(), credentials, prefix));
         Ok(Self { members: members.collect::<Result<_>>()? })
     }
 
@@ -82,13 +90,13 @@ async fn ask((member, connection): (usize, Connection)) -> Contact {
 
 /// Which of `members` leads the log, if one does and answers. `keys` must hold those of the log's role.
 pub async fn leader(members: &[SocketAddr], keys: &Path) -> Result<Option<usize>> {
-    let best = Cluster::new(members, keys, Role::Log)?.survey().await;
+    let best = Cluster::of_members(members, keys)?.survey().await;
     Ok(best.filter(|contact| contact.leads).map(|contact| contact.member))
 }
 
 /// The same, but only if a majority answers that member now. One that has just woken may lead nobody.
 pub async fn followed_leader(members: &[SocketAddr], keys: &Path) -> Result<Option<usize>> {
-    let cluster = Cluster::new(members, keys, Role::Log)?;
+    let cluster = Cluster::of_members(members, keys)?;
     let Some(best) = cluster.survey().await.filter(|contact| contact.leads) else { return Ok(None) };
     let read = cluster.connection(best).txn(Txn { success: vec![Op::get(b"any")], ..Txn::default() });
     Ok(matches!(timeout(SURVEY_TIMEOUT, read).await, Ok(Ok(_))).then_some(best.member))

@@ -1,5 +1,6 @@
 //! The replicated log on etcd: the coordinator's [`Store`], and the supervisor of each [`member`].
 
+mod access;
 pub mod backup;
 mod cluster;
 pub mod member;
@@ -8,7 +9,9 @@ pub mod rpc;
 pub mod schema;
 mod store;
 mod trouble;
+pub mod upkeep;
 
+pub use self::access::{Access, Address, Credentials};
 pub use self::cluster::leader;
 pub use self::store::Store;
 pub use self::trouble::Trouble;

@@ -8,6 +8,37 @@ use parking_lot::Mutex;
 /// Longer than one request takes to fail. A full log fails only writes, so a read that succeeds proves nothing.
 const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 
+/// Words in what etcd or TLS says, and what an operator should make of them.
+const ADVICE: &[(&[&str], &str)] = &[
+    (
+        &["UnknownIssuer", "BadSignature"],
+        "another authority signed its certificate: check --log-ca, or --keys",
+    ),
+    (&["not valid for name"], "give a name that its certificate has in --log-server-name"),
+    (
+        &["BadCertificate", "CertificateRequired", "UnknownCA", "CertificateExpired"],
+        "it wants a current client certificate from an authority that it trusts: check --log-cert, or --keys",
+    ),
+    (
+        &["handshake eof", "InvalidContentType"],
+        "it may not speak TLS on this port: give etcd an https:// client URL",
+    ),
+    (
+        &["permission denied", "user name is empty", "user name not found"],
+        "the etcd user that --log-cert names needs readwrite on --log-prefix",
+    ),
+    (&["request is too large", "larger than max"], "give every member --max-request-bytes=33554432"),
+    (&["database space exceeded"], "compact and defragment etcd, and disarm its NOSPACE alarm"),
+];
+
+/// Adds the likely fix to a cause, if one is known.
+pub(super) fn with_advice(cause: String) -> String {
+    match ADVICE.iter().find(|(signs, _)| signs.iter().any(|sign| cause.contains(sign))) {
+        Some((_, advice)) => format!("{cause} ({advice})"),
+        None => cause,
+    }
+}
+
 /// The last failure of a member or of the whole log. Clones share it.
 #[derive(Clone, Default)]
 pub struct Trouble(Arc<Mutex<Option<(Instant, String)>>>);

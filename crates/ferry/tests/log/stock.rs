@@ -1,0 +1,208 @@
+//! An operator's own cluster: the distribution's unmodified `etcd`, with its default settings, under another authority.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use ferry_node::keys::{self, Keys, Role};
+use ferry_node::log::upkeep::{self, Compaction, Outcome};
+use ferry_node::log::{Access, Store, schema};
+use ferry_wire::log::{Reply, Request, Snapshot};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use tempfile::TempDir;
+
+use crate::members::{FERRY, eventually, settle};
+use crate::writer::{append, batch, head};
+
+const NAME: &str = "etcd.example.com";
+
+struct Cluster {
+    host: Ipv4Addr,
+    children: Vec<Child>,
+    dir: TempDir,
+}
+
+/// Writes `AUTHORITY.pem`, and a certificate and a key for each holder.
+fn certify(dir: &Path, authority: &str, holders: &[&str]) {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, authority);
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+    fs::write(dir.join(format!("{authority}.pem")), issuer.pem()).unwrap();
+    for holder in holders {
+        let key = KeyPair::generate().unwrap();
+        let certificate = CertificateParams::new([NAME.into()]).unwrap().signed_by(&key, &issuer).unwrap();
+        fs::write(dir.join(format!("{holder}.pem")), certificate.pem()).unwrap();
+        fs::write(dir.join(format!("{holder}.key")), key.serialize_pem()).unwrap();
+    }
+}
+
+impl Cluster {
+    /// It takes TLS on port 12379, and plain HTTP on 12378.
+    async fn start() -> Self {
+        let [a, b, c] = keys::random().map(|byte| 1 + byte % 254);
+        let (host, dir) = (Ipv4Addr::new(127, a, b, c), tempfile::tempdir().unwrap());
+        certify(dir.path(), "theirs", &["server", "client"]);
+        certify(dir.path(), "another", &["stranger"]);
+        for tier in ["east", "west"] {
+            Keys::generate(&dir.path().join(tier), &[]).unwrap();
+        }
+        let mut cluster = Self { host, children: Vec::new(), dir };
+        let urls = format!("https://{host}:12379,http://{host}:12378");
+        cluster.spawn(
+            "etcd",
+            &format!(
+                "--listen-client-urls {urls} --advertise-client-urls {urls} --listen-peer-urls http://{host}:12380 \
+                 --trusted-ca-file theirs.pem --cert-file server.pem --key-file server.key --client-cert-auth"
+            ),
+        );
+        eventually("etcd", async || TcpStream::connect((host, 12379)).ok()).await;
+        cluster
+    }
+
+    fn command(&self, program: &str, line: &str) -> Command {
+        let mut command = Command::new(program);
+        command.args(line.split_whitespace()).current_dir(&self.dir);
+        command.envs([("FERRY_LOG_CA", "theirs.pem"), ("FERRY_LOG_SERVER_NAME", NAME)]);
+        command.envs([("FERRY_LOG_CERT", "client.pem"), ("FERRY_LOG_KEY", "client.key")]);
+        ferry_node::sys::die_with_parent(&mut command);
+        command
+    }
+
+    /// Gives the file that has its output.
+    fn spawn(&mut self, program: &str, line: &str) -> PathBuf {
+        let output = self.file(&format!("{}.out", self.children.len()));
+        let child = self.command(program, line).stderr(File::create(&output).unwrap()).spawn();
+        self.children.push(child.expect("`make packages` installs what the tests run"));
+        output
+    }
+
+    fn ferry(&self, line: &str) -> String {
+        let output = self.command(FERRY, line).output().unwrap();
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn file(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn access(&self, prefix: &str) -> Access {
+        Access {
+            authority: Some(self.file("theirs.pem")),
+            certificate: Some(self.file("client.pem")),
+            key: Some(self.file("client.key")),
+            server_name: Some(NAME.into()),
+            prefix: Some(prefix.into()),
+            ..Access::to(&[(self.host, 12379).into()])
+        }
+    }
+
+    fn store(&self, tier: &str, access: Access) -> Store {
+        Store::open(access, Keys::load(&self.file(tier), Role::Coordinator).unwrap()).unwrap()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for child in &mut self.children {
+            _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+}
+
+async fn is_told(mut store: Store, request: Request, advice: &str) {
+    eventually(advice, async || {
+        assert_eq!(store.call(request.clone()).await, Reply::Unknown);
+        let said = store.trouble().no_leader();
+        println!("{said}");
+        said.contains(advice).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_tier_is_founded_compacted_saved_and_restored_under_another_prefix() {
+    let mut cluster = Cluster::start().await;
+    let host = cluster.host;
+    let log = |prefix| format!("--log https://{host}:12379 --log-prefix {prefix} --keys east");
+    let coordinator =
+        |port, prefix| format!("coordinator --id 0 --coordinators {host}:{port} {}", log(prefix));
+    let said = cluster.spawn(FERRY, &format!("{} --log-retention 1s", coordinator(7000, "/a/")));
+    cluster.ferry(&format!("init --new --api {host}:7001 --keys east"));
+    let config = cluster.ferry(&format!("config --api {host}:7001 --keys east"));
+
+    let member = cluster.store("east", cluster.access("/a/")).best_member().await;
+    let founded = schema::read_head_at(member.clone().status().await.unwrap().header.revision);
+    let gone = eventually("compaction", async || member.clone().txn(founded.clone()).await.err()).await;
+    assert!(format!("{gone:#}").contains("compacted"), "{gone:#}");
+    assert!(fs::read_to_string(said).unwrap().contains("--max-request-bytes"));
+
+    cluster.ferry(&format!("backup saved {}", log("/a/")));
+    cluster.ferry(&format!("restore saved {}", log("/b/")));
+    cluster.spawn(FERRY, &coordinator(7010, "/b/"));
+    assert_eq!(cluster.ferry(&format!("config --api {host}:7011 --keys east")), config);
+}
+
+#[tokio::test]
+async fn two_tiers_share_a_cluster_but_not_a_prefix_and_neither_compacts_the_other() {
+    let cluster = Cluster::start().await;
+    let [mut east, mut west] = ["east", "west"].map(|tier| cluster.store(tier, cluster.access(tier)));
+    assert_eq!(settle(&mut west, append(1, None)).await, Reply::Written);
+    assert_eq!(settle(&mut east, append(1, None)).await, Reply::Written);
+    let snapshot = Snapshot { index: 2, bytes: vec![1] };
+    assert_eq!(settle(&mut east, append(2, Some(snapshot))).await, Reply::Written);
+    let whole = Reply::Read { head: head(1), snapshot: None, batches: vec![batch(1)] };
+    assert_eq!(settle(&mut west, Request::Read { after: 0 }).await, whole);
+
+    is_told(cluster.store("east", cluster.access("west")), append(2, None), "its own --log-prefix").await;
+    assert_eq!(settle(&mut west, Request::Read { after: 0 }).await, whole);
+
+    let member = east.best_member().await;
+    let revision = member.clone().status().await.unwrap().header.revision;
+    let compact = async |when| upkeep::compact(&member, revision, when).await.unwrap();
+    assert_eq!(compact(Compaction::Auto).await, Outcome::LeftToItsOwner);
+    assert_eq!(compact(Compaction::Always).await, Outcome::Compacted);
+    assert_eq!(compact(Compaction::Always).await, Outcome::AlreadyGone);
+}
+
+#[tokio::test]
+async fn each_mistake_is_named_with_its_fix() {
+    let cluster = Cluster::start().await;
+    let (good, file) = (|| cluster.access("/a/"), |name| Some(cluster.file(name)));
+    settle(&mut cluster.store("east", good()), append(1, None)).await;
+    let told = |access, advice| is_told(cluster.store("east", access), Request::Read { after: 0 }, advice);
+    let plain = Access::to(&[(cluster.host, 12378).into()]).members;
+    let large = append(2, Some(Snapshot { index: 2, bytes: vec![0; 3 << 20] }));
+    tokio::join!(
+        told(Access { authority: file("another.pem"), ..good() }, "--log-ca"),
+        told(Access { server_name: None, ..good() }, "--log-server-name"),
+        told(Access { certificate: None, key: None, ..good() }, "--log-cert"),
+        told(Access { certificate: file("stranger.pem"), key: file("stranger.key"), ..good() }, "--log-cert"),
+        told(Access { members: plain, ..good() }, "may not speak TLS"),
+        is_told(cluster.store("east", good()), large, "--max-request-bytes"),
+    );
+
+    for (flag, cause) in [("--log-key stranger.key", "cannot be used with"), ("--log-ca client.key", "PEM")] {
+        let line = format!("backup saved --log {}:12379 --keys east {flag}", cluster.host);
+        let output = cluster.command(FERRY, &line).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(2) && said.contains(cause), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn a_renewed_client_certificate_is_used_without_a_restart() {
+    let cluster = Cluster::start().await;
+    let (certificate, key) = (cluster.file("stranger.pem"), cluster.file("stranger.key"));
+    let access =
+        Access { certificate: Some(certificate.clone()), key: Some(key.clone()), ..cluster.access("/a/") };
+    let mut store = cluster.store("east", access);
+    assert_eq!(store.call(append(1, None)).await, Reply::Unknown);
+    for (from, to) in [("client.pem", certificate), ("client.key", key)] {
+        let as_windows_saves_it = fs::read_to_string(cluster.file(from)).unwrap().replace('\n', "\r\n");
+        fs::write(to, format!("\u{feff}{as_windows_saves_it}")).unwrap();
+    }
+    assert_eq!(settle(&mut store, append(1, None)).await, Reply::Written);
+}
