@@ -37,56 +37,53 @@ struct Passage {
     sent: Time,
     sender: Ipv4Addr,
     is_moving: bool,
-    /// Its slot flipped while it may still have been waiting, so it may have been shed for the destination.
-    may_change_links: bool,
-    /// Another worker that had its slot meanwhile was overloaded.
-    is_in_doubt: bool,
+    /// If its slot flipped while it may still have been waiting: when, and to whom. It may have been shed for either worker.
+    flip: Option<(Time, WorkerId)>,
     is_shed: bool,
 }
 
 /// Over all of a source's moves, compares the packets of slots that were moving with its others of that time, among
 /// senders of about the same weight. Over the whole run, compares each worker's light senders with its heavy ones.
 pub(super) fn judge(case: &Case, report: &mut Report) {
-    let mut by_sender = BTreeMap::<_, (f64, BTreeMap<Ipv4Addr, f64>)>::new();
+    let mut links = BTreeMap::<_, (Counts, BTreeMap<Ipv4Addr, f64>)>::new();
     for_each_passage(case, |it| {
-        let (all, senders) = by_sender.entry(it.link).or_default();
-        *all += f64::from(!it.is_shed);
+        let (all, senders) = links.entry(it.link).or_default();
+        all[usize::from(it.is_shed)] += 1.0;
         *senders.entry(it.sender).or_default() += f64::from(!it.is_shed);
     });
     let changes = plans_and_closes(case);
     let (mut by_move, mut by_weight) = (BTreeMap::<_, ByWeight>::new(), BTreeMap::<_, [Counts; 2]>::new());
-    for_each_passage(
-        case,
-        |Passage {
-             link: link @ (at, worker, switch),
-             sent,
-             sender,
-             is_moving,
-             may_change_links,
-             is_in_doubt,
-             is_shed,
-         }| {
-            let (all, senders) = &by_sender[&link];
-            let weight = senders[&sender] / all;
-            let is_light = weight < LIGHT_BELOW;
-            if !is_in_doubt {
-                let past = changes.get(&worker).map_or(0, |all| all.partition_point(|&at| at <= sent));
-                let packets = senders[&sender] as u32;
-                // Weights within an eighth of each other count as equal.
-                let rounded = packets >> packets.max(8).ilog2().saturating_sub(3);
-                let stratum = (switch, sent.as_nanos() / STRETCH_NS, past, packets.checked_ilog2());
-                let both = by_move.entry((worker, stratum)).or_default().entry(rounded).or_default();
-                both[usize::from(is_moving)][usize::from(is_shed)] += 1.0;
-            }
-            if (is_light || weight >= HEAVY_FROM) && !may_change_links {
-                by_weight.entry((worker, (switch, at))).or_default()[usize::from(is_light)]
-                    [usize::from(is_shed)] += 1.0;
-            }
-        },
-    );
-    for (worker, percent) in
-        excesses(by_move.into_iter().map(|(key, it)| (key, comparable(&it))).collect(), 1)
-    {
+    for_each_passage(case, |Passage { link: link @ (at, worker, switch), sent, sender, is_moving, flip, is_shed }| {
+        let ([all, _], senders) = &links[&link];
+        let weight = senders[&sender] / all;
+        let is_light = weight < LIGHT_BELOW;
+        if is_light || weight >= HEAVY_FROM {
+            let both = by_weight.entry((worker, (switch, at, flip))).or_default();
+            both[usize::from(is_light)][usize::from(is_shed)] += 1.0;
+        }
+        let past = changes.get(&worker).map_or(0, |all| all.partition_point(|&at| at <= sent));
+        let packets = senders[&sender] as u32;
+        // Weights within an eighth of each other count as equal.
+        let finer_bits = packets.max(8).ilog2() - 3;
+        let stratum = (switch, sent.as_nanos() / STRETCH_NS, past, packets.checked_ilog2());
+        let both = by_move.entry((worker, stratum)).or_default().entry(packets >> finer_bits).or_default();
+        let counts = &mut both[usize::from(is_moving)];
+        counts[usize::from(is_shed)] += 1.0;
+        // A destination may have shed as much of it as of the packets that were sent there meanwhile.
+        if let Some((_, destination)) = flip.filter(|_| is_moving && !is_shed) {
+            let intervals = (0..).map(|n| at + INTERVAL * n).take_while(|&at| at <= sent + LONGEST_WAIT);
+            let its_own = intervals.filter_map(|at| links.get(&(at, destination, switch)));
+            counts[1] -= its_own.map(|&([sent, shed], _)| ratio(shed, sent)).fold(0.0, f64::max);
+        }
+    });
+    let mut unfair = BTreeMap::new();
+    for pairs_of in [around_the_median, next_in_weight] {
+        let pairs = by_move.iter().flat_map(|(&(worker, stratum), packets)| {
+            pairs_of(packets).into_iter().enumerate().map(move |(n, pair)| ((worker, (stratum, n)), pair))
+        });
+        unfair.extend(excesses(pairs.collect(), 1));
+    }
+    for (worker, percent) in unfair {
         report
             .reasons
             .push(format!("worker {worker}'s moving slots shed {percent:.1}% more than its others"));
@@ -99,7 +96,7 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
 }
 
 /// A heavier sender is rightly shed more. So the moving packets up to the median weight are set against the staying ones from it on.
-fn comparable(packets: &ByWeight) -> [Counts; 2] {
+fn around_the_median(packets: &ByWeight) -> Vec<[Counts; 2]> {
     let sent = |[staying, moving]: &[Counts; 2]| staying[0] + moving[0];
     let (half, mut lighter, mut sums) = (packets.values().map(sent).sum::<f64>() / 2.0, 0.0, [[0.0; 2]; 2]);
     for both in packets.values() {
@@ -109,7 +106,17 @@ fn comparable(packets: &ByWeight) -> [Counts; 2] {
         }
         lighter += sent(both);
     }
-    sums
+    vec![sums]
+}
+
+/// The moving packets above the median are judged too: those of each weight against the staying ones that come next in weight.
+fn next_in_weight(packets: &ByWeight) -> Vec<[Counts; 2]> {
+    let mut unpaired = [0.0; 2];
+    let pair = |&[staying, moving]: &[Counts; 2]| {
+        unpaired = [0, 1].map(|kind| unpaired[kind] + moving[kind]);
+        (staying[0] > 0.0).then(|| [staying, std::mem::take(&mut unpaired)])
+    };
+    packets.values().filter_map(pair).collect()
 }
 
 fn for_each_passage(case: &Case, mut take: impl FnMut(Passage)) {
@@ -122,18 +129,14 @@ fn for_each_passage(case: &Case, mut take: impl FnMut(Passage)) {
                 let source = moves.find(|(span, _)| span.includes(sent)).map(|&(_, source)| source);
                 let tenure = case.timeline.tenures(slot).iter().find(|it| it.span.includes(sent));
                 if let Some(worker) = source.or(tenure.map(|tenure| tenure.owner.worker)) {
-                    let may_change_links = tenure.is_none_or(|it| !it.span.includes(sent + LONGEST_WAIT));
+                    let mut tenures = case.timeline.tenures(slot).iter();
+                    let next = tenures.find(|it| sent < it.span.first && it.span.first <= sent + LONGEST_WAIT);
                     take(Passage {
                         link: (offered.at, worker, switch),
                         sent,
                         sender,
                         is_moving: source.is_some(),
-                        may_change_links,
-                        is_in_doubt: case.overloads.may_shed_for_another(
-                            worker,
-                            slot,
-                            Span::between(sent, sent + LONGEST_WAIT),
-                        ),
+                        flip: next.map(|it| (it.span.first, it.owner.worker)),
                         is_shed,
                     });
                 }

@@ -243,7 +243,7 @@ impl Admission {
             && let Some(it) = backlog.queue.front()
         {
             let as_light = (1.0 - rank.heavier) * backlog.queue.packets() as f32;
-            is_spared = rank.heavier > 0.5
+            is_spared = !super::knob(4) && rank.heavier > 0.5
                 && as_light < self.granted as f32 * DEADLINE.div_duration_f32(BUDGET)
                 && backlog.spared < self.granted;
             if is_spared {

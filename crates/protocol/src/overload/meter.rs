@@ -56,6 +56,7 @@ struct Interval {
     on_moves: Duration,
     has_held: bool,
     has_run_out: bool,
+    was_starved: bool,
 }
 
 impl Default for Meter {
@@ -104,20 +105,16 @@ impl Meter {
         self.interval.has_held = true;
     }
 
-    /// The turn that is ending has left no packet to process. Only a worker that is behind can tell, since others may leave
-    /// packets in their sockets. If packets wait in a switch meanwhile, it `was_starved`: its waits for a core made its
-    /// windows too small, so it forgets them.
-    pub fn note_running_out(&mut self, was_starved: bool) {
-        self.interval.has_run_out |= self.level > Load::Light;
-        if was_starved {
-            self.wall_s = self.core_s;
-        }
+    /// The turn that is ending has left no packet to process. The worker `is_starved` if some wait in a switch all the same.
+    pub fn note_running_out(&mut self, is_starved: bool) {
+        self.interval.has_run_out = !super::knob(1);
+        self.interval.was_starved |= is_starved && !super::knob(2);
     }
 
     /// Whether the packets of this turn so far will take a whole interval. `taken` counts all that the worker has ever taken up.
     #[inline]
     pub fn is_turn_full(&self, taken: u64) -> bool {
-        (taken - self.processed) as f32 * self.on_core_s > INTERVAL.as_secs_f32() * self.packets
+        !super::knob(8) && (taken - self.processed) as f32 * self.on_core_s > INTERVAL.as_secs_f32() * self.packets
     }
 
     /// A turn is over. `processed` counts all the packets that the worker has ever processed.
@@ -143,9 +140,13 @@ impl Meter {
     }
 
     fn end_interval(&mut self, now: Time) {
-        let Interval { began, packets, occupied, on_moves, has_held, has_run_out } =
+        let Interval { began, packets, occupied, on_moves, has_held, has_run_out, was_starved } =
             std::mem::replace(&mut self.interval, Interval { began: now, ..Interval::default() });
         let length = now - began;
+        if was_starved {
+            // Its waits for a core have made its windows too small.
+            self.wall_s = self.core_s.max(self.packets / self.packets_per_s() / 2.0);
+        }
         if occupied.div_duration_f32(length) >= FULL && !has_run_out {
             self.behind_since.get_or_insert(began);
             self.intervals_behind = self.intervals_behind.saturating_add(1);

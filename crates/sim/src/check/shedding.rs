@@ -19,8 +19,6 @@ const MOMENT: Duration = ms(5);
 const SPELL: Duration = ms(100);
 const HEAVY_FROM: f64 = 1.0 / 4.0;
 const LIGHT_UP_TO: f64 = 1.0 / 32.0;
-/// A packet that is read this long before its slot flips may wait for both workers, and so says nothing of either.
-const MAY_CHANGE_LINKS: Duration = ms(150);
 /// Chance gives an excess of this many standard deviations once in a billion runs.
 const BEYOND_CHANCE: f64 = 6.0;
 
@@ -37,11 +35,11 @@ pub struct Shedding {
     spells: BTreeMap<(When, Option<usize>), f64>,
     /// The moments in which a packet was read that was shed amid a fault.
     disturbed: BTreeSet<u64>,
-    /// When the last packet that was read in each moment was shed. Behind a fault's backlog that may be seconds later.
-    last_shed: BTreeMap<u64, Time>,
+    /// When the last packet that was read for each link in each moment was shed.
+    last_shed: BTreeMap<When, Time>,
     /// The worker to which each switch sends each slot that it has had packets for, and the moments in which that changed.
     routes: BTreeMap<(SwitchId, SlotId), WorkerId>,
-    changes: BTreeSet<(SwitchId, SlotId, u64)>,
+    changes: BTreeMap<(SwitchId, SlotId, u64), WorkerId>,
 }
 
 /// Where a packet has been counted in [`Shedding`].
@@ -77,7 +75,7 @@ impl Shedding {
 
     fn follow_route(&mut self, now: Time, switch: SwitchId, slot: SlotId, worker: WorkerId) {
         if self.routes.insert((switch, slot), worker).is_some_and(|last| last != worker) {
-            self.changes.insert((switch, slot, count_of(MOMENT, now)));
+            self.changes.insert((switch, slot, count_of(MOMENT, now)), worker);
         }
     }
 
@@ -89,28 +87,25 @@ impl Shedding {
         self.share(now, sent, counted).into_iter().for_each(|share| share.offered += 1.0);
     }
 
-    /// For each moment of each link, its clients whose packets cannot have changed links.
+    /// For each moment of each link, its clients. Those whose slots went on to other links before the moment's last packet
+    /// was shed have waited in other queues, so there is a group for each path.
     fn weighed(&self) -> impl Iterator<Item = (u64, Vec<Weighed>)> {
-        self.moments.iter().map(move |(&(moment, switch, worker), clients)| {
+        self.moments.iter().flat_map(move |(when @ &(moment, switch, worker), clients)| {
             let at = Time::ZERO + MOMENT * moment as u32;
-            let waits_until = self.last_shed.get(&moment).map_or(at, |&it| it).max(at + MAY_CHANGE_LINKS);
-            let weigh = |(&(flow, slot, is_moving), &share): (&Client, &Share)| {
-                let soon = (switch, slot, moment)..=(switch, slot, count_of(MOMENT, waits_until));
+            let last = self.last_shed.get(when).map_or(moment, |&it| count_of(MOMENT, it));
+            let mut paths = BTreeMap::<Vec<(u64, WorkerId)>, Vec<Weighed>>::new();
+            for (&(flow, slot, is_moving), &share) in clients {
                 let [own, all] = [Some(flow), None].map(|sender| {
                     let packets = |at| self.spells.get(&((count_of(SPELL, at), switch, worker), sender));
                     [at, at + SPELL].map(|at| packets(at).copied().unwrap_or_default())
                 });
                 let [first, next] = [0, 1].map(|spell| own[spell] / all[spell].max(1.0));
                 let (least, most, packets) = (first.min(next), first.max(next), own[0].max(own[1]) as u32);
-                self.changes.range(soon).next().is_none().then_some(Weighed {
-                    least,
-                    most,
-                    packets,
-                    is_moving,
-                    share,
-                })
-            };
-            (moment, clients.iter().filter_map(weigh).collect())
+                let changes = self.changes.range((switch, slot, moment)..=(switch, slot, last));
+                let path = changes.map(|(&(.., moment), &to)| (moment, to)).collect();
+                paths.entry(path).or_default().push(Weighed { least, most, packets, is_moving, share });
+            }
+            paths.into_values().map(move |clients| (moment, clients))
         })
     }
 }
@@ -146,6 +141,15 @@ fn staying_and_moving(mut clients: Vec<Weighed>) -> Vec<[Share; 2]> {
         ]
     };
     clients.chunk_by(|one, other| one.packets.ilog2() == other.packets.ilog2()).map(pair).collect()
+}
+
+/// The same for the moving clients above the median too: each is set against the staying ones that come next in weight.
+/// Only one that is heavier than all of those has no pair, since it may rightly lose everything.
+fn next_in_weight(mut clients: Vec<Weighed>) -> Vec<[Share; 2]> {
+    clients.retain(|it| it.is_moving.is_some());
+    clients.sort_by_key(|it| (it.packets, it.is_moving == Some(false)));
+    let pair = |run: &[Weighed]| [false, true].map(|is_moving| sum_of(run, |it| it.is_moving == Some(is_moving)));
+    clients.chunk_by(|one, next| one.is_moving >= next.is_moving).map(pair).collect()
 }
 
 impl Checker {
@@ -192,7 +196,7 @@ impl Checker {
         if self.troubles.disturbed(read_at) {
             self.shedding.disturbed.insert(count_of(MOMENT, read_at));
         }
-        self.shedding.last_shed.insert(count_of(MOMENT, read_at), now);
+        self.shedding.last_shed.extend(counted.map(|it| ((count_of(MOMENT, read_at), sent.switch, it.worker), now)));
         // A redirect changes a route with no record in the log.
         if std::mem::take(&mut self.overloads.has_new_redirects) {
             self.follow_routes(now);
@@ -211,8 +215,9 @@ impl Checker {
     }
 
     pub(super) fn judge_shares(&mut self) {
-        let of_moving =
-            excess(self.shedding.weighed().flat_map(|(_, clients)| staying_and_moving(clients)), 1);
+        let of_moving = [staying_and_moving, next_in_weight].into_iter().find_map(|pairs| {
+            excess(self.shedding.weighed().flat_map(|(_, clients)| pairs(clients)), 1)
+        });
         // The backlog of a fault may be shed whole, but even then light senders lose no more than heavy ones.
         let of_light = [(false, 2), (true, 1)].into_iter().find_map(|(is_disturbed, power)| {
             let alike = self
@@ -262,7 +267,7 @@ mod tests {
         checker.cluster.table.slots[slot.index()].owner.worker = WorkerId(16);
         checker.follow_routes(Time::ZERO + MOMENT * 7);
         checker.follow_routes(Time::ZERO + MOMENT * 9);
-        assert_eq!(checker.shedding.changes, [(switch, slot, 7)].into());
+        assert_eq!(checker.shedding.changes, [((switch, slot, 7), WorkerId(16))].into());
     }
 
     #[test]
@@ -285,6 +290,20 @@ mod tests {
             };
             assert_eq!([5.0, 6.0].map(is_noticed), [false, true]);
         }
+    }
+
+    #[test]
+    fn so_is_one_against_only_the_heavier_of_the_moving_senders() {
+        let is_noticed = |shed_if_heavier| {
+            let client = |n: u32| {
+                let (packets, is_moving) = (32 + n / 2, n.is_multiple_of(2));
+                let shed = if is_moving && packets > 50 { shed_if_heavier } else { 5.0 };
+                let share = Share { offered: 10.0, shed };
+                Weighed { least: 0.01, most: 0.02, packets, is_moving: Some(is_moving), share }
+            };
+            excess((0..200).flat_map(|_| next_in_weight((0..64).map(client).collect())), 1).is_some()
+        };
+        assert_eq!([5.0, 6.0].map(is_noticed), [false, true]);
     }
 
     #[test]
