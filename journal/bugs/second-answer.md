@@ -1,13 +1,8 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D11"]
-when = "Over 330 lookups a second for each public address go to one DNS or NTP server, and it answers one of them again over 20 s later."
-effect = "That answer can reach the port's next client, who may be of another tenant."
-remedy = "Keep one public address for every 330 lookups a second to the busiest server."
+status = "mended"
 +++
 
-# second-answer: a very late second answer to a query can reach another client
+# second-answer: a very late second answer to a query could reach another client
 
 ## How it showed
 
@@ -15,16 +10,17 @@ By reading. Format 6 had no such case: it kept every query's port from its serve
 
 ## Cause
 
-A slot that would otherwise refuse a query takes the port of one that was answered at least 20 s ago. The tier counts packets, and does not read them. So it cannot tell
-a further answer to the old query from the new query's. It may even be the *first* answer to one of two queries, if a copy of the other's answer was counted in its place.
+A slot that would otherwise refuse a query took the port of one that was answered at least 20 s ago. The tier counted packets and did not read them, so it could not tell
+a further answer to the old query from the new query's.
 
-A stub resolver discards such an answer by its identifier and question. But its host has then seen what another client looked up.
+## Fix
 
-## What would mend it
-
-Not a longer wait alone: at 1,000 lookups a second, all the ports of an address come round in 64 s. A flow that takes a port early could remember the first two bytes of each of its
-queries, which are DNS's identifier, and pass only answers that begin with one of them. That leaves one case in 65,536, and NTP needs other bytes. It has not been built.
+[Answers are matched to queries](../decisions/queries.md) by their identifiers.
 
 ## Tests
 
-- `a_second_answer_within_the_hold_down_reaches_no_other_client_though_ports_are_short` in `crates/flows/tests/slot/queries.rs`, expected to fail
+- `a_second_answer_within_the_hold_down_reaches_no_other_client_though_ports_are_short` in `crates/flows/tests/slot/queries.rs`
+- `lookups_are_refused_instead_if_their_answers_cannot_be_told_apart` in `crates/flows/tests/slot/queries.rs`
+
+The marked test had a thousand hosts send the same three bytes, and asked both that none be refused and that no late answer pass. A late answer and a new one were then the same packet.
+So it is now two tests: one with real identifiers that asks for both, and one with the old bytes that allows refusals above 330 a second.

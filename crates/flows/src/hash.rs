@@ -52,6 +52,11 @@ impl Hasher {
         self.mix(bits(first) | u64::from(purpose) << 56, bits(second))
     }
 
+    /// Stands for what `digest` does, and for `more`.
+    pub fn extend(&self, digest: u64, more: u64) -> u64 {
+        self.mix(digest, more)
+    }
+
     /// A connection's draw for one backend.
     pub fn draw(&self, connection: Tuple, backend: SocketAddrV4) -> u64 {
         self.mix(self.mix(bits(connection.source), bits(connection.destination)), bits(backend))

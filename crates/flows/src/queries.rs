@@ -1,48 +1,206 @@
-//! How long a DNS or NTP flow lasts, by what it has done.
+//! UDP flows that consist of queries and their answers, such as DNS and NTP.
 //!
-//! RFC 4787 (REQ-5a) lets a NAT end UDP sooner than after two minutes only at a well-known port. So the port says that a flow
-//! may end early, and its packets say whether it does. The tier counts them, and never reads their contents.
+//! A resolver uses a new port for each lookup, so such a flow ends soon after its last answer. It is known by its well-known
+//! port (RFC 4787 REQ-5a), or at any other port by its packets being DNS messages.
+//!
+//! An answer repeats its query's [identifier](Id). That lets a slot which is short of ports use an answered query's port again
+//! within its hold-down: the old identifiers stay held down, and the new flow gets only the answers to its own queries.
+
+use ferry_wire::packet::{Protocol, udp};
+use siphasher::sip::SipHasher13;
+
+use crate::record::{Key, Way};
+use crate::timeouts::Class;
 
 /// A flow that has had this many exchanges is a stream. One lookup can take two, for the A and the AAAA record.
 const STREAM_FROM: u8 = 3;
+/// How many identifiers a record has room for. A browser asks for A, AAAA and HTTPS records at once.
+const MOST_IDS: usize = 3;
 
-/// What a flow to port 53 or 123 has done so far.
+const DNS_HEADER_BYTES: usize = 12;
+const NTP_HEADER_BYTES: usize = 48;
+const NTP_PORT: u16 = 123;
+
+/// What a query and its answer have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Id {
+    pub value: u16,
+    pub is_dns: bool,
+}
+
+impl Id {
+    /// DNS's own identifier, or else a hash: of the client's timestamp in NTP, and otherwise of all the data, which an echo repeats.
+    pub fn of(datagram: &[u8], server_port: u16) -> Self {
+        let data = udp::split(datagram).map_or(&[][..], |(_, data)| data);
+        if is_dns(data) {
+            return Self { value: u16::from_be_bytes([data[0], data[1]]), is_dns: true };
+        }
+        let ntp_mode = (server_port == NTP_PORT && data.len() >= NTP_HEADER_BYTES).then(|| data[0] & 7);
+        let repeated = match ntp_mode {
+            // A server gives the client's transmit timestamp as its origin timestamp (RFC 5905, section 8).
+            Some(3) => &data[40..48],
+            Some(4) => &data[24..32],
+            _ => data,
+        };
+        Self { value: SipHasher13::new().hash(repeated) as u16, is_dns: false }
+    }
+}
+
+/// Whether this is a standard DNS query or answer with one question of the Internet class, or an error that is only a header.
+fn is_dns(data: &[u8]) -> bool {
+    let Some((&[_, _, flags, code, 0, questions, ..], mut rest)) =
+        data.split_first_chunk::<DNS_HEADER_BYTES>()
+    else {
+        return false;
+    };
+    let (is_answer, opcode) = (flags >> 7 == 1, flags >> 3 & 0xF);
+    if opcode != 0 || questions != 1 {
+        return opcode == 0 && is_answer && code & 0xF != 0 && rest.is_empty();
+    }
+    while let [length @ 1..=63, label @ ..] = rest {
+        rest = label.get(usize::from(*length)..).unwrap_or_default();
+    }
+    matches!(rest, [0, _, _, 0, 1, ..])
+}
+
+/// What a flow of queries has done so far. All is zero for any other flow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Queries {
     /// How many of the client's packets have had no answer.
     pub unanswered: u16,
-    /// How many packets, from either end, came while none was unanswered.
+    /// How many packets, from either end, came while none was unanswered, up to [`STREAM_FROM`].
     exchanges: u8,
-    /// Whether the server has ever sent more packets than the client. Then the count says nothing of what is still to come.
-    has_surplus: bool,
+    flags: u8,
+    /// The first `id_count` are those of its queries.
+    ids: [u16; MOST_IDS],
+    id_count: u8,
 }
 
+/// Its server has port 53 or 123, so it is counted whatever its packets hold.
+const WELL_KNOWN: u8 = 1;
+/// Its first packet was a DNS message.
+const DNS: u8 = 2;
+/// The server has sent more packets than the client. Then the count says nothing of what is still to come.
+const SURPLUS: u8 = 4;
+/// Some packet was no query or answer that an identifier accounts for.
+const UNMATCHED: u8 = 8;
+/// It has had more identifiers than are remembered.
+const OVERFLOWED: u8 = 16;
+/// It took its port while that was held down.
+const REUSED: u8 = 32;
+
 impl Queries {
-    pub fn after_packet(self, from_client: bool) -> Self {
-        let begins_exchange = self.unanswered == 0;
-        Self {
-            unanswered: self.unanswered.saturating_add_signed(if from_client { 1 } else { -1 }),
-            exchanges: self.exchanges.saturating_add(begins_exchange.into()),
-            has_surplus: self.has_surplus || begins_exchange && !from_client,
+    /// For the flow that this datagram opens. The datagram has yet to be [counted](Self::after_packet).
+    pub fn opening(key: &Key, datagram: &[u8]) -> Self {
+        let is_well_known = key.class() == Class::DnsNtp;
+        let is_translated_dns = || {
+            (key.kind.protocol(), key.way) == (Protocol::Udp, Way::FromTenant)
+                && udp::split(datagram).is_ok_and(|(_, data)| is_dns(data))
+        };
+        if !is_well_known && !is_translated_dns() {
+            return Self::default();
+        }
+        let id = Id::of(datagram, key.tuple.destination.port());
+        let flags = if is_well_known { WELL_KNOWN } else { 0 } | if id.is_dns { DNS } else { 0 };
+        Self { flags, ids: [id.value, 0, 0], id_count: 1, ..Self::default() }
+    }
+
+    pub fn after_packet(mut self, from_client: bool, id: impl FnOnce() -> Id) -> Self {
+        if self.unanswered == 0 {
+            self.exchanges = STREAM_FROM.min(self.exchanges + 1);
+            self.flags |= if from_client { 0 } else { SURPLUS };
+        }
+        self.unanswered = self.unanswered.saturating_add_signed(if from_client { 1 } else { -1 });
+        // A stream's port is never used again early, so its identifiers matter only if it has such a port itself.
+        if !self.is_stream() || self.has(REUSED) {
+            self.note(from_client, id());
+        }
+        let is_ordinary =
+            !self.has(WELL_KNOWN | REUSED) && (self.is_stream() || self.has(UNMATCHED | OVERFLOWED));
+        if is_ordinary { Self::default() } else { self }
+    }
+
+    fn note(&mut self, from_client: bool, id: Id) {
+        let is_new = !self.ids().contains(&id.value);
+        if is_new && !from_client || id.is_dns != self.has(DNS) {
+            self.flags |= UNMATCHED;
+        }
+        if is_new && from_client {
+            match self.ids.get_mut(usize::from(self.id_count)) {
+                Some(free) => (*free, self.id_count) = (id.value, self.id_count + 1),
+                None => self.flags |= OVERFLOWED,
+            }
         }
     }
 
-    /// Whether each query has had exactly one answer, so that neither end waits for anything.
-    pub fn is_settled(self) -> bool {
-        self.unanswered == 0 && !self.has_surplus
+    fn has(self, any_of: u8) -> bool {
+        self.flags & any_of != 0
     }
 
-    #[inline]
-    pub fn is_stream(self) -> bool {
+    /// Those of its queries, in their order.
+    pub fn ids(&self) -> &[u16] {
+        &self.ids[..MOST_IDS.min(self.id_count.into())]
+    }
+
+    /// Whether there have been as many answers as queries, so that neither end waits for anything.
+    pub fn is_settled(self) -> bool {
+        self.unanswered == 0 && !self.has(SURPLUS)
+    }
+
+    /// Whether it is settled, and its server has sent nothing but answers that repeat one of [`Self::ids`].
+    pub fn is_matched(self) -> bool {
+        self.id_count > 0
+            && self.exchanges > 0
+            && self.is_settled()
+            && !self.is_stream()
+            && !self.has(UNMATCHED | OVERFLOWED)
+    }
+
+    /// Whether it ends sooner than other UDP. Away from the well-known ports, only matching answers prove that it may.
+    pub fn is_brief(self) -> bool {
+        if self.has(WELL_KNOWN) { !self.is_stream() } else { self.is_matched() }
+    }
+
+    fn is_stream(self) -> bool {
         self.exchanges >= STREAM_FROM
     }
 
-    #[inline]
-    pub fn from_bits(bits: u32) -> Self {
-        Self { unanswered: bits as u16, exchanges: (bits >> 16) as u8, has_surplus: bits >> 24 != 0 }
+    pub fn is_dns(self) -> bool {
+        self.has(DNS)
     }
 
-    pub fn to_bits(self) -> u32 {
-        u32::from(self.unanswered) | u32::from(self.exchanges) << 16 | u32::from(self.has_surplus) << 24
+    pub fn is_well_known(self) -> bool {
+        self.has(WELL_KNOWN)
+    }
+
+    pub fn on_reused_port(self) -> Self {
+        Self { flags: self.flags | REUSED, ..self }
+    }
+
+    pub fn is_on_reused_port(self) -> bool {
+        self.has(REUSED)
+    }
+
+    /// Whether an answer can only be this flow's. `is_held_down` says whether an earlier flow of its port had the same identifier.
+    pub fn claims(self, id: u16, is_held_down: impl FnOnce() -> bool) -> bool {
+        // The port was chosen for the first query.
+        id == self.ids[0] || (self.ids().contains(&id) || self.has(OVERFLOWED)) && !is_held_down()
+    }
+
+    #[inline]
+    pub fn from_bits(bits: u32, ids: [u16; MOST_IDS]) -> Self {
+        let [low, high, counts, flags] = bits.to_le_bytes();
+        Self {
+            unanswered: u16::from_le_bytes([low, high]),
+            exchanges: counts & 0xF,
+            flags,
+            ids,
+            id_count: counts >> 4,
+        }
+    }
+
+    pub fn to_bits(self) -> (u32, [u16; MOST_IDS]) {
+        let [low, high] = self.unanswered.to_le_bytes();
+        (u32::from_le_bytes([low, high, self.exchanges | self.id_count << 4, self.flags]), self.ids)
     }
 }

@@ -1,6 +1,6 @@
 //! The table's [removals](Removal), in the shape in which a flow can be looked up among them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use ferry_wire::Network;
@@ -22,8 +22,6 @@ pub struct Removals {
     pub names: HashMap<Network, Name>,
     /// By VIP, address and kind of flow.
     backends: BTreeMap<(SocketAddrV4, SocketAddrV4, Kind), Version>,
-    /// The addresses of those backends.
-    pub backend_ports: BTreeSet<SocketAddrV4>,
     public_ports: BTreeMap<SocketAddrV4, Version>,
     /// By network and prefix, the one in front of the other.
     hosts: PrefixMap<(u64, u8), Version>,
@@ -36,7 +34,6 @@ impl Removals {
             all.latest = version;
             match removal {
                 Removal::Backend { vip, backend, protocol } => {
-                    all.backend_ports.insert(backend);
                     let kinds = protocol.each().iter().map(|&protocol| Kind::new(protocol, Way::ToVip));
                     all.backends.extend(kinds.map(|kind| ((vip, backend, kind), version)))
                 }

@@ -12,7 +12,7 @@ use crate::queries::Queries;
 const CLOSED_FLOW_LASTS: Duration = Duration::from_secs(2);
 /// How long a query waits for its answer, as in Linux's connection tracking. Resolvers give up sooner.
 const UNANSWERED_QUERY_LASTS_NS: u64 = 30_000_000_000;
-/// The part of an answered query's hold-down that is never waived. It guards against copies of the answer.
+/// The part of an answered query's hold-down that is never waived. Nearly all late copies come within it.
 const LEAST_HOLD_DOWN_NS: u64 = 20_000_000_000;
 
 /// Those of DNS and NTP.
@@ -62,13 +62,16 @@ pub struct Waits {
 }
 
 impl Waits {
-    /// How long a DNS or NTP flow lasts, if that is longer than its timeout.
-    pub fn for_queries(&self, queries: Queries) -> u64 {
-        let udp_ns = self.idle[Class::Udp as usize].as_ns();
-        match queries.unanswered {
-            _ if queries.is_stream() => udp_ns,
-            0 => 0,
-            _ => udp_ns.min(UNANSWERED_QUERY_LASTS_NS),
+    /// How long a flow of queries lasts, whose port gives it this `timeout`.
+    pub fn for_queries(&self, queries: Queries, timeout: Timeout) -> u64 {
+        let [udp_ns, brief_ns] = [Class::Udp, Class::DnsNtp].map(|class| self.idle[class as usize].as_ns());
+        match (queries.is_well_known(), queries.is_brief()) {
+            (true, false) => timeout.as_ns().max(udp_ns),
+            (true, true) if queries.unanswered > 0 => {
+                timeout.as_ns().max(udp_ns.min(UNANSWERED_QUERY_LASTS_NS))
+            }
+            (false, true) => timeout.as_ns().min(brief_ns),
+            _ => timeout.as_ns(),
         }
     }
 

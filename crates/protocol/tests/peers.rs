@@ -290,6 +290,20 @@ fn a_range_that_changes_hands_has_no_route_until_every_switch_knows_its_new_hold
 }
 
 #[test]
+fn nor_has_one_that_is_carved_out_of_a_wider_route() {
+    let wide = tenants_route("10.2.0.0/16", 2);
+    let cluster = &mut cluster(&[("192.0.2.0/24", None)], vec![wide, tenants_route("10.2.128.0/17", 3)]);
+    change(cluster, false, |edge| edge.routes.push(tenants_route("10.2.0.0/18", 4)));
+    assert_eq!(
+        cluster.table.config.edge.routes,
+        [tenants_route("10.2.64.0/18", 2), tenants_route("10.2.128.0/17", 3)]
+    );
+    assert_eq!(fates_of_second(cluster), [FORGED; 3]);
+    cluster.apply(&Record::Spread, 0);
+    assert_eq!(removed_prefixes(cluster), ["10.2.0.0/18"]);
+}
+
+#[test]
 fn a_tenants_removal_is_not_lost_if_its_range_is_back_before_every_switch_has_that_change() {
     let cluster = &mut cluster(&[("192.0.2.0/24", None)], vec![tenants_route("10.2.0.0/16", 2)]);
     change(cluster, false, |edge| edge.routes = vec![tenants_route("10.3.0.0/16", 3)]);

@@ -15,7 +15,7 @@ const NAMING_KEYS: [&str; 4] = ["address", "protocol", "side", "prefix"];
 
 /// How the refusal of a change that starts from an old revision begins.
 pub const STALE: &str = "the configuration has changed since it was read";
-const SAME_HOSTS: &str = ", since other next hops with another `mac` lead to other hosts; if only their gateway is \
+const SAME_HOSTS: &str = ", since their new route seems to lead to other hosts; if only their gateway is \
     new, list these hosts in the old gateway's `speaks_for`";
 /// A refusal lists no more than this. The log keeps each refusal, so it must be short.
 const SHOWN_LINES: usize = 8;

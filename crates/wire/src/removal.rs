@@ -3,10 +3,11 @@
 //! The table lists these, each with the version that made it. A worker therefore ends those flows even if it sees only a later
 //! configuration, in which the same address serves somebody else.
 
-use std::collections::BTreeSet;
-use std::net::SocketAddrV4;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 
-use ipnet::Ipv4Net;
+use ipnet::{Ipv4Net, Ipv4Subnets};
+use prefix_trie::PrefixMap;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{BackendState, Edge, Route, VipProtocol};
@@ -61,9 +62,9 @@ pub fn between(old: &Config, new: &Config) -> Vec<Removal> {
             .map(Removal::PublicPort),
     );
     for side in [Side::Tenants, Side::Backends] {
-        let lost =
-            routes(&old.edge, side).flat_map(|route| hosts_lost(route, &old.edge, &new.edge)).collect();
-        removals.extend(Ipv4Net::aggregate(&lost).into_iter().map(|prefix| Removal::Hosts { side, prefix }));
+        removals.extend(
+            hosts_lost(side, &old.edge, &new.edge).into_iter().map(|prefix| Removal::Hosts { side, prefix }),
+        );
     }
     removals
 }
@@ -88,65 +89,85 @@ fn gone(config: &Config) -> impl Iterator<Item = (SocketAddrV4, SocketAddrV4, Vi
     })
 }
 
-/// The prefixes of `was` whose hosts are still the same ones after a change to `new`, or None if all of them are.
+/// The hosts on this side that lose their route, or whose route comes to lead to other hosts.
 ///
-/// Nothing names the owner of a route in `edge.routes`, so its hosts are known by their gateway. They stay the same if their route has one of the
-/// old next hops. A route that is no wider than the old one may have other next hops if it has the same MAC address, or if
-/// an old next hop lists its hosts in `speaks_for`. That is how a gateway is replaced.
-fn parts_kept(was: &Route, new: &Edge) -> Option<Vec<Ipv4Net>> {
-    let old_hops = || was.via.iter().map(|hop| hop.ip().to_canonical());
-    let shares_a_hop =
-        |route: &Route| route.via.iter().any(|hop| old_hops().any(|it| it == hop.ip().to_canonical()));
-    let is_still_spoken_for = |hosts: Ipv4Net| {
+/// Nothing names the owner of a route in `edge.routes`, so its hosts are known by its MAC address. If they keep none of their
+/// next hops, that address must be found in only one place, and the route must not have become wider. An operator who
+/// replaces a gateway says so by listing its hosts in the old one's `speaks_for`.
+fn hosts_lost(side: Side, old: &Edge, new: &Edge) -> Vec<Ipv4Net> {
+    if old.routes == new.routes {
+        return Vec::new();
+    }
+    let reused: BTreeSet<_> = [old, new].into_iter().flat_map(|edge| reused_macs(edge, side)).collect();
+    let has_same_hosts = |was: &Route, is: &Route| {
+        let has_moved = || was.prefix.contains(&is.prefix) && !reused.contains(&is.mac);
+        was.mac == is.mac && (!hops(was).is_disjoint(&hops(is)) || has_moved())
+    };
+    let is_still_spoken_for = |was: &Route, hosts: Ipv4Net| {
         let listing = |peer: &&EdgePeer| {
-            peer.side == Some(was.side) && peer.speaks_for.iter().any(|it| it.contains(&hosts))
+            peer.side == Some(side) && peer.speaks_for.iter().any(|it| it.contains(&hosts))
         };
-        new.peers.iter().filter(listing).any(|peer| old_hops().any(|hop| peer.prefix.contains(&hop)))
+        new.peers.iter().filter(listing).any(|peer| hops(was).iter().any(|hop| peer.prefix.contains(hop)))
     };
-    let inside = routes(new, was.side).filter(|it| was.prefix.contains(&it.prefix));
-    let kept: Vec<_> = inside
-        .filter(|it| it.mac == was.mac || shares_a_hop(it) || is_still_spoken_for(it.prefix))
-        .map(|it| it.prefix.trunc())
-        .collect();
-    let wider = || {
-        let wider = routes(new, was.side).filter(|it| is_narrower(was.prefix, it.prefix));
-        wider.max_by_key(|it| it.prefix.prefix_len())
-    };
-    (!kept.contains(&was.prefix.trunc()) && !wider().is_some_and(shares_a_hop)).then_some(kept)
+    let [before, after] =
+        [old, new].map(|edge| routes(edge, side).map(|it| (it.prefix.trunc(), it)).collect());
+    let lost = ranges(&before, &after).filter(|&(_, was, is)| {
+        !is.is_some_and(|is| {
+            has_same_hosts(was, is) || was.prefix.contains(&is.prefix) && is_still_spoken_for(was, is.prefix)
+        })
+    });
+    Ipv4Net::aggregate(&lost.flat_map(|(prefixes, ..)| prefixes).collect())
 }
 
-fn hosts_lost(was: &Route, old: &Edge, new: &Edge) -> Vec<Ipv4Net> {
-    let Some(mut spared) = parts_kept(was, new) else { return Vec::new() };
-    spared.extend(other_routes_within(was, old));
-    without(was.prefix.trunc(), &spared)
+/// Cuts the hosts that have a route `before` into ranges, each with its longest route before and after.
+pub(crate) fn ranges<T: Copy>(
+    before: &PrefixMap<Ipv4Net, T>,
+    after: &PrefixMap<Ipv4Net, T>,
+) -> impl Iterator<Item = (Ipv4Subnets, T, Option<T>)> {
+    let prefixes = before.keys().chain(after.keys());
+    let edges = prefixes.flat_map(|it| [it.network().to_bits(), it.broadcast().to_bits().wrapping_add(1)]);
+    let edges = Vec::from_iter(BTreeSet::from_iter(edges));
+    (0..edges.len()).filter_map(move |at| {
+        let (first, last) = (Ipv4Addr::from(edges[at]), edges.get(at + 1).map_or(u32::MAX, |next| next - 1));
+        let [was, is] = [before, after].map(|it| it.get_lpm(&first.into()).map(|(_, &found)| found));
+        Some((Ipv4Subnets::new(first, last.into(), 0), was?, is))
+    })
+}
+
+/// Those whose routes have no next hop in common. Some networks give every gateway the same one.
+fn reused_macs(edge: &Edge, side: Side) -> impl Iterator<Item = [u8; 6]> {
+    let mut common = BTreeMap::new();
+    for route in routes(edge, side) {
+        let own = hops(route);
+        common.entry(route.mac).or_insert_with(|| own.clone()).retain(|hop| own.contains(hop));
+    }
+    common.into_iter().filter(|(_, hops)| hops.is_empty()).map(|(mac, _)| mac)
+}
+
+fn hops(route: &Route) -> BTreeSet<IpAddr> {
+    route.via.iter().map(|hop| hop.ip().to_canonical()).collect()
 }
 
 /// The routes of `old`, cut down to the tenants that `new` does not remove.
 pub fn routes_without_removed_tenants(old: &Edge, new: &Edge) -> Vec<Route> {
-    let cut_down = |was: &Route| match (was.side == Side::Tenants).then(|| parts_kept(was, new)).flatten() {
-        None => vec![was.clone()],
-        Some(mut parts) => {
-            parts.retain(|part| !other_routes_within(was, old).any(|other| other.contains(part)));
-            parts.into_iter().map(|prefix| Route { prefix, ..was.clone() }).collect()
-        }
+    let lost = hosts_lost(Side::Tenants, old, new);
+    let cut_down = |was: &Route| {
+        let mut parts = without(was.prefix, if was.side == Side::Tenants { &lost } else { &[] });
+        // A part must not come to hide a narrower route.
+        let narrower =
+            routes(old, was.side).map(|it| it.prefix).filter(|it| it.prefix_len() > was.prefix.prefix_len());
+        parts.retain(|&part| part == was.prefix || !narrower.clone().any(|it| it.contains(&part)));
+        Vec::from_iter(parts.into_iter().map(|prefix| Route { prefix, ..was.clone() }))
     };
     old.routes.iter().flat_map(cut_down).collect()
 }
 
-/// The hosts of these prefixes do not use `route`, since the longest prefix wins.
-fn other_routes_within(route: &Route, edge: &Edge) -> impl Iterator<Item = Ipv4Net> {
-    routes(edge, route.side).map(|it| it.prefix).filter(|&it| is_narrower(it, route.prefix))
-}
-
-fn routes(edge: &Edge, side: Side) -> impl Iterator<Item = &Route> {
+fn routes(edge: &Edge, side: Side) -> impl Iterator<Item = &Route> + Clone {
     edge.routes.iter().filter(move |route| route.side == side)
 }
 
-fn is_narrower(prefix: Ipv4Net, than: Ipv4Net) -> bool {
-    than.contains(&prefix) && prefix.prefix_len() > than.prefix_len()
-}
-
-fn without(prefix: Ipv4Net, holes: &[Ipv4Net]) -> Vec<Ipv4Net> {
+/// The parts of a prefix that are in none of the holes.
+pub fn without(prefix: Ipv4Net, holes: &[Ipv4Net]) -> Vec<Ipv4Net> {
     if holes.iter().any(|hole| hole.contains(&prefix)) {
         return Vec::new();
     }

@@ -79,8 +79,8 @@ impl Slot {
         chosen.inspect(|flow| cx.count_balanced(flow))
     }
 
-    /// Whether a packet is here only because its switch has missed that a backend's port was added or removed, or that a
-    /// VIP has a port of the pool.
+    /// Whether a packet is here only because its switch or this worker has missed that a backend's port was added or removed,
+    /// or that a VIP has a port of the pool.
     pub(super) fn is_missteered(&self, key: &Key, cx: &Context) -> bool {
         let Tuple { source, destination } = key.tuple;
         match key.way {
@@ -89,8 +89,9 @@ impl Slot {
             Way::ToVip => {
                 cx.policy.pool.has_address(*destination.ip()) && cx.policy.slot_of_client(source) != self.id
             }
+            // It was steered as a backend's answer would be.
             Way::FromTenant => {
-                cx.policy.removals.backend_ports.contains(&source)
+                cx.policy.slot_of_client(destination) == self.id
                     && cx.policy.slot_of_translated(key) != self.id
             }
             Way::ToPublic => false,

@@ -300,7 +300,10 @@ fn a_tenant_keeps_its_flows_for_as_long_as_its_route_only_changes() {
     for (routes, kept) in [
         (vec![("10.0.0.0/16", 7)], [1, 1]),
         (vec![("10.0.0.0/8", 1)], [1, 1]),
-        (vec![("10.0.0.0/17", 1), ("10.0.128.0/17", 7)], [1, 1]),
+        (vec![("10.0.0.0/17", 1), ("10.0.128.0/17", 1)], [1, 1]),
+        // A MAC address that is in two places does not say who is behind it.
+        (vec![("10.0.0.0/17", 1), ("10.0.128.0/17", 7)], [1, 0]),
+        (vec![("10.0.0.0/16", 1), ("10.0.200.0/24", 7)], [1, 0]),
         (vec![("10.0.0.0/24", 1)], [1, 0]),
         (vec![("10.0.0.0/8", 7)], [0, 0]),
     ] {
@@ -321,7 +324,8 @@ fn a_range_that_goes_to_another_host_in_one_change_takes_no_flow_along() {
         (vec![elsewhere(Tenants, "10.0.0.0/16")], [0, 0]),
         (vec![elsewhere(Tenants, "10.0.0.0/24")], [0, 0]),
         (vec![route(Tenants, "10.0.0.0/17", 1), elsewhere(Tenants, "10.0.128.0/17")], [1, 0]),
-        (vec![Route { mac: [2; 6], ..tenants.clone() }], [1, 1]),
+        (vec![Route { mac: [2; 6], ..tenants.clone() }], [0, 0]),
+        (vec![tenants.clone(), elsewhere(Tenants, "10.0.200.0/24")], [1, 0]),
     ] {
         let mut tier = Tier::new(&before());
         let ports = [TENANT, end([10, 0, 200, 1], 40_000)].map(|tenant| tier.maps(&udp(tenant, SERVER)));

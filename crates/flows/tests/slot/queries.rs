@@ -8,6 +8,7 @@ use ferry_flows::Verdict;
 use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::Timeouts;
+use ferry_wire::packet::build::Transport;
 
 use crate::moving::moved;
 use crate::tier::*;
@@ -82,19 +83,153 @@ fn while_there_are_other_ports_an_answered_query_has_its_whole_hold_down() {
     assert!(soonest_reuse(200)[0] >= SECOND * 120);
 }
 
-// Known issue: journal/bugs/second-answer.md
-#[test]
-#[should_panic(expected = "a second answer reached another client")]
-fn a_second_answer_within_the_hold_down_reaches_no_other_client_though_ports_are_short() {
-    let (mut tier, mut ports) = (Tier::new(&with_defaults(Config::default_slots(1))), Vec::new());
-    for n in 0..50_000 {
+fn dns(id: u16, is_answer: bool) -> Vec<u8> {
+    let flags = [if is_answer { 0x81 } else { 1 }, 0];
+    [&id.to_be_bytes()[..], &flags, &[0, 1, 0, 0, 0, 0, 0, 0], b"\x04name\x04test\0\0\x01\0\x01"].concat()
+}
+
+fn ntp(id: u16, is_answer: bool) -> Vec<u8> {
+    let mut message = vec![0; 48];
+    message[0] = if is_answer { 0x24 } else { 0x23 };
+    message[if is_answer { 30 } else { 46 }..][..2].copy_from_slice(&id.to_be_bytes());
+    message
+}
+
+fn echo(id: u16, _: bool) -> Vec<u8> {
+    format!("query {id}").into()
+}
+
+fn datagram(from: SocketAddrV4, to: SocketAddrV4, data: &[u8]) -> Vec<u8> {
+    packet(from, to, Transport::Udp, data)
+}
+
+type Message = fn(u16, bool) -> Vec<u8>;
+
+/// A thousand hosts make a thousand lookups a second between them, for 50 s. Gives each one's port, unless it was refused.
+fn look_up(tier: &mut Tier, server: SocketAddrV4, message: Message) -> Vec<Option<SocketAddrV4>> {
+    let one = |n: u16| {
         tier.wait(MILLISECOND);
-        if n % 1000 == 0 {
+        if n.is_multiple_of(1000) {
             tier.expire();
         }
-        let port = tier.maps(&udp(nth_of_many(TENANT, n), RESOLVER));
-        tier.forwards(Outside, &udp(RESOLVER, port), Tenants);
-        ports.push(port);
+        let client = nth_of_many(TENANT, n.into());
+        let (verdict, out) = tier.send(Tenants, &datagram(client, server, &message(n, false)));
+        let port = (verdict == Verdict::Forward(Outside)).then(|| Seen::read(&out).source)?;
+        assert_eq!(
+            tier.forwards(Outside, &datagram(server, port, &message(n, true)), Tenants).destination,
+            client
+        );
+        Some(port)
+    };
+    (0..50_000).map(one).collect()
+}
+
+#[test]
+fn a_second_answer_within_the_hold_down_reaches_no_other_client_though_ports_are_short() {
+    for (port, message) in [(53, dns as Message), (5353, dns), (123, ntp), (53, echo)] {
+        for slots in [Config::default_slots(1), 1] {
+            let (mut tier, server) = (Tier::new(&with_defaults(slots)), end([198, 51, 100, 1], port));
+            let ports =
+                Option::<Vec<_>>::from_iter(look_up(&mut tier, server, message)).expect("none is refused");
+            if slots == 1 {
+                tier = moved(tier, &with_defaults(1), Duration::ZERO);
+            }
+            for (n, &port) in (0..).zip(&ports[..40_000]) {
+                for late in [datagram(server, port, &message(n, true)), udp(server, port)] {
+                    let verdict = tier.send(Outside, &late).0;
+                    assert_ne!(verdict, Verdict::Forward(Tenants), "a second answer reached another client");
+                }
+            }
+        }
     }
-    assert_eq!(tier.delivers(RESOLVER, &ports[..1000]), 0, "a second answer reached another client");
+}
+
+#[test]
+fn lookups_are_refused_instead_if_their_answers_cannot_be_told_apart() {
+    let all_alike: Message = |_, _| b"odd".into();
+    let unrelated: Message = |id, is_answer| if is_answer { b"odd".into() } else { dns(id, false) };
+    for message in [all_alike, unrelated] {
+        let mut tier = Tier::new(&with_defaults(Config::default_slots(1)));
+        let all = (0..).zip(look_up(&mut tier, RESOLVER, message));
+        let ports = Vec::from_iter(all.filter_map(|(n, port)| Some((nth_of_many(TENANT, n), port?))));
+        assert!(ports.len() >= 39_600, "{} are fewer than 330 a second", ports.len());
+        for (client, port) in ports {
+            if let (Verdict::Forward(_), out) = tier.send(Outside, &udp(RESOLVER, port)) {
+                assert_eq!(
+                    Seen::read(&out).destination.ip(),
+                    client.ip(),
+                    "a second answer reached another host"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_flow_on_a_reused_port_gets_the_answers_to_all_its_queries_but_one_with_an_earlier_identifier() {
+    let mut tier = Tier::new(&with_defaults(1));
+    let ports = look_up(&mut tier, RESOLVER, dns);
+    let port = tier.maps(&datagram(TENANT, RESOLVER, &dns(60_000, false)));
+    let earlier = ports.iter().position(|&it| it == Some(port)).unwrap() as u16;
+    let mut passes = |packet: &[u8]| tier.send(Outside, packet).0 == Verdict::Forward(Tenants);
+    let error = |id| {
+        let quoted = datagram(port, RESOLVER, &dns(id, false));
+        packet(RESOLVER, port, Transport::IcmpError { kind: 3, code: 3 }, &quoted)
+    };
+    assert_eq!([60_000, earlier].map(|id| passes(&error(id))), [true, false]);
+
+    let ids = [60_000, earlier, 60_001, 60_002, 60_003];
+    ids[1..].iter().for_each(|&id| assert_eq!(tier.maps(&datagram(TENANT, RESOLVER, &dns(id, false))), port));
+    for id in ids {
+        let verdict = tier.send(Outside, &datagram(RESOLVER, port, &dns(id, true))).0;
+        assert_eq!(verdict == Verdict::Forward(Tenants), id != earlier, "{id}");
+    }
+    // The flow is a stream by then, and outlasts the hold-down.
+    for _ in 0..3 {
+        tier.maps(&datagram(TENANT, RESOLVER, &dns(60_000, false)));
+        (0..2)
+            .for_each(|_| _ = tier.forwards(Outside, &datagram(RESOLVER, port, &dns(60_000, true)), Tenants));
+    }
+    tier.wait(SECOND * 110);
+    tier.forwards(Outside, &datagram(RESOLVER, port, &dns(earlier, true)), Tenants);
+}
+
+#[test]
+fn at_any_other_port_a_flow_ends_early_only_if_it_is_nothing_but_dns_and_all_is_answered() {
+    // A capital is a query and its small letter the answer. `X` and `x` are not DNS.
+    for (dialogue, lasts_s) in [
+        ("A", 120),
+        ("Aa", 5),
+        ("ABba", 5),
+        ("ABa", 120),
+        ("Ab", 120),
+        ("Aaa", 120),
+        ("Xx", 120),
+        ("AaXx", 120),
+        ("AaBbCc", 120),
+    ] {
+        for is_in_time in [true, false] {
+            let (mut tier, mut port) = (Tier::new(&with_defaults(1)), TENANT);
+            for turn in dialogue.bytes() {
+                let message = if turn.eq_ignore_ascii_case(&b'x') { echo } else { dns };
+                let data = message(turn.to_ascii_lowercase().into(), turn.is_ascii_lowercase());
+                if turn.is_ascii_uppercase() {
+                    port = tier.maps(&datagram(TENANT, SERVER, &data));
+                } else {
+                    tier.forwards(Outside, &datagram(SERVER, port, &data), Tenants);
+                }
+                tier = moved(tier, &with_defaults(1), Duration::ZERO);
+            }
+            tier.wait(SECOND * lasts_s - MILLISECOND * u32::from(is_in_time));
+            assert_eq!(tier.delivers(SERVER, &[port]), usize::from(is_in_time), "{dialogue}");
+        }
+    }
+}
+
+#[test]
+fn one_address_carries_a_thousand_lookups_a_second_at_any_port() {
+    let mut tier = Tier::new(&with_defaults(Config::default_slots(1)));
+    for _ in 0..4 {
+        assert!(!look_up(&mut tier, SERVER, dns).contains(&None));
+    }
 }

@@ -99,6 +99,15 @@ fn a_switch_that_has_missed_a_forwards_removal_opens_no_flow_in_the_wrong_slot()
     tier.maps(&packet);
 }
 
+#[test]
+fn nor_does_a_worker_that_has_missed_a_forwards_announcement() {
+    let (mut tier, packet) = (Tier::new(&config(64)), udp(WEB, SERVER));
+    let slot =
+        &mut tier.slots[Policy::new(&forwarding(FORWARDED, 64)).steer(Tenants, &packet).unwrap().index()];
+    assert_eq!(process(slot, &mut tier.cx, Tenants, &packet).0, Verdict::Discard(Discard::WrongSlot));
+    assert_eq!(tier.counts(), (0, 0));
+}
+
 // Known issue: journal/bugs/forwarded-hold-down.md
 #[test]
 #[should_panic(expected = "reached the forward's host")]

@@ -267,3 +267,29 @@ fn arp_is_answered_by_the_gateways_of_the_asker_s_own_tenant_and_in_its_vni() {
     bench.change([("one", None)]);
     assert_eq!(answers(&mut bench), [0, 0, 0, 1]);
 }
+
+#[test]
+fn in_a_shared_vni_no_tenant_sends_an_error_about_anothers_flow() {
+    let mut bench = Bench::new();
+    bench.change([("one", tenant(DEFAULT, "10.1.0.0/16")), ("two", tenant(DEFAULT, "10.2.0.0/16"))]);
+    let unnamed = SocketAddrV4::new([10, 3, 0, 2].into(), 40_000);
+    for (sender, about, is_taken) in [
+        ([10, 1, 0, 1], HOST, true),
+        ([100, 64, 0, 1], HOST, true),
+        ([169, 254, 0, 1], HOST, true),
+        ([10, 2, 0, 2], HOST, false),
+        ([10, 3, 0, 2], HOST, false),
+        ([10, 1, 0, 2], unnamed, false),
+    ] {
+        let quoted =
+            Packet { source: SERVER, destination: about, transport: Transport::Udp, payload: &[] }.to_vec();
+        let (source, transport) =
+            (SocketAddrV4::new(sender.into(), 0), Transport::IcmpError { kind: 3, code: 3 });
+        let before = counter(&bench.switch, "packets_total");
+        bench.send_packet(
+            DEFAULT,
+            &Packet { source, destination: SERVER, transport, payload: &quoted }.to_vec(),
+        );
+        assert_eq!(counter(&bench.switch, "packets_total") > before, is_taken, "{sender:?}");
+    }
+}

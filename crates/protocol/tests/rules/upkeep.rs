@@ -269,7 +269,26 @@ fn an_address_that_a_tenant_exchanges_serves_nobody_else_while_a_switch_lacks_th
     let tenant = Tenant { vni: 5001, public: vec![[203, 0, 113, 3].into()], ..Tenant::default() };
     let edit = TenantEdit { name: "acme".into(), tenant: Some(tenant), expect: None };
     bench.configure(edit.applied_to(bench.tier.cluster.config()).unwrap());
-    assert_eq!(retired(&bench), [false, true, true]);
+    let mut cluster = bench.coordinator.cluster().unwrap().clone();
+    for (own, retired) in [(2, [false, false, true]), (3, [false, true, false])] {
+        let Config { tenants, public, .. } = &cluster.table.config;
+        assert_eq!(tenants.get("acme").unwrap().tenant.public, [std::net::Ipv4Addr::new(203, 0, 113, own)]);
+        assert!(public.iter().map(|it| it.retired).eq(retired), "{public:?}");
+        cluster.apply(&Record::Spread, 0);
+    }
+}
+
+#[test]
+fn nor_does_that_tenant_keep_it_once_it_is_given_to_another() {
+    let mut bench = with_an_own_address();
+    for (name, vni, host) in [("acme", 5001, 3), ("other", 5002, 2)] {
+        let tenant = Tenant { vni, public: vec![[203, 0, 113, host].into()], ..Tenant::default() };
+        let edit = TenantEdit { name: name.into(), tenant: Some(tenant), expect: None };
+        bench.configure(edit.applied_to(bench.coordinator.cluster().unwrap().config()).unwrap());
+    }
+    let cluster = bench.coordinator.cluster().unwrap();
+    assert_eq!(cluster.table.config.tenants.iter().len(), 2);
+    assert_eq!(cluster.table.config.tenants, cluster.config().tenants);
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! What a change of tenants takes away: the hosts that cease to be a tenant's, and so the flows that must end.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::Ipv4Addr;
 
 use ipnet::{Ipv4Net, Ipv4Subnets};
 use prefix_trie::PrefixMap;
@@ -9,7 +8,7 @@ use prefix_trie::PrefixMap;
 use super::{Changes, DEFAULT_NAME, Named, Tenants};
 use crate::config::{BackendState, Edge};
 use crate::edge_peer::Sides;
-use crate::removal::Removal;
+use crate::removal::{Removal, ranges};
 use crate::{Config, Side, TenantId};
 
 impl Config {
@@ -129,15 +128,7 @@ fn hosts_lost(
     before: &PrefixMap<Ipv4Net, TenantId>,
     after: &PrefixMap<Ipv4Net, TenantId>,
 ) -> impl Iterator<Item = (TenantId, Ipv4Subnets)> {
-    // Between two edges of prefixes, all hosts have one owner before and one after.
-    let prefixes = before.keys().chain(after.keys());
-    let edges = prefixes.flat_map(|it| [it.network().to_bits(), it.broadcast().to_bits().wrapping_add(1)]);
-    let edges = Vec::from_iter(BTreeSet::from_iter(edges));
-    (0..edges.len()).filter_map(move |at| {
-        let (first, last) = (Ipv4Addr::from(edges[at]), edges.get(at + 1).map_or(u32::MAX, |next| next - 1));
-        let [was, is] = [before, after].map(|it| it.get_lpm(&first.into()).map(|(_, &id)| id));
-        Some((was.filter(|_| was != is)?, Ipv4Subnets::new(first, last.into(), 0)))
-    })
+    ranges(before, after).filter(|&(_, was, is)| Some(was) != is).map(|(hosts, was, _)| (was, hosts))
 }
 
 /// For each of these VNIs, the tenant of each route.
