@@ -79,6 +79,8 @@ reasons! {
     RouteRemoved = "route_removed",
     /// It waited in a silent switch until its slot gave up on it, and its flow has ended.
     Late = "late",
+    /// It is one tenant's ICMP error about another's flow.
+    WrongSource = "wrong_source",
 }
 
 impl From<packet::Error> for Discard {

@@ -13,7 +13,6 @@ use ipnet::Ipv4Net;
 use prefix_trie::PrefixMap;
 
 use crate::config::Route;
-use crate::packet::ipv4;
 use crate::tenant::{Named, Tenants};
 use crate::{Config, Network, Side, TenantId, prefix_map};
 
@@ -238,19 +237,6 @@ impl Routes {
     pub fn admits(&self, target: &Target, peer: IpAddr) -> bool {
         let listed = || self.peers.get(&target.network.named_tenant()?)?.containing(peer).iter().next();
         self.groups[target.group as usize].senders.binary_search(&peer).is_ok() || listed().is_some()
-    }
-
-    /// Whether a packet that speaks for this host of this network is an ICMP error from another tenant's host. A router on the way
-    /// may send errors from any address that no other tenant has, or from a link-local one.
-    #[inline]
-    pub fn is_from_another_tenant(&self, vni: u32, network: Network, host: Ipv4Addr, packet: &[u8]) -> bool {
-        self.has_named_tenants()
-            && ipv4::split_quoted(packet).is_ok_and(|(ip, ..)| {
-                let sender = ip.source();
-                sender != host
-                    && !sender.is_link_local()
-                    && self.longest(vni, sender).is_some_and(|(_, it)| it.network != network)
-            })
     }
 
     /// All of `edge.routes` in their order, and then the first route of each group that only named tenants use.
