@@ -12,6 +12,10 @@ pub const STALL: Duration = Duration::from_millis(50);
 pub const LONG_STALL: Duration = Duration::from_millis(250);
 const ACK_GAP: Duration = Duration::from_micros(320);
 const LONGEST_ACK_DELAY: Duration = Duration::from_millis(64);
+/// A worker of a large tier gathers acks for no longer than this while they make room in its windows.
+const LONGEST_BUSY_ACK_DELAY: Duration = Duration::from_millis(32);
+/// From this many switches on, a link has so few packets that its datagrams cost more than they do.
+const LARGE_TIER_SWITCHES: u16 = 25;
 /// A packet that a worker has held or forwarded is sent again after this, in a tier of any size. Any hold is over by then,
 /// and if the forward was lost, the packet still comes within the 50 ms of a pause.
 pub const RETRANSMIT_SET_ASIDE: Duration = Duration::from_millis(42);
@@ -25,16 +29,18 @@ pub struct Timing {
     pub router_leaves_within: Duration,
     /// How many switches a worker must reckon with.
     pub fan_in: u16,
+    /// A large tier spends as few datagrams as it can, above all when it is busy. A small one gives that up for prompter moves.
+    pub is_large: bool,
     /// The longest that a part-filled bundle waits at a switch, whatever [gap](crate::link::batching) its ends ask for.
     pub linger: Duration,
-    /// The same while either end is short of CPU. It is twice as long, unless the operator has set `linger`.
+    /// The same while either end is short of CPU. In a large tier it is twice as long, unless the operator has set `linger`.
     pub crowded_linger: Duration,
     /// The longest that a worker gathers acks. Only a loss waits for an ack, and a gap draws one at once.
     /// It grows with the number of switches, so that a worker sends some 3,000 acks a second however many there are.
     pub ack_delay: Duration,
     /// The same for packets that were held or forwarded, which their switch would soon send again.
     pub short_ack_delay: Duration,
-    /// The same for a worker that is behind, whose acks make room in its windows. In a small tier it is `ack_delay`.
+    /// The same for a worker that is behind, whose acks make room in its windows.
     pub busy_ack_delay: Duration,
     /// What a switch may have on its way to one worker. With many switches the windows together exceed
     /// the worker's socket: an overflow costs some retransmits, but a small window would throttle a heavy flow.
@@ -52,15 +58,22 @@ impl Timing {
     pub fn new(table: &RoutingTable) -> Self {
         let config = &table.config;
         let ack_delay = (ACK_GAP * u32::from(table.fan_in())).min(LONGEST_ACK_DELAY);
+        let is_large = table.fan_in() >= LARGE_TIER_SWITCHES;
+        let (crowded_linger, busy_ack_delay) = if is_large {
+            (config.timing.linger.unwrap_or(table.linger() * 2), ack_delay.min(LONGEST_BUSY_ACK_DELAY))
+        } else {
+            (table.linger(), (ack_delay / 8).max(Duration::from_millis(1)))
+        };
         Self {
             lease: config.timing.lease,
             router_leaves_within: config.timing.router_leaves_within(),
             fan_in: table.fan_in(),
+            is_large,
             linger: table.linger(),
-            crowded_linger: config.timing.linger.unwrap_or(table.linger() * 2),
+            crowded_linger,
             ack_delay: ack_delay.max(Duration::from_millis(1)),
             short_ack_delay: ack_delay / 8,
-            busy_ack_delay: (ack_delay / 8).max(Duration::from_millis(1)),
+            busy_ack_delay,
             window_bytes: ((16 << 20) / u64::from(table.fan_in())).clamp(1 << 20, 4 << 20),
             least_window_bytes: (48 << 10) / u64::from(table.fan_in().max(3)),
             flip_takes: HOLD_AND_COMMIT + broadcast_gap(table),

@@ -29,8 +29,6 @@ const CROWDED_DELAY: Duration = Duration::from_millis(2);
 const CROWDED_GAP: Duration = Duration::from_millis(50);
 /// Two clocks drift apart by less than one part in this many.
 const DRIFT: u32 = 1000;
-/// A tier with fewer switches has so few links that it would only be delayed by sending on all at once.
-const LARGE_TIER_SWITCHES: u16 = 25;
 
 /// From when a link with this `gap` may send its next part-filled bundle, and by when it should.
 ///
@@ -44,7 +42,7 @@ pub fn next_flush(
     switch: SwitchId,
     timing: &Timing,
 ) -> RangeInclusive<Time> {
-    if timing.fan_in < LARGE_TIER_SWITCHES || gap.min(timing.linger).is_zero() {
+    if !timing.is_large || gap.min(timing.linger).is_zero() {
         let gap = gap.min(timing.linger);
         // Sending a little early saves waking once for each link.
         return flushed_at + gap.saturating_sub(gap / 4)..=flushed_at + gap;

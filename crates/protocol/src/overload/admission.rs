@@ -269,6 +269,12 @@ impl Admission {
         }
     }
 
+    /// Stretches the window that has just come. A packet that is processed stays outstanding for this mean `delay` of its ack.
+    pub fn allow_for_acks(&mut self, delay: Duration) {
+        self.window =
+            self.window.max((self.granted as f32 * (BUDGET + delay).div_duration_f32(BUDGET)) as u32);
+    }
+
     /// Whether [`Self::handle_admit`] needs a [`Lag`]. A link whose packets are acknowledged promptly saves the search for it.
     #[inline]
     pub fn needs_lag(&self, now: Time, outstanding: u32) -> bool {

@@ -59,6 +59,7 @@ impl World {
 
     fn fits(&mut self, from: NodeId, to: NodeId, bytes: usize) -> bool {
         self.checker.datagram(from, bytes);
+        self.datagrams += 1;
         let narrows = self.narrows.iter().filter(|&&(until, _)| self.now < until);
         let mtu = narrows.filter_map(|(_, fault)| fault.mtu(from.into(), to.into())).min();
         mtu.is_none_or(|mtu| bytes <= mtu.into())

@@ -69,6 +69,9 @@ impl Link {
         }
         if is_new || has_news {
             self.handle_admit(now, admit);
+            if timing.is_large && !self.has_ring() {
+                self.admission.allow_for_acks(timing.busy_ack_delay / 2);
+            }
         }
     }
 }

@@ -50,12 +50,12 @@ impl Link {
     /// a single trip through the kernel at each end (GSO and GRO), so it costs little more than one jumbo frame does.
     /// A path that has been losing datagrams gets one bundle in each, so that a loss holds up no other. So does
     /// a link whose buffer is filling, since its packets should not wait for a longer bundle to fill, and one
-    /// whose worker is behind, since that takes a bundle whole while a move waits.
+    /// that [sends short datagrams](Self::sends_short_datagrams).
     pub(super) fn longest_bundle(&self, &Turn { timing, store, .. }: &Turn) -> usize {
         let is_sound = self.payload_bytes >= timing.payload_bytes
             && self.window.bytes(timing) == timing.window_bytes
             && self.stored_bytes <= store.limit(self.stored_bytes) / 4
-            && !self.admission.is_behind();
+            && !self.sends_short_datagrams(timing);
         if is_sound {
             timing.payload_bytes.max(JUMBO_BYTES)
         } else {

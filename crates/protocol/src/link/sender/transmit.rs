@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_wire::datagram::{BASE_PAYLOAD_BYTES, HEADER_BYTES, Header, Origin, RUN_BYTES, Stamp};
+use ferry_wire::datagram::{BASE_PAYLOAD_BYTES, HEADER_BYTES, Header, MAX_PACKETS, Origin, RUN_BYTES, Stamp};
 use ferry_wire::{Peer, Time};
 
 use super::{Link, Turn};
@@ -41,10 +41,12 @@ impl Link {
             self.retransmit(to, turn);
         }
         let flush = next_flush(self.flushed_at, turn.gap.max(self.asked_gap), self.first.switch, turn.timing);
-        if turn.now >= *flush.start() && self.is_ready(turn.now, turn.timing) {
+        let is_due = turn.now >= *flush.start();
+        if is_due && self.is_ready(turn.now, turn.timing) {
             self.close();
         }
-        while self.sent < self.bundles.len() && self.is_ready(turn.now, turn.timing) {
+        let gathers = !is_due && turn.timing.is_large && self.is_datagram_part_filled();
+        while !gathers && self.sent < self.bundles.len() && self.is_ready(turn.now, turn.timing) {
             self.stage(self.sent, to, turn);
             (self.sent, self.flushed_at) = (self.sent + 1, turn.now);
         }
@@ -58,6 +60,22 @@ impl Link {
             .min(self.probe(to, turn))
             .min(ring_wake)
             .min(flush_at)
+    }
+
+    /// A bundle is also closed when the [`Stamp`] changes, and when a slot leaves the link. That is no reason for a datagram.
+    fn is_datagram_part_filled(&self) -> bool {
+        let (mut bytes, mut packets) = (HEADER_BYTES, 0);
+        self.bundles.range(self.sent..).chain([&self.open]).filter(|it| it.pending != 0).all(|bundle| {
+            bytes += RUN_BYTES + bundle.entries.len();
+            packets += usize::from(bundle.count);
+            bundle.is_unsent && bytes <= self.bundle_bytes && packets <= MAX_PACKETS.into()
+        })
+    }
+
+    /// A worker that is behind takes a datagram whole, while a move may be waiting. In a large tier one link's share of its time
+    /// is short anyway, and more datagrams would put it further behind.
+    pub(super) fn sends_short_datagrams(&self, timing: &Timing) -> bool {
+        self.admission.is_behind() && !timing.is_large
     }
 
     /// Whether it has a bundle that has never been sent, and may send it.
@@ -90,8 +108,8 @@ impl Link {
             return;
         }
         let bytes = RUN_BYTES + self.bundles[position].unprocessed_bytes();
-        // A worker that is behind takes a datagram whole.
-        let room = if self.admission.is_behind() { BASE_PAYLOAD_BYTES } else { self.payload_bytes };
+        let room =
+            if self.sends_short_datagrams(turn.timing) { BASE_PAYLOAD_BYTES } else { self.payload_bytes };
         if HEADER_BYTES + turn.runs.len() + bytes > room {
             self.send_staged(to, turn);
         }
