@@ -35,6 +35,8 @@ const OVERDUE_AFTER: Duration = Duration::from_millis(450);
 const SPENT_FOR: Duration = Duration::from_millis(1300);
 /// The first copies may have been lost. The waits double, so one repeat falls in here: the last that can keep the 50 ms.
 pub const LAST_CHANCE: Range<Duration> = Duration::from_millis(24)..Duration::from_millis(48);
+/// That repeat is brought forward to this, which leaves time for its answer and for the message to the destination.
+const LAST_CHANCE_BY: Duration = Duration::from_millis(42);
 /// In a barrier ping's `source`: it is one of the retired addresses. Those may no longer be routed, so they are tried only with
 /// the last copies, and left at the first barrier ping that gets no answer.
 pub const RETIRED: u32 = 1 << 31;
@@ -142,7 +144,11 @@ impl Path {
         let longest = longest.max(self.quickest * 3 / 2);
         let expected = (self.round_trip * 3 / 2).min(longest).max(RETRANSMIT_EACH * self.crowd);
         let least = if self.is_held_up { HELD_UP_AFTER } else { MIN_RETRANSMIT };
-        expected.max(self.unanswered_for).clamp(least, MAX_RETRANSMIT)
+        let doubled = match self.is_urgent && self.unanswered_for < LAST_CHANCE.start {
+            true => self.unanswered_for.min(LAST_CHANCE_BY - self.unanswered_for),
+            false => self.unanswered_for,
+        };
+        expected.max(doubled).clamp(least, MAX_RETRANSMIT)
     }
 
     /// Whether the barrier ping that has just been sent should go from other addresses too.
@@ -242,6 +248,17 @@ mod tests {
             path.source
         });
         assert_eq!(sources, [7, 8]);
+    }
+
+    #[test]
+    fn a_holds_last_repeat_leaves_time_for_its_answer_at_any_distance() {
+        for round_trip in (100..4000).step_by(50).map(Duration::from_micros) {
+            let mut path = Path { round_trip, quickest: round_trip, is_urgent: true, ..Path::default() };
+            while path.unanswered_for < LAST_CHANCE.start {
+                path.unanswered_for += path.timeout();
+            }
+            assert!(path.unanswered_for <= LAST_CHANCE_BY, "with a round trip of {round_trip:?}");
+        }
     }
 
     #[test]
