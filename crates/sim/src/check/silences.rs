@@ -1,6 +1,7 @@
 //! When a worker may not have heard from every switch, or not know of them all. No quarantine has to end in such a time,
 //! but a switch that is dead or frozen excuses one only until the router has left it, and a timeout more.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferry_wire::config::TimingConfig;
@@ -16,6 +17,9 @@ pub struct Silences {
     /// How long a worker may wait for the router, by the slowest clock.
     router_leaves_within: Duration,
     spans: Vec<Span>,
+    /// When the latest unbroken freeze of each switch began, and when it ends.
+    freezes: BTreeMap<NodeId, (Time, Time)>,
+    overflows: Vec<Overflow>,
     /// A worker counts that from its own start at the earliest.
     worker_joined_at: Time,
     /// When a switch last joined or went, or a move began. Only of those does a worker need a leader's word.
@@ -31,6 +35,19 @@ struct Span {
     is_of_control: bool,
     /// It is the death or the freeze of switches, and of nothing else that silences.
     stops_switches: bool,
+}
+
+impl Span {
+    fn prolong(&self, time: Time, recovery: Duration) -> Time {
+        if self.from <= time { time.max(self.to.max(self.backlog_until) + recovery) } else { time }
+    }
+}
+
+/// A frozen switch's socket has dropped packets, whose clients may be owed a refusal. Each will send again within its timeout.
+struct Overflow {
+    froze_at: Time,
+    /// By then the workers must have been told that the switch has stopped waiting for those.
+    over_at: Time,
 }
 
 /// What may end a span early.
@@ -49,6 +66,8 @@ impl Silences {
             router_leaves_within: (router_hold_time * 11 / 10).max(router_hold_time + lease * 3 / 2) * 100
                 / 95,
             spans: Vec::new(),
+            freezes: BTreeMap::new(),
+            overflows: Vec::new(),
             worker_joined_at: Time::ZERO,
             changed_at: None,
         }
@@ -70,6 +89,11 @@ impl Silences {
             self.spans.push(Span { from: now, to, backlog_until: now, ends, is_of_control, stops_switches });
         }
         victims.iter().filter(|victim| is_crash && victim.is_switch()).for_each(|&it| self.lose(now, it));
+        let frozen = victims.iter().filter(|it| it.is_switch() && matches!(harm, Harm::Freeze | Harm::Pause));
+        for victim in frozen.filter_map(|it| it.node()) {
+            let (from, to) = self.freezes.entry(victim).or_insert((now, now));
+            (*from, *to) = (if *to < now { now } else { *from }, (now + *lasts).max(*to));
+        }
     }
 
     pub fn lose(&mut self, now: Time, site: Site) {
@@ -111,39 +135,33 @@ impl Silences {
         caught.for_each(|span| span.backlog_until = now);
     }
 
-    /// The packets that a frozen switch's socket dropped count as its backlog, for the longest timeout that fits in the freeze.
-    pub fn overflowed(&mut self, now: Time, timeouts: &[Duration], lease: Duration) {
-        let earlier =
-            |began: Time, span: &Span| if span.to + ms(1) >= began { began.min(span.from) } else { began };
-        let began = self.spans.iter().rev().filter(|span| !span.is_of_control).fold(now, earlier);
-        // The switch counts from its last report, by its own clock, and allows a tenth for drift.
+    /// The switch waits for the longest timeout that fits in its freeze.
+    pub fn overflowed(&mut self, now: Time, switch: NodeId, timeouts: &[Duration], lease: Duration) {
+        let Some((froze_at, _)) = self.freezes.remove(&switch) else { return };
         // It got no packets once the router had left it.
-        let lasted = (now - began + lease / 4).min(self.router_leaves_within) * 6 / 5;
-        if let Some(&timeout) = timeouts.iter().filter(|&&timeout| timeout <= lasted).max() {
-            // Nothing has to recover after that, and each worker asks again within a quarter of a lease.
-            let backlog_until = now + (timeout * 6 / 5 + lease / 2).saturating_sub(self.recovery);
-            let ends = End::Nothing;
-            self.spans.push(Span {
-                from: now,
-                to: now,
-                backlog_until,
-                ends,
-                is_of_control: false,
-                stops_switches: true,
-            });
+        let lasted = (now - froze_at).min(self.router_leaves_within);
+        // It counts from its last report, by its own clock, and allows a tenth for drift.
+        let fits = |timeout: &Duration| *timeout <= (lasted + lease / 4) * 6 / 5;
+        if let Some(timeout) = timeouts.iter().copied().filter(fits).max() {
+            // Each worker asks again within a quarter of a lease.
+            self.overflows
+                .push(Overflow { froze_at, over_at: froze_at + lasted + timeout * 6 / 5 + lease / 2 });
         }
     }
 
     pub fn clear(&mut self) {
         self.spans.clear();
+        self.overflows.clear();
+    }
+
+    /// When every worker must have a table that was due at `time`. It needs no switch for that.
+    pub fn all_are_told_by(&self, time: Time) -> Time {
+        let spans = self.spans.iter().filter(|span| !span.stops_switches);
+        spans.fold(time, |time, span| span.prolong(time, self.recovery))
     }
 
     /// The first moment from `time` on at which everyone must have been heard, or given up on for flows with this timeout.
     pub fn outlast(&self, now: Time, time: Time, timeout: Duration) -> Time {
-        let prolong = |time: Time, span: &Span| match span.from <= time {
-            true => time.max(span.to.max(span.backlog_until) + self.recovery),
-            false => time,
-        };
         let is_news = |at: Time| self.spans.first().is_some_and(|first| at + ms(500) > first.from);
         let needs_leader = self.changed_at.is_some_and(is_news);
         let spans = || self.spans.iter().filter(|span| needs_leader || !span.is_of_control);
@@ -154,7 +172,14 @@ impl Silences {
             false => span.to.max(span.backlog_until),
         };
         let waits_from = spans().map(began).fold(self.worker_joined_at, Time::max);
-        let given_up_by = waits_from + self.router_leaves_within + timeout * 6 / 5 + self.recovery;
-        spans().fold(time, prolong).min(time.max(given_up_by))
+        let longest_wait = self.router_leaves_within + timeout * 6 / 5 + self.recovery;
+        let heard_by = |time| spans().fold(time, |time, span| span.prolong(time, self.recovery));
+        // An overflow excuses no more than that switch's silence could have: the router's hold time and the flow's own timeout.
+        let after_overflow = |time: Time, it: &Overflow| match it.froze_at <= heard_by(time) {
+            true => time.max(it.over_at.min(it.froze_at + longest_wait)),
+            false => time,
+        };
+        let time = self.overflows.iter().fold(time, after_overflow);
+        heard_by(time).min(time.max(waits_from + longest_wait))
     }
 }
