@@ -97,7 +97,7 @@ func (c *checker) checkPackets(notes []record.Note) {
 	c.checkOwners()
 	c.checkGoals(notes)
 	c.checkOrigins(notes)
-	c.checkRefusals()
+	c.checkRefusals(notes)
 	c.checkLateReplies()
 	c.checkReopenings()
 	c.checkLosses()

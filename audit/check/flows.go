@@ -29,8 +29,14 @@ type flow struct {
 	// resetUnseen is when a reset was sent that may have closed the flow where the client could not see it come out.
 	resetUnseen instant
 	established bool
+	// answered: its server's SYN has come out.
+	answered bool
 	// syns counts the client's SYNs, with their copies.
 	syns int
+	// resent is when the second of those was sent.
+	resent instant
+	// challenges counts the ACKs that the tier itself has sent to the client.
+	challenges int
 	// doubted: a late SYN has come out, and nothing of the client's since. An heir may have opened a flow for it.
 	doubted bool
 	// retried is the latest copy of its SYN to come out, if that had another mapping and the handshake was not done.
@@ -104,7 +110,10 @@ func (c *checker) take(e record.Event) {
 		c.packets = append(c.packets, packet{sent: e.At, flow: e.Flow, direction: e.Direction, switchID: e.Switch, flags: e.Flags, late: late})
 		c.report.sent++
 		if e.Flags == record.SYN && e.Direction == record.Forth {
-			c.flows[e.Flow].syns++
+			f := &c.flows[e.Flow]
+			if f.syns++; f.syns == 2 {
+				f.resent = e.At
+			}
 		}
 		return
 	}
@@ -121,11 +130,12 @@ func (c *checker) take(e record.Event) {
 }
 
 // takeChallenge allows the tier's own ACK only towards a client whose connection the tier has lost, and for whose
-// further copy of a SYN it has just kept back a server's answer.
+// further copy of a SYN it has just kept back a server's answer. Each copy allows one.
 func (c *checker) takeChallenge(e record.Event) {
-	if f := &c.flows[e.Flow]; e.Direction != record.Forth || !f.over || f.syns < 2 {
+	if f := &c.flows[e.Flow]; e.Direction != record.Forth || !f.over || f.challenges >= f.syns-1 {
 		c.report.add(Corrupted, e.At, "the tier made an ACK that no repeated SYN of a lost connection explains: %s", e)
 	}
+	c.flows[e.Flow].challenges++
 }
 
 func (c *checker) takeRefusal(e record.Event, worker int) {
@@ -269,6 +279,7 @@ func (f *flow) refresh(p *packet) {
 	if p.flags&record.FIN != 0 || p.flags&record.RST != 0 && f.closed == 0 {
 		f.closed = p.sent
 	}
+	f.answered = f.answered || p.flags == record.SYN|record.ACK
 	f.established = f.established || p.flags == record.ACK
 }
 
@@ -365,8 +376,8 @@ func (c *checker) checkLateReplies() {
 	}
 }
 
-func (c *checker) checkRefusals() {
-	quarantines := c.findQuarantines()
+func (c *checker) checkRefusals(notes []record.Note) {
+	quarantines, retired := c.findQuarantines(), c.findRetirements(notes)
 	for _, r := range c.refusals {
 		f, s := &r.before, &c.slots[r.before.slot]
 		switch {
@@ -379,6 +390,7 @@ func (c *checker) checkRefusals() {
 			c.report.diedWithOwner++
 		case f.mayHaveExpired(r.At):
 			c.report.expired++
+		case r.Direction == record.Forth && retired.stopsHandshake(f, r.At):
 		default:
 			c.report.add(WronglyReset, r.At, "flow %d %s, last seen %s before, was reset or refused by %s, and its owner had not died",
 				r.Flow, f, r.At-f.last, c.senders.name(r.Event))

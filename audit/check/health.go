@@ -29,12 +29,17 @@ func knownDown(notes []record.Note) map[netip.AddrPort]spans {
 	return known
 }
 
-// checkHealth wants a backend that is known to be down to get no new flow, from an owner that can have heard so.
-func (c *checker) checkHealth(notes []record.Note) {
-	var deaf [plan.Instances]spans
+// deaf is when each instance may not have heard of a health check's verdict.
+func (c *checker) deaf() (deaf [plan.Instances]spans) {
 	for instance := range deaf {
 		deaf[instance] = union(c.time.unsettled, c.time.blind, c.time.outOfTouch(plan.Name(plan.Instance, instance)))
 	}
+	return deaf
+}
+
+// checkHealth wants a backend that is known to be down to get no new flow, from an owner that can have heard so.
+func (c *checker) checkHealth(notes []record.Note) {
+	deaf := c.deaf()
 	for backend, known := range knownDown(notes) {
 		for number := range c.flows {
 			f := &c.flows[number]

@@ -43,7 +43,7 @@ func TestAQuarantineOutlastsItsTimeoutOnlyWhileAPacketMayBeWaiting(t *testing.T)
 		c.checkPackets(nil)
 		refusal := outcome(0, test.refusedAt, fate{what: record.Refused, worker: 2 * plan.WorkerStride})
 		c.refusals = []ending{{refusal, flow{protocol: test.protocol, slot: c.flows[0].slot}}}
-		c.checkRefusals()
+		c.checkRefusals(nil)
 		if found := c.report.Broken; test.wrong != (found[WronglyRefused] > 0) {
 			t.Errorf("%s: found %v", test.name, found)
 		}
@@ -76,7 +76,7 @@ func TestAStreamToALostFlowProlongsTheQuarantineOnlyForFlowsThatCouldBeIt(t *tes
 			c.refusals = append(c.refusals, ending{record.Event{At: start + at, Flow: 1, Direction: record.Back}, lost})
 		}
 		c.refusals = append(c.refusals, ending{record.Event{At: start + test.refusedAt}, udp(test.port)})
-		c.checkRefusals()
+		c.checkRefusals(nil)
 		if found := c.report.Broken; test.wrong != (found[WronglyRefused] > 0) {
 			t.Errorf("%s: found %v", test.name, found)
 		}
