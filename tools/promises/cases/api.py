@@ -103,6 +103,7 @@ def tells():
     with Tier(env={"FERRY_NAT_LOG": "nat"}) as t:
         for line in "autoscale --min 2 --max 3", "scale 3", "scale 2":
             t.ferry(line)
+        t.must(f"tenant add acme --vni 5001 --max-ports 1000 --route 10.0.0.0/24,{t.host}:4789,02:00:00:00:00:07")
         public = "%s:%d" % t.connect(range(1, 201))[1]
         strays = [
             udp(SERVER, (PUBLIC, 9)),

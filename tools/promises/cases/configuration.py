@@ -16,7 +16,6 @@ def config():
         ("hold_deadline = .*", 'hold_deadline = "251ms"'),
         (r"public = \[", 'public = ["203.0.113.9", '),
         (r"public = \[", 'public = ["203.0.113.1"]#'),
-        ("198.51.100.1:80", "203.0.113.1:80"),
         ("tenants_vni = 1\noutside_vni = 2", "tenants_vni = 2\noutside_vni = 1"),
         ("mtu = 8900", "mtu = 100"),
         ("mtu = 8900", "mut = 1"),

@@ -141,11 +141,13 @@ def heir_streams(forged):
 def crowded_streams():
     """The same with the default timeouts, in every slot, and by one outside host that forges nothing."""
     with Tier() as t:
-        streams = t.ask(range(1, 2001))
+        flood = [udp(("198.18.7.7", 2000 + n), (PUBLIC, 1536 + slot), n) for slot in range(64) for n in range(11000)]
+        streams, opened_at = t.ask(range(1, 2001)), now()
         t.signal("KILL", "instance-0")
         sleep(3.5)
-        for slot in range(64):
-            t.burst(OUTSIDE, (udp(("198.18.7.7", 2000 + n), (PUBLIC, 1536 + slot), n) for n in range(11000)), wait=0)
+        t.burst(OUTSIDE, flood, wait=0)
+        # The streams must first be heard after the flood. One that is silent for its timeout rightly loses its port.
+        require(now() - opened_at < 115, f"the flood ended only after {now() - opened_at:.0f} s")
         for _ in range(13):
             t.answer(streams)
             sleep(9)

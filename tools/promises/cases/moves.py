@@ -233,7 +233,7 @@ def evening():
     with Tier("switches = 200", public, routes, env=BY_UDP, instances=40, spares=24) as t, udp_socket((t.host, 4790)):
         flood = [compiled("flood"), t.host, "vip", "udp"]
         require(t.spawn([*flood, 150000, 90]).wait() == 0, "the flows opened too slowly")
-        traffic = Traffic(t, tenants=200, switches=200)
+        traffic = Traffic(t, tenants=200, switches=200, wait=3)  # 264 nodes share the cores
         t.spawn([*flood, 150000, 120])
         with t.meanwhile(lambda _: traffic.run(0.2, gap=0.1), 0):
             sleep(2)

@@ -293,15 +293,15 @@ class Tier(Nodes):
         right = [s.dst == tenant(s.number) for s in passed(out, TENANTS, UDP)]
         return right.count(True), right.count(False)
 
-    def syn(self, numbers, remote=SERVER):
-        out = self.burst(TENANTS, (tcp(tenant(n), remote, SYN, 999, n) for n in numbers))
+    def syn(self, numbers, remote=SERVER, **how):
+        out = self.burst(TENANTS, (tcp(tenant(n), remote, SYN, 999, n) for n in numbers), **how)
         return {s.ack: s.src for s in out if s.proto == TCP and s.flags == SYN}
 
-    def connect(self, numbers, remote=SERVER):
+    def connect(self, numbers, remote=SERVER, **how):
         """Opens TCP connections, with 1000 and 5000 as the first numbers. Returns their public addresses."""
-        mappings = self.syn(numbers, remote)
-        self.burst(OUTSIDE, (tcp(remote, public, SYN | ACK, 4999, 1000) for public in mappings.values()))
-        self.burst(TENANTS, (tcp(tenant(n), remote, ACK, 1000, 5000) for n in mappings))
+        mappings = self.syn(numbers, remote, **how)
+        self.burst(OUTSIDE, (tcp(remote, public, SYN | ACK, 4999, 1000) for public in mappings.values()), **how)
+        self.burst(TENANTS, (tcp(tenant(n), remote, ACK, 1000, 5000) for n in mappings), **how)
         return mappings
 
     def alive(self, connections, seq=5000, data=b"", **how):

@@ -14,9 +14,10 @@ class Traffic:
 
     A tenant's packets and its server's always enter by the same switch."""
 
-    def __init__(self, tier, tenants=60, switches=3):
+    def __init__(self, tier, tenants=60, switches=3, **how):
         self.tier, self.switches, self.rounds = tier, switches, 0
-        self.publics = {TCP: tier.connect(range(1, tenants + 1)), UDP: tier.ask(range(1, tenants + 1))}
+        numbers = range(1, tenants + 1)
+        self.publics = {TCP: tier.connect(numbers, **how), UDP: tier.ask(numbers, **how)}
         require(all(len(flows) == tenants for flows in self.publics.values()), "flows did not open")
         self.first = len(tier.seen)
 
