@@ -1,26 +1,30 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["B6"]
-when = "For longer than the router's hold time, a partition has the leader on one side and most switches on the other. The router feeds both sides, and ports or room run short."
-effect = "A UDP flow whose packets enter on the leader's side, and whose owner is on the other, can get another port."
-remedy = "Withdraw the routes to one side, or stop its switches."
+status = "mended"
 +++
 
-# partition-remap: a worker gives up on a switch that stays ready across a partition
+# partition-remap: a worker gave up on a switch that stayed ready across a partition
 
 ## Cause
-Let the leader, one switch and worker B be on one side, and most switches and worker A on the other. A's side sees just what it would if all on the other side had died, so A [gives up on that switch](../../docs/design/dead-switch.md).
-The leader's side sees just what it would if A and most switches had died, so it keeps its last switch ready. The router therefore never leaves a switch that A has given up on.
+Let the leader, one switch and worker B be on one side, and most switches and worker A on the other. Each side sees just what it would if the other had died, so each kept its switches ready, and each
+[gave up on the other's](../../docs/design/dead-switch.md). The router therefore never left a switch that a worker had given up on, and a shortage of ports remapped the flows that entered there.
 
-## Why it is a bug
-It was first listed under the limit [router-hold](router-hold.md). The two runs do show that something must give way. They do not show that it must be the mapping, and Ferry ranks a right answer above traffic and above new connections.
+It was filed for A's flows only. B's were remapped in the same way.
 
 ## Fix
-Neither of these has been tried.
+Another side can be serving only if some slot's owner is missing, and the leader or a majority of the voters is missing too. While both hold, the router's hold time does not run.
+If the leader's side has no owner at all, nothing on A's side shows that. So a leader that misses most voters makes the switches unready that reach no owner. They could deliver nothing anyway.
 
-- A worker gives up on a switch only while it hears a leader. Then the loss of a switch together with most coordinators stops new UDP once the ports run short, until one leads again.
-- A switch that misses a worker stays ready only while the leader hears most voters. Then the death of most switches together with an instance withdraws the rest, until an operator forgets the dead.
+Two wider rules were rejected by reasoning:
+
+| rule | cost |
+| --- | --- |
+| A worker gives up only while it hears a leader. | One dead switch in an outage of the log stops new UDP. And it does nothing for B. |
+| A switch that misses any worker is unready unless the leader hears most voters. | The death of most switches and one instance takes the whole tier down. |
+
+## Cost
+If a switch and a serving instance are dead while no coordinator leads or most voters are dead, new UDP is refused once the ports run short. That lasts until the instance has been failed over, and for a hold time more.
 
 ## Tests
-Expected to fail: `nor_in_a_partition_with_the_leader_on_one_side_and_most_switches_on_the_other` in `crates/sim/tests/races/dead_switch.rs`.
+- `nor_in_a_partition_with_the_leader_on_one_side_and_most_switches_on_the_other` in `crates/sim/tests/races/dead_switch.rs`
+- `nor_if_both_sides_serve_whichever_has_the_flows_owner` in `crates/sim/tests/races/dead_switch.rs`
+- `a_switch_that_dies_with_an_instance_and_the_leader_is_given_up_on` in `crates/sim/tests/races/dead_switch.rs`

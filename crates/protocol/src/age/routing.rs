@@ -3,14 +3,25 @@
 //! The router leaves a switch that is silent or not ready within its hold time. A switch that is cut off from this worker
 //! alone [becomes unready](crate::readiness), so silence here is as good as silence everywhere. Three things start the time
 //! afresh: the switch says that it is ready, [another node says so](crate::readiness::gossip), or this worker hears no switch at all.
+//!
+//! A partition is the exception. The leader can lease workers on one side of it while most voters lease those on the other,
+//! and the switches of both sides then stay ready. So the time does not run while some slot's owner is missing and may hold a lease.
 
 use ferry_wire::{SwitchId, Time};
 
 use crate::timing::Timing;
 
-/// By [`position`]. The switch `None` stands for any that has joined without this worker's knowing.
+/// A switch that the router had left is waited for again once a partition has seemed possible for this long. A leader that
+/// dies together with an instance is replaced sooner.
+const PARTITION_LEASES: u32 = 2;
+
 #[derive(Default)]
-pub struct Routing(Vec<Option<Route>>);
+pub struct Routing {
+    /// By [`position`]. The switch `None` stands for any that has joined without this worker's knowing.
+    routes: Vec<Option<Route>>,
+    /// Since when every renewal has left a partition possible.
+    partitioned_since: Option<Time>,
+}
 
 fn position(switch: Option<SwitchId>) -> usize {
     switch.map_or(0, |id| id.index() + 1)
@@ -27,20 +38,32 @@ struct Route {
 impl Routing {
     /// The router may still be sending to this switch. Returns whether it had been taken to have left.
     pub fn note_ready(&mut self, now: Time, switch: SwitchId) -> bool {
-        self.0.get_mut(position(Some(switch))).and_then(Option::as_mut).is_some_and(|route| {
+        self.routes.get_mut(position(Some(switch))).and_then(Option::as_mut).is_some_and(|route| {
             route.ready_at = now;
             route.left_by.take().is_some()
         })
     }
 
+    /// Takes what one switch's renewal says about a partition. A whole round of them must agree.
+    pub fn note_partition(&mut self, now: Time, is_possible: bool, timing: &Timing) {
+        self.partitioned_since = is_possible.then(|| self.partitioned_since.unwrap_or(now));
+        let lasted = now - self.partitioned_since.unwrap_or(now);
+        if lasted > timing.lease_round() {
+            let restarts = |it: &&mut Route| it.left_by.is_none() || lasted > timing.lease * PARTITION_LEASES;
+            for route in self.routes.iter_mut().flatten().filter(restarts) {
+                *route = Route { ready_at: now, left_by: None };
+            }
+        }
+    }
+
     /// None while the router may still send to it.
     pub fn left_by(&self, switch: Option<SwitchId>) -> Option<Time> {
-        self.0.get(position(switch))?.as_ref()?.left_by
+        self.routes.get(position(switch))?.as_ref()?.left_by
     }
 
     /// Forgets the switches that are no longer listed.
     pub fn retain(&mut self, is_listed: impl Fn(SwitchId) -> bool) {
-        for (route, id) in self.0.iter_mut().skip(1).zip(0..=u16::MAX) {
+        for (route, id) in self.routes.iter_mut().skip(1).zip(0..=u16::MAX) {
             route.take_if(|_| !is_listed(SwitchId(id)));
         }
     }
@@ -55,8 +78,8 @@ impl Routing {
         is_deaf: bool,
         timing: &Timing,
     ) {
-        self.0.resize(self.0.len().max(position(switch) + 1), None);
-        let route = self.0[position(switch)].get_or_insert(Route { ready_at: now, left_by: None });
+        self.routes.resize(self.routes.len().max(position(switch) + 1), None);
+        let route = self.routes[position(switch)].get_or_insert(Route { ready_at: now, left_by: None });
         let is_unknown = is_deaf && route.left_by.is_none();
         route.ready_at = if is_unknown { now } else { route.ready_at.max(watermark) };
         route.left_by = Some(route.ready_at + timing.router_leaves_within).filter(|&at| at <= now);

@@ -9,6 +9,7 @@ use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::{Incarnation, NodeId, Owner, SwitchId, Time};
 
 use super::gossip::LatelyReady;
+use super::silences::Silences;
 use crate::timing::Timing;
 
 #[derive(Default)]
@@ -27,6 +28,7 @@ pub struct Reports {
     /// As of the last poll.
     lease: Duration,
     gossip: LatelyReady,
+    silences: Silences,
 }
 
 /// The versions that one switch has reported.
@@ -64,6 +66,7 @@ impl Reports {
         if let News::Switch { version, .. } = *news {
             let first = Tables { settled: version, next: (version, now) };
             self.tables.entry(from).or_insert(first).note(now, version, self.lease);
+            self.silences.note_heard(now, from, self.lease);
         }
         match news {
             News::Switch { departure: None, .. } => _ = self.heard_at.insert(from, now),
@@ -71,6 +74,18 @@ impl Reports {
             News::Unreached(report) => _ = self.unreached.insert(from, (now, report.clone())),
             _ => {}
         }
+    }
+
+    /// The share of the switches that the router may have used, and that may have delivered nothing to this worker, at some
+    /// time `within` the recent past.
+    pub fn share_undelivering(&self, now: Time, within: Duration, to: Owner, table: &RoutingTable) -> f32 {
+        let (timing, since) = (Timing::new(table), self.since.unwrap_or(now));
+        let misses = |(_, it): &(Time, Unreached)| it.lately.contains(&to) || it.for_long.contains(&to);
+        let failing = table.switches().filter(|&(id, _)| {
+            self.silences.may_have_swallowed(now, id, within, since, &timing)
+                || self.unreached.get(&id).is_some_and(misses)
+        });
+        failing.count() as f32 / table.switches().count().max(1) as f32
     }
 
     /// Answers the reports if that is due, and returns when it next is.
@@ -120,7 +135,14 @@ impl Reports {
             self.since.is_some_and(|since| at - since > timing.lease_round()) && now - at < timing.lease
         };
         let counts = |id: &&SwitchId| self.unreached.contains_key(id) || !is_new(self.first_heard[id].1);
-        let suspects = find_suspects(&reports, self.heard_at.keys().filter(counts).count(), workers.len());
+        let mut suspects =
+            find_suspects(&reports, self.heard_at.keys().filter(counts).count(), workers.len());
+        // Every owner may be beyond a partition, with most of the voters. They will give up on the switches of this side.
+        if table.voter_sets().any(|set| set.has_majority(|id| !self.silences.is_heard(now, id, timing))) {
+            let owners = &BTreeSet::from_iter(table.slots.iter().map(|it| it.owner)) & &workers;
+            let stranded = reports.iter().filter(|it| !owners.is_empty() && owners.is_subset(&it.all));
+            suspects.extend(stranded.map(|it| (it.switch, owners.is_subset(&it.for_long))));
+        }
         let since = |id| self.suspected_since.get(&id).copied().unwrap_or(now);
         self.suspected_since = suspects.keys().map(|&id| (id, since(id))).collect();
 

@@ -20,8 +20,9 @@
 //! | 4 | The leader may make it unready for the second. A worker's death stalls links too, and is over by then. |
 //! | every 1/16 | The leader answers the reports. |
 //!
-//! Invariant: of the switches that reach any worker, the leader makes at most half unready.
+//! Invariant: of the switches that reach any slot's owner, the leader makes at most half unready.
 
 pub mod gossip;
 pub mod leader;
+mod silences;
 pub mod switch;

@@ -282,12 +282,42 @@ fn nor_if_the_two_workers_have_no_switch_in_common() {
 }
 
 /// A and two switches see just what they would if all on the other side had died, and the other side likewise.
-// Known issue: journal/bugs/partition-remap.md
 #[test]
-#[should_panic(expected = "was bound to")]
 fn nor_in_a_partition_with_the_leader_on_one_side_and_most_switches_on_the_other() {
     let others = &[&COORDINATORS[..], &[SWITCHES[0], B, C]].concat()[..];
     keep_flows_behind(&[(A, others), (SWITCHES[1], others), (SWITCHES[2], others)]);
+}
+
+/// Each side has an owner, so every switch stays ready. The flows enter on the side that their owner is not on.
+#[test]
+fn nor_if_both_sides_serve_whichever_has_the_flows_owner() {
+    for is_with_leader in [false, true] {
+        let script = &mut few_ports();
+        let owner = script.begin(Goal::Scale(2)).wait(s(5)).servers(SLOT.0)[0];
+        let other = if owner == A { B } else { A };
+        let (led, unled, far, near) =
+            if is_with_leader { (owner, other, 1, 0) } else { (other, owner, 0, 1) };
+        script.world.traffic.switches = vec![SwitchId(near)];
+        let open = open_for(script, s(1));
+        let leaders_side = [&COORDINATORS[..], &[SWITCHES[0], led, C]].concat();
+        script.now(&[unled, SWITCHES[1], SWITCHES[2]], cut(&leaders_side), s(62));
+        for _ in 0..60 {
+            talk(script, &open, far);
+            open_for(script, s(1));
+        }
+        assert_eq!((ready(script), script.serving()), (vec![0, 1, 2], vec![0, 1]));
+        talk(script, &open, near);
+        script.wait(s(4)).end();
+    }
+}
+
+/// Nothing can be leased without the leader and the two switches that are left, so there is no other side.
+#[test]
+fn a_switch_that_dies_with_an_instance_and_the_leader_is_given_up_on() {
+    let script = &mut few_ports();
+    let other = if script.begin(Goal::Scale(2)).wait(s(5)).servers(SLOT.0) == [A] { B } else { A };
+    open_for(script.now(&[SWITCHES[0], other, LEADER], Harm::Crash, FOR_GOOD), s(39));
+    assert_eq!(open_for(script, s(20)).len(), 100);
 }
 
 /// A spare dies as it joins, and only switch 0 has the table that lists it.

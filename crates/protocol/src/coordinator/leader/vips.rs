@@ -3,6 +3,9 @@
 //!
 //! Each backend is checked once in `timing.health_interval`, each time by the next worker. So a backend's load does not grow
 //! with the tier, and one worker that cannot reach it does not take it out for all.
+//!
+//! A check's answer comes back through whichever switch the router picks. If that one is dead or frozen, the check times out
+//! though the backend is well. So a timeout counts for less the more switches are silent: with one of three, it takes 13.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
@@ -22,6 +25,8 @@ use crate::coordinator::state::ClusterState;
 /// How many checks in a row must contradict what the table says of a backend.
 const FAILURES: u8 = 3;
 const SUCCESSES: u8 = 2;
+/// A timeout counts in full unless over this share of the switches may have swallowed its answer.
+const ORDINARY_LOSS: f32 = 0.01;
 /// One check's answer may be reported before the last one's timeout, but never before that of the one before.
 const MOST_MOVED_ANSWERS: u8 = 2;
 const DEADLINES_EVERY: Duration = Duration::from_millis(250);
@@ -42,14 +47,15 @@ pub struct VipWatch {
 struct Seen {
     last_check: Option<CheckResult>,
     /// How many checks in a row have passed, or failed, as the last one did.
-    streak: u8,
+    streak: f32,
     /// Answers that have reached another worker than the one that asked. Each cancels a timeout that followed a move.
     moved_answers: u8,
     connections: u64,
 }
 
 impl Seen {
-    fn note(&mut self, result: CheckResult) {
+    /// `undelivering` is the share of the switches that may have swallowed an answer.
+    fn note(&mut self, result: CheckResult, undelivering: f32) {
         match result {
             CheckResult::AnsweredAfterMove => {
                 self.moved_answers = MOST_MOVED_ANSWERS.min(self.moved_answers + 1);
@@ -63,13 +69,16 @@ impl Seen {
         }
         let passed = |result| result == CheckResult::Passed;
         let goes_on = self.last_check.replace(result).map(passed) == Some(passed(result));
-        self.streak = if goes_on { self.streak.saturating_add(1) } else { 1 };
+        // By this weight, a healthy backend is as unlikely to go down as with three ordinary losses in a row.
+        let is_timeout = matches!(result, CheckResult::TimedOut | CheckResult::TimedOutAfterMove);
+        let weight = if is_timeout { undelivering.log(ORDINARY_LOSS).min(1.0) } else { 1.0 };
+        self.streak = if goes_on { self.streak + weight } else { weight };
     }
 
     /// None while the latest checks disagree.
     fn is_down(&self) -> Option<bool> {
         let has_failed = self.last_check? != CheckResult::Passed;
-        (self.streak >= if has_failed { FAILURES } else { SUCCESSES }).then_some(has_failed)
+        (self.streak >= f32::from(if has_failed { FAILURES } else { SUCCESSES })).then_some(has_failed)
     }
 }
 
@@ -109,13 +118,14 @@ impl VipWatch {
         }
     }
 
-    pub fn handle_news(&mut self, news: &VipNews, table: &RoutingTable) {
+    /// `undelivering` is the share of the switches that may lately have delivered nothing to the worker that reports.
+    pub fn handle_news(&mut self, news: &VipNews, undelivering: f32, table: &RoutingTable) {
         let add = |total: &mut u64, more| *total = total.saturating_add(more);
         match news {
             VipNews::Checked(results) => {
                 for &(backend, result) in results {
                     let seen = self.backends.entry(backend).or_default();
-                    seen.note(result);
+                    seen.note(result, undelivering);
                     self.has_new_verdicts |= seen.is_down() == Some(!table.unhealthy.contains(&backend));
                 }
             }
@@ -196,13 +206,30 @@ mod tests {
         let is_down_after = |results: &[CheckResult]| {
             let mut seen = Seen::default();
             results.iter().fold(false, |was_down, &result| {
-                seen.note(result);
+                seen.note(result, 0.0);
                 seen.is_down().unwrap_or(was_down)
             })
         };
         assert!(!is_down_after(&[Reset, TimedOut, Passed, Reset, Reset]));
         assert!(is_down_after(&[Reset, TimedOut, Status(500), Passed]));
         assert!(!is_down_after(&[Reset, Reset, Reset, Passed, Passed]));
+    }
+
+    #[test]
+    fn it_takes_more_timeouts_the_more_switches_are_silent_and_no_more_refusals() {
+        let checks_until_down = |result, undelivering| {
+            let mut seen = Seen::default();
+            (1..100).find(|_| {
+                seen.note(result, undelivering);
+                seen.is_down() == Some(true)
+            })
+        };
+        let shares = [0.0, 1.0 / 200.0, 1.0 / 3.0, 2.0 / 3.0, 1.0];
+        assert_eq!(
+            shares.map(|it| checks_until_down(TimedOut, it)),
+            [Some(3), Some(3), Some(13), Some(35), None]
+        );
+        assert_eq!(shares.map(|it| checks_until_down(Reset, it)), [Some(3); 5]);
     }
 
     #[test]
@@ -219,7 +246,7 @@ mod tests {
         let goes_down = |results: &[CheckResult]| {
             let mut seen = Seen::default();
             results.repeat(FAILURES.into()).into_iter().any(|result| {
-                seen.note(result);
+                seen.note(result, 0.0);
                 seen.is_down() == Some(true)
             })
         };

@@ -1,0 +1,23 @@
++++
+status = "mended"
++++
+
+# swallowed-checks: a silent switch took healthy backends out of service
+
+## How it showed
+The audit at fb25394a reported that flow 25850 was reset, though its backend had answered every health check. Two switches of three had been frozen for 4.8 s, and `ferry status` listed that backend as down a second later.
+The three audits' records have five such spells. In one, all three backends were listed.
+
+## Cause
+A check's answer comes back through whichever switch the router picks. Three in a row went into a frozen one. With one switch of three silent for the router's 30 s, that happens to about half of all backends.
+Their unfinished handshakes are then reset, and clients with affinity go to another backend.
+
+## Fix
+The leader knows which share of the switches has been silent, or cannot reach the worker that checked. A timeout counts for less accordingly, so that a healthy backend is no likelier to go down than by three losses of 1% in a row.
+To ignore timeouts altogether while any switch is silent would leave a dead backend in use for half a minute whenever one switch of 200 fails.
+
+## Cost
+While one switch of three is silent, a backend that answers nothing is found after 13 checks, and not 3. One that refuses its checks is found as soon as ever.
+
+## Tests
+- `it_takes_more_timeouts_the_more_switches_are_silent_and_no_more_refusals` in `crates/protocol/src/coordinator/leader/vips.rs`
