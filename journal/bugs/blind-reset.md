@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 severity = "low"
 breaks = ["D9"]
 when = "An attacker forges both ends of a TCP connection, and guesses both windows."
@@ -10,6 +10,12 @@ remedy = "Filter forged addresses on both sides of the tier."
 # blind-reset: someone who could not see an idle connection could end it
 
 Part of it is mended. 
+
+## Why this is a limit
+
+In one run a server's segment is overtaken, its client acknowledges the later one, and the server then resets the connection. In the other a forger on both sides sends those three packets.
+The tier sees the same. It could keep the connection in the second run only by never trusting a reset in the first, and a forger of both ends can as well imitate both FINs. Every closed connection would then keep its port for two hours.
+To ask an end does not help: a host that has closed need not answer, and nor need a live one behind a lossy link.
 
 ## How it showed
 
@@ -51,6 +57,3 @@ Someone who can forge the addresses of both ends of a TCP connection, each from 
 
 The edited test is as strict as it was. The rule about gaps was read for a way round it from one side, and none was found: only the other end clears a gap. Probes, keep-alives and plain resends leave none.
 A transfer that loses one segment keeps its gap until nothing is in flight, so its sender's abort often pays the cost above.
-
-## The conditions in full
-Someone who can forge the addresses of both ends of a TCP connection, each from its own side of the tier, and knows its ports, can end it if he guesses the windows of both its directions in one segment. By arithmetic that takes some 200,000 tries with windows of 8 MB, and 2 billion with 64 KB. Someone who is only outside the tier cannot.

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 severity = "low"
 breaks = ["D1"]
 when = "The log is lost, and the new configuration lacks a tenant's backend that still sends UDP to its old clients."
@@ -9,6 +9,11 @@ remedy = "Restore a recent backup, or found the new tier with the old VIPs."
 
 # forgotten-backend: an old backend's answers leave by the NAT after the log is lost
 
+## Why this is a limit
+
+Take two runs in which the log and every node are lost, and a tier is founded from a file with no VIPs. In one, a tenant's host was a backend of the old tier, and goes on sending to a client. In the other it never was,
+and calls out from that port. The file and the packets are the same, so the new tier treats them alike, and to refuse the second for ever is to be no NAT. It does refuse both for `timeouts.udp`, as any successor does, so the backend is told first.
+
 ## How it showed
 
 `simulate replay 10240000001000000030` lost the log twice and founded a new tier. A backend of the old tier's VIP then sent UDP, which came out from a public port.
@@ -16,7 +21,7 @@ remedy = "Restore a recent backup, or found the new tier with the old VIPs."
 ## Cause
 
 A tenant's packet is an answer only if its source port is listed. A tier that has never heard of the backend sees a tenant that opens a flow. A restore also dropped the
-ports of retired backends, which is mended. The rest is probably a limit: the packet is the same, byte for byte, as one with which that host calls out.
+ports of retired backends, which is mended.
 
 ## Tests
 

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "requirement"
 severity = "low"
 breaks = ["B16"]
 when = "About nine tenths of the public ports are in use."
@@ -8,6 +8,11 @@ remedy = "Add public addresses before then."
 +++
 
 # full-slot: a connection is refused for want of a port while the pool has some free
+
+## Why this is a requirement
+
+This is no limit: a NAT with one table can use every port. It is the price of steering a reply by its port alone. What it asks of an operator is ordinary, a pool that is an eighth larger than the peak.
+Ferry checks that. The leader reports `ferry_tier_fullest_slot_ratio`, and `FerryPoolFilling` fires once the fullest slot has been over 85% for five minutes.
 
 ## How it showed
 `survivors-of-a-full-pool` kills one instance of three when the pool is 70% full. Seeds 978307693 and 938305732 refused one and three connections, with a tenth of the pool free.
@@ -29,6 +34,3 @@ Expected to fail: `no_connection_is_refused_while_a_fiftieth_of_the_pool_is_free
 ## Known issue
 Once about nine tenths of the public ports are in use, some new connections are refused, since a slot cannot borrow another's ports. Open flows notice nothing, and a client that tries again from another port will usually pass.
 Keep the pool under nine tenths full, even after a death, or add public addresses.
-
-## The conditions in full
-Once about nine tenths of the public ports are in use, some new connections are refused, since a slot cannot borrow another's ports. Open flows notice nothing, and a client that tries again from another port will usually pass. Keep the pool under nine tenths full, even after a death, or add public addresses.

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 severity = "low"
 breaks = []
 when = "An instance has died lately."
@@ -10,6 +10,11 @@ remedy = "Limit resets at the outside router."
 # heir-reflects: an heir answers forged TCP segments with no limit
 
 Part of it is mended. Public ports have a limit. VIPs can have none.
+
+## Why this is a limit
+
+A successor knows none of the dead owner's flows. Take any segment for a VIP that it leaves unanswered. There is a run that looks the same in which just that segment is a real client's, and all the others are forged.
+Promise 4 owes that client its reset. So no tier can both keep that promise and limit its answers, unless it replicates flows, which Ferry by design does not.
 
 ## How it showed
 
@@ -51,6 +56,3 @@ The marked test shows what this file says. The argument holds for a limit on eac
 But a segment with a TTL of 1 drew an ICMP error with no limit, which is longer than the segment and owed to nobody. That is now limited. A second reader found no fault in that: such a packet never reaches a flow, and the resets that are owed take nothing from the limit.
 
 A review of the bound found that one server's window, or a forger at one port, spent the answers of the whole slot: 0 of 999 other servers were told. Each port now has its first.
-
-## The conditions in full
-For `timeouts.tcp_established` after an instance dies, its slots answer every stray TCP segment at a VIP's address with a reset of no greater size, whatever `limits.stray_replies_per_s` says. Until the dead instance's UDP flows would have timed out, they likewise answer UDP there, with an ICMP error that is up to 28 bytes longer. A forger can aim those at a third party. Limit resets at the outside router if that matters.

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 severity = "medium"
 breaks = ["B16", "D28"]
 when = "Customers share one route of one tenant, and one of them scans from hundreds of addresses."
@@ -10,6 +10,12 @@ remedy = "Make each customer a named tenant."
 # port-scan: one tenant with 5,000 packets a second took every public port
 
 Part of it is mended. 
+
+## Why this is a limit
+
+Take two runs with the same configuration, in which a thousand addresses of one route each open 64 connections. In one they are a thousand customers, and in the other one scanner.
+The tier sees the same packets, so it gives out the same ports. If it refuses some in order to keep ports for later hosts, it refuses honest customers in the first run with ports to spare,
+and a scanner with more addresses takes those ports all the same. Only the configuration can say which hosts belong together, and where it does, the scan is contained.
 
 ## How it showed
 
@@ -75,9 +81,6 @@ The eight edited tests assert what they did. Two reviews found that the first fi
 A third review timed the first count. The test of the last ports still has exact numbers that add up to the whole pool, but it now shows a weaker guard: 3,599 ports for the others, and not 15,999. No rule that stops a scanner at 48,001 can let a gateway have 56,000.
 
 A fourth found that at 64 records a step, one host took every port before it was known, in a slot with sixteen times more flows than ports. The step now grows with the table.
-
-## The conditions in full
-A tenant that shares its route with others, and scans from some dozens of addresses, gets a few of their new connections refused. From a few hundred it can take every public port that they could have. `ferry who` names its hosts; give it a route of its own, block them upstream, or add public addresses.
 
 ## With named tenants
 

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 severity = "medium"
 breaks = ["B16"]
 when = "A VIP with no `max_flows` is flooded with UDP, or with complete TCP handshakes."
@@ -10,6 +10,12 @@ remedy = "Give the VIP its `protocol` and a `max_flows`."
 # syn-flood: 75,000 forged packets a second at one VIP stopped every new connection of the tier
 
 Part of it is mended. 
+
+## Why this is a limit
+
+A flood can send, packet for packet, what the clients of a service would that fills 89% of the tables, and the backends then answer alike. A tier that keeps the flood to half of the room therefore refuses that
+service with half of the room free, and before the autoscaler would act. So no default for `max_flows` is safe: a third and three quarters were both tried, and failed
+`a_one_way_service_can_fill_a_worker_until_the_autoscaler_acts`. Only the operator knows how large a service may be.
 
 ## How it showed
 
@@ -88,6 +94,3 @@ An honest handshake outlived a move and a wait in a switch. By reading, one that
 
 A second review replaced the limit of a third, as told above, and so the room for a drain is open again. The reserve stops the largest party first, which need not be the flood. That was only read.
 A third read that mend. The autoscaler's 88% is the tier's mean at the highest `target_busy`, so a worker that is fuller than the rest can refuse a one-way service a little before the tier grows.
-
-## The conditions in full
-A flood of UDP at a VIP whose backends take it in silence can hold 90% of every table, so that a drain is refused. If they answer it, it can hold 94%, and so can TCP that finishes its handshakes from real addresses. Open flows go on, and so do other services, unless one has more flows than the flood. Let backends that serve no UDP say *port unreachable*, which holds a flood to about a quarter; or filter it upstream, or scale up.

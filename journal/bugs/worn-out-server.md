@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 severity = "medium"
 breaks = ["B16"]
 when = "Sixteen hosts of the default tenant, or sixteen named tenants with no quota, open hundreds of flows a second for each public address to one server."
@@ -10,6 +10,14 @@ remedy = "Make each customer a named tenant, with a `max_new_flows_per_s`."
 # worn-out-server: one tenant can keep all the others from one server
 
 Part of it is mended. One host cannot any more. Sixteen or more together still can.
+
+## Why this is a limit
+
+Take two runs in which some parties ask one server as fast as they can, and leave their flows unanswered. In the second a newcomer then asks too. Until then the tier sees the same, and no port
+may come back within its hold-down. So each port that the newcomer gets in the second run was refused, with nobody else asking, in the first. The two marked tests ask for both at once.
+
+Sixteen is a choice and not a bound. A smaller ration would stand up to more parties, and refuse a few busy honest ones sooner. But for any ration some number of parties uses it up, unless the operator sets quotas.
+Lookups that are answered no longer wear a server out at 330 a second, since [their ports are used again](../decisions/queries.md).
 
 ## How it showed
 
@@ -46,9 +54,6 @@ A tenant that opens several hundred flows a second for each public address to on
 ## Review
 
 The fix was read: a ration only refuses, and cannot give out a port that is held down. It refuses a lone host with ports to spare, which is now a known issue with a test. It has not been run on the shipped program.
-
-## The conditions in full
-A tenant that opens several hundred flows a second for each public address to one server, such as a resolver, from sixteen or more addresses, gets every tenant's new flows to that server refused. For two minutes after an instance's death one address is enough in that instance's slots, for DNS, NTP and pings. Other servers are hardly affected, and open flows not at all. And a host that is a server's only client is refused with ports to spare: it gets a fifth fewer queries than many hosts would, and an eighth fewer other short flows. Limit that tenant upstream, or add public addresses.
 
 ## With named tenants
 
