@@ -106,6 +106,8 @@ enum Command {
     Restore(log::backup::Restoring),
     /// Print a shell's completion script.
     Completions(commands::completions::Args),
+    /// Write the man pages.
+    Manual(commands::manual::Args),
 }
 
 fn main() -> ExitCode {
@@ -145,5 +147,6 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Backup(options) => commands::backup::save(options),
         Command::Restore(options) => commands::backup::restore(options),
         Command::Completions(args) => commands::completions::run(args),
+        Command::Manual(args) => commands::manual::run(args),
     }
 }
