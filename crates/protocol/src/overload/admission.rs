@@ -24,6 +24,10 @@ const HEAVIEST_DEADLINE: Duration = Duration::from_millis(70);
 const LONGEST_DEADLINE: Duration = Duration::from_millis(120);
 /// Room in the window comes in bursts. So if all the others could be shed in its place, a packet may wait this much longer.
 const LEEWAY: Duration = Duration::from_millis(35);
+/// A packet may exceed the window if this share of its queue should be shed before it, and the queue is this long.
+/// Shorter ones belong to windows of a few packets, and hundreds of links that exceed those would delay every packet.
+const SPARED_FROM: f32 = 0.9;
+const SPARED_FROM_PACKETS: u32 = 1000;
 /// For SYNs once they are a heavy sender. No packet is shed sooner, and by any clock it is over 50 ms.
 const SHORTEST_DEADLINE: Duration = Duration::from_millis(56);
 /// An overload that has just begun may soon pass, so at first nobody's deadline is shorter than this.
@@ -221,7 +225,7 @@ impl Admission {
     /// Sheds the oldest packets for as long as they are past their deadlines, and shows each to `shed` with its reason.
     /// A link that `is_short_of_memory` has shorter deadlines, since a full buffer would drop the packets of all senders alike.
     ///
-    /// True if it stops at an overdue packet that must be numbered even if the window is full. A window that has shrunk may
+    /// True if it stops at a packet that must be numbered even if the window is full. A window that has shrunk may
     /// stay full for longer than any deadline, and the few packets of light senders would then go with the flood.
     #[inline]
     pub fn shed(&mut self, is_short_of_memory: bool, mut shed: impl FnMut(&[u8], &'static str)) -> bool {
@@ -239,14 +243,11 @@ impl Admission {
             && self.credit.overloaded_at > it.arrived_at + it.unread_for
             && age >= self.credit.grace + least
             && let Some(rank) = backlog.queue.rank_of_front()
-            && age >= self.credit.grace + deadline(&rank, least, is_short)
             && let Some(it) = backlog.queue.front()
         {
-            let as_light = (1.0 - rank.heavier) * backlog.queue.packets() as f32;
-            is_spared = !super::knob(4) && rank.heavier > 0.5
-                && as_light < self.granted as f32 * DEADLINE.div_duration_f32(BUDGET)
-                && backlog.spared < self.granted;
-            if is_spared {
+            is_spared = rank.heavier > SPARED_FROM && backlog.queue.packets() > SPARED_FROM_PACKETS && backlog.spared < self.granted / 2;
+            let is_overdue = age >= self.credit.grace + deadline(&rank, least, is_short);
+            if is_spared || !is_overdue {
                 break;
             }
             shed(it.packet, if it.sender.is_syn() { NEW } else { OPEN });

@@ -107,14 +107,14 @@ impl Meter {
 
     /// The turn that is ending has left no packet to process. The worker `is_starved` if some wait in a switch all the same.
     pub fn note_running_out(&mut self, is_starved: bool) {
-        self.interval.has_run_out = !super::knob(1);
-        self.interval.was_starved |= is_starved && !super::knob(2);
+        self.interval.has_run_out = true;
+        self.interval.was_starved |= is_starved;
     }
 
-    /// Whether the packets of this turn so far will take a whole interval. `taken` counts all that the worker has ever taken up.
+    /// How many of all that the worker has `processed` belong to the present turn.
     #[inline]
-    pub fn is_turn_full(&self, taken: u64) -> bool {
-        !super::knob(8) && (taken - self.processed) as f32 * self.on_core_s > INTERVAL.as_secs_f32() * self.packets
+    pub fn packets_of_turn(&self, processed: u64) -> u64 {
+        processed - self.processed
     }
 
     /// A turn is over. `processed` counts all the packets that the worker has ever processed.
@@ -213,6 +213,20 @@ mod tests {
         bench.run(200, 9, 1);
         assert_eq!(bench.run(1, 0, 300).level, Load::Behind);
         assert_eq!(bench.run(20, 0, 1).level, Load::Overloaded);
+    }
+
+    #[test]
+    fn a_worker_that_keeps_running_out_of_packets_is_not_behind_though_its_turns_fill_the_clock() {
+        let [enough, starved] = [false, true].map(|is_starved| {
+            let mut bench = Bench::default();
+            assert_eq!(bench.run(200, 0, 10).level, Load::Overloaded);
+            for _ in 0..10 {
+                bench.0.note_running_out(is_starved);
+                assert_eq!(bench.run(1, 0, 10).level, Load::Light);
+            }
+            bench.0.packets_per_s()
+        });
+        assert!(starved > 2.0 * enough, "its windows did not grow: {starved} and {enough}");
     }
 
     #[test]
