@@ -178,6 +178,26 @@ fn nor_if_it_starts_from_an_old_copy_of_the_disk() {
     script.now(&SWITCHES[..1], cut(&[A]), s(1)).wait(s(3)).end();
 }
 
+/// The tables are gone from their disks, so none can recover. Each first tells its position while the others are out of reach.
+#[test]
+fn switches_that_can_only_join_do_so_though_the_leader_has_heard_them_one_at_a_time() {
+    let mut script = Script::silent(ferry_sim::Setup::plain(2), 0);
+    script.wait(s(2)).now(&SWITCHES, Harm::Crash, s(2));
+    for id in 0..3 {
+        let mut files = script.world.copy_switch_disk(SwitchId(id));
+        files.table = None;
+        script.world.replace_switch_disk(SwitchId(id), files);
+    }
+    script.wait(s(2));
+    for heard in SWITCHES {
+        let others = Vec::from_iter(SWITCHES.into_iter().filter(|&it| it != heard));
+        script.now(&others, cut(&COORDINATORS), s(4)).wait(s(2));
+        script.now(&[heard], cut(&COORDINATORS), s(2)).wait(s(2));
+    }
+    script.wait(s(5));
+    assert!((0..3).all(|id| script.world.is_ready(SwitchId(id))), "the tier is down for good");
+}
+
 // Known issue: journal/bugs/unerased-table.md
 #[test]
 #[should_panic(expected = "a hung disk keeps a switch out")]

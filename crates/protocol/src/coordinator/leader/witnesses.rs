@@ -62,6 +62,8 @@ struct Contact {
     blank_since: Time,
     /// When the request that it has not answered was sent.
     asked_at: Option<Time>,
+    /// When it last asked to join. Until it has joined, nothing else shows that it runs.
+    applied_at: Option<Time>,
 }
 
 impl Contact {
@@ -93,6 +95,7 @@ impl Witnesses {
 
     /// Takes note of a switch that asks to join. It needs a position first.
     pub fn note_applicant(&mut self, now: Time, id: SwitchId, process: u32) {
+        self.switches.entry(id).and_modify(|contact| contact.applied_at = Some(now));
         if !self.has_position(id, process) {
             self.applicants.insert(id, now);
         }
@@ -120,8 +123,11 @@ impl Witnesses {
     pub fn are_in_reach(&self, context: &LeaderContext, heard: Option<SwitchId>) -> bool {
         let LeaderContext { now, cluster, ref detector, .. } = *context;
         let timing = cluster.timing();
-        let has_answered =
-            |contact: &Contact| contact.position_told_at().is_some_and(|at| now - at < timing.silence());
+        let has_answered = |contact: &Contact| {
+            contact
+                .position_told_at()
+                .is_some_and(|at| now - contact.applied_at.unwrap_or(at).max(at) < timing.silence())
+        };
         let runs = |&&id: &&SwitchId| {
             Some(id) == heard
                 || detector.is_reachable(now, NodeId::Switch(id), &timing)
