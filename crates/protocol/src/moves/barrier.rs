@@ -133,7 +133,10 @@ impl Barrier {
     fn worth_a_retry(&self, party: &Party) -> impl Iterator<Item = Pending> {
         let (now, hops) = (party.now, &*party.next_hops);
         let unanswered = self.in_flight.unanswered(hops).chain(self.earlier.unanswered(hops));
-        unanswered.map(|(pending, _)| pending).filter(move |it| hops.is_worth_a_retry(now, it.path.via))
+        unanswered.map(|(pending, _)| pending).filter(move |it| {
+            let was_answering = self.stragglers.as_ref().is_some_and(|all| all.expect_answer(it.path.via));
+            hops.is_worth_a_retry(now, it.path.via, was_answering)
+        })
     }
 
     fn abort_if_unanswered(&self, party: &mut Party, of: &Move, retries: &mut Retries) -> Result<(), Abort> {

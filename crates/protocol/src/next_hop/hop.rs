@@ -62,8 +62,8 @@ impl Hop {
         self.slow_answers_left == 0 && !self.is_silent()
     }
 
-    pub fn is_worth_a_retry(&self, now: Time) -> bool {
-        let may_answer = !self.is_silent() || now < self.alive_elsewhere_until;
+    pub fn is_worth_a_retry(&self, now: Time, was_answering: bool) -> bool {
+        let may_answer = was_answering || !self.is_silent() || now < self.alive_elsewhere_until;
         may_answer && self.slow_answers_left > 0 && now >= self.given_up_until
     }
 
