@@ -28,7 +28,7 @@ pub struct Readiness {
     pub has_every_route: bool,
     /// Until then it counts as hearing the leader, and so is not missing the first assignment of the slots.
     led_until: Time,
-    /// When it last reached a worker or heard the leader.
+    /// When a worker or the leader last showed that it hears this switch. A table shows no such thing.
     in_touch_at: Option<Time>,
     /// It has been out of touch for so long that a rollout may have passed it over. Until this it listens to the workers.
     listens_until: Time,
@@ -57,7 +57,7 @@ impl Readiness {
     }
 
     pub fn note_leader(&mut self, now: Time, timing: &Timing) {
-        self.note_contact(now, timing);
+        self.in_touch_at.get_or_insert(now);
         self.led_until = now + timing.silence();
     }
 
@@ -74,6 +74,7 @@ impl Readiness {
     }
 
     pub fn handle_answer(&mut self, now: Time, stays_ready: bool, timing: &Timing) {
+        self.note_contact(now, timing);
         self.note_leader(now, timing);
         self.is_told_to_withdraw = !stays_ready && self.may_be_at_fault;
         self.told_to_stay_until = if stays_ready { now + timing.lease } else { Time::ZERO };

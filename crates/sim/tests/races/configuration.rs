@@ -93,6 +93,20 @@ fn nor_does_it_lose_a_packet() {
     script.end();
 }
 
+/// Nobody hears it for 40 s, but for the first 30 it still gets the leader's tables.
+#[test]
+fn a_switch_that_had_tables_while_nobody_heard_it_is_not_ready_without_the_new_address() {
+    let mut script = Script::silent(Setup::plain(4), 0);
+    script.wait(s(1)).now(&[SWITCHES[2]], mute(&[A, B, C], STALLS), s(40));
+    script.now(&[SWITCHES[2]], mute(&COORDINATORS, STALLS), s(50)).wait(s(29)).grow().wait(s(1));
+    assert_eq!(script.counter(SWITCHES[2], "table_version"), script.world.cluster().table.version);
+    script.now(&[SWITCHES[2]], cut(&COORDINATORS), s(20)).configure(replace_the_address);
+    assert_eq!(retired(script.wait(s(9))), [true, false]);
+    assert!(!(0..1000).any(|_| script.wait(ms(5)).world.is_ready(SwitchId(2))), "it is ready too soon");
+    assert!(script.wait(s(10)).world.is_ready(SwitchId(2)));
+    script.end();
+}
+
 #[test]
 fn a_switch_that_returns_with_no_leader_in_reach_is_ready_only_if_it_has_the_configuration() {
     let workers = [A, B, C];
