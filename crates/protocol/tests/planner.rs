@@ -196,3 +196,15 @@ fn slots_that_successors_started_empty_are_spread_like_full_ones() {
     assert!(imbalance(&sums(&items, 12, |_| 1)) < 1.06);
     assert!(imbalance(&sums(&items, 12, |item| item.load)) < 1.06);
 }
+
+/// Racks have failed one after another, so only a fifth of the slots still have their long-lived flows.
+#[test]
+fn slots_are_spread_evenly_though_most_of_them_are_still_filling() {
+    let mut items = tier(&[200; 128], 3);
+    for (index, item) in items.iter_mut().enumerate().skip(26) {
+        let flows = if index < 64 { 110 } else { 50 };
+        *item = Item { flows, load: flows, restarted: true, ..*item };
+    }
+    replan(&mut items, &[ROOMY; 6]);
+    assert!(imbalance(&sums(&items, 6, |_| 1)) < 1.06);
+}

@@ -63,10 +63,10 @@ pub fn weigh(items: &[Item], bins: usize) -> (Vec<Weight>, Vec<usize>) {
 }
 
 /// A slot that a successor started empty will fill like any other. Weighed as it is, it would cost a bin too little,
-/// and some would be left with far too many.
+/// and some would be left with far too many. After several failovers most slots are still filling, so only the fullest show how far.
 fn expected_flows(items: &[Item]) -> Vec<f64> {
     let mut all: Vec<u64> = items.iter().map(|item| item.flows).collect();
-    let usual = *all.select_nth_unstable(items.len() * 3 / 4).1;
+    let usual = *all.select_nth_unstable(items.len() * 15 / 16).1;
     let expected = |item: &Item| if item.restarted { item.flows.max(usual) } else { item.flows };
     items.iter().map(|item| expected(item) as f64).collect()
 }
