@@ -265,6 +265,24 @@ fn and_though_the_earlier_owner_had_no_time_to_hear_them() {
     assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
 }
 
+/// B hears no switch from then on, and the new leader too briefly to time its clock.
+// Known issue: journal/bugs/drifting-ages.md
+#[test]
+#[should_panic(expected = "an answer that came at once was refused")]
+fn and_though_the_earlier_owner_can_time_no_clock_that_the_last_one_knows() {
+    let mut script = with_an_answer_waiting_at_b();
+    script.now(&[A], Harm::Crash, FOR_GOOD).skip(s(3)).now(&[B], cut(&SWITCHES), s(5));
+    script.now(&[&SWITCHES[1..], &COORDINATORS[..], &[C]].concat(), Harm::Crash, ms(10));
+    while script.wait(ms(10)).serving() != [2] {
+        script.begin(Goal::Drain(InstanceId(1)));
+    }
+    let at = |words| script.world.transcript.lines.iter().rfind(|(_, line)| line.contains(words)).unwrap().0;
+    let heard_for = at("worker 1.0 releases") - at("leads in term");
+    assert!(heard_for < ms(500), "B has heard the leader for {heard_for:?}");
+    script.run_on(s(25));
+    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
+}
+
 /// Which of them comes back first depends on the moment.
 fn start_all_again_after(delay: Duration) {
     let mut script = with_an_answer_waiting_at_b();
