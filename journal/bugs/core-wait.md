@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "requirement"
 severity = "medium"
 breaks = ["B14"]
 when = "A machine has more busy threads than cores."
@@ -8,6 +8,10 @@ remedy = "Give each busy node its own cores with `FERRY_CORES`."
 +++
 
 # core-wait: on a machine with no core to spare, a move pauses flows for over 50 ms
+
+## Why it is a requirement
+This is not mended. A thread that is not run can keep no deadline, and its packets wait just as long when nothing moves. A core for each busy packet thread is what any software router asks of its host.
+Each node shows its waits as `core_wait_seconds_total`, and the alert `FerryShortOfCores` fires when a switch or a worker waits for a quarter of its time.
 
 ## How it showed
 With more busy threads than cores, and no fault, slots paused for 51 to 71 ms in 6 runs of 7. Four workers on two cores gave 51.1 ms once. `harborline-udp` delayed packets by 125 ms, with seed 1133151095.

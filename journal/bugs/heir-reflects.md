@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 severity = "low"
 breaks = []
 when = "An instance has died lately."
@@ -10,6 +10,12 @@ remedy = "Limit resets at the outside router."
 # heir-reflects: an heir answers forged TCP segments with no limit
 
 Part of it is mended. Public ports have a limit. VIPs can have none.
+
+## Why it is a limit
+This is not mended. A dead owner's connections must be reset or refused, and its successor knows none of them. Take any stray packet at a VIP that a limit leaves unanswered.
+There is a run that looks the same to every node in which that packet is a true client's and all the others are forged. In that run the promise is broken. So a successor that keeps it answers them all.
+
+That holds even once it has answered more than the dead owner had room for, which is what the marked test asks about, since the forged ones may have come first.
 
 ## How it showed
 

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "requirement"
 severity = "low"
 breaks = ["B14", "D30"]
 when = "A next hop always takes over 30 ms to answer a ping, or for 8 s answers too few for any move."
@@ -11,6 +11,13 @@ remedy = "Let next hops answer 100 pings a second from the tier's addresses, pro
 
 Most of it is mended, by [retrying and pacing moves](../decisions/paced-moves.md). That covers a router that limits its pings, one that answers only some in time, one that has just fallen mute, and lost answers.
 [What is left](#known-issue) is below. The sections before it describe the design in which every unanswered hold ended in a release.
+
+## Why it is a requirement
+This is not mended. A source learns that its last packets have arrived only from an answer, so order costs one round trip by way of a switch. A next hop must therefore answer 100 pings a second within 30 ms.
+That is ordinary for a router or a host in the same data centre. `ferry status` and the alert `FerryNextHopSilent` name one that answers none, an operation names a late one as it begins, and each move that went on without an answer is reported as unconfirmed.
+
+Each test that is expected to fail has a next hop that falls short of that. One case under [what is left](#known-issue) does not: an overloaded source tries only twice, so a next hop that is at its limit of pings can delay that move's packets.
+The bound under overload is 250 ms, and the simulator showed 153 to 171 ms.
 
 ## How it showed
 In a review of the fix of [unanswered-release](unanswered-release.md), in the simulator. A next hop was near and forwarded everything, but answered one echo a second, or had just stopped answering.

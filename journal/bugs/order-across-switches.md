@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 severity = "low"
 breaks = ["B9"]
 when = "One flow's packets enter by different switches."
@@ -8,6 +8,12 @@ remedy = "Have the router choose switches by flow, as ECMP does."
 +++
 
 # order-across-switches: a flow's packets keep their order for each switch, and not across switches
+
+## Why it is a limit
+This is not mended. Let a flow's packet 1 enter switch 0, which freezes at once, and packet 2 enter switch 1 just after. In a second run, switch 0 dies with nothing in it, and only packet 2 is sent.
+The rest of the tier sees the same in both. In the second run it must send packet 2 within some bounded time, or one dead switch would stop every flow. If switch 0 wakes after that time in the first run, packet 1 is reordered or lost.
+
+To wait for a shorter time would only move that line, and would add the wait to every packet whenever one switch of 200 is late. A router that chooses switches by flow, as ECMP does, meets this only as it moves a flow to another switch.
 
 ## How it showed
 A flow's packets took three switches in turn, 2 ms apart. On quiet cores none of 143,000 was overtaken. On busy ones 3 to 8 of 20,000 were at rest, and 16 to 32 during rescales.

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 severity = "medium"
 breaks = ["B16"]
 when = "An instance dies."
@@ -8,6 +8,13 @@ remedy = "Drain an instance before you stop it."
 +++
 
 # udp-after-death: after a death, a tier with room refuses new UDP
+
+## Why it is a limit
+This is not mended. Flows die with their owner, and no other node learns of them. Take two runs with the same death. In one a client had a UDP flow with the dead owner, and in the other it had none.
+In both it sends the same datagram just under one timeout later, and its server is silent. The survivors see the same in both, so they do the same.
+To open a flow remaps a live one in silence in the first run. So they must refuse, and in the second run that refuses a new flow.
+
+The proof covers a client's first packet. Ferry also refuses a retry from the same port until the timeout is over. That retry cannot be told from a packet that the client sent before the refusal reached it, or because the refusal was lost.
 
 ## How it showed
 After a kill, the dead owner's slots refuse new DNS and NTP for 5 s, pings for a minute and other UDP for two, though the tier is empty. New connections may be refused only while capacity is short.

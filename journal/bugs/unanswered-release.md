@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "requirement"
 severity = "low"
 breaks = ["B9"]
 when = "The path from a move's source to a next hop stalls for over 14 s (6 s if that next hop always answers late or the source is overloaded, and less once 64 MiB wait), or that next hop answers no ping."
@@ -13,6 +13,12 @@ Most of it is mended. Towards a next hop that answers pings in time, a source no
 What follows applies only after that, or to a next hop that is silent or always late. The two tests that are expected to fail now use one that is always late.
 With a prompt one, their stalls are `a_source_resumes_if_the_path_to_a_prompt_next_hop_stalls_and_moves_once_it_is_clear` in `crates/sim/tests/races/next_hops.rs`
 and `so_no_amount_of_traffic_in_such_a_stall_is_reordered` in `crates/sim/tests/races/next_hops.rs`, which pass.
+
+## Why it is a requirement
+This is not mended. A path must deliver a packet or drop it within seconds, and its next hop must answer pings, as for [late-answer](late-answer.md). A path that keeps packets for 14 s and then delivers them is no ordinary one.
+The tier cannot tell it from a path that has lost them. To wait without a bound would let one tenant's host block a drain for good. The operation names the next hop, and says that the move went unconfirmed.
+
+The weakest case is an overloaded source, which does not retry for long. There a stall is too long once 64 MiB wait behind it, which is half a second at a gigabit.
 
 ## How it showed
 In the simulator: a source that had measured 45 ms to its next hop, and a path that stalled for 100 ms during a hold. Both moves went on after 30 ms, and the destination's packets overtook the source's.

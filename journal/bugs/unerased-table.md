@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "requirement"
 severity = "low"
 breaks = ["D54"]
 when = "A switch crashes, and its state directory hangs or cannot be written when it starts again."
@@ -8,6 +8,10 @@ remedy = "Mend the disk, or start the switch with another `--state-dir` and neve
 +++
 
 # unerased-table: a switch that cannot erase its table does not join
+
+## Why it is a requirement
+This is not mended. A switch needs a state directory that works, as the log needs a disk. It refuses to start with a `--state-dir` that cannot be written, and warns when a write fails. One that hangs shows only as a switch that stays unready.
+To join all the same is possible, but could lose accepted packets. To stay out loses none, since the router uses the other switches.
 
 ## Cause
 Since the fix for [replaced-recovery](replaced-recovery.md), a switch erases the table on its disk before it asks the log to replace its last incarnation. It waits for that without a limit. A disk that is merely full can still erase.
