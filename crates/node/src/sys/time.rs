@@ -1,5 +1,6 @@
 //! The clock, and waiting on it.
 
+use std::cell::Cell;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::ptr;
 use std::sync::atomic::AtomicI64;
@@ -13,7 +14,15 @@ const TIMER_SLACK_NS: libc::c_ulong = 5_000;
 /// If `CLOCK_BOOTTIME` has gained this much on the raw clock, the host may have been suspended.
 const LEAST_SUSPENSION_NS: u64 = 1_000_000;
 
+/// The raw clock runs for far longer than this while the kernel freezes all processes, suspends, resumes and thaws them.
+const LEAST_TIME_TO_SUSPEND_NS: i64 = 100_000;
+
 static CLOCK: Clock = Clock::new();
+
+thread_local! {
+    /// Until the raw clock shows this, no suspension can have ended since the thread last looked for one.
+    static AWAKE_UNTIL_NS: Cell<i64> = const { Cell::new(0) };
+}
 
 /// The time by which leases and the ages of packets are measured. It is the same for all processes of a host.
 ///
@@ -21,7 +30,7 @@ static CLOCK: Clock = Clock::new();
 /// suspended. So this is the raw clock, plus the time spent suspended.
 #[inline]
 pub fn now() -> Time {
-    CLOCK.read(read_ns)
+    AWAKE_UNTIL_NS.with(|awake_until_ns| CLOCK.read(awake_until_ns, read_ns))
 }
 
 struct Clock {
@@ -36,8 +45,16 @@ impl Clock {
     }
 
     #[inline]
-    fn read(&self, read_ns: impl Fn(libc::clockid_t) -> i64) -> Time {
+    fn read(&self, awake_until_ns: &Cell<i64>, read_ns: impl Fn(libc::clockid_t) -> i64) -> Time {
         let raw_ns = read_ns(libc::CLOCK_MONOTONIC_RAW);
+        if raw_ns >= awake_until_ns.get() {
+            self.count_suspensions(raw_ns, read_ns);
+            awake_until_ns.set(raw_ns + LEAST_TIME_TO_SUSPEND_NS);
+        }
+        Time::from_nanos((raw_ns + self.suspended_ns.load(Relaxed)).unsigned_abs())
+    }
+
+    fn count_suspensions(&self, raw_ns: i64, read_ns: impl Fn(libc::clockid_t) -> i64) {
         let ahead_ns = read_ns(libc::CLOCK_BOOTTIME) - raw_ns;
         if ahead_ns.abs_diff(self.boot_ahead_ns.load(Acquire)) > LEAST_SUSPENSION_NS {
             // These two are slewed alike, and differ only by suspensions. An interruption between them makes the
@@ -46,7 +63,6 @@ impl Clock {
             self.suspended_ns.fetch_max((0..3).map(suspended_ns).fold(0, i64::max), Relaxed);
             self.boot_ahead_ns.store(ahead_ns, Release);
         }
-        Time::from_nanos((raw_ns + self.suspended_ns.load(Relaxed)).unsigned_abs())
     }
 }
 
@@ -125,8 +141,11 @@ mod tests {
 
     #[test]
     fn the_clock_ignores_a_time_daemon_and_runs_on_while_the_host_is_suspended() {
-        let clock = Clock::new();
+        let (clock, awake_until_ns) = (Clock::new(), Cell::new(0));
         let hosts = [host(100, 7, 0), host(160, 7, 5), host(220, 7, -5), host(221, 67, -5), host(281, 67, 0)];
-        assert_eq!(hosts.map(|host| (clock.read(host) - Time::ZERO).as_secs()), [107, 167, 227, 288, 348]);
+        assert_eq!(
+            hosts.map(|host| (clock.read(&awake_until_ns, host) - Time::ZERO).as_secs()),
+            [107, 167, 227, 288, 348]
+        );
     }
 }
