@@ -2,6 +2,7 @@ use std::collections::BTreeSet;
 use std::thread;
 
 use ferry_wire::datagram::Demand;
+use ferry_wire::{Epoch, Network, SlotId};
 use proptest::prelude::*;
 
 use super::*;
@@ -18,19 +19,26 @@ fn ends() -> (Writer, Reader, Ring) {
     (writer, reader, ring)
 }
 
-/// A run of one packet, of a length that depends on its number.
-fn entries(number: u32) -> Vec<u8> {
-    number.to_le_bytes().into_iter().cycle().take(36 + number as usize % 90).collect()
+/// Its length depends on its number.
+fn packet(number: u32) -> Vec<u8> {
+    number.to_le_bytes().into_iter().cycle().take(20 + number as usize % 90).collect()
 }
 
-fn number_of(bytes: &[u8]) -> u32 {
-    let number = u32::from_le_bytes(*bytes.first_chunk().unwrap());
-    assert_eq!(bytes, entries(number));
-    number
+fn label(number: u32) -> Label {
+    Label { slot: SlotId(1), epoch: Epoch(1), number, side: Network::OUTSIDE, index: 0 }
+}
+
+/// Of a run of one packet.
+fn number_of(mut bytes: &[u8]) -> u32 {
+    let (found, its_packet) = Label::read_entry(&mut bytes).unwrap();
+    assert_eq!((found, its_packet), (label(found.number), &packet(found.number)[..]));
+    assert!(bytes.is_empty() || bytes == vec![0; padding(its_packet.len())]);
+    found.number
 }
 
 fn send(writer: &mut Writer, number: u32) -> bool {
-    let fits = writer.push(Time::from_nanos(number.into()), 1, &entries(number));
+    let packet = packet(number);
+    let fits = writer.push(Time::from_nanos(number.into()), || [(label(number), &packet[..])].into_iter());
     writer.publish(Demand::default(), (0, 0));
     fits
 }
@@ -62,6 +70,46 @@ fn a_ring_that_is_often_empty_keeps_to_its_first_words() {
         assert_eq!(collect(&mut writer), Ok(vec![]));
     }
     assert!(ring.packets.words()[32..].iter().all(|word| word.load(Ordering::Relaxed) == 0));
+}
+
+/// The numbers of the packets in each run, which come back without their padding.
+fn runs_taken_back(writer: &mut Writer, packet: impl Fn(u32) -> Vec<u8>) -> Vec<Vec<u32>> {
+    let numbers = |run: &Run| {
+        let mut entries = &run.entries[..];
+        let numbers = Vec::from_iter((0..run.count).map(|index| {
+            let (found, bytes) = Label::read_entry(&mut entries).unwrap();
+            assert_eq!((found.index, bytes), (index, &packet(found.number)[..]));
+            found.number
+        }));
+        assert!(entries.is_empty());
+        numbers
+    };
+    writer.take_back().0.iter().map(numbers).collect()
+}
+
+#[test]
+fn a_run_grows_until_it_is_published_or_reaches_a_limit() {
+    let (mut writer, _reader, _) = ends();
+    let packet = |number| Vec::from_iter(1..=number as u8);
+    let limits = RunLimits { bytes: 3 * ENTRY_BYTES + 12, span: Some(std::time::Duration::from_nanos(50)) };
+    let next_stamp = ferry_wire::datagram::Stamp(1).earliest().as_nanos();
+    // They end by their size, by being published, by their span, at an older packet, by their span, and at a new stamp.
+    for (number, at) in (0..).zip([0, 0, 0, 0, 0, 50, 51, 50, next_stamp - 1, next_stamp]) {
+        writer.extend(limits, [(Time::from_nanos(at), label(number), &packet(number)[..])].into_iter());
+        if number == 3 {
+            writer.publish(Demand::default(), (0, 0));
+        }
+    }
+    assert_eq!(runs_taken_back(&mut writer, packet), [&[0, 1, 2][..], &[3], &[4, 5], &[6], &[7], &[8], &[9]]);
+}
+
+#[test]
+fn a_receipt_for_a_run_that_can_still_grow_closes_the_ring() {
+    let (mut writer, _reader, ring) = ends();
+    writer
+        .extend(RunLimits { bytes: BYTES, span: None }, [(Time::ZERO, label(4), &packet(4)[..])].into_iter());
+    ring.receipts.words()[POSITION].fetch_add(RUN_WORDS + 5, Ordering::Relaxed);
+    assert_eq!((collect(&mut writer), take_back(&mut writer)), (Err(Closed), vec![4]));
 }
 
 #[test]

@@ -9,16 +9,19 @@
 //! - **Packets that the worker has set aside** are parked here. As a rule they have been forwarded, and the flip soon sends
 //!   them to their new owner, which has had them already. If it does not come, they are sent again by datagram.
 
+mod direct;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferry_wire::Time;
-use ferry_wire::datagram::{Label, Strain};
+use ferry_wire::datagram::Strain;
 use ferry_wire::table::Version;
 
 use super::{Bundle, Link, TIMEOUT, Turn};
+use crate::link::store::RetransmitBuffer;
 use crate::ring::{Closed, Progress, Ring, Run, Writer};
-use crate::timing::{LONG_STALL, RETRANSMIT_SET_ASIDE};
+use crate::timing::{LONG_STALL, RETRANSMIT_SET_ASIDE, Timing};
 
 /// A link goes back to its ring once this much of its traffic is left on the way by datagram.
 const IN_SOCKET: Duration = Duration::from_millis(12);
@@ -125,11 +128,6 @@ impl Link {
         self.ring.iter().for_each(|ring| ring.writer.prefetch_receipts());
     }
 
-    #[inline]
-    pub fn prefetch_room_in_ring(&self) {
-        self.ring.iter().for_each(|ring| ring.writer.prefetch_room(self.open.entries.len()));
-    }
-
     /// See [`Writer::needs_waking`].
     #[inline]
     pub fn needs_waking(&mut self) -> bool {
@@ -165,7 +163,7 @@ impl Link {
     #[inline]
     pub(super) fn poll_ring(&mut self, turn: &mut Turn) -> Time {
         let now = turn.now;
-        if self.collect(turn) == Err(Closed) {
+        if self.collect(now, turn.store, turn.timing) == Err(Closed) {
             turn.counts.closed_rings += 1;
             self.close_ring(now);
         }
@@ -229,9 +227,9 @@ impl Link {
 
     /// Frees what the worker has processed, parks what it has set aside, and sends on what has been parked for long enough.
     #[inline]
-    fn collect(&mut self, turn: &Turn) -> Result<(), Closed> {
+    fn collect(&mut self, now: Time, store: &RetransmitBuffer, timing: &Timing) -> Result<(), Closed> {
         let Some(ring) = &mut self.ring else { return Ok(()) };
-        let (now, mut is_wanted) = (turn.now, std::mem::take(&mut ring.is_wanted));
+        let mut is_wanted = std::mem::take(&mut ring.is_wanted);
         // It may have been set aside just after the last look.
         let due = ring.progress_at + RETRANSMIT_SET_ASIDE;
         let Progress { bytes, packets, admit } = ring.writer.collect(|run, wanted_at_once| {
@@ -245,7 +243,7 @@ impl Link {
         let has_parked = !ring.parked.bundles.is_empty();
         if bytes > 0 {
             self.succession.expect_releases(ring.writer.releases());
-            self.succession.handle_ack(ring.progress_at, ring.progress_at, turn.timing);
+            self.succession.handle_ack(ring.progress_at, ring.progress_at, timing);
             ring.progress_at = now;
             (self.stored_bytes, self.queued_packets) =
                 (self.stored_bytes - bytes, self.queued_packets - packets);
@@ -255,7 +253,7 @@ impl Link {
             // Forwarded packets use up the window until they are acknowledged, and only what has gone by datagram ever is.
             is_wanted |= self.admission.is_starving_worker();
             // Only what has gone by datagram counts towards the call for an abort.
-            let is_filling = self.stored_bytes > turn.store.limit(self.stored_bytes) / 4;
+            let is_filling = self.stored_bytes > store.limit(self.stored_bytes) / 4;
             self.unpark(if is_wanted || is_filling { Time::NEVER } else { now });
         }
         Ok(())
@@ -284,17 +282,15 @@ impl Link {
         for position in from..self.bundles.len() {
             let (Some(ring), bundle) = (&mut self.ring, &self.bundles[position]) else { return false };
             if bundle.suits_ring() {
-                let renumbered = (!bundle.is_whole()).then(|| bundle.renumbered());
-                let (entries, packets) =
-                    (renumbered.as_ref().unwrap_or(&bundle.entries), bundle.pending.count_ones());
-                if !ring.writer.push(bundle.accepted_at, packets as u8, entries) {
+                let (bytes, packets) = (bundle.unprocessed_bytes(), bundle.pending.count_ones());
+                if !ring.writer.push(bundle.accepted_at, || bundle.unprocessed()) {
                     self.trim();
                     return false;
                 }
                 self.succession.expose(bundle.accepted_at);
                 turn.counts.ring_packets += u64::from(packets);
                 (self.stored_bytes, self.queued_packets) =
-                    (self.stored_bytes + entries.len(), self.queued_packets + packets);
+                    (self.stored_bytes + bytes, self.queued_packets + packets);
                 self.forget(position, u128::MAX);
             }
         }
@@ -303,7 +299,7 @@ impl Link {
         }
         let (Some(ring), open) = (&mut self.ring, &mut self.open) else { return false };
         if open.count > 0 {
-            if !ring.writer.push(open.accepted_at, open.count, &open.entries) {
+            if !ring.writer.push(open.accepted_at, || open.unprocessed()) {
                 return false;
             }
             self.succession.expose(open.accepted_at);
@@ -360,14 +356,5 @@ impl Bundle {
     #[inline]
     fn suits_ring(&self) -> bool {
         self.pending != 0 && !self.by_datagram && !self.set_aside
-    }
-
-    /// Its unprocessed entries, as a whole bundle of their own.
-    fn renumbered(&self) -> Vec<u8> {
-        let mut entries = Vec::new();
-        for ((label, packet), index) in self.unprocessed().zip(0..) {
-            Label { index, ..label }.write_entry(&mut entries, packet);
-        }
-        entries
     }
 }

@@ -1,0 +1,201 @@
+//! The second half of a switch's packet path: packets that have been [steered](super::ingress) are numbered and stored.
+//!
+//! A link's state and its ring are seldom in the cache, and in a large tier it has only a few packets in a turn. So a batch
+//! is sorted by link, and each link is visited once. Packets of one slot share a link, and keep their order.
+
+use arrayvec::ArrayVec;
+use ferry_flows::{Ordinary, SlotBatch, prefetch};
+use ferry_wire::api::Fate;
+use ferry_wire::datagram::{ENTRY_BYTES, MAX_PACKET_BYTES};
+use ferry_wire::{Epoch, Network, SlotId, Time};
+
+use super::{Counts, Life, Link};
+use crate::overload::queue::{Sender, Waiting};
+use crate::timing::STALL;
+
+/// More than a turn has as a rule, and few enough to stay in the cache.
+const BATCH_PACKETS: usize = 512;
+/// Ends a list of packets.
+const NO_PACKET: u16 = u16::MAX;
+
+/// A packet that has been found sound.
+#[derive(Clone, Copy)]
+pub struct Arrival<'a> {
+    pub arrived_at: Time,
+    pub slot: SlotId,
+    pub side: Network,
+    pub packet: &'a [u8],
+}
+
+/// Packets that wait for their numbers, in the order in which they came.
+pub struct Batch<'a> {
+    packets: ArrayVec<Arrival<'a>, BATCH_PACKETS>,
+    /// Those that have no slot yet, tagged with their positions.
+    unhashed: SlotBatch,
+}
+
+/// A batch, as a list of packets for each link. It is kept from batch to batch only for its memory.
+#[derive(Default)]
+pub struct Groups {
+    /// The links that have any.
+    links: Vec<u16>,
+    by_link: Vec<Group>,
+    /// For each packet, the position of the next one of its link.
+    next: Vec<u16>,
+}
+
+/// One link's part of a batch.
+#[derive(Clone, Copy)]
+struct Group {
+    /// The position of its first packet.
+    first: u16,
+    packets: u16,
+    /// With their labels.
+    bytes: u32,
+}
+
+impl Group {
+    const EMPTY: Self = Self { first: NO_PACKET, packets: 0, bytes: 0 };
+}
+
+impl<'a> Batch<'a> {
+    #[inline(always)]
+    pub fn new(hash_key: [u64; 2]) -> Self {
+        Self { packets: ArrayVec::new(), unhashed: SlotBatch::new(hash_key) }
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.packets.is_full()
+    }
+}
+
+impl Life {
+    /// Adds a packet that the fast path has read. Its slot is worked out later.
+    #[inline(always)]
+    pub(super) fn add_ordinary<'a>(
+        &self,
+        batch: &mut Batch<'a>,
+        (arrived_at, side, packet): (Time, Network, &'a [u8]),
+        ordinary: Ordinary,
+    ) {
+        batch.unhashed.push(batch.packets.len() as u16, ordinary);
+        batch.packets.push(Arrival { arrived_at, slot: SlotId(0), side, packet });
+        if batch.unhashed.is_full() {
+            self.find_slots(batch);
+        }
+    }
+
+    /// Adds any other packet.
+    pub(super) fn add_steered<'a>(&self, batch: &mut Batch<'a>, arrival: Arrival<'a>) {
+        prefetch::item(&self.routes, arrival.slot.index());
+        batch.packets.push(arrival);
+    }
+
+    /// The routes come into the cache while the next packets are read.
+    #[inline(never)]
+    fn find_slots(&self, Batch { packets, unhashed }: &mut Batch<'_>) {
+        let slots = unhashed.take_slots(&self.policy);
+        for (position, slot) in slots.clone() {
+            let arrival = &mut packets[usize::from(position)];
+            debug_assert_eq!(self.policy.steer(arrival.side, arrival.packet), Ok(slot));
+            arrival.slot = slot;
+        }
+        slots.for_each(|(_, slot)| prefetch::item(&self.routes, slot.index()));
+    }
+
+    /// Empties the batch.
+    #[inline(never)]
+    pub(super) fn accept_all(&mut self, now: Time, batch: &mut Batch<'_>, counts: &mut Counts) {
+        self.find_slots(batch);
+        counts.steered += batch.packets.len() as u64;
+        let mut groups = std::mem::take(&mut self.groups);
+        self.sort(&batch.packets, &mut groups, counts);
+        self.prefetch(&groups);
+        // The end of the turn may have to pace a backlog, or to park slots, before anything is sent.
+        let may_write = now - self.wake_at < STALL && self.releases.is_empty();
+        for &link in &groups.links {
+            let group = std::mem::replace(&mut groups.by_link[usize::from(link)], Group::EMPTY);
+            let mut position = usize::from(group.first);
+            let packets = std::iter::from_fn(|| {
+                let next = *groups.next.get(position)?;
+                batch.packets.get(std::mem::replace(&mut position, next.into()))
+            });
+            let (to, size) =
+                (&mut self.links[usize::from(link)], (group.packets.into(), group.bytes as usize));
+            if may_write && to.make_room_in_ring(now, size, (&self.store, &self.timing)) {
+                to.list(link, &mut self.busy);
+                let routes = &mut self.routes[..];
+                let numbered = packets.map(|it| {
+                    (it.arrived_at, routes[it.slot.index()].next_label(it.slot, it.side), it.packet)
+                });
+                to.write_to_ring(now, size, numbered, &self.timing);
+                self.store.used_bytes += size.1;
+                counts.packets += u64::from(group.packets);
+                counts.links.ring_packets += u64::from(group.packets);
+            } else {
+                packets.for_each(|packet| self.accept(now, packet, counts));
+            }
+        }
+        self.groups = groups;
+        batch.packets.clear();
+    }
+
+    #[inline(never)]
+    fn sort(&self, packets: &[Arrival], Groups { links, by_link, next }: &mut Groups, counts: &mut Counts) {
+        by_link.resize(self.links.len(), Group::EMPTY);
+        next.resize(packets.len(), NO_PACKET);
+        links.resize(packets.len().min(self.links.len() + 1), 0);
+        let mut link_count = 0;
+        for (position, (arrival, next)) in packets.iter().zip(next).enumerate().rev() {
+            let route = &self.routes[arrival.slot.index()];
+            if route.epoch == Epoch(0) || arrival.packet.len() > MAX_PACKET_BYTES {
+                counts.dropped.count(if route.epoch == Epoch(0) { "no_owner" } else { "too_long" });
+                continue;
+            }
+            let group = &mut by_link[usize::from(route.link)];
+            // Whether a link has been seen already cannot be predicted, so this does not branch on it.
+            links[link_count] = route.link;
+            link_count += usize::from(group.packets == 0);
+            *next = std::mem::replace(&mut group.first, position as u16);
+            group.packets += 1;
+            group.bytes += (ENTRY_BYTES + arrival.packet.len()) as u32;
+        }
+        links.truncate(link_count);
+    }
+
+    /// Each link leads to its ring's receipts, and those say where it will store its packets.
+    #[inline(never)]
+    fn prefetch(&self, groups: &Groups) {
+        let links = || groups.links.iter().map(|&link| &self.links[usize::from(link)]);
+        let bytes = groups.links.iter().map(|&link| groups.by_link[usize::from(link)].bytes as usize);
+        links().for_each(Link::prefetch_for_poll);
+        links().for_each(Link::prefetch_receipts);
+        links().zip(bytes).for_each(|(link, bytes)| link.prefetch_room_for(bytes));
+    }
+
+    /// A packet is dropped before it has a number, or not at all: a gap would stall its slot for ever.
+    #[inline]
+    fn accept(
+        &mut self,
+        now: Time,
+        &Arrival { arrived_at, slot, side, packet }: &Arrival,
+        counts: &mut Counts,
+    ) {
+        let route = &mut self.routes[slot.index()];
+        let link = &mut self.links[usize::from(route.link)];
+        if link.is_full(&self.store) {
+            counts.dropped.count("store_full");
+            return counts.note_lost(Fate::Dropped, packet);
+        }
+        self.store.used_bytes += ENTRY_BYTES + packet.len();
+        link.list(route.link, &mut self.busy);
+        if link.is_open(now, arrived_at) {
+            counts.packets += 1;
+            link.push(arrived_at, route.next_label(slot, side), packet, &self.timing);
+        } else {
+            let (sender, unread_for) = (Sender::of(packet, self.hash_key[0]), now - arrived_at);
+            link.admission.push(Waiting { arrived_at, unread_for, slot, sender, side, packet });
+        }
+    }
+}
