@@ -1,6 +1,6 @@
 //! What stands between a socket and a machine: the seal on datagrams, and the frames of a connection.
 
-use ferry_node::keys::FabricSecret;
+use ferry_node::keys::FabricSecrets;
 use ferry_node::seal::Seal;
 use ferry_node::streams::frame::{Deframer, Hello, read_message};
 use ferry_wire::message::Message;
@@ -24,7 +24,7 @@ const COUNTER_AT: usize = 8;
 const RECEIVER: Peer = PEERS[WORKERS[0]];
 
 fn living(peer: Peer, first_counter: u64) -> Seal {
-    let mut seal = Seal::new(&FabricSecret(b"secret".to_vec()), peer.node, first_counter);
+    let mut seal = Seal::new(&FabricSecrets::first("secret"), peer.node, first_counter);
     seal.begin_life(IDENTITY, peer.incarnation);
     seal
 }

@@ -50,6 +50,11 @@ pub struct Target {
 }
 
 impl Target {
+    /// Whether it is a tier that `ferry up` started.
+    pub fn is_local(&self) -> bool {
+        self.api.is_empty()
+    }
+
     pub fn keys(&self) -> Result<PathBuf> {
         match &self.keys {
             Some(keys) if !self.api.is_empty() => Ok(keys.clone()),

@@ -11,7 +11,7 @@ use tracing::{info, warn};
 use crate::address::{cannot_bind, resolve};
 use crate::cores::Cores;
 use crate::driver::{Fabric, Setup, Sockets};
-use crate::keys::{self, FabricSecret, Keys, Role};
+use crate::keys::{self, Holder, Keys, NodeName};
 use crate::sys::Udp;
 
 /// With less, a short stall of the node overflows its socket.
@@ -47,8 +47,9 @@ pub(crate) struct Member {
     coordinators: Vec<String>,
     listen: SocketAddr,
     advertise: Option<SocketAddr>,
-    keys: Keys,
-    secret: FabricSecret,
+    pub keys: Keys,
+    key_dir: PathBuf,
+    holder: Holder,
     cores: Option<Cores>,
     fabric: Fabric,
     process: u32,
@@ -56,7 +57,7 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    pub fn new(options: Options, role: Role, threads: u16) -> Result<Self> {
+    pub fn new(options: Options, name: NodeName, threads: u16) -> Result<Self> {
         let listen = resolve("--listen", &options.listen)?;
         let advertise = options.advertise.map(|text| resolve("--advertise", &text)).transpose()?;
         ensure!(
@@ -65,18 +66,25 @@ impl Member {
         );
         ensure!(advertise.is_none_or(|address| address.port() != 0), "--advertise: give a port other than 0");
         let count = u8::try_from(options.coordinators.len());
+        let holder = Holder { name, host: None };
         Ok(Self {
             coordinator_count: count.context("--coordinators: list 255 at most")?,
             coordinators: options.coordinators,
             listen,
             advertise,
-            keys: Keys::load(&options.keys, role).context("--keys")?,
-            secret: FabricSecret::load(&options.keys).context("--keys")?,
+            keys: Keys::load_for(&options.keys, holder).context("--keys")?,
+            key_dir: options.keys,
+            holder,
             cores: options.cores,
             fabric: options.fabric,
             process: u32::from_ne_bytes(keys::random()),
             threads,
         })
+    }
+
+    /// Starts the thread that takes up new keys.
+    pub fn follow_keys(&self) -> Result<()> {
+        self.keys.keep_reading(&self.key_dir, self.holder)
     }
 
     /// Opens the sockets of one of the process's nodes.
@@ -101,7 +109,7 @@ impl Member {
             core: self.cores.as_ref().map(|cores| cores.deal(number)),
             fabric: self.fabric,
             coordinators: self.coordinators.clone(),
-            sockets: Some(Sockets::new(node, &self.secret, address, fabric, edge)?),
+            sockets: Some(Sockets::new(node, &self.keys.current().fabric, address, fabric, edge)?),
         };
         Ok((
             setup,

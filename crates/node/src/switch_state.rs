@@ -21,7 +21,6 @@ use tracing::{info, warn};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::driver::Remote;
-use crate::keys::Keys;
 
 const POSITION: &str = "position";
 const TABLE: &str = "table";
@@ -36,20 +35,14 @@ pub(crate) struct StateDir {
 
 impl StateDir {
     /// Opens the directory that was given, or else the user's usual one for this switch. None if that cannot be had.
-    pub fn find(
-        given: Option<&Path>,
-        keys: &Path,
-        id: SwitchId,
-        address: SocketAddr,
-    ) -> Result<Option<Self>> {
+    pub fn find(given: Option<&Path>, tier: &str, id: SwitchId, address: SocketAddr) -> Result<Option<Self>> {
         if let Some(path) = given {
             let advice =
                 || format!("--state-dir: cannot use {}; give each switch one of its own", path.display());
             return Self::open(path).with_context(advice).map(Some);
         }
         // Tiers in separate network namespaces may have the same addresses.
-        let tier = xxh3_64(&fs::read(Keys::authority_path(keys))?);
-        let name = format!("ferry/{tier:016x}/switch-{id}-{address}");
+        let name = format!("ferry/{tier}/switch-{id}-{address}");
         let usual =
             dirs::state_dir().context("this user has no home").and_then(|it| Self::open(&it.join(name)));
         let advice = "no state directory: if most switches restart at once, they will wait for `ferry forget`. Give --state-dir";
@@ -226,7 +219,7 @@ mod tests {
     #[test]
     fn two_switches_cannot_share_a_directory() {
         let (folder, address) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 1).into());
-        let find = |id| StateDir::find(Some(folder.path()), folder.path(), SwitchId(id), address);
+        let find = |id| StateDir::find(Some(folder.path()), "tier", SwitchId(id), address);
         let _first = find(0).unwrap();
         assert!(find(1).err().unwrap().to_string().contains("--state-dir"));
     }

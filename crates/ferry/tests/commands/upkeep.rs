@@ -143,10 +143,8 @@ fn with_a_tier_of_format(format: u8, act: impl FnOnce(&Shell, &str)) {
             _ => Response::Rejected("the roll has begun".into()),
         })
     };
-    Server::new(&tier.folder().keys(), &[address], Default::default(), answer)
-        .unwrap()
-        .spawn(listener)
-        .unwrap();
+    let keys = ferry_node::api::KeySources::new(&tier.folder().keys(), ferry_wire::CoordinatorId(0)).unwrap();
+    Server::new(keys, &[address], Default::default(), answer).unwrap().spawn(listener).unwrap();
     act(&shell, &format!("--api {address} --keys .ferry/keys"));
 }
 

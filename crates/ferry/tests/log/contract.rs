@@ -140,7 +140,7 @@ async fn only_coordinators_and_members_get_in() {
 }
 
 fn is_answered(address: SocketAddr, keys: &Path, role: Role) -> bool {
-    let config = Keys::load(keys, role).unwrap().client;
+    let config = Keys::load(keys, role).unwrap().current().client.clone();
     let tls = rustls::ClientConnection::new(config, Role::Log.server_name()).unwrap();
     let mut stream = rustls::StreamOwned::new(tls, TcpStream::connect(address).unwrap());
     _ = stream.write_all(b"GET /version HTTP/1.0\r\n\r\n");

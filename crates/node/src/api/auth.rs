@@ -1,10 +1,8 @@
 //! Bearer tokens. They are checked before any of a request's body is kept.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::Result;
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
@@ -13,7 +11,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
 use super::failure::Failure;
-use crate::keys::Token;
+use crate::keys::{Keys, Token};
 
 /// Who sent a connection's latest request. A follower passes on both tokens' requests over the same connections.
 #[derive(Clone, Default)]
@@ -25,23 +23,11 @@ impl Caller {
     }
 }
 
-pub struct Tokens {
-    operator: String,
-    viewer: String,
-}
-
-impl Tokens {
-    pub fn load(keys: &Path) -> Result<Self> {
-        Ok(Self { operator: Token::Operator.load(keys)?, viewer: Token::Viewer.load(keys)? })
-    }
-
-    fn shown_by(&self, request: &Request) -> Option<Token> {
-        let (scheme, shown) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-        let matches = |token: &str| verify_slices_are_equal(shown.as_bytes(), token.as_bytes()).is_ok();
-        let known = [(Token::Operator, &self.operator), (Token::Viewer, &self.viewer)];
-        let (token, _) = known.into_iter().find(|(_, secret)| matches(secret))?;
-        scheme.eq_ignore_ascii_case("bearer").then_some(token)
-    }
+fn shown_by(request: &Request, known: &[(Token, String)]) -> Option<Token> {
+    let (scheme, shown) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    let matches = |token: &str| verify_slices_are_equal(shown.as_bytes(), token.as_bytes()).is_ok();
+    let &(token, _) = known.iter().find(|(_, secret)| matches(secret))?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
 /// Whatever is not listed here needs the operator's token. The configuration does, as it holds the hash key.
@@ -53,8 +39,8 @@ fn open_to_viewers(request: &Request) -> bool {
     }
 }
 
-pub async fn check(State(tokens): State<Arc<Tokens>>, mut request: Request, next: Next) -> Response {
-    let shown = tokens.shown_by(&request);
+pub async fn check(State(keys): State<Keys>, mut request: Request, next: Next) -> Response {
+    let shown = shown_by(&request, &keys.current().tokens);
     if let Some(Caller(is_operator)) = request.extensions().get() {
         is_operator.store(shown == Some(Token::Operator), Ordering::Relaxed);
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -27,6 +27,7 @@ use super::looking::{Audit, Kill, Listing, Search};
 use super::tenants::TenantChange;
 use super::upgrade::Finalization;
 use super::{Endpoint, Founding, IDEMPOTENCY_KEY, Reconfiguration, fresh_key};
+use crate::keys::{NodeKeys, Token};
 
 /// How long one coordinator has to answer. One that is frozen still accepts connections.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,6 +55,8 @@ pub struct Client {
     /// Counts failures. The endpoint to use is this, modulo their number.
     turn: Arc<AtomicUsize>,
     token: String,
+    /// Where to look for a newer one.
+    token_source: Option<(PathBuf, Token)>,
     timeout: Duration,
     force: bool,
     runtime: Arc<Runtime>,
@@ -69,10 +72,16 @@ impl Client {
             endpoints: endpoints.collect::<anyhow::Result<_>>()?,
             turn: Arc::default(),
             token,
+            token_source: None,
             timeout: Duration::from_secs(15),
             force: false,
             runtime: crate::one_thread_runtime()?.into(),
         })
+    }
+
+    /// Reads its token from this key directory for each request, and so outlasts a rotation.
+    pub fn following(self, keys: &Path, token: Token) -> Self {
+        Self { token_source: Some((keys.into(), token)), ..self }
     }
 
     /// How long each call keeps trying.
@@ -153,6 +162,11 @@ impl Client {
     pub fn finalize(&self, format: u8) -> Result<Upgrade, Error> {
         self.check_format()?;
         self.call(Method::POST, "/v1/upgrade/finalize", Some(&Finalization { format, force: self.force }))
+    }
+
+    /// Which keys each node has.
+    pub fn keys(&self) -> Result<Vec<NodeKeys>, Error> {
+        self.call(Method::GET, "/v1/keys", NO_BODY)
     }
 
     pub fn history(&self) -> Result<History, Error> {
@@ -292,7 +306,9 @@ impl Client {
         loop {
             let turn = self.turn.load(Ordering::Relaxed);
             let endpoint = &self.endpoints[turn % self.endpoints.len()];
-            let mut request = endpoint.request(method.clone(), path).bearer_auth(&self.token);
+            let newer = self.token_source.as_ref().and_then(|(keys, token)| token.load(keys).ok());
+            let mut request =
+                endpoint.request(method.clone(), path).bearer_auth(newer.as_ref().unwrap_or(&self.token));
             if let Some(body) = body {
                 request = request.json(body);
             }

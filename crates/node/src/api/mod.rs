@@ -2,7 +2,9 @@
 
 mod auth;
 mod client;
+mod endpoint;
 mod failure;
+mod keys;
 mod looking;
 mod page;
 mod relay;
@@ -17,10 +19,8 @@ mod upgrade;
 mod vips;
 
 use std::net::SocketAddr;
-use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use ferry_wire::ConfigFile;
 use ferry_wire::api::OldTier;
 use ferry_wire::config::Connectionless;
@@ -29,9 +29,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::client::{Client, Error};
+use self::endpoint::Endpoint;
+pub use self::keys::KeySources;
 pub(crate) use self::page::address as page_address;
 pub use self::server::{Question, Server};
-use crate::keys::{Keys, Role};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// How long a coordinator looks for a leader before it says that there is none.
@@ -72,35 +73,6 @@ struct Reconfiguration {
     #[serde(default)]
     #[schema(max_length = 64)]
     author: Option<String>,
-}
-
-/// The way to one coordinator's API. Whatever its address, it must show a coordinator's certificate.
-#[derive(Clone)]
-struct Endpoint {
-    address: SocketAddr,
-    http: reqwest::Client,
-}
-
-impl Endpoint {
-    fn new(address: SocketAddr, keys: &Path) -> Result<Self> {
-        let path = Keys::authority_path(keys);
-        let pem = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let http = reqwest::Client::builder()
-            .tls_certs_only([reqwest::Certificate::from_pem(&pem)?])
-            .resolve(Role::Coordinator.dns_name(), address)
-            .no_proxy()
-            .connect_timeout(Duration::from_secs(1))
-            .pool_idle_timeout(server::READ_TIMEOUT / 2)
-            .build()?;
-        Ok(Self { address, http })
-    }
-
-    fn request(&self, method: reqwest::Method, path: &str) -> reqwest::RequestBuilder {
-        self.http.request(
-            method,
-            format!("https://{}:{}{path}", Role::Coordinator.dns_name(), self.address.port()),
-        )
-    }
 }
 
 fn fresh_key() -> String {

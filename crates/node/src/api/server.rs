@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +17,6 @@ use ferry_wire::api::{Request, Response};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, oneshot};
@@ -26,11 +24,11 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::auth::{self, Caller, Tokens};
+use super::auth::{self, Caller};
 use super::failure::Failure;
 use super::looking::Coordinators;
-use super::{Endpoint, page, relay, routes};
-use crate::keys::{self, Keys, Role, Token};
+use super::{Endpoint, KeySources, page, relay, routes};
+use crate::keys::{Keys, Token};
 use crate::log::Trouble;
 
 /// For each of a handshake, a request's head, and its body.
@@ -76,32 +74,32 @@ impl Asker {
 }
 
 pub struct Server {
-    tls: TlsAcceptor,
+    keys: Keys,
     router: Router,
 }
 
 impl Server {
     /// `coordinators` are the addresses of all their APIs, in order. `deliver` must not block.
     pub fn new(
-        keys: &Path,
+        sources: KeySources,
         coordinators: &[SocketAddr],
         log: Trouble,
         deliver: impl Fn(Question) + Send + Sync + 'static,
     ) -> Result<Self> {
-        let (certificate, key) = Keys::identity(keys, Role::Coordinator)?;
-        let tls = ServerConfig::builder_with_provider(keys::provider())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_no_client_auth()
-            .with_single_cert(vec![certificate], key)?;
-        let endpoints = coordinators.iter().map(|&address| Endpoint::new(address, keys));
+        let keys = sources.keys.clone();
+        let endpoints = coordinators.iter().map(|&address| {
+            let keys = keys.clone();
+            Endpoint::trusting(address, move || Ok(keys.current().log.roots.clone()))
+        });
         let endpoints: Arc<[_]> = endpoints.collect::<Result<_>>()?;
         let asker = Asker { deliver: Arc::new(deliver), shown: Token::Viewer, turns: Arc::default() };
         let router = routes::router(asker)
             .route_layer(Extension(Coordinators(coordinators.into())))
             .route_layer(Extension(endpoints.clone()))
+            .route_layer(Extension(sources))
             .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .route_layer(from_fn_with_state((endpoints, log), relay::to_leader))
-            .route_layer(from_fn_with_state(Arc::new(Tokens::load(keys)?), auth::check))
+            .route_layer(from_fn_with_state(keys.clone(), auth::check))
             .route("/openapi.json", get(async || Json(routes::document())))
             .merge(page::router())
             .fallback(|request| {
@@ -114,7 +112,7 @@ impl Server {
                     "no such method here; see /openapi.json",
                 )
             });
-        Ok(Self { tls: Arc::new(tls).into(), router })
+        Ok(Self { keys, router })
     }
 
     /// Serves on a thread of its own, for as long as the process lives.
@@ -145,7 +143,8 @@ impl Server {
                 connections.remove(oldest).inspect(|(connection, _)| connection.abort());
             }
             let caller = Caller::default();
-            let talk = converse(stream, self.tls.clone(), self.router.clone(), caller.clone());
+            let talk =
+                converse(stream, self.keys.current().api.clone().into(), self.router.clone(), caller.clone());
             connections.push_back((tokio::spawn(talk), caller));
         }
     }

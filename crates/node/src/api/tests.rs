@@ -14,7 +14,7 @@ use reqwest::Method;
 use tempfile::TempDir;
 
 use super::*;
-use crate::keys::Token;
+use crate::keys::{Keys, Token};
 
 struct Rig {
     keys: TempDir,
@@ -40,10 +40,15 @@ impl Rig {
                 question.answer.send(answer(id, asked.len())).ok();
                 asked.push((id, question.request));
             };
-            Server::new(rig.keys.path(), &rig.addresses, Default::default(), deliver)
-                .unwrap()
-                .spawn(listener)
-                .unwrap();
+            Server::new(
+                KeySources::new(rig.keys.path(), CoordinatorId(id)).unwrap(),
+                &rig.addresses,
+                Default::default(),
+                deliver,
+            )
+            .unwrap()
+            .spawn(listener)
+            .unwrap();
         }
         rig
     }
@@ -250,9 +255,12 @@ impl SlowLeader {
         Keys::generate(keys.path(), &[]).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, (deliver, questions)) = (listener.local_addr().unwrap(), mpsc::channel());
-        let server = Server::new(keys.path(), &[address], Default::default(), move |question| {
-            _ = deliver.send(question)
-        });
+        let server = Server::new(
+            KeySources::new(keys.path(), CoordinatorId(0)).unwrap(),
+            &[address],
+            Default::default(),
+            move |question| _ = deliver.send(question),
+        );
         server.unwrap().spawn(listener).unwrap();
         Self { keys, address, questions }
     }

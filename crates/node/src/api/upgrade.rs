@@ -2,26 +2,20 @@
 //! listed in it, so each is asked over its own API.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::http::header::AUTHORIZATION;
-use axum::http::{HeaderMap, Method, StatusCode};
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use ferry_wire::FORMATS;
 use ferry_wire::api::{Request, Response};
 use ferry_wire::format::{Formats, NodeFormats, Upgrade};
 use serde::{Deserialize, Serialize};
-use tokio::task::JoinSet;
 use utoipa::{OpenApi, ToSchema};
 
-use super::Endpoint;
 use super::failure::{Failure, NotLeading};
 use super::routes::{Answer, Body, Keyed, ask, key};
 use super::server::Asker;
-
-/// Well within the time that a follower gives the leader to answer.
-const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
+use super::{Endpoint, endpoint};
 
 type Coordinators = Extension<Arc<[Endpoint]>>;
 
@@ -79,19 +73,9 @@ async fn finalize(
     Ok(Json(upgrade))
 }
 
-/// Asks them all at once, with the caller's token.
 async fn ask_coordinators(coordinators: &[Endpoint], headers: &HeaderMap) -> Vec<NodeFormats> {
-    let ask = |(id, endpoint): (usize, &Endpoint)| {
-        let token = headers.get(AUTHORIZATION).map(|token| (AUTHORIZATION, token.clone()));
-        let request = endpoint.request(Method::GET, "/v1/formats").headers(token.into_iter().collect());
-        async move {
-            let formats = async { request.timeout(COORDINATOR_TIMEOUT).send().await?.json().await };
-            (id, NodeFormats { node: format!("coordinator {id}"), formats: formats.await.ok() })
-        }
-    };
-    let mut answers = coordinators.iter().enumerate().map(ask).collect::<JoinSet<_>>().join_all().await;
-    answers.sort_by_key(|&(id, _)| id);
-    answers.into_iter().map(|(_, formats)| formats).collect()
+    let answers = endpoint::ask_each(coordinators, "/v1/formats", headers).await.into_iter().enumerate();
+    answers.map(|(id, formats)| NodeFormats { node: format!("coordinator {id}"), formats }).collect()
 }
 
 #[derive(OpenApi)]

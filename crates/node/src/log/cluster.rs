@@ -32,7 +32,7 @@ pub struct Cluster {
 impl Cluster {
     /// As one member of the log sees them.
     fn of_members(members: &[SocketAddr], keys: &Path) -> Result<Self> {
-        Self::new(&Access::to(members), &Keys::load(keys, Role::Log)?.log_credentials())
+        Self::new(&Access::to(members), &Keys::load(keys, Role::Log)?.current().log)
     }
 
     pub fn new(access: &Access, credentials: &Credentials) -> Result<Self> {

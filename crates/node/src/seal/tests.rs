@@ -12,14 +12,14 @@ fn worker(id: u16, incarnation: u32) -> Peer {
     Peer { node: NodeId::Worker(WorkerId(id)), incarnation: Incarnation(incarnation) }
 }
 
-fn living_in(secret: &[u8], tier: Identity, peer: Peer) -> Seal {
-    let mut seal = Seal::new(&FabricSecret(secret.to_vec()), peer.node, 1000);
+fn living_in(secret: &str, tier: Identity, peer: Peer) -> Seal {
+    let mut seal = Seal::new(&FabricSecrets::first(secret), peer.node, 1000);
     seal.begin_life(tier, peer.incarnation);
     seal
 }
 
 fn living(peer: Peer) -> Seal {
-    living_in(b"secret", TIER, peer)
+    living_in("secret", TIER, peer)
 }
 
 fn sealed(sender: &mut Seal, to: Peer) -> Vec<u8> {
@@ -68,9 +68,9 @@ fn no_changed_bit_or_length_passes_or_disturbs_the_real_sender() {
 fn a_key_serves_one_secret_tier_history_receiver_and_direction() {
     let (from, to) = (worker(0, 1), worker(1, 2));
     let strays = [
-        sealed(&mut living_in(b"guess", TIER, from), to),
-        sealed(&mut living_in(b"secret", Identity { tier: 8, ..TIER }, from), to),
-        sealed(&mut living_in(b"secret", Identity { history: 8, ..TIER }, from), to),
+        sealed(&mut living_in("guess", TIER, from), to),
+        sealed(&mut living_in("secret", Identity { tier: 8, ..TIER }, from), to),
+        sealed(&mut living_in("secret", Identity { history: 8, ..TIER }, from), to),
         sealed(&mut living(from), worker(2, 2)),
         sealed(&mut living(from), switch(1, 2)),
         sealed(&mut living(from), worker(1, 1)),
@@ -108,4 +108,44 @@ fn going_back_to_a_receivers_old_life_repeats_no_nonce() {
         assert_eq!(open(&mut receiver, &sealed(&mut sender, worker(0, 2))), Ok(switch(0, 1)));
         sealed(&mut sender, worker(0, 3));
     }
+}
+
+/// Those of each step of two rotations.
+fn steps() -> Vec<FabricSecrets> {
+    let steps: [(u32, &[u32]); 7] =
+        [(1, &[1]), (1, &[1, 2]), (2, &[1, 2]), (2, &[2]), (2, &[2, 3]), (3, &[2, 3]), (3, &[3])];
+    let secret = |&generation: &u32| (generation, format!("secret {generation}"));
+    steps
+        .map(|(sealing, trusted)| FabricSecrets { sealing, accepted: trusted.iter().map(secret).collect() })
+        .into()
+}
+
+#[test]
+fn a_datagram_opens_exactly_while_its_secret_is_trusted() {
+    let (from, to) = (switch(0, 1), worker(0, 2));
+    for theirs in steps() {
+        let (mut sender, mut receiver) = (living(from), living(to));
+        open(&mut receiver, &sealed(&mut sender, to)).unwrap();
+        sender.use_secrets(&theirs);
+        for ours in steps() {
+            receiver.use_secrets(&ours);
+            let expected =
+                if ours.accepted.contains_key(&theirs.sealing) { Ok(from) } else { Err(Rejection::BadTag) };
+            assert_eq!(open(&mut receiver, &sealed(&mut sender, to)), expected);
+        }
+    }
+}
+
+#[test]
+fn a_change_of_secret_loses_no_late_datagram_and_lets_none_in_twice() {
+    let (from, to, steps) = (switch(0, 1), worker(0, 2), steps());
+    let (mut sender, mut receiver) = (living(from), living(to));
+    let [old, new] = [1, 2].map(|step| {
+        sender.use_secrets(&steps[step]);
+        sealed(&mut sender, to)
+    });
+    receiver.use_secrets(&steps[1]);
+    assert_eq!([&new, &old].map(|it| open(&mut receiver, it)), [Ok(from); 2]);
+    receiver.use_secrets(&steps[2]);
+    assert_eq!([&new, &old].map(|it| open(&mut receiver, it)), [Err(Rejection::Replayed); 2]);
 }

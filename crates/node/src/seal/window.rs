@@ -5,7 +5,7 @@ use super::Rejection;
 const WORDS: u64 = 32;
 
 /// A ring of bits. It remembers at least the `64 × (WORDS − 1)` counters below the highest.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Window {
     highest_word: u64,
     seen: [u64; WORDS as usize],

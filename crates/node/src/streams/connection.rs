@@ -26,6 +26,9 @@ pub(super) struct Connection {
     pub tls: rustls::Connection,
     pub frames: Deframer,
     pub bytes_read: usize,
+    pub bytes_queued: usize,
+    /// That of the peer's certificate, once the handshake has checked it.
+    pub generation: u32,
 }
 
 impl Connection {
@@ -35,7 +38,7 @@ impl Connection {
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE).with_interval(KEEP_ALIVE))?;
         options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))?;
         tls.set_buffer_limit(Some(SEND_QUEUE_BYTES));
-        Ok(Self { socket, tls, frames: Deframer::default(), bytes_read: 0 })
+        Ok(Self { socket, tls, frames: Deframer::default(), bytes_read: 0, bytes_queued: 0, generation: 0 })
     }
 
     pub fn segment_bytes(&self) -> u32 {
@@ -79,6 +82,7 @@ impl Connection {
         }
         let length = (frame.len() as u32).to_le_bytes();
         let taken = self.tls.writer().write_vectored(&[IoSlice::new(&length), IoSlice::new(frame)])?;
+        self.bytes_queued += taken;
         if taken == length.len() + frame.len() { Ok(()) } else { Err(Failure::Overflow) }
     }
 

@@ -17,7 +17,7 @@ pub enum Failure {
     Tls,
     #[error("the peer's certificate is not the right one of this tier; give all nodes keys from one set")]
     Certificate,
-    #[error("the peer's role does not allow that")]
+    #[error("the peer's certificate names a role or a node that may not do that")]
     Role,
     #[error("another node answers there; list the coordinators in the order of their ids")]
     WrongNode,
@@ -32,6 +32,8 @@ pub enum Failure {
     Oversized,
     #[error("the peer does not keep up with what it is sent")]
     Overflow,
+    #[error("the peer's certificate is of a generation that has been retired")]
+    OldKeys,
 }
 
 impl From<io::Error> for Failure {

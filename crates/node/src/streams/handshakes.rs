@@ -21,7 +21,7 @@ use super::Failure;
 use super::connection::{Connection, max_segment_bytes};
 use super::frame::Hello;
 use crate::counters::Tally;
-use crate::keys::{Keys, Role};
+use crate::keys::{Contents, Keys, Role};
 use crate::sys::descriptors::{self, Ticket};
 
 const TIME_LIMIT: Duration = Duration::from_secs(3);
@@ -206,7 +206,8 @@ impl Doorman {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error.into()),
             _ => {}
         }
-        let tls = ClientConnection::new(self.keys.client.clone(), Role::from(dial.to).server_name())?;
+        let tls =
+            ClientConnection::new(self.keys.current().client.clone(), Role::from(dial.to).server_name())?;
         self.begin(TcpStream::from_std(socket.into()), tls.into(), address, Some(dial), None)
     }
 
@@ -235,7 +236,13 @@ impl Doorman {
         if strangers.count() >= most && self.evict() {
             ticket = ticket.or_else(|| descriptors::STRANGERS.take());
         }
-        self.begin(socket, ServerConnection::new(self.keys.server.clone())?.into(), address, None, ticket)
+        self.begin(
+            socket,
+            ServerConnection::new(self.keys.current().server.clone())?.into(),
+            address,
+            None,
+            ticket,
+        )
     }
 
     /// Drops the oldest stranger, preferring one that has not even begun TLS. A real peer is done
@@ -352,13 +359,13 @@ impl Handshake {
         }
     }
 
-    fn check(&self, peer: NodeId, me: NodeId) -> Result<(), Failure> {
+    fn check(&mut self, peer: NodeId, me: NodeId) -> Result<(), Failure> {
         use NodeId::{Coordinator, Switch, Worker};
 
         let certificate = self.connection.tls.peer_certificates().and_then(<[_]>::first);
-        if !certificate.is_some_and(|certificate| Role::from(peer).holds(certificate)) {
-            return Err(Failure::Role);
-        }
+        let contents = certificate.and_then(|certificate| Contents::of(certificate).ok());
+        self.connection.generation =
+            contents.filter(|it| it.allows(peer.into())).ok_or(Failure::Role)?.generation;
         match (self.dialed, peer, me) {
             (Some(dial), ..) if dial.to != peer => Err(Failure::WrongNode),
             (Some(_), ..) | (None, Switch(_) | Worker(_), Coordinator(_)) | (None, Worker(_), Worker(_)) => {

@@ -6,6 +6,7 @@ use ferry_wire::{CoordinatorId, NodeId, SwitchId, WorkerId};
 use mio::Token;
 
 use super::connection::{Connection, max_segment_bytes};
+use super::rekeying::Retirement;
 
 /// Which end made a connection. Two workers may dial each other at once, and then both connections stay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +32,7 @@ pub(super) struct Open {
     pub ready: bool,
     /// The peer's end of file is in the socket, and there will be no further event for it.
     pub ending: bool,
+    pub retirement: Option<Retirement>,
 }
 
 #[derive(Default)]

@@ -10,6 +10,7 @@ mod failure;
 pub mod frame;
 mod handshakes;
 mod link;
+mod rekeying;
 mod target;
 
 use std::collections::VecDeque;
@@ -33,6 +34,7 @@ pub use self::failure::Failure;
 use self::frame::{Hello, MAX_FRAME_BYTES};
 use self::handshakes::{Dial, Handshakes, Outcome};
 use self::link::{Dialing, Link, Name, Open, Origin};
+use self::rekeying::{REPORT, Rekeying};
 use self::target::Target;
 use crate::counters::Tally;
 use crate::keys::Keys;
@@ -52,6 +54,7 @@ pub(crate) struct Streams {
     events: Events,
     waker: Arc<Waker>,
     handshakes: Handshakes,
+    rekeying: Rekeying,
     coordinators: Vec<Target>,
     links: HashMap<NodeId, Link>,
     ready: VecDeque<Name>,
@@ -74,6 +77,7 @@ impl Streams {
         let mut streams = Self {
             me: me.node,
             coordinators: coordinators.context("--coordinators")?,
+            rekeying: Rekeying::new(me.node, keys.clone()),
             handshakes: Handshakes::start(me, keys, listener, waker.clone())?,
             poll,
             events: Events::with_capacity(EVENTS),
@@ -146,6 +150,7 @@ impl Streams {
         counters.push(Counter::new("connections", connections as u64));
         counters.push(Counter::new("messages_sent_total", self.sent));
         counters.push(Counter::new("messages_received_total", self.received));
+        counters.extend(self.rekeying.counters());
         counters.extend(self.tally.counters().chain(self.handshakes.tally.lock().counters()));
     }
 
@@ -172,13 +177,14 @@ impl Streams {
         let Some(open) = link.open(name.origin) else { return Ok(()) };
         let (read, received_before) = (open.connection.read(&mut self.scratch), self.received);
         while let Some(frame) = open.connection.frames.next_frame()? {
-            match frame::read_message(frame, name.peer, self.me) {
-                Ok(message) => {
+            let taken = match frame {
+                [REPORT, report @ ..] => self.rekeying.take_report(self.me, name.peer, report),
+                _ => frame::read_message(frame, name.peer, self.me).map(|message| {
                     self.received += 1;
                     deliver(name.peer, message);
-                }
-                Err(failure) => self.tally.add("messages_rejected_total", failure),
-            }
+                }),
+            };
+            taken.unwrap_or_else(|failure| self.tally.add("messages_rejected_total", failure));
         }
         let length = read?;
         open.connection.flush()?;
@@ -279,7 +285,7 @@ impl Streams {
         let link = self.links.entry(name.peer).or_default();
         let segment_bytes = connection.segment_bytes();
         *link.open(name.origin) =
-            Some(Open { connection, address, segment_bytes, ready: true, ending: false });
+            Some(Open { connection, address, segment_bytes, ready: true, ending: false, retirement: None });
         self.ready.push_back(name);
         if let Some(dialing) = link.dialing.as_mut().filter(|dialing| dialing.address == address) {
             let frames = std::mem::take(&mut dialing.frames);
@@ -287,6 +293,9 @@ impl Streams {
             link.dialing.take_if(|_| name.origin == Origin::Dialed);
             let origin = link.route(address).unwrap_or(name.origin);
             frames.iter().for_each(|frame| self.write(Name { origin, ..name }, frame, true));
+        }
+        if let NodeId::Coordinator(_) = name.peer {
+            self.write_report(name, &self.rekeying.report_frame());
         }
         if let Err(error) = registered {
             self.close(name, error.into());
@@ -297,6 +306,7 @@ impl Streams {
         if self.links.get_mut(&name.peer).and_then(|link| link.open(name.origin).take()).is_some() {
             debug!(node = %self.me, peer = %name.peer, %failure, "disconnected");
             self.tally.add("connections_closed_total", failure);
+            self.rekeying.forget(name.peer);
             self.redial(name.peer, Instant::now());
         }
     }

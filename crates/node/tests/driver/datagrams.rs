@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use ferry_node::driver::FabricSender;
-use ferry_node::keys::FabricSecret;
+use ferry_node::keys::FabricSecrets;
 use ferry_node::seal::Seal;
 use ferry_node::sys::Udp;
 use ferry_protocol::EgressPath;
@@ -15,7 +15,7 @@ use ferry_wire::{Incarnation, Peer, Time};
 
 use crate::probe::*;
 
-fn sealed(secret: &FabricSecret, from: Peer, to: Peer, counter: u64) -> Vec<u8> {
+fn sealed(secret: &FabricSecrets, from: Peer, to: Peer, counter: u64) -> Vec<u8> {
     let mut seal = Seal::new(secret, from.node, counter);
     seal.begin_life(TIER, from.incarnation);
     [&seal.seal(to, b"bundle").unwrap()[..], b"bundle"].concat()
@@ -58,7 +58,7 @@ fn false_datagrams_never_reach_the_machine_and_are_counted_by_reason() {
     send(&real);
     send(&real);
     send(&tampered);
-    send(&sealed(&FabricSecret(b"guess".to_vec()), life(SWITCH, 6), to, 2));
+    send(&sealed(&FabricSecrets::first("guess"), life(SWITCH, 6), to, 2));
     send(&sealed(&secret, from, Peer { incarnation: Incarnation(1), ..to }, 3));
     send(&sealed(&secret, life(SWITCH, 4), to, 4));
     send(b"");

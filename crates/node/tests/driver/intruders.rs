@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 
-use ferry_node::keys::{Keys, Role};
+use ferry_node::keys::{Authority, Keys, Role};
 use ferry_node::streams::frame::Hello;
 use ferry_wire::{NodeId, VERSION};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
@@ -43,8 +43,11 @@ fn a_foreign_certificate_is_rejected_by_either_end() {
     foreign.start(SWITCH).await_count("dials_failed_total", "certificate", 1);
 
     std::fs::copy(Keys::authority_path(tier.dir.path()), Keys::authority_path(foreign.dir.path())).unwrap();
-    let _held =
-        speak(&coordinator, foreign.keys(SWITCH).client, &[hello(SWITCH), ferry_wire::encode(&report(1))]);
+    let _held = speak(
+        &coordinator,
+        foreign.keys(SWITCH).current().client.clone(),
+        &[hello(SWITCH), ferry_wire::encode(&report(1))],
+    );
     coordinator.await_count("connections_rejected_total", "certificate", 1);
     assert_unharmed(&tier, &coordinator);
 }
@@ -55,14 +58,30 @@ fn a_certificate_speaks_only_for_its_role() {
     let log = Keys::load(tier.dir.path(), Role::Log).unwrap();
     let claims =
         [(tier.keys(SWITCH), A), (tier.keys(A), SWITCH), (log, A), (tier.keys(COORDINATOR), COORDINATOR)];
-    let _held = claims
-        .map(|(keys, node)| speak(&coordinator, keys.client, &[hello(node), ferry_wire::encode(&report(1))]));
+    let _held = claims.map(|(keys, node)| {
+        speak(&coordinator, keys.current().client.clone(), &[hello(node), ferry_wire::encode(&report(1))])
+    });
     coordinator.await_count("connections_rejected_total", "role", 4);
     assert_unharmed(&tier, &coordinator);
 
     let impostor = tier.start(A);
     tier.coordinators = vec![impostor.address.to_string()];
     tier.start(SWITCH).await_count("dials_failed_total", "certificate", 1);
+}
+
+#[test]
+fn a_certificate_that_names_a_node_speaks_for_no_other() {
+    let (tier, coordinator) = Tier::led();
+    let (mut authority, named) =
+        (Authority::open(tier.dir.path()).unwrap(), NodeId::Switch(ferry_wire::SwitchId(77)));
+    authority.issue(&[named.into()], &[]).unwrap();
+    let keys = Keys::load(&authority.folder_of(named.into()), Role::Switch).unwrap().current();
+    let claim =
+        |node| speak(&coordinator, keys.client.clone(), &[hello(node), ferry_wire::encode(&report(1))]);
+    let _held = [SWITCH, named].map(claim);
+    coordinator.await_count("connections_rejected_total", "role", 1);
+    assert_eq!(coordinator.hear(), Heard::Message(named, report(1)));
+    assert_unharmed(&tier, &coordinator);
 }
 
 #[test]
@@ -86,7 +105,8 @@ fn garbage_is_counted_outside_tls_and_inside() {
     plain.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
     let future = Hello { lowest_version: VERSION + 1, highest_version: VERSION + 2, ..Hello::new(A, None) };
     let conversations = [vec![vec![0xFF; 9]], vec![future.encode()], vec![hello(A), vec![VERSION, 0xFF]]];
-    let mut held = conversations.map(|frames| speak(&coordinator, tier.keys(A).client, &frames));
+    let mut held =
+        conversations.map(|frames| speak(&coordinator, tier.keys(A).current().client.clone(), &frames));
     held[2].write_all(&[0xFF; 4]).unwrap();
 
     for reason in ["tls", "malformed", "version"] {

@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use ferry_node::driver::{Driver, Hooks, Remote, Setup, Sockets};
-use ferry_node::keys::{FabricSecret, Keys};
+use ferry_node::keys::{FabricSecrets, Keys};
 use ferry_node::sys::{Udp, cpu_time};
 use ferry_protocol::{Counter, Machine, Outbox, Work};
 use ferry_wire::event::Event;
@@ -160,8 +160,8 @@ impl Tier {
         Keys::load(self.dir.path(), node.into()).unwrap()
     }
 
-    pub fn secret(&self) -> FabricSecret {
-        FabricSecret::load(self.dir.path()).unwrap()
+    pub fn secret(&self) -> FabricSecrets {
+        self.keys(SWITCH).current().fabric.clone()
     }
 
     pub fn start(&self, node: NodeId) -> Node {

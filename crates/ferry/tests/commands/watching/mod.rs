@@ -6,6 +6,7 @@ mod browser;
 mod ending;
 mod flows;
 mod hosts;
+mod keys;
 mod lost_log;
 mod metrics;
 mod names;

@@ -1,12 +1,14 @@
 //! The talk between supervisors: one dials and asks, and the other sends its member's standing, or its disk, and hangs up.
+//! A coordinator may ask one thing too: which keys the member has.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, ToSocketAddrs};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -14,7 +16,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::etcd::Etcd;
 use super::plan::Standing;
-use crate::keys::{Keys, Role};
+use crate::keys::{KeyReport, Keys, Role};
+use crate::log::Address;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(120);
@@ -22,13 +25,14 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 const MAX_CALLERS: usize = 256;
 const MAX_STANDING_BYTES: u64 = 64 << 10;
 
-/// The two questions, of one byte each.
+/// The questions, of one byte each.
 const STANDING: u8 = b's';
 const DISK: u8 = b'd';
+const KEYS: u8 = b'k';
 
 /// None if the supervisor there is dead, or out of reach.
 pub async fn ask(supervisor: SocketAddr, keys: Keys) -> Option<Standing> {
-    let standing = timeout(TIMEOUT, hear(supervisor, keys)).await;
+    let standing = timeout(TIMEOUT, hear(supervisor, keys, STANDING)).await;
     let standing = standing.inspect_err(|_| tracing::info!(%supervisor, "no answer in {TIMEOUT:?}")).ok()?;
     standing.inspect_err(|error| tracing::debug!(%supervisor, "{error:#}")).ok()
 }
@@ -37,24 +41,29 @@ pub async fn borrow_disk(supervisor: SocketAddr, keys: Keys) -> Result<impl Asyn
     timeout(TIMEOUT, dial(supervisor, keys, DISK)).await?
 }
 
-async fn dial(supervisor: SocketAddr, keys: Keys, question: u8) -> Result<impl AsyncRead + Unpin> {
+/// Which keys the member at this address has.
+pub async fn ask_for_keys(member: Address, keys: Keys) -> Result<KeyReport> {
+    hear((member.host, member.port.saturating_add(super::PORTS - 1)), keys, KEYS).await
+}
+
+async fn dial(supervisor: impl ToSocketAddrs, keys: Keys, question: u8) -> Result<impl AsyncRead + Unpin> {
     let stream = TcpStream::connect(supervisor).await?;
     stream.set_nodelay(true)?;
-    let mut stream = TlsConnector::from(keys.client).connect(Role::Log.server_name(), stream).await?;
+    let mut stream =
+        TlsConnector::from(keys.current().client.clone()).connect(Role::Log.server_name(), stream).await?;
     stream.write_all(&[question]).await?;
     stream.flush().await?;
     Ok(stream)
 }
 
-async fn hear(supervisor: SocketAddr, keys: Keys) -> Result<Standing> {
-    let (stream, mut bytes) = (dial(supervisor, keys, STANDING).await?, Vec::new());
+async fn hear<T: DeserializeOwned>(supervisor: impl ToSocketAddrs, keys: Keys, question: u8) -> Result<T> {
+    let (stream, mut bytes) = (dial(supervisor, keys, question).await?, Vec::new());
     stream.take(MAX_STANDING_BYTES).read_to_end(&mut bytes).await?;
     Ok(ferry_wire::decode(&bytes)?)
 }
 
 /// Answers the other supervisors, for ever.
 pub async fn answer(listener: TcpListener, keys: Keys, standing: watch::Receiver<Standing>, etcd: Arc<Etcd>) {
-    let acceptor = TlsAcceptor::from(keys.server);
     let mut callers = JoinSet::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
@@ -63,23 +72,31 @@ pub async fn answer(listener: TcpListener, keys: Keys, standing: watch::Receiver
         };
         while callers.try_join_next().is_some() {}
         if callers.len() < MAX_CALLERS {
-            callers
-                .spawn(timeout(DISK_TIMEOUT, tell(stream, acceptor.clone(), standing.clone(), etcd.clone())));
+            callers.spawn(timeout(DISK_TIMEOUT, tell(stream, keys.clone(), standing.clone(), etcd.clone())));
         }
     }
 }
 
 async fn tell(
     stream: TcpStream,
-    acceptor: TlsAcceptor,
+    keys: Keys,
     standing: watch::Receiver<Standing>,
     etcd: Arc<Etcd>,
 ) -> Result<()> {
     stream.set_nodelay(true)?;
+    let acceptor = TlsAcceptor::from(keys.current().server.clone());
     let mut stream = timeout(TIMEOUT, acceptor.accept(stream)).await??;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    ensure!(certificate.is_some_and(|certificate| Role::Log.holds(certificate)), "not a member of the log");
-    if timeout(TIMEOUT, stream.read_u8()).await?? == DISK {
+    let [is_member, is_coordinator] =
+        [Role::Log, Role::Coordinator].map(|role| certificate.is_some_and(|it| role.holds(it)));
+    ensure!(is_member || is_coordinator, "neither a member of the log nor a coordinator");
+    let question = timeout(TIMEOUT, stream.read_u8()).await??;
+    ensure!(is_member || question == KEYS, "not a member of the log");
+    if question == KEYS {
+        let mut report = keys.report(&keys.current());
+        report.stage.trusts = etcd.roots.lock().clone();
+        stream.write_all(&ferry_wire::encode(&report)).await?;
+    } else if question == DISK {
         etcd.lend_disk(&mut stream).await?;
     } else {
         let mut standing = standing.borrow().clone();

@@ -1,0 +1,315 @@
+//! The operator's key directory, from which every node's files come.
+//!
+//! `authority.json` is the only state. It is replaced in one step, and the other files are then written from it, so a
+//! command that is interrupted can be run again.
+
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rcgen::{Issuer, KeyPair};
+use rustls::pki_types::{ServerName, UnixTime};
+use serde::{Deserialize, Serialize};
+
+use super::certificate::{leaf_params, names, new_key, root_params};
+use super::secrets::{FABRIC_SECRET, ROTATING_TOKENS, fabric_secret, numbered_line};
+use super::{
+    Contents, Generation, Keys, NodeName, Role, Stage, Token, hex, parse_certificates, random, read,
+    write_private,
+};
+
+const STATE: &str = "authority.json";
+const NODES: &str = "nodes";
+
+/// A key directory that no other command changes meanwhile.
+pub struct Authority {
+    dir: PathBuf,
+    state: State,
+    /// It holds the lock.
+    handle: File,
+}
+
+#[derive(Serialize, Deserialize)]
+struct State {
+    tier: String,
+    hosts: Vec<String>,
+    /// Those that have a folder and a certificate of their own.
+    nodes: BTreeSet<NodeName>,
+    /// Those that get no more keys, and for which no step waits.
+    revoked: BTreeSet<NodeName>,
+    /// A rotation is under way until every node is known to have dropped this generation.
+    retiring: Option<u32>,
+    /// One or two, oldest first.
+    generations: Vec<Secrets>,
+    uses: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Secrets {
+    number: u32,
+    root: String,
+    /// None if the directory was made by a release that threw it away.
+    root_key: Option<String>,
+    fabric: String,
+    tokens: [String; 2],
+}
+
+impl Secrets {
+    fn new(tier: &str, number: u32, validity: Duration) -> Result<Self> {
+        let (key, secret) = (new_key()?, || hex(&random::<32>()));
+        let params = root_params(tier, number, UnixTime::now().as_secs().saturating_add(validity.as_secs()))?;
+        let (root, root_key) = (params.self_signed(&key)?.pem(), Some(key.serialize_pem()));
+        Ok(Self { number, root, root_key, fabric: secret(), tokens: [secret(), secret()] })
+    }
+}
+
+impl State {
+    fn new(only: Secrets, hosts: Vec<String>) -> Result<Self> {
+        let (tier, [nodes, revoked]) =
+            (Contents::of_pem(&only.root)?.tier().into(), [(); 2].map(|()| [].into()));
+        Ok(Self { tier, hosts, nodes, revoked, retiring: None, uses: only.number, generations: vec![only] })
+    }
+
+    /// For a directory with no `authority.json`. A rotation needs nothing of the old root but its certificate.
+    fn from_files(dir: &Path) -> Result<Self> {
+        let root = read(&Keys::authority_path(dir))?;
+        ensure!(parse_certificates(&root)?.len() == 1, "ca.pem is from the middle of a rotation");
+        let number = Contents::of_pem(&root)?.generation;
+        let names = Contents::of_pem(&read(&Role::Coordinator.certificate_path(dir))?)?.names;
+        let (fabric, tokens) = (fabric_secret(dir, number)?, load_tokens(dir)?);
+        let hosts = names.into_iter().filter(|name| !name.ends_with(".invalid")).collect();
+        Self::new(Secrets { number, root, root_key: None, fabric, tokens }, hosts)
+    }
+}
+
+impl Authority {
+    /// Makes all the files of a new tier.
+    pub fn create(dir: &Path, hosts: &[String], validity: Duration) -> Result<Self> {
+        check_hosts(hosts)?;
+        create_private_dir(dir)?;
+        let handle = lock(dir)?;
+        let exists = Keys::authority_path(dir).exists() || dir.join(STATE).exists();
+        ensure!(!exists, "{} already holds keys; choose an empty directory", dir.display());
+        let state = State::new(Secrets::new("", 1, validity)?, hosts.into())?;
+        let authority = Self { dir: dir.into(), state, handle };
+        authority.save().map(|()| authority)
+    }
+
+    /// Changes no file.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let (handle, path) = (lock(dir)?, dir.join(STATE));
+        let mut state: State = if path.exists() {
+            serde_json::from_str(&read(&path)?).with_context(|| format!("{} is damaged", path.display()))?
+        } else {
+            let advice = || format!("{} is not the whole directory that `ferry keys` made", dir.display());
+            State::from_files(dir).with_context(advice)?
+        };
+        // Between rotations an operator may put tokens of their own choice in the files.
+        if let ([only], Ok(tokens)) = (&mut state.generations[..], load_tokens(dir)) {
+            only.tokens = tokens;
+        }
+        Ok(Self { dir: dir.into(), state, handle })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Has all of this node's files, and no others.
+    pub fn folder_of(&self, node: NodeName) -> PathBuf {
+        self.dir.join(NODES).join(node.to_string())
+    }
+
+    /// What every node should report once it has the present files.
+    pub fn stage(&self) -> Result<Stage> {
+        let roots = self.state.generations.iter().map(|it| Ok(Generation::of(&Contents::of_pem(&it.root)?)));
+        Ok(Stage { trusts: roots.collect::<Result<_>>()?, uses: self.state.uses })
+    }
+
+    pub fn is_rotating(&self) -> bool {
+        self.state.retiring.is_some()
+    }
+
+    pub fn revoked(&self) -> &BTreeSet<NodeName> {
+        &self.state.revoked
+    }
+
+    /// False until the first rotation of a directory whose root's key was thrown away.
+    pub fn can_sign(&self) -> bool {
+        self.in_use().is_ok_and(|secrets| secrets.root_key.is_some())
+    }
+
+    /// Gives each of these nodes a folder. Any `hosts` replace those in the certificates of coordinators and log members.
+    pub fn issue(&mut self, nodes: &[NodeName], hosts: &[String]) -> Result<()> {
+        check_hosts(hosts)?;
+        if !hosts.is_empty() {
+            self.state.hosts = hosts.into();
+        }
+        self.state.nodes.extend(nodes);
+        self.state.revoked.retain(|node| !nodes.contains(node));
+        self.save()
+    }
+
+    /// Gives these nodes no more keys, and has the rotation go on until nothing that they may hold is trusted.
+    pub fn revoke(&mut self, nodes: &[NodeName]) -> Result<()> {
+        self.state.nodes.retain(|node| !nodes.contains(node));
+        self.state.revoked.extend(nodes);
+        self.state.retiring = self.state.generations.last().map(|newest| newest.number);
+        self.save()
+    }
+
+    /// Takes the next step of a rotation, or the first of a new one. Every node must have the present files.
+    pub fn advance(&mut self, validity: Duration, keep_tokens: bool) -> Result<Step> {
+        let State { tier, generations, uses, retiring, .. } = &mut self.state;
+        let step = match &generations[..] {
+            [only] if retiring.is_some_and(|old| old < only.number) => {
+                *retiring = None;
+                Step::Done
+            }
+            [only] => {
+                let mut next = Secrets::new(tier, only.number + 1, validity)?;
+                if keep_tokens {
+                    next.tokens = only.tokens.clone();
+                }
+                *retiring = Some(only.number);
+                generations.push(next);
+                Step::Trust
+            }
+            [old, new] if *uses == old.number => {
+                *uses = new.number;
+                Step::Use
+            }
+            _ => {
+                generations.retain(|generation| generation.number == *uses);
+                Step::Retire
+            }
+        };
+        self.save().map(|()| step)
+    }
+
+    fn in_use(&self) -> Result<&Secrets> {
+        let found = self.state.generations.iter().find(|it| it.number == self.state.uses);
+        found.with_context(|| format!("{STATE} is damaged"))
+    }
+
+    /// Writes the state, and then every file that does not agree with it.
+    pub fn save(&self) -> Result<()> {
+        replace(&self.dir.join(STATE), &serde_json::to_string_pretty(&self.state)?)?;
+        self.handle.sync_all()?;
+        for role in Role::ALL {
+            self.write_files(&self.dir, role, None)?;
+        }
+        for &node in &self.state.nodes {
+            create_private_dir(&self.folder_of(node))?;
+            self.write_files(&self.folder_of(node), node.role, Some(node))?;
+        }
+        for folder in self.state.revoked.iter().map(|&node| self.folder_of(node)).filter(|it| it.exists()) {
+            fs::remove_dir_all(&folder).with_context(|| format!("cannot remove {}", folder.display()))?;
+        }
+        Ok(())
+    }
+
+    fn write_files(&self, dir: &Path, role: Role, node: Option<NodeName>) -> Result<()> {
+        let generations = &self.state.generations;
+        let lines = |text: fn(&Secrets) -> String| -> String {
+            generations.iter().map(|it| numbered_line(it.number, &text(it))).collect()
+        };
+        match (role, &generations[..]) {
+            (Role::Switch | Role::Instance, [Secrets { number: 1, fabric, .. }]) => {
+                replace(&dir.join(FABRIC_SECRET), fabric)?;
+            }
+            (Role::Switch | Role::Instance, _) => {
+                replace(&dir.join(FABRIC_SECRET), &lines(|it| it.fabric.clone()))?
+            }
+            (Role::Coordinator, _) => {
+                if self.is_rotating() {
+                    replace(&dir.join(ROTATING_TOKENS), &lines(|it| it.tokens.join(" ")))?;
+                }
+                for (kind, token) in Token::ALL.into_iter().zip(&self.in_use()?.tokens) {
+                    replace(&kind.path(dir), token)?;
+                }
+            }
+            (Role::Log, _) => {}
+        }
+        self.write_certificate(dir, role, node)?;
+        let roots: Vec<_> = generations.iter().map(|it| it.root.trim()).collect();
+        replace(&Keys::authority_path(dir), &roots.join("\n"))
+    }
+
+    /// Every certificate expires with its root, so a tier has one date to watch.
+    fn write_certificate(&self, dir: &Path, role: Role, node: Option<NodeName>) -> Result<()> {
+        let (secrets, names) = (self.in_use()?, names(role, node, &self.state.hosts));
+        let Some(root_key) = &secrets.root_key else {
+            // Until the next generation, the node has its role's certificate.
+            let mut copies = [Role::key_path, Role::certificate_path].into_iter().filter(|_| node.is_some());
+            return copies.try_for_each(|path| replace(&path(role, dir), &read(&path(role, &self.dir))?));
+        };
+        let present = read(&role.certificate_path(dir)).and_then(|pem| Contents::of_pem(&pem));
+        if present.is_ok_and(|it| it.generation == secrets.number && it.names == names) {
+            return Ok(());
+        }
+        let expires_unix_s = Contents::of_pem(&secrets.root)?.expires_unix_s;
+        let root = root_params(&self.state.tier, secrets.number, expires_unix_s)?;
+        let (issuer, key) = (Issuer::new(root, KeyPair::from_pem(root_key)?), new_key()?);
+        let holder = node.map_or(role.to_string(), String::from);
+        let certificate = leaf_params(names, holder, expires_unix_s)?.signed_by(&key, &issuer)?;
+        // The certificate goes last, since it is what says that the pair is complete.
+        replace(&role.key_path(dir), &key.serialize_pem())?;
+        replace(&role.certificate_path(dir), &certificate.pem())
+    }
+}
+
+/// What a rotation has just done to the files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+pub enum Step {
+    #[strum(to_string = "Step 1 of 3: nodes are to accept the new keys beside the old.")]
+    Trust,
+    #[strum(to_string = "Step 2 of 3: nodes are to use the new keys.")]
+    Use,
+    #[strum(to_string = "Step 3 of 3: nodes are to refuse the old keys.")]
+    Retire,
+    #[strum(to_string = "The rotation is complete.")]
+    Done,
+}
+
+fn load_tokens(dir: &Path) -> Result<[String; 2]> {
+    Ok([Token::Operator.load(dir)?, Token::Viewer.load(dir)?])
+}
+
+fn check_hosts(hosts: &[String]) -> Result<()> {
+    for host in hosts {
+        let usable = ServerName::try_from(host.as_str()).is_ok();
+        let reserved = host.to_ascii_lowercase().contains(".invalid");
+        ensure!(
+            usable && !reserved,
+            "hosts: `{host}` is not a host; give a name or an address, with no port"
+        );
+    }
+    Ok(())
+}
+
+fn lock(dir: &Path) -> Result<File> {
+    let handle = File::open(dir).with_context(|| format!("cannot open {}", dir.display()))?;
+    ensure!(handle.try_lock().is_ok(), "another `ferry keys` is at work in {}; wait for it", dir.display());
+    Ok(handle)
+}
+
+fn create_private_dir(dir: &Path) -> Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(dir);
+    created.with_context(|| format!("cannot create {}", dir.display()))
+}
+
+/// A reader finds the old text or the new, even after a loss of power. A file that has this text already is left alone.
+fn replace(path: &Path, text: &str) -> Result<()> {
+    if read(path).is_ok_and(|old| old.trim_end() == text.trim_end()) {
+        return Ok(());
+    }
+    let next = path.with_file_name(".next");
+    fs::remove_file(&next).ok();
+    write_private(&next, text)?;
+    let replaced = File::open(&next).and_then(|file| file.sync_all()).and_then(|()| fs::rename(&next, path));
+    replaced.with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,95 @@
+//! The keys that are not certificates: the fabric's secrets and the API's tokens.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+
+use super::read;
+
+pub(super) const FABRIC_SECRET: &str = "fabric.secret";
+/// Both generations' tokens, which a coordinator accepts during a rotation.
+pub(super) const ROTATING_TOKENS: &str = "coordinator.tokens";
+
+/// A credential for the API.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Token {
+    /// May change the tier.
+    Operator,
+    /// May only look.
+    Viewer,
+}
+
+impl Token {
+    pub const ALL: [Self; 2] = [Self::Operator, Self::Viewer];
+
+    pub fn path(self, dir: &Path) -> PathBuf {
+        dir.join(match self {
+            Self::Operator => "operator.token",
+            Self::Viewer => "viewer.token",
+        })
+    }
+
+    pub fn load(self, dir: &Path) -> Result<String> {
+        let path = self.path(dir);
+        long_enough(&path, read(&path)?.trim())
+    }
+}
+
+/// What switches and instances share, and derive the keys of their datagrams from.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct FabricSecrets {
+    /// The generation with which to seal.
+    pub sealing: u32,
+    /// One generation's, or those of two that follow each other.
+    pub accepted: BTreeMap<u32, String>,
+}
+
+impl FabricSecrets {
+    /// Those of a tier whose keys have never been rotated.
+    pub fn first(secret: &str) -> Self {
+        Self { sealing: 1, accepted: [(1, secret.into())].into() }
+    }
+}
+
+/// A file with no numbered lines is the first generation's secret.
+pub(super) fn fabric_secret(dir: &Path, generation: u32) -> Result<String> {
+    let path = dir.join(FABRIC_SECRET);
+    let text = read(&path)?;
+    let whole: String = text.split_whitespace().collect();
+    let secrets = numbered_lines(&text).unwrap_or_else(|| [(1, whole.as_str())].into());
+    long_enough(&path, secrets.get(&generation).with_context(|| lacks(&path, generation))?)
+}
+
+/// The operator's token and the viewer's.
+pub(super) fn rotating_tokens(dir: &Path, generation: u32) -> Result<[String; 2]> {
+    let path = dir.join(ROTATING_TOKENS);
+    let text = read(&path)?;
+    let both = numbered_lines(&text).and_then(|lines| lines.get(&generation)?.split_once(' '));
+    let (operator, viewer) = both.with_context(|| lacks(&path, generation))?;
+    Ok([long_enough(&path, operator)?, long_enough(&path, viewer)?])
+}
+
+pub(super) fn numbered_line(generation: u32, text: &str) -> String {
+    format!("generation {generation}: {text}\n")
+}
+
+fn numbered_lines(text: &str) -> Option<BTreeMap<u32, &str>> {
+    let lines = text.trim().lines().map(|line| {
+        let (generation, rest) = line.strip_prefix("generation ")?.split_once(':')?;
+        Some((generation.parse().ok()?, rest.trim()))
+    });
+    lines.collect::<Option<BTreeMap<_, _>>>().filter(|lines| !lines.is_empty())
+}
+
+fn lacks(path: &Path, generation: u32) -> String {
+    format!(
+        "{} lacks generation {generation}, which ca.pem has; copy all of this node's files",
+        path.display()
+    )
+}
+
+fn long_enough(path: &Path, secret: &str) -> Result<String> {
+    ensure!(secret.len() >= 32, "{} is too short to be secret; use 32 characters or more", path.display());
+    Ok(secret.into())
+}
