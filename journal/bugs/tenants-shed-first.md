@@ -1,10 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D39"]
-when = "A tier with named tenants is overloaded from outside, by a flood that is not of SYNs and has very many sources."
-effect = "The packets that tenants send are shed before the flood's, and may all be lost while it lasts."
-remedy = "Filter the flood upstream, or scale out."
+status = "mended"
 +++
 
 # tenants-shed-first: tenants are shed before a forged flood from outside
@@ -19,7 +14,9 @@ source of a flood that has the rest, and gets the shorter deadline. The heaviest
 For the same reason, an ordinary overload falls on what the largest tenant sends before it touches the replies of many servers.
 
 ## Fix
-None has been tried. The outside could count as one more group. Replies would then be shed before a tenant's flood that is smaller than all replies together, unless each reply counts for the tenant that it goes to.
+Beside named tenants, all the packets of one protocol that rare sources send to one public address count as one sender, as a tenant's do. See [the decision](../decisions/floods-and-crowded-hosts.md).
+
+A flood that is spread over many public addresses counts only once it is most of the queue, and then as a quarter of it at most. A tenant with more than that is still shed first.
 
 ## Tests
-Expected to fail: `a_tenant_is_not_shed_before_a_far_larger_flood_from_outside` in `crates/protocol/src/overload/senders.rs`.
+`a_tenant_is_not_shed_before_a_far_larger_flood_from_outside` in `crates/protocol/src/overload/senders.rs`.

@@ -53,29 +53,33 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
     });
     let changes = plans_and_closes(case);
     let (mut by_move, mut by_weight) = (BTreeMap::<_, ByWeight>::new(), BTreeMap::<_, [Counts; 2]>::new());
-    for_each_passage(case, |Passage { link: link @ (at, worker, switch), sent, sender, is_moving, flip, is_shed }| {
-        let ([all, _], senders) = &links[&link];
-        let weight = senders[&sender] / all;
-        let is_light = weight < LIGHT_BELOW;
-        if is_light || weight >= HEAVY_FROM {
-            let both = by_weight.entry((worker, (switch, at, flip))).or_default();
-            both[usize::from(is_light)][usize::from(is_shed)] += 1.0;
-        }
-        let past = changes.get(&worker).map_or(0, |all| all.partition_point(|&at| at <= sent));
-        let packets = senders[&sender] as u32;
-        // Weights within an eighth of each other count as equal.
-        let finer_bits = packets.max(8).ilog2() - 3;
-        let stratum = (switch, sent.as_nanos() / STRETCH_NS, past, packets.checked_ilog2());
-        let both = by_move.entry((worker, stratum)).or_default().entry(packets >> finer_bits).or_default();
-        let counts = &mut both[usize::from(is_moving)];
-        counts[usize::from(is_shed)] += 1.0;
-        // A destination may have shed as much of it as of the packets that were sent there meanwhile.
-        if let Some((_, destination)) = flip.filter(|_| is_moving && !is_shed) {
-            let intervals = (0..).map(|n| at + INTERVAL * n).take_while(|&at| at <= sent + LONGEST_WAIT);
-            let its_own = intervals.filter_map(|at| links.get(&(at, destination, switch)));
-            counts[1] -= its_own.map(|&([sent, shed], _)| ratio(shed, sent)).fold(0.0, f64::max);
-        }
-    });
+    for_each_passage(
+        case,
+        |Passage { link: link @ (at, worker, switch), sent, sender, is_moving, flip, is_shed }| {
+            let ([all, _], senders) = &links[&link];
+            let weight = senders[&sender] / all;
+            let is_light = weight < LIGHT_BELOW;
+            if is_light || weight >= HEAVY_FROM {
+                let both = by_weight.entry((worker, (switch, at, flip))).or_default();
+                both[usize::from(is_light)][usize::from(is_shed)] += 1.0;
+            }
+            let past = changes.get(&worker).map_or(0, |all| all.partition_point(|&at| at <= sent));
+            let packets = senders[&sender] as u32;
+            // Weights within an eighth of each other count as equal.
+            let finer_bits = packets.max(8).ilog2() - 3;
+            let stratum = (switch, sent.as_nanos() / STRETCH_NS, past, packets.checked_ilog2());
+            let both =
+                by_move.entry((worker, stratum)).or_default().entry(packets >> finer_bits).or_default();
+            let counts = &mut both[usize::from(is_moving)];
+            counts[usize::from(is_shed)] += 1.0;
+            // A destination may have shed as much of it as of the packets that were sent there meanwhile.
+            if let Some((_, destination)) = flip.filter(|_| is_moving && !is_shed) {
+                let intervals = (0..).map(|n| at + INTERVAL * n).take_while(|&at| at <= sent + LONGEST_WAIT);
+                let its_own = intervals.filter_map(|at| links.get(&(at, destination, switch)));
+                counts[1] -= its_own.map(|&([sent, shed], _)| ratio(shed, sent)).fold(0.0, f64::max);
+            }
+        },
+    );
     let mut unfair = BTreeMap::new();
     for pairs_of in [around_the_median, next_in_weight] {
         let pairs = by_move.iter().flat_map(|(&(worker, stratum), packets)| {
@@ -130,7 +134,8 @@ fn for_each_passage(case: &Case, mut take: impl FnMut(Passage)) {
                 let tenure = case.timeline.tenures(slot).iter().find(|it| it.span.includes(sent));
                 if let Some(worker) = source.or(tenure.map(|tenure| tenure.owner.worker)) {
                     let mut tenures = case.timeline.tenures(slot).iter();
-                    let next = tenures.find(|it| sent < it.span.first && it.span.first <= sent + LONGEST_WAIT);
+                    let next =
+                        tenures.find(|it| sent < it.span.first && it.span.first <= sent + LONGEST_WAIT);
                     take(Passage {
                         link: (offered.at, worker, switch),
                         sent,

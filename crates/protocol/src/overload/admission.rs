@@ -245,7 +245,9 @@ impl Admission {
             && let Some(rank) = backlog.queue.rank_of_front()
             && let Some(it) = backlog.queue.front()
         {
-            is_spared = rank.heavier > SPARED_FROM && backlog.queue.packets() > SPARED_FROM_PACKETS && backlog.spared < self.granted / 2;
+            is_spared = rank.heavier > SPARED_FROM
+                && backlog.queue.packets() > SPARED_FROM_PACKETS
+                && backlog.spared < self.granted / 2;
             let is_overdue = age >= self.credit.grace + deadline(&rank, least, is_short);
             if is_spared || !is_overdue {
                 break;
@@ -433,4 +435,41 @@ fn deadline(rank: &Rank, least: Duration, is_short: bool) -> Duration {
 /// A fifth more than the time that was lost, less the part that any deadline allows for.
 fn grace_for(lost: Duration) -> Duration {
     (lost + lost / 5).saturating_sub(STALL)
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::{Side, SlotId};
+
+    use super::*;
+    use crate::overload::queue::Sender;
+
+    #[test]
+    fn light_senders_pass_though_a_flood_keeps_the_window_full_for_longer_than_any_deadline() {
+        let mut admission = Admission::new(Time::ZERO, 3);
+        for n in 0..5000 {
+            let is_light = n % 100 == 0;
+            admission.push(Waiting {
+                arrived_at: Time::ZERO,
+                unread_for: Duration::ZERO,
+                slot: SlotId(0),
+                sender: Sender { source: if is_light { 0 } else { n }, target: is_light.into() },
+                side: Side::Outside.into(),
+                packet: &[is_light.into()],
+            });
+        }
+        for at in (10..300).step_by(10).map(Duration::from_millis) {
+            let lag = Lag { oldest: Time::ZERO, has_stalled: false, took_over_at: None };
+            let admit = Admit { window: 60, load: Load::Overloaded };
+            admission.handle_admit(Time::ZERO + at, Some(admit), 500, Some(lag));
+        }
+        let (mut spared, mut shed) = (0, [0, 0]);
+        while admission.shed(false, |packet, _| shed[usize::from(packet[0])] += 1) {
+            assert_eq!(shed[1], 0);
+            let mut backlog = admission.lend();
+            (backlog.spared, spared) = (backlog.spared + 1, spared + 1);
+            admission.pop(backlog);
+        }
+        assert_eq!((spared, shed), (30, [4950, 20]), "they may exceed the window by half");
+    }
 }

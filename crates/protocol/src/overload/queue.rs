@@ -181,7 +181,11 @@ mod tests {
             let n = it.slot.0 as u16;
             assert_eq!(
                 (it.sender, it.side, it.packet),
-                (Sender { source: n.into(), target: !u32::from(n) }, Network::BACKENDS, &vec![n as u8; n.into()][..])
+                (
+                    Sender { source: n.into(), target: !u32::from(n) },
+                    Network::BACKENDS,
+                    &vec![n as u8; n.into()][..]
+                )
             );
             numbers.push(n);
             true

@@ -7,10 +7,10 @@
 //! Nothing is counted until a packet is old enough to be shed. The counts are then taken from a random sample of the queue,
 //! so their cost does not depend on how many addresses a flood forges.
 
-use foldhash::HashMap;
 use ferry_wire::packet::tcp::Flags;
 use ferry_wire::packet::{Protocol, ipv4, tcp};
 use ferry_wire::{Network, Side};
+use foldhash::HashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// About so many packets of a queue are counted, and a packet is compared with so many of those.
@@ -38,10 +38,13 @@ impl Sender {
         let (source, destination, protocol, payload) = match ipv4::split(packet) {
             Ok((ip, _, payload)) => (12..16, 16..20, ip.protocol, payload),
             // An IPv6 host may use any address of its /64.
-            Err(_) => (8..16, 24..40, packet.get(6).map_or(0, |&it| it), packet.get(40..).unwrap_or_default()),
+            Err(_) => {
+                (8..16, 24..40, packet.get(6).map_or(0, |&it| it), packet.get(40..).unwrap_or_default())
+            }
         };
         let is_syn = protocol == Protocol::Tcp as u8
-            && tcp::split(payload).is_ok_and(|(it, ..)| it.flags.any(Flags::SYN) && !it.flags.any(Flags::ACK));
+            && tcp::split(payload)
+                .is_ok_and(|(it, ..)| it.flags.any(Flags::SYN) && !it.flags.any(Flags::ACK));
         let [source, destination] =
             [source, destination].map(|at| xxh3_64_with_seed(packet.get(at).unwrap_or_default(), key) as u32);
         Self { source, target: destination << 8 | u32::from(if is_syn { SYN } else { protocol }) }

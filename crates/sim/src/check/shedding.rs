@@ -148,7 +148,8 @@ fn staying_and_moving(mut clients: Vec<Weighed>) -> Vec<[Share; 2]> {
 fn next_in_weight(mut clients: Vec<Weighed>) -> Vec<[Share; 2]> {
     clients.retain(|it| it.is_moving.is_some());
     clients.sort_by_key(|it| (it.packets, it.is_moving == Some(false)));
-    let pair = |run: &[Weighed]| [false, true].map(|is_moving| sum_of(run, |it| it.is_moving == Some(is_moving)));
+    let pair =
+        |run: &[Weighed]| [false, true].map(|is_moving| sum_of(run, |it| it.is_moving == Some(is_moving)));
     clients.chunk_by(|one, next| one.is_moving >= next.is_moving).map(pair).collect()
 }
 
@@ -196,7 +197,9 @@ impl Checker {
         if self.troubles.disturbed(read_at) {
             self.shedding.disturbed.insert(count_of(MOMENT, read_at));
         }
-        self.shedding.last_shed.extend(counted.map(|it| ((count_of(MOMENT, read_at), sent.switch, it.worker), now)));
+        self.shedding
+            .last_shed
+            .extend(counted.map(|it| ((count_of(MOMENT, read_at), sent.switch, it.worker), now)));
         // A redirect changes a route with no record in the log.
         if std::mem::take(&mut self.overloads.has_new_redirects) {
             self.follow_routes(now);
@@ -215,9 +218,9 @@ impl Checker {
     }
 
     pub(super) fn judge_shares(&mut self) {
-        let of_moving = [staying_and_moving, next_in_weight].into_iter().find_map(|pairs| {
-            excess(self.shedding.weighed().flat_map(|(_, clients)| pairs(clients)), 1)
-        });
+        let of_moving = [staying_and_moving, next_in_weight]
+            .into_iter()
+            .find_map(|pairs| excess(self.shedding.weighed().flat_map(|(_, clients)| pairs(clients)), 1));
         // The backlog of a fault may be shed whole, but even then light senders lose no more than heavy ones.
         let of_light = [(false, 2), (true, 1)].into_iter().find_map(|(is_disturbed, power)| {
             let alike = self
