@@ -1,0 +1,40 @@
+# Floods with forged sources, and workers on crowded hosts
+
+## The problem
+The overload control was good in the simulator and poor on real processes. At fb25394a, `flood:udp` let as few as 0 of 200 open connections pass, and two audits shed packets at 1,000 a second for each worker.
+
+That flood is no overload for a worker with a core of its own: it keeps one 20% busy. The case broke because its workers were short of a core.
+To show that at will, both instances were put on one core with eight busy loops. Each reading sends 200 SYNs of a tenant, 200 to another VIP, and a segment on each of 200 open connections.
+A packet counts if it comes out within 0.7 s. Each row is one run of seven readings, on a very busy machine.
+
+| of 1,400 each | tenant's SYNs | SYNs to another VIP | open connections |
+| --- | --- | --- | --- |
+| fb25394a | 417 | 307 | 206 |
+| with early forms of changes 1, 3 and 4 below | 370 | 60 | 364 |
+| and of change 2 | 889 | 1,296 | 1,200 |
+
+## The causes, and what was changed
+1. **A forged flood looked like many light senders.** The one server of the 200 connections was then the heaviest sender, and lost everything. Rare sources now count together, by protocol and destination, as far as they outnumber all other packets.
+   To rank by destination outright had [failed before](room-for-bursts.md#what-failed), for the clients of a popular VIP.
+2. **Deadlines that differ by 50 ms protect nobody from a worker that is away for longer.** Its window shrinks, stays full, and everything passes its deadline. A packet that is lighter than nine tenths of a long queue may now exceed the window by half.
+   The ranking alone gained nothing, which was not expected.
+3. **A worker counted as overloaded if its turns filled the clock,** even if they were nearly all waiting for a core and it finished its packets each time. Its measured speed then equalled its traffic, and its windows shrank to that.
+   A worker that runs out of packets is now not behind. If packets wait in a switch all the same, it doubles its speed in each interval, up to what it does on a core.
+4. **A worker that had time to spare served a whole burst of datagrams in one turn,** with no acknowledgement until the end. The switches take that for a stall, and give grace. This was found by reading, as the likely cause of the step's 217 ms on UDP. A turn now takes up 10 ms of packets at most.
+5. **Counting senders cost more than accepting a packet:** 230 of 1,620 ns in the switches of an overloaded `harborline-udp`. Every waiting packet updated a sketch of 16 KB for its link. Now nothing is counted until a packet could be shed, and then 1,024 packets at most, twice in each turnover of the queue. That gain was not measured.
+
+## What failed
+| attempt | result in the simulator |
+| --- | --- |
+| To call a worker out of packets whenever its own queue is empty | Packets were still in its socket, or had come to a ring during a long pass. On a twentieth of a core they waited 858 ms. The driver must say that the sockets are empty, and the turn must be short. |
+| To forget all waits for a core at once | 296 ms on a twentieth of a core, together with the fault above. |
+| To let light packets exceed any window | The step through 200 switches took 210 to 226 ms, where it took 184 without. Their windows are a few packets each. It now takes a queue of over 1,000. Through 3 switches the step still rises from 166 to 181 ms. |
+| To answer a probe at once if nothing else of its switch is queued | No change to [moved-overload](../bugs/moved-overload.md): 265 ms both ways. Dropped. |
+
+## Not mended
+- A flood from outside that is under half of a queue, in a tier with no named tenants, costs light senders as much as itself.
+- In `rescue`, moved flows wait behind the queue that came with them. A move may take 40% of a destination's time, and brings about 100 ms of its packets, so that is 40 ms. It is reasoned, and fits the 20 to 53 ms that were measured.
+  The release shed those packets at once, which the rule of 50 ms now forbids.
+
+## The scenario tests on a busy machine
+Beside 12 busy loops on six cores, at nice -20, `rescue-small` failed both of its runs and `rescale-at-70` passed both. With `--real-time` all four passed, and no moved flow waited over 15 ms. The tests now ask for it.
