@@ -21,7 +21,7 @@ A packet counts if it comes out within 0.7 s. Each row is one run of seven readi
 3. **A worker counted as overloaded if its turns filled the clock,** even if they were nearly all waiting for a core and it finished its packets each time. Its measured speed then equalled its traffic, and its windows shrank to that.
    A worker that runs out of packets is now not behind. If packets wait in a switch all the same, it doubles its speed in each interval, up to what it does on a core.
 4. **A worker that had time to spare served a whole burst of datagrams in one turn,** with no acknowledgement until the end. The switches take that for a stall, and give grace. This was found by reading, as the likely cause of the step's 217 ms on UDP. A turn now takes up 10 ms of packets at most.
-5. **Counting senders cost more than accepting a packet:** 230 of 1,620 ns in the switches of an overloaded `harborline-udp`. Every waiting packet updated a sketch of 16 KB for its link. Now nothing is counted until a packet could be shed, and then 1,024 packets at most, twice in each turnover of the queue. That gain was not measured.
+5. **Counting senders cost more than accepting a packet:** 230 of 1,620 ns in the switches of an overloaded `harborline-udp`. Every waiting packet updated a sketch of 16 KB for its link. Now nothing is counted until a packet could be shed, and then 4,096 packets at most, twice in each turnover of the queue. That gain was not measured.
 
 ## What failed
 | attempt | result in the simulator |
@@ -29,6 +29,7 @@ A packet counts if it comes out within 0.7 s. Each row is one run of seven readi
 | To call a worker out of packets whenever its own queue is empty | Packets were still in its socket, or had come to a ring during a long pass. On a twentieth of a core they waited 858 ms. The driver must say that the sockets are empty, and the turn must be short. |
 | To forget all waits for a core at once | 296 ms on a twentieth of a core, together with the fault above. |
 | To let light packets exceed any window | The step through 200 switches took 210 to 226 ms, where it took 184 without. Their windows are a few packets each. It now takes a queue of over 1,000. Through 3 switches the step still rises from 166 to 181 ms. |
+| To count 1,024 packets | Chance ranked 8% of a flood of 40 equal sources above the rest of it. |
 | To answer a probe at once if nothing else of its switch is queued | No change to [moved-overload](../bugs/moved-overload.md): 265 ms both ways. Dropped. |
 
 ## Not mended

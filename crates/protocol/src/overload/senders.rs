@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// About so many packets of a queue are counted, and a packet is compared with so many of those.
-const COUNTED: u32 = 1024;
+const COUNTED: u32 = 4096;
 const COMPARED: usize = 64;
 /// A difference of so few packets is chance. A source that has no more is rare.
 const NOISE: u32 = 4;
@@ -168,7 +168,7 @@ impl Senders {
     fn weigh(&self, sender: Sender, network: Network) -> Weight {
         let all = self.sample.len() as u32;
         let count = |set| self.sets.get(&(network, set)).map_or(0, |&it| it);
-        let source = self.sources.get(&(network, sender.source)).map_or(1, |&it| it);
+        let mut source = self.sources.get(&(network, sender.source)).map_or(1, |&it| it);
         let alike = if sender.is_syn() {
             count(Set::syns_like(sender, network))
         } else if source <= NOISE {
@@ -178,6 +178,7 @@ impl Senders {
             let for_target = count(Set::RareFor(sender.target));
             // Beside tenants, which count whole, a public address does too.
             let for_target = if self.has_named_tenants { for_target } else { excess(for_target) };
+            source = source.max(for_target);
             for_target + excess(count(Set::RareOfKind(sender.target as u8)))
         } else {
             0
@@ -213,7 +214,7 @@ mod tests {
     }
 
     fn syn(network: impl Into<Network>, destination: u32) -> Packet {
-        of_kind(SYN, network, 0, destination)
+        of_kind(SYN, network, destination, destination)
     }
 
     /// The flood has two packets for each of the others'. All of it must go before any of them.
@@ -250,7 +251,10 @@ mod tests {
 
     #[test]
     fn the_syns_of_a_host_that_scans_go_before_those_of_its_neighbours() {
-        assert_goes_first(|n| syn(Side::Tenants, n), |n| of_kind(SYN, Side::Tenants, 1 + n % 2, 0));
+        assert_goes_first(
+            |n| of_kind(SYN, Side::Tenants, 0, n),
+            |n| of_kind(SYN, Side::Tenants, 1 + n % 2, 0),
+        );
     }
 
     #[test]

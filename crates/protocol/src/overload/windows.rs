@@ -70,11 +70,16 @@ impl Claim {
 }
 
 impl Windows {
+    #[inline]
+    pub fn are_shared_out(&self) -> bool {
+        self.even_share > 0
+    }
+
     /// The window of one switch. None until the first sharing.
     #[inline]
     pub fn of(&self, switch: SwitchId) -> Option<u32> {
         let extra = self.links.get(switch.index()).map_or(0, |link| link.extra);
-        (self.even_share > 0).then_some(self.even_share.saturating_add(extra))
+        self.are_shared_out().then_some(self.even_share.saturating_add(extra))
     }
 
     #[inline]

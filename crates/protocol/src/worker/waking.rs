@@ -18,6 +18,7 @@ impl State {
     /// The worker has stood still since its last turn.
     pub(super) fn wake_up(&mut self, now: Time) {
         self.stall = self.cx.now..now;
+        self.overload.note_stall();
         self.catch_up.begin(now, (now - self.stall.start).min(LONGEST_PILE));
     }
 

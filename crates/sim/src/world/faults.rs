@@ -83,6 +83,9 @@ impl World {
     }
 
     fn stop(&mut self, at: usize, crash: bool, until: Time) {
+        if !crash {
+            self.checker.frozen(self.now, self.nodes[at].id);
+        }
         let Some(process) = &self.nodes[at].process else { return };
         let unsent = process.unsent.len();
         if !self.nodes[at].frozen {
