@@ -10,6 +10,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use ferry_wire::packet::tcp::{self, Flags};
 use ferry_wire::packet::{Protocol, ipv4, udp};
 use ferry_wire::{Network, SlotId};
+use multiversion::multiversion;
 use zerocopy::FromBytes;
 
 use crate::Policy;
@@ -158,6 +159,7 @@ fn end_of(word: u64) -> SocketAddrV4 {
 type Lanes = [u64; LANES];
 
 /// SipHash-1-3, scaled to the `count` of slots. No library hashes several messages at once, so it is written out here.
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512vbmi2", "x86_64+avx2"))]
 fn hash_to_slots(key: [u64; 2], blocks: &[[u64; SlotBatch::PACKETS]; 2], count: u32, slots: &mut [u32]) {
     let constants = [*b"somepseu", *b"dorandom", *b"lygenera", *b"tedbytes"].map(u64::from_be_bytes);
     let start = [constants[0] ^ key[0], constants[1] ^ key[1], constants[2] ^ key[0], constants[3] ^ key[1]];
