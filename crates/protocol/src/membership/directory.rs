@@ -1,17 +1,17 @@
 //! The switches that a worker knows of: those in its table, and those that have greeted it since.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::{Incarnation, NodeId, Peer, SwitchId};
+use litemap::LiteMap;
 
 #[derive(Default)]
-pub struct Directory(BTreeMap<SwitchId, (Incarnation, SocketAddr)>);
+pub struct Directory(LiteMap<SwitchId, (Incarnation, SocketAddr)>);
 
 impl Directory {
     pub fn follow(&mut self, table: &RoutingTable) {
-        self.0.retain(|&id, &mut (life, _)| may_run(id, life, table));
+        self.0.retain(|&id, &(life, _)| may_run(id, life, table));
         for (id, member) in table.switches() {
             self.0.entry(id).or_insert((member.incarnation, member.applicant.address));
         }
@@ -60,9 +60,9 @@ impl Directory {
         self.0.iter().filter_map(|(&id, &(life, _))| self.path_to(id, life))
     }
 
-    /// Every switch once, beginning at this one.
-    pub fn round_from(&self, first: SwitchId) -> impl Iterator<Item = SwitchId> {
-        self.0.range(first..).chain(self.0.range(..first)).map(|(&id, _)| id)
+    /// In the order of their ids.
+    pub fn switches(&self) -> impl Iterator<Item = SwitchId> {
+        self.0.keys().copied()
     }
 
     /// The way to the latest life of a switch, which is no earlier than `heard`. A switch that has crashed
