@@ -8,6 +8,7 @@ mod lifetime;
 mod narrow;
 mod next_hops;
 mod operating;
+mod real_apps;
 mod rig;
 mod shipped;
 mod stored;
