@@ -1,16 +1,16 @@
 //! A slot, fed packets and patches.
 
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 use std::sync::LazyLock;
 
 use ferry_flows::{Context, Policy, Slot, Start, Verdict};
-use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::packet::build::{IpPacket, Transport};
 use ferry_wire::packet::tcp::Flags;
-use ferry_wire::packet::{icmp, ipv4};
+use ferry_wire::packet::{Protocol, icmp, ip};
 use ferry_wire::{Config, Side, SlotId};
 
 use crate::Target;
-use crate::packet::{CLIENT, VIP, is_sound, kinds, mend, openings, packet, tcp};
+use crate::packet::{CLIENT, IPV6_VIP, SERVER, VIP, is_sound, kinds, mend, openings, packet, tcp};
 use crate::script::{script, steps};
 use crate::tier::config;
 
@@ -33,8 +33,9 @@ struct Bench {
 /// Only a reset towards a tenant or a backend may be in another's name.
 fn check_reply(side: Side, reply: &[u8]) {
     assert!(is_sound(reply), "the refusal is malformed");
-    let (is_tcp, source) = (reply[9] == 6, &reply[12..16]);
-    let is_ours = [config().public[0].address, *VIP.ip()].iter().any(|ours| ours.octets() == source);
+    let (ip, _) = ip::split(reply).expect("it is sound");
+    let (is_tcp, source) = (ip.protocol() == Some(Protocol::Tcp), ip.source());
+    let is_ours = [config().public[0].address.into(), VIP.ip(), IPV6_VIP.ip()].contains(&source);
     assert!(is_ours || is_tcp && side != Side::Outside, "the tier speaks for {source:?}");
 }
 
@@ -111,7 +112,7 @@ fn packets(input: &[u8]) {
 }
 
 fn patches(input: &[u8]) {
-    static TRAFFIC: LazyLock<[(Side, Vec<u8>); 5]> = LazyLock::new(openings);
+    static TRAFFIC: LazyLock<[(Side, Vec<u8>); 7]> = LazyLock::new(openings);
     let mut bench = Bench::new();
     for step in steps(input) {
         bench.cx.now = bench.cx.now + step.wait;
@@ -123,18 +124,18 @@ fn patches(input: &[u8]) {
     for (side, mut packet) in TRAFFIC.clone() {
         bench.process(side, &mut packet);
     }
-    bench.process(Side::Tenants, &mut packet(CLIENT, kinds()[0].1, tcp(Flags::ACK, 1, 1)));
+    bench.process(Side::Tenants, &mut packet(CLIENT, SERVER, tcp(Flags::ACK, 1, 1)));
     bench.slot.expire(&mut bench.cx, usize::MAX);
 }
 
 /// Each kind of flow from its opening to its end, with an ICMP error about it from each side.
 fn conversations() -> Vec<Vec<u8>> {
-    let converse = |(side, to, opening): (Side, SocketAddrV4, Transport)| {
-        let first = packet(CLIENT, to, opening);
+    let converse = |(side, client, to, opening): (Side, SocketAddr, SocketAddr, Transport)| {
+        let first = packet(client, to, opening);
         let mut translated = first.clone();
         let far_side = Bench::new().process(side, &mut translated).expect("it opens a flow");
         let (near_end, far_end) = ends(&translated, opening);
-        let there = |transport| (side as u8, packet(CLIENT, to, transport));
+        let there = |transport| (side as u8, packet(client, to, transport));
         let back = |transport| (far_side as u8, packet(far_end, near_end, transport));
         let rest = match opening {
             Transport::Tcp { .. } => vec![
@@ -149,23 +150,23 @@ fn conversations() -> Vec<Vec<u8>> {
         };
         let errors = [
             (far_side as u8, error(far_end, near_end, &translated)),
-            (side as u8, error(CLIENT, to, &packet(to, CLIENT, opening))),
+            (side as u8, error(client, to, &packet(to, client, opening))),
         ];
         [script([there(opening)].into_iter().chain(rest)), script([there(opening)].into_iter().chain(errors))]
     };
     kinds().into_iter().flat_map(converse).collect()
 }
 
-fn ends(packet: &[u8], transport: Transport) -> (SocketAddrV4, SocketAddrV4) {
-    let (ip, _, payload) = ipv4::split(packet).expect("it was forwarded");
+fn ends(packet: &[u8], transport: Transport) -> (SocketAddr, SocketAddr) {
+    let (ip, payload) = ip::split(packet).expect("it was forwarded");
     let port = |at: usize| u16::from_be_bytes([payload[at], payload[at + 1]]);
     let source_port = port(if matches!(transport, Transport::EchoRequest) { 4 } else { 0 });
-    (SocketAddrV4::new(ip.source(), source_port), SocketAddrV4::new(ip.destination(), port(2)))
+    (SocketAddr::new(ip.source(), source_port), SocketAddr::new(ip.destination(), port(2)))
 }
 
-fn error(source: SocketAddrV4, destination: SocketAddrV4, quoted: &[u8]) -> Vec<u8> {
+fn error(source: SocketAddr, destination: SocketAddr, quoted: &[u8]) -> Vec<u8> {
     let transport = Transport::IcmpError { kind: icmp::UNREACHABLE, code: icmp::PORT_UNREACHABLE };
-    Packet { source, destination, transport, payload: quoted }.to_vec()
+    IpPacket { source, destination, transport, payload: quoted }.to_vec()
 }
 
 /// For each conversation, a patch after each packet, and one after it has timed out.

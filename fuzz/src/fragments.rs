@@ -1,16 +1,17 @@
 //! Reassembly at a real switch, judged by what the worker behind it sends on.
 //!
 //! Blind changes to a datagram seldom make two fragments of one packet. So each step names a part of one of four known
-//! packets instead: the packet, the offset in units of eight bytes, and the length.
+//! packets instead: the packet, the offset in units of eight bytes, and the length. The odd packets are IPv6.
 
 use std::time::Duration;
 
-use ferry_wire::packet::build::{Packet, Transport};
-use ferry_wire::packet::{Protocol, ipv4};
+use ferry_wire::packet::build::{IpPacket, Transport};
+use ferry_wire::packet::ip::{self, Fragment};
+use ferry_wire::packet::{Protocol, fragment};
 use ferry_wire::{Side, edge};
 
 use crate::Target;
-use crate::packet::{CLIENT, SERVER};
+use crate::packet::{CLIENT, IPV6_CLIENT, IPV6_VIP, SERVER};
 use crate::script::{script, steps};
 use crate::tier::{SWITCH, Sent, Tier, WORKERS, config};
 
@@ -18,7 +19,7 @@ pub const FRAGMENTS: Target = Target { name: "fragments", run: fragments, seeds 
 
 /// With this bit of a choice, the fragment says that more follow.
 const MORE: u8 = 1;
-const IP_BYTES: usize = size_of::<ipv4::Header>();
+
 const UDP_BYTES: usize = 8;
 const DATA_BYTES: usize = 56;
 
@@ -30,16 +31,22 @@ fn data(number: u8) -> Vec<u8> {
 /// Beyond the packet's end it is filled with bytes that no packet has.
 fn fragment(number: u8, offset: u8, bytes: u8, more: bool) -> Vec<u8> {
     let payload = &data(number);
-    let whole = Packet { source: CLIENT, destination: SERVER, transport: Transport::Udp, payload }.to_vec();
-    let rest = whole[IP_BYTES..].iter().copied().chain(std::iter::repeat(0xFF));
-    let mut fragment = whole[..IP_BYTES].to_vec();
+    let (source, destination) = if number % 2 == 1 { (IPV6_CLIENT, IPV6_VIP) } else { (CLIENT, SERVER) };
+    let mut fragment = IpPacket { source, destination, transport: Transport::Udp, payload }.to_vec();
+    fragment::allow(&mut fragment, number.into());
+    fragment[number_at(source.is_ipv6())] = number;
+    let rest = fragment
+        .split_off(fragment.len() - UDP_BYTES - DATA_BYTES)
+        .into_iter()
+        .chain(std::iter::repeat(0xFF));
     fragment.extend(rest.skip(usize::from(offset) * 8).take(bytes.into()));
-    let mut ip = *ipv4::split(&whole).expect("it is sound").0;
-    ip.identification.set(number.into());
-    ip.total_bytes.set(fragment.len() as u16);
-    ip.fragment.set(u16::from(offset) | if more { ipv4::MORE_FRAGMENTS } else { 0 });
-    ip.write_with_checksum(&mut fragment[..IP_BYTES]);
+    Fragment::place(&mut fragment, usize::from(offset) * 8, !more).expect("it is sound");
     fragment
+}
+
+/// Where a packet has its number: in the identification, or in the flow label.
+fn number_at(is_ipv6: bool) -> usize {
+    if is_ipv6 { 3 } else { 5 }
 }
 
 fn fragments(input: &[u8]) {
@@ -48,17 +55,23 @@ fn fragments(input: &[u8]) {
         let [number, offset, bytes, ..] = *step.bytes else { continue };
         let (number, mut datagram) = (number % 4, Vec::new());
         let packet = fragment(number, offset, bytes, step.choice & MORE != 0);
-        edge::write_vxlan(&mut datagram, config().edge.vni(Side::Tenants), [2; 6], &packet);
+        edge::write_vxlan(
+            &mut datagram,
+            config().edge.vni(if number % 2 == 1 { Side::Outside } else { Side::Tenants }),
+            [2; 6],
+            &packet,
+        );
         first_ones[usize::from(number)] += usize::from(offset == 0);
         tier.now = tier.now + step.wait;
         tier.edge(&datagram);
     }
     let mut passed = [0; 4];
     for packet in sent_on(&mut tier).iter().flat_map(|datagram| edge::packets(datagram)) {
-        let (ip, _, payload) = ipv4::split(packet.expect("it is framed").1).expect("it is IP");
-        if ip.protocol == Protocol::Udp as u8 {
+        let (_, packet) = packet.expect("it is framed");
+        let (ip, payload) = ip::split(packet).expect("it is IP");
+        if ip.protocol() == Some(Protocol::Udp) {
             // A sender may cut its own packet short, or pad it.
-            let number = ip.identification.get() as u8;
+            let number = packet[number_at(ip.source().is_ipv6())];
             let expected = data(number).into_iter().chain(std::iter::repeat(0xFF));
             assert!(
                 payload[UDP_BYTES..].iter().zip(expected).all(|(&got, sent)| got == sent),
@@ -68,7 +81,7 @@ fn fragments(input: &[u8]) {
         }
     }
     assert!(passed.iter().zip(first_ones).all(|(&passed, sent)| passed <= sent), "a packet is doubled");
-    assert!(passed[0] == 1 || !seeds().iter().any(|seed| seed == input), "a whole packet is lost");
+    assert!(passed[..2] == [1; 2] || !seeds().iter().any(|seed| seed == input), "a whole packet is lost");
 }
 
 /// The worker's datagrams for its next hop, in the few turns that a new link needs.
@@ -86,10 +99,11 @@ fn sent_on(tier: &mut Tier) -> Vec<Vec<u8>> {
     egress
 }
 
-/// Each has all of the first packet: in order, backwards, with a doubled fragment, and between those of another.
+/// Each has all of the first two packets: in order, backwards, with a doubled fragment, and interleaved.
 fn seeds() -> Vec<Vec<u8>> {
     let parts = |number| [(MORE, vec![number, 0, 24]), (MORE, vec![number, 3, 16]), (0, vec![number, 5, 24])];
     let both = [parts(0), parts(1)].concat();
-    let orders: [&[usize]; 4] = [&[0, 1, 2], &[2, 1, 0], &[1, 1, 0, 2], &[0, 5, 3, 2, 1, 4]];
+    let orders: [&[usize]; 4] =
+        [&[0, 1, 2, 3, 4, 5], &[5, 4, 3, 2, 1, 0], &[1, 1, 0, 2, 4, 4, 3, 5], &[0, 5, 3, 2, 1, 4]];
     orders.map(|order| script(order.iter().map(|&at| both[at].clone()))).into()
 }

@@ -63,12 +63,12 @@ fn main() {
 }
 
 fn config(flows: u32, slots: u32) -> Config {
-    let backend = |host| Backend::new(SocketAddrV4::new(Ipv4Addr::new(172, 16, 0, host), 80), 1);
+    let backend = |host| Backend::new(SocketAddrV4::new(Ipv4Addr::new(172, 16, 0, host), 80).into(), 1);
     let public = |n| PublicAddress { address: Ipv4Addr::from_bits(0x6440_0000 + n), retired: false };
     Config {
         slots,
         public: (0..flows.div_ceil(31_250)).map(public).collect(),
-        vips: vec![Vip::new(VIP, (1..=16).map(backend).collect())],
+        vips: vec![Vip::new(VIP.into(), (1..=16).map(backend).collect())],
         ..ConfigFile::default().resolve([1, 2]).expect("valid defaults")
     }
 }

@@ -26,7 +26,7 @@ fn host(route: u32) -> Ipv4Addr {
 
 fn tenant(number: u32) -> Tenant {
     let route = |route| TenantRoute {
-        prefix: Ipv4Net::new_assert(host(route), 24),
+        prefix: Ipv4Net::new_assert(host(route), 24).into(),
         via: vec![next_hop(number, route)],
         mac: [2; 6],
         bundled: false,

@@ -4,7 +4,7 @@
 //! it, and whoever wants to crowd one bucket must first beat SipHash to reach one slot.
 
 use std::hint::select_unpredictable;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 
 use ferry_wire::{Network, SlotId};
 use siphasher::sip::SipHasher13;
@@ -48,8 +48,9 @@ impl Hasher {
     }
 
     /// Stands for two ends. Digests for different purposes are unrelated.
-    pub fn digest(&self, purpose: u8, first: SocketAddrV4, second: SocketAddrV4) -> u64 {
-        self.mix(bits(first) | u64::from(purpose) << 56, bits(second))
+    #[inline]
+    pub fn digest(&self, purpose: u8, first: impl Into<SocketAddr>, second: impl Into<SocketAddr>) -> u64 {
+        self.mix(self.end(first) | u64::from(purpose) << 56, self.end(second))
     }
 
     /// Stands for what `digest` does, and for `more`.
@@ -58,8 +59,28 @@ impl Hasher {
     }
 
     /// A connection's draw for one backend.
-    pub fn draw(&self, connection: Tuple, backend: SocketAddrV4) -> u64 {
-        self.mix(self.mix(bits(connection.source), bits(connection.destination)), bits(backend))
+    pub fn draw(&self, connection: Tuple<SocketAddr>, backend: SocketAddr) -> u64 {
+        self.draws(connection)(self.end(backend))
+    }
+
+    /// The same for any number of backends, each given as its [`Self::end`].
+    #[inline]
+    pub fn draws(&self, connection: Tuple<SocketAddr>) -> impl Fn(u64) -> u64 {
+        let connection = self.mix(self.end(connection.source), self.end(connection.destination));
+        move |backend| self.mix(connection, backend)
+    }
+
+    /// Stands for an address and a port in 56 bits.
+    #[inline(always)]
+    pub fn end(&self, end: impl Into<SocketAddr>) -> u64 {
+        match end.into() {
+            SocketAddr::V4(end) => bits(end),
+            SocketAddr::V6(end) => self.mix(self.ipv6(*end.ip()), end.port().into()) >> 8,
+        }
+    }
+
+    pub fn ipv6(&self, address: Ipv6Addr) -> u64 {
+        self.mix((address.to_bits() >> 64) as u64, address.to_bits() as u64)
     }
 
     #[inline]

@@ -55,17 +55,26 @@ pub fn read(network: Network, packet: &[u8], policy: &Policy) -> Result<(Key, bo
         return Err(Discard::BadAddress);
     }
     let protocol = protocol(ip)?;
-    match protocol {
-        Protocol::Tcp => check_flags(tcp::split(payload)?.0.flags)?,
-        Protocol::Udp => _ = udp::split(payload)?,
-        Protocol::Icmp => return read_icmp(network, ip, payload, policy),
+    if protocol == Protocol::Icmp {
+        return read_icmp(network, ip, payload, policy);
     }
+    check_transport(protocol, payload)?;
     Ok((port_key(network, protocol, port_tuple(ip, payload)?, policy), false))
 }
 
 #[inline]
 fn protocol(ip: &ipv4::Header) -> Result<Protocol, Discard> {
     Protocol::from_number(ip.protocol).ok_or(Discard::UnsupportedProtocol)
+}
+
+/// Checks the header of TCP or UDP.
+#[inline(always)]
+pub fn check_transport(protocol: Protocol, payload: &[u8]) -> Result<(), Discard> {
+    if protocol == Protocol::Tcp {
+        check_flags(tcp::split(payload)?.0.flags)
+    } else {
+        Ok(udp::split(payload).map(drop)?)
+    }
 }
 
 #[inline]

@@ -3,17 +3,18 @@
 //! One command can end millions of flows. So these wait in a queue, from which the worker takes a few at a time.
 
 use std::collections::VecDeque;
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 
-use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::packet::build::{IpPacket, Transport};
 use ferry_wire::packet::{Protocol, icmp};
 use ferry_wire::survey::Cause;
 use ferry_wire::{Network, Side, SlotId};
 
 use crate::Context;
+use crate::aliases::Aliases;
 use crate::record::{Record, Tuple, Way};
 
-/// About 50 MB. An end that finds no room is told when it next sends.
+/// About 100 MB. An end that finds no room is told when it next sends.
 const MOST_NOTICES: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default)]
@@ -25,14 +26,14 @@ struct Notice {
     /// The way and the addresses of the packets that its receiver sends.
     way: Way,
     network: Network,
-    sent: Tuple,
+    sent: Tuple<SocketAddr>,
     /// A TCP segment, or else the protocol of the packet that an ICMP error quotes.
     transport: Transport,
 }
 
 impl Context {
     /// Tells both ends of a flow that it is over.
-    pub(crate) fn announce_end(&mut self, slot: SlotId, record: &Record, cause: Cause) {
+    pub(crate) fn announce_end(&mut self, slot: SlotId, record: &Record, aliases: &Aliases, cause: Cause) {
         if record.is_closed() {
             return;
         }
@@ -42,8 +43,13 @@ impl Context {
             if cause == Cause::RouteRemoved && key.way.entry() != Side::Outside {
                 continue;
             }
-            let notice =
-                |transport| Notice { slot, way: key.way, network: key.network, sent: key.tuple, transport };
+            let notice = |transport| Notice {
+                slot,
+                way: key.way,
+                network: key.network,
+                sent: aliases.real_tuple(key.tuple),
+                transport,
+            };
             match key.kind.protocol() {
                 _ if self.notices.0.len() >= MOST_NOTICES => {}
                 Protocol::Tcp => {
@@ -60,14 +66,14 @@ impl Context {
     }
 
     /// Has a client that is opening a connection send its SYN again now, because the tier has kept the answer from it.
-    pub(crate) fn prompt_client(&mut self, slot: SlotId, record: &Record) {
+    pub(crate) fn prompt_client(&mut self, slot: SlotId, record: &Record, aliases: &Aliases) {
         let key = record.flow.client_key();
         if self.notices.0.len() < MOST_NOTICES {
             self.notices.0.push_front(Notice {
                 slot,
                 way: key.way,
                 network: key.network,
-                sent: key.tuple,
+                sent: aliases.real_tuple(key.tuple),
                 transport: record.tcp.keep_alive(true),
             });
         }
@@ -89,15 +95,15 @@ impl Context {
                 return Some((
                     slot,
                     network,
-                    Packet { source, destination, transport, payload: &[] }.to_vec(),
+                    IpPacket { source, destination, transport, payload: &[] }.to_vec(),
                 ));
             }
             let Some(ours) = self.policy.error_source(way, sent) else { continue };
             let quoted =
-                Packet { source: destination, destination: source, transport, payload: &[] }.to_vec();
+                IpPacket { source: destination, destination: source, transport, payload: &[] }.to_vec();
             let transport = Transport::IcmpError { kind: icmp::UNREACHABLE, code: icmp::PORT_UNREACHABLE };
             let error =
-                Packet { source: SocketAddrV4::new(ours, 0), destination, transport, payload: &quoted };
+                IpPacket { source: SocketAddr::new(ours, 0), destination, transport, payload: &quoted };
             return Some((slot, network, error.to_vec()));
         }
     }

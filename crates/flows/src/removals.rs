@@ -1,17 +1,18 @@
 //! The table's [removals](Removal), in the shape in which a flow can be looked up among them.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{IpAddr, SocketAddr};
 
 use ferry_wire::Network;
 use ferry_wire::removal::Removal;
 use ferry_wire::table::Version;
 use ferry_wire::tenant::Name;
 use foldhash::HashMap;
-use ipnet::Ipv4Net;
+use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use prefix_trie::PrefixMap;
 
 use crate::Cause;
+use crate::aliases::Aliases;
 use crate::record::{Flow, Kind, Way};
 
 /// Each has the version of its latest removal.
@@ -21,10 +22,11 @@ pub struct Removals {
     /// Of the tenants that have lost hosts, which include those that are gone.
     pub names: HashMap<Network, Name>,
     /// By VIP, address and kind of flow.
-    backends: BTreeMap<(SocketAddrV4, SocketAddrV4, Kind), Version>,
-    public_ports: BTreeMap<SocketAddrV4, Version>,
+    backends: BTreeMap<(SocketAddr, SocketAddr, Kind), Version>,
+    public_ports: BTreeMap<SocketAddr, Version>,
     /// By network and prefix, the one in front of the other.
     hosts: PrefixMap<(u64, u8), Version>,
+    ipv6_hosts: HashMap<Network, PrefixMap<Ipv6Net, Version>>,
 }
 
 impl Removals {
@@ -38,34 +40,47 @@ impl Removals {
                     all.backends.extend(kinds.map(|kind| ((vip, backend, kind), version)))
                 }
                 Removal::PublicPort(port) => _ = all.public_ports.insert(port, version),
-                Removal::Hosts { side, prefix } => _ = all.hosts.insert(key(side.into(), prefix), version),
+                Removal::Hosts { side, prefix } => all.add_hosts(side.into(), prefix, version),
                 Removal::Tenant { tenant, name, prefix } => {
                     all.names.extend(name.map(|name| (tenant.into(), name)));
-                    _ = all.hosts.insert(key(tenant.into(), prefix), version)
+                    all.add_hosts(tenant.into(), prefix, version)
                 }
             };
         }
         all
     }
 
+    fn add_hosts(&mut self, network: Network, prefix: IpNet, version: Version) {
+        match prefix {
+            IpNet::V4(prefix) => self.hosts.insert(key(network, prefix), version),
+            IpNet::V6(prefix) => self.ipv6_hosts.entry(network).or_default().insert(prefix, version),
+        };
+    }
+
     /// Why a flow must end, if something that it needs was removed `after` this version.
-    pub fn cause(&self, flow: &Flow, after: Version) -> Option<Cause> {
-        let host = if flow.kind.is_nat() { flow.client() } else { flow.mapping() };
-        if self.took_route(flow.inside(), *host.ip(), after) {
+    pub fn cause(&self, flow: &Flow, aliases: &Aliases, after: Version) -> Option<Cause> {
+        let host = aliases.real(if flow.kind.is_nat() { flow.client() } else { flow.mapping() });
+        if self.took_route(flow.inside(), host.ip(), after) {
             return Some(Cause::RouteRemoved);
         }
         if flow.kind.is_nat()
-            && self.public_ports.get(&flow.mapping()).is_some_and(|&version| version > after)
+            && self.public_ports.get(&flow.mapping().into()).is_some_and(|&version| version > after)
         {
             return Some(Cause::Killed);
         }
-        let gone_in = self.backends.get(&(flow.server(), host, flow.kind));
+        let gone_in = self.backends.get(&(aliases.real(flow.server()), host, flow.kind));
         gone_in.is_some_and(|&version| version > after).then_some(Cause::BackendGone)
     }
 
     /// Whether this host lost its route `after` this version.
-    pub fn took_route(&self, network: Network, host: Ipv4Addr, after: Version) -> bool {
-        self.hosts.cover_values(&key(network, host.into())).any(|&version| version > after)
+    pub fn took_route(&self, network: Network, host: IpAddr, after: Version) -> bool {
+        let is_later = |&version: &Version| version > after;
+        match host {
+            IpAddr::V4(host) => self.hosts.cover_values(&key(network, host.into())).any(is_later),
+            IpAddr::V6(host) => {
+                self.ipv6_hosts.get(&network).is_some_and(|it| it.cover_values(&host.into()).any(is_later))
+            }
+        }
     }
 }
 

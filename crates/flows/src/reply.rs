@@ -4,12 +4,12 @@
 //! addresses, and answers strays at a limited rate. Towards tenants and backends it resets a connection in the name
 //! of the far end, since no other reset would be believed.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::packet::build::{IpPacket, Transport};
 use ferry_wire::packet::tcp::Flags;
-use ferry_wire::packet::{Error, Protocol, icmp, ipv4, tcp};
+use ferry_wire::packet::{Error, Protocol, icmp, ip, ipv6, tcp};
 use ferry_wire::{Side, Time};
 
 use crate::record::{Key, Tuple, Way};
@@ -47,27 +47,32 @@ impl Context {
         may_be_old: bool,
     ) -> Verdict {
         let key = &lookup.key;
-        self.count_refusal(key, reason);
+        let Ok((ip, _)) = ip::split_quoted(packet) else { return Verdict::Discard(reason) };
+        let sent = Tuple {
+            source: SocketAddr::new(ip.source(), key.tuple.source.port()),
+            destination: SocketAddr::new(ip.destination(), key.tuple.destination.port()),
+        };
+        self.count_refusal(key, sent.destination, reason);
         // These may be about a live flow, which an answer would end, or else have no route for one.
         if lookup.is_error
             || matches!(reason, Discard::TcpWindow | Discard::WrongSlot | Discard::RouteRemoved)
         {
             return Verdict::Discard(reason);
         }
-        if key.way.entry() == Side::Outside && !self.policy.has_address(*key.tuple.destination.ip()) {
+        if key.way.entry() == Side::Outside && !self.policy.has_address(sent.destination.ip()) {
             return Verdict::Discard(Discard::ForeignAddress);
         }
-        let Ok(Some(answer)) = answer(key, packet, reason, &self.policy) else {
+        let Ok(Some(answer)) = answer(key, sent, packet, reason, &self.policy) else {
             return Verdict::Discard(reason);
         };
         // No flow ever carried a packet whose TTL runs out here.
         let is_owed = may_be_old && reason != Discard::TtlExceeded;
-        let is_limited = is_stray(key, reason, &self.policy) && !is_owed;
+        let is_limited = is_stray(key.way, sent.destination, reason, &self.policy) && !is_owed;
         if is_limited && !self.stray_replies.take(self.now, self.policy.stray_replies_per_s) {
             return Verdict::Discard(Discard::RateLimited);
         }
         self.reply.clear();
-        if reason == Discard::NoFlow && self.write_echo_reply(key, packet).is_some() {
+        if reason == Discard::NoFlow && self.write_echo_reply(key.way, sent, packet).is_some() {
             return Verdict::Reply(Side::Outside, Discard::VipPing);
         }
         answer.write(&mut self.reply);
@@ -75,45 +80,48 @@ impl Context {
     }
 
     /// Answers the packet if it is a ping to a VIP's address.
-    fn write_echo_reply(&mut self, key: &Key, packet: &[u8]) -> Option<()> {
-        let Tuple { source, destination } = key.tuple.reversed();
-        let (ip, _, message) = ipv4::split(packet).ok()?;
-        let (request, data) = icmp::split(message).ok()?;
-        let is_ping = ip.protocol == Protocol::Icmp as u8 && request.kind == icmp::ECHO_REQUEST;
-        (is_ping && key.way == Way::ToVip && self.policy.vips.has_host(*source.ip())).then_some(())?;
-        let reply = Packet { source, destination, transport: Transport::EchoReply, payload: data };
-        reply.write_answer_to(request, &mut self.reply);
+    fn write_echo_reply(&mut self, way: Way, sent: Tuple<SocketAddr>, packet: &[u8]) -> Option<()> {
+        let Tuple { source, destination } = sent.reversed();
+        let (ip, message) = ip::split(packet).ok()?;
+        let (request, data) = ip.icmp(message).filter(|(header, _)| header.kind == icmp::ECHO_REQUEST)?;
+        (way == Way::ToVip && self.policy.vips.has_host(source.ip())).then_some(())?;
+        let reply = IpPacket { source, destination, transport: Transport::EchoReply, payload: data };
+        reply.write_answer_to(&request, &mut self.reply);
         Some(())
     }
 
     /// The reply that goes with [`Discard::OldConnection`].
-    pub(crate) fn write_challenge(&mut self, key: &Key, transport: Transport) {
-        let Tuple { source, destination } = key.tuple.reversed();
+    pub(crate) fn write_challenge(&mut self, sent: Tuple<SocketAddr>, transport: Transport) {
+        let Tuple { source, destination } = sent.reversed();
         self.reply.clear();
-        Packet { source, destination, transport, payload: &[] }.write(&mut self.reply);
+        IpPacket { source, destination, transport, payload: &[] }.write(&mut self.reply);
     }
 }
 
 /// Whether the packet is from outside, and is not a new connection to a service of ours.
-fn is_stray(key: &Key, reason: Discard, policy: &Policy) -> bool {
-    match (key.way, reason) {
+fn is_stray(way: Way, destination: SocketAddr, reason: Discard, policy: &Policy) -> bool {
+    match (way, reason) {
         (Way::ToPublic, _)
         | (Way::ToVip, Discard::NoFlow | Discard::UnsupportedProtocol | Discard::TtlExceeded) => true,
-        (Way::ToVip, Discard::NoVip) => !policy.retired_vips.contains(&key.tuple.destination),
+        (Way::ToVip, Discard::NoVip) => !policy.retired_vips.contains(&destination),
         _ => false,
     }
 }
 
 impl Policy {
     /// The address from which the tier answers such a packet with an ICMP error.
-    pub(crate) fn error_source(&self, way: Way, sent: Tuple) -> Option<Ipv4Addr> {
-        if way.entry() == Side::Outside { Some(*sent.destination.ip()) } else { self.router_address }
+    pub(crate) fn error_source(&self, way: Way, sent: Tuple<SocketAddr>) -> Option<IpAddr> {
+        if way.entry() == Side::Outside {
+            Some(sent.destination.ip())
+        } else {
+            self.router_address_for(sent.source)
+        }
     }
 
     /// Whether the address is in the pool, or is or was a VIP's.
-    fn has_address(&self, address: Ipv4Addr) -> bool {
-        let ports = SocketAddrV4::new(address, 0)..=SocketAddrV4::new(address, u16::MAX);
-        self.pool.has_address(address)
+    fn has_address(&self, address: IpAddr) -> bool {
+        let ports = SocketAddr::new(address, 0)..=SocketAddr::new(address, u16::MAX);
+        self.is_in_pool(address)
             || self.vips.has_host(address)
             || self.retired_vips.range(ports).next().is_some()
     }
@@ -121,24 +129,30 @@ impl Policy {
 
 fn answer<'a>(
     key: &Key,
+    sent: Tuple<SocketAddr>,
     packet: &'a [u8],
     reason: Discard,
     policy: &Policy,
-) -> Result<Option<Packet<'a>>, Error> {
-    let (ip, _, payload) = ipv4::split(packet)?;
-    let back = key.tuple.reversed();
-    let error = |source: Option<Ipv4Addr>, kind, code| {
-        source.map(|source| Packet {
-            source: SocketAddrV4::new(source, 0),
+) -> Result<Option<IpPacket<'a>>, Error> {
+    let (ip, payload) = ip::split(packet)?;
+    let back = sent.reversed();
+    let quoted_bytes = match ip {
+        ip::Header::V4(..) => ip.bytes() + icmp::QUOTED_PAYLOAD_BYTES,
+        // RFC 4443, section 2.4.
+        ip::Header::V6(..) => ipv6::MIN_MTU - size_of::<ipv6::Header>() - size_of::<icmp::Header>(),
+    };
+    let error = |source: Option<IpAddr>, kind, code| {
+        source.map(|source| IpPacket {
+            source: SocketAddr::new(source, 0),
             destination: back.destination,
             transport: Transport::IcmpError { kind, code },
-            payload: &packet[..ip.header_bytes() + payload.len().min(icmp::QUOTED_PAYLOAD_BYTES)],
+            payload: &packet[..ip.total_bytes().min(quoted_bytes)],
         })
     };
-    let ours = policy.error_source(key.way, key.tuple);
+    let ours = policy.error_source(key.way, sent);
     Ok(match (reason, key.kind.protocol()) {
-        (Discard::TtlExceeded, _) => error(policy.router_address, icmp::TIME_EXCEEDED, 0),
-        (_, Protocol::Tcp) => reset(key.way, payload)?.map(|transport| Packet {
+        (Discard::TtlExceeded, _) => error(policy.router_address_for(sent.source), icmp::TIME_EXCEEDED, 0),
+        (_, Protocol::Tcp) => reset(key.way, payload)?.map(|transport| IpPacket {
             source: back.source,
             destination: back.destination,
             transport,

@@ -1,12 +1,15 @@
 //! Translation in place. Checksums are updated and not recomputed, so TCP and UDP payloads are never read.
 
 use std::mem::offset_of;
+use std::net::{IpAddr, SocketAddr};
 
 use ferry_wire::packet::checksum::Sum;
-use ferry_wire::packet::{Error, Protocol, icmp, ipv4, tcp, udp};
+use ferry_wire::packet::ip::{self, HeaderMut};
+use ferry_wire::packet::{Error, Protocol, icmp, ipv4, ipv6, tcp, udp};
 use zerocopy::network_endian::U16;
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::aliases::Aliases;
 use crate::record::Tuple;
 
 /// Gives a packet new addresses and ports, and counts this hop.
@@ -15,26 +18,56 @@ pub fn packet(ip: &mut ipv4::Header, payload: &mut [u8], protocol: Protocol, to:
     transport(payload, protocol, to, ip.readdress(*to.source.ip(), *to.destination.ip(), 1))
 }
 
+/// The same for either family.
+#[inline(always)]
+pub fn any_packet(
+    ip: HeaderMut,
+    payload: &mut [u8],
+    protocol: Protocol,
+    to: Tuple,
+    aliases: &Aliases,
+) -> Result<(), Error> {
+    match ip {
+        HeaderMut::V4(ip) => packet(ip, payload, protocol, to),
+        HeaderMut::V6(ip) => ipv6_packet(ip, payload, protocol, to, aliases),
+    }
+}
+
+#[inline(never)]
+fn ipv6_packet(
+    ip: &mut ipv6::Header,
+    payload: &mut [u8],
+    protocol: Protocol,
+    to: Tuple,
+    aliases: &Aliases,
+) -> Result<(), Error> {
+    let Tuple { source, destination } = to.map(|end| ip::to_ipv6(aliases.real(end).ip()));
+    transport(payload, protocol, to, ip.readdress(source, destination, 1))
+}
+
 /// Translates an ICMP error that travels as a packet of its flow would, `from` one tuple `to` another.
 /// The packet that it quotes went the opposite way, and is put back as its sender knew it.
 #[cold]
 pub fn error(
-    ip: &mut ipv4::Header,
+    mut ip: HeaderMut,
     message: &mut [u8],
     protocol: Protocol,
     from: Tuple,
     to: Tuple,
+    aliases: &Aliases,
 ) -> Result<(), Error> {
+    let Tuple { source, destination } = aliases.real_tuple(to).map(|end: SocketAddr| end.ip());
+    // A router outside keeps its address, if that can be forwarded. One inside is hidden, like the hosts behind it.
+    let is_kept = from.source == to.source && !matches!(ip.source(), IpAddr::V6(it) if ipv6::is_martian(it));
+    ip.readdress(if is_kept { ip.source() } else { source }, destination, 1)?;
+    let pseudo_header = ip.icmp_pseudo_header(message.len());
+
     let (header, quoted) = icmp::split_mut(message)?;
-    let (quoted_ip, quoted_payload) = ipv4::split_mut(quoted)?;
-    let addresses = quoted_ip.readdress(*to.destination.ip(), *to.source.ip(), 0);
+    let (mut quoted_ip, quoted_payload) = ip::split_mut(quoted)?;
+    let addresses = quoted_ip.readdress(destination, source, 0)?;
     transport(quoted_payload, protocol, to.reversed(), addresses)?;
     header.checksum = [0; 2];
-    header.checksum = (Sum::of(header.as_bytes()) + Sum::of(quoted)).checksum();
-
-    // A router outside keeps its address. One inside is hidden, like the hosts behind it.
-    let source = if from.source == to.source { ip.source() } else { *to.source.ip() };
-    ip.readdress(source, *to.destination.ip(), 1);
+    header.checksum = (pseudo_header + Sum::of(header.as_bytes()) + Sum::of(quoted)).checksum();
     Ok(())
 }
 

@@ -3,10 +3,11 @@
 //! Every packet asks this, and answers and other packets come in no order that a processor could predict. So the listed
 //! ports are in a cuckoo hash table, where a lookup is two loads and no branch on their result.
 
-use std::net::SocketAddrV4;
+use std::net::{SocketAddr, SocketAddrV4};
 
 use ferry_wire::Network;
 use ferry_wire::config::{FIRST_EPHEMERAL_PORT, ServicePort};
+use foldhash::HashSet;
 
 /// An insertion that has displaced so many others starts the table over, with more room and another hash.
 const MOST_DISPLACEMENTS: usize = 100;
@@ -15,15 +16,22 @@ const MOST_DISPLACEMENTS: usize = 100;
 pub struct ServicePorts {
     /// Their number is a power of two, or none if no port is listed. An empty one is 0.
     places: Vec<u128>,
+    ipv6: HashSet<(Network, SocketAddr)>,
 }
 
 impl ServicePorts {
     pub fn new(ports: impl IntoIterator<Item = ServicePort>) -> Self {
-        let of = |ServicePort(tenant, port)| key(tenant.map_or(Network::BACKENDS, Network::from), port);
-        let mut keys: Vec<_> = ports.into_iter().map(of).collect();
+        let (mut table, mut keys) = (Self::default(), Vec::new());
+        for ServicePort(tenant, port) in ports {
+            let network = tenant.map_or(Network::BACKENDS, Network::from);
+            match port {
+                SocketAddr::V4(port) => keys.push(key(network, port)),
+                SocketAddr::V6(_) => _ = table.ipv6.insert((network, port)),
+            }
+        }
         keys.sort_unstable();
         keys.dedup();
-        let (mut table, mut size) = (Self::default(), (keys.len() * 5 / 2).next_power_of_two());
+        let mut size = (keys.len() * 5 / 2).next_power_of_two();
         while !keys.is_empty() {
             table.places = vec![0; size];
             if keys.iter().all(|&key| table.insert(key)) {
@@ -42,7 +50,11 @@ impl ServicePorts {
             let [first, second] = self.places_of(key);
             (self.places[first] == key) | (self.places[second] == key)
         };
-        is_listed | is_always_a_service(network, source)
+        is_listed | is_always_a_service(network, source.port())
+    }
+
+    pub fn contains_ipv6(&self, network: Network, source: SocketAddr) -> bool {
+        is_always_a_service(network, source.port()) || self.ipv6.contains(&(network, source))
     }
 
     fn insert(&mut self, mut key: u128) -> bool {
@@ -66,10 +78,10 @@ impl ServicePorts {
     }
 }
 
-/// Whether this source answers for a VIP even if it is not listed.
+/// Whether this source port answers for a VIP even if it is not listed.
 #[inline(always)]
-pub fn is_always_a_service(network: Network, source: SocketAddrV4) -> bool {
-    (network == Network::BACKENDS) & (source.port() < FIRST_EPHEMERAL_PORT)
+pub fn is_always_a_service(network: Network, port: u16) -> bool {
+    (network == Network::BACKENDS) & (port < FIRST_EPHEMERAL_PORT)
 }
 
 #[inline(always)]
@@ -88,8 +100,9 @@ mod tests {
         let port =
             |n: u32| (TenantId(n % 7), SocketAddrV4::new((0x0A00_0000 + n / 21).into(), 80 + (n % 3) as u16));
         for count in (0..200).chain([5000, 70_000]) {
-            let table =
-                ServicePorts::new((0..count).map(port).map(|(tenant, it)| ServicePort(Some(tenant), it)));
+            let table = ServicePorts::new(
+                (0..count).map(port).map(|(tenant, it)| ServicePort(Some(tenant), it.into())),
+            );
             assert!((0..2 * count + 9).all(|n| table.contains(port(n).0.into(), port(n).1) == (n < count)));
             assert!(table.places.len() <= 16 * count as usize);
         }

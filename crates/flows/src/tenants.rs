@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
 use ferry_wire::{Config, Side};
-use ipnet::Ipv4Net;
+use ipnet::{IpNet, Ipv4Net};
 use prefix_trie::PrefixMap;
 
 use crate::pool::Pool;
@@ -24,10 +24,14 @@ impl Tenants {
     pub fn new(config: &Config, pool: &Pool) -> Self {
         let routes = &config.edge.routes;
         let (mut tenants, mut gateways) = (Self::default(), BTreeMap::new());
-        for (number, route) in (0..).zip(routes.iter().filter(|route| route.side == Side::Tenants)) {
+        let translated = routes.iter().filter_map(|route| match route.prefix {
+            IpNet::V4(prefix) if route.side == Side::Tenants => Some((prefix, route)),
+            _ => None,
+        });
+        for (number, (prefix, route)) in (0..).zip(translated) {
             let hops = BTreeSet::from_iter(route.via.iter().map(|hop| hop.ip().to_canonical()));
             let gateway = *gateways.entry(hops).or_insert(number);
-            tenants.routes.insert(route.prefix.trunc(), (number, gateway));
+            tenants.routes.insert(prefix.trunc(), (number, gateway));
             tenants.has_many_routes |= number > 0;
             tenants.has_many_gateways |= gateway > 0;
         }

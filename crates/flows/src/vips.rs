@@ -1,19 +1,22 @@
 //! The VIPs, in the shape that a new connection needs them.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr};
 
 use ferry_wire::config::{Affinity, BackendId, Vip, VipId};
 use ferry_wire::{Config, Network};
+use foldhash::HashMap;
 
+use crate::aliases::Aliases;
 use crate::balance::Candidate;
+use crate::hash::Hasher;
 use crate::record::{Flow, Kind, Tuple, Way};
 
 /// A VIP for both protocols is here twice.
 #[derive(Clone, Debug)]
 pub struct Vips {
-    services: BTreeMap<(SocketAddrV4, Kind), Service>,
-    addresses: BTreeSet<SocketAddrV4>,
+    services: HashMap<(SocketAddr, Kind), Service>,
+    addresses: BTreeSet<SocketAddr>,
 }
 
 /// One VIP, for one protocol.
@@ -25,16 +28,16 @@ pub struct Service {
     /// The backends that take new connections.
     pub candidates: Vec<Candidate>,
     /// Those that would, but for their health checks.
-    down: Vec<SocketAddrV4>,
+    down: Vec<SocketAddr>,
     pub affinity: Affinity,
     pub max_flows_per_slot: Option<u64>,
 }
 
 impl Vips {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, hasher: &Hasher) -> Self {
         let services = config.vips.iter().flat_map(|vip| {
             let key = |&protocol| (vip.address, Kind::new(protocol, Way::ToVip));
-            vip.protocol.each().iter().map(move |protocol| (key(protocol), Service::new(vip, config)))
+            vip.protocol.each().iter().map(move |protocol| (key(protocol), Service::new(vip, config, hasher)))
         });
         Self { services: services.collect(), addresses: config.vips.iter().map(|vip| vip.address).collect() }
     }
@@ -50,7 +53,7 @@ impl Vips {
         }
     }
 
-    pub fn get(&self, vip: SocketAddrV4, kind: Kind) -> Option<&Service> {
+    pub fn get(&self, vip: SocketAddr, kind: Kind) -> Option<&Service> {
         self.services.get(&(vip, kind))
     }
 
@@ -58,38 +61,41 @@ impl Vips {
         self.addresses.len()
     }
 
-    pub fn addresses(&self) -> impl Iterator<Item = SocketAddrV4> {
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
         self.addresses.iter().copied()
     }
 
-    pub fn has_host(&self, host: Ipv4Addr) -> bool {
-        self.addresses.range(SocketAddrV4::new(host, 0)..=SocketAddrV4::new(host, u16::MAX)).next().is_some()
+    pub fn has_host(&self, host: IpAddr) -> bool {
+        self.addresses.range(SocketAddr::new(host, 0)..=SocketAddr::new(host, u16::MAX)).next().is_some()
     }
 
     /// Whether a new connection could still get this flow's backend.
-    pub fn would_choose(&self, flow: &Flow) -> bool {
-        self.of(flow).is_some_and(|service| service.candidates.iter().any(|it| it.address == flow.mapping()))
+    pub fn would_choose(&self, flow: &Flow, aliases: &Aliases) -> bool {
+        let backend = aliases.real(flow.mapping());
+        self.of(flow, aliases)
+            .is_some_and(|service| service.candidates.iter().any(|it| it.address == backend))
     }
 
     /// Whether only its health checks keep new connections from this flow's backend.
-    pub fn is_down(&self, flow: &Flow) -> bool {
-        self.of(flow).is_some_and(|service| service.down.contains(&flow.mapping()))
+    pub fn is_down(&self, flow: &Flow, aliases: &Aliases) -> bool {
+        let backend = aliases.real(flow.mapping());
+        self.of(flow, aliases).is_some_and(|service| service.down.contains(&backend))
     }
 
-    fn of(&self, flow: &Flow) -> Option<&Service> {
-        self.get(flow.server(), flow.kind).filter(|service| service.network == flow.inside())
+    fn of(&self, flow: &Flow, aliases: &Aliases) -> Option<&Service> {
+        self.get(aliases.real(flow.server()), flow.kind).filter(|service| service.network == flow.inside())
     }
 }
 
 impl Service {
-    fn new(vip: &Vip, config: &Config) -> Self {
+    fn new(vip: &Vip, config: &Config, hasher: &Hasher) -> Self {
         let listed: BTreeSet<_> = vip.backends.iter().map(|backend| backend.address).collect();
         // With affinity a backend goes by its host, and by its position among that host's backends. So a service's two
         // ports, which are two VIPs with different backend ports, choose the same host.
-        let name = |address: SocketAddrV4| match vip.affinity {
+        let name = |address: SocketAddr| match vip.affinity {
             Affinity::None => address,
             Affinity::ClientIp => {
-                let on_host = |port| SocketAddrV4::new(*address.ip(), port);
+                let on_host = |port| SocketAddr::new(address.ip(), port);
                 on_host(listed.range(on_host(0)..address).count() as u16)
             }
         };
@@ -100,7 +106,11 @@ impl Service {
             id: vip.id(),
             network: tenant.flatten().map_or(Network::BACKENDS, Network::from),
             candidates: serving
-                .map(|it| Candidate { address: it.address, name: name(it.address), weight: it.weight })
+                .map(|it| Candidate {
+                    address: it.address,
+                    name: hasher.end(name(it.address)),
+                    weight: it.weight,
+                })
                 .collect(),
             down: Vec::new(),
             affinity: vip.affinity,
@@ -109,11 +119,11 @@ impl Service {
     }
 
     /// The part of a connection's addresses that its backend is chosen by.
-    pub fn hashed_part(&self, connection: Tuple) -> Tuple {
+    pub fn hashed_part(&self, connection: Tuple<SocketAddr>) -> Tuple<SocketAddr> {
         match self.affinity {
             Affinity::None => connection,
             Affinity::ClientIp => {
-                let client = SocketAddrV4::new(*connection.source.ip(), 0);
+                let client = SocketAddr::new(connection.source.ip(), 0);
                 Tuple { source: client, destination: client }
             }
         }

@@ -8,7 +8,8 @@ use ferry_wire::config::{Edge, Route};
 use ferry_wire::edge_peer::EdgePeer;
 use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::message::{Message, Order};
-use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::packet::build::{IpPacket, Packet, Transport};
+use ferry_wire::packet::checksum::Sum;
 use ferry_wire::packet::ipv4;
 use ferry_wire::removal::Removal;
 use ferry_wire::sources::Sources;
@@ -443,4 +444,65 @@ fn a_tenant_may_have_a_reserved_address_if_it_has_a_route_for_that() {
     let mut fates = |host| fates_of(switch, "192.0.2.1", &udp(host, SERVER));
     assert_eq!(fates("240.1.0.1:9")[..2], [TAKEN, "martian"]);
     assert_eq!([fates("169.254.7.1:9")[0], fates("240.2.0.1:9")[0]], [TAKEN, "martian"]);
+}
+
+fn ipv6_cluster() -> ClusterState {
+    let routes = [("2001:db8:1::/64", 1), ("2001:db8:1::3/128", 1), ("2001:db8:2::/64", 2)];
+    cluster(&[("192.0.2.0/24", None)], routes.map(|(prefix, hop)| tenants_route(prefix, hop)).into())
+}
+
+#[test]
+fn an_ipv6_source_must_be_its_peers_and_routable_and_may_not_choose_the_route() {
+    let switch = &mut following(ipv6_cluster());
+    let udp = |source: &str| {
+        let [source, destination] = [source, "[2001:db8:9::1]:53"].map(|it| it.parse().unwrap());
+        <IpPacket>::to_vec(&IpPacket { source, destination, transport: Transport::Udp, payload: &[] })
+    };
+    let mut fates = |packet: &[u8]| fates_of(switch, "192.0.2.1", packet);
+    assert_eq!(fates(&udp("[2001:db8:1::2]:9"))[..2], [TAKEN; 2]);
+    assert_eq!(fates(&udp("[2001:db8:2::2]:9"))[..2], [FORGED, TAKEN]);
+    for source in ["[fe80::2]:9", "[::1]:9", "[::ffff:198.18.0.1]:9"] {
+        assert_eq!(fates(&udp(source)), ["martian"; 3]);
+    }
+    for (segments_left, fate) in [(0, TAKEN), (1, "source_route")] {
+        let mut packet = udp("[2001:db8:1::2]:9");
+        packet.splice(40..40, [17, 0, 0, segments_left, 0, 0, 0, 0]);
+        packet[5..7].copy_from_slice(&[16, 43]);
+        assert_eq!(fates(&packet), [fate; 3]);
+    }
+}
+
+#[test]
+fn a_solicitation_is_answered_unless_it_was_routed_or_checks_an_address_or_is_for_a_host() {
+    let is_answered = |cluster: &ClusterState, sender: &str, target: &str, hop_limit| {
+        let [sender, target] = [sender, target].map(|it| it.parse::<std::net::Ipv6Addr>().unwrap().octets());
+        let (mut datagram, mut packet) = (
+            Vec::new(),
+            [
+                &[0x60, 0, 0, 0, 0, 24, 58, hop_limit][..],
+                &sender,
+                &target,
+                &[135, 0, 0, 0, 0, 0, 0, 0],
+                &target,
+            ]
+            .concat(),
+        );
+        let checksum = (Sum::of(&packet[8..]) + Sum::of(&[0, 24, 0, 58])).checksum();
+        packet[42..44].copy_from_slice(&checksum);
+        edge::write_vxlan(&mut datagram, 1, [2; 6], &packet);
+        let (mut switch, mut out) = (following(cluster.clone()), Outbox::default());
+        switch.handle_edge(Time::ZERO, Time::ZERO, "192.0.2.1:9".parse().unwrap(), &datagram);
+        switch.poll(Time::ZERO, &mut out);
+        out.edge_replies
+            .iter()
+            .any(|(_, reply)| reply.ends_with(&[&target[..], &[2, 1], &edge::GATEWAY_MAC].concat()))
+    };
+    let (cluster, host) = (&mut ipv6_cluster(), "2001:db8:1::2");
+    change(cluster, true, |edge| edge.gateways = vec![[10, 1, 0, 1].into()]);
+    assert!(is_answered(cluster, host, "2001:db8:1::1", 255));
+    assert!(!is_answered(cluster, host, "2001:db8:1::1", 254));
+    assert!(!is_answered(cluster, "::", host, 255));
+    assert!(!is_answered(cluster, host, "2001:db8:1::3", 255));
+    change(cluster, true, |edge| edge.gateways.push("fe80::1".parse().unwrap()));
+    assert_eq!(["fe80::1", "2001:db8:1::1"].map(|it| is_answered(cluster, host, it, 255)), [true, false]);
 }

@@ -1,17 +1,18 @@
 //! The hosts at both ends of every connection. They open, talk, answer and close with real packets.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use etherparse::{Icmpv4Type, Ipv4Header, NetSlice, SlicedPacket, TransportSlice};
 use ferry_flows::Policy;
 use ferry_wire::config::{Connectionless, Edge, FIRST_EPHEMERAL_PORT};
-use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::packet::build::{IpPacket, Transport};
 use ferry_wire::packet::tcp::Flags;
 use ferry_wire::{Network, Side, SlotId, SwitchId, edge};
 
 use crate::dice::Dice;
+use crate::ipv6::{narrow, widen};
 use crate::setup::{Setup, VIP};
 use crate::wider::Wider;
 
@@ -124,6 +125,7 @@ pub struct Traffic {
     has_twins: bool,
     /// The tenant whose hosts the VIP's backends are.
     vip_tenant: Option<usize>,
+    is_vip_ipv6: bool,
     /// The switches that the hosts are routed to.
     pub switches: Vec<SwitchId>,
     busy_slots: Vec<SlotId>,
@@ -154,6 +156,7 @@ impl Traffic {
             vip_tenant: setup.config.vips.first().and_then(|vip| vip.tenant.as_ref()).map(|name| {
                 setup.config.tenants.iter().position(|it| it.name == *name).map_or(0, |at| at + 1)
             }),
+            is_vip_ipv6: setup.config.vips.first().is_some_and(|vip| vip.address.is_ipv6()),
             has_twins: setup.has(Wider::Tenants) && !setup.has_few_ports(),
             switches: setup.switches().filter(|id| !setup.idle_switches.contains(&id.0)).collect(),
             busy_slots: setup.busy_slots.clone(),
@@ -347,11 +350,10 @@ impl Traffic {
         let has_twin = self.has_twins && target.ip() == POPULAR.ip();
         let tenant = if has_twin { 1 } else { number / 3 % self.tenants.len() };
         // A switch drops a backend's packet as forged unless a route leads to its source.
-        let has_route = self
-            .edge
-            .routes
-            .iter()
-            .any(|it| it.side == Side::Backends && it.prefix.contains(host(TENANTS, 0).ip()));
+        let has_route =
+            self.edge.routes.iter().any(|it| {
+                it.side == Side::Backends && it.prefix.contains(&IpAddr::V4(*host(TENANTS, 0).ip()))
+            });
         let is_from_backend =
             self.wider.contains(&Wider::Tenants) && has_route && !has_twin && number % 7 == 5;
         let (inside, tenant, first_port) = match self.vip_tenant {
@@ -374,7 +376,8 @@ impl Traffic {
         let lands = |flow: &Flow| {
             let transport = flow.transport(CLIENT, Flags::SYN, 0, 0);
             probe.clear();
-            Packet { source: flow.client, destination: target, transport, payload: &[] }.write(&mut probe);
+            let [source, destination] = self.on_the_wire(flow, [flow.client, target]);
+            IpPacket { source, destination, transport, payload: &[] }.write(&mut probe);
             let mut tenants = self.tenants[tenant..=tenant + usize::from(has_twin)].iter();
             tenants.all(|&(_, network)| {
                 let side = flow.side_of(CLIENT);
@@ -474,10 +477,12 @@ impl Traffic {
         let sent = Sent { stamp: self.sent.len() as u32, flow, from, flags, switch };
         let mut payload = vec![0; bytes];
         payload[..STAMP_BYTES].copy_from_slice(&sent.stamp.to_be_bytes());
-        let mut packet = Packet { source, destination, transport, payload: &payload }.to_vec();
-        if from == SERVER && !flow.tcp {
+        let [source, destination] = self.on_the_wire(&flow, [source, destination]);
+        let connection = &mut self.connections[flow.number];
+        let mut packet = IpPacket { source, destination, transport, payload: &payload }.to_vec();
+        if from == SERVER && !flow.tcp && source.is_ipv4() {
             set_identification(&mut packet, sent.stamp as u16);
-        } else if source == POPULAR {
+        } else if source == POPULAR.into() {
             self.acknowledged.insert(connection.acknowledgement[from], flow.number);
         }
         let mut datagram = Vec::with_capacity(edge::VXLAN_OVERHEAD + packet.len());
@@ -485,6 +490,11 @@ impl Traffic {
         connection.in_flight += 1;
         self.sent.push((sent, end, connection.acknowledgement[from]));
         self.outgoing.push((sent, datagram));
+    }
+
+    fn on_the_wire(&self, flow: &Flow, ends: [SocketAddrV4; 2]) -> [SocketAddr; 2] {
+        ends.map(SocketAddr::V4)
+            .map(|end| if self.is_vip_ipv6 && !flow.nat { (widen(end.ip()), end.port()).into() } else { end })
     }
 
     fn vni_of(&self, flow: &Flow, end: usize) -> u32 {
@@ -497,8 +507,13 @@ impl Traffic {
     /// Reads a packet with a parser that is not the tier's. None if it is of no flow, or has reached another tenant than its flow's.
     pub fn read(&self, vni: u32, packet: &[u8]) -> Option<Seen> {
         let sliced = SlicedPacket::from_ip(packet).ok()?;
-        let NetSlice::Ipv4(ip) = sliced.net? else { return None };
-        let (source, destination) = (ip.header().source_addr(), ip.header().destination_addr());
+        let (source, destination) = match sliced.net.as_ref()? {
+            NetSlice::Ipv4(ip) => (ip.header().source_addr(), ip.header().destination_addr()),
+            NetSlice::Ipv6(ip) if has_right_checksum(ip) => {
+                (narrow(ip.header().source_addr().into())?, narrow(ip.header().destination_addr().into())?)
+            }
+            _ => return None,
+        };
         let (source_port, destination_port, payload) = match sliced.transport? {
             TransportSlice::Tcp(tcp) if !tcp.rst() => {
                 (tcp.source_port(), tcp.destination_port(), tcp.payload())
@@ -513,6 +528,10 @@ impl Traffic {
             TransportSlice::Tcp(reset) if destination == *POPULAR.ip() => {
                 let flow = *self.acknowledged.get(&reset.sequence_number())?;
                 return Some(Seen::Refusal { flow, to: SERVER, stamp: None });
+            }
+            TransportSlice::Icmpv6(error) if destination.to_bits() & !0xFFFF != CLIENTS => {
+                let Sent { stamp, flow, .. } = self.sent.get(stamp_of(error.payload()) as usize)?.0;
+                return Some(Seen::Refusal { flow: flow.number, to: SERVER, stamp: Some(stamp) });
             }
             TransportSlice::Icmpv4(error)
                 if !matches!(destination.to_bits() & !0xFFFF, TENANTS | CLIENTS) =>
@@ -592,6 +611,16 @@ impl Traffic {
     }
 }
 
+fn has_right_checksum(ip: &etherparse::Ipv6Slice) -> bool {
+    let (header, payload) = (ip.header(), ip.payload());
+    let sum = etherparse::checksum::Sum16BitWords::new()
+        .add_16bytes(header.source())
+        .add_16bytes(header.destination());
+    let sum =
+        sum.add_2bytes([0, payload.ip_number.0]).add_2bytes((payload.payload.len() as u16).to_be_bytes());
+    sum.add_slice(payload.payload).ones_complement() == 0
+}
+
 /// An ICMP error quotes too little to have the stamp, but it has this.
 fn set_identification(packet: &mut [u8], identification: u16) {
     let header = Ipv4Header { identification, ..Ipv4Header::from_slice(packet).expect("it is ours").0 };
@@ -647,6 +676,8 @@ impl Flow {
 
 /// The stamp of a packet that a host has sent, of which the end may be missing.
 pub fn stamp_of(packet: &[u8]) -> u32 {
-    let transport_bytes = if packet[9] == 6 { usize::from(packet[32] >> 4) * 4 } else { 8 };
-    u32::from_be_bytes(*packet[20 + transport_bytes..].first_chunk().expect("every payload begins with one"))
+    let (protocol, rest) =
+        if packet[0] >> 4 == 6 { (packet[6], &packet[40..]) } else { (packet[9], &packet[20..]) };
+    let transport_bytes = if protocol == 6 { usize::from(rest[12] >> 4) * 4 } else { 8 };
+    u32::from_be_bytes(*rest[transport_bytes..].first_chunk().expect("every payload begins with one"))
 }

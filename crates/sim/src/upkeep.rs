@@ -1,10 +1,10 @@
 //! The operator's housekeeping: instances get SIGTERM, and the tier gains addresses, routes and backends.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr};
 
 use ferry_wire::config::{Backend, Route};
 use ferry_wire::{Config, InstanceId, Side};
-use ipnet::Ipv4Net;
+use ipnet::IpNet;
 
 use crate::check::{Violation, settled};
 use crate::dice::Dice;
@@ -23,9 +23,13 @@ pub fn narrow_routes(config: &mut Config) {
 /// Sends all new balanced connections to a backend that takes a new route.
 pub fn move_backends(config: &mut Config) {
     let routes = &mut config.edge.routes;
-    let prefix = backend_network(routes.len() as u8);
+    let mut prefix = backend_network(routes.len() as u8);
+    let mut host = prefix.hosts().next().expect("it has hosts");
+    if config.vips[0].address.is_ipv6() {
+        (prefix, host) = (crate::ipv6::widen_prefix(prefix), crate::ipv6::widen(host));
+    }
     routes.push(Route { side: Side::Backends, prefix, ..routes[0].clone() });
-    let address = SocketAddrV4::new(prefix.hosts().next().expect("it has hosts"), 8080);
+    let address = SocketAddr::new(host, 8080);
     config.vips[0].backends = vec![Backend::new(address, 1)];
 }
 
@@ -57,6 +61,6 @@ pub fn finish(world: &mut World) -> Result<(), Violation> {
     world.run_until(TIMEOUT, |world| settled(world))
 }
 
-fn backend_network(number: u8) -> Ipv4Net {
-    Ipv4Net::new_assert(Ipv4Addr::new(172, 16, number, 0), 24)
+fn backend_network(number: u8) -> IpNet {
+    IpNet::new_assert(Ipv4Addr::new(172, 16, number, 0).into(), 24)
 }

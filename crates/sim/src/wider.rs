@@ -18,6 +18,8 @@ const SUCCESSORS_WITHIN: Duration = Duration::from_secs(5);
 /// [`Self::seeds`] may be added to any seed, and so may those of several kinds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wider {
+    /// The VIP and its backends are IPv6, beside translated IPv4.
+    Ipv6,
     /// Two faults at once outlast a flow's timeout and four leases, and some flows outlast them.
     LongFaults,
     /// Tenants also send DNS queries and pings.
@@ -45,9 +47,10 @@ pub enum Wider {
 
 impl Wider {
     /// The ordinary seeds lie below this.
-    pub const FROM: u64 = 10_000_000_000_000_000;
+    pub const FROM: u64 = 5_000_000_000_000_000;
 
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
+        Self::Ipv6,
         Self::LongFaults,
         Self::Queries,
         Self::ReusedPorts,
@@ -89,6 +92,7 @@ impl Wider {
                 vip.tenant = dice.pick(&[None, Some("default"), Some("one")]).map(Into::into);
                 vip.affinity = dice.pick(&[Affinity::None, Affinity::ClientIp]);
             }
+            Self::Ipv6 => crate::ipv6::convert(&mut setup.config, dice),
             Self::ReusedPorts => {}
             Self::TrueClocks => setup.drift_percent = 0,
             Self::SlowLinks => {

@@ -189,6 +189,14 @@ fn a_sample_of_wider_seeds_passes() {
 }
 
 #[test]
+fn ipv6_flows_keep_every_promise() {
+    let kind = Wider::Ipv6.seeds();
+    for first in [kind + LOPSIDED_FROM, kind + Wider::Tenants.seeds() + Wider::ReusedPorts.seeds()] {
+        assert_eq!(survey(first..first + 150, None, threads()).failures, [].into());
+    }
+}
+
+#[test]
 fn no_packet_crosses_between_tenants_that_have_the_same_addresses() {
     let kind = Wider::Tenants.seeds();
     for first in [kind, kind + Wider::Queries.seeds() + Wider::ReusedPorts.seeds()] {

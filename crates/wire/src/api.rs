@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::SocketAddr;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -330,7 +330,7 @@ pub struct Status {
     pub awaited: Awaited,
     /// The backends that fail their health checks.
     #[schema(value_type = Vec<String>)]
-    pub down: Vec<SocketAddrV4>,
+    pub down: Vec<SocketAddr>,
     /// The edge peers that may use the VNI of any side.
     #[schema(value_type = Vec<String>)]
     pub unbound_peers: Vec<IpNet>,

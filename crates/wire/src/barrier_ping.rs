@@ -3,15 +3,13 @@
 //! The next hop needs no code of ours to answer it. The answer comes back like any packet, to some switch,
 //! so the echo's data says whose it is.
 
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
-use zerocopy::IntoBytes;
 
-use crate::packet::build::{Packet, Transport};
-use crate::packet::checksum::Sum;
-use crate::packet::{Protocol, icmp, ipv4};
+use crate::packet::build::{IpPacket, TTL, Transport};
+use crate::packet::{icmp, ip, ipv4, ipv6};
 use crate::{Owner, Time};
 
 /// No flow has this for its public port, so an answer is never taken for a tenant's.
@@ -38,28 +36,27 @@ impl BarrierPing {
     pub fn request(
         &self,
         hash_key: [u64; 2],
-        source: Ipv4Addr,
-        destination: Ipv4Addr,
+        source: IpAddr,
+        destination: IpAddr,
         least_bytes: usize,
     ) -> Vec<u8> {
         let mut payload = crate::fixed::encode(self);
         payload.extend(signature(hash_key, &payload));
-        let bytes = size_of::<ipv4::Header>() + size_of::<icmp::Header>() + payload.len();
+        let ip_bytes = if source.is_ipv4() { size_of::<ipv4::Header>() } else { size_of::<ipv6::Header>() };
+        let bytes = ip_bytes + size_of::<icmp::Header>() + payload.len();
         payload.splice(..0, std::iter::repeat_n(0, least_bytes.saturating_sub(bytes)));
-        let [source, destination] = [source, destination].map(|ip| SocketAddrV4::new(ip, IDENTIFIER));
+        let [source, destination] = [source, destination].map(|ip| SocketAddr::new(ip, IDENTIFIER));
         let mut packet =
-            Packet { source, destination, transport: Transport::EchoRequest, payload: &payload }.to_vec();
-        let (ip, _) = ipv4::split_mut(&mut packet).expect("it has just been built");
-        (ip.ttl, ip.checksum) = (1, Default::default());
-        ip.checksum = Sum::of(ip.as_bytes()).checksum();
+            IpPacket { source, destination, transport: Transport::EchoRequest, payload: &payload }.to_vec();
+        let (mut ip, _) = ip::split_mut(&mut packet).expect("it has just been built");
+        ip.readdress(source.ip(), destination.ip(), TTL - 1).expect("both addresses are of one family");
         packet
     }
 
     /// The barrier ping that a packet answers, if it is an echo reply and a worker of this tier signed its data.
     pub fn answered_by(hash_key: [u64; 2], packet: &[u8]) -> Option<Self> {
-        let (_, _, message) =
-            ipv4::split(packet).ok().filter(|(ip, ..)| ip.protocol == Protocol::Icmp as u8)?;
-        let (echo, data) = icmp::split(message).ok()?;
+        let (ip, message) = ip::split(packet).ok()?;
+        let (echo, data) = ip.icmp(message)?;
         // An encoding begins with its version, which is not zero.
         let (signed, claimed) = data[data.iter().position(|&byte| byte != 0)?..].split_last_chunk()?;
         let is_ours = (echo.kind, echo.identifier.get()) == (icmp::ECHO_REPLY, IDENTIFIER)
@@ -75,6 +72,7 @@ fn signature([k0, k1]: [u64; 2], signed: &[u8]) -> [u8; 8] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::packet::checksum::Sum;
 
     const KEY: [u64; 2] = [1, 2];
     const ICMP_AT: usize = size_of::<ipv4::Header>();
@@ -92,7 +90,7 @@ mod tests {
     }
 
     fn request() -> Vec<u8> {
-        barrier_ping().request(KEY, Ipv4Addr::new(203, 0, 113, 1), Ipv4Addr::new(192, 0, 2, 11), 0)
+        barrier_ping().request(KEY, [203, 0, 113, 1].into(), [192, 0, 2, 11].into(), 0)
     }
 
     fn reply() -> Vec<u8> {

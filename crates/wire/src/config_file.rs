@@ -198,7 +198,8 @@ fn expand(field: &str, entries: &[String]) -> Result<Vec<Ipv4Addr>, ConfigError>
     for (index, entry) in entries.iter().enumerate() {
         let range = parse_range(entry).ok_or_else(|| {
             let forms = "203.0.113.7, 203.0.113.0/28 or 203.0.113.1-203.0.113.9";
-            ConfigError::new(format!("{field}[{index}]"), format!("is {entry:?}; write it like {forms}"))
+            let why = if entry.matches(':').count() > 1 { ", and only IPv4 is translated" } else { "" };
+            ConfigError::new(format!("{field}[{index}]"), format!("is {entry:?}{why}; write it like {forms}"))
         })?;
         addresses.extend(range.take(MAX_PUBLIC_ADDRESSES + 1));
         if addresses.len() > MAX_PUBLIC_ADDRESSES {

@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 
 use zerocopy::IntoBytes;
 
-use crate::packet::arp;
 use crate::packet::ecn::Ecn;
+use crate::packet::ndp::Solicitation;
+use crate::packet::{arp, ipv6};
 
 /// Begins an edge bundle: a mark that VXLAN's flags never have, and a version.
 pub const BUNDLE_HEADER: [u8; 4] = [0xF0, 1, 0, 0];
@@ -16,6 +17,7 @@ pub const VXLAN_OVERHEAD: usize = 22;
 
 const VNI_PRESENT: u8 = 0x08;
 const ETHERTYPE_IPV4: [u8; 2] = [0x08, 0x00];
+const ETHERTYPE_IPV6: [u8; 2] = [0x86, 0xDD];
 const ETHERTYPE_ARP: [u8; 2] = [0x08, 0x06];
 /// What a tier gives as the gateway's address when it answers ARP. It takes frames for any other too.
 pub const GATEWAY_MAC: [u8; 6] = [0x02, 0xFE, 0, 0, 0, 0x01];
@@ -34,14 +36,14 @@ pub enum EdgeError {
     Truncated,
     #[error("neither VXLAN nor an edge bundle")]
     UnknownFormat,
-    #[error("the frame does not carry IPv4")]
-    NotIpv4,
+    #[error("the frame does not carry IP")]
+    NotIp,
 }
 
 /// The VNI and the IP bytes of each packet in a datagram. An error is the last item.
 pub fn packets(datagram: &[u8]) -> impl Iterator<Item = Result<(u32, &[u8]), EdgeError>> {
     let bundle = datagram.strip_prefix(&BUNDLE_HEADER);
-    let mut single = bundle.is_none().then(|| read_vxlan(datagram, ETHERTYPE_IPV4));
+    let mut single = bundle.is_none().then(|| read_ip(datagram));
     let mut rest = bundle.unwrap_or_default();
     std::iter::from_fn(move || if rest.is_empty() { single.take() } else { Some(read_bundled(&mut rest)) })
 }
@@ -49,13 +51,14 @@ pub fn packets(datagram: &[u8]) -> impl Iterator<Item = Result<(u32, &[u8]), Edg
 /// The IP bytes of a datagram that is plain VXLAN.
 #[inline]
 pub fn vxlan_packet(datagram: &[u8]) -> Option<&[u8]> {
-    read_vxlan(datagram, ETHERTYPE_IPV4).ok().map(|(_, packet)| packet)
+    read_ip(datagram).ok().map(|(_, packet)| packet)
 }
 
 /// Whether a datagram's outer header should let routers mark it, because its packet's sender will heed the mark.
 #[inline]
 pub fn is_ecn_capable(datagram: &[u8]) -> bool {
-    vxlan_packet(datagram).and_then(|packet| packet.get(1)).is_some_and(|&it| Ecn::of(it) != Ecn::NotCapable)
+    let traffic_class = |packet: &[u8]| Some(packet.get(1)? >> if ipv6::is_ipv6(packet) { 4 } else { 0 });
+    vxlan_packet(datagram).and_then(traffic_class).is_some_and(|it| Ecn::of(it) != Ecn::NotCapable)
 }
 
 /// The VNI and the request, if the datagram is an ARP request.
@@ -69,6 +72,22 @@ pub fn write_arp_reply(out: &mut Vec<u8>, vni: u32, request: &arp::Message) {
     write_frame(out, vni, request.sender_mac, ETHERTYPE_ARP, request.reply(GATEWAY_MAC).as_bytes());
 }
 
+/// The VNI, the sender's MAC address and the message, if the datagram is a neighbour solicitation.
+pub fn neighbour_solicitation(datagram: &[u8]) -> Option<(u32, [u8; 6], Solicitation)> {
+    let (vni, packet) = read_vxlan(datagram, ETHERTYPE_IPV6).ok()?;
+    Some((vni, *datagram[14..].first_chunk()?, Solicitation::read(packet)?))
+}
+
+#[inline]
+fn ethertype_of(packet: &[u8]) -> [u8; 2] {
+    if ipv6::is_ipv6(packet) { ETHERTYPE_IPV6 } else { ETHERTYPE_IPV4 }
+}
+
+#[inline]
+fn read_ip(datagram: &[u8]) -> Result<(u32, &[u8]), EdgeError> {
+    read_vxlan(datagram, ethertype_of(datagram.get(VXLAN_OVERHEAD..).unwrap_or_default()))
+}
+
 #[inline]
 fn read_vxlan(datagram: &[u8], ethertype: [u8; 2]) -> Result<(u32, &[u8]), EdgeError> {
     let (header, packet) = datagram.split_first_chunk::<VXLAN_OVERHEAD>().ok_or(EdgeError::Truncated)?;
@@ -76,7 +95,7 @@ fn read_vxlan(datagram: &[u8], ethertype: [u8; 2]) -> Result<(u32, &[u8]), EdgeE
         return Err(EdgeError::UnknownFormat);
     }
     if header[20..] != ethertype {
-        return Err(EdgeError::NotIpv4);
+        return Err(EdgeError::NotIp);
     }
     Ok((u32::from_be_bytes([0, header[4], header[5], header[6]]), packet))
 }
@@ -92,7 +111,7 @@ fn read_bundled<'a>(rest: &mut &'a [u8]) -> Result<(u32, &'a [u8]), EdgeError> {
 
 /// Appends a whole VXLAN datagram.
 pub fn write_vxlan(out: &mut Vec<u8>, vni: u32, mac: [u8; 6], packet: &[u8]) {
-    write_frame(out, vni, mac, ETHERTYPE_IPV4, packet);
+    write_frame(out, vni, mac, ethertype_of(packet), packet);
 }
 
 #[inline]

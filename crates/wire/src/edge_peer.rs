@@ -3,7 +3,7 @@
 use std::fmt;
 use std::net::IpAddr;
 
-use ipnet::{IpNet, Ipv4Net};
+use ipnet::IpNet;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -17,7 +17,7 @@ pub struct EdgePeer {
     /// None if it may use the VNI of any side.
     pub side: Option<Side>,
     /// The tenants or backends that it may send for, besides those of the routes that name it.
-    pub speaks_for: Vec<Ipv4Net>,
+    pub speaks_for: Vec<IpNet>,
 }
 
 /// A set of sides.
@@ -75,7 +75,7 @@ struct Bound {
     side: Side,
     prefix: IpNet,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    speaks_for: Vec<Ipv4Net>,
+    speaks_for: Vec<IpNet>,
 }
 
 /// The form in messages and in the log.
@@ -84,7 +84,7 @@ struct Stored {
     prefix: IpNet,
     side: Option<Side>,
     #[serde(default)]
-    speaks_for: Vec<Ipv4Net>,
+    speaks_for: Vec<IpNet>,
 }
 
 impl Serialize for EdgePeer {

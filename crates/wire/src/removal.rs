@@ -4,10 +4,10 @@
 //! configuration, in which the same address serves somebody else.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
+use std::net::{IpAddr, SocketAddr};
 
-use ipnet::{Ipv4Net, Ipv4Subnets};
-use prefix_trie::PrefixMap;
+use ipnet::{IpNet, IpSubnets, Ipv4Subnets, Ipv6Subnets};
+use prefix_trie::joint::JointPrefixMap;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{BackendState, Edge, Route, VipProtocol};
@@ -23,17 +23,17 @@ const MOST_REMEMBERED: usize = 4096;
 pub enum Removal {
     /// The backend has become [gone](BackendState::Gone).
     Backend {
-        vip: SocketAddrV4,
-        backend: SocketAddrV4,
+        vip: SocketAddr,
+        backend: SocketAddr,
         #[serde(default)]
         protocol: VipProtocol,
     },
     /// These hosts have lost their route in `edge.routes`, or it now leads to other hosts.
-    Hosts { side: Side, prefix: Ipv4Net },
+    Hosts { side: Side, prefix: IpNet },
     /// This port of the pool has become a VIP.
-    PublicPort(SocketAddrV4),
+    PublicPort(SocketAddr),
     /// By a change of named tenants, these hosts are no longer this tenant's.
-    Tenant { tenant: TenantId, name: Option<Name>, prefix: Ipv4Net },
+    Tenant { tenant: TenantId, name: Option<Name>, prefix: IpNet },
 }
 
 impl Removal {
@@ -57,7 +57,7 @@ pub fn between(old: &Config, new: &Config) -> Vec<Removal> {
     removals.extend(
         new.vips_in_pool()
             .difference(&old.vips_in_pool())
-            .filter(|port| old.public.iter().any(|it| it.address == *port.ip()))
+            .filter(|port| old.public.iter().any(|it| it.address == port.ip()))
             .copied()
             .map(Removal::PublicPort),
     );
@@ -79,7 +79,7 @@ pub(crate) fn remember(all: &mut Vec<(Version, Removal)>, version: Version, new:
 }
 
 /// A VIP may still have flows of a protocol that it no longer takes. Those end too, unless another VIP has that protocol.
-fn gone(config: &Config) -> impl Iterator<Item = (SocketAddrV4, SocketAddrV4, VipProtocol)> {
+fn gone(config: &Config) -> impl Iterator<Item = (SocketAddr, SocketAddr, VipProtocol)> {
     config.vips.iter().flat_map(|vip| {
         vip.backends.iter().filter(|it| it.state == BackendState::Gone).map(|backend| {
             let has_twin =
@@ -94,7 +94,7 @@ fn gone(config: &Config) -> impl Iterator<Item = (SocketAddrV4, SocketAddrV4, Vi
 /// Nothing names the owner of a route in `edge.routes`, so its hosts are known by its MAC address. If they keep none of their
 /// next hops, that address must be found in only one place, and the route must not have become wider. An operator who
 /// replaces a gateway says so by listing its hosts in the old one's `speaks_for`.
-fn hosts_lost(side: Side, old: &Edge, new: &Edge) -> Vec<Ipv4Net> {
+fn hosts_lost(side: Side, old: &Edge, new: &Edge) -> Vec<IpNet> {
     if old.routes == new.routes {
         return Vec::new();
     }
@@ -103,7 +103,7 @@ fn hosts_lost(side: Side, old: &Edge, new: &Edge) -> Vec<Ipv4Net> {
         let has_moved = || was.prefix.contains(&is.prefix) && !reused.contains(&is.mac);
         was.mac == is.mac && (!hops(was).is_disjoint(&hops(is)) || has_moved())
     };
-    let is_still_spoken_for = |was: &Route, hosts: Ipv4Net| {
+    let is_still_spoken_for = |was: &Route, hosts: IpNet| {
         let listing = |peer: &&EdgePeer| {
             peer.side == Some(side) && peer.speaks_for.iter().any(|it| it.contains(&hosts))
         };
@@ -116,22 +116,35 @@ fn hosts_lost(side: Side, old: &Edge, new: &Edge) -> Vec<Ipv4Net> {
             has_same_hosts(was, is) || was.prefix.contains(&is.prefix) && is_still_spoken_for(was, is.prefix)
         })
     });
-    Ipv4Net::aggregate(&lost.flat_map(|(prefixes, ..)| prefixes).collect())
+    IpNet::aggregate(&lost.flat_map(|(prefixes, ..)| prefixes).collect())
 }
 
 /// Cuts the hosts that have a route `before` into ranges, each with its longest route before and after.
 pub(crate) fn ranges<T: Copy>(
-    before: &PrefixMap<Ipv4Net, T>,
-    after: &PrefixMap<Ipv4Net, T>,
-) -> impl Iterator<Item = (Ipv4Subnets, T, Option<T>)> {
+    before: &JointPrefixMap<IpNet, T>,
+    after: &JointPrefixMap<IpNet, T>,
+) -> impl Iterator<Item = (IpSubnets, T, Option<T>)> {
     let prefixes = before.keys().chain(after.keys());
-    let edges = prefixes.flat_map(|it| [it.network().to_bits(), it.broadcast().to_bits().wrapping_add(1)]);
+    let edges = prefixes.flat_map(|it| [it.network(), step(it.broadcast(), 1)]);
     let edges = Vec::from_iter(BTreeSet::from_iter(edges));
     (0..edges.len()).filter_map(move |at| {
-        let (first, last) = (Ipv4Addr::from(edges[at]), edges.get(at + 1).map_or(u32::MAX, |next| next - 1));
-        let [was, is] = [before, after].map(|it| it.get_lpm(&first.into()).map(|(_, &found)| found));
-        Some((Ipv4Subnets::new(first, last.into(), 0), was?, is))
+        let [was, is] = [before, after].map(|it| it.get_lpm(&edges[at].into()).map(|(_, &found)| found));
+        let hosts = match (edges[at], edges.get(at + 1).map(|&next| step(next, -1))) {
+            (IpAddr::V4(first), Some(IpAddr::V4(last))) => Ipv4Subnets::new(first, last, 0).into(),
+            (IpAddr::V4(first), _) => Ipv4Subnets::new(first, u32::MAX.into(), 0).into(),
+            (IpAddr::V6(first), Some(IpAddr::V6(last))) => Ipv6Subnets::new(first, last, 0).into(),
+            (IpAddr::V6(first), _) => Ipv6Subnets::new(first, u128::MAX.into(), 0).into(),
+        };
+        Some((hosts, was?, is))
     })
+}
+
+/// The address so many further on, which wraps around in its family.
+fn step(address: IpAddr, by: i8) -> IpAddr {
+    match address {
+        IpAddr::V4(it) => IpAddr::V4(it.to_bits().wrapping_add_signed(by.into()).into()),
+        IpAddr::V6(it) => IpAddr::V6(it.to_bits().wrapping_add_signed(by.into()).into()),
+    }
 }
 
 /// Those whose routes have no next hop in common. Some networks give every gateway the same one.
@@ -167,7 +180,7 @@ fn routes(edge: &Edge, side: Side) -> impl Iterator<Item = &Route> + Clone {
 }
 
 /// The parts of a prefix that are in none of the holes.
-pub fn without(prefix: Ipv4Net, holes: &[Ipv4Net]) -> Vec<Ipv4Net> {
+pub fn without(prefix: IpNet, holes: &[IpNet]) -> Vec<IpNet> {
     if holes.iter().any(|hole| hole.contains(&prefix)) {
         return Vec::new();
     }

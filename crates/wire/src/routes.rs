@@ -9,8 +9,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use ipnet::Ipv4Net;
-use prefix_trie::PrefixMap;
+use ipnet::{IpNet, Ipv4Net};
+use prefix_trie::joint::JointPrefixMap;
 
 use crate::config::Route;
 use crate::tenant::{Named, Tenants};
@@ -36,17 +36,17 @@ struct Group {
     /// The addresses that its next hops send from, sorted.
     senders: Vec<IpAddr>,
     /// The `mac` and `gateway` of each of its routes.
-    routes: BTreeMap<(Network, Ipv4Net), InnerAddresses>,
+    routes: BTreeMap<(Network, IpNet), InnerAddresses>,
 }
 
-type InnerAddresses = ([u8; 6], Option<Ipv4Addr>);
+type InnerAddresses = ([u8; 6], Option<IpAddr>);
 
 /// The routes of one VNI.
 #[derive(Clone, Debug, Default)]
 struct Table {
-    /// A copy of them all, longest first, if they are few. To read these in order is quicker than to walk the trie.
+    /// A copy of the IPv4 ones, longest first, if they are few. To read these in order is quicker than to walk the trie.
     few: Vec<ShortcutEntry>,
-    trie: Box<PrefixMap<Ipv4Net, Target>>,
+    trie: Box<JointPrefixMap<IpNet, Target>>,
 }
 
 /// A prefix's mask and its network, and its route.
@@ -55,22 +55,30 @@ type ShortcutEntry = (u32, u32, Target);
 impl Table {
     const MOST_SCANNED: usize = 16;
 
-    fn change(&mut self, change: impl FnOnce(&mut PrefixMap<Ipv4Net, Target>)) {
+    fn change(&mut self, change: impl FnOnce(&mut JointPrefixMap<IpNet, Target>)) {
         change(&mut self.trie);
         self.few.clear();
-        if self.trie.len() <= Self::MOST_SCANNED {
+        if self.trie.t1.len() <= Self::MOST_SCANNED {
             let entry = |(prefix, &target): (Ipv4Net, _)| {
                 (prefix.netmask().to_bits(), prefix.network().to_bits(), target)
             };
-            self.few.extend(self.trie.iter().map(entry));
+            self.few.extend(self.trie.t1.iter().map(entry));
             self.few.sort_unstable_by_key(|&(mask, ..)| !mask);
         }
     }
 
     #[inline(always)]
-    fn longest(&self, host: Ipv4Addr) -> Option<(Ipv4Net, &Target)> {
+    fn longest(&self, host: IpAddr) -> Option<(IpNet, &Target)> {
+        match host {
+            IpAddr::V4(host) => self.longest_ipv4(host).map(|(prefix, target)| (prefix.into(), target)),
+            IpAddr::V6(_) => self.trie.get_lpm(&host.into()),
+        }
+    }
+
+    #[inline(always)]
+    fn longest_ipv4(&self, host: Ipv4Addr) -> Option<(Ipv4Net, &Target)> {
         if self.few.is_empty() {
-            return self.trie.get_lpm(&host.into());
+            return self.trie.t1.get_lpm(&host.into());
         }
         let (mask, network, target) =
             self.few.iter().find(|(mask, network, _)| host.to_bits() & mask == *network)?;
@@ -84,7 +92,7 @@ pub struct Routes {
     /// Of the networks that are no named tenant's, by their numbers.
     edge_vnis: [u32; 3],
     by_vni: HashMap<u32, Table>,
-    /// For each of `edge_vnis` that has just one route, as most do: its mask, its network address, and where it leads.
+    /// For each of `edge_vnis` that has just one IPv4 route, as most do: its mask, its network address, and where it leads.
     only: [Option<ShortcutEntry>; 3],
     /// Each one's VNI is here too, which saves a packet a cache miss.
     named: HashMap<TenantId, (u32, Arc<Named>)>,
@@ -192,15 +200,18 @@ impl Routes {
 
     /// The longest route to a host in this VNI.
     #[inline(always)]
-    pub fn longest(&self, vni: u32, host: Ipv4Addr) -> Option<(Ipv4Net, &Target)> {
-        self.by_vni.get(&vni)?.longest(host)
+    pub fn longest(&self, vni: u32, host: impl Into<IpAddr>) -> Option<(IpNet, &Target)> {
+        self.by_vni.get(&vni)?.longest(host.into())
     }
 
     /// The route to a host of this network. There is none if the host is now another tenant's, or the tenant is gone.
     #[inline(always)]
-    pub fn towards(&self, network: Network, host: Ipv4Addr) -> Option<&Target> {
-        let target = match self.only.get(network.0 as usize) {
-            Some(Some((mask, address, target))) => (host.to_bits() & mask == *address).then_some(target),
+    pub fn towards(&self, network: Network, host: impl Into<IpAddr>) -> Option<&Target> {
+        let host = host.into();
+        let target = match (self.only.get(network.0 as usize), host) {
+            (Some(Some((mask, address, target))), IpAddr::V4(host)) => {
+                (host.to_bits() & mask == *address).then_some(target)
+            }
             _ => self.longest(self.vni(network)?, host).map(|(_, target)| target),
         };
         target.filter(|it| it.network == network)
@@ -299,7 +310,7 @@ mod tests {
                 removals: Vec::new(),
             });
             routes.follow(&table.config);
-            let (_, target) = routes.longest(100, [10, 0, 0, 2].into()).unwrap();
+            let (_, target) = routes.longest(100, [10, 0, 0, 2]).unwrap();
             Vec::from_iter((0..=255).filter(|&host| routes.admits(target, [192, 0, 2, host].into())))
         };
         assert_eq!(admitted(&[9, 3, 7], &["192.0.2.40/32", "192.0.2.20/31", "::/0"]), [3, 7, 9, 20, 21, 40]);
@@ -309,14 +320,14 @@ mod tests {
 
     #[test]
     fn the_longest_prefix_wins_as_a_table_grows_beyond_a_scan_and_shrinks_again() {
-        let (mut table, host) = (Table::default(), Ipv4Addr::new(10, 1, 2, 3));
-        let prefix = |length| Ipv4Net::new_assert(host, length).trunc();
+        let (mut table, host) = (Table::default(), IpAddr::from([10, 1, 2, 3]));
+        let prefix = |length| IpNet::new_assert(host, length).trunc();
         let target =
             |length: u8| Target { network: Network::OUTSIDE, vni: 1, group: length.into(), mac: [2; 6] };
         for length in 1..=32 {
             table.change(|trie| _ = trie.insert(prefix(length), target(length)));
             assert_eq!(table.longest(host), Some((prefix(length), &target(length))));
-            assert_eq!(table.longest(!host), None);
+            assert_eq!(table.longest([!10, !1, !2, !3].into()), None);
         }
         for length in (2..=32).rev() {
             table.change(|trie| _ = trie.remove(&prefix(length)));

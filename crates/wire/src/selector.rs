@@ -1,9 +1,9 @@
 //! Which flows an operator means, for listing them or ending them.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
-use ipnet::Ipv4Net;
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -53,23 +53,29 @@ impl Selector {
     }
 }
 
-/// One or more addresses, and one port or all: `10.0.0.2`, `10.0.0.2:443` or `10.0.0.0/24`.
+/// One or more addresses, and one port or all: `10.0.0.2`, `10.0.0.2:443`, `10.0.0.0/24`, `2001:db8::/64` or `[2001:db8::2]:443`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Endpoint {
-    hosts: Ipv4Net,
+    hosts: IpNet,
     port: Option<u16>,
 }
 
 impl Endpoint {
-    fn covers(self, end: SocketAddrV4) -> bool {
-        self.hosts.contains(end.ip()) && self.port.is_none_or(|port| port == end.port())
+    fn covers(self, end: SocketAddr) -> bool {
+        self.hosts.contains(&end.ip()) && self.port.is_none_or(|port| port == end.port())
     }
 }
 
-impl From<SocketAddrV4> for Endpoint {
-    fn from(end: SocketAddrV4) -> Self {
-        Self { hosts: (*end.ip()).into(), port: Some(end.port()) }
+impl From<SocketAddr> for Endpoint {
+    fn from(end: SocketAddr) -> Self {
+        Self { hosts: end.ip().into(), port: Some(end.port()) }
+    }
+}
+
+impl From<std::net::SocketAddrV4> for Endpoint {
+    fn from(end: std::net::SocketAddrV4) -> Self {
+        SocketAddr::V4(end).into()
     }
 }
 
@@ -77,10 +83,17 @@ impl FromStr for Endpoint {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let bad = || format!("{text:?} is no address; write it like 10.0.0.2, 10.0.0.2:443 or 10.0.0.0/24");
-        let (hosts, port) = text.split_once(':').map_or((text, None), |(hosts, port)| (hosts, Some(port)));
-        let hosts: Ipv4Net =
-            hosts.parse::<Ipv4Addr>().map(Into::into).or_else(|_| hosts.parse()).map_err(|_| bad())?;
+        let bad = || {
+            format!(
+                "{text:?} is no address; write it like 10.0.0.2, 10.0.0.2:443, [2001:db8::2]:443 or 10.0.0.0/24"
+            )
+        };
+        let with_port =
+            text.rsplit_once(':').filter(|(hosts, _)| hosts.ends_with(']') || !hosts.contains(':'));
+        let (hosts, port) = with_port.map_or((text, None), |(hosts, port)| (hosts, Some(port)));
+        let hosts = hosts.strip_prefix('[').and_then(|it| it.strip_suffix(']')).unwrap_or(hosts);
+        let hosts: IpNet =
+            hosts.parse::<IpAddr>().map(Into::into).or_else(|_| hosts.parse()).map_err(|_| bad())?;
         if hosts != hosts.trunc() {
             return Err(format!("{hosts} has host bits set; write {} or {}", hosts.trunc(), hosts.addr()));
         }
@@ -98,6 +111,10 @@ impl TryFrom<String> for Endpoint {
 
 impl From<Endpoint> for String {
     fn from(Endpoint { hosts, port }: Endpoint) -> Self {
-        port.map_or(hosts.to_string(), |port| format!("{hosts}:{port}"))
+        match (hosts, port) {
+            (_, None) => hosts.to_string(),
+            (IpNet::V4(_), Some(port)) => format!("{hosts}:{port}"),
+            (IpNet::V6(_), Some(port)) => format!("[{hosts}]:{port}"),
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -61,10 +61,10 @@ impl Cause {
 pub struct Wanted {
     /// Of the client, or else what Ferry chose for it: a public port, or a backend.
     #[schema(value_type = String, example = "203.0.113.7:40112")]
-    pub address: SocketAddrV4,
+    pub address: SocketAddr,
     /// Of one more of the flow's ends.
     #[schema(value_type = Option<String>, example = "192.0.2.1:443")]
-    pub remote: Option<SocketAddrV4>,
+    pub remote: Option<SocketAddr>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,13 +100,13 @@ pub struct Ends {
     pub protocol: Protocol,
     /// Who opened the flow: a tenant, or a client of a VIP.
     #[schema(value_type = String)]
-    pub client: SocketAddrV4,
+    pub client: SocketAddr,
     /// Whom the client addressed: a remote end, or a VIP.
     #[schema(value_type = String)]
-    pub server: SocketAddrV4,
+    pub server: SocketAddr,
     /// What Ferry chose: a public address and port, or a backend.
     #[schema(value_type = String)]
-    pub mapping: SocketAddrV4,
+    pub mapping: SocketAddr,
     /// The tenant that its inside end belongs to, if that has a name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
-use std::net::Ipv4Addr;
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 
 use crate::config::{Autoscale, Edge, Limits, Route, TimingConfig};
-use crate::packet::ipv4::is_one_host;
+use crate::packet::ip::is_one_host;
+use crate::packet::ipv6;
 use crate::{Config, Side, WorkerId};
 
 const MAX_SLOTS: u32 = 1 << 18;
@@ -83,7 +84,7 @@ impl Config {
         at_most("public", self.public.len(), MAX_PUBLIC_ADDRESSES, "addresses")?;
         let mut pool = BTreeSet::new();
         for address in self.public.iter().map(|public| public.address) {
-            unicast("public", address)?;
+            unicast("public", address.into())?;
             require(pool.insert(address), "public", format!("has {address} twice; list it once"))?;
         }
         self.validate_vips()
@@ -135,7 +136,8 @@ impl Route {
     pub(crate) fn validate(&self) -> Checked {
         require(!self.via.is_empty(), "via", "is empty; give at least one next hop, as address:port")?;
         self.gateway.map_or(Ok(()), |gateway| unicast("gateway", gateway))?;
-        self.mtu.map_or(Ok(()), |mtu| within("mtu", mtu, 576..=u16::MAX))?;
+        let least_mtu = if self.prefix.addr().is_ipv4() { 576 } else { ipv6::MIN_MTU as u16 };
+        self.mtu.map_or(Ok(()), |mtu| within("mtu", mtu, least_mtu..=u16::MAX))?;
         self.via.iter().try_for_each(|hop| {
             let usable = hop.port() != 0 && !hop.ip().is_unspecified();
             require(usable, "via", format!("nothing can be sent to {hop}; give a host's address and port"))
@@ -220,6 +222,6 @@ fn fixed<T: PartialEq + Debug>(field: &str, new: T, old: T) -> Checked {
     require(new == old, field, format!("is fixed for the life of a tier; leave it at {old:?}"))
 }
 
-pub(crate) fn unicast(field: &str, address: Ipv4Addr) -> Checked {
+pub(crate) fn unicast(field: &str, address: IpAddr) -> Checked {
     require(is_one_host(address), field, format!("{address} names no one host; use a unicast address"))
 }

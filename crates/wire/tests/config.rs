@@ -1,6 +1,6 @@
 //! Configurations as operators write them, right and wrong.
 
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 
 use ferry_wire::config::Vip;
 use ferry_wire::table::{Change, MAX_RETIRED_VIPS, RoutingTable};
@@ -114,7 +114,7 @@ fn a_vip_cannot_turn_into_a_public_address_under_its_flows() {
 fn a_table_remembers_a_bounded_number_of_retired_vips_and_all_that_are_in_the_pool() {
     let mut table = RoutingTable::new(0, read(r#"public = ["192.0.2.0"]"#).unwrap());
     let mut change = |host: u8, ports: std::ops::Range<u16>, pool: &str| {
-        let vip = |port| Vip::new(SocketAddrV4::new([192, 0, 2, host].into(), port), vec![]);
+        let vip = |port| Vip::new(SocketAddr::new([192, 0, 2, host].into(), port), vec![]);
         let public = read(&format!("public = [{pool:?}]")).unwrap();
         table.apply(&Change::Configured {
             config: Config { vips: ports.map(vip).collect(), ..public }.into(),
@@ -242,4 +242,31 @@ fn a_running_tier_is_warned_of_few_slots_only_by_the_change_that_makes_them_too_
     let limited = |flows| read(&format!("slots = 16\nlimits.max_flows_per_instance = {flows}")).unwrap();
     let (enough, few) = (limited(500_000), limited(600_000));
     assert_eq!([&enough, &few].map(|old| few.warnings_after(old).len()), [1, 0]);
+}
+
+#[test]
+fn a_vip_and_its_backends_are_routable_addresses_of_one_family() {
+    let vip = |vip, backend| {
+        read(&format!("vips = [{{ address = '{vip}:80', backends = [{{ address = '{backend}:80' }}] }}]"))
+    };
+    let config = vip("[2001:db8::1]", "[fd00::2]").unwrap();
+    assert_eq!(decode::<Config>(&encode(&config)).unwrap(), config);
+    for (address, backend, error) in [
+        (
+            "[2001:db8::1]",
+            "172.16.0.2",
+            "vips[0].backends[0].address: 172.16.0.2:80 is IPv4, and its VIP is IPv6; give",
+        ),
+        (
+            "192.0.2.1",
+            "[fd00::2]",
+            "vips[0].backends[0].address: [fd00::2]:80 is IPv6, and its VIP is IPv4; give",
+        ),
+        ("[2001:db8::1]", "[fe80::2]", "vips[0].backends[0]: no router forwards to"),
+        ("[2001:db8::1%3]", "[fd00::2]", "vips[0].address: no router forwards to"),
+        ("[::ffff:192.0.2.1]", "[fd00::2]", "vips[0].address: no router forwards to"),
+    ] {
+        assert!(vip(address, backend).unwrap_err().starts_with(error), "{error}");
+    }
+    assert!(read("public = ['2001:db8::/64']").unwrap_err().contains("only IPv4 is translated"));
 }

@@ -1,7 +1,7 @@
 //! `ferry config` shows a live tier's configuration, replaces it, or edits one part of it.
 
 use std::io;
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -62,37 +62,37 @@ enum Edit {
     },
     /// Add a VIP with these backends.
     AddVip {
-        vip: SocketAddrV4,
+        vip: SocketAddr,
         #[arg(required = true)]
-        backends: Vec<SocketAddrV4>,
+        backends: Vec<SocketAddr>,
         /// Have new connections avoid the backends that accept none through the tunnel.
         #[arg(long)]
         health_check: bool,
     },
     /// Refuse new connections to a VIP.
-    RetireVip { vip: SocketAddrV4 },
+    RetireVip { vip: SocketAddr },
     /// Add backends to a VIP, or change their weight.
     AddBackend {
-        vip: SocketAddrV4,
+        vip: SocketAddr,
         #[arg(required = true)]
-        backends: Vec<SocketAddrV4>,
+        backends: Vec<SocketAddr>,
         #[arg(long, default_value_t = 1)]
         weight: u16,
     },
     /// Send no new connections to these backends.
     RetireBackend {
-        vip: SocketAddrV4,
+        vip: SocketAddr,
         #[arg(required = true)]
-        backends: Vec<SocketAddrV4>,
+        backends: Vec<SocketAddr>,
     },
     /// Take these backends out, retired or not, and end their open connections.
     RemoveBackend {
-        vip: SocketAddrV4,
+        vip: SocketAddr,
         #[arg(required = true)]
-        backends: Vec<SocketAddrV4>,
+        backends: Vec<SocketAddr>,
     },
     /// Take a VIP out, retired or not, and end its open connections.
-    RemoveVip { vip: SocketAddrV4 },
+    RemoveVip { vip: SocketAddr },
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -224,7 +224,7 @@ impl Edit {
     /// The flows that are to end once the change is in force.
     fn removed(&self) -> Vec<Selector> {
         let of =
-            |vip: SocketAddrV4, backend| Selector { vip: Some(vip.into()), backend, ..Selector::default() };
+            |vip: SocketAddr, backend| Selector { vip: Some(vip.into()), backend, ..Selector::default() };
         match self {
             Self::RemoveBackend { vip, backends } => {
                 backends.iter().map(|&it| of(*vip, Some(it.into()))).collect()
@@ -235,11 +235,11 @@ impl Edit {
     }
 }
 
-fn position(config: &Config, vip: SocketAddrV4) -> Result<usize, ConfigError> {
+fn position(config: &Config, vip: SocketAddr) -> Result<usize, ConfigError> {
     let found = VipName { address: vip, protocol: None }.find(config.vips.iter().map(Vip::id))?;
     found.ok_or_else(|| ConfigError::new("vip", format!("there is no {vip}; `ferry config` lists them")))
 }
 
-fn backends_of(config: &mut Config, vip: SocketAddrV4) -> Result<&mut Vec<Backend>, ConfigError> {
+fn backends_of(config: &mut Config, vip: SocketAddr) -> Result<&mut Vec<Backend>, ConfigError> {
     position(config, vip).map(|position| &mut config.vips[position].backends)
 }

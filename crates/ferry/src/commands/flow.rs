@@ -1,7 +1,7 @@
 //! `ferry flow` finds a connection in the live slots by one of its addresses, lists flows, or kills them.
 
 use std::io::{self, Write};
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -30,9 +30,9 @@ pub struct Args {
     action: Option<Action>,
     /// The flow's private or public address, or that of a VIP's client or backend.
     #[arg(value_name = "ADDRESS:PORT", required = true)]
-    address: Option<SocketAddrV4>,
+    address: Option<SocketAddr>,
     /// The other end's, to leave out other flows.
-    remote: Option<SocketAddrV4>,
+    remote: Option<SocketAddr>,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]

@@ -10,7 +10,7 @@ use ferry_node::api::{Client, Error};
 use ferry_wire::config_change::STALE;
 use ferry_wire::tenant::{Tenant, TenantRoute, TenantStatus};
 use indicatif::HumanCount;
-use ipnet::Ipv4Net;
+use ipnet::IpNet;
 
 use super::config::wait_until_in_force;
 use crate::print::Format;
@@ -54,7 +54,7 @@ enum Action {
         settings: Settings,
         /// Remove this route. If that ends flows, it takes --force.
         #[arg(long, value_name = "PREFIX")]
-        remove_route: Vec<Ipv4Net>,
+        remove_route: Vec<IpNet>,
         /// Give up this public address, which is then retired.
         #[arg(long, value_name = "ADDRESS")]
         remove_public: Vec<Ipv4Addr>,

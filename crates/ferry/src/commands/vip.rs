@@ -1,7 +1,7 @@
 //! `ferry vip` lists, adds, changes and removes VIPs and their backends.
 
 use std::io::{self, Write};
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
@@ -43,7 +43,7 @@ enum Action {
         /// Like 198.51.100.1:443/tcp. With no protocol it takes both TCP and UDP.
         vip: VipName,
         #[arg(required = true)]
-        backends: Vec<SocketAddrV4>,
+        backends: Vec<SocketAddr>,
         /// The tenant whose hosts the backends are.
         #[arg(long)]
         tenant: Option<String>,
@@ -93,7 +93,7 @@ enum Action {
 struct Backends {
     vip: VipName,
     #[arg(required = true)]
-    backends: Vec<SocketAddrV4>,
+    backends: Vec<SocketAddr>,
 }
 
 #[derive(clap::Args)]

@@ -64,6 +64,31 @@ fn backends_are_down_while_they_fail_their_checks_through_the_tunnel() {
 }
 
 #[test]
+fn curl_downloads_from_nginx_over_ipv6() {
+    matches_the_kernel("ipv6-web");
+}
+
+#[test]
+fn ipv6_pings_and_datagrams_may_come_in_fragments() {
+    matches_the_kernel("ipv6-fragments");
+}
+
+#[test]
+fn a_far_routers_packet_too_big_reaches_the_backend() {
+    matches_the_kernel("ipv6-too-big");
+}
+
+#[test]
+fn ipv6_fits_a_narrow_route_to_a_tenant() {
+    passes("ferry", "ipv6-narrow-route");
+}
+
+#[test]
+fn ipv6_backends_are_checked_drained_and_removed() {
+    passes("ferry", "ipv6-upkeep");
+}
+
+#[test]
 fn concurrent_changes_of_one_vip_all_succeed_and_a_bad_one_changes_nothing() {
     let (_turn, shell) = (take_turn(), Shell::new());
     shell.ok("up");

@@ -3,7 +3,7 @@
 //! A backend's packet names its client and no VIP. If that client had by then reached the same backend through another
 //! VIP, the stream would pass in that one's name. So the pair serves no other VIP until it has been silent for a timeout.
 
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 
 use super::Slot;
 use crate::clock::Deadline;
@@ -18,7 +18,7 @@ const PAIR: [u8; 2] = [10, 11];
 impl Slot {
     /// For a backend's packet that has no flow.
     pub(super) fn follow_backends_stream(&mut self, key: &Key, now_ns: u64, cx: &Context) {
-        let Tuple { source: backend, destination: client } = key.tuple;
+        let Tuple { source: backend, destination: client } = self.aliases().real_tuple(key.tuple);
         let (policy, settled_ns) = (&cx.policy, self.settled_ns(Class::Udp, now_ns, cx));
         let until = Deadline::after(now_ns, self.quarantine.timeout_ns(Class::Udp, policy));
         let (streams, pair) = (&mut self.ports.streams, of_pair(client, backend, policy));
@@ -33,8 +33,14 @@ impl Slot {
     }
 
     /// Whether a new flow's backend may still send to its client for another VIP.
-    pub(super) fn meets_other_vips_stream(&self, flow: &Flow, now_ns: u64, cx: &Context) -> bool {
-        let (client, vip, backend) = (flow.client_at_backend(), flow.server(), flow.mapping());
+    pub(super) fn meets_other_vips_stream(
+        &self,
+        flow: &Flow,
+        backend: SocketAddr,
+        now_ns: u64,
+        cx: &Context,
+    ) -> bool {
+        let [client, vip] = [flow.client_at_backend(), flow.server()].map(|end| self.aliases().real(end));
         let (policy, settled_ns) = (&cx.policy, self.settled_ns(Class::Udp, now_ns, cx));
         let is_noted = |digest| self.ports.streams.contains(digest, settled_ns);
         // A flow that is due may not have been removed yet.
@@ -53,19 +59,20 @@ impl Slot {
 pub(super) fn note(ports: &mut Ports, record: &Record, policy: &Policy) {
     let Some(until) = record.may_stream_until(&policy.waits) else { return };
     let flow = &record.flow;
-    let (client, backend) = (flow.client_at_backend(), flow.mapping());
+    let [client, vip, backend] =
+        [flow.client_at_backend(), flow.server(), flow.mapping()].map(|end| ports.aliases.real(end));
     // The stream to a renumbered port is not for whoever has that port at the client.
-    let owner = (!flow.is_renumbered()).then(|| of_vip(client, flow.server(), backend, policy));
+    let owner = (!flow.is_renumbered()).then(|| of_vip(client, vip, backend, policy));
     for digest in of_pair(client, backend, policy).into_iter().chain(owner) {
         ports.streams.insert(digest, until);
     }
 }
 
-fn of_pair(client: SocketAddrV4, backend: SocketAddrV4, policy: &Policy) -> [u64; 2] {
+fn of_pair(client: SocketAddr, backend: SocketAddr, policy: &Policy) -> [u64; 2] {
     PAIR.map(|purpose| policy.hasher.digest(purpose, client, backend))
 }
 
 /// Says whose stream a pair's is.
-fn of_vip(client: SocketAddrV4, vip: SocketAddrV4, backend: SocketAddrV4, policy: &Policy) -> u64 {
+fn of_vip(client: SocketAddr, vip: SocketAddr, backend: SocketAddr, policy: &Policy) -> u64 {
     policy.hasher.draw(Tuple { source: vip, destination: client }, backend)
 }

@@ -4,13 +4,14 @@
 //! died, and its address may then go to another service. So it keeps no flow that has nothing to lose, and none that it has
 //! stopped answering.
 
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 
 use ferry_wire::SlotId;
-use ferry_wire::config::Affinity;
+use ferry_wire::config::{Affinity, BackendId};
 use ferry_wire::packet::icmp;
 
 use super::Slot;
+use crate::aliases::Aliases;
 use crate::clock::Deadline;
 use crate::hash::scale;
 use crate::record::{Flow, Key, Kind, Record, Tuple, Way};
@@ -48,46 +49,50 @@ impl Slot {
         now_ns: u64,
         cx: &mut Context,
     ) -> Result<Flow, Discard> {
-        let service = cx.policy.vips.get(key.tuple.destination, key.kind).ok_or(Discard::NoVip)?;
-        if self.is_at_limit(service, cx) {
+        let connection = self.aliases().real_tuple(key.tuple);
+        let service = cx.policy.vips.get(connection.destination, key.kind).ok_or(Discard::NoVip)?;
+        if self.is_at_limit(key, service, cx) {
             return Err(Discard::VipFull);
         }
-        let to = |backend| Flow::new(key.kind, key.tuple, backend).within(service.network);
-        let best_of = |usable: &dyn Fn(Flow) -> bool| {
-            let connection = service.hashed_part(key.tuple);
-            balance::choose(&service.candidates, connection, &cx.policy.hasher, |it| usable(to(it))).map(to)
+        let (vip, network, hasher) = (service.id, service.network, cx.policy.hasher);
+        let to = |backend| Flow::new(key.kind, key.tuple, backend).within(network);
+        let best_of = |usable: &dyn Fn(SocketAddr) -> bool| {
+            balance::choose(&service.candidates, service.hashed_part(connection), &hasher, usable)
         };
-        let best = |usable: &dyn Fn(Flow) -> bool| match service.affinity {
+        let best = |usable: &dyn Fn(SocketAddr) -> bool| match service.affinity {
             Affinity::None => best_of(usable),
-            Affinity::ClientIp => best_of(&|_| true).filter(|&flow| usable(flow)),
+            Affinity::ClientIp => best_of(&|_| true).filter(|&backend| usable(backend)),
         };
-        let is_free = |flow, gives_way: fn(&Record) -> bool| {
+        let is_free = |backend, gives_way: fn(&Record) -> bool| {
+            let flow = to(self.aliases().of(backend, &hasher));
             self.rival(&flow, replaced, now_ns, cx).is_none_or(gives_way)
-                && !self.meets_stream(&flow, may_be_orphan, now_ns, cx)
+                && !self.meets_stream(&flow, backend, may_be_orphan, now_ns, cx)
         };
         let unchanged =
-            best(&|flow| is_free(flow, |_| false)).or_else(|| best(&|flow| is_free(flow, Record::is_closed)));
-        let chosen = match unchanged {
-            Some(flow) => Ok(flow),
-            None => {
-                let flow = best(&|_| true).ok_or(Discard::NoBackend)?;
-                // A lost flow's client must not go on with its backend under another port.
-                let is_orphan = may_be_orphan && self.has_orphan(&flow, now_ns, cx);
-                (!is_orphan).then(|| self.renumber(flow, now_ns, cx)).flatten().ok_or(Discard::BackendClash)
-            }
-        };
-        chosen.inspect(|flow| cx.count_balanced(flow))
+            best(&|it| is_free(it, |_| false)).or_else(|| best(&|it| is_free(it, Record::is_closed)));
+        let backend = unchanged.or_else(|| best(&|_| true)).ok_or(Discard::NoBackend)?;
+        let mut flow = to(self.ports.aliases.pin(backend, &hasher));
+        if unchanged.is_none() {
+            // A lost flow's client must not go on with its backend under another port.
+            let is_orphan = may_be_orphan && self.has_orphan(&flow, backend, now_ns, cx);
+            flow = (!is_orphan)
+                .then(|| self.renumber(flow, now_ns, cx))
+                .flatten()
+                .ok_or(Discard::BackendClash)?;
+        }
+        cx.count_balanced(BackendId { vip, address: backend });
+        Ok(flow)
     }
 
     /// Whether a packet is here only because its switch or this worker has missed that a backend's port was added or removed,
     /// or that a VIP has a port of the pool.
     pub(super) fn is_missteered(&self, key: &Key, cx: &Context) -> bool {
-        let Tuple { source, destination } = key.tuple;
+        let Tuple { source, destination } = self.aliases().real_tuple(key.tuple);
         match key.way {
-            Way::FromBackend if is_always_a_service(key.network, source) => false,
+            Way::FromBackend if is_always_a_service(key.network, source.port()) => false,
             Way::FromBackend => cx.policy.slot_of_client(destination) != self.id,
             Way::ToVip => {
-                cx.policy.pool.has_address(*destination.ip()) && cx.policy.slot_of_client(source) != self.id
+                cx.policy.is_in_pool(destination.ip()) && cx.policy.slot_of_client(source) != self.id
             }
             // It was steered as a backend's answer would be.
             Way::FromTenant => {
@@ -99,11 +104,11 @@ impl Slot {
     }
 
     /// Whether the VIP has this slot's part of its `max_flows`.
-    fn is_at_limit(&mut self, service: &Service, cx: &Context) -> bool {
+    fn is_at_limit(&mut self, key: &Key, service: &Service, cx: &Context) -> bool {
         service.max_flows_per_slot.is_some_and(|most| {
             self.table.count_on(&cx.policy.tenants, most);
             let held = |&protocol| {
-                self.table.held_by(Party::Vip(service.id.address, Kind::new(protocol, Way::ToVip)))
+                self.table.held_by(Party::Vip(key.tuple.destination, Kind::new(protocol, Way::ToVip)))
             };
             u64::from(service.id.protocol.each().iter().map(held).sum::<u32>()) >= most
         })
@@ -115,25 +120,33 @@ impl Slot {
         Some(self.table.get(found)).filter(|record| !record.is_due(cx.due(now_ns)))
     }
 
-    fn meets_stream(&self, flow: &Flow, may_be_orphan: bool, now_ns: u64, cx: &Context) -> bool {
-        may_be_orphan && self.has_orphan(flow, now_ns, cx) || self.meets_other_vips_stream(flow, now_ns, cx)
+    fn meets_stream(
+        &self,
+        flow: &Flow,
+        backend: SocketAddr,
+        may_be_orphan: bool,
+        now_ns: u64,
+        cx: &Context,
+    ) -> bool {
+        may_be_orphan && self.has_orphan(flow, backend, now_ns, cx)
+            || self.meets_other_vips_stream(flow, backend, now_ns, cx)
     }
 
-    fn has_orphan(&self, flow: &Flow, now_ns: u64, cx: &Context) -> bool {
+    fn has_orphan(&self, flow: &Flow, backend: SocketAddr, now_ns: u64, cx: &Context) -> bool {
         let settled_ns = self.settled_ns(flow.client_key().class(), now_ns, cx);
-        self.ports.has_stream(flow.client_at_backend(), flow.mapping(), settled_ns, &cx.policy)
+        self.ports.has_stream(self.aliases().real(flow.client_at_backend()), backend, settled_ns, &cx.policy)
     }
 
     /// Finds a port that the backend does not yet see from this client. The backend's answers are steered by that port, so
     /// it must be one that hashes to this slot.
     #[cold]
     fn renumber(&self, flow: Flow, now_ns: u64, cx: &mut Context) -> Option<Flow> {
-        let (opening, host) = (flow.client_key(), *flow.client().ip());
-        let first =
-            scale(cx.policy.hasher.draw(opening.tuple, flow.mapping()), RENUMBERED_PORTS.into()) as u32;
+        let (opening, backend) = (flow.client_key(), self.aliases().real(flow.mapping()));
+        let connection = self.aliases().real_tuple(opening.tuple);
+        let first = scale(cx.policy.hasher.draw(connection, backend), RENUMBERED_PORTS.into()) as u32;
         let mut clients = (0..RENUMBERED_PORTS).map(|nth| {
-            SocketAddrV4::new(
-                host,
+            SocketAddr::new(
+                connection.source.ip(),
                 FIRST_RENUMBERED_PORT + ((first + nth * STRIDE) % RENUMBERED_PORTS) as u16,
             )
         });
@@ -142,7 +155,7 @@ impl Slot {
             cx.port_searches.take(cx.now, searches_per_s).then_some(())?;
             let source = clients.find(|&client| cx.policy.slot_of_client(client) == self.id)?;
             let flow = flow.with_port_at_backend(source.port());
-            let seen = Key { tuple: Tuple { source, ..opening.tuple }, ..opening };
+            let seen = Key { tuple: Tuple { source: flow.client_at_backend(), ..opening.tuple }, ..opening };
             if self.rival(&flow, None, now_ns, cx).is_none()
                 && !self.may_be_orphan(
                     &seen,
@@ -150,7 +163,7 @@ impl Slot {
                     self.settled_ns(seen.class(), now_ns, cx),
                     &cx.policy,
                 )
-                && !self.meets_other_vips_stream(&flow, now_ns, cx)
+                && !self.meets_other_vips_stream(&flow, backend, now_ns, cx)
             {
                 return Some(flow);
             }
@@ -172,11 +185,13 @@ impl Slot {
     ) -> Result<(), Discard> {
         let Record { flow, tcp, .. } = self.table.get(place);
         match way {
-            Way::ToVip if tcp.repeats_unanswered_syn(segment) && !cx.policy.would_choose(flow) => {
+            Way::ToVip
+                if tcp.repeats_unanswered_syn(segment) && !cx.policy.would_choose(flow, self.aliases()) =>
+            {
                 Err(Discard::BackendRetired)
             }
             // The backend had answered, so the SYN was passed again. This answer is from somebody who never saw the first.
-            Way::FromBackend if tcp.answers_again(segment) && cx.policy.is_draining(flow) => {
+            Way::FromBackend if tcp.answers_again(segment) && cx.policy.is_draining(flow, self.aliases()) => {
                 self.end(place, Cause::Unanswered, now_ns, cx);
                 Err(Discard::BackendRetired)
             }
@@ -189,7 +204,7 @@ impl Slot {
     pub(super) fn is_drained(&self, place: Place, lookup: &Lookup, cx: &Context) -> bool {
         let record = self.table.get(place);
         !lookup.is_error
-            && is_query_for_old_backend(record, lookup.key.way, cx)
+            && is_query_for_old_backend(record, self.aliases(), lookup.key.way, cx)
             && record.tcp.queries().is_settled()
     }
 
@@ -203,7 +218,7 @@ impl Slot {
         cx: &mut Context,
     ) -> Result<(), Discard> {
         let record = self.table.get(place);
-        if is_query_for_old_backend(record, way, cx)
+        if is_query_for_old_backend(record, self.aliases(), way, cx)
             && record.tcp.queries_open_since_ns().is_some_and(|since| now_ns >= since + QUERIES_LAST_NS)
         {
             cx.count_ended(Cause::Unanswered);
@@ -224,9 +239,12 @@ impl Slot {
         cx: &Context,
     ) -> Option<Deadline> {
         let Record { flow, tcp, deadline, .. } = self.table.get(place);
-        (way == Way::ToVip && tcp.is_retransmitted_by_client(segment) && cx.policy.is_draining(flow)).then(
-            || Deadline::after(now_ns, deadline.as_ns().saturating_sub(now_ns).min(RETRANSMISSIONS_LAST_NS)),
-        )
+        (way == Way::ToVip
+            && tcp.is_retransmitted_by_client(segment)
+            && cx.policy.is_draining(flow, self.aliases()))
+        .then(|| {
+            Deadline::after(now_ns, deadline.as_ns().saturating_sub(now_ns).min(RETRANSMISSIONS_LAST_NS))
+        })
     }
 
     /// Ends a UDP flow once its draining backend's side has said that nothing is there. That error goes on to the client.
@@ -234,13 +252,13 @@ impl Slot {
         &mut self,
         place: Place,
         key: &Key,
-        error: &[u8],
+        error: (u8, u8),
         now_ns: u64,
         cx: &mut Context,
     ) {
         if (key.way, key.kind) == (Way::FromBackend, Kind::BalancedUdp)
-            && matches!(*error, [icmp::UNREACHABLE, code, ..] if code != icmp::FRAGMENTATION_NEEDED)
-            && cx.policy.is_draining(&self.table.get(place).flow)
+            && matches!(error, (icmp::UNREACHABLE, code) if code != icmp::FRAGMENTATION_NEEDED)
+            && cx.policy.is_draining(&self.table.get(place).flow, self.aliases())
         {
             cx.count_ended(Cause::Unanswered);
             self.remove(place, now_ns, cx);
@@ -249,17 +267,21 @@ impl Slot {
 }
 
 /// Whether a packet is a DNS or NTP query whose flow's backend takes no new connections, while another does.
-fn is_query_for_old_backend(record: &Record, way: Way, cx: &Context) -> bool {
+fn is_query_for_old_backend(record: &Record, aliases: &Aliases, way: Way, cx: &Context) -> bool {
     let flow = &record.flow;
     way == Way::ToVip
         && record.counts_queries()
-        && !cx.policy.would_choose(flow)
-        && cx.policy.vips.get(flow.server(), flow.kind).is_some_and(|it| !it.candidates.is_empty())
+        && !cx.policy.would_choose(flow, aliases)
+        && cx
+            .policy
+            .vips
+            .get(aliases.real(flow.server()), flow.kind)
+            .is_some_and(|it| !it.candidates.is_empty())
 }
 
 /// Tells the client of a connection that has timed out because its draining backend left it waiting.
-pub(super) fn reset_if_unanswered(slot: SlotId, record: &Record, cx: &mut Context) {
+pub(super) fn reset_if_unanswered(slot: SlotId, record: &Record, aliases: &Aliases, cx: &mut Context) {
     if record.tcp.retransmits_in_vain() {
-        cx.announce_end(slot, record, Cause::Unanswered);
+        cx.announce_end(slot, record, aliases, Cause::Unanswered);
     }
 }

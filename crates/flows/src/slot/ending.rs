@@ -54,13 +54,14 @@ impl Slot {
 
     #[inline]
     fn removal_of(&self, flow: &Flow, policy: &Policy) -> Option<Cause> {
-        self.has_removals_to_apply(policy).then(|| policy.removals.cause(flow, self.removals_applied))?
+        self.has_removals_to_apply(policy)
+            .then(|| policy.removals.cause(flow, self.aliases(), self.removals_applied))?
     }
 
     /// Ends a flow, and has both its ends told. Its port is held down like that of any other.
     pub(super) fn end(&mut self, place: Place, cause: Cause, now_ns: u64, cx: &mut Context) {
         let record = *self.table.get(place);
-        cx.announce_end(self.id, &record, cause);
+        cx.announce_end(self.id, &record, self.aliases(), cause);
         if record.flow.kind.protocol() == Protocol::Tcp && !record.is_closed() {
             // The hold-down of an open connection counts from its deadline, which may be hours away.
             self.table.update(place, |record| record.deadline = Deadline::after(now_ns, 0));

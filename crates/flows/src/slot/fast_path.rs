@@ -112,10 +112,7 @@ impl Slot {
     #[inline(always)]
     pub fn take_fast_path(&mut self, guess: Guess, packet: &mut [u8], cx: &Context) -> Option<Network> {
         let (ip, rest) = ipv4::Header::mut_from_prefix(packet).ok()?;
-        if ip.header_bytes() != size_of::<ipv4::Header>()
-            || ip.ttl <= 1
-            || self.has_removals_to_apply(&cx.policy)
-        {
+        if ip.version_and_words != 0x45 || ip.ttl <= 1 || self.has_removals_to_apply(&cx.policy) {
             return None;
         }
         let payload =
@@ -151,7 +148,8 @@ impl Slot {
                 }
                 // A retransmission may show that a draining backend has died.
                 let Record { flow, tcp, .. } = &mut *record;
-                let may_be_out_of_order = || way != Way::ToVip || !cx.policy.is_draining(flow);
+                let may_be_out_of_order =
+                    || way != Way::ToVip || !cx.policy.is_draining(flow, &self.ports.aliases);
                 if protocol == Protocol::Tcp
                     && !tcp.track_plain(
                         way.is_from_client(),

@@ -9,11 +9,12 @@
 //! A server may never fall silent. So after the quarantine a slot holds down each port to which an orphan sends, and
 //! remembers each client that it has refused. That one has had word, and may have another port, or another backend.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use serde::{Deserialize, Serialize};
 
 use super::Slot;
+use crate::aliases::Aliases;
 use crate::clock::Deadline;
 use crate::hash::scale;
 use crate::record::{Key, Tuple, Way};
@@ -59,11 +60,11 @@ impl Slot {
         self.quarantine.is_in_force(class, at_ns)
             || class != Class::Tcp
                 && self.quarantine.orphans > 0
-                && digests(key, class, policy).into_iter().any(is_noted)
+                && digests(key, self.aliases(), class, policy).into_iter().any(is_noted)
     }
 
     pub(super) fn note_orphan(&mut self, key: &Key, class: Class, until: Deadline, policy: &Policy) {
-        let [own, host, group] = digests(key, class, policy);
+        let [own, host, group] = digests(key, self.aliases(), class, policy);
         let is_known = |digest| self.ports.streams.contains(digest, 0);
         let fits = |&(digest, most): &(u64, u32)| is_known(digest) || self.quarantine.orphans < most;
         let narrow = [own, host].into_iter().zip(MOST_TOLD_APART).find(fits).map(|(digest, _)| digest);
@@ -116,7 +117,7 @@ impl Slot {
         }
         let (notes, hold_downs) =
             (&mut self.quarantine.notes.get_or_insert_default()[class as usize], &mut self.ports.hold_downs);
-        let Tuple { source, destination } = key.tuple;
+        let Tuple { source, destination } = self.ports.aliases.real_tuple(key.tuple);
         let digest = |purpose| policy.hasher.digest(of_class(purpose, class), source, destination);
         let (told, just_told) = (TOLD.map(digest), digest(JUST_TOLD));
         if told.iter().all(|&digest| hold_downs.contains(digest, now_ns)) {
@@ -128,7 +129,7 @@ impl Slot {
         if notes.counted_until.has_passed(now_ns) {
             (notes.refusals, notes.counted_until) = (0, until);
         }
-        if policy.router_address.is_some() && take_one(&mut notes.refusals, MOST_NOTES) {
+        if policy.router_address_for(source).is_some() && take_one(&mut notes.refusals, MOST_NOTES) {
             told.into_iter().for_each(|digest| hold_downs.insert(digest, until));
             hold_downs.insert(just_told, Deadline::after(now_ns, TELLING_NS));
         }
@@ -144,16 +145,16 @@ fn take_one(notes: &mut u32, most: u32) -> bool {
 
 /// Of what the packets of both directions show: a translated flow's remote end, or a balanced one's client. Then of
 /// that end's host, and of the host's group.
-fn digests(key: &Key, class: Class, policy: &Policy) -> [u64; 3] {
-    let Tuple { source, destination } = key.tuple;
+fn digests(key: &Key, aliases: &Aliases, class: Class, policy: &Policy) -> [u64; 3] {
+    let Tuple { source, destination } = aliases.real_tuple(key.tuple);
     let end = match key.way {
         Way::FromTenant | Way::FromBackend => destination,
         Way::ToPublic | Way::ToVip => source,
     };
     let digest = |purpose, end| policy.hasher.digest(of_class(purpose, class), end, end);
-    let host = digest(HOST, SocketAddrV4::new(*end.ip(), 0));
+    let host = digest(HOST, SocketAddr::new(end.ip(), 0));
     let group = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, scale(host, GROUPS) as u16);
-    [digest(ORPHAN, end), host, digest(GROUP, group)]
+    [digest(ORPHAN, end), host, digest(GROUP, group.into())]
 }
 
 fn of_port(port: SocketAddrV4, class: Class, policy: &Policy) -> u64 {

@@ -2,11 +2,11 @@
 //! every record, and later ones what has changed since.
 
 use std::borrow::Cow;
-use std::net::SocketAddrV4;
+use std::net::{Ipv6Addr, SocketAddrV4};
 
 use ferry_wire::config::FIRST_PORT;
 use ferry_wire::format::FIRST_TAGGED;
-use ferry_wire::packet::Protocol;
+use ferry_wire::packet::{Protocol, ip};
 use ferry_wire::table::Version;
 use ferry_wire::{DecodeError, SlotId, Time, VERSION, decode, encode, fixed};
 use serde::{Deserialize, Serialize};
@@ -17,12 +17,14 @@ use super::layout::{Column, FLOW, RECORD};
 use super::shares::is_short_of_ports;
 use super::{GivenUp, Quarantine, Slot, free_port, take_port};
 use crate::Policy;
+use crate::aliases::is_alias;
 use crate::clock::{Clock, Deadline};
 use crate::expiring::Entry;
 use crate::record::{Flow, Record};
 
 /// A patch is this header and then four lists: the flows that were removed, the records, the hold-downs and the streams.
-/// They name flows and never places, so the two tables need not be laid out alike.
+/// After them come the three addresses of each IPv6 record, whose aliases stay the same in the copy.
+/// The lists name flows and never places, so the two tables need not be laid out alike.
 #[derive(Serialize, Deserialize)]
 struct Header {
     slot: SlotId,
@@ -125,15 +127,21 @@ impl Slot {
         out.reserve(size_of::<Header>() + list_bytes + places.len() * size_of::<Record>());
         fixed::append(&header, out);
         FLOW.write(format, removed.iter().map(IntoBytes::as_bytes), out);
-        RECORD.write(format, places.into_iter().map(|place| self.table.get(place).as_bytes()), out);
+        RECORD.write(format, places.iter().map(|&place| self.table.get(place).as_bytes()), out);
         out.extend_from_slice(hold_downs.as_bytes());
         out.extend_from_slice(streams.as_bytes());
+        if self.aliases().entries().next().is_some() {
+            let flows = places.iter().map(|&place| &self.table.get(place).flow).filter(|flow| flow.is_ipv6());
+            for end in flows.flat_map(Flow::all_ends) {
+                out.extend_from_slice(&ip::to_ipv6(self.aliases().real(end).ip()).octets());
+            }
+        }
     }
 
     /// Applies the next patch to a slot that began [fresh](super::Start::Fresh) and has not served.
     /// After an error the slot is only good for dropping.
     pub fn import(&mut self, patch: &[u8], policy: &Policy, now: Time) -> Result<(), PatchError> {
-        let (header, [removed, records, hold_downs, streams]) = split(patch)?;
+        let (header, [removed, records, hold_downs, streams, addresses]) = split(patch)?;
         if header.slot != self.id {
             return Err(PatchError::WrongSlot(header.slot));
         }
@@ -152,24 +160,58 @@ impl Slot {
                 free_port(&mut self.ports, &self.table.remove(place).flow, &policy.pool);
             }
         }
-        read(&records).try_for_each(|record| self.import_record(record?, policy))?;
+        let mut addresses = &addresses[..];
+        for record in read::<Record>(&records) {
+            let record = record?;
+            if record.flow.all_ends().into_iter().any(is_alias) {
+                self.import_ipv6_record(record, &mut addresses, policy)?;
+            } else {
+                self.import_record(record, policy)?;
+            }
+        }
+        if !addresses.is_empty() {
+            return Err(PatchError::Malformed);
+        }
         read(&hold_downs).try_for_each(|entry| entry.map(|entry| self.ports.hold_downs.import(*entry)))?;
         read(&streams).try_for_each(|entry| entry.map(|entry| self.ports.streams.import(*entry)))
     }
 
+    /// Takes the record's addresses from the front of `addresses`.
+    #[inline(never)]
+    fn import_ipv6_record(
+        &mut self,
+        record: &Record,
+        addresses: &mut &[u8],
+        policy: &Policy,
+    ) -> Result<(), PatchError> {
+        for end in record.flow.all_ends() {
+            let address;
+            (address, *addresses) = addresses.split_first_chunk::<16>().ok_or(PatchError::Malformed)?;
+            if !is_alias(end) || record.flow.kind.is_nat() {
+                return Err(PatchError::BadRecord(record.flow.client()));
+            }
+            if !self.ports.aliases.pin_as(*end.ip(), Ipv6Addr::from(*address), &policy.hasher) {
+                return Err(PatchError::Conflict(record.flow.client()));
+            }
+        }
+        self.import_record(record, policy)?;
+        self.ports.aliases.unpin();
+        Ok(())
+    }
+
     /// The record is read where it lies in the patch, and copied once.
-    #[inline]
+    #[inline(always)]
     fn import_record(&mut self, record: &Record, policy: &Policy) -> Result<(), PatchError> {
         let flow = &record.flow;
         if !self.could_have(record, policy) {
-            return Err(PatchError::BadRecord(flow.ends().client));
+            return Err(PatchError::BadRecord(flow.client()));
         }
         match self.table.try_insert(record) {
             Ok(_) => take_port(&mut self.ports, flow, &policy.pool),
             Err(Some(place)) if self.table.get(place).flow == *flow => {
                 self.table.update(place, |old| *old = *record)
             }
-            Err(Some(_)) => return Err(PatchError::Conflict(flow.ends().client)),
+            Err(Some(_)) => return Err(PatchError::Conflict(flow.client())),
             Err(None) => return Err(PatchError::Full),
         }
         Ok(())
@@ -196,12 +238,13 @@ impl Slot {
         let hold_downs = entries.filter(|entry| !entry.is_due(now_ns));
         (self.table.records().map(|record| hash(record.as_bytes())))
             .chain(hold_downs.map(|entry| hash(entry.as_bytes())))
+            .chain(self.aliases().entries().map(|entry| hash(&fixed::encode(&entry))))
             .fold(hash(&header), u64::wrapping_add)
     }
 }
 
 /// The bytes of each list, as its items lie in this build's memory.
-type Lists<'a> = [Cow<'a, [u8]>; 4];
+type Lists<'a> = [Cow<'a, [u8]>; 5];
 
 fn split(patch: &[u8]) -> Result<(Header, Lists<'_>), PatchError> {
     let (header, mut rest) = fixed::take::<Header>(patch).map_err(|error| match error {
@@ -220,8 +263,9 @@ fn split(patch: &[u8]) -> Result<(Header, Lists<'_>), PatchError> {
             RECORD.read(&record_fields, records, &mut rest)?,
             rest.split_off(..hold_downs as usize * size_of::<Entry<4>>())?.into(),
             rest.split_off(..streams as usize * size_of::<Entry<4>>())?.into(),
+            rest.into(),
         ];
-        (rest.is_empty() && header.clock_ns < Deadline::LAST_NS).then_some(lists)
+        (header.clock_ns < Deadline::LAST_NS).then_some(lists)
     };
     lists().map(|lists| (header, lists)).ok_or(PatchError::Malformed)
 }

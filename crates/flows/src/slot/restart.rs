@@ -38,8 +38,9 @@ impl Slot {
             return Err(Discard::NoFlow);
         }
         let Some(restart) = tcp.restart(lookup.key.way.is_from_client(), segment) else { return Ok(()) };
-        let may_share =
-            tcp.has_asked_in_vain() && cx.policy.would_choose(flow) && !self.quarantine.wants_proof(now_ns);
+        let may_share = tcp.has_asked_in_vain()
+            && cx.policy.would_choose(flow, self.aliases())
+            && !self.quarantine.wants_proof(now_ns);
         match restart {
             Restart::Accepted if tcp.seems_live() && may_share => {
                 self.table.update(place, |record| record.tcp.stop_following());
@@ -48,14 +49,14 @@ impl Slot {
             _ if may_share => Ok(()),
             // Both ends are asked at once, since the client would otherwise wait a second before it tries again.
             Restart::Accepted if tcp.seems_live() => {
-                cx.prompt_client(self.id, self.table.get(place));
+                cx.prompt_client(self.id, self.table.get(place), self.aliases());
                 Err(self.challenge(place, lookup, cx))
             }
             Restart::Resent if tcp.seems_live() => Err(self.challenge(place, lookup, cx)),
-            _ if cx.policy.would_choose(flow) => Ok(()),
+            _ if cx.policy.would_choose(flow, self.aliases()) => Ok(()),
             // The server is reset, like any that has no flow.
             Restart::Accepted => {
-                cx.prompt_client(self.id, self.table.get(place));
+                cx.prompt_client(self.id, self.table.get(place), self.aliases());
                 self.remove(place, now_ns, cx);
                 Err(Discard::NoFlow)
             }
@@ -69,7 +70,8 @@ impl Slot {
     /// Asks the packet's sender whether it still has the old connection.
     fn challenge(&mut self, place: Place, lookup: &Lookup, cx: &mut Context) -> Discard {
         let to_client = lookup.key.way.is_from_client();
-        cx.write_challenge(&lookup.key, self.table.update(place, |record| record.tcp.challenge(to_client)));
+        let sent = self.aliases().real_tuple(lookup.key.tuple);
+        cx.write_challenge(sent, self.table.update(place, |record| record.tcp.challenge(to_client)));
         Discard::OldConnection
     }
 }

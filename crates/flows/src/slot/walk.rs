@@ -8,6 +8,7 @@ use ferry_wire::survey::{Cause, Conflict, FlowState, Purpose, Step, Wanted};
 
 use super::{Slot, has_successors_port};
 use crate::Context;
+use crate::aliases::Aliases;
 use crate::pool::Pool;
 use crate::record::Record;
 use crate::table::Place;
@@ -38,11 +39,11 @@ impl Slot {
             let record = self.table.get(place);
             // A flow that is past its timeout still passes the packets that were waiting for it.
             let is_selected = |selector: Selector| {
-                selector.selects(&cx.policy.ends(&record.flow), !record.flow.kind.is_nat())
+                selector.selects(&cx.policy.ends(&record.flow, self.aliases()), !record.flow.kind.is_nat())
                     && self.is_open(place, cx.due(now_ns))
             };
             match purpose {
-                Purpose::Find(wanted) if is_wanted(record, wanted, now_ns) => {}
+                Purpose::Find(wanted) if is_wanted(record, self.aliases(), wanted, now_ns) => {}
                 Purpose::List(selector, _) if is_selected(selector) => {}
                 Purpose::Kill(selector) if is_selected(selector) => killed.push(place),
                 Purpose::CheckPorts => {
@@ -53,7 +54,7 @@ impl Slot {
             }
             step.matched += 1;
             if step.flows.len() < purpose.most_flows() {
-                step.flows.push(describe(record, now_ns, cx));
+                step.flows.push(describe(record, self.aliases(), now_ns, cx));
             }
         }
         killed.into_iter().for_each(|place| self.end(place, Cause::Killed, now_ns, cx));
@@ -85,28 +86,30 @@ impl Slot {
         let (slot, holder) = (self.id, self.table.find_port(flow.mapping()));
         match pool.locate(flow.mapping()) {
             Some((belongs_to, _)) if belongs_to != slot => {
-                Some(Conflict::ForeignPort { slot, flow: flow.ends(), belongs_to })
+                Some(Conflict::ForeignPort { slot, flow: flow.ends(self.aliases()), belongs_to })
             }
             _ if holder == Some(place) => None,
             _ => {
-                let other = holder.map(|holder| self.table.get(holder).flow.ends());
-                Some(Conflict::SharedPort { slot, flow: flow.ends(), other })
+                let other = holder.map(|holder| self.table.get(holder).flow.ends(self.aliases()));
+                Some(Conflict::SharedPort { slot, flow: flow.ends(self.aliases()), other })
             }
         }
     }
 }
 
-fn is_wanted(record: &Record, Wanted { address, remote }: Wanted, now_ns: u64) -> bool {
-    let ends = record.flow.ends();
-    (address == ends.client || address == ends.mapping || address == record.flow.client_at_backend())
+fn is_wanted(record: &Record, aliases: &Aliases, Wanted { address, remote }: Wanted, now_ns: u64) -> bool {
+    let ends = record.flow.ends(aliases);
+    (address == ends.client
+        || address == ends.mapping
+        || address == aliases.real(record.flow.client_at_backend()))
         && remote.is_none_or(|remote| [ends.server, ends.client, ends.mapping].contains(&remote))
         && !record.deadline.has_passed(now_ns)
 }
 
-fn describe(record: &Record, now_ns: u64, cx: &Context) -> FlowState {
+fn describe(record: &Record, aliases: &Aliases, now_ns: u64, cx: &Context) -> FlowState {
     let kind = record.flow.kind;
     FlowState {
-        ends: cx.policy.ends(&record.flow),
+        ends: cx.policy.ends(&record.flow, aliases),
         balanced: !kind.is_nat(),
         phase: (kind.protocol() == Protocol::Tcp).then(|| record.tcp.phase()),
         expires_in_ms: Duration::from_nanos(record.deadline.as_ns().saturating_sub(now_ns)).as_millis()

@@ -16,7 +16,7 @@ impl Tier {
     pub fn avoid(&mut self, down: &[SocketAddrV4], config: &Config) {
         self.cx
             .policy
-            .avoid(&config.checks().map(|(it, _)| it).filter(|it| down.contains(&it.address)).collect());
+            .avoid(&config.checks().map(|(it, _)| it).filter(|it| down.contains(&v4(it.address))).collect());
     }
 }
 
@@ -41,7 +41,7 @@ fn a_backend_that_is_down_keeps_its_flows_and_gets_no_new_ones_while_another_is_
     let mut tier = Tier::new(&config);
     let mut chosen_with = |down: &[u8], clients: std::ops::Range<u32>| {
         tier.configure(&config);
-        tier.avoid(&Vec::from_iter(down.iter().map(|&host| backend(host, 1).address)), &config);
+        tier.avoid(&Vec::from_iter(down.iter().map(|&host| v4(backend(host, 1).address))), &config);
         clients.map(|n| tier.balances(&udp(nth(CLIENT, n), VIP))).collect::<Vec<_>>()
     };
     let open = chosen_with(&[], 0..100);
@@ -59,7 +59,7 @@ fn shares_follow_weights_and_a_removal_moves_only_its_own_share() {
     let backends = [backend(1, 1), backend(2, 3), backend(3, 6), backend(4, 0)];
     let before = choices(&backends);
     for Backend { address, weight, .. } in backends {
-        let share = before.iter().filter(|&&chosen| chosen == address).count();
+        let share = before.iter().filter(|&&chosen| chosen == v4(address)).count();
         assert!(
             share.abs_diff(2000 * usize::from(weight)) <= 100 * usize::from(weight),
             "{address}: {share}"
@@ -162,7 +162,7 @@ fn closed_flows_count_only_once_they_are_a_flood() {
 fn a_retired_vip_keeps_its_port_when_its_address_joins_the_pool() {
     // The first slot has one port of each address, and that of the VIP's address is the VIP's.
     let (vip, mut with_vip) = (end([203, 0, 113, 2], 1536), config(64_000));
-    with_vip.vips[0].address = vip;
+    with_vip.vips[0].address = vip.into();
     let retired = Config { vips: Vec::new(), ..with_vip.clone() };
     let mut pooled = retired.clone();
     pooled.public = vec![PublicAddress { retired: true, ..public(1) }, public(2)];
@@ -187,9 +187,9 @@ fn a_vip_takes_only_its_protocol_and_each_protocol_may_have_its_own_backends() {
     old.vips[0].protocol = VipProtocol::Tcp;
     let (mut tier, syn) = (Tier::new(&old), tcp(CLIENT, VIP, SYN, 1, 0));
     assert_eq!(tier.answers(Outside, &udp(CLIENT, VIP), Discard::NoVip).icmp(), [3, 3]);
-    old.vips[1] = Vip { protocol: VipProtocol::Udp, ..Vip::new(VIP, vec![backend(2, 1)]) };
+    old.vips[1] = Vip { protocol: VipProtocol::Udp, ..Vip::new(VIP.into(), vec![backend(2, 1)]) };
     tier.configure(&old);
-    assert_eq!([tier.balances(&syn), tier.balances(&udp(CLIENT, VIP))], [BACKEND, backend(2, 1).address]);
+    assert_eq!([tier.balances(&syn), tier.balances(&udp(CLIENT, VIP))], [BACKEND, v4(backend(2, 1).address)]);
 }
 
 #[test]
@@ -210,9 +210,10 @@ fn a_backend_that_is_gone_for_one_protocol_keeps_the_flows_of_the_other() {
 fn with_affinity_a_client_meets_one_host_at_every_port_and_clients_are_spread_by_weight() {
     let mut config = config(16);
     let third = end([192, 0, 2, 1], 5060);
-    let at = |port| [1, 2, 3].map(|host| Backend::new(end([172, 16, 0, host], port), host.into())).to_vec();
+    let at =
+        |port| [1, 2, 3].map(|host| Backend::new(end([172, 16, 0, host], port).into(), host.into())).to_vec();
     config.vips = [(VIP, 8080), (OTHER_VIP, 8080), (third, 5060)]
-        .map(|(address, port)| Vip { affinity: Affinity::ClientIp, ..Vip::new(address, at(port)) })
+        .map(|(address, port)| Vip { affinity: Affinity::ClientIp, ..Vip::new(address.into(), at(port)) })
         .into();
     let (mut tier, mut clients) = (Tier::new(&config), [0_u32; 3]);
     for n in 0..3000 {
@@ -233,7 +234,7 @@ fn with_affinity_a_client_meets_one_host_at_every_port_and_clients_are_spread_by
 fn with_affinity_backends_on_one_host_still_share_the_clients() {
     let mut config = config(1);
     config.vips[0].affinity = Affinity::ClientIp;
-    config.vips[0].backends.push(Backend::new(SocketAddrV4::new(*BACKEND.ip(), 8081), 1));
+    config.vips[0].backends.push(Backend::new(SocketAddrV4::new(*BACKEND.ip(), 8081).into(), 1));
     let mut tier = Tier::new(&config);
     let first = (0..1000).filter(|&n| tier.balances(&udp(nth_of_many(CLIENT, n), VIP)) == BACKEND).count();
     assert!(first.abs_diff(500) < 60, "{first}");

@@ -20,7 +20,7 @@ use crate::tier::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 const DNS: SocketAddrV4 = end([192, 0, 2, 1], 53);
-const NEXT_BACKEND: SocketAddrV4 = backend(2, 1).address;
+const NEXT_BACKEND: SocketAddrV4 = end([172, 16, 0, 2], 8080);
 const UNREACHABLE: [u8; 2] = [icmp::UNREACHABLE, icmp::PORT_UNREACHABLE];
 
 fn route(side: Side, prefix: &str, host: u8) -> Route {
@@ -33,7 +33,7 @@ fn route(side: Side, prefix: &str, host: u8) -> Route {
 /// One backend serves both VIPs, of which the second is for DNS.
 fn before() -> Config {
     let mut config = config(1);
-    config.vips[1].address = DNS;
+    config.vips[1].address = DNS.into();
     config.edge.routes = vec![route(Tenants, "10.0.0.0/16", 1), route(Backends, "172.16.0.0/24", 2)];
     config
 }
@@ -423,7 +423,7 @@ fn a_kill_resets_each_end_with_the_numbers_that_it_may_expect_and_is_noted_with_
     let to_server = |number| (Outside, SERVER, port, number);
     assert_eq!(resets(&mut tier), [(Tenants, TENANT, SERVER, 5001), to_server(1006), to_server(1001)]);
     let [note] = tier.cx.port_notes.take().unwrap()[..] else { panic!() };
-    assert_eq!((note.slot, note.flow.mapping, note.cause), (SlotId(0), port, Some(Cause::Killed)));
+    assert_eq!((note.slot, note.flow.mapping, note.cause), (SlotId(0), port.into(), Some(Cause::Killed)));
     tier.answers(Outside, &tcp(SERVER, port, ACK, 5001, 1001), Discard::NoFlow).reset();
 }
 

@@ -168,7 +168,7 @@ fn any_packet() -> impl Strategy<Value = Step> {
             0 => (Tenants, nth(TENANT, n), SERVER),
             1 => (Outside, SERVER, SocketAddrV4::new(public(1).address, 1536 + 16_000 * n as u16)),
             2 => (Outside, nth(CLIENT, n / 2), [VIP, OTHER_VIP][choice]),
-            _ => (Backends, backend(1 + choice as u8, 1).address, nth(CLIENT, n / 2)),
+            _ => (Backends, v4(backend(1 + choice as u8, 1).address), nth(CLIENT, n / 2)),
         };
         Step::Send(side, packet(from, to, transport, &[]))
     })

@@ -146,8 +146,8 @@ fn so_does_the_client_of_a_vip_with_another_backend() {
     config.vips[0].backends.push(backend(2, 1));
     for old in [1, 2].map(|host| backend(host, 1).address) {
         let (mut successor, client) = (Tier::successor(&config), udp(CLIENT, VIP));
-        assert!(tunnel_comes_back(&mut successor, (Backends, &udp(old, CLIENT)), (Outside, &client)));
-        assert_ne!(successor.balances(&client), old);
+        assert!(tunnel_comes_back(&mut successor, (Backends, &udp(v4(old), CLIENT)), (Outside, &client)));
+        assert_ne!(successor.balances(&client), v4(old));
     }
 }
 
@@ -308,7 +308,7 @@ fn after_a_death_the_client_of_a_busy_query_or_echo_is_refused_until_its_server_
     let (mut config, resolver, port) =
         (with_another_backend(), end([198, 51, 100, 1], 53), end([203, 0, 113, 1], 1536));
     let vip = end([192, 0, 2, 1], 123);
-    config.vips[0].address = vip;
+    config.vips[0].address = vip.into();
     let echo = |from, to, transport| packet(from, to, transport, &[]);
     let (ping, pong) =
         (echo(TENANT, SERVER, Transport::EchoRequest), echo(SERVER, port, Transport::EchoReply));

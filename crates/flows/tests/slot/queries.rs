@@ -19,7 +19,7 @@ const DNS: SocketAddrV4 = end([192, 0, 2, 1], 53);
 
 fn with_defaults(slots: u32) -> Config {
     let mut config = Config { timeouts: Timeouts::default(), ..config(slots) };
-    config.vips[0].address = DNS;
+    config.vips[0].address = DNS.into();
     config
 }
 

@@ -15,7 +15,10 @@ const WEB: SocketAddrV4 = end([10, 0, 0, 1], 80);
 
 fn forwarding(port: SocketAddrV4, slots: u32) -> Config {
     let mut config = config(slots);
-    config.vips.push(Vip { tenant: Some("default".into()), ..Vip::new(port, vec![Backend::new(WEB, 1)]) });
+    config.vips.push(Vip {
+        tenant: Some("default".into()),
+        ..Vip::new(port.into(), vec![Backend::new(WEB.into(), 1)])
+    });
     config
 }
 

@@ -295,7 +295,7 @@ fn two_backends() -> Config {
 
 fn without(gone: SocketAddrV4) -> Config {
     let mut config = two_backends();
-    config.vips[0].backends.retain(|backend| backend.address != gone);
+    config.vips[0].backends.retain(|backend| backend.address != gone.into());
     config
 }
 

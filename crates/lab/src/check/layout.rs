@@ -8,6 +8,7 @@ use ferry_wire::{Config, SlotId};
 use siphasher::sip::SipHasher13;
 
 use super::{Service, Tuple};
+use crate::traffic::addresses;
 
 /// One part of the traffic: the flows for whose slots the tier picks next hop `index` of `count`. So all of a
 /// flow's packets return to the shard that sent them.
@@ -70,7 +71,11 @@ impl Layout {
     pub fn extend(&mut self, config: &Config) {
         self.pool.extend(config.public.iter().map(|public| public.address).zip(0..));
         for vip in &config.vips {
-            self.backends.extend(vip.backends.iter().map(|backend| (vip.address, backend.address)));
+            self.backends.extend(
+                vip.backends
+                    .iter()
+                    .map(|backend| (addresses::ipv4(vip.address), addresses::ipv4(backend.address))),
+            );
         }
     }
 

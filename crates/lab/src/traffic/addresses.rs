@@ -1,6 +1,6 @@
 //! Who is who in a scenario's made-up internet. None of these addresses leaves a tunnel.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use ferry_wire::config::{Backend, PublicAddress, Vip};
 
@@ -25,12 +25,12 @@ pub fn public(number: u32) -> PublicAddress {
 /// A VIP with its first `backends` backends.
 pub fn vip(number: u32, backends: u32) -> Vip {
     let backends = (0..backends).map(|index| backend(number, index)).collect();
-    Vip::new(SocketAddrV4::new(nth(VIPS, number), 443), backends)
+    Vip::new(SocketAddrV4::new(nth(VIPS, number), 443).into(), backends)
 }
 
 pub fn backend(vip: u32, number: u32) -> Backend {
     let address = nth(BACKENDS, vip.wrapping_mul(MAX_BACKENDS).wrapping_add(number));
-    Backend::new(SocketAddrV4::new(address, 8443), 1)
+    Backend::new(SocketAddrV4::new(address, 8443).into(), 1)
 }
 
 /// A client of the NAT.
@@ -51,4 +51,10 @@ pub fn server(number: u32) -> SocketAddrV4 {
 /// What a flood claims to come from.
 pub fn spoofed(number: u32) -> Ipv4Addr {
     nth(SPOOFED, number)
+}
+
+/// The address of one of the lab's VIPs or backends, which are all IPv4.
+pub fn ipv4(end: SocketAddr) -> SocketAddrV4 {
+    let SocketAddr::V4(end) = end else { panic!("the lab did not configure {end}") };
+    end
 }

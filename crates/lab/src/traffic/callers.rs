@@ -53,7 +53,7 @@ impl Callers {
             udp_share: traffic.udp_share,
             clients,
             servers: Zipf::new(traffic.servers, traffic.server_zipf),
-            vips: config.vips.iter().map(|vip| vip.address).collect(),
+            vips: config.vips.iter().map(|vip| addresses::ipv4(vip.address)).collect(),
             spoofed: 0,
             ahead: ArrayVec::new(),
         }

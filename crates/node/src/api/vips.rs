@@ -1,6 +1,6 @@
 //! VIPs and their backends as resources. Each request changes only what it names, so concurrent ones all succeed.
 
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
@@ -25,7 +25,7 @@ use super::server::Asker;
 use super::survey;
 
 type VipPath = Result<Path<String>, PathRejection>;
-type BackendPath = Result<Path<(String, SocketAddrV4)>, PathRejection>;
+type BackendPath = Result<Path<(String, SocketAddr)>, PathRejection>;
 type Options = Result<Query<VipOptions>, QueryRejection>;
 
 #[derive(Default, Serialize, Deserialize, IntoParams)]
@@ -219,7 +219,7 @@ async fn make_gone(
     asker: &Asker,
     options: &VipOptions,
     name: VipName,
-    only: Option<SocketAddrV4>,
+    only: Option<SocketAddr>,
 ) -> Result<(), Failure> {
     let edit = |config: &mut Config| {
         if let Some(position) = name.find(config.vips.iter().map(Vip::id))? {
@@ -260,9 +260,9 @@ async fn change(
     }
 }
 
-async fn refuse_if_port_is_in_use(asker: &Asker, address: SocketAddrV4) -> Result<(), Failure> {
+async fn refuse_if_port_is_in_use(asker: &Asker, address: SocketAddr) -> Result<(), Failure> {
     let config = ask!(asker, Request::Config => Config)?;
-    if config.public.iter().any(|it| it.address == *address.ip())
+    if config.public.iter().any(|it| it.address == address.ip())
         && config.vips.iter().all(|it| it.address != address)
     {
         let found = survey::survey(asker, Purpose::Find(Wanted { address, remote: None }), None).await?;
@@ -326,14 +326,14 @@ impl Client {
         &self,
         method: Method,
         name: VipName,
-        backend: Option<SocketAddrV4>,
+        backend: Option<SocketAddr>,
         keys: Option<&Value>,
     ) -> Result<Vec<String>, Error> {
         self.call::<VipChange>(method, &path(name, backend, &[]), keys).map(|change| change.differences)
     }
 }
 
-fn path(name: VipName, backend: Option<SocketAddrV4>, flags: &[(&str, bool)]) -> String {
+fn path(name: VipName, backend: Option<SocketAddr>, flags: &[(&str, bool)]) -> String {
     let options =
         flags.iter().map(|&(key, is_set)| (key, is_set.to_string())).chain(author().map(|it| ("author", it)));
     let url = Url::parse_with_params("https://ferry", options).expect("that is a URL");

@@ -78,10 +78,9 @@ fn ask_assuming(clock_error: Option<Duration>, files: &[&String], at: u64) -> St
     let show = |time: SystemTime| time.duration_since(second(0)).unwrap().as_secs().to_string();
     let holding = holding.map_or("nobody".into(), |Holding { flow, from, until, ending }| {
         let [from, until] = [from, until].map(|time| time.map(show).unwrap_or_default());
-        format!("{} {from}..{until} {ending:?}", flow.client.ip().octets()[3])
+        format!("{} {from}..{until} {ending:?}", last_byte(flow.client))
     });
-    let holding =
-        dead.iter().fold(holding, |all, dead| format!("{all} or {}", dead.flow.client.ip().octets()[3]));
+    let holding = dead.iter().fold(holding, |all, dead| format!("{all} or {}", last_byte(dead.flow.client)));
     gaps.iter().fold(holding, |all, gap| format!("{all}, gap {}..{}", show(gap.from), show(gap.until)))
 }
 
@@ -373,7 +372,7 @@ fn candidates(clock_error: Option<Duration>, log: &str, from: u64, until: u64) -
     packed.finish().unwrap();
     let history = History::read(dir.path(), PORT.parse().unwrap(), clock_error).unwrap();
     let verdict = history.during(Window { from: second(from), until: second(until) });
-    (verdict.candidates.iter().map(|it| it.flow.client.ip().octets()[3]).collect(), verdict.is_certain())
+    (verdict.candidates.iter().map(|it| last_byte(it.flow.client)).collect(), verdict.is_certain())
 }
 
 #[test]
@@ -545,4 +544,8 @@ fn a_file_is_not_pruned_while_its_worker_may_still_write() {
     let pruning = Pruning { keep: Some(Duration::ZERO), dry_run: false };
     pruning.run(dir.path(), |_, outcome| panic!("{outcome:?}")).unwrap();
     assert!(path.exists());
+}
+
+fn last_byte(end: std::net::SocketAddr) -> u8 {
+    ferry_wire::packet::ip::to_ipv6(end.ip()).octets()[15]
 }

@@ -1,12 +1,20 @@
-//! A switch answers ARP, so that a host finds its gateway with no static neighbour entry.
+//! A switch answers ARP and neighbour solicitations, so that a host finds its gateway with no static neighbour entry.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 
 use ferry_wire::config::Edge;
 use ferry_wire::edge;
 use ferry_wire::edge_peer::Sides;
 
 use super::Life;
+
+/// What a host asks, in either family.
+struct Question {
+    vni: u32,
+    sender_mac: [u8; 6],
+    sender: IpAddr,
+    target: IpAddr,
+}
 
 impl Life {
     /// False unless the datagram is a request that the tier answers.
@@ -16,9 +24,34 @@ impl Life {
     #[cold]
     pub(super) fn answer_arp(&mut self, sides: Sides, from: SocketAddr, datagram: &[u8]) -> bool {
         let Some((vni, request)) = edge::arp_request(datagram) else { return false };
-        let Some(side) = self.side_of(vni).filter(|&side| sides.contains(side)) else { return false };
-        let (routes, target) = (&self.policy.routes, request.target.into());
-        let senders_route = routes.longest(vni, request.sender.into()).map(|(_, route)| route);
+        let question = Question {
+            vni,
+            sender_mac: request.sender_mac,
+            sender: request.sender.into(),
+            target: request.target.into(),
+        };
+        let to = self.asker(sides, from, question).filter(|_| !request.is_about_its_sender());
+        to.map(|to| self.edge_replies.push(to, |out| edge::write_arp_reply(out, vni, request))).is_some()
+    }
+
+    /// The same for IPv6. A host that checks an address of its own has none to send from, and must get no answer.
+    #[cold]
+    pub(super) fn answer_solicitation(&mut self, sides: Sides, from: SocketAddr, datagram: &[u8]) -> bool {
+        let Some((vni, sender_mac, request)) = edge::neighbour_solicitation(datagram) else { return false };
+        let question =
+            Question { vni, sender_mac, sender: request.sender.into(), target: request.target.into() };
+        let to = self.asker(sides, from, question).filter(|_| !request.sender.is_unspecified());
+        let reply =
+            |out: &mut Vec<u8>| edge::write_vxlan(out, vni, sender_mac, &request.reply(edge::GATEWAY_MAC));
+        to.map(|to| self.edge_replies.push(to, reply)).is_some()
+    }
+
+    /// Where the answer goes, if the target is the sender's gateway.
+    fn asker(&self, sides: Sides, from: SocketAddr, question: Question) -> Option<SocketAddr> {
+        let Question { vni, sender_mac, sender, target } = question;
+        let side = self.side_of(vni).filter(|&side| sides.contains(side))?;
+        let routes = &self.policy.routes;
+        let senders_route = routes.longest(vni, sender).map(|(_, route)| route);
         // For a named tenant's host, that tenant's routes take the place of the edge's.
         let of_tenant = senders_route.and_then(|route| routes.tenant(route.network)).map(|named| Edge {
             gateways: named.tenant.gateways.clone(),
@@ -26,25 +59,20 @@ impl Life {
                 .tenant
                 .routes
                 .iter()
-                .filter(|it| {
-                    [request.sender.into(), target].iter().any(|host: &Ipv4Addr| it.prefix.contains(host))
-                })
+                .filter(|it| it.prefix.contains(&sender) || it.prefix.contains(&target))
                 .cloned()
                 .map(Into::into)
                 .collect(),
             ..Edge::default()
         });
-        let Some(edge) = of_tenant.as_ref().or(self.edge.side(vni).map(|_| &self.edge)) else { return false };
-        if request.is_about_its_sender() || !edge.is_gateway(side, target) {
-            return false;
-        }
+        let edge = of_tenant.as_ref().or(self.edge.side(vni).map(|_| &self.edge));
+        let edge = edge.filter(|edge| edge.is_gateway(side, target))?;
         // A VXLAN endpoint does not listen on the port that it sends from.
         let routes = edge.routes.iter().filter(|route| route.side == side);
-        let own = routes.flat_map(|route| route.via.iter().map(|via| (route.mac == request.sender_mac, via)));
+        let own = routes.flat_map(|route| route.via.iter().map(|via| (route.mac == sender_mac, via)));
         let via = own.filter(|(_, via)| via.ip().to_canonical() == from.ip().to_canonical()).max();
         let mut to = from;
         to.set_port(via.map_or(0, |(_, via)| via.port()));
-        self.edge_replies.push(to, |out| edge::write_arp_reply(out, vni, request));
-        true
+        Some(to)
     }
 }

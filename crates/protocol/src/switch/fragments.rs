@@ -1,4 +1,4 @@
-//! Reassembly of the IPv4 fragments that reach a switch (RFC 791, section 3.2).
+//! Reassembly of the fragments that reach a switch (RFC 791, section 3.2, and RFC 8200, section 4.5).
 //!
 //! Only a first fragment has ports, so a packet must be whole before it can be steered. Fragments wait here before they
 //! are accepted, and anyone can send them. So memory and time are bounded, and the oldest packet gives way. A packet's
@@ -11,7 +11,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use ferry_wire::packet::ecn::Ecn;
-use ferry_wire::packet::ipv4::{self, FRAGMENT_OFFSET, MORE_FRAGMENTS};
+use ferry_wire::packet::ip::{self, Fragment};
 use ferry_wire::routes::Routes;
 use ferry_wire::{TenantId, Time};
 
@@ -27,8 +27,8 @@ const MOST_PIECES: usize = 128;
 /// What a fragment that never became part of a packet is counted under.
 const REASON: &str = "fragment";
 
-/// The peer, the VNI and the named tenant, so that nobody can add to another's packet; then the source, destination, protocol and identification.
-type Key = (IpAddr, u32, Option<TenantId>, u32, u32, u8, u16);
+/// The peer, the VNI and the named tenant, so that nobody can add to another's packet; then the source, destination and identification.
+type Key = (IpAddr, u32, Option<TenantId>, IpAddr, IpAddr, u32);
 
 #[derive(Default)]
 pub(super) struct Fragments {
@@ -43,7 +43,7 @@ pub(super) struct Fragments {
 struct Partial {
     key: Key,
     began: Time,
-    /// That of the first fragment, with its options.
+    /// That of the first fragment, with its options or extension headers.
     header: Vec<u8>,
     /// Each with its offset, in order.
     pieces: Vec<(usize, Box<[u8]>)>,
@@ -67,19 +67,20 @@ impl Fragments {
         routes: &Routes,
         dropped: &mut Tally,
     ) -> Option<Vec<u8>> {
-        let Some((ip, _, payload)) = ipv4::split(fragment).ok().filter(|(ip, ..)| ip.is_fragment()) else {
+        let Some(((ip, _), place)) =
+            ip::split(fragment).ok().zip(Fragment::of(fragment).filter(|it| !it.is_whole()))
+        else {
             dropped.count(REASON);
             return None;
         };
         self.expire(now, dropped);
         let tenant = routes.longest(vni, ip.source()).and_then(|(_, route)| route.network.named_tenant());
-        let key =
-            (peer, vni, tenant, ip.source.get(), ip.destination.get(), ip.protocol, ip.identification.get());
+        let key = (peer, vni, tenant, ip.source(), ip.destination(), place.identification);
         let serial = *self.serials.entry(key).or_insert(self.next_serial);
         self.next_serial += 1;
         let partial = self.waiting.entry(serial).or_insert_with(|| Partial::new(key, now));
         let before = partial.cost();
-        let added = partial.add(ip, &fragment[..ip.header_bytes()], payload);
+        let added = partial.add(place, ip.ecn(), &fragment[..ip.total_bytes()]);
         self.bytes += partial.cost() - before;
         if added.is_ok() && partial.end != Some(partial.received_bytes) {
             return None;
@@ -132,9 +133,9 @@ impl Partial {
         self.received_bytes + self.pieces.len() * OVERHEAD_BYTES
     }
 
-    fn add(&mut self, ip: &ipv4::Header, header: &[u8], payload: &[u8]) -> Result<(), Inconsistent> {
-        let start = usize::from(ip.fragment.get() & FRAGMENT_OFFSET) * 8;
-        let (end, is_last) = (start + payload.len(), ip.fragment.get() & MORE_FRAGMENTS == 0);
+    fn add(&mut self, place: Fragment, ecn: Ecn, fragment: &[u8]) -> Result<(), Inconsistent> {
+        let (header, payload) = fragment.split_at(place.header_bytes);
+        let (start, end, is_last) = (place.offset, place.offset + payload.len(), place.is_last);
         let at = self.pieces.partition_point(|(offset, _)| *offset < start);
         let (earlier, later) = (self.pieces[..at].last(), self.pieces.get(at));
         // The network has doubled it.
@@ -156,8 +157,8 @@ impl Partial {
         self.pieces.insert(at, (start, payload.into()));
         self.received_bytes += payload.len();
         self.end = self.end.or(is_last.then_some(end));
-        self.is_congested |= Ecn::of(ip.traffic_class) == Ecn::Congested;
-        self.is_not_ecn_capable |= Ecn::of(ip.traffic_class) == Ecn::NotCapable;
+        self.is_congested |= ecn == Ecn::Congested;
+        self.is_not_ecn_capable |= ecn == Ecn::NotCapable;
         Ok(())
     }
 
@@ -165,14 +166,11 @@ impl Partial {
     fn join(&self) -> Option<Vec<u8>> {
         let mut packet = self.header.clone();
         self.pieces.iter().for_each(|(_, bytes)| packet.extend_from_slice(bytes));
-        let mut ip = *ipv4::split_quoted(&packet).ok()?.0;
-        ip.total_bytes.set(packet.len().try_into().ok()?);
-        // Without "don't fragment", so that it can be cut up again on its way out.
-        ip.fragment.set(0);
+        // It loses "don't fragment", or keeps its Fragment header, so that it can be cut up again on its way out.
+        Fragment::place(&mut packet, 0, true).ok()?;
         if self.is_congested {
-            ip.traffic_class |= Ecn::Congested as u8;
+            ip::split_mut(&mut packet).ok()?.0.set_ecn(Ecn::Congested);
         }
-        ip.write_with_checksum(&mut packet[..self.header.len()]);
         (!(self.is_congested && self.is_not_ecn_capable)).then_some(packet)
     }
 }
@@ -181,6 +179,7 @@ impl Partial {
 mod tests {
     use ferry_wire::packet::build::{Packet, Transport};
     use ferry_wire::packet::fragment;
+    use ferry_wire::packet::ipv4::{self, MORE_FRAGMENTS};
     use proptest::prelude::*;
 
     use super::*;

@@ -3,17 +3,17 @@
 //! Nothing is retransmitted. A lost packet fails one check, and it takes three in a row to take a backend out.
 //! Every connection ends with a reset, so a backend keeps no state for it.
 
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 
 use ferry_wire::config::CheckResult;
-use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::packet::build::{IpPacket, Transport};
 use ferry_wire::packet::tcp::{Flags, Header};
 
 const STATUS_LINE_START: &[u8] = b"HTTP/1.1 200";
 
 pub struct Connection {
-    source: SocketAddrV4,
-    target: SocketAddrV4,
+    source: SocketAddr,
+    target: SocketAddr,
     /// The next sequence number to send.
     sequence: u32,
     /// The next one to come from the backend, once it has accepted.
@@ -25,7 +25,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(source: SocketAddrV4, target: SocketAddrV4, sequence: u32, path: Option<&str>) -> Self {
+    pub fn new(source: SocketAddr, target: SocketAddr, sequence: u32, path: Option<&str>) -> Self {
         let get = |path| {
             format!(
                 "GET {path} HTTP/1.1\r\nHost: {target}\r\nUser-Agent: ferry-health-check\r\nConnection: close\r\n\r\n"
@@ -76,7 +76,7 @@ impl Connection {
         let (sequence, acknowledgement) = (self.sequence, self.expected.unwrap_or(0));
         self.sequence = sequence.wrapping_add(payload.len() as u32 + u32::from(flags.any(Flags::SYN)));
         let transport = Transport::Tcp { flags, sequence, acknowledgement, window: 4096, window_scale: None };
-        Packet { source: self.source, destination: self.target, transport, payload }.to_vec()
+        IpPacket { source: self.source, destination: self.target, transport, payload }.to_vec()
     }
 }
 

@@ -5,12 +5,12 @@
 //! new owner, which resets them. Both workers tell the leader, which counts the check as failed only if neither had an answer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use ferry_wire::config::{BackendId, CheckOrder, CheckResult, VipNews};
 use ferry_wire::message::News;
-use ferry_wire::packet::{Protocol, ipv4, tcp};
+use ferry_wire::packet::{Protocol, ip, tcp};
 use ferry_wire::table::{Placement, RoutingTable, Version};
 use ferry_wire::{Network, SlotId, Time};
 
@@ -23,7 +23,7 @@ const STEP_EVERY: Duration = Duration::from_micros(250);
 const COUNTS_EVERY: Duration = Duration::from_secs(2);
 
 /// A check's network, its backend's end, and its own.
-type Ends = (Network, SocketAddrV4, SocketAddrV4);
+type Ends = (Network, SocketAddr, SocketAddr);
 
 #[derive(Default)]
 pub struct VipWatch {
@@ -37,7 +37,7 @@ pub struct VipWatch {
     results_at: Time,
     counts_at: Time,
     /// The backends that are checked in each network, at each port, and from each address.
-    checked: BTreeMap<(Network, SocketAddrV4, Ipv4Addr), Vec<BackendId>>,
+    checked: BTreeMap<(Network, SocketAddr, IpAddr), Vec<BackendId>>,
     /// The configuration that those were last read from.
     checked_in: Option<Version>,
     answered_after_move: BTreeSet<BackendId>,
@@ -84,20 +84,20 @@ impl VipWatch {
             self.checked.clear();
             for CheckOrder { backend, tenant, check } in table.config.check_orders() {
                 let network = tenant.map_or(Network::BACKENDS, Network::from);
-                let ends = (network, check.target(backend.address), *backend.vip.address.ip());
+                let ends = (network, check.target(backend.address), backend.vip.address.ip());
                 self.checked.entry(ends).or_default().push(backend);
             }
         }
-        self.answered_after_move.extend(self.checked.get(&(from, target, *own.ip())).into_iter().flatten());
+        self.answered_after_move.extend(self.checked.get(&(from, target, own.ip())).into_iter().flatten());
     }
 }
 
 /// A TCP segment's source and destination, its header, and its data.
-fn read_segment(packet: &[u8]) -> Option<([SocketAddrV4; 2], &tcp::Header, &[u8])> {
-    let (ip, _, segment) = ipv4::split(packet).ok().filter(|(ip, ..)| ip.protocol == Protocol::Tcp as u8)?;
+fn read_segment(packet: &[u8]) -> Option<([SocketAddr; 2], &tcp::Header, &[u8])> {
+    let (ip, segment) = ip::split(packet).ok().filter(|(ip, _)| ip.protocol() == Some(Protocol::Tcp))?;
     let (header, _, data) = tcp::split(segment).ok()?;
-    let source = SocketAddrV4::new(ip.source(), header.source_port.get());
-    Some(([source, SocketAddrV4::new(ip.destination(), header.destination_port.get())], header, data))
+    let source = SocketAddr::new(ip.source(), header.source_port.get());
+    Some(([source, SocketAddr::new(ip.destination(), header.destination_port.get())], header, data))
 }
 
 impl Life<'_> {
@@ -140,7 +140,7 @@ impl Life<'_> {
     fn begin_check(&mut self, CheckOrder { backend, tenant, check }: CheckOrder) {
         let (State { vips, egress, cx, slots, .. }, table) = (&mut *self.state, self.membership.table());
         let is_served = |slot| slots.get(slot).is_some_and(|owned| !owned.held);
-        let Some((source, slot, sequence)) = cx.health_check_source(*backend.vip.address.ip(), is_served)
+        let Some((source, slot, sequence)) = cx.health_check_source(backend.vip.address.ip(), is_served)
         else {
             return;
         };

@@ -129,8 +129,8 @@ impl Bench {
 fn many_vips(weight: u16) -> Config {
     let vip = |number: u32| {
         let at = |network: u32| SocketAddrV4::new((network << 16 | number).into(), 443);
-        let backends = (0..8).map(|backend| Backend::new(at(0xAC10 + backend), 1)).collect();
-        Vip::new(at(0xC612), backends)
+        let backends = (0..8).map(|backend| Backend::new(at(0xAC10 + backend).into(), 1)).collect();
+        Vip::new(at(0xC612).into(), backends)
     };
     let mut config = Config { vips: (0..1000).map(vip).collect(), ..config("") };
     config.vips[0].backends[0].weight = weight;

@@ -15,9 +15,10 @@ const COPIED: u8 = 0x80;
 
 /// Whether the packet is larger than `mtu`, and may not be fragmented. Padding does not count.
 pub fn is_too_big(packet: &[u8], mtu: usize) -> bool {
-    let may_be_cut = |header| match header {
+    let may_be_cut = |header: Header| match header {
         Header::V4(ip, _) => ip.fragment.get() & DONT_FRAGMENT == 0,
-        Header::V6(..) => Fragment::of(packet).is_some_and(|it| it.header_bytes + 8 <= mtu),
+        // The first fragment must have all the headers (RFC 7112).
+        Header::V6(_, extensions) => extensions.fragment_at.is_some() && header.bytes() + 8 <= mtu,
     };
     ip::split(packet).is_ok_and(|(header, _)| header.total_bytes() > mtu && !may_be_cut(header))
 }

@@ -62,6 +62,15 @@ pub fn is_one_host(address: IpAddr) -> bool {
     }
 }
 
+/// Whether no router may forward a packet from or to this address.
+#[inline(always)]
+pub fn is_martian(address: IpAddr) -> bool {
+    match address {
+        IpAddr::V4(address) => ipv4::is_martian(address),
+        IpAddr::V6(address) => ipv6::is_martian(address),
+    }
+}
+
 /// An IPv4 address becomes the one that stands for it in `::ffff:0:0/96`.
 #[inline]
 pub fn to_ipv6(address: IpAddr) -> Ipv6Addr {

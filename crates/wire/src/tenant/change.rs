@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ipnet::{Ipv4Net, Ipv4Subnets};
-use prefix_trie::PrefixMap;
+use ipnet::{IpNet, IpSubnets, Ipv4Net};
+use prefix_trie::joint::JointPrefixMap;
 
 use super::{Changes, DEFAULT_NAME, Named, Tenants};
 use crate::config::{BackendState, Edge};
@@ -30,7 +30,7 @@ impl Config {
         self.tenants.apply(changes);
     }
 
-    /// The prefixes that each tenant would lose, to another or to nobody. One that is removed loses 0.0.0.0/0.
+    /// The prefixes that each tenant would lose, to another or to nobody. One that is removed loses 0.0.0.0/0, and its IPv6 routes.
     pub fn hosts_lost_by(&self, changes: &Changes) -> Vec<Removal> {
         let (old, mut new) = (&self.tenants, self.tenants.clone());
         new.apply(changes);
@@ -38,7 +38,7 @@ impl Config {
         for [was, is] in new.replaced_since(old) {
             vnis.extend([was, is].into_iter().flatten().map(|named| named.tenant.vni));
             if let Some(was) = was.filter(|was| is.is_none_or(|is| is.id != was.id)) {
-                lost.insert(was.id, vec![Ipv4Net::default()]);
+                lost.insert(was.id, vec![Ipv4Net::default().into()]);
             }
         }
         let [before, after] = [old, &new].map(|tenants| owners(&self.edge, tenants, &vnis));
@@ -51,7 +51,7 @@ impl Config {
             losers.filter_map(|named| Some((named.id, named.name.parse().ok()?))).collect();
         let removals = lost.into_iter().flat_map(|(tenant, prefixes)| {
             let name = names.get(&tenant).copied();
-            Ipv4Net::aggregate(&prefixes).into_iter().map(move |prefix| Removal::Tenant {
+            IpNet::aggregate(&prefixes).into_iter().map(move |prefix| Removal::Tenant {
                 tenant,
                 name,
                 prefix,
@@ -66,8 +66,8 @@ impl Config {
         let ended = lost.into_iter().filter_map(|removal| {
             let Removal::Tenant { name, prefix, .. } = removal else { return None };
             let name = name.as_deref().unwrap_or(DEFAULT_NAME);
-            Some(match prefix.prefix_len() {
-                0 => format!("tenants: all flows of {name} would end"),
+            Some(match prefix {
+                IpNet::V4(all) if all.prefix_len() == 0 => format!("tenants: all flows of {name} would end"),
                 _ => format!("tenants: {name} would lose {prefix}, and the flows of those hosts would end"),
             })
         });
@@ -125,9 +125,9 @@ impl Config {
 
 /// The ranges of one VNI that change hands between two sets of routes, each with the tenant that loses it.
 fn hosts_lost(
-    before: &PrefixMap<Ipv4Net, TenantId>,
-    after: &PrefixMap<Ipv4Net, TenantId>,
-) -> impl Iterator<Item = (TenantId, Ipv4Subnets)> {
+    before: &JointPrefixMap<IpNet, TenantId>,
+    after: &JointPrefixMap<IpNet, TenantId>,
+) -> impl Iterator<Item = (TenantId, IpSubnets)> {
     ranges(before, after).filter(|&(_, was, is)| Some(was) != is).map(|(hosts, was, _)| (was, hosts))
 }
 
@@ -136,8 +136,8 @@ fn owners(
     edge: &Edge,
     tenants: &Tenants,
     vnis: &BTreeSet<u32>,
-) -> BTreeMap<u32, PrefixMap<Ipv4Net, TenantId>> {
-    let mut owners: BTreeMap<_, _> = vnis.iter().map(|&vni| (vni, PrefixMap::new())).collect();
+) -> BTreeMap<u32, JointPrefixMap<IpNet, TenantId>> {
+    let mut owners: BTreeMap<_, _> = vnis.iter().map(|&vni| (vni, JointPrefixMap::new())).collect();
     if let Some(owners) = owners.get_mut(&edge.tenants_vni) {
         let routes = edge.routes.iter().filter(|route| route.side == Side::Tenants);
         routes.for_each(|route| _ = owners.insert(route.prefix.trunc(), TenantId::DEFAULT));

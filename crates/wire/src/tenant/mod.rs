@@ -15,10 +15,10 @@ mod status;
 mod validate;
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use ipnet::{IpNet, Ipv4Net};
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 pub use self::edit::TenantEdit;
@@ -57,7 +57,7 @@ pub struct Tenant {
     pub peers: Vec<IpNet>,
     /// The addresses for which a switch answers its hosts' ARP, as `edge.gateways` does for the others.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub gateways: Vec<Ipv4Addr>,
+    pub gateways: Vec<IpAddr>,
     #[serde(default)]
     pub routes: Vec<TenantRoute>,
 }
@@ -66,14 +66,14 @@ pub struct Tenant {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TenantRoute {
-    pub prefix: Ipv4Net,
+    pub prefix: IpNet,
     pub via: Vec<SocketAddr>,
     #[serde(with = "text::mac")]
     pub mac: [u8; 6],
     #[serde(default, skip_serializing_if = "is_default")]
     pub bundled: bool,
     #[serde(default, skip_serializing_if = "is_default")]
-    pub gateway: Option<Ipv4Addr>,
+    pub gateway: Option<IpAddr>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub health_check: bool,
     #[serde(default, skip_serializing_if = "is_default")]

@@ -1,7 +1,7 @@
 //! Finding and adding one VIP, as the API and the commands do.
 
 use std::fmt;
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 use std::str::FromStr;
 
 use super::{Backend, Vip, VipId, VipProtocol};
@@ -11,7 +11,7 @@ use crate::{Config, ConfigError, Side};
 /// How a user names a VIP: `198.51.100.1:53/udp`. The protocol may be left out unless two VIPs have the address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VipName {
-    pub address: SocketAddrV4,
+    pub address: SocketAddr,
     pub protocol: Option<VipProtocol>,
 }
 
@@ -48,9 +48,9 @@ impl FromStr for VipName {
             text.split_once('/').map_or((text, None), |(address, rest)| (address, Some(rest)));
         match (address.parse(), protocol.map(str::parse).transpose()) {
             (Ok(address), Ok(protocol)) => Ok(Self { address, protocol }),
-            _ => {
-                Err(format!("{text:?} names no VIP; write it like 198.51.100.1:443 or 198.51.100.1:443/tcp"))
-            }
+            _ => Err(format!(
+                "{text:?} names no VIP; write it like 198.51.100.1:443, [2001:db8::1]:443 or 198.51.100.1:443/tcp"
+            )),
         }
     }
 }
@@ -69,7 +69,7 @@ impl Config {
             self.edge
                 .routes
                 .iter()
-                .any(|route| route.side == side && route.prefix.contains(backend.address.ip()))
+                .any(|route| route.side == side && route.prefix.contains(&backend.address.ip()))
         };
         let is_tenants = |backend| is_routed(Side::Tenants, backend) && !is_routed(Side::Backends, backend);
         if vip.tenant.is_none() && !vip.backends.is_empty() && vip.backends.iter().all(is_tenants) {

@@ -6,7 +6,7 @@ mod validate;
 mod watch;
 
 use std::fmt;
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 use std::str::FromStr;
 use std::time::SystemTime;
 
@@ -26,7 +26,7 @@ use crate::packet::Protocol;
 #[serde(deny_unknown_fields)]
 pub struct Vip {
     #[schema(value_type = String, example = "198.51.100.1:443")]
-    pub address: SocketAddrV4,
+    pub address: SocketAddr,
     #[serde(default, skip_serializing_if = "is_default")]
     pub protocol: VipProtocol,
     /// The tenant whose hosts the backends are. Without one, they are on `edge.backends_vni`.
@@ -48,7 +48,7 @@ pub struct Vip {
 
 impl Vip {
     /// One for TCP and UDP, with no affinity, limit or health check.
-    pub fn new(address: SocketAddrV4, backends: Vec<Backend>) -> Self {
+    pub fn new(address: SocketAddr, backends: Vec<Backend>) -> Self {
         Self {
             address,
             protocol: VipProtocol::Both,
@@ -87,9 +87,9 @@ impl Vip {
 }
 
 /// What tells a VIP from all others. It is written `198.51.100.1:53`, or `198.51.100.1:53/udp` if it has one protocol.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VipId {
-    pub address: SocketAddrV4,
+    pub address: SocketAddr,
     pub protocol: VipProtocol,
 }
 
@@ -103,14 +103,16 @@ impl fmt::Display for VipId {
 }
 
 /// One backend of one VIP.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BackendId {
     pub vip: VipId,
-    pub address: SocketAddrV4,
+    pub address: SocketAddr,
 }
 
 /// The protocols in which a VIP takes new connections.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum VipProtocol {
     #[default]
@@ -154,8 +156,8 @@ pub struct HealthCheck {
 
 impl HealthCheck {
     /// Where the check of this backend connects to.
-    pub fn target(&self, backend: SocketAddrV4) -> SocketAddrV4 {
-        SocketAddrV4::new(*backend.ip(), self.port.unwrap_or(backend.port()))
+    pub fn target(&self, backend: SocketAddr) -> SocketAddr {
+        SocketAddr::new(backend.ip(), self.port.unwrap_or(backend.port()))
     }
 }
 
@@ -163,7 +165,7 @@ impl HealthCheck {
 #[serde(deny_unknown_fields)]
 pub struct Backend {
     #[schema(value_type = String, example = "172.16.0.2:8443")]
-    pub address: SocketAddrV4,
+    pub address: SocketAddr,
     /// Its share of new connections. Open flows keep their backend whatever happens here.
     #[serde(default = "one")]
     pub weight: u16,
@@ -177,7 +179,7 @@ pub struct Backend {
 
 impl Backend {
     /// One that is serving.
-    pub const fn new(address: SocketAddrV4, weight: u16) -> Self {
+    pub const fn new(address: SocketAddr, weight: u16) -> Self {
         Self { address, weight, state: BackendState::Serving, drain_until: None }
     }
 

@@ -5,7 +5,7 @@
 //! backends can come and go without the switches' knowledge. Any other port must be listed.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddrV4;
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ const MAX_RETIRED_PORTS: usize = 8192;
 
 /// A backend's port that must be listed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ServicePort(pub Option<TenantId>, pub SocketAddrV4);
+pub struct ServicePort(pub Option<TenantId>, pub SocketAddr);
 
 impl Config {
     /// Whose hosts a VIP's backends are, where `Some(None)` is `edge.backends_vni`. It is None if there is no such tenant.
@@ -57,7 +57,7 @@ impl Config {
         retired.drain(..retired.len().saturating_sub(MAX_RETIRED_PORTS));
     }
 
-    fn ports(&self, port_of: impl Fn(&Vip, &Backend) -> Option<SocketAddrV4>) -> BTreeSet<ServicePort> {
+    fn ports(&self, port_of: impl Fn(&Vip, &Backend) -> Option<SocketAddr>) -> BTreeSet<ServicePort> {
         let mut ports = BTreeSet::new();
         for (vip, tenant) in self.vips.iter().filter_map(|vip| Some((vip, self.tenant_of(vip)?))) {
             let all = vip.backends.iter().filter_map(|backend| port_of(vip, backend));
@@ -75,7 +75,7 @@ impl Config {
             old.vips.iter().flat_map(|vip| serving(vip).map(|it| (vip.address, it))).collect();
         let mut has_announced = false;
         for vip in &wanted.vips {
-            let is_new = |backend: &SocketAddrV4| {
+            let is_new = |backend: &SocketAddr| {
                 (must_be_listed(vip, *backend) || in_pool.contains(&vip.address))
                     && !in_use.contains(&(vip.address, *backend))
             };
@@ -101,10 +101,10 @@ impl Config {
     }
 
     /// The VIPs that take a port out of the NAT pool.
-    pub fn vips_in_pool(&self) -> BTreeSet<SocketAddrV4> {
-        let pool: BTreeSet<_> = self.public.iter().map(|public| public.address).collect();
+    pub fn vips_in_pool(&self) -> BTreeSet<SocketAddr> {
+        let pool: BTreeSet<_> = self.public.iter().map(|public| IpAddr::V4(public.address)).collect();
         let addresses = self.vips.iter().map(|vip| vip.address);
-        addresses.filter(|vip| vip.port() >= FIRST_PORT && pool.contains(vip.ip())).collect()
+        addresses.filter(|vip| vip.port() >= FIRST_PORT && pool.contains(&vip.ip())).collect()
     }
 }
 
@@ -112,10 +112,10 @@ fn is_present(backend: &Backend) -> bool {
     backend.state != BackendState::Gone
 }
 
-fn must_be_listed(vip: &Vip, port: SocketAddrV4) -> bool {
+fn must_be_listed(vip: &Vip, port: SocketAddr) -> bool {
     vip.tenant.is_some() || port.port() >= FIRST_EPHEMERAL_PORT
 }
 
-fn serving(vip: &Vip) -> impl Iterator<Item = SocketAddrV4> {
+fn serving(vip: &Vip) -> impl Iterator<Item = SocketAddr> {
     vip.backends.iter().filter(|it| it.takes_new_connections()).map(|it| it.address)
 }

@@ -1,11 +1,12 @@
 //! What makes a list of VIPs valid, and which changes to it would harm live traffic.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddrV4;
+use std::net::{IpAddr, SocketAddr};
 
 use super::{Backend, BackendState, HealthCheck, Vip};
-use crate::Config;
+use crate::packet::ipv6;
 use crate::validate::{Checked, at_most, require, unicast};
+use crate::{Config, ConfigError};
 
 const MAX_VIPS: usize = 4096;
 /// Over all VIPs. With the other bounds, it keeps a configuration inside one write to the log.
@@ -32,10 +33,10 @@ impl Config {
     pub(crate) fn validate_vip_change(&self, old: &Self) -> Checked {
         // A change may come into force in two steps, and the first has the new pool beside the old VIPs.
         let added: BTreeSet<_> =
-            self.public.iter().skip(old.public.len()).map(|public| public.address).collect();
+            self.public.iter().skip(old.public.len()).map(|public| IpAddr::V4(public.address)).collect();
         for address in old.vips.iter().map(|vip| vip.address.ip()) {
             let fix = format!("{address} is a VIP; retire that first, in a change of its own");
-            require(!added.contains(address), "public", fix)?;
+            require(!added.contains(&address), "public", fix)?;
         }
         self.validate_vip_tenants()?;
         for (index, vip) in self.vips.iter().enumerate() {
@@ -92,6 +93,15 @@ impl Vip {
         for (index, backend) in self.backends.iter().enumerate() {
             let field = format!("backends[{index}]");
             service(&field, backend.address)?;
+            if backend.address.is_ipv4() != self.address.is_ipv4() {
+                let (family, other) =
+                    if self.address.is_ipv4() { ("IPv4", "IPv6") } else { ("IPv6", "IPv4") };
+                let fix = format!(
+                    "{} is {other}, and its VIP is {family}; give the backend's {family} address, or list it under an {other} VIP",
+                    backend.address
+                );
+                return Err(ConfigError::new(format!("{field}.address"), fix));
+            }
             let fix = format!("{} is listed twice; list it once, with more weight", backend.address);
             require(seen.insert(backend.address), &field, fix)?;
             require(
@@ -118,7 +128,13 @@ impl HealthCheck {
     }
 }
 
-fn service(field: &str, address: SocketAddrV4) -> Checked {
-    unicast(field, *address.ip())?;
+fn service(field: &str, address: SocketAddr) -> Checked {
+    unicast(field, address.ip())?;
+    if let SocketAddr::V6(address) = address {
+        let is_global = !ipv6::is_martian(*address.ip()) && address.scope_id() == 0;
+        let fix =
+            format!("no router forwards to {address}; use a global or a unique local address, with no zone");
+        require(is_global, field, fix)?;
+    }
     require(address.port() != 0, field, format!("{address} has port 0; give the service's port"))
 }

@@ -1,7 +1,7 @@
 //! How VIPs are watched: the health checks that the leader hands out, what workers report, and what an operator is shown.
 
 use std::fmt;
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -79,7 +79,7 @@ impl VipStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct BackendStatus {
     #[schema(value_type = String, example = "172.16.0.2:8443")]
-    pub address: SocketAddrV4,
+    pub address: SocketAddr,
     /// False only while it fails its health checks.
     pub up: bool,
     /// The result of its latest health check, in words.

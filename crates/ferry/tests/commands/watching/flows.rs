@@ -48,7 +48,7 @@ fn a_flow_is_found_by_either_address_wherever_it_has_moved() {
 
     scene.hosts.under_load(|| {
         let first = scene.only_flow(&private.to_string());
-        assert_eq!((first.flow.ends.mapping, first.flow.phase), (public, Some(Phase::SynSent)));
+        assert_eq!((first.flow.ends.mapping, first.flow.phase), (public.into(), Some(Phase::SynSent)));
         scene.shell.ok(&format!("drain {}", first.owner.worker.instance()));
         let owner = scene.folder.client().unwrap().slots().unwrap().slots[first.slot.index()].owner;
         for addresses in [public.to_string(), format!("{private} {SERVER}"), format!("{public} {SERVER}")] {
@@ -61,7 +61,9 @@ fn a_flow_is_found_by_either_address_wherever_it_has_moved() {
         }
         for addresses in [visitor.to_string(), format!("{visitor} {VIP}"), format!("{backend} {visitor}")] {
             let found = scene.only_flow(&addresses).flow;
-            assert!(found.balanced && (found.ends.client, found.ends.mapping) == (visitor, backend));
+            assert!(
+                found.balanced && (found.ends.client, found.ends.mapping) == (visitor.into(), backend.into())
+            );
         }
         assert!(scene.shell.ok(&format!("flow {private}")).contains(&format!("public {public}   SYN sent")));
         scene.shell.fails(&format!("flow {private} {VIP}"), 1, "");
@@ -83,15 +85,19 @@ fn the_nat_log_says_who_had_a_port_across_a_move_and_a_death() {
     scene.hosts.under_load(|| {
         scene.shell.ok("scale 5");
         scene.shell.ok(&format!("drain {}", owner()));
-        eventually("the UDP flow times out", || holder(brief, opened) == Some((tenant(1), Ending::Freed)));
+        eventually("the UDP flow times out", || {
+            holder(brief, opened) == Some((tenant(1).into(), Ending::Freed))
+        });
         let moved = SystemTime::now();
-        assert_eq!(holder(lasting, moved), Some((tenant(2), Ending::Unknown)));
+        assert_eq!(holder(lasting, moved), Some((tenant(2).into(), Ending::Unknown)));
         assert_eq!((holder(brief, before), holder(lasting, before)), (None, None));
 
         scene.signal(&format!("instance-{}", owner()), Signal::SIGKILL);
-        eventually("an heir has the slot", || holder(lasting, moved) == Some((tenant(2), Ending::OwnerDied)));
+        eventually("an heir has the slot", || {
+            holder(lasting, moved) == Some((tenant(2).into(), Ending::OwnerDied))
+        });
         assert_eq!(holder(lasting, SystemTime::now()), None);
-        assert_eq!(scene.who(lasting, SystemTime::now()).dead[0].flow.client, tenant(2));
+        assert_eq!(scene.who(lasting, SystemTime::now()).dead[0].flow.client, tenant(2).into());
 
         let inherited = scene.who(lasting, moved).holding.unwrap().until.unwrap();
         let unknown = humantime::format_rfc3339_millis(inherited - std::time::Duration::from_secs(1));

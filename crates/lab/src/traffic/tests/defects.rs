@@ -140,8 +140,8 @@ fn a_changed_port_or_backend_is_a_remap() {
 
     let [first, second] = [0, 1].map(|number| addresses::backend(0, number).address);
     let outcome = altered(
-        move |transit| is_data(transit) && transit.output.ends()[1] == first,
-        move |packet| packet.readdress([packet.ends()[0], second]),
+        move |transit| is_data(transit) && transit.output.ends()[1] == addresses::ipv4(first),
+        move |packet| packet.readdress([packet.ends()[0], addresses::ipv4(second)]),
     );
     assert_eq!(found(&outcome), [(Remapped, 1)]);
 }
@@ -159,11 +159,11 @@ fn resent_syn(backends: [u16; 3], passes: bool) -> Outcome {
         let ([source, destination], syn) =
             (transit.input.ends(), transit.input.tcp().is_some_and(|tcp| tcp.syn));
         let at = |copy: usize| addresses::backend(0, backends[copy].into()).address;
-        if syn && destination == addresses::vip(0, 0).address {
+        if syn && destination == addresses::ipv4(addresses::vip(0, 0).address) {
             client.get_or_insert(source);
         }
         if Some(source) == client {
-            transit.output.readdress([source, at(copies.min(2))]);
+            transit.output.readdress([source, addresses::ipv4(at(copies.min(2)))]);
             copies += 1;
         } else if Some(destination) == client && syn {
             answers += 1;
@@ -465,7 +465,8 @@ fn output_that_never_arrives_is_lost_and_makes_no_port_conflict() {
 fn any_other_change_is_corruption() {
     let stranger: SocketAddrV4 = "192.0.2.1:2000".parse().unwrap();
     let of_another_vip = addresses::backend(1, 0).address;
-    let to_first_vip = |transit: &Transit| transit.input.ends()[1] == addresses::vip(0, 0).address;
+    let to_first_vip =
+        |transit: &Transit| transit.input.ends()[1] == addresses::ipv4(addresses::vip(0, 0).address);
     let outcomes = [
         altered(is_data, |packet| packet.payload[1] ^= 1),
         altered(is_data, |packet| packet.ip.time_to_live = 9),
@@ -479,7 +480,9 @@ fn any_other_change_is_corruption() {
             packet.readdress([packet.ends()[0], stranger])
         }),
         altered(is_nat_syn, move |packet| set_source(packet, stranger)),
-        altered(to_first_vip, move |packet| packet.readdress([packet.ends()[0], of_another_vip])),
+        altered(to_first_vip, move |packet| {
+            packet.readdress([packet.ends()[0], addresses::ipv4(of_another_vip)])
+        }),
         once(is_data, move |mut transit| {
             transit.input.readdress([stranger, stranger]);
             vec![transit.input.refusal(), transit.output]

@@ -183,8 +183,10 @@ impl FakeTier {
         }
         self.picks += 1;
         let holds_down = self.holds_down_udp && tuple.protocol == Protocol::Udp;
-        let mapping = match self.config.vips.iter().find(|vip| vip.address == tuple.remote) {
-            Some(vip) => vip.backends[self.picks % vip.backends.len()].address,
+        let mapping = match self.config.vips.iter().find(|vip| vip.address == tuple.remote.into()) {
+            Some(vip) => {
+                crate::traffic::addresses::ipv4(vip.backends[self.picks % vip.backends.len()].address)
+            }
             // The lowest free port, so that ports are used again as early as they may be.
             None => (slot.0..PORTS_PER_ADDRESS)
                 .step_by(self.config.slots as usize)

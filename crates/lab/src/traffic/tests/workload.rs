@@ -254,6 +254,12 @@ fn a_backend_is_accepted_once_the_endpoints_have_been_told_of_it() {
     bench.tier.config.vips[0].backends = vec![addresses::backend(0, 9)];
     bench.command(Command::Reconfigure(Box::new(bench.tier.config.clone())));
     bench.run_ms(200);
-    assert!(bench.tier.flows.values().any(|flow| flow.mapping == addresses::backend(0, 9).address));
+    assert!(
+        bench
+            .tier
+            .flows
+            .values()
+            .any(|flow| flow.mapping == addresses::ipv4(addresses::backend(0, 9).address))
+    );
     assert_eq!(found(&bench.finish()), []);
 }

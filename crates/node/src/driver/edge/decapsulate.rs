@@ -5,7 +5,7 @@
 
 use ferry_wire::edge::{self, VXLAN_OVERHEAD};
 use ferry_wire::packet::ecn::Ecn;
-use ferry_wire::packet::{ipv4, offload};
+use ferry_wire::packet::{ip, offload};
 
 /// What the edge socket has read in one buffer.
 pub(super) struct Received<'a> {
@@ -45,8 +45,8 @@ pub(super) fn decapsulate<'a>(received: Received<'a>, mut deliver: impl FnMut(Re
 }
 
 fn is_one_packet(bytes: &[u8]) -> bool {
-    let packet = edge::vxlan_packet(bytes).and_then(|packet| ipv4::split(packet).ok());
-    packet.is_some_and(|(ip, ..)| VXLAN_OVERHEAD + usize::from(ip.total_bytes.get()) == bytes.len())
+    let packet = edge::vxlan_packet(bytes).and_then(|packet| ip::split(packet).ok());
+    packet.is_some_and(|(ip, ..)| VXLAN_OVERHEAD + ip.total_bytes() == bytes.len())
 }
 
 /// Delivers each packet in a VXLAN datagram of its own.
@@ -101,7 +101,7 @@ mod tests {
 
     /// As Linux hands it to a card.
     fn unfinished(mut packet: Vec<u8>, checksum_at: usize) -> Vec<u8> {
-        let (ip, _, payload) = ipv4::split(&packet).unwrap();
+        let (ip, payload) = ip::split(&packet).unwrap();
         let field = ip.pseudo_header(payload.len() as u16).checksum().map(|byte| !byte);
         packet[20 + checksum_at..][..2].copy_from_slice(&field);
         packet

@@ -8,7 +8,7 @@
 //! though the backend is well. So a timeout counts for less the more switches are silent: with one of three, it takes 13.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 use std::time::{Duration, UNIX_EPOCH};
 
 use ferry_wire::api::ChangeTerms;
@@ -192,7 +192,7 @@ impl VipWatch {
 }
 
 /// The backends that fail the checks of any VIP.
-pub fn down(table: &RoutingTable) -> BTreeSet<SocketAddrV4> {
+pub fn down(table: &RoutingTable) -> BTreeSet<SocketAddr> {
     table.unhealthy.iter().map(|backend| backend.address).collect()
 }
 

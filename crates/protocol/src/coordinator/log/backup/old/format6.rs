@@ -12,11 +12,24 @@
 //! | lost a kind of record | its name in [`Record::is_obsolete`] |
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use ipnet::{IpNet, Ipv4Net};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
+
+/// Hands on an IPv4 address or prefix as one of either family.
+fn widen<Wide: Serialize, S: Serializer>(old: &(impl Copy + Into<Wide>), to: S) -> Result<S::Ok, S::Error> {
+    (*old).into().serialize(to)
+}
+
+fn widen_gateway<S: Serializer>(old: &Option<Ipv4Addr>, to: S) -> Result<S::Ok, S::Error> {
+    old.map(IpAddr::V4).serialize(to)
+}
+
+fn widen_each<S: Serializer>(old: &[SocketAddrV4], to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(old.iter().copied().map(SocketAddr::V4))
+}
 
 pub type Version = u64;
 pub type Epoch = u32;
@@ -131,6 +144,7 @@ pub struct RoutingTable {
     pub configured: Version,
     pub announced: Vec<Route>,
     pub down: BTreeSet<SocketAddrV4>,
+    #[serde(serialize_with = "widen_each")]
     pub retired_vips: Vec<SocketAddrV4>,
     pub members: BTreeMap<NodeId, Member>,
     pub voters: Voters,
@@ -378,10 +392,12 @@ pub enum Side {
 #[derive(Serialize, Deserialize)]
 pub struct Route {
     pub side: Side,
+    #[serde(serialize_with = "widen::<IpNet, _>")]
     pub prefix: Ipv4Net,
     pub via: Vec<SocketAddr>,
     pub mac: [u8; 6],
     pub bundled: bool,
+    #[serde(serialize_with = "widen_gateway")]
     pub gateway: Option<Ipv4Addr>,
     pub health_check: bool,
 }
@@ -394,6 +410,7 @@ pub struct PublicAddress {
 
 #[derive(Serialize, Deserialize)]
 pub struct Vip {
+    #[serde(serialize_with = "widen::<SocketAddr, _>")]
     address: SocketAddrV4,
     backends: Vec<Backend>,
     health_check: bool,
@@ -401,6 +418,7 @@ pub struct Vip {
 
 #[derive(Serialize, Deserialize)]
 struct Backend {
+    #[serde(serialize_with = "widen::<SocketAddr, _>")]
     address: SocketAddrV4,
     weight: u16,
 }
