@@ -199,12 +199,15 @@ fn slots_that_successors_started_empty_are_spread_like_full_ones() {
 
 /// Racks have failed one after another, so only a fifth of the slots still have their long-lived flows.
 #[test]
-fn slots_are_spread_evenly_though_most_of_them_are_still_filling() {
-    let mut items = tier(&[200; 128], 3);
-    for (index, item) in items.iter_mut().enumerate().skip(26) {
-        let flows = if index < 64 { 110 } else { 50 };
-        *item = Item { flows, load: flows, restarted: true, ..*item };
+fn slots_and_flows_are_spread_evenly_though_most_slots_are_still_filling() {
+    for load_per_flow in [0, 1] {
+        let mut items = tier(&[200; 128], 3);
+        for (index, item) in items.iter_mut().enumerate() {
+            let flows = [200, 110, 50][usize::from(index >= 26) + usize::from(index >= 64)];
+            *item = Item { flows, load: flows * load_per_flow, restarted: index >= 26, ..*item };
+        }
+        replan(&mut items, &[ROOMY; 6]);
+        let (slots, flows) = (sums(&items, 6, |_| 1), sums(&items, 6, |item| item.flows));
+        assert!(imbalance(&slots) < 1.06 && imbalance(&flows) < 1.06, "{slots:?}, {flows:?}");
     }
-    replan(&mut items, &[ROOMY; 6]);
-    assert!(imbalance(&sums(&items, 6, |_| 1)) < 1.06);
 }

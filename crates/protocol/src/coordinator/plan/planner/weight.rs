@@ -57,8 +57,13 @@ pub fn weigh(items: &[Item], bins: usize) -> (Vec<Weight>, Vec<usize>) {
     let mut load: Vec<f64> = items.iter().map(|item| item.load as f64).collect();
     let mut giants = trim_giants(&mut load, bins);
     giants.extend(trim_giants(&mut flows, bins));
-    normalise(&mut flows, bins, ENOUGH_FLOWS, |_| bins / items.len() as f64);
-    normalise(&mut load, bins, ENOUGH_LOAD, |item| flows[item]);
+    // Today's load comes from today's flows, so the slots that are still filling are spread among the full ones.
+    let mut present: Vec<f64> =
+        items.iter().zip(&flows).map(|(item, flows)| flows.min(item.flows as f64)).collect();
+    for values in [&mut flows, &mut present] {
+        normalise(values, bins, ENOUGH_FLOWS, |_| bins / items.len() as f64);
+    }
+    normalise(&mut load, bins, ENOUGH_LOAD, |item| present[item]);
     (flows.into_iter().zip(load).map(|(flows, load)| Weight { flows, load }).collect(), giants)
 }
 
