@@ -16,7 +16,7 @@
 //! | after | what happens |
 //! | --- | --- |
 //! | 1/2 | A switch reports a worker that has not shown that its answers arrive, or whose link is stalled. |
-//! | 1 | The leader may make it unready for the first. With no word from a leader, it is unready if it reaches no worker. |
+//! | 1 | The leader may make it unready for the first. With no word from a leader, it is unready if it reaches only spares. |
 //! | 4 | The leader may make it unready for the second. A worker's death stalls links too, and is over by then. |
 //! | every 1/16 | The leader answers the reports. |
 //!

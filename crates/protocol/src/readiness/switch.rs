@@ -15,7 +15,7 @@ pub struct Readiness {
     /// As the switch last told the router, for this reason or any other.
     pub is_ready: bool,
     paths: BTreeMap<Owner, Path>,
-    /// When it last reached any worker, or there was none. A worker that has just been listed shows nothing.
+    /// When it last reached any worker but a spare, or there was none. A worker that has just been listed shows nothing.
     reached_at: Option<Time>,
     is_cut_off: bool,
     /// Whether it had missed some worker for long, when it last looked. An answer may be to an earlier report.
@@ -36,10 +36,13 @@ pub struct Readiness {
     needs_configuration: Version,
 }
 
+#[derive(Default)]
 struct Path {
     /// When the worker last showed that it has a lease and gets this switch's answers, or else when it was listed.
     worked_at: Time,
     stalled_since: Option<Time>,
+    /// It has no slots while others have. To reach it delivers nothing, and does not keep the tier from giving up on this switch.
+    is_spare: bool,
 }
 
 impl Readiness {
@@ -51,9 +54,12 @@ impl Readiness {
     }
 
     pub fn note_reached(&mut self, now: Time, worker: Owner, timing: &Timing) {
-        self.note_contact(now, timing);
-        self.paths.entry(worker).or_insert(Path { worked_at: now, stalled_since: None }).worked_at = now;
-        (self.reached_at, self.is_cut_off) = (Some(now), false);
+        let path = self.paths.entry(worker).or_default();
+        path.worked_at = now;
+        if !path.is_spare {
+            self.note_contact(now, timing);
+            (self.reached_at, self.is_cut_off) = (Some(now), false);
+        }
     }
 
     pub fn note_leader(&mut self, now: Time, timing: &Timing) {
@@ -89,17 +95,19 @@ impl Readiness {
             && (self.has_every_route || now < self.led_until)
     }
 
-    /// Looks at the paths to these workers, and gives a report for the leader if it needs an answer.
+    /// Looks at the paths to these workers, each with whether it has slots, and gives a report for the leader if it needs an answer.
     pub fn review(
         &mut self,
         now: Time,
-        workers: impl Iterator<Item = Owner>,
+        workers: impl Iterator<Item = (Owner, bool)> + Clone,
         stalled: &BTreeSet<WorkerId>,
         timing: &Timing,
     ) -> Option<Unreached> {
         let (mut known, mut report) = (std::mem::take(&mut self.paths), Unreached::default());
-        for owner in workers {
-            let mut path = known.remove(&owner).unwrap_or(Path { worked_at: now, stalled_since: None });
+        let has_owners = workers.clone().any(|(_, has_slots)| has_slots);
+        for (owner, has_slots) in workers {
+            let mut path = known.remove(&owner).unwrap_or(Path { worked_at: now, ..Path::default() });
+            path.is_spare = has_owners && !has_slots;
             path.stalled_since = stalled.contains(&owner.worker).then(|| path.stalled_since.unwrap_or(now));
             let is_long_stalled =
                 path.stalled_since.is_some_and(|at| now - at > timing.lease * STALLED_FOR_LEASES);

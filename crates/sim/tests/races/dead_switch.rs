@@ -288,6 +288,18 @@ fn nor_in_a_partition_with_the_leader_on_one_side_and_most_switches_on_the_other
     keep_flows_behind(&[(A, others), (SWITCHES[1], others), (SWITCHES[2], others)]);
 }
 
+/// Switch 0 hears only the spares, which the leader keeps leased.
+#[test]
+fn nor_if_the_switch_on_the_leaders_side_has_lost_the_leader() {
+    let others = &[&COORDINATORS[..], &[SWITCHES[0], B, C]].concat()[..];
+    keep_flows_behind(&[
+        (A, others),
+        (SWITCHES[1], others),
+        (SWITCHES[2], others),
+        (SWITCHES[0], &COORDINATORS),
+    ]);
+}
+
 /// Each side has an owner, so every switch stays ready. The flows enter on the side that their owner is not on.
 #[test]
 fn nor_if_both_sides_serve_whichever_has_the_flows_owner() {
