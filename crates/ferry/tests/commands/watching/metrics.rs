@@ -77,8 +77,20 @@ fn prometheus_scrapes_a_tier_and_sees_what_happens_to_it() {
         output(Command::new("promtool").args(["check", "metrics"]).stdin(scrape));
     }
 
+    scene.shell.ok("tenant add acme --vni 5001 --route 10.1.0.0/16,127.0.0.9:4789,02:00:00:00:00:09");
+    let dashboard: Value =
+        serde_json::from_str(include_str!("../../../../../deploy/dashboard.json")).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap().iter().filter(|panel| panel["type"] != "row");
+    for target in panels.flat_map(|panel| panel["targets"].as_array().unwrap()) {
+        shows(&target["expr"].as_str().unwrap().replace("$__rate_interval", "1m"));
+    }
+
     // A rule on a series that does not exist would never fire, and one that begins with its first event would miss that.
     let rules = include_str!("../../../../../deploy/alerts.yml");
+    eventually("Prometheus evaluates every rule", || {
+        let (_, body) = curl(&[&format!("http://{address}/api/v1/rules")]);
+        body.matches(r#""health":"ok""#).count() == rules.matches("- alert:").count()
+    });
     for (at, _) in rules.match_indices("ferry_").chain(rules.match_indices("etcd_")) {
         let (name, rest) =
             rules[at..].split_at(rules[at..].find(|c: char| !c.is_alphanumeric() && c != '_').unwrap());
