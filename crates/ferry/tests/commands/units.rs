@@ -10,7 +10,7 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// Stand-ins for the two commands that reach a host. They print "HOST FOLDER FILE" for each key, and "HOST: COMMAND".
 const PRETEND: &str = r#"
-scp() { local to=${!#} file; for file in "${@:1:$#-1}"; do [[ $file = keys/* ]] && echo "${to/:/ } ${file#keys/}"; done; }
+scp() { local to=${!#} file; for file in "${@:1:$#-1}"; do [[ $file = keys/* ]] && echo "${to/:/ } ${file##*/}"; done; }
 ssh() { echo "$1: ${*:2}"; }
 "#;
 
@@ -26,6 +26,7 @@ fn unit(role: &str) -> (String, String) {
 fn no_role_can_read_the_keys_of_another_on_its_host() {
     let shell = Shell::new();
     shell.ok("keys keys --hosts 10.0.0.1");
+    shell.ok("keys issue keys log-0 coordinator-0 switch-0");
     shell.write("ferry.env", "");
     let runbook = fs::read_to_string(format!("{ROOT}/docs/runbook.md")).unwrap();
     let script = runbook.split("```").find(|block| block.contains("provide() {")).unwrap();
