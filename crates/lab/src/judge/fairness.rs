@@ -134,8 +134,8 @@ fn for_each_passage(case: &Case, mut take: impl FnMut(Passage)) {
                 let tenure = case.timeline.tenures(slot).iter().find(|it| it.span.includes(sent));
                 if let Some(worker) = source.or(tenure.map(|tenure| tenure.owner.worker)) {
                     let mut tenures = case.timeline.tenures(slot).iter();
-                    let next =
-                        tenures.find(|it| sent < it.span.first && it.span.first <= sent + LONGEST_WAIT);
+                    let wait = Span::between(sent, sent + LONGEST_WAIT);
+                    let next = tenures.find(|it| it.owner.worker != worker && it.span.meets(wait));
                     take(Passage {
                         link: (offered.at, worker, switch),
                         sent,
