@@ -82,3 +82,14 @@ tests:
       - expr: count by (switch, worker) (ALERTS{alertname=~"Ferry(Socket|Worker)Dropping", alertstate="firing"})
         eval_time: 9m
         exp_samples: [{labels: '{switch="2"}', value: 1}, {labels: '{worker="2.0"}', value: 1}]
+
+  # Certificates with 61 days left, then 59, and then 6.
+  - interval: 1m
+    input_series:
+      - {series: ferry_coordinator_certificate_expiry_timestamp_seconds, values: 5270400 5097600 518400}
+    promql_expr_test:
+      - expr: &expiring count by (severity) (ALERTS{alertname="FerryCertificatesExpiring", alertstate="firing"})
+        eval_time: 0m
+        exp_samples: []
+      - {expr: *expiring, eval_time: 1m, exp_samples: [{labels: '{severity="ticket"}', value: 1}]}
+      - {expr: *expiring, eval_time: 2m, exp_samples: [{labels: '{severity="page"}', value: 1}]}

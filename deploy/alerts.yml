@@ -206,3 +206,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The NAT log of worker {{ $labels.worker }} does not keep up. Check its disk."
+
+      # All of a tier's certificates expire together.
+      - alert: FerryCertificatesExpiring
+        expr: min(ferry_coordinator_certificate_expiry_timestamp_seconds) - time() < 60 * 86400
+        labels: {severity: '{{ if lt $value 604800.0 }}page{{ else }}ticket{{ end }}'}
+        annotations:
+          summary: "The tier's certificates expire in {{ $value | humanizeDuration }}. Replace them with `ferry keys rotate`."
