@@ -266,6 +266,7 @@ pub enum Action {
         by: Means,
     },
     Upgrade,
+    RotateKeys,
     Terminate {
         target: Target,
         restart_after: Option<Duration>,
@@ -326,6 +327,7 @@ impl Action {
             Self::Backends { .. } => "backends",
             Self::Addresses { .. } => "addresses",
             Self::Upgrade => "upgrade",
+            Self::RotateKeys => "rotate_keys",
             Self::Replace { .. } => "replace",
             Self::Terminate { .. } => "terminate",
             Self::Switches { .. } => "switches",

@@ -267,6 +267,7 @@ impl<'scope, 'a> Director<'scope, 'a> {
             Action::Reroute { share } => _ = self.traffic.command(Command::Reroute { share }),
             Action::Backends { vip, add, remove } => self.change_backends(step, vip, add, remove),
             Action::Addresses { add, retire } => self.change_addresses(step, add, retire),
+            Action::RotateKeys => self.supervise(step, at, |supervisor| supervisor.rotate_keys()),
             Action::Upgrade => self.supervise(step, at, |mut supervisor| supervisor.upgrade()),
             Action::Replace { by } => {
                 self.supervise(step, at, move |mut supervisor| supervisor.replace_all(by))

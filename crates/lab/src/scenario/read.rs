@@ -91,6 +91,7 @@ enum Verb {
     Addresses,
     Replace,
     Upgrade,
+    RotateKeys,
     Terminate,
     Switches,
     SynFlood,
@@ -188,6 +189,7 @@ impl StepKeys {
                 retire: self.retire.take().unwrap_or(0),
             },
             Verb::Upgrade => Action::Upgrade,
+            Verb::RotateKeys => Action::RotateKeys,
             Verb::Replace => Action::Replace { by: need(&mut self.by, "by", "\"sigterm\"")? },
             Verb::Terminate => Action::Terminate {
                 target: self.take_target()?,

@@ -132,6 +132,7 @@ fn validate_action(action: &Action, tier: &Tier) -> Result<(), Flaw> {
         | Action::Cancel
         | Action::ShiftHotFlows
         | Action::Upgrade
+        | Action::RotateKeys
         | Action::Replace { .. } => Ok(()),
         Action::Addresses { add, retire } => {
             within("add", add, 0..=4096).and(within("retire", retire, 0..=4096))
