@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"sort"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
@@ -45,17 +45,21 @@ func writeLog(dir string, cluster *membership.RaftCluster, peerURL string, from 
 	db := backend.NewDefaultBackend(zap.NewNop(), datadir.ToBackendFileName(dir))
 	defer db.Close()
 	roster, _ := schema.NewMembershipBackend(zap.NewNop(), db).MustReadMembersFromBackend()
-	members, clusterID := cluster.Members(), uint64(cluster.ID())
+	var members []*membership.Member
 	var self uint64
-	for _, member := range members {
-		// The list has no digest, but is known beforehand.
-		if listed := roster[member.ID]; listed == nil || !slices.Equal(listed.PeerURLs, member.PeerURLs) {
-			return fmt.Errorf("the log has no member at %s: give every member the same --members", member.PeerURLs[0])
+	for _, wanted := range cluster.Members() {
+		// The list has no digest, but its addresses are known beforehand.
+		member, err := memberAt(roster, wanted.PeerURLs[0])
+		if err != nil {
+			return err
 		}
-		if slices.Contains(member.PeerURLs, peerURL) {
+		members = append(members, member)
+		if wanted.PeerURLs[0] == peerURL {
 			self = uint64(member.ID)
 		}
 	}
+	sort.Sort(membership.MembersByID(members))
+	clusterID := clusterIDOf(members)
 
 	identity := pbutil.MustMarshalMessage(&etcdserverpb.Metadata{NodeID: &self, ClusterID: &clusterID})
 	log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(dir), identity)

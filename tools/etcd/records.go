@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -20,7 +19,7 @@ import (
 var versions = []string{"3.0.0", "3.7.0"}
 
 // records is what etcd keeps for itself in the database. None has a digest, but each is known beforehand, or follows
-// from something that has one. Ferry uses no leases and no accounts, and never changes the members.
+// from something that has one. Ferry uses no leases and no accounts, and never adds or removes a member.
 type records struct {
 	// index and term are those of the last entry of the Raft log that the database has taken in.
 	index, term uint64
@@ -61,12 +60,10 @@ func (r *records) add(bucket string, key, value []byte) error {
 	return nil
 }
 
-// addMember relies on a member's id being a hash of its address.
 func (r *records) addMember(key, value []byte) error {
 	var member membership.Member
 	isWhole := decodeExactly(value, &member) && string(key) == member.ID.String()
-	urls, err := types.NewURLs(member.PeerURLs)
-	if !isWhole || err != nil || membership.NewMember(member.Name, urls, clusterName, nil).ID != member.ID {
+	if !isWhole || !fitsItsAddress(&member) {
 		return fmt.Errorf("the log can have no member at %q with the id %q", member.PeerURLs, key)
 	}
 	r.members[uint64(member.ID)] = true

@@ -88,7 +88,7 @@ enum Command {
     Vip(commands::vip::Args),
     /// Take dead switches out of the table, so that nothing waits for them.
     Forget(commands::forget::Args),
-    /// Make the keys of a tier that runs on many hosts.
+    /// Make, show, replace or revoke a tier's keys.
     Keys(commands::keys::Args),
     /// Run one ingress switch.
     Switch(switch::Options),
@@ -100,6 +100,8 @@ enum Command {
     Coordinator(coordinator::Options),
     /// Run one member of the replicated log.
     LogMember(log::member::Options),
+    /// Give a member of the log that has stopped for good a new address.
+    LogMove(log::member::Moving),
     /// Save the replicated log to a file, while the tier runs.
     Backup(log::backup::Options),
     /// Fill an empty log from a backup. This ends every connection.
@@ -144,6 +146,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Instance(options) => serve(|| instance::run(options, &())),
         Command::Coordinator(options) => serve(|| coordinator::run(options, &())),
         Command::LogMember(options) => serve(|| log::member::run(options)),
+        Command::LogMove(moving) => commands::log_move::run(moving),
         Command::Backup(options) => commands::backup::save(options),
         Command::Restore(options) => commands::backup::restore(options),
         Command::Completions(args) => commands::completions::run(args),

@@ -13,6 +13,7 @@ pub mod forget;
 pub mod history;
 pub mod init;
 pub mod keys;
+pub mod log_move;
 pub mod manual;
 pub mod prune;
 pub mod roll;

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::process::Command;
 use std::sync::{MutexGuard, mpsc};
 use std::thread;
@@ -20,7 +20,7 @@ use super::{Background, output};
 use crate::rig::{Shell, eventually, take_turn};
 
 const RELEASED_KEYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/watching/released-keys");
-const INSTALL: &str = r#"cp -r "$FERRY_KEYS"/nodes/. hosts/"#;
+pub(super) const INSTALL: &str = r#"cp -r "$FERRY_KEYS"/nodes/. hosts/"#;
 
 /// A tier that is started node by node, as the runbook does it.
 pub(super) struct Fleet {
@@ -65,7 +65,8 @@ impl Fleet {
             Role::Log => format!("log-member --members {log} --disk {node}.disk"),
             Role::Coordinator => format!("coordinator {tier} --log {log}"),
             Role::Switch => {
-                let (listen, edge) = (SocketAddr::new(layout.host, 15_000 + id), layout.edge(SwitchId(id)));
+                let edge = layout.edge(SwitchId(id));
+                let listen = SocketAddr::new(edge.ip(), 15_000 + id);
                 format!("switch {tier} --fabric udp --listen {listen} --edge {edge} --state-dir {node}.disk")
             }
             Role::Instance => {
@@ -112,10 +113,15 @@ impl Fleet {
         self.shell.json(&self.to("keys status"))
     }
 
+    /// Some flows through the NAT, each with its public port.
+    pub fn mappings(&self) -> Vec<(SocketAddrV4, SocketAddrV4)> {
+        (0..16).map(|number| (tenant(number), self.hosts.open(tenant(number)))).collect()
+    }
+
     /// Fails if a packet is lost meanwhile, or a flow's mapping changes.
     fn under_traffic(&self, work: impl FnOnce()) {
         let (hosts, (working, has_ended)) = (&self.hosts, mpsc::channel::<()>());
-        let flows: Vec<_> = (0..16).map(|number| (tenant(number), hosts.open(tenant(number)))).collect();
+        let flows = self.mappings();
         thread::scope(|scope| {
             scope.spawn(move || {
                 let goes_on = |_: &_| has_ended.try_recv() == Err(mpsc::TryRecvError::Empty);

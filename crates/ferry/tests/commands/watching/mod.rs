@@ -1,5 +1,6 @@
 //! All that an operator can see of a live tier.
 
+mod addresses;
 mod api;
 mod audit;
 mod browser;

@@ -1,0 +1,86 @@
+//! `ferry log-move`: tells the log that a member which has stopped for good will be started at another address.
+//!
+//! The member keeps its id, so to Raft this is the same as a member that has lost its disk, and the quorum never changes.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use aws_lc_rs::digest::{SHA256, digest};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::{check_members, peer_address};
+use crate::BadInput;
+use crate::keys::{Keys, Role, hex};
+use crate::log::backup::{explain, patiently};
+use crate::log::rpc::Member;
+use crate::log::{Access, Store};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Moving {
+    /// The members in the order of their ids, with the new address in place of the old.
+    #[arg(long, value_name = "ADDRESS:PORT,...", value_delimiter = ',', required = true)]
+    pub members: Vec<SocketAddr>,
+    /// Holds ca.pem, log.pem and log.key.
+    #[arg(long, value_name = "DIR")]
+    pub keys: PathBuf,
+}
+
+/// Gives the id of the member that has moved, or None if the log has these addresses already.
+#[tokio::main(flavor = "current_thread")]
+pub async fn move_member(Moving { members, keys }: &Moving) -> Result<Option<usize>> {
+    check_members(members).map_err(BadInput)?;
+    let keys = Keys::load(keys, Role::Log).context("--keys").map_err(BadInput)?;
+    let mut store = Store::open(Access::to(members), keys.clone())?;
+    let log = patiently(store.best_member()).await.map_err(|silence| explain(silence, &store))?;
+    let listed = patiently(log.clone().members()).await??;
+    let Some((id, old)) = difference(members, listed).map_err(BadInput)? else { return Ok(None) };
+
+    let host = members[id].ip();
+    if !keys.current().certificate.names.contains(&host.to_string()) {
+        bail!(BadInput(anyhow!(
+            "the log's certificate is not for {host}; add it with `ferry keys issue --hosts`"
+        )));
+    }
+    // etcd's port for peers, and the supervisor's.
+    let was = address_of(&old)?;
+    for address in [was, SocketAddr::new(was.ip(), was.port() + 1)] {
+        if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, TcpStream::connect(address)).await {
+            bail!(BadInput(anyhow!("member {id} still runs on {}; stop it for good first", was.ip())));
+        }
+    }
+    let updated = patiently(log.update_member(old.id, checked_url(old.id, peer_address(members[id])))).await;
+    updated.flatten().context("the member may or may not have moved; run this again")?;
+    Ok(Some(id))
+}
+
+/// The one member whose address is not the wanted one, with its position.
+fn difference(wanted: &[SocketAddr], listed: Vec<Member>) -> Result<Option<(usize, Member)>> {
+    ensure!(listed.len() == wanted.len(), "--members: the log has {} members; list them all", listed.len());
+    let mut moved = Vec::new();
+    for (id, &address) in wanted.iter().enumerate() {
+        let member = listed.iter().find(|member| member.name == format!("log-{id}"));
+        let member = member.context("this log is not run by `ferry log-member`; use etcdctl")?;
+        if address_of(member)? != peer_address(address) {
+            moved.push((id, member.clone()));
+        }
+    }
+    ensure!(moved.len() <= 1, "--members: change one address, and keep the others in their order");
+    Ok(moved.pop())
+}
+
+fn address_of(member: &Member) -> Result<SocketAddr> {
+    let address = member.peer_urls.first().and_then(|url| url.rsplit(['/', '@']).next()?.parse().ok());
+    address.with_context(|| format!("{} has no address", member.name))
+}
+
+/// A founding member's id is a hash of its URL, by which `tools/etcd/records.go` finds damage to either. That of a
+/// member which has moved is not, so its URL carries a checksum of both, as a user name that etcd ignores.
+fn checked_url(id: u64, address: SocketAddr) -> String {
+    let sum = digest(&SHA256, format!("{id:x} {address}").as_bytes());
+    format!("https://{}@{address}", hex(&sum.as_ref()[..8]))
+}
