@@ -1,18 +1,18 @@
 //! What a packet, a flow and a move cost in the slots alone, with no sockets.
 //!
-//! `cargo run --release -p ferry-flows --example cost -- [FLOWS] [SLOTS]`
+//! `cargo run --release -p ferry-flows --example cost -- [FLOWS] [SLOTS] [6]`
 //!
 //! Half the flows are translated and half balanced, a tenth are UDP, and packets of 64 bytes go either
-//! way on flows drawn evenly, which is the worst case for the caches and for branch prediction.
+//! way on flows drawn evenly, which is the worst case for the caches and for branch prediction. With `6`, all are balanced IPv6.
 
 use std::hint::black_box;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
 use ferry_flows::{Context, Policy, Slot, Start, Verdict};
 use ferry_wire::config::{Backend, PublicAddress, Vip};
-use ferry_wire::packet::build::{Packet, Transport};
-use ferry_wire::packet::ipv4;
+use ferry_wire::packet::build::{IpPacket, Transport};
+use ferry_wire::packet::ip;
 use ferry_wire::packet::tcp::Flags;
 use ferry_wire::{Config, ConfigFile, Side, SlotId, Time};
 use rand_chacha::ChaCha8Rng;
@@ -40,6 +40,7 @@ fn main() {
     let mut arguments = std::env::args().skip(1).map(|number| number.parse::<u32>().expect("a number"));
     let flows = arguments.next().unwrap_or(300_000);
     let config = config(flows, arguments.next().unwrap_or(flows.div_ceil(730)));
+    let is_ipv6 = arguments.next() == Some(6);
     let mut samples =
         vec![[Arrival { slot: SlotId(0), side: Side::Outside, bytes: [1; 64] }; 2]; flows as usize];
     let mut openings = vec![Duration::MAX; flows as usize];
@@ -47,7 +48,7 @@ fn main() {
     let empty_bytes = resident_bytes();
     let mut worker = Worker::new(&config);
     for flow in 0..flows as usize {
-        (samples[flow], openings[flow]) = worker.open(flow as u32);
+        (samples[flow], openings[flow]) = worker.open(flow as u32, is_ipv6);
     }
     println!("{flows} flows in {} slots", config.slots);
     println!("memory      {:.1} bytes a flow", (resident_bytes() - empty_bytes) as f64 / f64::from(flows));
@@ -62,13 +63,24 @@ fn main() {
     worker.move_to(&mut Worker::new(&config), flows);
 }
 
+fn to_ipv6(end: impl Into<SocketAddr>) -> SocketAddr {
+    let end = end.into();
+    (Ipv6Addr::from(0x2001_0db8 << 96 | ip::to_ipv6(end.ip()).to_bits()), end.port()).into()
+}
+
 fn config(flows: u32, slots: u32) -> Config {
     let backend = |host| Backend::new(SocketAddrV4::new(Ipv4Addr::new(172, 16, 0, host), 80).into(), 1);
     let public = |n| PublicAddress { address: Ipv4Addr::from_bits(0x6440_0000 + n), retired: false };
     Config {
         slots,
         public: (0..flows.div_ceil(31_250)).map(public).collect(),
-        vips: vec![Vip::new(VIP.into(), (1..=16).map(backend).collect())],
+        vips: vec![
+            Vip::new(VIP.into(), (1..=16).map(backend).collect()),
+            Vip::new(
+                to_ipv6(VIP),
+                (1..=16).map(|host| Backend::new(to_ipv6(backend(host).address), 1)).collect(),
+            ),
+        ],
         ..ConfigFile::default().resolve([1, 2]).expect("valid defaults")
     }
 }
@@ -82,11 +94,13 @@ impl Worker {
     }
 
     /// Returns a packet of the open flow for each direction, and how long the first packet took.
-    fn open(&mut self, flow: u32) -> ([Arrival; 2], Duration) {
+    fn open(&mut self, flow: u32, is_ipv6: bool) -> ([Arrival; 2], Duration) {
         let client =
             SocketAddrV4::new(Ipv4Addr::from_bits(0x0a00_0000 + flow / 10), 2000 + (flow % 10) as u16);
         let (near, server, far) =
-            [(Side::Tenants, SERVER, Side::Outside), (Side::Outside, VIP, Side::Backends)][flow as usize % 2];
+            [(Side::Tenants, SERVER, Side::Outside), (Side::Outside, VIP, Side::Backends)]
+                [(flow as usize % 2).max(is_ipv6.into())];
+        let [client, server] = [client, server].map(|end| if is_ipv6 { to_ipv6(end) } else { end.into() });
         let transport = |flags, sequence| match flow % 20 {
             0 | 1 => Transport::Udp,
             _ => Transport::Tcp { flags, sequence, acknowledgement: 1, window: 1000, window_scale: None },
@@ -96,9 +110,9 @@ impl Worker {
         self.serve(&mut syn);
         let took = began.elapsed();
 
-        let (ip, _, ports) = ipv4::split(&syn[0].bytes).expect("a packet");
-        let source = SocketAddrV4::new(ip.source(), u16::from_be_bytes([ports[0], ports[1]]));
-        let destination = SocketAddrV4::new(ip.destination(), u16::from_be_bytes([ports[2], ports[3]]));
+        let (ip, ports) = ip::split(&syn[0].bytes).expect("a packet");
+        let source = SocketAddr::new(ip.source(), u16::from_be_bytes([ports[0], ports[1]]));
+        let destination = SocketAddr::new(ip.destination(), u16::from_be_bytes([ports[2], ports[3]]));
         let answer = self.arrival(far, destination, source, transport(Flags::SYN | Flags::ACK, 0));
         let there = self.arrival(near, client, server, transport(Flags::ACK, 1));
         let back = self.arrival(far, destination, source, transport(Flags::ACK, 1));
@@ -109,11 +123,12 @@ impl Worker {
     fn arrival(
         &self,
         side: Side,
-        source: SocketAddrV4,
-        destination: SocketAddrV4,
+        source: SocketAddr,
+        destination: SocketAddr,
         transport: Transport,
     ) -> Arrival {
-        let mut packet = Packet { source, destination, transport, payload: &[0; 24] }.to_vec();
+        let payload = &[0; 24][..if source.is_ipv6() { 4 } else { 24 }];
+        let mut packet = IpPacket { source, destination, transport, payload }.to_vec();
         packet.resize(64, 0);
         let slot = self.cx.policy.steer(side, &packet).expect("a slot");
         Arrival { slot, side, bytes: packet.try_into().expect("64 bytes") }

@@ -65,12 +65,19 @@ fn read_error(destination: IpAddr, quoted: &[u8]) -> Result<Reading, Discard> {
     Ok(Reading { tuple: tuple(ip, payload)?.reversed(), protocol: ip.protocol(), is_error: true })
 }
 
+#[inline]
 fn tuple(ip: ip::Header, ports: &[u8]) -> Result<Tuple<SocketAddr>, Discard> {
     let &[a, b, c, d] = ports.first_chunk().ok_or(Discard::Malformed)?;
     Ok(Tuple {
         source: SocketAddr::new(ip.source(), u16::from_be_bytes([a, b])),
         destination: SocketAddr::new(ip.destination(), u16::from_be_bytes([c, d])),
     })
+}
+
+/// Reads the payload as TCP or UDP.
+#[inline]
+pub fn port_tuple(ip: &ipv6::Header, payload: &[u8]) -> Option<Tuple<SocketAddr>> {
+    tuple(ip::Header::V6(ip, Default::default()), payload).ok()
 }
 
 impl Policy {

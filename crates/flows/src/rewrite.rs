@@ -34,7 +34,7 @@ pub fn any_packet(
 }
 
 #[inline(never)]
-fn ipv6_packet(
+pub fn ipv6_packet(
     ip: &mut ipv6::Header,
     payload: &mut [u8],
     protocol: Protocol,

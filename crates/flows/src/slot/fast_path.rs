@@ -9,12 +9,13 @@ use std::mem::offset_of;
 use crate::prefetch;
 use ferry_wire::Network;
 use ferry_wire::packet::tcp::{self, Flags};
-use ferry_wire::packet::{Protocol, ipv4};
+use ferry_wire::packet::{Protocol, ipv4, ipv6};
 use zerocopy::FromBytes;
 
 use super::Slot;
+use crate::aliases::first_choice;
 use crate::lookup::{port_key, port_tuple};
-use crate::record::{Kind, Record, Way};
+use crate::record::{Key, Kind, Record, Tuple, Way};
 use crate::table::Place;
 use crate::tcp::{Phase, Segment};
 use crate::{Context, Policy, rewrite};
@@ -35,6 +36,11 @@ impl Policy {
     #[inline]
     pub fn guess(&self, from: impl Into<Network>, packet: &[u8]) -> Guess {
         let network = from.into();
+        if ipv6::is_ipv6(packet)
+            && let Some(guess) = self.guess_ipv6(network, packet)
+        {
+            return guess;
+        }
         let tuple =
             ipv4::Header::ref_from_prefix(packet).ok().and_then(|(ip, rest)| port_tuple(ip, rest).ok());
         let key = tuple.map(|tuple| port_key(network, Protocol::Tcp, tuple, self));
@@ -43,6 +49,30 @@ impl Policy {
             packet.get(size_of::<ipv4::Header>() + offset_of!(tcp::Header, flags)).map(|&it| Flags(it));
         let flags = flags.filter(|_| packet[offset_of!(ipv4::Header, protocol)] == Protocol::Tcp as u8);
         Guess { hash, place: Place::NOWHERE, way, network, flags }
+    }
+
+    #[inline(never)]
+    fn guess_ipv6(&self, network: Network, packet: &[u8]) -> Option<Guess> {
+        let (ip, payload) = ipv6::Header::ref_from_prefix(packet).ok()?;
+        let tuple = crate::ipv6::port_tuple(ip, payload)?;
+        let way = if network == Network::OUTSIDE { Way::ToVip } else { Way::FromBackend };
+        let key = Key {
+            tuple: tuple.map(|end| first_choice(end, &self.hasher)),
+            kind: Kind::BalancedTcp,
+            way,
+            network,
+        };
+        let flags =
+            payload.get(offset_of!(tcp::Header, flags)).filter(|_| ip.next_header == Protocol::Tcp as u8);
+        let may_have_flow = way == Way::ToVip || self.service_ports.contains_ipv6(network, tuple.source);
+        let way = if may_have_flow { way } else { Way::FromTenant };
+        Some(Guess {
+            hash: self.hasher.key(&key),
+            place: Place::NOWHERE,
+            way,
+            network,
+            flags: flags.map(|&it| Flags(it)),
+        })
     }
 }
 
@@ -112,7 +142,13 @@ impl Slot {
     #[inline(always)]
     pub fn take_fast_path(&mut self, guess: Guess, packet: &mut [u8], cx: &Context) -> Option<Network> {
         let (ip, rest) = ipv4::Header::mut_from_prefix(packet).ok()?;
-        if ip.version_and_words != 0x45 || ip.ttl <= 1 || self.has_removals_to_apply(&cx.policy) {
+        if self.has_removals_to_apply(&cx.policy) {
+            return None;
+        }
+        if ip.version_and_words != 0x45 {
+            return self.take_ipv6_fast_path(guess, packet, cx);
+        }
+        if ip.ttl <= 1 {
             return None;
         }
         let payload =
@@ -125,15 +161,45 @@ impl Slot {
         }
     }
 
+    #[inline(never)]
+    fn take_ipv6_fast_path(&mut self, guess: Guess, packet: &mut [u8], cx: &Context) -> Option<Network> {
+        if !ipv6::is_ipv6(packet) {
+            return None;
+        }
+        let (ip, rest) = ipv6::Header::mut_from_prefix(packet).ok().filter(|(ip, _)| ip.hop_limit > 1)?;
+        let protocol = Protocol::from_number(ip.next_header).filter(|&it| it != Protocol::Icmp)?;
+        let payload = rest.get_mut(..ip.payload_bytes.get().into())?;
+        let tuple =
+            crate::ipv6::port_tuple(ip, payload)?.map(|end| self.aliases().of(end, &cx.policy.hasher));
+        let to = self.follow_plain(guess, protocol, || Some(tuple), payload, cx)?;
+        rewrite::ipv6_packet(ip, payload, protocol, to, self.aliases()).ok()?;
+        Some(self.table.get(guess.place).flow.exit(guess.way))
+    }
+
     #[inline(always)]
     fn translate_plain(
         &mut self,
-        Guess { place, way, network, .. }: Guess,
+        guess: Guess,
         protocol: Protocol,
         ip: &mut ipv4::Header,
         payload: &mut [u8],
         cx: &Context,
     ) -> Option<Network> {
+        let to = self.follow_plain(guess, protocol, || port_tuple(ip, payload).ok(), payload, cx)?;
+        rewrite::packet(ip, payload, protocol, to).ok()?;
+        Some(self.table.get(guess.place).flow.exit(guess.way))
+    }
+
+    /// Lets the packet act on its flow, and gives the addresses and ports with which it leaves.
+    #[inline(always)]
+    fn follow_plain(
+        &mut self,
+        Guess { place, way, network, .. }: Guess,
+        protocol: Protocol,
+        entering: impl FnOnce() -> Option<Tuple>,
+        payload: &[u8],
+        cx: &Context,
+    ) -> Option<Tuple> {
         let now_ns = self.clock.read_ns(cx.now);
         let to = self.table.prolong(
             place,
@@ -142,7 +208,7 @@ impl Slot {
                 let is_its_flow = record.flow.kind == Kind::new(protocol, way)
                     && record.flow.entry(way) == network
                     && !record.flow.is_renumbered()
-                    && record.flow.entering_unless_renumbered(way) == port_tuple(ip, payload).ok()?;
+                    && record.flow.entering_unless_renumbered(way) == entering()?;
                 if !is_its_flow || record.deadline.has_passed(now_ns) {
                     return None;
                 }
@@ -174,7 +240,6 @@ impl Slot {
         if protocol == Protocol::Udp && (way == Way::FromBackend) & self.table.get(place).may_be_forged() {
             self.table.update(place, |record| record.tcp.note_answer());
         }
-        rewrite::packet(ip, payload, protocol, to).ok()?;
-        Some(self.table.get(place).flow.exit(way))
+        Some(to)
     }
 }

@@ -142,6 +142,15 @@ fn connections_are_spread_and_keep_their_backends_through_a_move_and_a_drain() {
     tier.forwards(Backends, &tier::udp(tier::BACKEND, tier::CLIENT), Outside);
 }
 
+#[test]
+fn an_established_connection_takes_the_fast_path() {
+    let mut tier = Tier::new(&config(1, &[1]));
+    connect(&mut tier, CLIENT);
+    let mut sent = packet(CLIENT, VIP, segment(ACK, 1001, 5001));
+    assert_eq!(tier::take_fast_path(&mut tier.slots[0], &tier.cx, Outside, &mut sent), Some(Backends));
+    assert_eq!(sent, routed(packet(CLIENT, BACKEND, segment(ACK, 1001, 5001))));
+}
+
 /// About 19 pairs of these clients hash to one alias, and all have the same port.
 #[test]
 fn clients_that_hash_alike_stay_apart_while_flows_end_and_open_during_a_move() {
