@@ -4,7 +4,7 @@
 //! that have the same next hops share a *next-hop group*, as in a router, so that 100,000 routes to a thousand hosts need
 //! only a thousand of whatever a worker keeps for a list of next hops.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
@@ -98,6 +98,8 @@ pub struct Routes {
     named: HashMap<TenantId, (u32, Arc<Named>)>,
     /// The `peers` of each named tenant that has any.
     peers: HashMap<TenantId, prefix_map::PrefixMap<()>>,
+    /// The VNI and the `mac` of each named tenant's IPv6 routes.
+    ipv6_macs: BTreeSet<(u32, [u8; 6], TenantId)>,
     groups: Vec<Group>,
     group_numbers: HashMap<Settings, u32>,
     free_groups: Vec<u32>,
@@ -121,6 +123,7 @@ impl Routes {
         for named in replaced.iter().filter_map(|&[was, _]| was) {
             self.named.remove(&named.id);
             self.peers.remove(&named.id);
+            ipv6_macs(named).for_each(|it| _ = self.ipv6_macs.remove(&it));
             named
                 .tenant
                 .routes
@@ -139,6 +142,7 @@ impl Routes {
         }
         for named in replaced.iter().filter_map(|&[_, is]| is) {
             self.named.insert(named.id, (named.tenant.vni, Arc::clone(named)));
+            self.ipv6_macs.extend(ipv6_macs(named));
             if !named.tenant.peers.is_empty() {
                 self.peers.insert(named.id, named.tenant.peers.iter().map(|&prefix| (prefix, ())).collect());
             }
@@ -243,6 +247,12 @@ impl Routes {
         self.named.get(&network.named_tenant()?).map(|(_, named)| named)
     }
 
+    /// The named tenants that have an IPv6 route to this MAC address.
+    pub fn tenants_at(&self, vni: u32, mac: [u8; 6]) -> impl Iterator<Item = &Arc<Named>> {
+        let found = self.ipv6_macs.range((vni, mac, TenantId(0))..=(vni, mac, TenantId::MAX));
+        found.filter_map(|&(.., id)| self.tenant(id.into()))
+    }
+
     /// Whether `peer` may send for the hosts of a named tenant's route (RFC 3704, section 2.2).
     #[inline]
     pub fn admits(&self, target: &Target, peer: IpAddr) -> bool {
@@ -266,6 +276,11 @@ impl Routes {
     pub fn group_count(&self) -> usize {
         self.groups.len()
     }
+}
+
+fn ipv6_macs(named: &Named) -> impl Iterator<Item = (u32, [u8; 6], TenantId)> {
+    let routes = named.tenant.routes.iter().filter(|route| route.prefix.addr().is_ipv6());
+    routes.map(|route| (named.tenant.vni, route.mac, named.id))
 }
 
 fn settings(Route { via, bundled, health_check, mtu, .. }: Route) -> Settings {

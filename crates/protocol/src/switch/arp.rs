@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use ferry_wire::config::Edge;
 use ferry_wire::edge;
 use ferry_wire::edge_peer::Sides;
+use ferry_wire::tenant::TenantRoute;
 
 use super::Life;
 
@@ -52,14 +53,23 @@ impl Life {
         let side = self.side_of(vni).filter(|&side| sides.contains(side))?;
         let routes = &self.policy.routes;
         let senders_route = routes.longest(vni, sender).map(|(_, route)| route);
+        let is_asker = |via: &SocketAddr| via.ip().to_canonical() == from.ip().to_canonical();
+        let leads_to_asker = |route: &TenantRoute| route.mac == sender_mac && route.via.iter().any(is_asker);
+        let named = match sender {
+            // A router solicits from its link-local address, and so does any host that only confirms a neighbour.
+            IpAddr::V6(it) if it.is_unicast_link_local() => routes
+                .tenants_at(vni, sender_mac)
+                .find(|named| named.tenant.routes.iter().any(leads_to_asker)),
+            _ => senders_route.and_then(|route| routes.tenant(route.network)),
+        };
         // For a named tenant's host, that tenant's routes take the place of the edge's.
-        let of_tenant = senders_route.and_then(|route| routes.tenant(route.network)).map(|named| Edge {
+        let of_tenant = named.map(|named| Edge {
             gateways: named.tenant.gateways.clone(),
             routes: named
                 .tenant
                 .routes
                 .iter()
-                .filter(|it| it.prefix.contains(&sender) || it.prefix.contains(&target))
+                .filter(|it| it.prefix.contains(&sender) || it.prefix.contains(&target) || leads_to_asker(it))
                 .cloned()
                 .map(Into::into)
                 .collect(),
@@ -70,7 +80,7 @@ impl Life {
         // A VXLAN endpoint does not listen on the port that it sends from.
         let routes = edge.routes.iter().filter(|route| route.side == side);
         let own = routes.flat_map(|route| route.via.iter().map(|via| (route.mac == sender_mac, via)));
-        let via = own.filter(|(_, via)| via.ip().to_canonical() == from.ip().to_canonical()).max();
+        let via = own.filter(|(_, via)| is_asker(via)).max();
         let mut to = from;
         to.set_port(via.map_or(0, |(_, via)| via.port()));
         Some(to)
