@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use ferry_wire::config::Vip;
+use ferry_wire::removal::{self, Removal};
 use ferry_wire::table::{Change, MAX_RETIRED_VIPS, RoutingTable};
 use ferry_wire::{Config, ConfigFile, decode, encode};
 
@@ -269,4 +270,22 @@ fn a_vip_and_its_backends_are_routable_addresses_of_one_family() {
         assert!(vip(address, backend).unwrap_err().starts_with(error), "{error}");
     }
     assert!(read("public = ['2001:db8::/64']").unwrap_err().contains("only IPv4 is translated"));
+}
+
+#[test]
+fn a_removed_route_takes_away_only_the_hosts_of_its_own_family() {
+    let routed = |prefixes: &[&str]| {
+        let route = |prefix| {
+            format!(
+                "[[edge.routes]]\nside = 'backends'\nprefix = '{prefix}'\nvia = ['127.0.0.1:9']\nmac = '2:0:0:0:0:1'\n"
+            )
+        };
+        read(&String::from_iter(prefixes.iter().map(route))).unwrap()
+    };
+    for (kept, lost) in
+        [(&["0.0.0.0/0"][..], "::/0"), (&["::/0"], "0.0.0.0/0"), (&["0.0.0.0/0", "::/1"], "8000::/1")]
+    {
+        let hosts = Removal::Hosts { side: ferry_wire::Side::Backends, prefix: lost.parse().unwrap() };
+        assert_eq!(removal::between(&routed(&["0.0.0.0/0", "::/0"]), &routed(kept)), [hosts]);
+    }
 }

@@ -10,12 +10,13 @@ use ferry_wire::{NodeId, Time};
 
 /// The reasons that lie in the packet and not in the tier. A tier on the internet meets these all day.
 /// Any reason that is not listed counts as harm, so a new one cannot go unseen.
-const STRAYS: [&str; 22] = [
+const STRAYS: [&str; 24] = [
     "bad_address",
     "bad_checksum",
     "foreign_address",
     "fragment",
     "malformed",
+    "martian",
     "no_flow",
     "no_vip",
     "not_ipv4",
@@ -24,6 +25,7 @@ const STRAYS: [&str; 22] = [
     "port_quota",
     "rate_limited",
     "rate_quota",
+    "source_route",
     "tcp_flags",
     "tcp_window",
     "ttl_exceeded",
