@@ -46,6 +46,7 @@ pub struct Retries {
     tries: u32,
     first_try_at: Time,
     last_try_at: Time,
+    aborted_at: Time,
     inquiry: Option<Inquiry>,
     overloaded_until: Time,
     stalled_until: Time,
@@ -82,10 +83,14 @@ impl Retries {
             unanswered.iter().for_each(|it| party.next_hops.give_up_on(it.path.via, now + GIVE_UP_FOR));
             return false;
         }
-        // A source that is overloaded sheds packets until its slots have moved.
-        if !self.may_wait(now) || self.is_overloaded(now) && self.tries > TRIES_IF_OVERLOADED {
+        // A source that is overloaded sheds packets until its slots have moved. But a next hop that has answered nothing since
+        // the last abort has probably died, and its packets would wait for half a second. It will soon count as silent.
+        let will_answer =
+            unanswered.iter().all(|it| party.next_hops.has_answered(it.path.via, self.aborted_at));
+        if !self.may_wait(now) || self.is_overloaded(now) && self.tries > TRIES_IF_OVERLOADED && will_answer {
             return false;
         }
+        self.aborted_at = now;
         party.next_hops.back_off(now, &unanswered);
         self.inquiry = Some(Inquiry { destination: (of.destination, of.epoch), unanswered, ask_at: now });
         true
