@@ -1,8 +1,8 @@
 +++
 status = "open"
-severity = "medium"
+severity = "low"
 breaks = ["D52"]
-when = "A switch is frozen or cut off for over five seconds."
+when = "A switch is frozen or cut off for over five seconds. Meanwhile ports towards one server run short, or slots move while the other switches and the coordinators restart."
 effect = "UDP answers that have waited in it can be refused."
 remedy = "Do not restart other switches while one is silent."
 +++
@@ -10,6 +10,9 @@ remedy = "Do not restart other switches while one is silent."
 # drifting-ages: after a long wait and a move, an answer is judged by the wrong clock
 
 Part of it is mended. However clocks change their rates, no answer that came within its hold-down reaches another client, and no stream is remapped. A later answer can, [if a clock changes its rate](changed-rate.md). And an answer that has waited long may still be refused.
+
+A new flow now avoids a port that has had a client lately, once a switch has been silent for nine seconds. So the refusals in the table under Cost need a shortage of ports.
+`and_though_the_earlier_owner_can_time_no_clock_that_the_last_one_knows` in `crates/sim/tests/races/drift.rs` is the other case, and is expected to fail.
 
 ## How it showed
 In 7 of 4,000 [wider seeds](../decisions/simulator.md#wider-seeds) with long faults and queries. An answer reached a switch just after its query had left, and waited there for 10 to 23 s while the slot moved. It was then refused, though its flow lived.
@@ -88,7 +91,7 @@ A tenure has one more rate, and a leader's renewal a new field. That is one reas
   `and_though_the_earlier_one_handed_over_as_the_other_switches_started_again` in `crates/sim/tests/races/drift.rs`.
 - `and_though_the_last_one_started_with_them`, `a_late_answer_reaches_no_other_client_though_the_frozen_switchs_clock_changes_its_rate`, `nor_though_its_owners_clock_does` and
   `a_stream_that_began_in_a_quarantine_is_an_orphan_though_the_frozen_switchs_clock_changes_its_rate` in `crates/sim/tests/races/drift.rs`. Each failed before its fix.
-- `an_answer_is_refused_if_a_clock_that_changed_its_rate_could_hide_that_it_came_within_a_hold_down` and `or_within_a_dead_owners` in `crates/flows/tests/slot/hold_down.rs`.
+- `an_answer_is_refused_if_a_clock_that_changed_its_rate_could_hide_that_it_is_for_the_ports_last_client` and `or_within_a_dead_owners` in `crates/flows/tests/slot/hold_down.rs`.
 - `the_limits_of_an_age_hold_however_rates_change` in `crates/protocol/src/age/clocks.rs`.
 - `an_answer_passes_though_an_earlier_owner_heard_only_the_other_switches` and `and_though_it_heard_no_switch_at_all` in `crates/sim/tests/races/drift.rs`.
 - `an_answer_to_a_port_that_was_just_reused_passes_after_a_silence_of_eight_seconds` and `an_answer_passes_though_the_leaders_clock_changes_its_rate` in `crates/sim/tests/races/drift.rs`. Each failed before its fix.

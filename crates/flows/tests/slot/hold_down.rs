@@ -110,8 +110,8 @@ fn passes_in_doubt(mut tier: Tier, config: &Config, doubt: Duration) -> bool {
 }
 
 #[test]
-fn an_answer_is_refused_if_a_clock_that_changed_its_rate_could_hide_that_it_came_within_a_hold_down() {
-    let passes = [4, 6].map(|doubt| {
+fn an_answer_is_refused_if_a_clock_that_changed_its_rate_could_hide_that_it_is_for_the_ports_last_client() {
+    let passes = [0, 4, 6].map(|doubt| {
         let (mut tier, config) = with_one_port_left();
         tier.maps(&udp(TENANT, RESOLVER));
         tier.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
@@ -119,7 +119,21 @@ fn an_answer_is_refused_if_a_clock_that_changed_its_rate_could_hide_that_it_came
         tier.expire();
         passes_in_doubt(tier, &config, Duration::from_secs(doubt))
     });
-    assert_eq!(passes, [true, false]);
+    assert_eq!(passes, [true, false, false]);
+}
+
+#[test]
+fn so_while_a_switch_is_silent_a_query_gets_a_port_that_has_had_no_client_lately() {
+    let config = config(1);
+    let mut tier = Tier::new(&config);
+    let ask = |tier: &mut Tier, from| {
+        Vec::from_iter((from..from + 1000).map(|n| tier.maps(&udp(nth(TENANT, n), RESOLVER))))
+    };
+    let old = ask(&mut tier, 0);
+    tier.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
+    (tier.cx.lag, tier.cx.timeout) = (Duration::from_secs(10), Duration::from_secs(9));
+    tier.expire();
+    assert!(ask(&mut tier, 1000).iter().all(|port| !old.contains(port)));
 }
 
 /// Those do not cover a successor's first eighth of the ports, so it must have used that up.

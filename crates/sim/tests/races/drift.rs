@@ -467,11 +467,17 @@ fn nor_though_its_owners_clock_does() {
 }
 
 /// Every node sees just what it would if the clocks were true, and these were the new queries' own answers.
+#[test]
+fn nor_does_one_that_came_after_its_hold_down_though_a_clock_changes_its_rate() {
+    answer_late_while_a_clock_changes(SWITCHES[0], [109, 91], s(40), false);
+}
+
+/// The hold-downs were over before the switch froze, and 40 s before these answers came. No node remembers those flows.
 // Known issue: journal/bugs/changed-rate.md
 #[test]
 #[should_panic(expected = "the others reached other tenants")]
-fn nor_does_one_that_came_after_its_hold_down_though_a_clock_changes_its_rate() {
-    answer_late_while_a_clock_changes(SWITCHES[0], [109, 91], s(40), false);
+fn nor_does_one_whose_hold_down_was_over_before_the_switch_fell_silent() {
+    answer_late_while_a_clock_changes(SWITCHES[0], [109, 91], s(6), false);
 }
 
 /// The server sends every second by the frozen switch, from the last second of the quarantine on. Its client only listens.
