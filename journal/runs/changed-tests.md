@@ -7,15 +7,12 @@ Most were found as strict as before, or as strict about a new rule. These were n
 
 | change | what it could hide | remedy |
 | --- | --- | --- |
-| `and_though_the_coordinators_did_too` no longer reaches its scene, and nothing shows that its new sibling does. | A prompt answer that is refused after a move. | Assert the scene. |
 | The race of a small retransmit buffer on rings lost its distances of 1,000 and 1,200 µs. | Little, since such buffers are now refused in files. | |
 | The simulator's rule that no worker idles while a packet waits was widened three times, and does not apply amid faults. | About 15 ms of idleness in 100. | A worker would have to notice sooner than in 10 ms that it is idle. |
 | A rescale that crowds its source's core must shed nothing for 150 ms, and not 450. Full rings may take 160 ms, and not 100. | Nothing hidden: the product is [worse there](../bugs/crowded-rescale.md). | |
 | `races/detours.rs` allows a worker 116 slots after retries, and not 108. That is the worst value seen. | Relays that gain slots with each retry. | File it, with 108 as the marked test. |
 | Six races of large final copies became two. | [slow-copy](../bugs/slow-copy.md), which now has its own race. | |
 | Three tests of the watermark went with the landmarks (68047fbf). | Diverged rosters, by the two gaps that [the witnesses](../../docs/design/witnesses.md) admit. | A marked race for each gap. |
-| `fleet:rack-rounds` accepts any exit 2. | A run in which every scale is refused. | Accept it only for want of instances. |
-| The audit's `Challenged` allows any number of the tier's own ACKs after two SYNs. | A storm of ACKs. | Allow one for each repeated SYN. |
 
 ## Changed until a test passed
 
@@ -38,7 +35,19 @@ Each of these was changed after a test failed.
 | `await_exits` | The simulator's operator replaces a lost log if a switch stays for it. The deadline for the exit is unchanged. | not yet |
 | `Checker::stays_down` | The slots of a worker that died in an outage, and never returns, are excused for six leases and not three. A fence waits out a grace of five. | not yet |
 
-`a_scale_just_after_a_burst_of_new_flows_ends_in_balance` is unchanged, and passes by chance: it fails with 27 of 60 seeds. Its 80 flows are under 1% of the planner's weights. A new race with 2,000 flows passes with all of 20 seeds.
+
+## Excuses that now expire, and races that passed by luck
+
+| test or checker | change |
+| --- | --- |
+| A reset of a repeated SYN to a retired backend | It is excused only if that SYN was accepted before every worker must have listed the backend again. |
+| A quarantine after a switch's socket overflowed | It is dated from that switch's own freeze, bounded by the router's hold time and the flow's own timeout, and puts off no other deadline. |
+| A slot whose owner died with no log | Its packets are excused until half a second after its successor is named. |
+| The audit | It allows the reset of an unanswered SYN whose backend had weight 0 or truly refused its checks. That is a new excuse, and explains seven of the nine resets at fb25394a. It allows one `Challenged` for each repeated SYN. |
+| `a_scale_just_after_a_burst_of_new_flows_ends_in_balance` | Its 80 flows were under 1% of the planner's weights, and it failed with 27 of 60 seeds. Its sibling, with 2,000 flows and 20 seeds, has taken its place. |
+| `a_slot_that_changes_faster_than_it_is_copied_still_moves` | Its sockets held a third of the megabyte that [links must queue](../bugs/move-burst.md), and it failed with 1 seed of 26. They now hold a megabyte, and it runs that seed too. |
+| `and_though_the_coordinators_did_too` | A new race reaches its old scene, and asserts that. It fails, as that one once did, and is marked for [drifting-ages](../bugs/drifting-ages.md). |
+| Two stall races of the paced moves, whose first workloads failed with `NothingLost` | A UDP flow timed out in the stall, and `stray_replies_per_s` left its server's packets unanswered. With that limit lifted, as in the seeds, both workloads pass and are kept. |
 
 ## Overload: made strict again, and changed since
 
