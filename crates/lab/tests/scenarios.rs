@@ -52,10 +52,10 @@ impl Bench {
     }
 
     /// For a scenario that counts on a worker having a whole core. Its processes go before the machine's other work, if
-    /// this user may raise priorities.
+    /// this user may raise priorities. By `nice` alone, a busy machine leaves two workers on one core.
     fn run_with_priority(&self, scenario: &str) -> Value {
         let (lab, mut nice) = (self.command(scenario), Command::new("nice"));
-        nice.arg("--adjustment=-40").arg(lab.get_program()).args(lab.get_args());
+        nice.arg("--adjustment=-40").arg(lab.get_program()).args(lab.get_args()).arg("--real-time");
         self.finish(nice.env("TMPDIR", self.scratch.path()), 0)
     }
 
