@@ -60,15 +60,9 @@ fn seeds_whose_faults_leave_a_long_backlog_pass() {
     }
 }
 
-// Known issue: journal/bugs/stall-sheds.md
 #[test]
-#[should_panic(expected = "a fault's backlog outlasted its recovery")]
 fn the_seed_in_which_a_cut_and_a_freeze_leave_a_long_backlog_passes() {
-    if let Err(violation) = run(1955000179, None, Detail::Nothing).verdict {
-        assert_eq!(violation.promise, Promise::BoundedPause, "{violation}");
-        assert!(!violation.what.contains("; also "), "{violation}");
-        panic!("a fault's backlog outlasted its recovery: {violation}");
-    }
+    assert_eq!(run(1955000179, None, Detail::Nothing).verdict, Ok(()));
 }
 
 #[test]

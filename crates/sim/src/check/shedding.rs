@@ -147,7 +147,9 @@ fn staying_and_moving(mut clients: Vec<Weighed>) -> Vec<[Share; 2]> {
 /// Only one that is heavier than all of those has no pair, since it may rightly lose everything.
 fn next_in_weight(mut clients: Vec<Weighed>) -> Vec<[Share; 2]> {
     clients.retain(|it| it.is_moving.is_some());
-    clients.sort_by_key(|it| (it.packets, it.is_moving == Some(false)));
+    // Of two senders that differ by less than chance, a switch may shed all of either and none of the other.
+    let margin = |it: &Weighed| if it.is_moving == Some(true) { 2 * it.packets.isqrt() } else { 0 };
+    clients.sort_by_key(|it| (it.packets + margin(it), it.is_moving == Some(false)));
     let pair =
         |run: &[Weighed]| [false, true].map(|is_moving| sum_of(run, |it| it.is_moving == Some(is_moving)));
     clients.chunk_by(|one, next| one.is_moving >= next.is_moving).map(pair).collect()
@@ -299,7 +301,7 @@ mod tests {
     fn so_is_one_against_only_the_heavier_of_the_moving_senders() {
         let is_noticed = |shed_if_heavier| {
             let client = |n: u32| {
-                let (packets, is_moving) = (32 + n / 2, n.is_multiple_of(2));
+                let (packets, is_moving) = (32 + n / 2 + n % 2 * 14, n.is_multiple_of(2));
                 let shed = if is_moving && packets > 50 { shed_if_heavier } else { 5.0 };
                 let share = Share { offered: 10.0, shed };
                 Weighed { least: 0.01, most: 0.02, packets, is_moving: Some(is_moving), share }
