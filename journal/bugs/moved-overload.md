@@ -27,7 +27,8 @@ This is from that seed's transcript.
 The bound counts one wait in the switch and one in a worker. This packet's link waited for the destination's queue three times, and a numbered packet cannot be shed.
 
 ## Fix
-None has been tried. A worker could answer a probe at once if nothing else of that switch is queued. A destination could also grant no room for bursts while it is being handed a backlog.
+To answer a probe at once, if nothing else of that switch is queued, changed nothing in the race below. There an idle destination is granted its first windows by a guess of 100 µs a packet, and seems to be handed far more than it carries.
+`rescue` [breaks the bound too](../decisions/floods-and-crowded-hosts.md#not-mended), by up to 9 ms. A destination could grant no room for bursts while it is being handed a backlog.
 
 ## Tests
 Expected to fail: `a_drain_of_an_overloaded_worker_into_an_idle_one_delays_no_packet_by_over_250_ms` in `crates/sim/tests/races/overload/bounds.rs`.

@@ -28,11 +28,15 @@ A packet counts if it comes out within 0.7 s. Each row is one run of seven readi
 | --- | --- |
 | To call a worker out of packets whenever its own queue is empty | Packets were still in its socket, or had come to a ring during a long pass. On a twentieth of a core they waited 858 ms. The driver must say that the sockets are empty, and the turn must be short. |
 | To forget all waits for a core at once | 296 ms on a twentieth of a core, together with the fault above. |
-| To let light packets exceed any window | The step through 200 switches took 210 to 226 ms, where it took 184 without. Their windows are a few packets each. It now takes a queue of over 1,000. Through 3 switches the step still rises from 166 to 181 ms. |
+| To let light packets exceed any window | The step through 200 switches took 210 to 226 ms, where it took 184 without. Their windows are a few packets each. It now takes a queue of over 1,000. Through 3 switches the step still rises from 166 to 182 ms. |
 | To count 1,024 packets | Chance ranked 8% of a flood of 40 equal sources above the rest of it. |
+| A deadline nearer to 100 ms for the lightest senders, to shorten the queue in `rescue` | The step through 200 switches took 200.2 ms. It was not run on real processes. |
+| To keep a move's fixed share for as long as its source is behind | It did not help the race with uneven traffic, whose move is held up by a destination that is just full, and delayed a packet by 308 ms in another. |
 | To answer a probe at once if nothing else of its switch is queued | No change to [moved-overload](../bugs/moved-overload.md): 265 ms both ways. Dropped. |
 
 ## Not mended
+- **`rescue` breaks its 250 ms.** With changes 1 to 5, a development build took 255, 259 and 253 ms (seeds 71003 to 71005). A release build of fb25394a took 233 and 229 ms (71001, 71002), and did not take turns with it.
+  Each of the three latest packets was sent 150 ms before the scale, so it had waited its whole deadline when the moves began. That fits [moved-overload](../bugs/moved-overload.md), and was not traced. The 99th percentile fell from 198 to 185 ms.
 - A flood from outside that is under half of a queue, in a tier with no named tenants, costs light senders as much as itself.
 - In `rescue`, moved flows wait behind the queue that came with them. A move may take 40% of a destination's time, and brings about 100 ms of its packets, so that is 40 ms. It is reasoned, and fits the 20 to 53 ms that were measured.
   The release shed those packets at once, which the rule of 50 ms now forbids.

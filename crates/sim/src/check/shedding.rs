@@ -103,7 +103,14 @@ impl Shedding {
                 let (least, most, packets) = (first.min(next), first.max(next), own[0].max(own[1]) as u32);
                 let changes = self.changes.range((switch, slot, moment)..=(switch, slot, last));
                 let path = changes.map(|(&(.., moment), &to)| (moment, to)).collect();
-                paths.entry(path).or_default().push(Weighed { least, most, packets, is_moving, share });
+                paths.entry(path).or_default().push(Weighed {
+                    least,
+                    most,
+                    packets,
+                    fewest: own[0].min(own[1]) as u32,
+                    is_moving,
+                    share,
+                });
             }
             paths.into_values().map(move |clients| (moment, clients))
         })
@@ -117,6 +124,8 @@ struct Weighed {
     least: f64,
     most: f64,
     packets: u32,
+    /// Its packets in the quieter one.
+    fewest: u32,
     is_moving: Option<bool>,
     share: Share,
 }
@@ -148,8 +157,10 @@ fn staying_and_moving(mut clients: Vec<Weighed>) -> Vec<[Share; 2]> {
 fn next_in_weight(mut clients: Vec<Weighed>) -> Vec<[Share; 2]> {
     clients.retain(|it| it.is_moving.is_some());
     // Of two senders that differ by less than chance, a switch may shed all of either and none of the other.
-    let margin = |it: &Weighed| if it.is_moving == Some(true) { 2 * it.packets.isqrt() } else { 0 };
-    clients.sort_by_key(|it| (it.packets + margin(it), it.is_moving == Some(false)));
+    clients.sort_by_key(|it| match it.is_moving {
+        Some(true) => (it.packets + 2 * it.packets.isqrt(), false),
+        _ => (it.fewest, true),
+    });
     let pair =
         |run: &[Weighed]| [false, true].map(|is_moving| sum_of(run, |it| it.is_moving == Some(is_moving)));
     clients.chunk_by(|one, next| one.is_moving >= next.is_moving).map(pair).collect()
@@ -286,6 +297,7 @@ mod tests {
                         least: weight,
                         most: weight,
                         packets: packets + n / 2 % 7,
+                        fewest: packets,
                         is_moving: Some(is_moving),
                         share,
                     }
@@ -304,7 +316,14 @@ mod tests {
                 let (packets, is_moving) = (32 + n / 2 + n % 2 * 14, n.is_multiple_of(2));
                 let shed = if is_moving && packets > 50 { shed_if_heavier } else { 5.0 };
                 let share = Share { offered: 10.0, shed };
-                Weighed { least: 0.01, most: 0.02, packets, is_moving: Some(is_moving), share }
+                Weighed {
+                    least: 0.01,
+                    most: 0.02,
+                    packets,
+                    fewest: packets,
+                    is_moving: Some(is_moving),
+                    share,
+                }
             };
             excess((0..200).flat_map(|_| next_in_weight((0..64).map(client).collect())), 1).is_some()
         };
