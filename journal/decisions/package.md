@@ -1,0 +1,77 @@
+# The package, its units, BGP and pruning
+
+## The problem
+
+An operator who followed the runbook of 8a53ebb8 copied files by hand, wrote a BGP announcer, and watched the NAT log grow for ever.
+`cargo install` gave a program whose `ferry up` failed, because it needed an etcd that only Go and a checkout could build.
+
+## `ferry up` without Go
+
+| option | outcome |
+| --- | --- |
+| Three stock members | Not built. The supervisor's guarantee needs the commands for disks, and three members on one machine survive little that one does not. |
+| One stock etcd, started by `ferry up` itself | Written first, and dropped unrun. It repeated the supervisor's flags, and nothing would have restarted etcd for a new root. |
+| One stock etcd under `ferry log-member --stock-etcd` | Chosen. |
+
+etcd 3.4 lacks five of our flags, and takes only one name in `--client-cert-allowed-hostname`. So any node's certificate opens such a log. That is why
+`ferry log-member` never falls back by itself, and only `ferry up`, whose keys all lie in one folder, does.
+
+`tools/real-clients` ran on Debian's etcd 3.4.23 with no Go on the `PATH`. Built by `cargo install --git` with Ferry's crates unoptimized, on a busy machine, it kept every connection but lost 3 of 2,416 pings
+and 15 of 8,450 datagrams. The cause was not traced. The optimized program in the same place lost none of 2,439 and 6,226.
+
+## When a unit has started
+
+- *Once its ports are bound.* It never blocks, but a loop of `systemctl restart` would then stop the log, or all the switches.
+- *Once it is ready, or after some seconds.* Success would mean nothing.
+- *Once `/readyz` would answer 200.* Chosen. It needs `TimeoutStartSec=infinity`, `--no-block` while a tier is founded, and `DefaultDependencies=no`, so that a host's boot does not wait for
+  other hosts. `ferry roll` now limits its restart command to `--join-within`, since that command can wait for ever.
+
+## The watchdog
+
+A kill ends an instance's flows, and gains only a spare, because failover has contained the fault long before.
+
+- *Kill when `/healthz` fails.* One stuck worker would end the flows of fifteen others.
+- *`WatchdogSignal=SIGTERM`.* The others drain. But the stuck worker never leaves, so either SIGKILL follows, even if there was no room for the flows, or the unit stops for ever.
+- *Every worker silent for a minute.* With no leader there is no failover, and a frozen instance's flows are still good when it wakes.
+- *Every worker silent for three hours,* which is longer than an idle TCP flow lives. Chosen.
+
+A member of the log has no watchdog, because its restart can stop the log. The package restarts nothing, and tells `needrestart` not to either.
+
+## BGP
+
+A BGP speaker in the switch would be a second implementation of BGP and BFD, in the process that reads the internet's packets. The prototype was a shell loop of `curl` and `birdc`
+that told BIRD only of changes, so a restarted BIRD would never have announced again. `ferry announce` is that loop as a command, and tells BIRD every time.
+
+Three runs of `tools/tunnel-cases ferry bgp-faults`, on four shared cores, with BIRD 2.0.12 at both ends:
+
+| fault | the router left the switch after, in ms |
+| --- | --- |
+| switch frozen | 3,305, 3,371, 3,214 |
+| switch killed | 139, 142, 134 |
+| announcer stopped | 88, 66, 63 |
+| BIRD killed | 19, 17, 16 |
+| host cut off, with carrier | 966, 771, 865 |
+
+Three runs of `bgp-restarts` lost none of 4,836, 4,543 and 4,775 round trips. They do not check order, which a change of ECMP path does not keep.
+
+## Pruning
+
+Pruning inside the instance would put gzip beside packet threads, and could not serve an archive. `systemd-tmpfiles` cannot compress, and `logrotate` does not know which file is open.
+So it is a command with a timer, which is off until it is enabled, and deletes only with a retention period. `--keep 6m` is refused, since it reads as months and means minutes.
+
+Compression makes it likely that a gathered folder has a file twice. The reader paired a move's two ends by their epoch alone, so it now also notes which end it has.
+A first version dropped repeated lines of one instant too. That was wrong: a flow that is opened, freed and opened again in one batch would have become "nobody had it".
+
+A flow is logged only at its ends. Writing every open flow into each new file would let retention be exact, at the price of a walk over all flows each hour. It was not built.
+
+## Following the runbook
+
+`tools/follow-runbook` runs the documents' own code blocks on eight `systemd-nspawn` containers. It found two faults in them:
+
+- After a lost log, the runbook killed an instance and a switch on each host in turn. Since switches recover from their disks, the first one rejoined the old tier, and the new tier dealt out no slot. Instances now go first.
+- The upgrade restarted `ferry-log` on hosts that use their own etcd, and waited for ever.
+
+Four other runs failed for faults of the script: its control groups, its choice of a NAT log, etcd's names, and the order of two steps.
+
+The upgrade from 8a53ebb8, set up by its own runbook, was followed once with a variant of the script. With MAC learning on the edge hosts, which that release forbade, traffic came back only after five minutes,
+the age at which Linux forgets an address. With `nolearning` the whole run took 74 s.
