@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 severity = "medium"
 breaks = ["B16", "D49"]
 when = "An attacker forges the address of a UDP server that tenants use."
@@ -10,6 +10,11 @@ remedy = "Filter the forged packets upstream."
 # forged-strays: forged packets in a server's name keep tenants from that server
 
 Part of it is mended. 
+
+## Why this is a limit
+Take two runs in which the same tenants open the same flows and fall silent. In one the server streams to each, and in the other a forger sends the same bytes. To end such a flow, or to give its port away,
+breaks the first run. After a death, a client's packet to that server may likewise be an old listener's, which must not be remapped untold. That does not hold for a real DNS or NTP query, whose answer
+[can be told by its identifier](../decisions/queries.md), so those now pass once the quarantine is over. The marked test about a resolver sends other bytes.
 
 ## How it showed
 In a slot alone. A forger who sees nothing sends one datagram in a server's name to each public port every 100 s, which is 640 a second for each address. After half an hour, 0 of 5,000 new flows to that server opened.
@@ -43,6 +48,3 @@ The review added the bound, and tested it in slots alone, with one forged server
 A second review found that it only refuses new flows. On the shipped program a forger stopped at 47,864 ports of 64,000, 200 honest listeners kept every packet and their ports, and 7,000 other flows all opened.
 A third read the argument. It holds for a forger whose packets could be a live stream's. It does not show that a resolver must be so cheap to bar: once the ports of its orphans are known, only a client's first query has to be refused,
 but a query's next try has another port, and is a first one again.
-
-## The conditions in full
-Someone who forges the address and port of a UDP server that tenants use, at 640 packets a second for each public address, keeps every flow to that server from ending. Once three quarters of the pool are in use, new flows to that server are refused, and all other traffic shares the last quarter. After an instance's death such a forger can keep new UDP to any server out of that instance's slots. To hold the ports of a server on port 53 or 123 takes 13,000 packets a second for each address, but to bar it after a death takes one for each slot every few seconds. Filter the forged packets upstream, and the ports come free within four minutes.

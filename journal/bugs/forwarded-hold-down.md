@@ -1,28 +1,31 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D11", "D12"]
-when = "A pool port from 1536 up is forwarded for UDP while a server still sends to the last flow that had it."
-effect = "That server's packets reach the forward's host, which may be another tenant's."
-remedy = "Forward UDP from a port below 1536, or from an address outside the pool."
+status = "mended"
 +++
 
-# forwarded-hold-down: a new port forward ignores its port's hold-downs
+# forwarded-hold-down: a new port forward ignored its port's hold-downs
 
 ## How it showed
 
-By reading. `ferry vip add` refuses a port that a flow has, but not one whose flow has just ended. With `--force` it ends the flow itself, so a server that streams is sure to meet this.
+By reading. A server that still sent UDP to a pool port's last flow reached the host to which that port had just been forwarded.
 
 ## Cause
 
-A hold-down is kept by the port's own slot. Packets to a VIP are steered by their source, so they reach another slot, which takes the old server for a new client.
-TCP is safe, since only a SYN opens a flow.
+A hold-down is kept by the port's own slot. Packets to a VIP are steered by their source, so they reached another slot, which took the old server for a new client.
 
-## What would mend it
+## Fix
 
-The forward could refuse UDP for `port_hold_down` after its port has left the pool, which would delay every such forward by two minutes, and not stop a stream.
-Or the port's slot could report its held-down servers to the leader, for the table to carry. But hold-downs are stored only as digests.
+The table lists a port that has just left the pool as held. Its UDP is still steered to its own slot, which refuses it and follows streams as before. The slot's owner tells the leader once it
+expects nothing more there, and the leader releases the port. The change's second step waits for the first such report, so an unused port takes UDP as soon as the command returns.
+
+A fixed wait would have delayed every forward by two minutes, and would not have stopped a stream. A check by the command alone would have left a race.
+
+## Cost
+
+Hold-downs are digests of a port and a server, and cannot be searched by port. So a slot keeps one more digest for each port that has had UDP lately, which is 9 bytes.
+A server that never falls silent keeps the forward's UDP closed.
 
 ## Tests
 
-- `a_late_answer_to_a_port_that_has_just_been_forwarded_reaches_nobody` in `crates/flows/tests/slot/reaching.rs`, expected to fail
+- `a_late_answer_to_a_port_that_has_just_been_forwarded_reaches_nobody` in `crates/flows/tests/slot/reaching.rs`
+- `such_a_port_takes_tcp_at_once_and_is_released_for_udp_once_its_old_server_has_fallen_silent` in `crates/flows/tests/slot/reaching.rs`
+- `tools/real-apps/run tier-forward-of-used-port`

@@ -102,7 +102,7 @@ pub fn port_tuple(ip: &ipv4::Header, payload: &[u8]) -> Result<Tuple, Discard> {
 #[inline(always)]
 pub fn port_key(network: Network, protocol: Protocol, tuple: Tuple, policy: &Policy) -> Key {
     let from_outside =
-        select_unpredictable(policy.pool.contains(tuple.destination), Way::ToPublic, Way::ToVip);
+        select_unpredictable(policy.pool.receives(tuple.destination, protocol), Way::ToPublic, Way::ToVip);
     let from_inside = select_unpredictable(
         policy.service_ports.contains(network, tuple.source),
         Way::FromBackend,

@@ -25,7 +25,8 @@ const NTP_PORT: u16 = 123;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Id {
     pub value: u16,
-    pub is_dns: bool,
+    /// [`DNS`], [`NTP`] or neither.
+    protocol: u8,
 }
 
 impl Id {
@@ -33,16 +34,16 @@ impl Id {
     pub fn of(datagram: &[u8], server_port: u16) -> Self {
         let data = udp::split(datagram).map_or(&[][..], |(_, data)| data);
         if is_dns(data) {
-            return Self { value: u16::from_be_bytes([data[0], data[1]]), is_dns: true };
+            return Self { value: u16::from_be_bytes([data[0], data[1]]), protocol: DNS };
         }
         let ntp_mode = (server_port == NTP_PORT && data.len() >= NTP_HEADER_BYTES).then(|| data[0] & 7);
-        let repeated = match ntp_mode {
+        let (repeated, protocol) = match ntp_mode {
             // A server gives the client's transmit timestamp as its origin timestamp (RFC 5905, section 8).
-            Some(3) => &data[40..48],
-            Some(4) => &data[24..32],
-            _ => data,
+            Some(3) => (&data[40..48], NTP),
+            Some(4) => (&data[24..32], NTP),
+            _ => (data, 0),
         };
-        Self { value: SipHasher13::new().hash(repeated) as u16, is_dns: false }
+        Self { value: SipHasher13::new().hash(repeated) as u16, protocol }
     }
 }
 
@@ -78,15 +79,16 @@ pub struct Queries {
 
 /// Its server has port 53 or 123, so it is counted whatever its packets hold.
 const WELL_KNOWN: u8 = 1;
-/// Its first packet was a DNS message.
+/// Its first packet was a message of this protocol.
 const DNS: u8 = 2;
+const NTP: u8 = 64;
 /// The server has sent more packets than the client. Then the count says nothing of what is still to come.
 const SURPLUS: u8 = 4;
 /// Some packet was no query or answer that an identifier accounts for.
 const UNMATCHED: u8 = 8;
 /// It has had more identifiers than are remembered.
 const OVERFLOWED: u8 = 16;
-/// It took its port while that was held down.
+/// It took its port while an earlier flow's server could still send to it.
 const REUSED: u8 = 32;
 
 impl Queries {
@@ -101,7 +103,7 @@ impl Queries {
             return Self::default();
         }
         let id = Id::of(datagram, key.tuple.destination.port());
-        let flags = if is_well_known { WELL_KNOWN } else { 0 } | if id.is_dns { DNS } else { 0 };
+        let flags = if is_well_known { WELL_KNOWN } else { 0 } | id.protocol;
         Self { flags, ids: [id.value, 0, 0], id_count: 1, ..Self::default() }
     }
 
@@ -122,7 +124,7 @@ impl Queries {
 
     fn note(&mut self, from_client: bool, id: Id) {
         let is_new = !self.ids().contains(&id.value);
-        if is_new && !from_client || id.is_dns != self.has(DNS) {
+        if is_new && !from_client || id.protocol != self.flags & (DNS | NTP) {
             self.flags |= UNMATCHED;
         }
         if is_new && from_client {
@@ -167,6 +169,10 @@ impl Queries {
 
     pub fn is_dns(self) -> bool {
         self.has(DNS)
+    }
+
+    pub fn is_dns_or_ntp(self) -> bool {
+        self.has(DNS | NTP)
     }
 
     pub fn is_well_known(self) -> bool {

@@ -67,7 +67,8 @@ impl Policy {
             return None;
         }
         let tuple = port_tuple(ip, payload).ok()?;
-        let way = port_key(from, Protocol::Tcp, tuple, self).way;
+        let protocol = select_unpredictable(ip.protocol == Protocol::Udp as u8, Protocol::Udp, Protocol::Tcp);
+        let way = port_key(from, protocol, tuple, self).way;
         let [source, destination] = [tuple.source, tuple.destination].map(word_of);
         let client = select_unpredictable(way == Way::ToVip, source, destination) | CLIENT;
         let blocks = [

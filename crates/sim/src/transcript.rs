@@ -87,6 +87,7 @@ impl Transcript {
             Record::StayedUp { instance, .. } => step(format_args!("instance {instance} stayed up")),
             Record::Preceded(by) => step(format_args!("preceded by {} switches", by.switches.len())),
             Record::Stopped { switch } => step(format_args!("stopped switch {switch}")),
+            Record::PortsReleased(ports) => step(format_args!("released {ports:?}")),
             Record::Spread => step(format_args!("spread")),
             Record::TimeoutsFell => step(format_args!("timeouts fell")),
             Record::Health { verdicts } => step(format_args!(

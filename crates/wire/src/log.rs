@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 
 use crate::api::{ConfigChange, Goal, OperationId, Outcome};
 use crate::config::Connectionless;
+use crate::removal::{MOST_REMEMBERED, Removal};
 use crate::table::{Applicant, Digest, RoutingTable, Version};
 use crate::{Config, CoordinatorId, Epoch, Identity, InstanceId, NodeId, Owner, SlotId, SwitchId};
 
@@ -87,6 +88,8 @@ pub enum Record {
         #[serde(default)]
         verdicts: Vec<(crate::config::BackendId, bool)>,
     },
+    /// The slots of these [held ports](RoutingTable::held_ports) expect nothing more for earlier flows.
+    PortsReleased(Vec<std::net::SocketAddrV4>),
     /// Also fences the worker that had this name before.
     Joined {
         node: NodeId,
@@ -213,15 +216,23 @@ pub struct Predecessor {
     pub timeouts: Connectionless,
     /// Its public addresses, in the order of its pool. Servers may still be sending to any of them.
     pub public: Vec<Ipv4Addr>,
+    /// The latest prefixes that its named tenants have lost, each with the version that took it away.
+    #[serde(default)]
+    pub lost_hosts: BTreeSet<(crate::table::Version, crate::tenant::Name, ipnet::IpNet)>,
 }
 
 impl From<&RoutingTable> for Predecessor {
     fn from(table: &RoutingTable) -> Self {
+        let lost_hosts = |&(version, removal): &_| match removal {
+            Removal::Tenant { name, prefix, .. } => Some((version, name?, prefix)),
+            _ => None,
+        };
         Self {
             switches: table.switches().map(|(id, member)| (id, Some(member.applicant.address))).collect(),
             lease: table.config.timing.lease,
             timeouts: table.longest,
             public: table.config.public.iter().map(|public| public.address).collect(),
+            lost_hosts: table.removals.iter().rev().filter_map(lost_hosts).take(MOST_REMEMBERED).collect(),
         }
     }
 }
@@ -229,6 +240,7 @@ impl From<&RoutingTable> for Predecessor {
 impl Predecessor {
     pub fn add(&mut self, more: &Self) {
         self.switches.extend(&more.switches);
+        self.lost_hosts.extend(&more.lost_hosts);
         self.lease = self.lease.max(more.lease);
         self.timeouts = self.timeouts.max(more.timeouts);
         self.public.extend(self.lacked_addresses(more));
@@ -236,6 +248,7 @@ impl Predecessor {
 
     pub fn covers(&self, other: &Self) -> bool {
         self.switches.is_superset(&other.switches)
+            && self.lost_hosts.is_superset(&other.lost_hosts)
             && self.lacked_addresses(other).is_empty()
             && self.lease >= other.lease
             && self.timeouts.max(other.timeouts) == self.timeouts

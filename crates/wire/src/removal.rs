@@ -17,7 +17,7 @@ use crate::tenant::Name;
 use crate::{Config, Side, TenantId};
 
 /// The table remembers this many, and all those of the latest change. Workers apply one in milliseconds.
-const MOST_REMEMBERED: usize = 4096;
+pub(crate) const MOST_REMEMBERED: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Removal {

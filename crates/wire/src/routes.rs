@@ -1,6 +1,6 @@
 //! Longest-prefix lookup over all routes: those of `edge.routes` and those of the named tenants.
 //!
-//! A switch asks it whose a packet's source is, and a worker where a packet leaves. There is one trie for each VNI. Routes
+//! A switch asks it whose a packet's source is, and a worker where a packet leaves. There is one table for each VNI. Routes
 //! that have the same next hops share a *next-hop group*, as in a router, so that 100,000 routes to a thousand hosts need
 //! only a thousand of whatever a worker keeps for a list of next hops.
 
@@ -9,12 +9,12 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use ipnet::{IpNet, Ipv4Net};
-use prefix_trie::joint::JointPrefixMap;
+use ipnet::IpNet;
 
 use crate::config::Route;
+use crate::prefix_table::PrefixTables;
 use crate::tenant::{Named, Tenants};
-use crate::{Config, Network, Side, TenantId, prefix_map};
+use crate::{Config, Network, Side, TenantId};
 
 /// What a lookup finds.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,63 +41,21 @@ struct Group {
 
 type InnerAddresses = ([u8; 6], Option<IpAddr>);
 
-/// The routes of one VNI.
-#[derive(Clone, Debug, Default)]
-struct Table {
-    /// A copy of the IPv4 ones, longest first, if they are few. To read these in order is quicker than to walk the trie.
-    few: Vec<ShortcutEntry>,
-    trie: Box<JointPrefixMap<IpNet, Target>>,
-}
-
 /// A prefix's mask and its network, and its route.
 type ShortcutEntry = (u32, u32, Target);
-
-impl Table {
-    const MOST_SCANNED: usize = 16;
-
-    fn change(&mut self, change: impl FnOnce(&mut JointPrefixMap<IpNet, Target>)) {
-        change(&mut self.trie);
-        self.few.clear();
-        if self.trie.t1.len() <= Self::MOST_SCANNED {
-            let entry = |(prefix, &target): (Ipv4Net, _)| {
-                (prefix.netmask().to_bits(), prefix.network().to_bits(), target)
-            };
-            self.few.extend(self.trie.t1.iter().map(entry));
-            self.few.sort_unstable_by_key(|&(mask, ..)| !mask);
-        }
-    }
-
-    #[inline(always)]
-    fn longest(&self, host: IpAddr) -> Option<(IpNet, &Target)> {
-        match host {
-            IpAddr::V4(host) => self.longest_ipv4(host).map(|(prefix, target)| (prefix.into(), target)),
-            IpAddr::V6(_) => self.trie.get_lpm(&host.into()),
-        }
-    }
-
-    #[inline(always)]
-    fn longest_ipv4(&self, host: Ipv4Addr) -> Option<(Ipv4Net, &Target)> {
-        if self.few.is_empty() {
-            return self.trie.t1.get_lpm(&host.into());
-        }
-        let (mask, network, target) =
-            self.few.iter().find(|(mask, network, _)| host.to_bits() & mask == *network)?;
-        Some((Ipv4Net::new((*network).into(), mask.leading_ones() as u8).ok()?, target))
-    }
-}
 
 /// The routes of one configuration.
 #[derive(Clone, Debug, Default)]
 pub struct Routes {
     /// Of the networks that are no named tenant's, by their numbers.
     edge_vnis: [u32; 3],
-    by_vni: HashMap<u32, Table>,
+    by_vni: PrefixTables<Target>,
     /// For each of `edge_vnis` that has just one IPv4 route, as most do: its mask, its network address, and where it leads.
     only: [Option<ShortcutEntry>; 3],
     /// Each one's VNI is here too, which saves a packet a cache miss.
     named: HashMap<TenantId, (u32, Arc<Named>)>,
-    /// The `peers` of each named tenant that has any.
-    peers: HashMap<TenantId, prefix_map::PrefixMap<()>>,
+    /// The `peers` of each named tenant, by its number.
+    peers: PrefixTables<()>,
     /// The VNI and the `mac` of each named tenant's IPv6 routes.
     ipv6_macs: BTreeSet<(u32, [u8; 6], TenantId)>,
     groups: Vec<Group>,
@@ -122,7 +80,7 @@ impl Routes {
         // All removals come first, since a prefix may pass from one tenant to another.
         for named in replaced.iter().filter_map(|&[was, _]| was) {
             self.named.remove(&named.id);
-            self.peers.remove(&named.id);
+            named.tenant.peers.iter().for_each(|&prefix| self.peers.set(named.id.0, prefix, None));
             ipv6_macs(named).for_each(|it| _ = self.ipv6_macs.remove(&it));
             named
                 .tenant
@@ -143,25 +101,23 @@ impl Routes {
         for named in replaced.iter().filter_map(|&[_, is]| is) {
             self.named.insert(named.id, (named.tenant.vni, Arc::clone(named)));
             self.ipv6_macs.extend(ipv6_macs(named));
-            if !named.tenant.peers.is_empty() {
-                self.peers.insert(named.id, named.tenant.peers.iter().map(|&prefix| (prefix, ())).collect());
-            }
+            named.tenant.peers.iter().for_each(|&prefix| self.peers.set(named.id.0, prefix, Some(())));
             for route in &named.tenant.routes {
                 let target = self.join_group(named.id.into(), named.tenant.vni, route.clone().into());
-                self.by_vni
-                    .entry(target.vni)
-                    .or_default()
-                    .change(|trie| _ = trie.insert(route.prefix.trunc(), target));
+                self.by_vni.set(target.vni, route.prefix, Some(target));
             }
         }
         // A change that gives a route a name reaches the table in two steps. Between them the named tenant has the prefix.
         for (target, route) in &self.edge_routes {
-            self.by_vni
-                .entry(target.vni)
-                .or_default()
-                .change(|trie| _ = trie.entry(route.prefix.trunc()).or_insert(*target));
+            if self.by_vni.get(target.vni, route.prefix).is_none() {
+                self.by_vni.set(target.vni, route.prefix, Some(*target));
+            }
         }
-        self.only = vnis.map(|vni| self.by_vni.get(&vni).filter(|it| it.few.len() == 1).map(|it| it.few[0]));
+        self.only = vnis.map(|vni| {
+            let mut routes = self.by_vni.trie(vni)?.t1.iter();
+            let (prefix, &target) = routes.next().filter(|_| routes.next().is_none())?;
+            Some((prefix.netmask().to_bits(), prefix.network().to_bits(), target))
+        });
         std::mem::take(&mut self.have_groups_changed) || is_edge_new
     }
 
@@ -184,13 +140,8 @@ impl Routes {
 
     fn remove(&mut self, network: Network, vni: u32, route: Route) {
         let (prefix, settings) = (route.prefix.trunc(), settings(route));
-        if let Some(table) = self.by_vni.get_mut(&vni)
-            && table.trie.get(&prefix).is_some_and(|target| target.network == network)
-        {
-            table.change(|trie| _ = trie.remove(&prefix));
-            if table.trie.is_empty() {
-                self.by_vni.remove(&vni);
-            }
+        if self.by_vni.get(vni, prefix).is_some_and(|target| target.network == network) {
+            self.by_vni.set(vni, prefix, None);
         }
         let Some(&group) = self.group_numbers.get(&settings) else { return };
         let routes = &mut self.groups[group as usize].routes;
@@ -205,7 +156,7 @@ impl Routes {
     /// The longest route to a host in this VNI.
     #[inline(always)]
     pub fn longest(&self, vni: u32, host: impl Into<IpAddr>) -> Option<(IpNet, &Target)> {
-        self.by_vni.get(&vni)?.longest(host.into())
+        self.by_vni.longest(vni, host.into())
     }
 
     /// The route to a host of this network. There is none if the host is now another tenant's, or the tenant is gone.
@@ -233,7 +184,7 @@ impl Routes {
     /// Whether any route is in this VNI.
     #[inline]
     pub fn has_vni(&self, vni: u32) -> bool {
-        self.by_vni.contains_key(&vni)
+        self.by_vni.has_table(vni)
     }
 
     #[inline]
@@ -256,7 +207,7 @@ impl Routes {
     /// Whether `peer` may send for the hosts of a named tenant's route (RFC 3704, section 2.2).
     #[inline]
     pub fn admits(&self, target: &Target, peer: IpAddr) -> bool {
-        let listed = || self.peers.get(&target.network.named_tenant()?)?.containing(peer).iter().next();
+        let listed = || self.peers.longest(target.network.named_tenant()?.0, peer);
         self.groups[target.group as usize].senders.binary_search(&peer).is_ok() || listed().is_some()
     }
 
@@ -331,22 +282,5 @@ mod tests {
         assert_eq!(admitted(&[9, 3, 7], &["192.0.2.40/32", "192.0.2.20/31", "::/0"]), [3, 7, 9, 20, 21, 40]);
         assert_eq!(admitted(&[5], &["192.0.2.41/32"]), [5, 41]);
         assert_eq!(admitted(&[5], &[]), [5]);
-    }
-
-    #[test]
-    fn the_longest_prefix_wins_as_a_table_grows_beyond_a_scan_and_shrinks_again() {
-        let (mut table, host) = (Table::default(), IpAddr::from([10, 1, 2, 3]));
-        let prefix = |length| IpNet::new_assert(host, length).trunc();
-        let target =
-            |length: u8| Target { network: Network::OUTSIDE, vni: 1, group: length.into(), mac: [2; 6] };
-        for length in 1..=32 {
-            table.change(|trie| _ = trie.insert(prefix(length), target(length)));
-            assert_eq!(table.longest(host), Some((prefix(length), &target(length))));
-            assert_eq!(table.longest([!10, !1, !2, !3].into()), None);
-        }
-        for length in (2..=32).rev() {
-            table.change(|trie| _ = trie.remove(&prefix(length)));
-            assert_eq!(table.longest(host), Some((prefix(length - 1), &target(length - 1))));
-        }
     }
 }

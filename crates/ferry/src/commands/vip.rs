@@ -215,6 +215,7 @@ fn print(out: &mut dyn Write, vips: &[VipStatus]) -> io::Result<()> {
             vip.tenant.as_ref().map(|tenant| format!("tenant {tenant}")),
             (vip.affinity != Affinity::None).then(|| format!("affinity {}", vip.affinity)),
             vip.max_flows.map(|most| format!("at most {most} flows")),
+            status.udp_held_down.then(|| "UDP waits for the port's hold-down".into()),
             (status.refused_total > 0).then(|| format!("{} packets refused", status.refused_total)),
         ];
         notes.iter().flatten().try_for_each(|note| write!(out, ", {note}"))?;

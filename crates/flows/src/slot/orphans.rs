@@ -18,6 +18,7 @@ use crate::aliases::Aliases;
 use crate::clock::Deadline;
 use crate::hash::scale;
 use crate::record::{Key, Tuple, Way};
+use crate::tcp::Tracker;
 use crate::timeouts::Class;
 use crate::{Context, Policy};
 
@@ -105,6 +106,13 @@ impl Slot {
         self.quarantine.notes.is_some()
             && self.ports.streams.contains(of_port(port, key.class(), policy), at_ns)
             && self.may_be_orphan(key, key.class(), at_ns, policy)
+    }
+
+    /// A real DNS or NTP query starts afresh, and its answer can be told from an orphan's packets. So only the quarantine keeps it out.
+    pub(super) fn is_told_from_orphans(&self, key: &Key, opening: &Tracker, heard_ns: u64) -> bool {
+        (key.way, key.class()) == (Way::FromTenant, Class::DnsNtp)
+            && opening.queries().is_dns_or_ntp()
+            && !self.quarantine.is_in_force(Class::DnsNtp, heard_ns)
     }
 
     /// Whether a new flow that could be an orphan may open all the same. If not, its client is about to be told.

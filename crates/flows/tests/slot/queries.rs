@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use ferry_flows::Verdict;
+use ferry_flows::{Discard, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::Timeouts;
@@ -231,5 +231,24 @@ fn one_address_carries_a_thousand_lookups_a_second_at_any_port() {
     let mut tier = Tier::new(&with_defaults(Config::default_slots(1)));
     for _ in 0..4 {
         assert!(!look_up(&mut tier, SERVER, dns).contains(&None));
+    }
+}
+
+#[test]
+fn after_a_death_a_server_that_goes_on_sending_keeps_no_real_query_out_and_reaches_no_client() {
+    for (port, message) in [(53, dns as Message), (123, ntp)] {
+        let (mut tier, server) = (Tier::successor(&config(1)), end([198, 51, 100, 1], port));
+        for n in 0..20 {
+            tier.send(Outside, &udp(server, end([203, 0, 113, 1], 1536)));
+            tier.wait(SECOND * 4);
+            let query = datagram(nth(TENANT, n.into()), server, &message(n, false));
+            if n == 0 {
+                tier.answers(Tenants, &query, Discard::Quarantine);
+                continue;
+            }
+            let port = tier.maps(&query);
+            assert_eq!(tier.delivers(server, &[port]), 0);
+            tier.forwards(Outside, &datagram(server, port, &message(n, true)), Tenants);
+        }
     }
 }

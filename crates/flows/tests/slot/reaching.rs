@@ -1,6 +1,7 @@
 //! Connections that cross the usual roles: backends that call out, and ports that are forwarded to tenants.
 
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use ferry_flows::{Discard, Policy, Verdict};
 use ferry_wire::Config;
@@ -111,12 +112,41 @@ fn nor_does_a_worker_that_has_missed_a_forwards_announcement() {
     assert_eq!(tier.counts(), (0, 0));
 }
 
-// Known issue: journal/bugs/forwarded-hold-down.md
 #[test]
-#[should_panic(expected = "reached the forward's host")]
 fn a_late_answer_to_a_port_that_has_just_been_forwarded_reaches_nobody() {
     let mut tier = Tier::new(&config(1));
     let port = tier.maps(&udp(end([10, 0, 0, 9], 40_000), SERVER));
     tier.follow(&[&config(1), &forwarding(port, 1)]);
     assert_eq!(tier.delivers(SERVER, &[port]), 0, "it reached the forward's host");
+}
+
+#[test]
+fn such_a_port_takes_tcp_at_once_and_is_released_for_udp_once_its_old_server_has_fallen_silent() {
+    let (mut tier, minute) = (Tier::new(&config(1)), Duration::from_secs(60));
+    let port = tier.maps(&udp(end([10, 0, 0, 9], 40_000), SERVER));
+    tier.wait(minute * 3);
+    tier.expire();
+    let mut tier = moved(tier, &config(1), MILLISECOND);
+    tier.follow(&[&config(1), &forwarding(port, 1)]);
+    assert!(tier.slots[0].can_release(FORWARDED, &tier.cx), "an unused port is free at once");
+    assert_eq!(tier.forwards(Outside, &tcp(CLIENT, port, SYN, 1, 0), Tenants).destination, WEB);
+    for _ in 0..10 {
+        assert!(!tier.slots[0].can_release(port, &tier.cx));
+        tier.answers(Outside, &udp(SERVER, port), Discard::NoFlow);
+        tier.wait(minute);
+    }
+    // A new client that keeps trying does not prolong the wait.
+    tier.answers(Outside, &udp(CLIENT, port), Discard::NoFlow);
+    tier.wait(minute + MILLISECOND);
+    assert!(tier.slots[0].can_release(port, &tier.cx));
+}
+
+#[test]
+fn a_successor_releases_no_port_to_which_the_dead_owners_servers_may_send() {
+    let (mut tier, streamed) = (Tier::successor(&config(1)), end([203, 0, 113, 1], 9000));
+    for expected in [[false, false], [true, false], [true, false]] {
+        tier.send(Outside, &udp(SERVER, streamed));
+        tier.wait(Duration::from_secs(100));
+        assert_eq!([FORWARDED, streamed].map(|port| tier.slots[0].can_release(port, &tier.cx)), expected);
+    }
 }

@@ -36,6 +36,8 @@ pub struct VipWatch {
     step_at: Time,
     results_at: Time,
     counts_at: Time,
+    /// The table under which the held ports were last reported.
+    ports_reported_in: Version,
     /// The backends that are checked in each network, at each port, and from each address.
     checked: BTreeMap<(Network, SocketAddr, IpAddr), Vec<BackendId>>,
     /// The configuration that those were last read from.
@@ -116,6 +118,9 @@ impl Life<'_> {
             let left = self.state.vips.ordered.len().saturating_sub(CHECKS_PER_STEP);
             self.state.vips.ordered.split_off(left).into_iter().for_each(|order| self.begin_check(order));
         }
+        if !self.membership.table().held_ports.is_empty() {
+            self.report_held_ports();
+        }
         let State { vips, egress, cx, .. } = &mut *self.state;
         for (network, slot, packet) in vips.outgoing.drain(..) {
             // If the route has just gone, the next check says so.
@@ -135,6 +140,19 @@ impl Life<'_> {
                 .for_each(|counts| self.membership.tell_leader(News::Vips(counts)));
         }
         if vips.ordered.is_empty() { Time::NEVER } else { vips.step_at }
+    }
+
+    fn report_held_ports(&mut self) {
+        let (State { vips, cx, slots, .. }, version) = (&mut *self.state, self.membership.version());
+        if std::mem::replace(&mut vips.ports_reported_in, version) == version && self.now < vips.counts_at {
+            return;
+        }
+        let report =
+            |(port, slot)| Some((port, slots.get(slot).filter(|it| !it.held)?.flows.can_release(port, cx)));
+        let ports: Vec<_> = cx.policy.held_ports().filter_map(report).collect();
+        if !ports.is_empty() {
+            self.membership.tell_leader(News::Vips(VipNews::HeldPorts(ports)));
+        }
     }
 
     fn begin_check(&mut self, CheckOrder { backend, tenant, check }: CheckOrder) {

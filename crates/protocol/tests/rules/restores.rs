@@ -50,3 +50,31 @@ fn a_restore_remembers_the_ports_of_retired_backends() {
     cluster.apply(&Record::Configured { config: wanted.into() }, 0);
     assert_eq!(cluster.restore(2, &Predecessor::default(), 0).table.retired_ports.len(), 1);
 }
+
+#[test]
+fn hosts_that_have_changed_hands_since_the_backup_do_not_go_back_to_their_old_tenant() {
+    let tenant = |name: &str, vni: u32, prefix: &str| {
+        let route = format!("prefix = '{prefix}', via = ['127.0.0.7:4789'], mac = '02:00:00:00:00:07'");
+        (name.into(), Some(toml::from_str(&format!("vni = {vni}\nroutes = [{{ {route} }}]")).unwrap()))
+    };
+    let mut lost = ClusterState::new(1, config(""));
+    let before = [
+        tenant("back", 5003, "10.0.0.0/8"),
+        ("back".into(), None),
+        tenant("back", 5003, "10.0.0.0/8"),
+        tenant("carved", 5002, "10.0.0.0/8"),
+        tenant("gone", 5001, "10.0.0.0/8"),
+    ];
+    before.into_iter().for_each(|change| lost.apply(&Record::Tenants([change].into()), 0));
+    let mut restored = lost.clone().restore(2, &Predecessor::default(), 0);
+    let since =
+        [("gone".into(), None), tenant("next", 5001, "10.0.0.0/8"), tenant("half", 5002, "10.128.0.0/9")];
+    lost.apply(&Record::Tenants(since.into()), 0);
+
+    assert!(!restored.takeover.as_ref().unwrap().from.covers(&(&lost.table).into()));
+    restored.apply(&Record::Preceded((&lost.table).into()), 0);
+    let tenants = restored.table.config.tenants.iter();
+    let routes =
+        tenants.flat_map(|it| it.tenant.routes.iter().map(|route| format!("{} {}", it.name, route.prefix)));
+    assert_eq!(Vec::from_iter(routes), ["back 10.0.0.0/8", "carved 10.0.0.0/9"]);
+}

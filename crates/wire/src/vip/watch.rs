@@ -51,6 +51,8 @@ impl fmt::Display for CheckResult {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum VipNews {
     Checked(Vec<(BackendId, CheckResult)>),
+    /// For each [held port](crate::table::RoutingTable::held_ports) of its slots, whether that can be released.
+    HeldPorts(Vec<(std::net::SocketAddrV4, bool)>),
     /// The flows that it has opened, and the packets that it has refused, since its last such report.
     Counted {
         opened: Vec<(BackendId, u64)>,
@@ -64,6 +66,9 @@ pub struct VipStatus {
     pub config: Vip,
     /// Packets that were refused a flow or a backend.
     pub refused_total: u64,
+    /// Whether it still refuses UDP, because its port was the NAT pool's and an earlier flow's server may be sending to it.
+    #[serde(default)]
+    pub udp_held_down: bool,
     /// In the order of `config.backends`.
     pub backends: Vec<BackendStatus>,
 }

@@ -12,7 +12,9 @@ use std::net::SocketAddr;
 use std::time::{Duration, UNIX_EPOCH};
 
 use ferry_wire::api::ChangeTerms;
-use ferry_wire::config::{Backend, BackendId, BackendStatus, CheckResult, Vip, VipId, VipNews, VipStatus};
+use ferry_wire::config::{
+    Backend, BackendId, BackendStatus, CheckResult, Vip, VipId, VipNews, VipProtocol, VipStatus,
+};
 use ferry_wire::log::Record;
 use ferry_wire::message::Order;
 use ferry_wire::table::{RoutingTable, Version};
@@ -20,6 +22,7 @@ use ferry_wire::{NodeId, Time};
 
 use super::configure;
 use super::context::LeaderContext;
+use super::held_ports::HeldPorts;
 use crate::coordinator::state::ClusterState;
 
 /// How many checks in a row must contradict what the table says of a backend.
@@ -33,6 +36,7 @@ const DEADLINES_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct VipWatch {
+    pub held_ports: HeldPorts,
     backends: BTreeMap<BackendId, Seen>,
     refused: BTreeMap<VipId, u64>,
     /// The configuration to whose VIPs and backends those were last cut down.
@@ -129,6 +133,7 @@ impl VipWatch {
                     self.has_new_verdicts |= seen.is_down() == Some(!table.unhealthy.contains(&backend));
                 }
             }
+            VipNews::HeldPorts(ports) => self.held_ports.handle_news(ports),
             VipNews::Counted { opened, refused } => {
                 opened
                     .iter()
@@ -184,6 +189,8 @@ impl VipWatch {
         };
         let of_vip = |vip: &Vip| VipStatus {
             config: vip.clone(),
+            udp_held_down: vip.protocol != VipProtocol::Tcp
+                && cluster.table.held_ports.iter().any(|&port| vip.address == port.into()),
             refused_total: self.refused.get(&vip.id()).copied().unwrap_or(0),
             backends: vip.backends.iter().map(|backend| of_backend(vip.id_of(backend))).collect(),
         };
