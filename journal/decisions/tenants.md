@@ -52,6 +52,25 @@ rebuilds what it keeps for all next hops. A command took 0.23 to 0.42 s. The lea
 With those 1,000 dead next hops, a rescale held slots for 2.4 and 3.2 ms, against 0.5 ms with two tenants. When the next hop that carried the traffic answered no pings either, it held them for
 31 ms, and a packet took 0.53 s. With two tenants that case took 4 ms. It has not been traced.
 
+### One lookup, with a hash map in front of the trie
+
+The scan mispredicted a branch for each packet, and peers had a hand-written search of their own. Four designs were timed in a small program outside the tree, with the same routes and draws, in three runs each.
+The guess was that a hash map for each VNI would do. With many tenants it missed the cache more than the scan did.
+
+| design | 1 tenant, in ns | 10,000 tenants |
+| --- | --- | --- |
+| the trie alone | 39, 41, 41 | 120, 135, 225 |
+| a scan for each VNI | 21, 22, 21 | 37, 44, 42 |
+| a hash map for each VNI | 14, 15, 14 | 37, 52, 65 |
+| **one hash map for all VNIs** | 9, 9, 8 | 14, 18, 21 |
+
+The `routes` example also finds the tenant's VNI, or checks the sender. In release builds, run alternately on a busy machine, it gains less, and 10,000 tenants still slow a packet:
+
+| tenants | a switch before, in ns | after | a worker before | after |
+| --- | --- | --- | --- | --- |
+| 1 | 25, 23, 29 | 15, 15, 25 | 32, 29, 36 | 16, 15, 27 |
+| 10,000 | 105, 106, 108 | 58, 101, 100 | 156, 100, 157 | 51, 116, 100 |
+
 ## Quotas
 
 | option | verdict |
