@@ -16,7 +16,7 @@ use nix::sys::socket::{getsockopt, sockopt};
 use socket2::{Domain, SockAddr, Socket, Type};
 use tracing::debug;
 
-use crate::sys::shared::{self, Access, Shared};
+use crate::sys::shared::{self, Access, FirstPage, Shared};
 
 const BACKLOG: i32 = 1024;
 /// A switch that has connected, and stands still, keeps the others waiting for no longer than this.
@@ -43,7 +43,8 @@ fn check_user(connection: &Socket) -> io::Result<()> {
 }
 
 fn map(file: &OwnedFd, access: Access) -> io::Result<Memory> {
-    Shared::map(file, access).map(Memory::new)
+    let whole = Shared::map(file, access)?;
+    Ok(Memory::new(FirstPage::map(file, access, &whole)?, whole))
 }
 
 /// A switch's side. It never waits, and fails at once if the worker is on another host.

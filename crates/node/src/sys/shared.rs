@@ -1,5 +1,6 @@
 //! Memory that two processes share, by passing a descriptor.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
@@ -9,6 +10,13 @@ use memmap2::{MmapOptions, MmapRaw};
 use nix::fcntl::{FcntlArg, SealFlag, fcntl};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, sendmsg};
+use parking_lot::Mutex;
+
+/// Address space for [`FirstPage`]s is reserved this many at a time.
+const RESERVED_PAGES: usize = 512;
+
+/// The addresses of the reserved pages that are not in use.
+static FREE_PAGES: Mutex<BTreeSet<usize>> = Mutex::new(BTreeSet::new());
 
 /// A mapping, as words that another process may change at any moment.
 pub struct Shared(MmapRaw);
@@ -54,6 +62,62 @@ impl AsRef<[AtomicU64]> for Shared {
         // whoever writes them. Relaxed loads are allowed on read-only memory, and a store there only ends the process.
         unsafe { std::slice::from_raw_parts(self.0.as_ptr().cast(), self.0.len() / size_of::<u64>()) }
     }
+}
+
+/// A second mapping of the first page of a [`Shared`] file. All those of a process lie side by side.
+pub struct FirstPage {
+    address: usize,
+    words: usize,
+}
+
+impl FirstPage {
+    /// `whole` must be a mapping of this file.
+    pub fn map(file: &OwnedFd, access: Access, whole: &Shared) -> io::Result<Self> {
+        let page =
+            Self { address: Self::reserve()?, words: whole.0.len().min(page_bytes()) / size_of::<u64>() };
+        let protection = libc::PROT_READ | if access == Access::Write { libc::PROT_WRITE } else { 0 };
+        page.replace(protection, libc::MAP_SHARED, file.as_raw_fd()).map(|()| page)
+    }
+
+    fn reserve() -> io::Result<usize> {
+        let mut free = FREE_PAGES.lock();
+        if let Some(address) = free.pop_first() {
+            return Ok(address);
+        }
+        let pages =
+            std::mem::ManuallyDrop::new(MmapOptions::new().len(RESERVED_PAGES * page_bytes()).map_anon()?);
+        let first = pages.as_ptr().expose_provenance();
+        free.extend((1..RESERVED_PAGES).map(|page| first + page * page_bytes()));
+        Ok(first)
+    }
+
+    fn replace(&self, protection: libc::c_int, flags: libc::c_int, file: RawFd) -> io::Result<()> {
+        // SAFETY: the page is reserved for `self`, and nothing borrows its words while it is being made or dropped.
+        let mapped = unsafe {
+            libc::mmap(self.address as _, page_bytes(), protection, flags | libc::MAP_FIXED, file, 0)
+        };
+        if mapped == libc::MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(()) }
+    }
+}
+
+impl Drop for FirstPage {
+    fn drop(&mut self) {
+        if self.replace(libc::PROT_NONE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1).is_ok() {
+            FREE_PAGES.lock().insert(self.address);
+        }
+    }
+}
+
+impl AsRef<[AtomicU64]> for FirstPage {
+    fn as_ref(&self) -> &[AtomicU64] {
+        // SAFETY: as for `Shared`.
+        unsafe { std::slice::from_raw_parts(self.address as _, self.words) }
+    }
+}
+
+fn page_bytes() -> usize {
+    // SAFETY: it takes no pointer.
+    unsafe { libc::sysconf(libc::_SC_PAGESIZE) as usize }
 }
 
 /// Sends bytes, and files with them, without waiting.
