@@ -8,6 +8,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::AtomicU64;
 use std::thread;
 use std::time::Duration;
 
@@ -21,6 +22,10 @@ use crate::sys::shared::{self, Access, Shared};
 const BACKLOG: i32 = 1024;
 /// A switch that has connected, and stands still, keeps the others waiting for no longer than this.
 const OFFER_TIMEOUT: Duration = Duration::from_millis(50);
+const LINE_WORDS: usize = 8;
+/// Each memory begins at one of so many cache lines of its file's first page. The packets need some of the rest of that page.
+const PACKETS_LINES: usize = 41;
+const RECEIPTS_LINES: usize = 64;
 
 /// What carries packets between a switch and a worker on one host.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, strum::Display)]
@@ -42,8 +47,29 @@ fn check_user(connection: &Socket) -> io::Result<()> {
     if is_ours { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
 }
 
-fn map(file: &OwnedFd, access: Access) -> io::Result<Memory> {
-    Shared::map(file, access).map(Memory::new)
+/// A file, less some words at its start.
+struct Staggered(Shared, usize);
+
+impl AsRef<[AtomicU64]> for Staggered {
+    fn as_ref(&self) -> &[AtomicU64] {
+        &self.0.as_ref()[self.1..]
+    }
+}
+
+/// A cache has few places for the lines at any one offset in a page, and a thread visits the first lines of hundreds of rings.
+/// So the rings of one switch begin at different offsets, and so do those of one worker.
+fn create(offer: &Offer, lines: usize) -> io::Result<OwnedFd> {
+    // Every switch has joined at a version of its own.
+    let number = usize::from(offer.link) + offer.switch.incarnation.listed_in() as usize;
+    Shared::create(number * 7 % lines * LINE_WORDS + Ring::words(offer.bytes))
+}
+
+/// The memory lies at the end of its file.
+fn map(offer: &Offer, file: &OwnedFd, access: Access) -> io::Result<Memory> {
+    let shared = Shared::map(file, access)?;
+    let fits = offer.bytes <= size_of_val(shared.as_ref());
+    let skipped = fits.then(|| shared.as_ref().len().checked_sub(Ring::words(offer.bytes))).flatten();
+    Ok(Memory::new(Staggered(shared, skipped.ok_or(io::ErrorKind::InvalidData)?)))
 }
 
 /// A switch's side. It never waits, and fails at once if the worker is on another host.
@@ -51,8 +77,11 @@ pub fn offer(offer: &Offer) -> io::Result<Ring> {
     let connection = Socket::new(Domain::UNIX, Type::SEQPACKET.nonblocking(), None)?;
     connection.connect(&name(offer.address)?)?;
     check_user(&connection)?;
-    let files = [Shared::create(Ring::words(offer.bytes))?, Shared::create(Ring::words(offer.bytes))?];
-    let ring = Ring { packets: map(&files[0], Access::Write)?, receipts: map(&files[1], Access::Read)? };
+    let files = [create(offer, PACKETS_LINES)?, create(offer, RECEIPTS_LINES)?];
+    let ring = Ring {
+        packets: map(offer, &files[0], Access::Write)?,
+        receipts: map(offer, &files[1], Access::Read)?,
+    };
     // What the switch reads back of its own packets must be what it wrote.
     Shared::seal_against_others(&files[0])?;
     shared::send_files(connection.as_fd(), &ferry_wire::encode(offer), &files)?;
@@ -86,13 +115,22 @@ fn accept(listener: &Socket) -> io::Result<(Offer, Ring)> {
     let (Ok(offer), [packets, receipts]) = (ferry_wire::decode(&bytes), &files[..]) else {
         return Err(io::ErrorKind::InvalidData.into());
     };
-    Ok((offer, Ring { packets: map(packets, Access::Read)?, receipts: map(receipts, Access::Write)? }))
+    Ok((
+        offer,
+        Ring {
+            packets: map(&offer, packets, Access::Read)?,
+            receipts: map(&offer, receipts, Access::Write)?,
+        },
+    ))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
     use std::fs::File;
     use std::os::unix::fs::FileExt;
+
+    use ferry_wire::{Incarnation, NodeId, Peer, SwitchId};
 
     use super::*;
 
@@ -104,6 +142,25 @@ mod tests {
         assert!(Shared::map(&file, Access::Write).is_err() && Shared::map(&file, Access::Read).is_ok());
         let file = File::from(file);
         assert!(file.set_len(0).is_err() && file.write_at(b"garbage", 0).is_err());
+    }
+
+    #[test]
+    fn a_switchs_rings_begin_at_different_lines_and_a_file_that_is_too_short_is_refused() {
+        let peer = Peer { node: NodeId::Switch(SwitchId(0)), incarnation: Incarnation::after(5) };
+        let (identity, address) = (Default::default(), ([127, 0, 0, 1], 1).into());
+        let offer = |link, bytes| Offer { identity, switch: peer, worker: peer, address, link, bytes };
+        let offsets = (0..64).map(|link| {
+            let file = create(&offer(link, 4096), RECEIPTS_LINES).unwrap();
+            assert!(
+                [16_384, usize::MAX]
+                    .iter()
+                    .all(|&bytes| map(&offer(link, bytes), &file, Access::Read).is_err())
+            );
+            let memory = map(&offer(link, 4096), &file, Access::Read).unwrap();
+            assert_eq!(memory.words().len(), Ring::words(4096));
+            memory.words().as_ptr().addr() % 4096
+        });
+        assert_eq!(BTreeSet::from_iter(offsets), (0..4096).step_by(64).collect());
     }
 
     #[test]
