@@ -15,6 +15,10 @@ use crate::timing::STALL;
 
 /// More than a turn has as a rule, and few enough to stay in the cache.
 const BATCH_PACKETS: usize = 512;
+/// Most of a link's state is prefetched this many links ahead. Of a burst for all links at once, many lines never arrive.
+const LINKS_AHEAD: usize = 2;
+/// So many routes are prefetched together. One at a time, they cost twice as much.
+const ROUTES_TOGETHER: usize = 32;
 /// Ends a list of packets.
 const NO_PACKET: u16 = u16::MAX;
 
@@ -81,27 +85,32 @@ impl Life {
     ) {
         batch.unhashed.push(batch.packets.len() as u16, ordinary);
         batch.packets.push(Arrival { arrived_at, slot: SlotId(0), side, packet });
-        if batch.unhashed.is_full() {
-            self.find_slots(batch);
-        }
+        self.find_slots_if_due(batch);
     }
 
     /// Adds any other packet.
     pub(super) fn add_steered<'a>(&self, batch: &mut Batch<'a>, arrival: Arrival<'a>) {
-        prefetch::item(&self.routes, arrival.slot.index());
         batch.packets.push(arrival);
+        self.find_slots_if_due(batch);
+    }
+
+    #[inline(always)]
+    fn find_slots_if_due(&self, batch: &mut Batch<'_>) {
+        if batch.unhashed.is_full() || batch.packets.len().is_multiple_of(ROUTES_TOGETHER) {
+            self.find_slots(batch);
+        }
     }
 
     /// The routes come into the cache while the next packets are read.
     #[inline(never)]
     fn find_slots(&self, Batch { packets, unhashed }: &mut Batch<'_>) {
-        let slots = unhashed.take_slots(&self.policy);
-        for (position, slot) in slots.clone() {
+        for (position, slot) in unhashed.take_slots(&self.policy) {
             let arrival = &mut packets[usize::from(position)];
             debug_assert_eq!(self.policy.steer(arrival.side, arrival.packet), Ok(slot));
             arrival.slot = slot;
         }
-        slots.for_each(|(_, slot)| prefetch::item(&self.routes, slot.index()));
+        let latest = packets.chunks(ROUTES_TOGETHER).next_back().unwrap_or_default();
+        latest.iter().for_each(|arrival| prefetch::item(&self.routes, arrival.slot.index()));
     }
 
     /// Empties the batch.
@@ -114,7 +123,10 @@ impl Life {
         self.prefetch(&groups);
         // The end of the turn may have to pace a backlog, or to park slots, before anything is sent.
         let may_write = now - self.wake_at < STALL && self.releases.is_empty();
-        for &link in &groups.links {
+        for (turn, &link) in groups.links.iter().enumerate() {
+            if let Some(&later) = groups.links.get(turn + LINKS_AHEAD) {
+                self.links[usize::from(later)].prefetch_for_poll();
+            }
             let group = std::mem::replace(&mut groups.by_link[usize::from(link)], Group::EMPTY);
             let mut position = usize::from(group.first);
             let packets = std::iter::from_fn(|| {
@@ -169,7 +181,7 @@ impl Life {
     fn prefetch(&self, groups: &Groups) {
         let links = || groups.links.iter().map(|&link| &self.links[usize::from(link)]);
         let bytes = groups.links.iter().map(|&link| groups.by_link[usize::from(link)].bytes as usize);
-        links().for_each(Link::prefetch_for_poll);
+        links().for_each(Link::prefetch_pointers);
         links().for_each(Link::prefetch_receipts);
         links().zip(bytes).for_each(|(link, bytes)| link.prefetch_room_for(bytes));
     }

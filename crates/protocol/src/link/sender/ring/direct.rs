@@ -3,6 +3,7 @@
 //! That saves a copy, and the cache misses of the bundle's buffer. Such packets are published at the end of the turn like any
 //! others, and are taken back like any others if the link has to spill.
 
+use ferry_flows::prefetch;
 use ferry_wire::Time;
 use ferry_wire::datagram::{HEADER_BYTES, Label, RUN_BYTES};
 
@@ -12,6 +13,13 @@ use crate::ring::RunLimits;
 use crate::timing::{LONG_STALL, Timing};
 
 impl Link {
+    /// The fields that lead to its open bundle and to its ring.
+    #[inline]
+    pub fn prefetch_pointers(&self) {
+        prefetch::lines(self, 2);
+        prefetch::whole(&self.ring);
+    }
+
     /// Where so many more bytes of entries are likely to be stored.
     #[inline]
     pub fn prefetch_room_for(&self, bytes: usize) {
