@@ -23,7 +23,8 @@ use ferry_wire::table::RoutingTable;
 use ferry_wire::{NodeId, Owner, Peer, Time, WorkerId};
 
 use self::discovery::{Discovery, REPAIR_LASTS_BYTES};
-use self::reassembly::Reassembly;
+pub use self::reassembly::Reassembly;
+use crate::link::relays::{Relay, Relays};
 use crate::membership::Membership;
 use crate::timing::Timing;
 use crate::{Counter, Datagrams};
@@ -44,7 +45,9 @@ pub struct Fabric {
     unsplit: Out,
     /// How many payloads have been split, which also numbers them.
     splits: u64,
-    reassembly: Reassembly,
+    reassembly: Reassembly<Peer>,
+    /// Only a switch has any.
+    pub relays: Relays,
     /// Whether this turn sends what may become a repair, so that its runs must be noted.
     may_repair: bool,
 }
@@ -70,6 +73,9 @@ impl Fabric {
             });
             path.discovery.configure(now, table.config.mtu);
             path.discovery.gap = round_gap + round_gap / 256 * stagger(me, owner).into();
+        }
+        if let NodeId::Switch(me) = me {
+            self.relays.follow(me, table);
         }
         self.due = now;
     }
@@ -164,6 +170,12 @@ impl Fabric {
     pub fn payload_bytes(&self, (to, address): (Peer, SocketAddr)) -> usize {
         let NodeId::Worker(worker) = to.node else { return payload_bytes(BASE_MTU, address) };
         payload_bytes(self.narrowed.get(&worker).copied().unwrap_or(self.configured_mtu), address)
+    }
+
+    /// See [`Machine::relay`](crate::Machine::relay).
+    pub fn relay(&self, now: Time, to: WorkerId) -> Option<Relay> {
+        let address = self.relays.of(now, to, |worker| self.narrowed.contains_key(&worker))?;
+        Some(Relay { address, payload_bytes: payload_bytes(self.configured_mtu, address) })
     }
 
     /// What the last search of the path to a worker came to.

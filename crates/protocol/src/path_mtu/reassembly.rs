@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferry_wire::datagram::{Malformed, Piece};
-use ferry_wire::{Peer, Time};
+use ferry_wire::Time;
 
 /// The oldest payloads give way beyond this. A path may shuffle the pieces of a whole backlog, so it is no count of payloads.
 const MAX_BYTES: usize = 8 << 20;
@@ -13,18 +13,19 @@ const OVERHEAD_BYTES: usize = 256;
 /// A piece that is lost is sent again at once or never, so one that is this much later than the last is not worth waiting for.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
-pub struct Reassembly {
+/// The incomplete payloads of all senders, each of which is named by an `S`.
+pub struct Reassembly<S> {
     /// By the order in which they began.
-    partials: BTreeMap<u64, Partial>,
+    partials: BTreeMap<u64, Partial<S>>,
     /// The key there of each sender's number.
-    keys: BTreeMap<(Peer, u64), u64>,
+    keys: BTreeMap<(S, u64), u64>,
     bytes: usize,
+    /// How many have been given up.
     pub failures: u64,
 }
 
-struct Partial {
-    from: Peer,
+struct Partial<S> {
+    from: S,
     number: u64,
     /// When its latest piece came.
     since: Time,
@@ -34,12 +35,18 @@ struct Partial {
     has: [u128; 2],
 }
 
-impl Reassembly {
+impl<S> Default for Reassembly<S> {
+    fn default() -> Self {
+        Self { partials: BTreeMap::new(), keys: BTreeMap::new(), bytes: 0, failures: 0 }
+    }
+}
+
+impl<S: Copy + Ord> Reassembly<S> {
     /// Takes a piece of the sender's payload with this number. Returns the payload if that makes it whole.
     pub fn add(
         &mut self,
         now: Time,
-        from: Peer,
+        from: S,
         number: u64,
         body: &[u8],
     ) -> Result<Option<Vec<u8>>, Malformed> {
@@ -59,7 +66,7 @@ impl Reassembly {
         Ok(Some(self.remove(key)))
     }
 
-    fn begin(&mut self, now: Time, from: Peer, number: u64, piece: Piece) -> u64 {
+    fn begin(&mut self, now: Time, from: S, number: u64, piece: Piece) -> u64 {
         let bytes = vec![0; piece.whole_bytes.into()];
         self.bytes += OVERHEAD_BYTES + bytes.len();
         self.give_up_while(|this, _| this.bytes > MAX_BYTES);
@@ -77,11 +84,12 @@ impl Reassembly {
         bytes
     }
 
+    /// Gives up those whose pieces have stopped coming.
     pub fn expire(&mut self, now: Time) {
         self.give_up_while(|_, oldest| now - oldest.since >= TIMEOUT);
     }
 
-    fn give_up_while(&mut self, must: impl Fn(&Self, &Partial) -> bool) {
+    fn give_up_while(&mut self, must: impl Fn(&Self, &Partial<S>) -> bool) {
         while let Some((&key, _)) = self.partials.first_key_value().filter(|(_, oldest)| must(self, oldest)) {
             self.remove(key);
             self.failures += 1;
@@ -92,7 +100,7 @@ impl Reassembly {
 #[cfg(test)]
 mod tests {
     use ferry_wire::datagram::{BASE_PAYLOAD_BYTES, Header};
-    use ferry_wire::{Incarnation, NodeId, SwitchId};
+    use ferry_wire::{Incarnation, NodeId, Peer, SwitchId};
 
     use super::*;
 

@@ -103,6 +103,7 @@ impl Link {
                     turn.counts.resent_packets += u64::from(bundle.pending.count_ones());
                 }
                 turn.fabric.handle_retransmit(turn.now, to, bytes);
+                turn.fabric.relays.bypass(self.owner.worker, turn.now + turn.timing.probe_after());
             }
         }
         self.send_staged(to, turn);

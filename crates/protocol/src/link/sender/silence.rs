@@ -20,6 +20,10 @@ impl Link {
         if !is_owed && !self.succession.may_have_successor(turn.now) {
             return Time::NEVER;
         }
+            // Its relay may be stuck. One that stays so is fenced within two leases.
+            if self.is_silent_for(STALL, turn.now, turn.timing) {
+                turn.fabric.relays.bypass(self.owner.worker, turn.now + turn.timing.lease * 2);
+            }
         if !is_owed || turn.now >= self.probe_at(turn.timing) {
             self.probed_at = turn.now;
             // It takes a mark of its own, so that an ack of it shows that all before it has had its chance.

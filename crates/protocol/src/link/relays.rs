@@ -1,0 +1,70 @@
+//! Which worker of an instance takes a switch's bundles for all of them.
+//!
+//! Each worker has a link of its own, so an instance with four workers would get four times the datagrams, each a quarter as
+//! full. In a large tier the switch's driver therefore joins them, and sends them to one of the workers, the **relay**, whose driver
+//! passes them on in memory. Each keeps its own seal and mark, so to a link the relay is only a part of the network.
+//!
+//! A link that is in trouble bypasses the relay for a while. Its retransmits must show what size the path carries, and the trouble
+//! may be the relay itself.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use ferry_wire::table::RoutingTable;
+use ferry_wire::{SwitchId, Time, WorkerId};
+
+use crate::timing::Timing;
+
+/// Where to send the bundles for several workers together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Relay {
+    pub address: SocketAddr,
+    /// The most that the path carries in one datagram, besides a seal.
+    pub payload_bytes: usize,
+}
+
+/// The choices of one switch. A worker that is alone in its instance, or in a small tier, is not listed.
+#[derive(Default)]
+pub struct Relays(BTreeMap<WorkerId, Choice>);
+
+struct Choice {
+    relay: WorkerId,
+    address: SocketAddr,
+    bypassed_until: Time,
+}
+
+impl Relays {
+    /// Different switches choose different workers, so that all have the same work.
+    pub fn follow(&mut self, me: SwitchId, table: &RoutingTable) {
+        let old = std::mem::take(&mut self.0);
+        if !Timing::new(table).is_large {
+            return;
+        }
+        // While an instance restarts, the table lists workers of two processes.
+        let mut processes = BTreeMap::<_, Vec<_>>::new();
+        for (owner, member) in table.workers() {
+            let process = (owner.worker.instance(), member.applicant.process);
+            processes.entry(process).or_default().push((owner.worker, member.applicant.address));
+        }
+        for workers in processes.values().filter(|workers| workers.len() > 1) {
+            let (relay, address) = workers[me.index() % workers.len()];
+            for (worker, _) in workers {
+                let bypassed_until = old.get(worker).map_or(Time::ZERO, |it| it.bypassed_until);
+                self.0.insert(*worker, Choice { relay, address, bypassed_until });
+            }
+        }
+    }
+
+    /// Until then this worker is sent its own bundles directly, and nobody else's.
+    pub fn bypass(&mut self, worker: WorkerId, until: Time) {
+        if let Some(choice) = self.0.get_mut(&worker) {
+            choice.bypassed_until = choice.bypassed_until.max(until);
+        }
+    }
+
+    /// The address of this worker's relay. None if either of them is bypassed, or has a path that `is_narrow`.
+    pub fn of(&self, now: Time, worker: WorkerId, is_narrow: impl Fn(WorkerId) -> bool) -> Option<SocketAddr> {
+        let sound = |worker| self.0.get(&worker).filter(|it| now >= it.bypassed_until && !is_narrow(worker));
+        sound(sound(worker)?.relay).map(|it| it.address)
+    }
+}
