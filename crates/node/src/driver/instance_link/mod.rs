@@ -103,7 +103,8 @@ pub(super) struct Splitter {
     /// What has been taken from this worker's own mailbox, and how much of that has been read.
     taken: Vec<u8>,
     read_bytes: usize,
-    /// How many datagrams have found a mailbox full.
+    /// How many datagrams it has had for other workers, and how many of those found a mailbox full.
+    pub relayed: u64,
     pub drops: u64,
 }
 
@@ -111,7 +112,7 @@ impl Splitter {
     pub fn new(thread: u8, mailboxes: Mailboxes) -> Self {
         let unposted = vec![Vec::new(); mailboxes.threads()];
         let (reassembly, taken) = Default::default();
-        Self { thread, mailboxes, reassembly, unposted, taken, read_bytes: 0, drops: 0 }
+        Self { thread, mailboxes, reassembly, unposted, taken, read_bytes: 0, relayed: 0, drops: 0 }
     }
 
     pub fn is_joined(datagram: &[u8]) -> bool {
@@ -146,6 +147,7 @@ impl Splitter {
             } else {
                 let unposted = self.unposted.get_mut(usize::from(thread)).ok_or(Malformed::OutOfRange)?;
                 write_part(unposted, thread, [&[], sealed]);
+                self.relayed += 1;
             }
         }
         Ok(())
