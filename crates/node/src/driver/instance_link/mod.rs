@@ -70,7 +70,10 @@ impl Joiner {
         let mut parts = self.parts.drain(..).peekable();
         while let Some(Part { relay, position, thread, header }) = parts.next() {
             write_part(&mut self.whole, thread, [&header, payload(position)]);
-            if parts.peek().is_some_and(|it| it.relay == relay && self.whole.len() + part_bytes(it) <= WHOLE_BYTES) {
+            if parts
+                .peek()
+                .is_some_and(|it| it.relay == relay && self.whole.len() + part_bytes(it) <= WHOLE_BYTES)
+            {
                 continue;
             }
             self.wholes = self.wholes.wrapping_add(1);
@@ -179,7 +182,9 @@ impl Splitter {
                 return found;
             }
             found = Found::Emptied;
-            std::iter::from_fn(|| read_part(&mut unread)).take(BATCH).for_each(|(_, sealed)| handle(now, sealed));
+            std::iter::from_fn(|| read_part(&mut unread))
+                .take(BATCH)
+                .for_each(|(_, sealed)| handle(now, sealed));
             let bytes = before - unread.len();
             self.read_bytes += bytes;
             if !budget.spend(bytes) {

@@ -13,7 +13,8 @@ fn address(port: u16) -> SocketAddr {
 
 /// Joins these sealed datagrams, each for its thread, for a path with this MTU.
 fn join(sealed: &[(u8, Vec<u8>)], mtu: u16) -> Vec<Vec<u8>> {
-    let (mut joiner, payload_bytes) = (Joiner::default(), ferry_wire::datagram::payload_bytes(mtu, address(1)));
+    let (mut joiner, payload_bytes) =
+        (Joiner::default(), ferry_wire::datagram::payload_bytes(mtu, address(1)));
     for (position, &(thread, ref bytes)) in sealed.iter().enumerate() {
         let relay = Relay { address: address(1), payload_bytes };
         joiner.add(Part { relay, position, thread, header: *bytes.first_chunk().unwrap() });
@@ -47,7 +48,8 @@ fn deliver(workers: &mut [Splitter], datagrams: Vec<Vec<u8>>) -> Vec<(u8, Vec<u8
 
 #[test]
 fn the_bundles_for_four_workers_take_one_datagram_or_one_run_of_equal_ones() {
-    let sealed = Vec::from_iter((0..THREADS).map(|thread| (thread, vec![thread; 900 + 100 * usize::from(thread)])));
+    let sealed =
+        Vec::from_iter((0..THREADS).map(|thread| (thread, vec![thread; 900 + 100 * usize::from(thread)])));
     let sizes = |mtu| Vec::from_iter(join(&sealed, mtu).iter().map(Vec::len));
     assert_eq!((sizes(9000), sizes(1500)), (vec![4221], vec![1413; 3]));
 }
