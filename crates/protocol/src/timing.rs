@@ -33,7 +33,7 @@ pub struct Timing {
     pub is_large: bool,
     /// The longest that a part-filled bundle waits at a switch, whatever [gap](crate::link::batching) its ends ask for.
     pub linger: Duration,
-    /// The same while either end is short of CPU. In a large tier it is twice as long, unless the operator has set `linger`.
+    /// The same while either end is short of CPU. In a large tier it is four times as long, unless the operator has set `linger`.
     pub crowded_linger: Duration,
     /// The longest that a worker gathers acks. Only a loss waits for an ack, and a gap draws one at once.
     /// It grows with the number of switches, so that a worker sends some 3,000 acks a second however many there are.
@@ -60,7 +60,7 @@ impl Timing {
         let ack_delay = (ACK_GAP * u32::from(table.fan_in())).min(LONGEST_ACK_DELAY);
         let is_large = table.fan_in() >= LARGE_TIER_SWITCHES;
         let (crowded_linger, busy_ack_delay) = if is_large {
-            (config.timing.linger.unwrap_or(table.linger() * 2), ack_delay.min(LONGEST_BUSY_ACK_DELAY))
+            (config.timing.linger.unwrap_or(table.linger() * 4), ack_delay.min(LONGEST_BUSY_ACK_DELAY))
         } else {
             (table.linger(), (ack_delay / 8).max(Duration::from_millis(1)))
         };

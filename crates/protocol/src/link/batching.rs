@@ -23,9 +23,11 @@ const MEMORY: Duration = Duration::from_millis(100);
 const LONGEST_DELAY: Duration = Duration::from_millis(1);
 /// A node is short of CPU if this share of its input queues for longer than any [tick](crate::moderation) explains.
 const CROWDED_SHARE: f32 = 0.25;
-const CROWDED_DELAY: Duration = Duration::from_millis(2);
-/// The gap that it then asks for, which is more than any delay calls for. It may exceed the default `linger`, since a node
-/// that falls behind must also acknowledge more often, and so falls further behind.
+/// Each of these that such a share exceeds lengthens the gap by a further default `linger`. A node that falls behind for good
+/// would delay its packets far more.
+const CROWDED_DELAYS: [Duration; 3] =
+    [Duration::from_millis(2), Duration::from_millis(4), Duration::from_millis(8)];
+/// A gap stands for as many of those steps as it has multiples of this, which is more than any delay calls for.
 const CROWDED_GAP: Duration = Duration::from_millis(50);
 /// Two clocks drift apart by less than one part in this many.
 const DRIFT: u32 = 1000;
@@ -47,7 +49,8 @@ pub fn next_flush(
         // Sending a little early saves waking once for each link.
         return flushed_at + gap.saturating_sub(gap / 4)..=flushed_at + gap;
     }
-    let linger = if gap >= CROWDED_GAP { timing.crowded_linger } else { timing.linger };
+    let steps = gap.as_millis() as u32 / CROWDED_GAP.as_millis() as u32;
+    let linger = timing.crowded_linger.min(timing.linger * (1 + steps));
     let [longest, linger, gap] =
         [timing.crowded_linger, linger, gap.min(linger)].map(|it| it.as_nanos() as u64);
     let period = linger >> (linger / gap).ilog2();
@@ -61,8 +64,8 @@ pub fn next_flush(
 #[derive(Clone, Default)]
 pub struct Batching {
     delay_s: f32,
-    /// How much of its input has lately queued for over [`CROWDED_DELAY`].
-    late_share: f32,
+    /// How much of its input has lately queued for over each of the [`CROWDED_DELAYS`].
+    late_shares: [f32; CROWDED_DELAYS.len()],
     measured_at: Time,
 }
 
@@ -70,18 +73,25 @@ impl Batching {
     pub fn measure(&mut self, now: Time, queued_for: Duration) {
         let weight = (now - std::mem::replace(&mut self.measured_at, now)).div_duration_f32(MEMORY).min(1.0);
         self.delay_s += weight * (queued_for.min(LONGEST_DELAY).as_secs_f32() - self.delay_s);
-        self.late_share += weight * (f32::from(queued_for > CROWDED_DELAY) - self.late_share);
+        for (share, delay) in self.late_shares.iter_mut().zip(CROWDED_DELAYS) {
+            // One stall, however long, is no shortage of CPU.
+            *share += (weight * (f32::from(queued_for > delay) - *share)).min(CROWDED_SHARE / 2.0);
+        }
     }
 
     pub fn is_fresh(&self, now: Time) -> bool {
         now - self.measured_at < MEMORY
     }
 
+    /// The gap that a switch wants for its own sake.
     pub fn gap(&self) -> Duration {
-        if self.late_share > CROWDED_SHARE {
-            return CROWDED_GAP;
-        }
-        Duration::from_micros((self.delay_s * 1e6) as u64) * MULTIPLE
+        let steps = self.late_shares.iter().filter(|&&share| share > CROWDED_SHARE).count() as u32;
+        (Duration::from_micros((self.delay_s * 1e6) as u64) * MULTIPLE).max(CROWDED_GAP * steps)
+    }
+
+    /// The gap that a worker asks for. It goes one step at most, since it cannot tell its own delays from the network's.
+    pub fn asked_gap(&self) -> Duration {
+        self.gap().min(CROWDED_GAP)
     }
 }
 
@@ -126,16 +136,27 @@ mod tests {
 
     #[test]
     fn only_a_node_that_is_short_of_cpu_exceeds_the_default_linger_and_none_exceeds_one_that_is_set() {
-        let wait_ms = |(queued_us, linger)| {
+        let waits_ms = |(queued_us, linger)| {
             let mut batching = Batching::default();
-            batching.measure(Time::ZERO + MEMORY, Duration::from_micros(queued_us));
-            (*next_flush(Time::ZERO, batching.gap(), SwitchId(0), &large_tier(linger)).end() - Time::ZERO)
-                .as_millis()
+            (1..=10).for_each(|it| {
+                batching.measure(Time::ZERO + MEMORY / 10 * it, Duration::from_micros(queued_us))
+            });
+            [batching.gap(), batching.asked_gap()].map(|gap| wait_ms(gap, linger))
         };
-        assert_eq!(
-            [(1500, None), (3000, None), (3000, Some(Duration::from_millis(8)))].map(wait_ms),
-            [8, 16, 8]
-        );
+        let set = Some(Duration::from_millis(8));
+        assert_eq!([(1500, None), (3000, None), (3000, set)].map(waits_ms), [[8; 2], [16; 2], [8; 2]]);
+        assert_eq!([(5000, None), (90_000, None), (90_000, set)].map(waits_ms), [[24, 16], [32, 16], [8; 2]]);
+    }
+
+    #[test]
+    fn one_stall_does_not_lengthen_the_linger() {
+        let mut batching = Batching::default();
+        batching.measure(Time::ZERO + MEMORY, MEMORY);
+        assert_eq!(wait_ms(batching.gap(), None), 8);
+    }
+
+    fn wait_ms(gap: Duration, linger: Option<Duration>) -> u128 {
+        (*next_flush(Time::ZERO, gap, SwitchId(0), &large_tier(linger)).end() - Time::ZERO).as_millis()
     }
 
     #[test]

@@ -63,7 +63,12 @@ impl Relays {
     }
 
     /// The address of this worker's relay. None if either of them is bypassed, or has a path that `is_narrow`.
-    pub fn of(&self, now: Time, worker: WorkerId, is_narrow: impl Fn(WorkerId) -> bool) -> Option<SocketAddr> {
+    pub fn of(
+        &self,
+        now: Time,
+        worker: WorkerId,
+        is_narrow: impl Fn(WorkerId) -> bool,
+    ) -> Option<SocketAddr> {
         let sound = |worker| self.0.get(&worker).filter(|it| now >= it.bypassed_until && !is_narrow(worker));
         sound(sound(worker)?.relay).map(|it| it.address)
     }

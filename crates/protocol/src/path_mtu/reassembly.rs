@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ferry_wire::datagram::{Malformed, Piece};
 use ferry_wire::Time;
+use ferry_wire::datagram::{Malformed, Piece};
 
 /// The oldest payloads give way beyond this. A path may shuffle the pieces of a whole backlog, so it is no count of payloads.
 const MAX_BYTES: usize = 8 << 20;

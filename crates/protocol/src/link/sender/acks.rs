@@ -60,7 +60,7 @@ impl Link {
             self.settle_echoes(now);
             self.arrived = mark;
             self.quiet_since = now;
-            self.retransmit_at = now;
+            self.review_retransmits(now);
         } else if mark < self.arrived {
             self.echoes.fill(now, &(mark..mark + 1));
             if self.window.handle_late(mark, self.payload_bytes.min(timing.payload_bytes), timing) {

@@ -64,6 +64,7 @@ impl Link {
     }
 
     pub(super) fn close(&mut self) {
+        self.gathers_until = Time::ZERO;
         if self.open.count > 0 {
             let next = Bundle { entries: self.spares.take(), ..Bundle::default() };
             self.bundles.push_back(std::mem::replace(&mut self.open, next));
@@ -140,6 +141,7 @@ impl Link {
     }
 
     pub(super) fn trim(&mut self) {
+        self.gathers_until = Time::ZERO;
         while self.bundles.pop_front_if(|bundle| bundle.pending == 0).is_some() {
             self.taken_over.take_if(|&mut (last, _)| last == self.first.bundle);
             self.first = self.origin(1);

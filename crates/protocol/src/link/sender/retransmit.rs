@@ -36,7 +36,7 @@ impl Link {
                 bundle.mark = 0;
             }
         }
-        self.retransmit_at = now;
+        self.review_retransmits(now);
     }
 
     /// Makes all that it has sent due again, and starts the back-off afresh. That doubled all through the hold, and
@@ -46,8 +46,13 @@ impl Link {
             (bundle.mark, bundle.sent_at, bundle.first_sent_at) = (0, Time::ZERO, None);
             bundle.pieces = None;
         }
-        self.retransmit_at = now;
+        self.review_retransmits(now);
         self.want_parked();
+    }
+
+    /// Has the next poll look for bundles to send again.
+    pub(super) fn review_retransmits(&mut self, now: Time) {
+        (self.retransmit_at, self.gathers_until) = (now, Time::ZERO);
     }
 
     /// Returns the mark up to which every ack has had its chance, and when that will next rise.

@@ -20,10 +20,10 @@ impl Link {
         if !is_owed && !self.succession.may_have_successor(turn.now) {
             return Time::NEVER;
         }
-            // Its relay may be stuck. One that stays so is fenced within two leases.
-            if self.is_silent_for(STALL, turn.now, turn.timing) {
-                turn.fabric.relays.bypass(self.owner.worker, turn.now + turn.timing.lease * 2);
-            }
+        // Its relay may be stuck. One that stays so is fenced within two leases.
+        if self.is_silent_for(STALL, turn.now, turn.timing) {
+            turn.fabric.relays.bypass(self.owner.worker, turn.now + turn.timing.lease * 2);
+        }
         if !is_owed || turn.now >= self.probe_at(turn.timing) {
             self.probed_at = turn.now;
             // It takes a mark of its own, so that an ack of it shows that all before it has had its chance.
@@ -39,6 +39,9 @@ impl Link {
         let is_early = self.is_full_and_unprobed(timing);
         let wait = if is_early { self.window.echo_overdue_after(timing) } else { timing.probe_after() };
         let usual = self.quiet_since.max(self.probed_at) + wait;
+        // Each bundle asks for an ack too. On crowded hosts acks are often late, and probes would crowd them further.
+        let usual =
+            if timing.is_large && !is_early { usual.max(self.flushed_at + TAIL_PROBE_AFTER) } else { usual };
         // In a large tier the usual wait is over 64 ms, because acks are gathered for that long.
         let is_tail = self.probed_at < self.flushed_at && !self.has_unsent();
         if is_tail { usual.min(self.flushed_at + TAIL_PROBE_AFTER) } else { usual }

@@ -15,7 +15,12 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
 
 impl Link {
     /// Sends what is due, and returns when more may be.
+    #[inline]
     pub fn poll(&mut self, turn: &mut Turn) -> Time {
+        if turn.now < self.gathers_until && self.admission.waiting_bytes() == 0 {
+            return self.gathers_until;
+        }
+        self.gathers_until = Time::ZERO;
         let wake = self.send(turn).min(self.admission.expire_held(turn.now));
         debug_assert!(self.arrived <= self.mark);
         debug_assert!(self.sent <= self.bundles.len() && self.set_aside_bytes <= self.stored_bytes);
@@ -55,11 +60,15 @@ impl Link {
         let paced = Some(self.next_at()).filter(|&at| at > turn.now);
         let one_more_at =
             Some(self.one_more_at(turn.timing)).filter(|&at| at > turn.now).unwrap_or(Time::NEVER);
-        paced
+        let wake = paced
             .unwrap_or(self.retransmit_at.min(one_more_at))
             .min(self.probe(to, turn))
             .min(ring_wake)
-            .min(flush_at)
+            .min(flush_at);
+        if gathers && flush_at < Time::NEVER && self.ring.is_none() {
+            self.gathers_until = wake;
+        }
+        wake
     }
 
     /// A bundle is also closed when the [`Stamp`] changes, and when a slot leaves the link. That is no reason for a datagram.
