@@ -113,7 +113,7 @@ mod tests {
         Piece::all(payload.len(), BASE_PAYLOAD_BYTES).map(write).collect()
     }
 
-    fn add(to: &mut Reassembly, switch: u16, piece: &[u8]) -> Result<Option<Vec<u8>>, Malformed> {
+    fn add(to: &mut Reassembly<Peer>, switch: u16, piece: &[u8]) -> Result<Option<Vec<u8>>, Malformed> {
         let Ok((Header::Piece { number }, body)) = Header::read(piece) else { panic!("not a piece") };
         let from = Peer { node: NodeId::Switch(SwitchId(switch)), incarnation: Incarnation(1) };
         to.add(Time::ZERO, from, number, body)
