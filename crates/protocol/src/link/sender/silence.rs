@@ -43,7 +43,9 @@ impl Link {
         let usual =
             if timing.is_large && !is_early { usual.max(self.flushed_at + TAIL_PROBE_AFTER) } else { usual };
         // In a large tier the usual wait is over 64 ms, because acks are gathered for that long.
-        let is_tail = self.probed_at < self.flushed_at && !self.has_unsent();
+        // A link that has come to doubt its owner sends nothing more either, until a probe is answered.
+        let is_tail = self.probed_at < self.flushed_at
+            && (!self.has_unsent() || self.succession.may_have_successor(self.flushed_at));
         if is_tail { usual.min(self.flushed_at + TAIL_PROBE_AFTER) } else { usual }
     }
 
