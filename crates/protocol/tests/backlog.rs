@@ -34,17 +34,23 @@ impl Bench {
     }
 
     fn with(config: &str) -> Self {
+        Self::among(config, 1, 1)
+    }
+
+    /// The table lists so many switches, and so many workers of one instance. The last of those has the slots.
+    fn among(config: &str, switches: u16, workers: u16) -> Self {
         let mut file: ConfigFile = toml::from_str(config).unwrap();
         // A test may have smaller buffers than a file may, so as to fill them quickly.
         let limits = std::mem::take(&mut file.limits);
         let address = "127.0.0.1:1".parse().unwrap();
         let applicant =
-            Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS };
+            Applicant { nonce: 0, process: 0, address, threads: workers, formats: ferry_flows::FORMATS };
         let mut cluster = ClusterState::new(0, Config { limits, ..file.resolve([1, 2]).unwrap() });
-        for node in [NodeId::Switch(SWITCH), NodeId::Worker(WorkerId(0))] {
+        let (switches, workers) = ((0..switches).map(SwitchId), (0..workers).map(WorkerId));
+        for node in switches.clone().map(NodeId::Switch).chain(workers.map(NodeId::Worker)) {
             cluster.apply(&Record::Joined { node, applicant }, 0);
         }
-        cluster.apply(&Record::VotersProposed { switches: [SWITCH].into() }, 0);
+        cluster.apply(&Record::VotersProposed { switches: switches.collect() }, 0);
         cluster.apply(&Record::VotersAdopted, 0);
         let switch = Switch::new(SWITCH, applicant, 1);
         let mut bench =
@@ -148,6 +154,24 @@ fn a_switch_that_is_short_of_time_batches_for_its_own_sake_but_no_longer_than_li
     (0..200).for_each(|_| _ = bench.millisecond(0, true));
     bench.switch.handle_edge(bench.now, Time::ZERO + 199 * MS, bench.address, b"late");
     assert_eq!(trickle(&mut bench), [1, 0, 0, 0, 0, 0, 6, 0, 0, 0]);
+}
+
+#[test]
+fn only_a_large_tier_uses_relays_and_a_link_that_hears_nothing_bypasses_its_own_for_two_leases() {
+    let is_relayed =
+        |bench: &Bench| [0, 1, 2].map(|it| bench.switch.relay(bench.now, WorkerId(it)).is_some());
+    assert_eq!(
+        [(24, 3), (25, 1)].map(|(switches, workers)| is_relayed(&Bench::among("", switches, workers))),
+        [[false; 3]; 2]
+    );
+    let mut bench = Bench::among("", 25, 3);
+    let mut after = |ms, answers| {
+        (0..ms).for_each(|_| _ = bench.millisecond(1, answers));
+        is_relayed(&bench)
+    };
+    assert_eq!(after(200, true), [true; 3]);
+    assert_eq!([after(100, false), after(3900, true)], [[true, true, false]; 2]);
+    assert_eq!(after(200, true), [true; 3]);
 }
 
 /// The kernel takes datagrams in one trip only if all but the last are of one size.

@@ -67,6 +67,8 @@ pub struct Batching {
     /// How much of its input has lately queued for over each of the [`CROWDED_DELAYS`].
     late_shares: [f32; CROWDED_DELAYS.len()],
     measured_at: Time,
+    /// How long a switch that is short of CPU leaves its input unread. That much queueing is no sign of the shortage.
+    pub tick: Duration,
 }
 
 impl Batching {
@@ -75,7 +77,8 @@ impl Batching {
         self.delay_s += weight * (queued_for.min(LONGEST_DELAY).as_secs_f32() - self.delay_s);
         for (share, delay) in self.late_shares.iter_mut().zip(CROWDED_DELAYS) {
             // One stall, however long, is no shortage of CPU.
-            *share += (weight * (f32::from(queued_for > delay) - *share)).min(CROWDED_SHARE / 2.0);
+            *share +=
+                (weight * (f32::from(queued_for > self.tick + delay) - *share)).min(CROWDED_SHARE / 2.0);
         }
     }
 
@@ -83,15 +86,26 @@ impl Batching {
         now - self.measured_at < MEMORY
     }
 
-    /// The gap that a switch wants for its own sake.
-    pub fn gap(&self) -> Duration {
-        let steps = self.late_shares.iter().filter(|&&share| share > CROWDED_SHARE).count() as u32;
-        (Duration::from_micros((self.delay_s * 1e6) as u64) * MULTIPLE).max(CROWDED_GAP * steps)
+    fn steps(&self) -> u32 {
+        self.late_shares.iter().filter(|&&share| share > CROWDED_SHARE).count() as u32
     }
 
-    /// The gap that a worker asks for. It goes one step at most, since it cannot tell its own delays from the network's.
-    pub fn asked_gap(&self) -> Duration {
-        self.gap().min(CROWDED_GAP)
+    /// For a switch. While its links send only every other `linger` or less often, it needs few turns in between.
+    pub fn choose_tick(&mut self, now: Time, sends_datagrams: bool, timing: &Timing) -> Duration {
+        let is_crowded = timing.crowded_linger > timing.linger && self.is_fresh(now) && self.steps() > 0;
+        self.tick = if is_crowded && sends_datagrams { timing.linger / 2 } else { Duration::ZERO };
+        self.tick
+    }
+
+    /// The gap that this input calls for.
+    pub fn gap(&self) -> Duration {
+        (Duration::from_micros((self.delay_s * 1e6) as u64) * MULTIPLE).max(CROWDED_GAP * self.steps())
+    }
+
+    /// The gap that a worker asks for. Its input may have queued in the network, so it goes beyond the first step only as far
+    /// as the times between its own `turns` do.
+    pub fn asked_gap(&self, turns: &Self) -> Duration {
+        self.gap().min(CROWDED_GAP * turns.steps().max(1))
     }
 }
 
@@ -141,7 +155,8 @@ mod tests {
             (1..=10).for_each(|it| {
                 batching.measure(Time::ZERO + MEMORY / 10 * it, Duration::from_micros(queued_us))
             });
-            [batching.gap(), batching.asked_gap()].map(|gap| wait_ms(gap, linger))
+            assert_eq!(batching.asked_gap(&batching), batching.gap());
+            [batching.gap(), batching.asked_gap(&Batching::default())].map(|gap| wait_ms(gap, linger))
         };
         let set = Some(Duration::from_millis(8));
         assert_eq!([(1500, None), (3000, None), (3000, set)].map(waits_ms), [[8; 2], [16; 2], [8; 2]]);
@@ -153,6 +168,21 @@ mod tests {
         let mut batching = Batching::default();
         batching.measure(Time::ZERO + MEMORY, MEMORY);
         assert_eq!(wait_ms(batching.gap(), None), 8);
+    }
+
+    #[test]
+    fn a_switch_takes_fewer_turns_only_for_as_long_as_it_is_short_of_cpu() {
+        let (mut batching, mut now, timing) = (Batching::default(), Time::ZERO, large_tier(None));
+        let ticks_ms = [1, 3, 1].map(|waits_for_core_ms| {
+            for _ in 0..200 {
+                let wait =
+                    batching.choose_tick(now, true, &timing) + Duration::from_millis(waits_for_core_ms);
+                now = now + wait;
+                batching.measure(now, wait);
+            }
+            batching.tick.as_millis()
+        });
+        assert_eq!(ticks_ms, [0, 4, 0]);
     }
 
     fn wait_ms(gap: Duration, linger: Option<Duration>) -> u128 {
