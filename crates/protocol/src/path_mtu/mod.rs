@@ -172,7 +172,7 @@ impl Fabric {
         payload_bytes(self.narrowed.get(&worker).copied().unwrap_or(self.configured_mtu), address)
     }
 
-    /// None if this worker's bundles go to it directly.
+    /// See [`Machine::relay`](crate::Machine::relay).
     pub fn relay(&self, now: Time, to: WorkerId) -> Option<Relay> {
         let address = self.relays.of(now, to, |worker| self.narrowed.contains_key(&worker))?;
         Some(Relay { address, payload_bytes: payload_bytes(self.configured_mtu, address) })
