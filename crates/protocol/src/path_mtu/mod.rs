@@ -8,6 +8,7 @@
 
 mod discovery;
 mod reassembly;
+mod relays;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -24,7 +25,8 @@ use ferry_wire::{NodeId, Owner, Peer, Time, WorkerId};
 
 use self::discovery::{Discovery, REPAIR_LASTS_BYTES};
 pub use self::reassembly::Reassembly;
-use crate::link::relays::{Relay, Relays};
+pub use self::relays::Relay;
+use self::relays::Relays;
 use crate::membership::Membership;
 use crate::timing::Timing;
 use crate::{Counter, Datagrams};
