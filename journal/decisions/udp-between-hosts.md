@@ -68,7 +68,7 @@ And a worker that is behind takes a bundle whole: with long ones a scale under o
 ## Not done
 
 - [One datagram for all of an instance's workers](ten-times.md#a-link-for-each-instance).
-- A worker that is behind acknowledges every 8 ms, even if no window is full. That is the feedback which turns a crowded core into a collapse.
+- A worker that is behind acknowledges every 8 ms, even if no window is full. That is the feedback which turns a crowded core into a collapse. It [was mended later](full-hosts.md).
 - Keys and replay windows in a flat array, prefetched for each batch. The profile promises 2 to 3%.
 
 ## Review

@@ -1,0 +1,79 @@
+# A full host must send fewer datagrams
+
+## The problem
+
+`harborline-udp` [shed millions of packets](../runs/udp-and-rescue-against-the-release.md) on a slower machine, and a packet cost more the more was shed.
+On an EPYC of family 26 the same happened at 8 Mpps: the tier delivered 3.1. It sent 18.7 million bundles, 3.2 million probes, and 14 million datagrams from the workers, where one for every four bundles was meant.
+
+The simulator showed it too. With 200 switches, a thousand packets took 267 datagrams at 90% of a worker's capacity, and 433 at 110%.
+
+## The causes
+
+Each was a rule that is right for three switches, and that acts just when a worker has no time to spare.
+
+| change | datagrams for a thousand packets at 50%, 90%, 110% and 200% load |
+| --- | --- |
+| before | 361, 267, 433, 405 |
+| A worker that is behind gathers acknowledgements for 32 ms, not 8, and the window allows for that. | 361, 229, 278, 211 |
+| And its switches no longer cut bundles at 10 ms and datagrams at 500 bytes. | 361, 211, 178, 115 |
+| And a bundle that a new stamp or a flip has closed waits for the switch's next moment. | 348, 203, 177, 117 |
+| The same, with the window stretched by 16 ms in place of 32. This is what ships. | not run, not run, 162, 161 |
+
+These are from the simulator, with datagrams that take up to 6 ms. The window's stretch decides the delay at twice the capacity: 163 ms before, 209 with 32 ms, 169 with 16, and 487 with none, since the worker then starves and its switches take that for a stall.
+To leave out the tail probe of a link whose window is full gave 103 datagrams, but delays of 317 ms for the same reason. It was dropped.
+
+We had also suspected retransmits. They were one packet in ten thousand.
+
+Two more changes came from profiles. A link sent a probe whenever an acknowledgement was 8 ms late, though its bundles were asking for one too. Without those, probes fell from 1.7 million in a run to 0.6.
+And a link now skips the polls in which only packets have joined its open bundle. That was not timed by itself, and the profile promised 2% at most.
+
+## That was not enough
+
+The tier then carried 7.7 of the 8 Mpps, but still fell a second behind in a scale. At 64 instances its 12,800 links fill the machine at a gap of 16 ms, nearly whatever they carry.
+So the gap now grows in steps, to 24 ms and 32 ms, when a quarter of a node's input waits over 4 ms and 8 ms. And a switch that is short of CPU reads its input only every 4 ms.
+
+These are all the runs on the EPYC of family 26, of copies of the scenario that were cut to between 7 and 14 s. Other work was on a few of the cores in most of them, so the longest delays are too high.
+
+| build | Mpps offered | delivered | ns in instance and switch | p99 and longest delay of a moved flow, ms | shed |
+| --- | --- | --- | --- | --- | --- |
+| 0556340f | 8 | 3.1 | 2,966 + 4,909 | 13,237; 13,652 | 10,459,705 |
+| the first table's changes | 8 | 7.7 | 1,424 + 1,587 | 1,803; 2,087 | 1,964,861 |
+| and fewer probes and polls | 7 | 7.0 | 1,546 + 1,649 | 705; 896 | 304,986 |
+| and a better test of whether a worker is behind | 8 | stopped after 55 s | | | |
+| the same | 7 | 6.8 | 1,698 + 1,743 | 1,082; 1,360 | 521,614 |
+| and a switch's steps, up to 24 ms | 7 | 7.0 | 1,592 + 1,622 | 38; 87 | 0 |
+| up to 32 ms | 8 | 8.0 | 1,421 + 1,380 | 39; 83 | 3,298 |
+| the same | 5 | 5.0 | 2,180 + 2,319 | 36; 151 | 4,815 |
+| the same | 6 | 6.0 | 1,776 + 1,914 | 34; 81 | 0 |
+| and fixed ticks of 4 ms in switches and 2 ms in workers | 6 | 6.0 | 1,678 + 1,645 | 31; 74 | 0 |
+| or of 7.5 ms in switches | 6 | 6.0 | 1,692 + 1,495 | 36; 92 | 0 |
+
+None passed. Eight more runs were on an EPYC of family 25, whose hypervisor took between one and two cores in the six at 5 Mpps. None of those passed either.
+
+| | Mpps | shed, thousands | longest delay, s |
+| --- | --- | --- | --- |
+| a switch's steps | 5 | 670; 869 | 1.4; 2.6 |
+| and the fixed ticks | 5 | 1,126; 746 | 3.2; 2.5 |
+| the switch's tick alone | 5 | 479 | 1.8 |
+| both ticks, and a busy thread gives way after 1.5 ms in place of 4 | 5 | 4,102 | 6.5 |
+| a switch's steps | 7 | 222 | 2.4 |
+| and the fixed ticks | 7 | 71 | 0.75 |
+
+There the mean gap stayed near 23 ms while workers were far behind. So a worker now takes the steps too, as far as the times between its own turns bear out that the wait was for a core and not in the network.
+That, and the tick as it ships, were not timed by themselves.
+
+## Why 12.5 Mpps is out of reach
+
+This is where 28 cores went in a scale at 7 Mpps, in the third run above. No function has over 4%.
+
+| | cores |
+| --- | --- |
+| the kernel's network stack | 8.8 |
+| scheduling, polling and page faults | 3.5 |
+| seals | 1.8 |
+| the rest of the switches: steering, links, and packets that waited for a window | 6.1 |
+| the rest of the workers, over half of it for flows | 6.4 |
+| the rest of the traffic generator | 2.2 |
+
+Nine or ten processes share each core, so nothing stays in a cache, and a datagram costs about four times [what it does alone](udp-between-hosts.md#the-roofline).
+Only a longer gap would make room for 12.5 Mpps, and the 50 ms do not allow one.
