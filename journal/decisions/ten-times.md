@@ -1,6 +1,6 @@
 # Ten times Harborline
 
-This is arithmetic. Nothing in it has been built or run at this size.
+This is arithmetic. Nothing in it has been run at this size.
 
 ## The problem
 
@@ -30,12 +30,17 @@ That needs no new code, and a fault in one cell's log or configuration costs a t
 
 ## A link for each instance
 
-This is not built. It would save 31 of Harborline's 42 cores above. `harborline-udp` cannot show it, since its instances have one worker each. Three ways were thought through.
+This saves 31 of Harborline's 42 cores above, less about 3 because each worker still acknowledges by itself. `harborline-udp` cannot show it, since its instances have one worker each. Four ways were thought through, and the last is built.
 
 - *One socket for the instance, with the kernel steering each segment of a GSO run to its worker.* A run that arrives whole, as on a virtual device or after GRO, is steered once, by its first segment.
 - *One link in the protocol.* Marks, windows and leases would become the instance's, and a slow worker would hold up the others' packets. Workers share nothing today, and the rules for successors go by worker.
-- *One datagram for the instance, below the protocol.* A switch's links now send at the same moments, so its driver could put the sealed datagrams for one instance end to end. It would send them to one worker, chosen by the switch's id,
-  whose driver passes the others on through a queue in memory. Each part keeps its own seal, marks and window.
+- *One socket that all workers read under a lock.* It needs a further port, wakes every worker for every datagram, and stops them all when the holder of the lock loses its core.
+- *One datagram for the instance, below the protocol.* The switch's driver puts the sealed datagrams for one instance end to end, and sends them to one worker, chosen by the switch's id.
+  That worker's driver passes the others on through a queue in memory. Each part keeps its own seal, marks and window.
 
-The third is the one to build. It has three things to get right. Every marked datagram of a link must take the same way, or the worker sees reordering. A worker that stalls must not hold up its siblings for long.
-And at an MTU of 1,500 the whole must be cut into equal pieces, or nothing is gained.
+Three things had to be right. Every marked datagram of a link takes the same way, probes too, or the worker would see gaps whenever the relay is slow.
+A link bypasses a relay that may be stuck only after 200 ms of silence: any sooner, a full host would fall back to four times the datagrams.
+And at an MTU of 1,500 the whole is cut into equal pieces. A retransmit goes directly, since path MTU discovery takes its arrival as proof of its size.
+
+The price is that one thread which stands still can delay a share of its siblings' packets by those 200 ms, and that a relayed packet may wait for one more tick.
+The simulator does not model relays. To it they are a network that delays, loses and reorders.

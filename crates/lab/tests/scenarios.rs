@@ -126,6 +126,14 @@ fn moves_keep_order_as_far_as_the_next_hop_though_their_sources_are_further_from
 }
 
 #[test]
+fn a_large_tier_reaches_all_of_an_instances_workers_through_one() {
+    let report = Bench::new().run(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/relays.toml"), &[], 0);
+    let count = |name: &str| report["counters"]["instances"][name].as_u64().unwrap();
+    // Two in three are for another worker, but for the links that bypass their relays.
+    assert!(count("datagrams_sent_total.relay") > count("bundles_received_total") / 10);
+}
+
+#[test]
 fn every_kind_of_step_works() {
     let report = Bench::new().run("every-step.toml", &[], 0);
     assert!(report["excused"]["flows"].as_u64() > Some(0));

@@ -10,7 +10,7 @@ use tracing::{info, warn};
 
 use crate::address::{cannot_bind, resolve};
 use crate::cores::Cores;
-use crate::driver::{Fabric, Setup, Sockets};
+use crate::driver::{Fabric, Mailboxes, Setup, Sockets};
 use crate::keys::{self, Holder, Keys, NodeName};
 use crate::sys::Udp;
 
@@ -54,6 +54,8 @@ pub(crate) struct Member {
     fabric: Fabric,
     process: u32,
     threads: u16,
+    /// Only if there are several threads.
+    mailboxes: Option<Mailboxes>,
 }
 
 impl Member {
@@ -79,6 +81,7 @@ impl Member {
             fabric: options.fabric,
             process: u32::from_ne_bytes(keys::random()),
             threads,
+            mailboxes: (threads > 1).then(|| Mailboxes::new(threads)).transpose()?,
         })
     }
 
@@ -102,6 +105,10 @@ impl Member {
         let listener = listener.transpose().with_context(|| cannot_bind("--listen", bound))?;
         let address = self.advertise.map_or(Ok(bound), |first| for_thread("--advertise", first, thread))?;
         info!(%node, %address, "listening");
+        let mut sockets = Sockets::new(node, &self.keys.current().fabric, address, fabric, edge)?;
+        if let (NodeId::Worker(worker), Some(mailboxes)) = (node, &self.mailboxes) {
+            sockets.use_mailboxes(worker, mailboxes.clone());
+        }
         let setup = Setup {
             node,
             keys: self.keys.clone(),
@@ -109,7 +116,7 @@ impl Member {
             core: self.cores.as_ref().map(|cores| cores.deal(number)),
             fabric: self.fabric,
             coordinators: self.coordinators.clone(),
-            sockets: Some(Sockets::new(node, &self.keys.current().fabric, address, fabric, edge)?),
+            sockets: Some(sockets),
         };
         Ok((
             setup,
