@@ -8,7 +8,7 @@ Most were found as strict as before, or as strict about a new rule. These were n
 | change | what it could hide | remedy |
 | --- | --- | --- |
 | The race of a small retransmit buffer on rings lost its distances of 1,000 and 1,200 µs. | Little, since such buffers are now refused in files. | |
-| The simulator's rule that no worker idles while a packet waits was widened three times, and does not apply amid faults. | About 15 ms of idleness in 100. | A worker would have to notice sooner than in 10 ms that it is idle. |
+| The simulator's rule that no worker idles while a packet waits was widened three times, and does not apply until 50 ms after a fault. | About 15 ms of idleness in 100. | A worker would have to notice sooner than in 10 ms that it is idle. |
 | A rescale that crowds its source's core must shed nothing for 150 ms, and not 450. Full rings may take 160 ms, and not 100. | Nothing hidden: the product is [worse there](../bugs/crowded-rescale.md). | |
 | `races/detours.rs` allows a worker 116 slots after retries, and not 108. That is the worst value seen. | Relays that gain slots with each retry. | File it, with 108 as the marked test. |
 | Six races of large final copies became two. | [slow-copy](../bugs/slow-copy.md), which now has its own race. | |
@@ -86,3 +86,19 @@ The review changed two checkers itself. A second reader accepted both.
 | --- | --- |
 | Whether a worker was overloaded | A freeze no longer ends an overload, if the worker had no rest before it and has none after. In seed 1900000961 it had none, and a packet was judged as shed for a worker that was never overloaded. |
 | Fairness | It sees a slot change links when the log or a redirect says so, and not with the slot's next packet. Its commit names seed 1900000436, but the horizon alone lets that pass. |
+
+## Overload: floods and crowded hosts
+
+Nobody but their author has read these.
+
+| test or checker | change |
+| --- | --- |
+| The simulator's rule on overload | A freeze no longer prolongs an overload, and a frozen worker has no excuse of a late acknowledgement. A worker that wakes now says that it is only behind. |
+| The simulator's rule on idleness | It applies from 50 ms after a fault, to the last 50 ms of a wait while the tier recovers. Other workers' time counts only during that recovery. |
+| The lab's rule on idleness | A fault excuses only its own length and 10 ms, and only on the packet's path. |
+| Fairness, in both | Packets whose slots changed links are compared with those that took the same path. A second pairing judges the heavier moving senders. In the simulator it failed one race by taking a light sender for a heavy one, and was then given a margin and the staying sender's quieter spell. |
+| The lab's fairness | It no longer leaves out what an overloaded destination may have shed, and allows the destination's own share. The fixture's destination now sheds, and a control fails. |
+| Seed 1955000179 | No longer expected to fail. Nothing was aimed at it. |
+| The unit tests of the ranking | SYNs for different addresses have different sources, which were ignored before. |
+| The two scenario tests that need whole cores | They ask for real-time priority. |
+| `with_uneven_traffic_the_move_or_the_overload_is_over_as_soon` | It was changed to allow for a destination that is just full, failed all the same, and was put back. |
