@@ -12,6 +12,13 @@ A packet counts if it comes out within 0.7 s. Each row is one run of seven readi
 | fb25394a | 417 | 307 | 206 |
 | with early forms of changes 1, 3 and 4 below | 370 | 60 | 364 |
 | and of change 2 | 889 | 1,296 | 1,200 |
+| with all five, nearly as they are now | 900 | 794 | 963 |
+| under the flood of SYNs: fb25394a | 552 | 1,005 | 816 |
+| under the flood of SYNs: all five | 1,276 | 1,077 | 1,327 |
+
+**That is far from the target of 1%.** These workers had 1 to 4% of a core, and late packets were not told from lost ones. Under the scan, both builds passed everything.
+With all five, a development build carried under half as many packets as the release build of fb25394a: 185,000 against 437,000, and 205,000 against 471,000. That was not traced.
+The early form of change 2 allowed a whole window, to any packet lighter than half of the queue, and did better here.
 
 ## The causes, and what was changed
 1. **A forged flood looked like many light senders.** The one server of the 200 connections was then the heaviest sender, and lost everything. Rare sources now count together, by protocol and destination, as far as they outnumber all other packets.
@@ -35,6 +42,7 @@ A packet counts if it comes out within 0.7 s. Each row is one run of seven readi
 | To answer a probe at once if nothing else of its switch is queued | No change to [moved-overload](../bugs/moved-overload.md): 265 ms both ways. Dropped. |
 
 ## Not mended
+- **`with_uneven_traffic_the_move_or_the_overload_is_over_as_soon` fails on UDP.** Its source keeps shedding while the last moves stand still for 200 ms. The loads suggest that the destination, which is just full, is resting from its copy.
 - **`rescue` breaks its 250 ms.** With changes 1 to 5, a development build took 255, 259 and 253 ms (seeds 71003 to 71005). A release build of fb25394a took 233 and 229 ms (71001, 71002), and did not take turns with it.
   Each of the three latest packets was sent 150 ms before the scale, so it had waited its whole deadline when the moves began. That fits [moved-overload](../bugs/moved-overload.md), and was not traced. The 99th percentile fell from 198 to 185 ms.
 - A flood from outside that is under half of a queue, in a tier with no named tenants, costs light senders as much as itself.
