@@ -79,8 +79,10 @@ struct Weight {
 
 impl Weight {
     #[inline]
-    fn exceeds(self, other: Self) -> bool {
-        let is_more = |one: u32, other: u32| one > other + other / 3 + NOISE;
+    fn exceeds(self, other: Self, is_sampled: bool) -> bool {
+        // A count in a sample varies by about its root.
+        let chance = |count: u32| NOISE + if is_sampled { 2 * count.isqrt() } else { 0 };
+        let is_more = |one: u32, other: u32| one > other + other / 3 + chance(other);
         let within_group = match self.is_syn_flood == other.is_syn_flood {
             true => is_more(self.source, other.source),
             false => self.is_syn_flood,
@@ -113,6 +115,8 @@ pub struct Senders {
     sources: HashMap<(Network, u32), u32>,
     sets: HashMap<(Network, Set), u32>,
     has_named_tenants: bool,
+    /// Whether the queue was too long to count whole.
+    is_sampled: bool,
     compared: Vec<Weight>,
     /// Most packets share a few weights, so each is ranked once.
     ranks: HashMap<Weight, Rank>,
@@ -124,6 +128,7 @@ impl Senders {
     pub fn count(&mut self, packets: u32, queue: impl Iterator<Item = (Sender, Network)>) {
         let Self { sample, sources, sets, compared, ranks, draws, .. } = self;
         _ = (sample.clear(), sources.clear(), sets.clear(), compared.clear(), ranks.clear());
+        self.is_sampled = packets > COUNTED;
         sample.extend(queue.filter(|_| packets <= COUNTED || draw_below(packets, draws) < COUNTED));
         for &(sender, network) in &*sample {
             *sources.entry((network, sender.source)).or_default() += 1;
@@ -154,11 +159,11 @@ impl Senders {
     pub fn rank(&mut self, sender: Sender, network: Network) -> Rank {
         let own = self.weigh(sender, network);
         *self.ranks.entry(own).or_insert_with(|| {
-            let heavier = || self.compared.iter().filter(|other| other.exceeds(own));
+            let heavier = || self.compared.iter().filter(|other| other.exceeds(own, self.is_sampled));
             Rank {
                 heavier: heavier().count() as f32 / self.compared.len().max(1) as f32,
                 is_heavy: own.group as usize >= (self.sample.len() / 2).max(COMPARED)
-                    || self.compared.iter().any(|&other| own.exceeds(other)),
+                    || self.compared.iter().any(|&other| own.exceeds(other, self.is_sampled)),
                 is_syn_flood: own.is_syn_flood,
                 follows_syn_flood: heavier().any(|it| it.is_syn_flood),
             }
