@@ -71,6 +71,14 @@ impl Aliases {
         self.addresses.get(end.ip()).map_or(end.into(), |address| (address.real, end.port()).into())
     }
 
+    /// The map cannot be asked for an entry's place, so this looks them up. Nothing waits for the results, so the misses overlap.
+    #[inline]
+    pub fn prefetch(&self, flow: &Flow) {
+        for end in flow.all_ends() {
+            std::hint::black_box(self.addresses.contains_key(end.ip()));
+        }
+    }
+
     /// What an end is in a record, or would be if it were pinned now.
     #[inline(always)]
     pub fn of(&self, end: SocketAddr, hasher: &Hasher) -> SocketAddrV4 {

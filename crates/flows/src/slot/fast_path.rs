@@ -15,7 +15,7 @@ use zerocopy::FromBytes;
 use super::Slot;
 use crate::aliases::first_choice;
 use crate::lookup::{port_key, port_tuple};
-use crate::record::{Key, Kind, Record, Tuple, Way};
+use crate::record::{Flow, Key, Kind, Record, Tuple, Way};
 use crate::table::Place;
 use crate::tcp::{Phase, Segment};
 use crate::{Context, Policy, rewrite};
@@ -104,13 +104,15 @@ impl Slot {
     }
 
     /// Whether the packet seems to open a flow or to change its phase. Such a packet touches a dozen more cache lines, which
-    /// three more steps fetch.
+    /// three more steps fetch. So does any IPv6 packet, for its aliases.
     #[inline]
     pub fn expects_change(&self, guess: &Guess) -> bool {
         self.table.get_guessed(guess.place).is_none_or(|record| {
-            guess.flags.is_some_and(|flags| {
-                flags.any(Flags::SYN | Flags::FIN | Flags::RST) | (record.tcp.phase() != Phase::Established)
-            })
+            record.flow.is_ipv6()
+                | guess.flags.is_some_and(|flags| {
+                    flags.any(Flags::SYN | Flags::FIN | Flags::RST)
+                        | (record.tcp.phase() != Phase::Established)
+                })
         })
     }
 
@@ -126,15 +128,24 @@ impl Slot {
         self.table.prefetch_for_change(guess.hash, guess.place);
         if guess.place == Place::NOWHERE && guess.way == Way::FromTenant {
             self.ports.prefetch();
+        } else if self.guessed_ipv6_flow(guess).is_some() {
+            prefetch::whole(self.aliases());
         }
     }
 
-    /// The last, for the place of a new record.
+    /// The last, for the place of a new record, or the addresses of an IPv6 one.
     #[inline]
     pub fn prefetch_for_opening(&self, guess: &Guess) {
         if guess.place == Place::NOWHERE {
             self.table.prefetch_vacancy();
+        } else if let Some(flow) = self.guessed_ipv6_flow(guess) {
+            self.aliases().prefetch(flow);
         }
+    }
+
+    #[inline]
+    fn guessed_ipv6_flow(&self, guess: &Guess) -> Option<&Flow> {
+        self.table.get_guessed(guess.place).map(|record| &record.flow).filter(|flow| flow.is_ipv6())
     }
 
     /// Translates the packet that `guess` was made for, and gives the network that it is for; or does nothing.
