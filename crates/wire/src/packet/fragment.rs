@@ -59,7 +59,8 @@ pub fn split(packet: &[u8], mut mtu: usize, mut emit: impl FnMut(&[u8])) {
                 fragment[size_of::<ipv4::Header>()..][place].fill(ipv4::OPTION_PADDING);
             }
         }
-        if Fragment::place(&mut fragment, offset, offset + piece.len() == payload.len()).is_ok() {
+        let place = Fragment { offset, is_last: offset + piece.len() == payload.len(), ..whole };
+        if place.write(&mut fragment).is_ok() {
             emit(&fragment);
         }
     }

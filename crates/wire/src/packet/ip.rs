@@ -136,16 +136,22 @@ impl Fragment {
 
     /// Makes a packet's headers say how long it is, and where it belongs. IPv4's "don't fragment" is cleared.
     pub fn place(packet: &mut [u8], offset: usize, is_last: bool) -> Result<(), Error> {
-        let (at, field) = match split_quoted(packet)?.0 {
-            Header::V4(..) => (
-                std::mem::offset_of!(ipv4::Header, fragment),
-                (offset / 8) as u16 | if is_last { 0 } else { ipv4::MORE_FRAGMENTS },
-            ),
-            Header::V6(_, extensions) => (
-                usize::from(extensions.fragment_at.ok_or(Error::Extensions)?.0)
+        Self { offset, is_last, ..Self::of(packet).ok_or(Error::Extensions)? }.write(packet)
+    }
+
+    /// The same for a packet that has this fragment's headers, whatever follows them.
+    pub fn write(self, packet: &mut [u8]) -> Result<(), Error> {
+        let (at, field) = if ipv6::is_ipv6(packet) {
+            (
+                self.header_bytes - size_of::<FragmentHeader>()
                     + std::mem::offset_of!(FragmentHeader, offset_and_more),
-                offset as u16 | u16::from(!is_last),
-            ),
+                self.offset as u16 | u16::from(!self.is_last),
+            )
+        } else {
+            (
+                std::mem::offset_of!(ipv4::Header, fragment),
+                (self.offset / 8) as u16 | if self.is_last { 0 } else { ipv4::MORE_FRAGMENTS },
+            )
         };
         packet[at..][..2].copy_from_slice(&field.to_be_bytes());
         set_length(packet)
