@@ -55,6 +55,11 @@ pub struct GivenUp {
 }
 
 impl GivenUp {
+    /// Whether a slot whose clock has this reading can have got so far.
+    pub fn is_possible_at(&self, now_ns: u64) -> bool {
+        self.at_ns <= now_ns
+    }
+
     /// Before this, no class needs its notes.
     pub fn of_all_classes_ns(&self) -> u64 {
         Class::CONNECTIONLESS.map(|class| self.by_class_ns[class as usize]).into_iter().min().unwrap_or(0)

@@ -265,7 +265,8 @@ fn split(patch: &[u8]) -> Result<(Header, Lists<'_>), PatchError> {
             rest.split_off(..streams as usize * size_of::<Entry<4>>())?.into(),
             rest.into(),
         ];
-        (header.clock_ns < Deadline::LAST_NS).then_some(lists)
+        (header.clock_ns < Deadline::LAST_NS && header.given_up.is_possible_at(header.clock_ns))
+            .then_some(lists)
     };
     lists().map(|lists| (header, lists)).ok_or(PatchError::Malformed)
 }
