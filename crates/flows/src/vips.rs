@@ -15,7 +15,7 @@ use crate::record::{Flow, Kind, Tuple, Way};
 /// A VIP for both protocols is here twice.
 #[derive(Clone, Debug)]
 pub struct Vips {
-    services: HashMap<(SocketAddr, Kind), Service>,
+    services: HashMap<(u128, u32), Service>,
     addresses: BTreeSet<SocketAddr>,
 }
 
@@ -36,7 +36,7 @@ pub struct Service {
 impl Vips {
     pub fn new(config: &Config, hasher: &Hasher) -> Self {
         let services = config.vips.iter().flat_map(|vip| {
-            let key = |&protocol| (vip.address, Kind::new(protocol, Way::ToVip));
+            let key = |&protocol| service_key(vip.address, Kind::new(protocol, Way::ToVip));
             vip.protocol.each().iter().map(move |protocol| (key(protocol), Service::new(vip, config, hasher)))
         });
         Self { services: services.collect(), addresses: config.vips.iter().map(|vip| vip.address).collect() }
@@ -53,8 +53,9 @@ impl Vips {
         }
     }
 
+    #[inline(always)]
     pub fn get(&self, vip: SocketAddr, kind: Kind) -> Option<&Service> {
-        self.services.get(&(vip, kind))
+        self.services.get(&service_key(vip, kind))
     }
 
     pub fn len(&self) -> usize {
@@ -82,9 +83,16 @@ impl Vips {
         self.of(flow, aliases).is_some_and(|service| service.down.contains(&backend))
     }
 
+    #[inline(always)]
     fn of(&self, flow: &Flow, aliases: &Aliases) -> Option<&Service> {
         self.get(aliases.real(flow.server()), flow.kind).filter(|service| service.network == flow.inside())
     }
+}
+
+/// Two numbers are hashed and compared faster than a `SocketAddr`.
+#[inline(always)]
+fn service_key(vip: SocketAddr, kind: Kind) -> (u128, u32) {
+    (ferry_wire::packet::ip::to_ipv6(vip.ip()).to_bits(), u32::from(vip.port()) << 8 | kind as u32)
 }
 
 impl Service {
