@@ -67,6 +67,7 @@ impl Aliases {
     }
 
     /// An ICMP error may quote a packet to a multicast address, which then stands for itself.
+    #[cold]
     #[inline(never)]
     fn look_up(&self, end: SocketAddrV4) -> SocketAddr {
         self.addresses.get(end.ip()).map_or(end.into(), |address| (address.real, end.port()).into())

@@ -51,6 +51,7 @@ impl Policy {
         Guess { hash, place: Place::NOWHERE, way, network, flags }
     }
 
+    #[cold]
     #[inline(never)]
     fn guess_ipv6(&self, network: Network, packet: &[u8]) -> Option<Guess> {
         let (ip, payload) = ipv6::Header::ref_from_prefix(packet).ok()?;
@@ -172,6 +173,7 @@ impl Slot {
         }
     }
 
+    #[cold]
     #[inline(never)]
     fn take_ipv6_fast_path(&mut self, guess: Guess, packet: &mut [u8], cx: &Context) -> Option<Network> {
         if !ipv6::is_ipv6(packet) {
