@@ -18,6 +18,8 @@ use crate::membership::directory::Directory;
 use crate::timing::Timing;
 
 const STEPS_PER_ROUND: usize = 16;
+/// A worker with no traffic takes this many steps at once, since it has to wake up for each.
+const IDLE_STEPS: usize = 4;
 /// A worker that is early by less than this part of a round waits for the others, and stretches its steps by this part at most.
 const LONGEST_STRETCH: u64 = 16;
 
@@ -27,6 +29,10 @@ pub struct Round {
     /// When the next step is due.
     pub step_at: Time,
     reference: Option<Reference>,
+    /// Whether the worker has no packets and no moves,
+    pub is_idle: bool,
+    /// and when it last had none at a step.
+    idle_at: Option<Time>,
 }
 
 /// A reading of the clock that gives the phase.
@@ -47,14 +53,22 @@ impl Round {
     /// Gives the next few switches to ask.
     pub fn step(&mut self, now: Time, timing: &Timing, directory: &Directory) -> Vec<SwitchId> {
         let (all, switches) = (|| directory.switches(), directory.len().max(1));
-        // A step ends with the round, so that all workers divide the switches alike.
-        let first = all().take_while(|&switch| switch < self.next_switch).count() % switches;
-        let step = Vec::from_iter(all().skip(first).take(switches.div_ceil(STEPS_PER_ROUND)));
-        self.next_switch = step.last().map_or(self.next_switch, |last| SwitchId(last.0.wrapping_add(1)));
-        let share = |count: usize| timing.lease_round() * count as u32 / switches as u32;
-        let (length, next_phase) = (share(step.len().max(1)), share(first + step.len()));
         // A small tier has too few requests for their cost to matter.
         let reference = self.reference.filter(|_| switches > STEPS_PER_ROUND);
+        let is_idle = self.is_idle && reference.is_some();
+        self.idle_at = is_idle.then_some(now).or(self.idle_at.filter(|&at| now - at < timing.silence()));
+        // Steps end at multiples of their size, and with the round, so that all workers divide the switches alike.
+        let first = all().take_while(|&switch| switch < self.next_switch).count() % switches;
+        let size = switches.div_ceil(STEPS_PER_ROUND);
+        let [usual, long] = [size, size * IDLE_STEPS].map(|size| (size - first % size).min(switches - first));
+        let taken = if is_idle { long } else { usual };
+        // A long step asks most of its switches early. They must not wait for longer than a round once traffic has begun.
+        let was_long = self.idle_at.is_some() && first.is_multiple_of(size * IDLE_STEPS);
+        let step = Vec::from_iter(all().skip(first).take(if was_long { long } else { taken }));
+        self.next_switch =
+            step.get(taken - 1).map_or(self.next_switch, |last| SwitchId(last.0.wrapping_add(1)));
+        let share = |count: usize| timing.lease_round() * count as u32 / switches as u32;
+        let (length, next_phase) = (share(taken), share(first + taken));
         self.step_at =
             now + reference.map_or(length, |it| it.adjust(now, length, next_phase, timing.lease_round()));
         debug_assert!((length / 2..=length + length / 16).contains(&(self.step_at - now)));
@@ -79,7 +93,7 @@ impl Reference {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use ferry_wire::table::RoutingTable;
     use ferry_wire::{ConfigFile, Incarnation};
@@ -87,7 +101,11 @@ mod tests {
     use super::*;
 
     /// When a worker that starts then asks each of 200 switches, up to the tenth second. Switch 0 never answers.
-    fn requests(start_ms: u64, clock: impl Fn(SwitchId, Time) -> u64) -> BTreeMap<SwitchId, Vec<Time>> {
+    fn requests(
+        start_ms: u64,
+        is_idle: impl Fn(u64) -> bool,
+        clock: impl Fn(SwitchId, Time) -> u64,
+    ) -> BTreeMap<SwitchId, Vec<Time>> {
         let table = RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
         let (timing, mut directory, mut round) =
             (Timing::new(&table), Directory::default(), Round::default());
@@ -102,6 +120,7 @@ mod tests {
         let (mut now, mut requests) =
             (Time::ZERO + Duration::from_millis(start_ms), BTreeMap::<_, Vec<_>>::new());
         while now - Time::ZERO < Duration::from_secs(10) {
+            round.is_idle = is_idle(now.as_nanos() / 1_000_000);
             for switch in round.step(now, &timing, &directory) {
                 requests.entry(switch).or_default().push(now);
                 if switch != SwitchId(0) {
@@ -117,11 +136,27 @@ mod tests {
     #[test]
     fn workers_that_start_apart_come_to_ask_each_switch_together() {
         let last_requests = |start_ms| {
-            let requests =
-                requests(start_ms, |switch, now| now.as_nanos() + u64::from(switch.0) * 77_777_777);
+            let requests = requests(
+                start_ms,
+                |_| false,
+                |switch, now| now.as_nanos() + u64::from(switch.0) * 77_777_777,
+            );
             Vec::from_iter(requests.values().map(|times| times[times.len() - 1]))
         };
         assert!((1..500).step_by(37).all(|start_ms| last_requests(start_ms) == last_requests(0)));
+    }
+
+    #[test]
+    fn an_idle_worker_wakes_four_times_a_round_and_is_late_for_no_switch_when_traffic_comes_and_goes() {
+        let times = requests(0, |_| true, |_, now| now.as_nanos()).into_values().flatten();
+        assert_eq!(BTreeSet::from_iter(times.filter(|&at| (at - Time::ZERO).as_secs() == 5)).len(), 8);
+        for every_ms in [45, 310, 730, 1290] {
+            for times in requests(0, |ms| ms / every_ms % 2 == 1, |_, now| now.as_nanos()).values() {
+                assert!(
+                    times.len() >= 19 && times.windows(2).all(|pair| (pair[1] - pair[0]).as_millis() <= 500)
+                );
+            }
+        }
     }
 
     #[test]
@@ -132,7 +167,7 @@ mod tests {
             |_, now| now.as_nanos() / 20 * 19,
             |_, now| now.as_nanos().wrapping_mul(0x9E37_79B9_7F4A_7C15),
         ];
-        for requests in clocks.map(|clock| requests(0, clock)) {
+        for requests in clocks.map(|clock| requests(0, |_| false, clock)) {
             assert_eq!(requests.values().filter(|times| times.len() >= 18).count(), 200);
             let mut gaps = requests.values().flat_map(|times| times.windows(2)).map(|pair| pair[1] - pair[0]);
             assert!(gaps.all(|gap| (249..=531).contains(&gap.as_millis())));
