@@ -26,6 +26,14 @@ def quarantine():
         expect(4.9 < last - first < 5.2, f"they refused DNS for {last - first:.2f} s", "D49")
 
 
+@case("quarantine:amid-scales", "D49", 15, "long-quarantine")
+def quarantine_amid_scales():
+    """The same while the other three instances scale to two and back without a pause."""
+    with Tier(instances=4, spares=0) as t, t.meanwhile(lambda n: t.ferry(f"scale {2 + n % 2} --force") if n else sleep(3), 0):
+        first, *_, last = dns_after_a_death(t)
+        expect(4.9 < last - first < 5.2, f"they refused DNS for {last - first:.2f} s")
+
+
 @case("empty-tier-refuses", "B16", 15, "udp-after-death", SLEEPS)
 def empty_tier_refuses():
     """New connections are refused only while capacity is short. An heir's quarantine breaks this."""
