@@ -135,6 +135,13 @@ groups:
         annotations:
           summary: "{{ $value }} paths between nodes are narrower than `mtu`. `ferry status` lists them. Widen them, or lower it."
 
+      - alert: FerryShortOfCores
+        expr: rate(ferry_worker_core_wait_seconds_total[1m]) > 0.25 or rate(ferry_switch_core_wait_seconds_total[1m]) > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} often waits for a core, so a move may pause flows for over 50 ms. Give it its own with `FERRY_CORES`."
+
       - alert: FerryNextHopSilent
         expr: max(ferry_worker_silent_next_hops) > 0
         for: 1m

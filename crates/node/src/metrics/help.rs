@@ -8,6 +8,7 @@ pub fn of(name: &str) -> Option<&'static str> {
         "polling_seconds_total" => {
             "Processor time that a thread with a core of its own spent looking for work."
         }
+        "core_wait_seconds_total" => "Time for which the node's thread was ready to run, and had no core.",
         "connections" => "Open connections to other nodes.",
         "connections_closed_total" => "Connections to other nodes that ended.",
         "connections_rejected_total" => "Connections that came in and did not prove to be from a node.",
@@ -48,6 +49,7 @@ pub fn of(name: &str) -> Option<&'static str> {
         "narrow_paths" => "Workers to which the path is narrower than the configured MTU.",
         "path_mtu_bytes" => "The MTU of the narrowest path from this node to a worker.",
         "split_datagrams_total" => "Datagrams that were too large for their path, and left in pieces.",
+        "relayed_datagrams_total" => "Datagrams that a worker has passed on to the others of its instance.",
         "reassembly_failures_total" => "Datagrams of which only some pieces came. They are sent again.",
 
         // Switches.

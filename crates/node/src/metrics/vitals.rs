@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::sync::Arc;
+use std::fs;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ferry_flows::Discard;
@@ -25,6 +27,8 @@ pub struct Vitals {
     node: NodeId,
     counters: Arc<Snapshot>,
     published_ns: AtomicU64,
+    /// Where the kernel shows how the node's thread has been scheduled.
+    schedstat: OnceLock<PathBuf>,
     joined: AtomicBool,
     /// Kept apart from the counters, which are published too seldom for a router that waits for this.
     departing: AtomicBool,
@@ -48,6 +52,7 @@ impl Observer {
             node,
             counters,
             published_ns: sys::now().as_nanos().into(),
+            schedstat: OnceLock::new(),
             joined: false.into(),
             departing: false.into(),
             ready: false.into(),
@@ -61,6 +66,9 @@ impl Observer {
 
     pub fn note_publication(&self, now: Time) {
         self.vitals.published_ns.store(now.as_nanos(), Relaxed);
+        self.vitals
+            .schedstat
+            .get_or_init(|| fs::canonicalize("/proc/thread-self/schedstat").unwrap_or_default());
     }
 
     pub fn note(&mut self, at: Time, event: &Event) {
@@ -121,6 +129,12 @@ impl Vitals {
         }
     }
 
+    /// For how long the node's thread has been ready to run while another had its core.
+    fn core_wait(&self) -> Option<Duration> {
+        let fields = fs::read_to_string(self.schedstat.get()?).ok()?;
+        fields.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+    }
+
     pub fn write(&self, sheet: &mut Sheet) {
         let (subject, id): (_, &dyn Display) = match &self.node {
             NodeId::Coordinator(id) => ("coordinator", id),
@@ -143,6 +157,8 @@ impl Vitals {
                 None => sheet.add(subject, counter.name, &[(subject, id)], counter.value),
             }
         }
+        let core_wait = self.core_wait().unwrap_or_default().as_secs_f64();
+        sheet.add(subject, "core_wait_seconds_total", &[(subject, id)], core_wait);
         if let NodeId::Worker(_) = self.node {
             let seconds = |us| us as f64 / 1e6;
             let bounds = PAUSE_BOUNDS_US.map(seconds).into_iter().chain([f64::INFINITY]);
