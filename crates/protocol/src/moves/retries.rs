@@ -27,6 +27,8 @@ const TRIES_IF_OVERLOADED: u32 = 1;
 /// While its switches stall, an overloaded worker is idle and swamped by turns. So an overload and a stall are each
 /// remembered for this long.
 const LATELY: Duration = Duration::from_secs(1);
+/// Stalling switches delay answers. A next hop that has been quiet for longer than this is about to count as silent.
+const DYING_AFTER: Duration = Duration::from_millis(350);
 /// Aborts that come closer together than this are of moves that ran side by side, and count as one try.
 const ONE_TRY: Duration = Duration::from_millis(100);
 /// Tries count together only while they come closer than this. In a paced operation the sources take turns, and
@@ -87,7 +89,10 @@ impl Retries {
         // the last abort has probably died, and its packets would wait for half a second. It will soon count as silent.
         let will_answer =
             unanswered.iter().all(|it| party.next_hops.has_answered(it.path.via, self.aborted_at));
-        if !self.may_wait(now) || self.is_overloaded(now) && self.tries > TRIES_IF_OVERLOADED && will_answer {
+        let is_dying = unanswered.iter().any(|it| party.next_hops.quiet_for(it.path.via) >= DYING_AFTER);
+        if !self.may_wait(now) && !is_dying
+            || self.is_overloaded(now) && self.tries > TRIES_IF_OVERLOADED && will_answer
+        {
             return false;
         }
         self.aborted_at = now;
