@@ -1,15 +1,21 @@
 +++
-status = "open"
+status = "requirement"
 severity = "low"
 breaks = ["D49"]
-when = "A switch is slow, or slots move, soon after a failover."
-effect = "New UDP flows are refused for up to 0.6 s longer than documented."
-remedy = "None: a client that tries again is served."
+when = "After a failover, the round trip between a switch and a successor stays above 300 ms for seconds."
+effect = "New UDP flows are refused for up to 0.15 s longer than documented."
+remedy = "Keep the nodes in one region. A client that tries again is served."
 +++
 
 # long-quarantine: one slow reading of a switch's clock made an heir refuse new UDP for too long
 
 Part of it is mended. 
+
+Moves no longer prolong a quarantine. A worker asks every switch as a quarantine runs out, but it learned of that moment only on its round of the slots, which takes 320 ms. A slot that had just moved in
+was missed, and waited for the next round of leases. The worker now looks as it takes the slot. `so_it_does_if_the_slots_move_just_before_that` in `crates/sim/tests/races/ports.rs` and the case `quarantine:amid-scales` check that.
+
+## Why the rest is a requirement
+What is left needs a round trip of over 300 ms inside the tier, where a pause may last only 50. A worker cannot tell which way that time went, so it cannot date a packet more closely, and in doubt it must refuse.
 
 ## How it showed
 Seed 1000000099019586. An heir refused a packet that came 1.62 s after it began, where the quarantine is 1 s and half a second is allowed.
@@ -51,11 +57,11 @@ In `crates/sim/tests/races/successors.rs`, `one_slow_reading_of_a_switchs_clock_
 `nor_do_they_while_a_move_from_the_dead_worker_is_open` in `crates/sim/tests/races/ports.rs` is the open move, and passes.
 
 ## Known issue
-After an instance dies, new UDP flows in its slots can be refused for about 0.15 s longer than the documented timeout and half a second. That takes a switch whose every answer to the new owner takes nearly half a second, for over two seconds. A client that tries again is served. A rescale near the end of that timeout can add up to 0.6 s to it, with no further fault.
+After an instance dies, new UDP flows in its slots can be refused for about 0.15 s longer than the documented timeout and half a second. That takes a switch whose every answer to the new owner takes nearly half a second, for over two seconds. A client that tries again is served.
 
 ## Review
 An independent review wrote the two races. The first fails without the fix, and the second showed what was left. A second review read the fix for that. It only passes over readings, and an age is never too small by any that is used, so no quarantine is shorter.
 It filled a new worker beside a switch whose datagrams were up to 400 ms late. None was lost, and the longest wait was 0.9 s.
 
 ## The conditions in full
-After an instance dies, new UDP flows in its slots can be refused for about 0.15 s longer than the documented timeout and half a second. That takes a switch whose every answer to the new owner takes nearly half a second, for over two seconds. A client that tries again is served. A rescale near the end of that timeout can add up to 0.6 s to it, with no further fault.
+After an instance dies, new UDP flows in its slots can be refused for about 0.15 s longer than the documented timeout and half a second. That takes a switch whose every answer to the new owner takes nearly half a second, for over two seconds. A client that tries again is served.
