@@ -1,21 +1,21 @@
 +++
-status = "requirement"
+status = "open"
 severity = "low"
 breaks = ["D49"]
-when = "After a failover, the round trip between a switch and a successor stays above 300 ms for seconds."
+when = "Soon after a failover, slots keep moving, or a switch is over 300 ms from the successor."
 effect = "New UDP flows are refused for up to 0.15 s longer than documented."
-remedy = "Keep the nodes in one region. A client that tries again is served."
+remedy = "None: a client that tries again is served."
 +++
 
 # long-quarantine: one slow reading of a switch's clock made an heir refuse new UDP for too long
 
 Part of it is mended. 
 
-Moves no longer prolong a quarantine. A worker asks every switch as a quarantine runs out, but it learned of that moment only on its round of the slots, which takes 320 ms. A slot that had just moved in
+Moves now prolong a quarantine far less. A worker asks every switch as a quarantine runs out, but it learned of that moment only on its round of the slots, which takes 320 ms. A slot that had just moved in
 was missed, and waited for the next round of leases. The worker now looks as it takes the slot. `so_it_does_if_the_slots_move_just_before_that` in `crates/sim/tests/races/ports.rs` and the case `quarantine:amid-scales` check that.
+On a crowded machine the case took 5.39 and 5.08 s before, and 5.20, 5.13, 5.04 and 5.04 s after. It allows under 5.2, so one of those four still failed, and was not traced.
 
-## Why the rest is a requirement
-What is left needs a round trip of over 300 ms inside the tier, where a pause may last only 50. A worker cannot tell which way that time went, so it cannot date a packet more closely, and in doubt it must refuse.
+The other case that is left needs a round trip of over 300 ms inside the tier, where a pause may last only 50. A worker cannot tell which way that time went, so it cannot date a packet more closely, and in doubt it must refuse.
 
 ## How it showed
 Seed 1000000099019586. An heir refused a packet that came 1.62 s after it began, where the quarantine is 1 s and half a second is allowed.
