@@ -135,6 +135,13 @@ groups:
         annotations:
           summary: "{{ $value }} paths between nodes are narrower than `mtu`. `ferry status` lists them. Widen them, or lower it."
 
+      - alert: FerryShortOfCores
+        expr: rate(ferry_worker_core_wait_seconds_total[1m]) > 0.25 or rate(ferry_switch_core_wait_seconds_total[1m]) > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} often waits for a core, so a move may pause flows for over 50 ms. Give it its own with `FERRY_CORES`."
+
       - alert: FerryNextHopSilent
         expr: max(ferry_worker_silent_next_hops) > 0
         for: 1m
@@ -206,3 +213,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The NAT log of worker {{ $labels.worker }} does not keep up. Check its disk."
+
+      # All of a tier's certificates expire together.
+      - alert: FerryCertificatesExpiring
+        expr: min(ferry_coordinator_certificate_expiry_timestamp_seconds) - time() < 60 * 86400
+        labels: {severity: '{{ if lt $value 604800.0 }}page{{ else }}ticket{{ end }}'}
+        annotations:
+          summary: "The tier's certificates expire in {{ $value | humanizeDuration }}. Replace them with `ferry keys rotate`."
