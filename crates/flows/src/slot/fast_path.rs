@@ -25,6 +25,8 @@ use crate::{Context, Policy, rewrite};
 pub struct Guess {
     hash: u64,
     place: Place,
+    /// The index keeps one byte of each hash, so about one flow in twenty has a second candidate.
+    rival: Place,
     way: Way,
     network: Network,
     /// The flags of a TCP segment.
@@ -48,7 +50,7 @@ impl Policy {
         let flags =
             packet.get(size_of::<ipv4::Header>() + offset_of!(tcp::Header, flags)).map(|&it| Flags(it));
         let flags = flags.filter(|_| packet[offset_of!(ipv4::Header, protocol)] == Protocol::Tcp as u8);
-        Guess { hash, place: Place::NOWHERE, way, network, flags }
+        Guess { hash, place: Place::NOWHERE, rival: Place::NOWHERE, way, network, flags }
     }
 
     #[cold]
@@ -70,6 +72,7 @@ impl Policy {
         Some(Guess {
             hash: self.hasher.key(&key),
             place: Place::NOWHERE,
+            rival: Place::NOWHERE,
             way,
             network,
             flags: flags.map(|&it| Flags(it)),
@@ -95,13 +98,25 @@ impl Slot {
     /// The third reads the bucket. Without this step, no guess finds its flow.
     #[inline]
     pub fn prefetch_chunk(&self, guess: &mut Guess) {
-        guess.place = self.table.guess(guess.hash);
+        [guess.place, guess.rival] = self.table.guess(guess.hash);
     }
 
     /// The last, for the record.
     #[inline]
     pub fn prefetch_record(&self, guess: &Guess) {
         self.table.prefetch_record(guess.place);
+        if guess.rival != Place::NOWHERE {
+            self.table.prefetch_record(guess.rival);
+        }
+    }
+
+    /// Chooses between two candidates, once they are in the cache. The wrong one would send the packet the long way, with
+    /// nothing fetched.
+    #[inline]
+    pub fn settle(&self, guess: &mut Guess) {
+        if guess.rival != Place::NOWHERE && !self.table.has_hash(guess.place, guess.hash) {
+            guess.place = guess.rival;
+        }
     }
 
     /// Whether the packet seems to open a flow or to change its phase. Such a packet touches a dozen more cache lines, which

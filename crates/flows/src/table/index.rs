@@ -117,6 +117,14 @@ impl Index {
         self.search(hash, wanted).map(|(_, _, place)| place)
     }
 
+    /// The first candidate, and the next one in the same bucket.
+    #[inline(always)]
+    pub fn candidates(&self, hash: u64) -> [Place; 2] {
+        let Some((at, _, first)) = self.search(hash, |_| true) else { return [Place::NOWHERE; 2] };
+        let bucket = &self.buckets[at];
+        [first, bucket.tagged(tag(hash)).nth(1).map_or(Place::NOWHERE, |entry| bucket.place(entry))]
+    }
+
     /// There must be a vacant entry somewhere.
     #[inline(always)]
     pub fn insert(&mut self, hash: u64, place: Place) {

@@ -60,6 +60,22 @@ fn plain_packets_take_it_in_all_four_ways() {
 }
 
 #[test]
+fn flows_that_share_a_tag_in_the_index_take_it_too() {
+    let mut tier = Tier::new(&config(1));
+    let packets = Vec::from_iter((0..2000).map(|n| udp(nth(TENANT, n), SERVER)));
+    packets.iter().for_each(|packet| _ = tier.maps(packet));
+    let missed = packets.into_iter().filter_map(|mut packet| {
+        let mut guess = tier.cx.policy.guess(Side::Tenants, &packet);
+        tier.slots[0].prefetch_chunk(&mut guess);
+        tier.slots[0].settle(&mut guess);
+        tier.slots[0].take_fast_path(guess, &mut packet, &tier.cx).is_none().then_some(())
+    });
+    // By the first candidate alone it would be about one in fifty. A third candidate, or one in the next bucket, is still missed.
+    let missed = missed.count();
+    assert!(missed < 15, "{missed}");
+}
+
+#[test]
 fn a_guess_that_was_made_for_another_slot_finds_nothing() {
     let (tier, make) = established();
     let (side, mut packet) = make(0, Transport::Udp);
