@@ -30,7 +30,7 @@ That needs no new code, and a fault in one cell's log or configuration costs a t
 
 ## A link for each instance
 
-This saves 31 of Harborline's 42 cores above, less about 3 because each worker still acknowledges by itself. `harborline-udp` cannot show it, since its instances have one worker each. Four ways were thought through, and the last is built.
+By the table this saves 31 of Harborline's 42 cores above, less about 3 because each worker still acknowledges by itself. `harborline-udp` cannot show it, since its instances have one worker each. Four ways were thought through, and the last is built.
 
 - *One socket for the instance, with the kernel steering each segment of a GSO run to its worker.* A run that arrives whole, as on a virtual device or after GRO, is steered once, by its first segment.
 - *One link in the protocol.* Marks, windows and leases would become the instance's, and a slow worker would hold up the others' packets. Workers share nothing today, and the rules for successors go by worker.
@@ -44,3 +44,17 @@ And at an MTU of 1,500 the whole is cut into equal pieces. A retransmit goes dir
 
 The price is that one thread which stands still can delay a share of its siblings' packets by those 200 ms, and that a relayed packet may wait for one more tick.
 The simulator does not model relays. To it they are a network that delays, loses and reorders.
+
+### What it gains
+
+200 switches and 16 instances of four workers carried 5 Mpps for 3 s, on an EPYC of family 26. The runs took turns, and all six passed with every packet checked.
+
+| | datagrams from the switches, millions | ns a packet in switches | in instances | longest delay, ms |
+| --- | --- | --- | --- | --- |
+| without relays | 4.26, 3.97, 4.50 | 2,733, 2,758, 2,672 | 1,950, 1,944, 1,922 | 47, 107, 89 |
+| with them | 1.78, 1.78, 1.71 | 2,427, 2,465, 2,417 | 1,987, 2,049, 2,009 | 45, 63, 42 |
+
+So 59% of the datagrams go, but only 5% of the cost. That is far less than the arithmetic above promises. Each link still has its seal and its state, and polling threads spend the freed time on more turns.
+
+A seventh run, with relays, ended after 55 s with no report. Other work had some of the cores, and the links to eleven workers stalled. That was not traced.
+`tools/wire-rig` gave no valid figure. On four shared cores it carried half to nine tenths of the offered rate, and in two pairs of runs the switch was no cheaper with relays.
