@@ -62,6 +62,22 @@ None passed. Eight more runs were on an EPYC of family 25, whose hypervisor took
 There the mean gap stayed near 23 ms while workers were far behind. So a worker now takes the steps too, as far as the times between its own turns bear out that the wait was for a core and not in the network.
 That, and the tick as it ships, were not timed by themselves.
 
+## Where it stands
+
+**`harborline-udp` still fails.** The whole scenario ran twice on the family 26, with everything above. Both runs delivered 5.0 Mpps, at 2,237 + 2,205 and 2,167 + 2,274 ns a packet.
+The longest delay of a moved flow was 124 and 62 ms, and they shed 33 and 3 packets, the first while the flows were being opened. This build has not taken turns with 8a53ebb8.
+
+We then asked whether the steps come too soon. These are single runs with one scale, without the tick or a worker's steps.
+
+| steps to 24 and 32 ms | Mpps | verdict | p99 and longest delay of a moved flow, ms | shed |
+| --- | --- | --- | --- | --- |
+| none | 5 | pass | 23; 55 | 0 |
+| at waits of 4 and 8 ms, as shipped | 5 | pass | 27; 51 | 0 |
+| at 8 and 16 ms | 5 | fail; fail | 31; 67 and 26; 57 | 369 and 37 |
+| the same | 7 | fail | 73; 227 | 6,313 |
+
+Later steps gain nothing that shows. At 5 Mpps the steps may cost a few milliseconds, and at 7 they prevent a collapse, so they stay.
+
 ## Why 12.5 Mpps is out of reach
 
 This is where 28 cores went in a scale at 7 Mpps, in the third run above. No function has over 4%.
