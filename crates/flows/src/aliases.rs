@@ -67,8 +67,18 @@ impl Aliases {
     }
 
     /// An ICMP error may quote a packet to a multicast address, which then stands for itself.
+    #[cold]
+    #[inline(never)]
     fn look_up(&self, end: SocketAddrV4) -> SocketAddr {
         self.addresses.get(end.ip()).map_or(end.into(), |address| (address.real, end.port()).into())
+    }
+
+    /// The map cannot be asked for an entry's place, so this looks them up. Nothing waits for the results, so the misses overlap.
+    #[inline]
+    pub fn prefetch(&self, flow: &Flow) {
+        for end in flow.all_ends() {
+            std::hint::black_box(self.addresses.contains_key(end.ip()));
+        }
     }
 
     /// What an end is in a record, or would be if it were pinned now.
