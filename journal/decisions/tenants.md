@@ -20,7 +20,8 @@ requests at once could have given two tenants one number.
 A record grew from 59 bytes to 63. A packet's label first grew from 16 bytes to 19. That was a wrong guess: `so_do_busy_ones_that_must_soon_go_back_to_whole_packets`
 then failed, with a backlog that went from 3,999 packets to 4,056. The label is now packed into 16 bytes again. That leaves 23 bits, and so eight million tenants in a tier's life.
 
-The guess by next hops stays for `edge.routes`, since released files have no names. There it can still be wrong in the same three ways.
+Released files have no names, so in `edge.routes` hosts are known by the MAC address of their longest route. That mends a kept next hop and a carved range. A kept MAC address behind other next hops
+still counts as a migration, unless that address is in use in two places. To refuse every such change would have been safe, but would have broken each released script that migrates a virtual machine.
 
 ## A change among 100,000 routes
 
@@ -51,6 +52,9 @@ rebuilds what it keeps for all next hops. A command took 0.23 to 0.42 s. The lea
 
 With those 1,000 dead next hops, a rescale held slots for 2.4 and 3.2 ms, against 0.5 ms with two tenants. When the next hop that carried the traffic answered no pings either, it held them for
 31 ms, and a packet took 0.53 s. With two tenants that case took 4 ms. It has not been traced.
+
+The case `many-tenants` of `tools/promises` repeats this with a release build, after the next hops' code was rewritten. On four cores of a busy machine, the longest delays were 5.6 to 19.2 ms at rest,
+6.1 to 11.4 ms for a new tenant, 8.5 to 25.3 ms for a new next hop, and 8.0 to 14.7 ms for a rescale. The noise is too high to show that a change stays under 5 ms.
 
 ### One lookup, with a hash map in front of the trie
 
