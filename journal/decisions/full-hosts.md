@@ -65,7 +65,8 @@ That, and the tick as it ships, were not timed by themselves.
 ## Where it stands
 
 **`harborline-udp` still fails.** The whole scenario ran twice on the family 26, with everything above. Both runs delivered 5.0 Mpps, at 2,237 + 2,205 and 2,167 + 2,274 ns a packet.
-The longest delay of a moved flow was 124 and 62 ms, and they shed 33 and 3 packets, the first while the flows were being opened. This build has not taken turns with 8a53ebb8.
+The longest delay of a moved flow was 124 and 62 ms, and they shed 33 and 3 packets, the first while the flows were being opened.
+All runs from the fourth row of the second table on had a trial version of the overload meter and of the ranking of senders.
 
 We then asked whether the steps come too soon. These are single runs with one scale, without the tick or a worker's steps.
 
