@@ -198,3 +198,16 @@ fn a_revoked_instance_that_keeps_running_is_shut_out() {
         !fleet.status().instances.iter().any(|it| it.id.0 == 1 && it.reachable)
     });
 }
+
+#[test]
+fn a_tier_recovers_from_steps_that_waited_for_nobody() {
+    let fleet = Fleet::start(|fleet| _ = fleet.shell.ok("keys keys --hosts 127.40.0.1"));
+    for step in [1, 2] {
+        assert!(fleet.ok("keys rotate --unchecked").contains(&format!("Step {step} of 3")));
+    }
+    fleet.sh(INSTALL);
+    eventually("every node has the files", || {
+        let shown = fleet.shell.command(&fleet.to("keys status")).output().unwrap().stdout;
+        String::from_utf8(shown).unwrap().matches("1 and 2").count() == fleet.layout.processes().count()
+    });
+}

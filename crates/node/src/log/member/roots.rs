@@ -21,8 +21,13 @@ impl Supervisor {
     pub(super) async fn until_restart_for_roots(&self) {
         loop {
             sleep(LOOK_EVERY[usize::from(self.options.id)]).await;
-            let is_outdated = *self.etcd.roots.lock() != self.keys.current().stage().trusts;
-            if is_outdated && timeout(TIMEOUT, self.read_from_others()).await.is_ok_and(|read| read.is_ok()) {
+            let (roots, stage) = (self.etcd.roots.lock().clone(), self.keys.current().stage());
+            // After an unchecked step, etcd may not trust even its own certificate. Then nobody can connect to it, and
+            // the others may be in the same state.
+            let is_cut_off = roots.iter().all(|root| root.number != stage.uses);
+            let can_be_spared =
+                async || matches!(timeout(TIMEOUT, self.read_from_others()).await, Ok(Ok(())));
+            if is_cut_off || roots != stage.trusts && can_be_spared().await {
                 return;
             }
         }
