@@ -36,6 +36,16 @@ fn real_clients_do_not_notice_upgrades_or_a_new_configuration() {
     assert!(count(|goal| *goal == Goal::Keep(5)) >= 10, "{done:#?}");
 }
 
+#[test]
+fn real_clients_do_not_notice_a_new_format_its_rollback_or_new_keys() {
+    let build = "build --quiet --locked --workspace --features ferry-lab/next-format --example ferry-next";
+    assert!(Command::new(env!("CARGO")).args(build.split(' ')).status().unwrap().success());
+    let done = judge("upgrade", "");
+    let drains = done.iter().filter(|it| matches!(it.goal, Goal::Drain(_)));
+    assert!(drains.filter(|it| it.flows_moved > 0).count() >= 3, "{done:#?}");
+    assert!(done.iter().all(|it| it.outcome == Some(Outcome::Complete)), "{done:#?}");
+}
+
 /// Runs the script, compares what came out with what went in, and returns the tier's operations.
 fn judge(during: &str, far: &str) -> Vec<Operation> {
     static TURN: Mutex<()> = Mutex::new(());
@@ -45,6 +55,7 @@ fn judge(during: &str, far: &str) -> Vec<Operation> {
     let run = script
         .arg(&dir)
         .env("FERRY", env!("CARGO_BIN_EXE_ferry"))
+        .env("NEXT", Path::new(env!("CARGO_TARGET_TMPDIR")).join("../debug/examples/ferry-next"))
         .envs([("DURING", during), ("FAR", far)])
         .output()
         .unwrap();
