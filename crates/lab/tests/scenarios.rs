@@ -52,10 +52,10 @@ impl Bench {
     }
 
     /// For a scenario that counts on a worker having a whole core. Its processes go before the machine's other work, if
-    /// this user may raise priorities.
+    /// this user may raise priorities. By `nice` alone, a busy machine leaves two workers on one core.
     fn run_with_priority(&self, scenario: &str) -> Value {
         let (lab, mut nice) = (self.command(scenario), Command::new("nice"));
-        nice.arg("--adjustment=-40").arg(lab.get_program()).args(lab.get_args());
+        nice.arg("--adjustment=-40").arg(lab.get_program()).args(lab.get_args()).arg("--real-time");
         self.finish(nice.env("TMPDIR", self.scratch.path()), 0)
     }
 
@@ -123,6 +123,14 @@ fn moves_keep_order_as_far_as_the_next_hop_though_their_sources_are_further_from
         let report = Bench::new().run("uneven-smoke.toml", &["--edge", edge], 0);
         assert!(report["pause_ms"]["max"].as_f64() >= Some(10.0), "{}", report["pause_ms"]);
     }
+}
+
+#[test]
+fn a_large_tier_reaches_all_of_an_instances_workers_through_one() {
+    let report = Bench::new().run(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/relays.toml"), &[], 0);
+    let count = |name: &str| report["counters"]["instances"][name].as_u64().unwrap();
+    // Two in three are for another worker, but for the links that bypass their relays.
+    assert!(count("datagrams_sent_total.relay") > count("bundles_received_total") / 10);
 }
 
 #[test]
