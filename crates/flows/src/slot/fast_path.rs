@@ -15,7 +15,7 @@ use zerocopy::FromBytes;
 use super::Slot;
 use crate::aliases::first_choice;
 use crate::lookup::{port_key, port_tuple};
-use crate::record::{Key, Kind, Record, Tuple, Way};
+use crate::record::{Flow, Key, Kind, Record, Tuple, Way};
 use crate::table::Place;
 use crate::tcp::{Phase, Segment};
 use crate::{Context, Policy, rewrite};
@@ -25,6 +25,8 @@ use crate::{Context, Policy, rewrite};
 pub struct Guess {
     hash: u64,
     place: Place,
+    /// The index keeps one byte of each hash, so about one flow in twenty has a second candidate.
+    rival: Place,
     way: Way,
     network: Network,
     /// The flags of a TCP segment.
@@ -48,9 +50,10 @@ impl Policy {
         let flags =
             packet.get(size_of::<ipv4::Header>() + offset_of!(tcp::Header, flags)).map(|&it| Flags(it));
         let flags = flags.filter(|_| packet[offset_of!(ipv4::Header, protocol)] == Protocol::Tcp as u8);
-        Guess { hash, place: Place::NOWHERE, way, network, flags }
+        Guess { hash, place: Place::NOWHERE, rival: Place::NOWHERE, way, network, flags }
     }
 
+    #[cold]
     #[inline(never)]
     fn guess_ipv6(&self, network: Network, packet: &[u8]) -> Option<Guess> {
         let (ip, payload) = ipv6::Header::ref_from_prefix(packet).ok()?;
@@ -69,6 +72,7 @@ impl Policy {
         Some(Guess {
             hash: self.hasher.key(&key),
             place: Place::NOWHERE,
+            rival: Place::NOWHERE,
             way,
             network,
             flags: flags.map(|&it| Flags(it)),
@@ -94,23 +98,37 @@ impl Slot {
     /// The third reads the bucket. Without this step, no guess finds its flow.
     #[inline]
     pub fn prefetch_chunk(&self, guess: &mut Guess) {
-        guess.place = self.table.guess(guess.hash);
+        [guess.place, guess.rival] = self.table.guess(guess.hash);
     }
 
     /// The last, for the record.
     #[inline]
     pub fn prefetch_record(&self, guess: &Guess) {
         self.table.prefetch_record(guess.place);
+        if guess.rival != Place::NOWHERE {
+            self.table.prefetch_record(guess.rival);
+        }
+    }
+
+    /// Chooses between two candidates, once they are in the cache. The wrong one would send the packet the long way, with
+    /// nothing fetched.
+    #[inline]
+    pub fn settle(&self, guess: &mut Guess) {
+        if guess.rival != Place::NOWHERE && !self.table.has_hash(guess.place, guess.hash) {
+            guess.place = guess.rival;
+        }
     }
 
     /// Whether the packet seems to open a flow or to change its phase. Such a packet touches a dozen more cache lines, which
-    /// three more steps fetch.
+    /// three more steps fetch. So does any IPv6 packet, for its aliases.
     #[inline]
     pub fn expects_change(&self, guess: &Guess) -> bool {
         self.table.get_guessed(guess.place).is_none_or(|record| {
-            guess.flags.is_some_and(|flags| {
-                flags.any(Flags::SYN | Flags::FIN | Flags::RST) | (record.tcp.phase() != Phase::Established)
-            })
+            record.flow.is_ipv6()
+                | guess.flags.is_some_and(|flags| {
+                    flags.any(Flags::SYN | Flags::FIN | Flags::RST)
+                        | (record.tcp.phase() != Phase::Established)
+                })
         })
     }
 
@@ -126,15 +144,24 @@ impl Slot {
         self.table.prefetch_for_change(guess.hash, guess.place);
         if guess.place == Place::NOWHERE && guess.way == Way::FromTenant {
             self.ports.prefetch();
+        } else if self.guessed_ipv6_flow(guess).is_some() {
+            prefetch::whole(self.aliases());
         }
     }
 
-    /// The last, for the place of a new record.
+    /// The last, for the place of a new record, or the addresses of an IPv6 one.
     #[inline]
     pub fn prefetch_for_opening(&self, guess: &Guess) {
         if guess.place == Place::NOWHERE {
             self.table.prefetch_vacancy();
+        } else if let Some(flow) = self.guessed_ipv6_flow(guess) {
+            self.aliases().prefetch(flow);
         }
+    }
+
+    #[inline]
+    fn guessed_ipv6_flow(&self, guess: &Guess) -> Option<&Flow> {
+        self.table.get_guessed(guess.place).map(|record| &record.flow).filter(|flow| flow.is_ipv6())
     }
 
     /// Translates the packet that `guess` was made for, and gives the network that it is for; or does nothing.
@@ -161,6 +188,7 @@ impl Slot {
         }
     }
 
+    #[cold]
     #[inline(never)]
     fn take_ipv6_fast_path(&mut self, guess: Guess, packet: &mut [u8], cx: &Context) -> Option<Network> {
         if !ipv6::is_ipv6(packet) {
