@@ -39,6 +39,8 @@ struct Passage {
     is_moving: bool,
     /// If its slot flipped while it may still have been waiting: when, and to whom. It may have been shed for either worker.
     flip: Option<(Time, WorkerId)>,
+    /// Another worker that had its slot meanwhile was overloaded.
+    is_in_doubt: bool,
     is_shed: bool,
 }
 
@@ -53,9 +55,20 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
     });
     let changes = plans_and_closes(case);
     let (mut by_move, mut by_weight) = (BTreeMap::<_, ByWeight>::new(), BTreeMap::<_, [Counts; 2]>::new());
+    // What is allowed for a destination may be more than it shed, and would then hide an excess at another time.
+    // So the packets that need no such allowance are also judged by themselves.
+    let mut beyond_doubt = BTreeMap::new();
     for_each_passage(
         case,
-        |Passage { link: link @ (at, worker, switch), sent, sender, is_moving, flip, is_shed }| {
+        |Passage {
+             link: link @ (at, worker, switch),
+             sent,
+             sender,
+             is_moving,
+             flip,
+             is_in_doubt,
+             is_shed,
+         }| {
             let ([all, _], senders) = &links[&link];
             let weight = senders[&sender] / all;
             let is_light = weight < LIGHT_BELOW;
@@ -68,24 +81,33 @@ pub(super) fn judge(case: &Case, report: &mut Report) {
             // Weights within an eighth of each other count as equal.
             let finer_bits = packets.max(8).ilog2() - 3;
             let stratum = (switch, sent.as_nanos() / STRETCH_NS, past, packets.checked_ilog2());
-            let both =
-                by_move.entry((worker, stratum)).or_default().entry(packets >> finer_bits).or_default();
-            let counts = &mut both[usize::from(is_moving)];
-            counts[usize::from(is_shed)] += 1.0;
             // A destination may have shed as much of it as of the packets that were sent there meanwhile.
-            if let Some((_, destination)) = flip.filter(|_| is_moving && !is_shed) {
-                let intervals = (0..).map(|n| at + INTERVAL * n).take_while(|&at| at <= sent + LONGEST_WAIT);
-                let its_own = intervals.filter_map(|at| links.get(&(at, destination, switch)));
-                counts[1] -= its_own.map(|&([sent, shed], _)| ratio(shed, sent)).fold(0.0, f64::max);
+            let allowed =
+                flip.filter(|_| is_in_doubt && is_moving && !is_shed).map_or(0.0, |(_, destination)| {
+                    let intervals =
+                        (0..).map(|n| at + INTERVAL * n).take_while(|&at| at <= sent + LONGEST_WAIT);
+                    let its_own = intervals.filter_map(|at| links.get(&(at, destination, switch)));
+                    its_own.map(|&([sent, shed], _)| ratio(shed, sent)).fold(0.0, f64::max)
+                });
+            for strata in
+                [Some(&mut by_move), (!is_in_doubt).then_some(&mut beyond_doubt)].into_iter().flatten()
+            {
+                let both =
+                    strata.entry((worker, stratum)).or_default().entry(packets >> finer_bits).or_default();
+                let counts = &mut both[usize::from(is_moving)];
+                counts[usize::from(is_shed)] += 1.0;
+                counts[1] -= allowed;
             }
         },
     );
     let mut unfair = BTreeMap::new();
     for pairs_of in [around_the_median, next_in_weight] {
-        let pairs = by_move.iter().flat_map(|(&(worker, stratum), packets)| {
-            pairs_of(packets).into_iter().enumerate().map(move |(n, pair)| ((worker, (stratum, n)), pair))
-        });
-        unfair.extend(excesses(pairs.collect(), 1));
+        for strata in [&by_move, &beyond_doubt] {
+            let pairs = strata.iter().flat_map(|(&(worker, stratum), packets)| {
+                pairs_of(packets).into_iter().enumerate().map(move |(n, pair)| ((worker, (stratum, n)), pair))
+            });
+            unfair.extend(excesses(pairs.collect(), 1));
+        }
     }
     for (worker, percent) in unfair {
         report
@@ -142,6 +164,7 @@ fn for_each_passage(case: &Case, mut take: impl FnMut(Passage)) {
                         sender,
                         is_moving: source.is_some(),
                         flip: next.map(|it| (it.span.first, it.owner.worker)),
+                        is_in_doubt: case.overloads.may_shed_for_another(worker, slot, wait),
                         is_shed,
                     });
                 }
