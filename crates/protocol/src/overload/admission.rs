@@ -227,6 +227,7 @@ impl Admission {
     ///
     /// True if it stops at a packet that must be numbered even if the window is full. A window that has shrunk may
     /// stay full for longer than any deadline, and the few packets of light senders would then go with the flood.
+    /// One that is past its own deadline is shed like any other, or nothing would bound its delay.
     #[inline]
     pub fn shed(&mut self, is_short_of_memory: bool, mut shed: impl FnMut(&[u8], &'static str)) -> bool {
         let Some(backlog) = self.backlog.as_mut().filter(|_| self.load > Load::Light) else { return false };
@@ -245,11 +246,10 @@ impl Admission {
             && let Some(rank) = backlog.queue.rank_of_front()
             && let Some(it) = backlog.queue.front()
         {
-            is_spared = rank.heavier > SPARED_FROM
-                && backlog.queue.packets() > SPARED_FROM_PACKETS
-                && backlog.spared < self.granted / 2;
-            let is_overdue = age >= self.credit.grace + deadline(&rank, least, is_short);
-            if is_spared || !is_overdue {
+            if age < self.credit.grace + deadline(&rank, least, is_short) {
+                is_spared = rank.heavier > SPARED_FROM
+                    && backlog.queue.packets() > SPARED_FROM_PACKETS
+                    && backlog.spared < self.granted / 2;
                 break;
             }
             shed(it.packet, if it.sender.is_syn() { NEW } else { OPEN });
@@ -444,8 +444,9 @@ mod tests {
     use super::*;
     use crate::overload::queue::Sender;
 
-    #[test]
-    fn light_senders_pass_though_a_flood_keeps_the_window_full_for_longer_than_any_deadline() {
+    /// A flood and 50 light packets wait for a window that stays full. The link looks at them after each acknowledgement
+    /// from `first_look` on. Returns how many exceed the window, and how many are shed of the flood and of the others.
+    fn spared_and_shed(first_look: Duration) -> (u32, [u32; 2]) {
         let mut admission = Admission::new(Time::ZERO, 3);
         for n in 0..5000 {
             let is_light = n % 100 == 0;
@@ -458,18 +459,28 @@ mod tests {
                 packet: &[is_light.into()],
             });
         }
+        let (mut spared, mut shed) = (0, [0, 0]);
         for at in (10..300).step_by(10).map(Duration::from_millis) {
             let lag = Lag { oldest: Time::ZERO, has_stalled: false, took_over_at: None };
             let admit = Admit { window: 60, load: Load::Overloaded };
             admission.handle_admit(Time::ZERO + at, Some(admit), 500, Some(lag));
+            while at >= first_look && admission.shed(false, |packet, _| shed[usize::from(packet[0])] += 1) {
+                assert_eq!(shed[1], 0);
+                let mut backlog = admission.lend();
+                (backlog.spared, spared) = (backlog.spared + 1, spared + 1);
+                admission.pop(backlog);
+            }
         }
-        let (mut spared, mut shed) = (0, [0, 0]);
-        while admission.shed(false, |packet, _| shed[usize::from(packet[0])] += 1) {
-            assert_eq!(shed[1], 0);
-            let mut backlog = admission.lend();
-            (backlog.spared, spared) = (backlog.spared + 1, spared + 1);
-            admission.pop(backlog);
-        }
-        assert_eq!((spared, shed), (30, [4950, 20]), "they may exceed the window by half");
+        (spared, shed)
+    }
+
+    #[test]
+    fn light_senders_pass_though_a_flood_keeps_the_window_full_for_longer_than_any_deadline() {
+        assert_eq!(spared_and_shed(Duration::ZERO), (30, [4950, 20]), "they may exceed the window by half");
+    }
+
+    #[test]
+    fn but_none_passes_after_its_own_deadline() {
+        assert_eq!(spared_and_shed(Duration::from_millis(290)), (0, [4950, 50]));
     }
 }
