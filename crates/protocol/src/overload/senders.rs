@@ -283,6 +283,19 @@ mod tests {
         assert_goes_first(|n| packet(Side::Outside, n), |n| packet(TenantId(1), n));
     }
 
+    /// The tenant has a fifth of the queue, and the flood is for 16 addresses.
+    // Known issue: journal/bugs/tenants-shed-first.md
+    #[test]
+    #[should_panic(expected = "the tenant is shed before the flood")]
+    fn nor_before_one_that_is_spread_over_the_public_addresses() {
+        let mut senders = Senders::default();
+        let flood = |n| of_kind(Protocol::Udp as u8, Side::Outside, n, n % 16);
+        senders
+            .count(10_000, (0..10_000).map(|n| if n % 5 == 0 { packet(TenantId(1), n) } else { flood(n) }));
+        let (sender, network) = packet(TenantId(1), 0);
+        assert!(!senders.rank(sender, network).is_heavy, "the tenant is shed before the flood");
+    }
+
     #[test]
     fn any_flood_of_a_tenant_goes_before_a_neighbour_with_the_same_addresses() {
         for (flooder, neighbour) in
