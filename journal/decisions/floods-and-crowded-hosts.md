@@ -42,7 +42,6 @@ The early form of change 2 allowed a whole window, to any packet lighter than ha
 | To answer a probe at once if nothing else of its switch is queued | No change to [moved-overload](../bugs/moved-overload.md): 265 ms both ways. Dropped. |
 
 ## Not mended
-- **`with_uneven_traffic_the_move_or_the_overload_is_over_as_soon` fails on UDP.** Its source keeps shedding while the last moves stand still for 200 ms. The loads suggest that the destination, which is just full, is resting from its copy.
 - **`rescue` breaks its 250 ms.** With changes 1 to 5, a development build took 255, 259 and 253 ms (seeds 71003 to 71005). A release build of fb25394a took 233 and 229 ms (71001, 71002), and did not take turns with it.
   Each of the three latest packets was sent 150 ms before the scale, so it had waited its whole deadline when the moves began. That fits [moved-overload](../bugs/moved-overload.md), and was not traced. The 99th percentile fell from 198 to 185 ms.
 - A flood from outside that is under half of a queue, in a tier with no named tenants, costs light senders as much as itself.
@@ -51,3 +50,12 @@ The early form of change 2 allowed a whole window, to any packet lighter than ha
 
 ## The scenario tests on a busy machine
 Beside 12 busy loops on six cores, at nice -20, `rescue-small` failed both of its runs and `rescale-at-70` passed both. With `--real-time` all four passed, and no moved flow waited over 15 ms. The tests now ask for it.
+
+## Review
+- **The last moves crawled while their source shed.** The first moves fill the destination, which then gave 2% of its time to the copy. `with_uneven_traffic_the_move_or_the_overload_is_over_as_soon` passed or failed by chance.
+  Each part now says whether packets are being shed for its source, and the destination then gives at least a quarter. With eight other seeds on each transport, the rescale ends within 550 ms of the 800 allowed.
+  The price is that a destination over 75% busy may itself queue or shed during such a copy.
+- **Change 2 had no limit on a packet's age,** so a light sender's packet could be numbered long after its deadline. It is now shed like any other. The floods above were measured before this.
+  What remains is half of the windows' 30 ms: the steady bound rises from 150 to 165 ms. At most a tenth of the packets qualify, so to use all of that takes a flood of several times capacity.
+- **Nothing else in the arithmetic explains `rescue`'s 20 ms more.** It offers only twice the capacity, and change 3 cannot raise a window above the worker's speed on a core, which it already has there. The builds differed, and the cause is still open.
+- **[tenants-shed-first](../bugs/tenants-shed-first.md) was only half mended,** and stays open for a flood of many addresses.

@@ -89,7 +89,7 @@ The review changed two checkers itself. A second reader accepted both.
 
 ## Overload: floods and crowded hosts
 
-Nobody but their author has read these.
+A review found the lab's fairness looser, and mended it. The others are as strict as before.
 
 | test or checker | change |
 | --- | --- |
@@ -97,8 +97,9 @@ Nobody but their author has read these.
 | The simulator's rule on idleness | It applies from 50 ms after a fault, to the last 50 ms of a wait while the tier recovers. Other workers' time counts only during that recovery. |
 | The lab's rule on idleness | A fault excuses only its own length and 10 ms, and only on the packet's path. |
 | Fairness, in both | Packets whose slots changed links are compared with those that took the same path. A second pairing judges the heavier moving senders. In the simulator it failed one race by taking a light sender for a heavy one, and was then given a margin and the staying sender's quieter spell. |
-| The lab's fairness | It no longer leaves out what an overloaded destination may have shed, and allows the destination's own share. The fixture's destination now sheds, and a control fails. |
+| The lab's fairness | It no longer leaves out what an overloaded destination may have shed, and allows the destination's own share. The fixture's destination now sheds, and a control fails. That allowance applied to idle destinations too, and could offset an excess at another time. It now needs an overloaded destination, and the old comparison is made as well. |
 | Seed 1955000179 | No longer expected to fail. Nothing was aimed at it. |
 | The unit tests of the ranking | SYNs for different addresses have different sources, which were ignored before. |
 | The two scenario tests that need whole cores | They ask for real-time priority. |
-| `with_uneven_traffic_the_move_or_the_overload_is_over_as_soon` | It was changed to allow for a destination that is just full, failed all the same, and was put back. |
+| `with_uneven_traffic_the_move_or_the_overload_is_over_as_soon` | It was changed to allow for a destination that is just full, failed all the same, and was put back. The pace of the copy was then mended. |
+| `light_senders_pass_though_a_flood_keeps_the_window_full_for_longer_than_any_deadline` | The review made it look at the queue after each acknowledgement, as a link does, with the same expected counts. Its single look at 290 ms is now a second test, in which no overdue packet may pass. This has had no second reader. |

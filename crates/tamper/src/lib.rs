@@ -30,7 +30,7 @@ impl ForgetState {
             Message::Order(_, Order::Closed { below, .. }) => self.moves.retain(|epoch, _| epoch >= below),
             Message::Transfer {
                 epoch,
-                transfer: Transfer::Part { number, patches } | Transfer::FinalCopy { number, patches, .. },
+                transfer: Transfer::Part { number, patches, .. } | Transfer::FinalCopy { number, patches, .. },
                 ..
             } => {
                 if let Some(policy) = &self.policy {

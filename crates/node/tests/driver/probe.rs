@@ -43,7 +43,7 @@ pub fn part(number: u32, bytes: usize) -> Message {
         identity: TIER,
         epoch: Epoch(1),
         from: Incarnation(1),
-        transfer: Transfer::Part { number, patches },
+        transfer: Transfer::Part { number, patches, is_urgent: false },
     }
 }
 

@@ -80,7 +80,7 @@ impl Export {
             patches.push(patch);
         }
         let number = self.count(party.now, &patches);
-        (Transfer::Part { number, patches }, budget == 0)
+        (Transfer::Part { number, patches, is_urgent: party.is_shedding }, budget == 0)
     }
 
     /// All that has changed since the parts, and how many flows the slots have.

@@ -250,7 +250,7 @@ fn a_destination_ignores_a_second_copy_of_a_part() {
 /// An offer of the other slot in a later move, and so many empty parts.
 fn another_move(workers: &mut Workers, parts: u32) -> Vec<Transfer> {
     workers.of = Move { slots: vec![SLOTS[1]], ..workers.tier.a_move(3) };
-    let parts = (1..=parts).map(|number| Transfer::Part { number, patches: Vec::new() });
+    let parts = (1..=parts).map(|number| Transfer::Part { number, patches: Vec::new(), is_urgent: false });
     [Transfer::Offer { of: workers.of.clone(), flows: 0, roster: Default::default() }]
         .into_iter()
         .chain(parts)
