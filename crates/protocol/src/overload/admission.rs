@@ -130,6 +130,12 @@ impl Admission {
         self.load > Load::Light
     }
 
+    /// Whether it said that this has lasted.
+    #[inline]
+    pub fn is_overloaded(&self) -> bool {
+        self.load >= Load::Overloaded
+    }
+
     #[inline]
     pub fn waiting_bytes(&self) -> usize {
         self.waiting_bytes

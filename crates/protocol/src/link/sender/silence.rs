@@ -46,7 +46,19 @@ impl Link {
         // A link that has come to doubt its owner sends nothing more either, until a probe is answered.
         let is_tail = self.probed_at < self.flushed_at
             && (!self.has_unsent() || self.succession.may_have_successor(self.flushed_at));
-        if is_tail { usual.min(self.flushed_at + TAIL_PROBE_AFTER) } else { usual }
+        if is_tail { usual.min(self.tail_probe_at(timing)) } else { usual }
+    }
+
+    /// An overloaded worker's next ack may be due before a probe could reach it. That probe would only draw a second one,
+    /// so it waits for the first.
+    fn tail_probe_at(&self, timing: &Timing) -> Time {
+        let at = self.flushed_at + TAIL_PROBE_AFTER;
+        let is_ack_sooner = self.quiet_since + timing.busy_ack_delay <= at;
+        if timing.is_large && self.admission.is_overloaded() && is_ack_sooner {
+            at + timing.busy_ack_delay
+        } else {
+            at
+        }
     }
 
     /// Until that probe, a datagram now and then does its work. Unlike a probe, it wastes no room on a full link.
