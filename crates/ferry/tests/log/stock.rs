@@ -184,7 +184,12 @@ async fn each_mistake_is_named_with_its_fix() {
         is_told(cluster.store("east", good()), large, "--max-request-bytes"),
     );
 
-    for (flag, cause) in [("--log-key stranger.key", "cannot be used with"), ("--log-ca client.key", "PEM")] {
+    for (flag, cause) in [
+        ("--log-key stranger.key", "cannot be used with"),
+        ("--log-ca client.key", "PEM"),
+        ("--log-cert east/coordinator.pem --log-key east/coordinator.key", "`ferry keys` made"),
+        ("--log-cert west/log.pem --log-key west/log.key", "`ferry keys` made"),
+    ] {
         let line = format!("backup saved --log {}:12379 --keys east {flag}", cluster.host);
         let output = cluster.command(FERRY, &line).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);

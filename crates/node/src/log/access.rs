@@ -10,7 +10,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::sign::CertifiedKey;
 
-use crate::keys;
+use crate::keys::{self, Role};
 
 pub(super) const OWN_CLUSTER: &str = "An etcd cluster of your own";
 
@@ -69,6 +69,12 @@ pub struct Credentials {
 
 fn read_identity(certificate: &Path, key: &Path) -> Result<(String, String)> {
     let (chain_text, chain) = read_certificates(certificate).context("--log-cert")?;
+    // Only these get into `ferry log-member`, whose disk check would take a prefix or an `owner` key for damage.
+    ensure!(
+        ![Role::Coordinator, Role::Log].into_iter().any(|role| role.holds(&chain[0])),
+        "--log-cert: `ferry keys` made this certificate. With `ferry log-member`, leave out --log-ca, --log-cert, \
+         --log-key and --log-prefix. For an etcd cluster of your own, give a certificate of its own authority"
+    );
     let (key_text, key) = (keys::read_text(key).context("--log-key")?, key.display());
     let parsed = PrivateKeyDer::from_pem_slice(key_text.as_bytes())
         .with_context(|| format!("--log-key: {key} must hold a private key in PEM, with no passphrase"))?;
