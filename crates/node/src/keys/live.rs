@@ -59,10 +59,17 @@ impl Keys {
     pub(crate) fn keep_reading(&self, dir: &Path, holder: Holder) -> Result<()> {
         let (state, dir) = (Arc::downgrade(&self.0), dir.to_owned());
         thread::Builder::new().name("keys".into()).spawn(move || {
+            let mut last = Vec::new();
             loop {
                 thread::sleep(READ_EVERY);
                 let Some(state) = Weak::upgrade(&state) else { return };
-                Self(state).read_again(&dir, holder);
+                // Checking certificates takes half a millisecond, and this thread shares its cores with packets.
+                let (files, has_refused) =
+                    (KeySet::raw_files(&dir, holder.name.role), state.lock().refusal.is_some());
+                if files != last || has_refused {
+                    Self(state).read_again(&dir, holder);
+                }
+                last = files;
             }
         })?;
         Ok(())

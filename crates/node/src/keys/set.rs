@@ -12,7 +12,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use super::secrets::{fabric_secret, rotating_tokens};
+use super::secrets::{FABRIC_SECRET, ROTATING_TOKENS, fabric_secret, rotating_tokens};
 use super::{
     Contents, FabricSecrets, Generation, Holder, Keys, Role, Stage, Token, parse_certificates, provider, read,
 };
@@ -90,6 +90,19 @@ impl KeySet {
             der,
             verifier,
         })
+    }
+
+    /// The bytes of each file that [`Self::read_for`] may read, by which to tell cheaply that none has changed.
+    pub(super) fn raw_files(dir: &Path, role: Role) -> Vec<Option<Vec<u8>>> {
+        let mut paths = vec![Keys::authority_path(dir), role.certificate_path(dir), role.key_path(dir)];
+        match role {
+            Role::Switch | Role::Instance => paths.push(dir.join(FABRIC_SECRET)),
+            Role::Coordinator => {
+                paths.extend([Token::Operator.path(dir), Token::Viewer.path(dir), dir.join(ROTATING_TOKENS)]);
+            }
+            Role::Log => {}
+        }
+        paths.iter().map(|path| std::fs::read(path).ok()).collect()
     }
 
     /// Reads all that a running node needs, and checks that the files belong together, and to this node.
