@@ -115,7 +115,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         Some(Action::Revoke { nodes, force, rotating }) => {
             let (mut authority, client) = rotating.open()?;
-            if let Some(why) = objection(&nodes, force, &rotating.rotation, &client)? {
+            rotating.rotation.check_tokens(nodes.iter().copied())?;
+            let tier = Some(&client).filter(|_| !force && !rotating.rotation.unchecked);
+            if let Some(why) = objection(&nodes, &authority, tier)? {
                 bail!(BadInput(anyhow!(why)));
             }
             authority.revoke(&nodes)?;
@@ -126,20 +128,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Why these nodes should not be revoked as things stand.
-fn objection(
-    nodes: &[NodeName],
-    force: bool,
-    rotation: &Rotation,
-    client: &Client,
-) -> Result<Option<String>> {
-    let status = if force || rotation.unchecked { None } else { Some(client.status()?) };
+/// Why these nodes should not be revoked as things stand. Without a client, the tier is not asked.
+fn objection(nodes: &[NodeName], authority: &Authority, tier: Option<&Client>) -> Result<Option<String>> {
+    let (status, listed) = (tier.map(Client::status).transpose()?, tier.map(Client::keys).transpose()?);
     Ok(nodes.iter().find_map(|&node @ NodeName { role, id }| {
         let why = match role {
             Role::Log => {
                 "is needed while the others take up new keys; replace it, and then `ferry keys rotate`"
             }
-            Role::Coordinator if rotation.keep_tokens => "knows the tokens; leave out --keep-tokens",
+            _ if !authority.knows(node) && listed.as_ref()?.iter().all(|it| it.node != node) => {
+                "is not a node of this tier; see `ferry keys status`, or give --force"
+            }
+            Role::Coordinator if listed.as_ref()?.iter().any(|it| it.node == node && it.keys.is_some()) => {
+                "is running, and as the leader would refuse the new tokens; stop it first, or give --force"
+            }
             Role::Instance if status.as_ref()?.instances.iter().any(|it| it.id.0 == id && it.slots > 0) => {
                 "has flows, which would end; `ferry drain` it first, or give --force"
             }

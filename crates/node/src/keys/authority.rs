@@ -38,7 +38,7 @@ struct State {
     hosts: Vec<String>,
     /// Those that have a folder and a certificate of their own.
     nodes: BTreeSet<NodeName>,
-    /// Those that get no more keys, and for which no step waits.
+    /// Those that the present rotation shuts out. No step of it waits for them.
     revoked: BTreeSet<NodeName>,
     /// A rotation is under way until every node is known to have dropped this generation.
     retiring: Option<u32>,
@@ -137,6 +137,11 @@ impl Authority {
         &self.state.revoked
     }
 
+    /// Whether this node has a folder, or is being revoked.
+    pub fn knows(&self, node: NodeName) -> bool {
+        self.state.nodes.contains(&node) || self.state.revoked.contains(&node)
+    }
+
     /// False until the first rotation of a directory whose root's key was thrown away.
     pub fn can_sign(&self) -> bool {
         self.in_use().is_ok_and(|secrets| secrets.root_key.is_some())
@@ -163,10 +168,11 @@ impl Authority {
 
     /// Takes the next step of a rotation, or the first of a new one. Every node must have the present files.
     pub fn advance(&mut self, validity: Duration, keep_tokens: bool) -> Result<Step> {
-        let State { tier, generations, uses, retiring, .. } = &mut self.state;
+        let State { tier, generations, uses, retiring, revoked, .. } = &mut self.state;
         let step = match &generations[..] {
             [only] if retiring.is_some_and(|old| old < only.number) => {
                 *retiring = None;
+                revoked.clear();
                 Step::Done
             }
             [only] => {

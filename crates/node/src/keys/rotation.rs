@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 
-use super::{Authority, DEFAULT_VALIDITY, KeyReport, NodeKeys, NodeName, Stage, Step, parse_validity};
+use super::{Authority, DEFAULT_VALIDITY, KeyReport, NodeKeys, NodeName, Role, Stage, Step, parse_validity};
 use crate::BadInput;
 use crate::api::Client;
 
@@ -24,7 +24,7 @@ pub struct Rotation {
     /// How long the nodes have to take up each step's files.
     #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
     pub wait: Duration,
-    /// Do not wait for these nodes. Each is cut off until it has the latest files.
+    /// Do not wait for these nodes while they do not answer. Each is cut off until it has the latest files.
     #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
     pub skip: Vec<NodeName>,
     /// Do not ask the tier at all, because it is stopped or its certificates have expired.
@@ -36,21 +36,33 @@ impl Rotation {
     /// Waits until every node has the present files, and then writes those of the next step.
     /// `client` must [follow](Client::following) the authority's directory.
     pub fn step(&self, authority: &mut Authority, client: &Client) -> Result<Step> {
+        let revoked = authority.revoked().clone();
+        self.check_tokens(revoked.iter().copied())?;
         let nodes = if self.unchecked { Vec::new() } else { self.await_nodes(authority, client)? };
         let step = authority.advance(self.valid_for, self.keep_tokens)?;
         for NodeKeys { node, keys } in nodes.iter().filter(|_| step == Step::Done) {
             ensure!(
-                keys.is_none() || !authority.revoked().contains(node),
+                keys.is_none() || !revoked.contains(node),
                 "{node} is revoked, but was given the new keys; stop copying them to it, and revoke it again"
             );
         }
         Ok(step)
     }
 
+    /// Fails if one of these nodes could still use the API after the rotation.
+    pub fn check_tokens(&self, mut revoked: impl Iterator<Item = NodeName>) -> Result<()> {
+        match revoked.find(|node| self.keep_tokens && node.role == Role::Coordinator) {
+            Some(node) => Err(BadInput(anyhow!("{node} knows the tokens; leave out --keep-tokens")).into()),
+            None => Ok(()),
+        }
+    }
+
     fn await_nodes(&self, authority: &Authority, client: &Client) -> Result<Vec<NodeKeys>> {
         let (stage, began) = (authority.stage()?, Instant::now());
-        let is_awaited =
-            |it: &&NodeKeys| !self.skip.contains(&it.node) && !authority.revoked().contains(&it.node);
+        let is_awaited = |it: &&NodeKeys| {
+            let is_skipped = it.keys.is_none() && self.skip.contains(&it.node);
+            !is_skipped && !authority.revoked().contains(&it.node)
+        };
         loop {
             let nodes = client.keys()?;
             let mut behind = BTreeMap::<_, Vec<_>>::new();

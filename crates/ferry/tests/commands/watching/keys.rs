@@ -89,6 +89,13 @@ impl Fleet {
         self.running.remove(node);
     }
 
+    /// Waits until the node has exited by itself, and gives what it has logged.
+    pub fn await_exit(&mut self, node: &str) -> String {
+        let mut running = self.running.remove(node).unwrap();
+        eventually(&format!("{node} exits"), || running.0.try_wait().unwrap().is_some());
+        std::fs::read_to_string(self.shell.dir().join(format!("{node}.log"))).unwrap()
+    }
+
     pub fn sh(&self, script: &str) {
         output(
             Command::new("sh").args(["-ec", script]).env("FERRY_KEYS", "keys").current_dir(self.shell.dir()),
@@ -197,6 +204,56 @@ fn a_revoked_instance_that_keeps_running_is_shut_out() {
     eventually("it is out of reach", || {
         !fleet.status().instances.iter().any(|it| it.id.0 == 1 && it.reachable)
     });
+}
+
+#[test]
+fn a_coordinator_and_a_switch_are_revoked_while_an_instance_is_down() {
+    let mut fleet = Fleet::start(|fleet| _ = fleet.shell.ok("keys keys --hosts 127.40.0.1"));
+    for (line, why) in [
+        ("coordinator-0", "stop it first"),
+        ("switch-2", "stop it first"),
+        ("switch-22", "is not a node of this tier"),
+        ("coordinator-0 --force --keep-tokens", "knows the tokens"),
+    ] {
+        fleet.shell.fails(&fleet.to(&format!("keys revoke {line}")), 2, why);
+    }
+    let spare = fleet.status().instances.into_iter().find(|it| it.slots == 0).unwrap().id;
+    let skipped = format!("instance-{}", spare.0);
+    ["coordinator-0", "switch-2", &skipped].into_iter().for_each(|node| fleet.kill(node));
+    eventually("the switch is missed", || !fleet.status().switches[2].reachable);
+
+    let revoke = fleet.to("keys revoke coordinator-0 switch-2 --wait 0s");
+    fleet.shell.fails(&revoke, 2, &format!("{skipped}: does not answer"));
+    fleet.shell.fails(
+        &fleet.to(&format!("keys rotate --skip {skipped} --keep-tokens")),
+        2,
+        "knows the tokens",
+    );
+    assert!(fleet.ok(&format!("keys rotate --skip {skipped}")).contains("Step 1 of 3"));
+    // One that answers may have flows, whatever the operator believes.
+    let hasty = fleet.to(&format!("keys rotate --skip {skipped},switch-0 --wait 0s"));
+    fleet.shell.fails(&hasty, 2, "switch-0");
+    output(
+        fleet.shell.command(&fleet.to(&format!("keys rotate --skip {skipped}"))).args(["--install", INSTALL]),
+    );
+
+    ["coordinator-0", "switch-2", &skipped].into_iter().for_each(|node| fleet.run(node));
+    let silent = || {
+        let nodes = fleet.keys().into_iter().filter(|it| it.keys.is_none());
+        Vec::from_iter(nodes.map(|it| it.node.to_string()))
+    };
+    eventually("the skipped instance is back", || !silent().contains(&skipped));
+    let is_refused_by_the_log = || {
+        let said = std::fs::read_to_string(fleet.shell.dir().join("coordinator-0.log")).unwrap();
+        said.contains("the log gave no reply")
+    };
+    eventually("the coordinator has tried the log", is_refused_by_the_log);
+    assert_eq!(silent(), ["coordinator-0", "switch-2"]);
+    let stolen =
+        std::fs::read_to_string(fleet.shell.dir().join("hosts/coordinator-0/operator.token")).unwrap();
+    fleet.shell.fails(&fleet.to(&format!("status --token {}", stolen.trim())), 2, "missing or wrong");
+    // Other hosts may take these names, with their role's certificate, so the next rotation waits for them again.
+    fleet.shell.fails(&fleet.to("keys rotate --wait 0s"), 2, "switch-2");
 }
 
 #[test]
