@@ -1,10 +1,11 @@
 //! A host is lost for good, and its switch and its log member come back on another.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, TcpStream};
 
 use ferry_node::log::Store;
 use ferry_wire::log::{Reply, Request};
 
+use super::Background;
 use super::keys::{Fleet, INSTALL, list};
 use crate::rig::eventually;
 
@@ -38,6 +39,25 @@ fn a_log_member_and_a_switch_come_back_at_a_new_address() {
         fleet.run(&format!("log-{member}"));
         await_member(&fleet, member);
     }
+
+    // The old host returns with its disk. It cannot reach the others at first, and then it can.
+    (0..3).for_each(|member| fleet.kill(&format!("log-{member}")));
+    fleet.sh("mv log-1.disk new-log.disk; mv lost-log.disk log-1.disk");
+    let run_old_member = |fleet: &mut Fleet| {
+        fleet.layout.placement.log[1] = old;
+        fleet.run("log-1");
+        fleet.layout.placement.log[1] = new;
+    };
+    run_old_member(&mut fleet);
+    let supervisor = (old, fleet.layout.log(1).port() + 2);
+    eventually("it waits for the others", || TcpStream::connect(supervisor).is_ok());
+    let line = fleet.line_of("log-1").replace("log-1.disk", "new-log.disk");
+    let _new_member = Background::start(&mut fleet.shell.command(&line));
+    ["log-0", "log-2"].into_iter().for_each(|member| fleet.run(member));
+    assert!(fleet.await_exit("log-1").contains("has moved to 127.40.0.2"));
+    (0..3).for_each(|member| await_member(&fleet, member));
+    run_old_member(&mut fleet);
+    assert!(fleet.await_exit("log-1").contains("has moved to 127.40.0.2"));
 
     fleet.kill("switch-2");
     fleet.sh("mv switch-2.disk lost-switch.disk");

@@ -1,6 +1,7 @@
 //! `ferry log-move`: tells the log that a member which has stopped for good will be started at another address.
 //!
 //! The member keeps its id, so to Raft this is the same as a member that has lost its disk, and the quorum never changes.
+//! If the old host returns after all, its member learns of the move from the others, and exits.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -9,9 +10,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
-use super::{check_members, peer_address};
+use super::{Supervisor, check_members, peer_address};
 use crate::BadInput;
 use crate::keys::{Keys, Role, hex};
 use crate::log::backup::{explain, patiently};
@@ -19,6 +21,8 @@ use crate::log::rpc::Member;
 use crate::log::{Access, Store};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a member asks the others whether it has been replaced, and how long it waits for them.
+const ASK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Moving {
@@ -56,6 +60,37 @@ pub async fn move_member(Moving { members, keys }: &Moving) -> Result<Option<usi
     let updated = patiently(log.update_member(old.id, checked_url(old.id, peer_address(members[id])))).await;
     updated.flatten().context("the member may or may not have moved; run this again")?;
     Ok(Some(id))
+}
+
+impl Supervisor {
+    /// Fails if another member knows this one's id at a new address. Raft would count both processes as one voter.
+    pub(super) async fn check_not_replaced(&self) -> Result<()> {
+        let others = self.options.others().filter_map(|(_, member)| self.connect(member).ok());
+        let mut lists: JoinSet<_> = others.map(|member| timeout(ASK_EVERY, member.members())).collect();
+        // The read is linearizable, so the first answer settles it.
+        while let Some(answer) = lists.join_next().await {
+            let Ok(Ok(Ok(listed))) = answer else { continue };
+            let (name, here) = (format!("log-{}", self.options.id), peer_address(self.options.advertised()));
+            for member in listed.iter().filter(|member| member.name == name) {
+                let address = address_of(member)?;
+                ensure!(
+                    address == here || member.peer_urls != [checked_url(member.id, address)],
+                    "{name} has moved to {}; stop this one for good, and erase its disk",
+                    address.ip()
+                );
+            }
+            break;
+        }
+        Ok(())
+    }
+
+    /// For a member that was cut off while it was replaced.
+    pub(super) async fn until_replaced(&self) -> Result<()> {
+        loop {
+            sleep(ASK_EVERY).await;
+            self.check_not_replaced().await?;
+        }
+    }
 }
 
 /// The one member whose address is not the wanted one, with its position.
