@@ -458,6 +458,8 @@ fn an_ipv6_source_must_be_its_peers_and_routable_and_may_not_choose_the_route() 
         let [source, destination] = [source, "[2001:db8:9::1]:53"].map(|it| it.parse().unwrap());
         <IpPacket>::to_vec(&IpPacket { source, destination, transport: Transport::Udp, payload: &[] })
     };
+    let without = &mut following(cluster(&[("192.0.2.0/24", None)], Vec::new()));
+    assert_eq!(fates_of(without, "192.0.2.1", &udp("[2001:db8:1::2]:9")), ["not_ipv4"; 3]);
     let mut fates = |packet: &[u8]| fates_of(switch, "192.0.2.1", packet);
     assert_eq!(fates(&udp("[2001:db8:1::2]:9"))[..2], [TAKEN; 2]);
     assert_eq!(fates(&udp("[2001:db8:2::2]:9"))[..2], [FORGED, TAKEN]);
@@ -497,6 +499,12 @@ fn a_solicitation_is_answered_unless_it_was_routed_or_checks_an_address_or_is_fo
             .iter()
             .any(|(_, reply)| reply.ends_with(&[&target[..], &[2, 1], &edge::GATEWAY_MAC].concat()))
     };
+    // The segment may have IPv6 routers and hosts that have nothing to do with the tier.
+    let without = &mut cluster(&[("192.0.2.0/24", None)], vec![tenants_route("10.1.0.0/16", 1)]);
+    assert!(!is_answered(without, "fe80::2", "fe80::1", 255));
+    change(without, true, |edge| edge.routes.push(Route { side: Side::Outside, ..tenants_route("::/0", 2) }));
+    assert!(!is_answered(without, "2001:db8:1::2", "2001:db8:1::1", 255));
+
     let (cluster, host) = (&mut ipv6_cluster(), "2001:db8:1::2");
     change(cluster, true, |edge| edge.gateways = vec![[10, 1, 0, 1].into()]);
     assert!(is_answered(cluster, host, "2001:db8:1::1", 255));

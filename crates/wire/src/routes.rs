@@ -198,6 +198,11 @@ impl Routes {
         self.named.get(&network.named_tenant()?).map(|(_, named)| named)
     }
 
+    /// Whether any route is to an IPv6 prefix, or has its next hops pinged at an IPv6 address.
+    pub fn has_ipv6(&self) -> bool {
+        !self.ipv6_macs.is_empty() || self.edge_routes.iter().any(|(_, it)| is_ipv6(it.prefix, it.gateway))
+    }
+
     /// The named tenants that have an IPv6 route to this MAC address.
     pub fn tenants_at(&self, vni: u32, mac: [u8; 6]) -> impl Iterator<Item = &Arc<Named>> {
         let found = self.ipv6_macs.range((vni, mac, TenantId(0))..=(vni, mac, TenantId::MAX));
@@ -229,8 +234,12 @@ impl Routes {
     }
 }
 
+pub(crate) fn is_ipv6(prefix: IpNet, gateway: Option<IpAddr>) -> bool {
+    prefix.addr().is_ipv6() || gateway.is_some_and(|it| it.is_ipv6())
+}
+
 fn ipv6_macs(named: &Named) -> impl Iterator<Item = (u32, [u8; 6], TenantId)> {
-    let routes = named.tenant.routes.iter().filter(|route| route.prefix.addr().is_ipv6());
+    let routes = named.tenant.routes.iter().filter(|route| is_ipv6(route.prefix, route.gateway));
     routes.map(|route| (named.tenant.vni, route.mac, named.id))
 }
 
