@@ -70,6 +70,7 @@ impl ConfigFile {
     pub fn resolve(self, hash_key: [u64; 2]) -> Result<Config, ConfigError> {
         let config = self.resolve_running(hash_key)?;
         config.validate_vip_tenants()?;
+        config.validate_size()?;
         config.limits.validate_new().map(|()| config)
     }
 

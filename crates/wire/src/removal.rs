@@ -18,6 +18,8 @@ use crate::{Config, Side, TenantId};
 
 /// The table remembers this many, and all those of the latest change. Workers apply one in milliseconds.
 pub(crate) const MOST_REMEMBERED: usize = 4096;
+/// The most prefixes that one change may take from named tenants. It is enough to remove every tenant at once.
+pub const MOST_LOST_PREFIXES: usize = 32_768;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Removal {

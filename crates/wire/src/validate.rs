@@ -21,6 +21,8 @@ pub const MAX_LEASE: Duration = Duration::from_secs(600);
 const MAX_ROUTES: usize = 1024;
 const MAX_NEXT_HOPS: usize = 16_384;
 const MAX_PEERS: usize = 4096;
+/// Encoded. A table with this much fits one frame. One write to the log may have three copies, and has room for 32 MiB.
+pub const MAX_CONFIG_BYTES: usize = 9 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{field}: {fix}")]
@@ -53,6 +55,16 @@ impl Config {
         self.limits.validate().map_err(|error| error.inside("limits"))?;
         self.autoscale.iter().try_for_each(Autoscale::validate).map_err(|error| error.inside("autoscale"))?;
         self.timing.validate().map_err(|error| error.inside("timing"))
+    }
+
+    /// The limits on counts do not bound the size well enough, since a route with every key is several times as long as a plain one.
+    /// Only what is asked for is measured. A node never refuses a table for its size.
+    pub fn validate_size(&self) -> Checked {
+        let [size, most] = [crate::encode(self).len(), MAX_CONFIG_BYTES].map(|bytes| bytes.div_ceil(1024));
+        let fix = format!(
+            "the configuration would take {size} KiB; keep to {most} KiB, with fewer routes, next hops or backends"
+        );
+        require(size <= most, "tenants", fix)
     }
 
     /// Checks this configuration, and that a tier which runs `old` can change to it.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Failure;
 
-/// Room for the table of the largest tier, several times over.
-pub const MAX_FRAME_BYTES: usize = 16 << 20;
+/// Room for a table with the largest configuration, the most slots and the longest lists, in a tier of 40,000 nodes.
+pub const MAX_FRAME_BYTES: usize = 32 << 20;
 
 /// Cuts a stream of bytes into frames. Its memory follows what has come, and not what a length claims.
 #[derive(Default)]
@@ -91,6 +91,12 @@ pub fn read_message(frame: &[u8], from: NodeId, to: NodeId) -> Result<Message, F
 
 #[cfg(test)]
 mod tests {
+    use ferry_wire::config::{BackendId, Route, VipId, VipProtocol};
+    use ferry_wire::removal::{MOST_LOST_PREFIXES, Removal};
+    use ferry_wire::table::{Applicant, MAX_RETIRED_VIPS, Member, Placement, RoutingTable};
+    use ferry_wire::validate::MAX_CONFIG_BYTES;
+    use ferry_wire::{Config, ConfigFile, Epoch, Incarnation, Owner, Side, TenantId, WorkerId, encode};
+
     use ferry_wire::VERSION;
 
     use super::*;
@@ -123,5 +129,43 @@ mod tests {
         let mut deframer = Deframer::default();
         deframer.extend(&[0xFF; 4]);
         assert_eq!(deframer.next_frame(), Err(Failure::Oversized));
+    }
+
+    #[test]
+    fn the_largest_table_fits_a_frame() {
+        let address = SocketAddr::from(([0xFD; 16], u16::MAX));
+        let prefix = address.ip().into();
+        let config = Config { slots: 1 << 18, ..ConfigFile::default().resolve([1, 2]).unwrap() };
+        let mut table = RoutingTable::new(0, config);
+        let (epoch, incarnation) = (Epoch(u32::MAX), Incarnation(u32::MAX));
+        let owner = Owner { worker: WorkerId(u16::MAX), incarnation };
+        table.slots.fill(Placement { owner, epoch, lineage: epoch });
+        table.deaths.fill(u8::MAX);
+        let applicant =
+            Applicant { nonce: u64::MAX, process: u32::MAX, address, threads: 16, formats: FORMATS };
+        let nodes = (0..40_000).map(|id| NodeId::Worker(WorkerId(id)));
+        table.members = nodes.map(|node| (node, Member { incarnation, applicant })).collect();
+        let vip = VipId { address, protocol: VipProtocol::Both };
+        table.unhealthy =
+            (32_768..=u16::MAX).map(|port| BackendId { vip, address: (address.ip(), port).into() }).collect();
+        table.retired_vips = vec![address; MAX_RETIRED_VIPS];
+        let removal = Removal::Tenant { tenant: TenantId::MAX, name: "n".repeat(63).parse().ok(), prefix };
+        table.removals = vec![(u32::MAX.into(), removal); MOST_LOST_PREFIXES];
+        let route = Route {
+            side: Side::Backends,
+            prefix,
+            via: vec![address; 16],
+            mac: [0xFE; 6],
+            bundled: true,
+            gateway: Some(address.ip()),
+            health_check: true,
+            mtu: Some(9000),
+        };
+        table.announced = vec![route; 1024];
+
+        // The lists of ports and voters, and the message around the table.
+        let rest = 1 << 20;
+        let bytes = encode(&table).len() + MAX_CONFIG_BYTES + rest;
+        assert!(bytes <= MAX_FRAME_BYTES, "{bytes}");
     }
 }

@@ -1,6 +1,6 @@
 //! What a leader tells an operator, and what it leaves in its log, after many requests.
 
-use std::net::SocketAddrV4;
+use std::net::{IpAddr, SocketAddrV4};
 
 use ferry_protocol::{Coordinator, Machine};
 use ferry_wire::api::{self, Awaited, Goal, Response};
@@ -8,12 +8,12 @@ use ferry_wire::config::{Backend, Vip};
 use ferry_wire::log::{Abort, Head, Record, Reply, Request, Snapshot};
 use ferry_wire::message::{Message, News, Order, Progress, Report};
 use ferry_wire::table::{RoutingTable, Version};
-use ferry_wire::tenant::{Tenant, TenantEdit};
-use ferry_wire::{Config, CoordinatorId, NodeId, SwitchId, WorkerId, encode};
+use ferry_wire::tenant::{Tenant, TenantEdit, TenantRoute};
+use ferry_wire::{Config, ConfigFile, CoordinatorId, NodeId, SwitchId, WorkerId, encode};
 
 use crate::tier::*;
 
-/// As in `ferry_node::streams::frame`.
+/// Half of that in `ferry_node::streams::frame`, whose other half is for the members and slots of a large tier.
 const MAX_FRAME_BYTES: usize = 16 << 20;
 
 /// A leader, with the test in the place of its log and of every node.
@@ -146,6 +146,48 @@ fn what_brings_a_node_up_to_date_fits_a_frame() {
     bench.commit();
     let largest = bench.orders.iter().map(|(_, order)| encode(order).len()).max().unwrap();
     assert!(largest <= MAX_FRAME_BYTES, "it is sent {largest} bytes in one frame");
+}
+
+/// The most routes that are allowed, to hosts of which no two are neighbours. They have every key, or the fewest.
+fn most_routes(host: fn(u32) -> IpAddr, has_every_key: bool) -> Config {
+    let route = |number: u32| TenantRoute {
+        prefix: host(2 * number).into(),
+        via: vec![
+            (if has_every_key { [0xFD; 16].into() } else { IpAddr::from([192, 0, 2, 1]) }, 4789).into(),
+        ],
+        mac: [0xFE; 6],
+        bundled: has_every_key,
+        gateway: has_every_key.then(|| [192, 168, 200, 254].into()),
+        health_check: has_every_key,
+        mtu: has_every_key.then_some(1400),
+    };
+    let tenant = |vni| Tenant { vni, routes: (0..64).map(route).collect(), ..Tenant::default() };
+    Config {
+        tenants: (5000..7048).map(|vni| (format!("customer-{vni}"), tenant(vni))).collect(),
+        ..config("")
+    }
+}
+
+fn ipv4_host(number: u32) -> IpAddr {
+    IpAddr::V4((0xC0A8_C800 | number).into())
+}
+
+#[test]
+fn a_change_is_refused_if_the_table_might_no_longer_fit_a_frame() {
+    let mut bench = Bench::new(Tier::new(""));
+    let answer = bench.propose(most_routes(ipv4_host, true));
+    assert!(matches!(&answer, Response::Rejected(why) if why.contains("keep to 9216 KiB")));
+    assert!(ConfigFile::from(&most_routes(ipv4_host, true)).resolve([1, 2]).is_err());
+
+    bench.configure(most_routes(ipv4_host, false));
+    let answer = bench.propose(most_routes(|number| ipv4_host(number + 1), false));
+    assert!(matches!(&answer, Response::Rejected(why) if why.contains("would lose 131072 prefixes")));
+    bench.configure(config(""));
+
+    // A tenant that is removed loses one prefix in each family, however many routes it had.
+    bench.configure(most_routes(|number| IpAddr::V6((0x2001_0db8 << 96 | u128::from(number)).into()), false));
+    bench.configure(config(""));
+    assert_eq!(bench.coordinator.cluster().unwrap().table.removals.len(), 2 * 2048);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ipnet::{IpNet, IpSubnets, Ipv4Net};
+use ipnet::{IpNet, IpSubnets, Ipv4Net, Ipv6Net};
 use prefix_trie::joint::JointPrefixMap;
 
 use super::{Changes, DEFAULT_NAME, Named, Tenants};
@@ -30,7 +30,7 @@ impl Config {
         self.tenants.apply(changes);
     }
 
-    /// The prefixes that each tenant would lose, to another or to nobody. One that is removed loses 0.0.0.0/0, and its IPv6 routes.
+    /// The prefixes that each tenant would lose, to another or to nobody. One that is removed loses 0.0.0.0/0, and ::/0 if it had an IPv6 route.
     pub fn hosts_lost_by(&self, changes: &Changes) -> Vec<Removal> {
         let (old, mut new) = (&self.tenants, self.tenants.clone());
         new.apply(changes);
@@ -38,7 +38,10 @@ impl Config {
         for [was, is] in new.replaced_since(old) {
             vnis.extend([was, is].into_iter().flatten().map(|named| named.tenant.vni));
             if let Some(was) = was.filter(|was| is.is_none_or(|is| is.id != was.id)) {
-                lost.insert(was.id, vec![Ipv4Net::default().into()]);
+                let all = lost.entry(was.id).or_insert(vec![Ipv4Net::default().into()]);
+                if was.tenant.routes.iter().any(|route| route.prefix.addr().is_ipv6()) {
+                    all.push(Ipv6Net::default().into());
+                }
             }
         }
         let [before, after] = [old, &new].map(|tenants| owners(&self.edge, tenants, &vnis));

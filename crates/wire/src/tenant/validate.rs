@@ -10,7 +10,7 @@ use crate::validate::{Checked, at_most, require, within};
 use crate::{Config, ConfigError, Side, TenantId};
 
 const MAX_TENANTS: usize = 16_384;
-/// These three are over all tenants. They keep the table inside one message.
+/// These three are over all tenants.
 const MAX_ROUTES: usize = 131_072;
 const MAX_VIA_ENTRIES: usize = 200_000;
 const MAX_PEERS: usize = 32_768;
@@ -99,14 +99,6 @@ impl Config {
         let next_hops = || routes().flat_map(|route| &route.via);
         at_most("tenants", tenants().len(), MAX_TENANTS, "tenants")?;
         at_most("tenants", routes().count(), MAX_ROUTES, "routes")?;
-        let ipv6 =
-            routes().filter(|it| it.prefix.addr().is_ipv6() || it.gateway.is_some_and(|it| it.is_ipv6()));
-        at_most(
-            "tenants",
-            routes().count() + ipv6.count(),
-            MAX_ROUTES,
-            "routes, counting those of IPv6 twice",
-        )?;
         at_most("tenants", next_hops().count(), MAX_VIA_ENTRIES, "entries in via")?;
         at_most("tenants", HashSet::from_iter(next_hops()).len(), MAX_NEXT_HOPS, "different next hops")?;
         at_most(

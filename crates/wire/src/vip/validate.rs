@@ -18,8 +18,6 @@ impl Config {
     pub(crate) fn validate_vips(&self) -> Checked {
         at_most("vips", self.vips.len(), MAX_VIPS, "VIPs")?;
         at_most("vips", self.vips.iter().map(|vip| vip.backends.len()).sum(), MAX_BACKENDS, "backends")?;
-        let weighed = self.vips.iter().map(|vip| vip.backends.len() << u8::from(vip.address.is_ipv6()));
-        at_most("vips", weighed.sum(), MAX_BACKENDS, "backends, counting those of IPv6 twice")?;
         let mut seen = BTreeSet::new();
         for (index, vip) in self.vips.iter().enumerate() {
             let field = format!("vips[{index}].address");
