@@ -201,26 +201,42 @@ fn round([a, b, c, d]: [u64; 4]) -> [u64; 4] {
 #[cfg(test)]
 mod tests {
     use etherparse::PacketBuilder;
-    use ferry_wire::config::PublicAddress;
+    use ferry_wire::table::RoutingTable;
     use ferry_wire::{ConfigFile, Side};
     use proptest::prelude::*;
 
     use super::*;
 
     const PUBLIC: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
+    const BACKEND: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 2);
+    /// The VIP has a port of the pool, and its backend one that a client could have.
+    const CONFIG: &str = "public = ['198.18.0.1']
+        vips = [{ address = '198.18.0.1:8080', backends = [{ address = '10.0.0.2:50000' }] }]";
+    const TENANT: &str = "[tenants.acme]
+        vni = 5001
+        routes = [{ prefix = '10.0.0.0/24', via = ['192.0.2.7:4789'], mac = '02:00:00:00:00:07' }]";
 
-    fn policy(hash_key: [u64; 2], slots: u32) -> Policy {
-        let mut config = ConfigFile::default().resolve(hash_key).unwrap();
-        (config.slots, config.public) = (slots, vec![PublicAddress { address: PUBLIC, retired: false }]);
-        Policy::new(&config)
+    prop_compose! {
+        fn any_table()(
+            key in any::<[u64; 2]>(),
+            slots in 1..200_000_u32,
+            tenant in prop::sample::select(&["", TENANT][..]),
+            is_port_held in any::<bool>(),
+        ) -> RoutingTable {
+            let file: ConfigFile = toml::from_str(&format!("{CONFIG}\n{tenant}")).unwrap();
+            let mut table = RoutingTable::new(0, file.resolve(key).unwrap());
+            table.config.slots = slots;
+            table.held_ports.extend(is_port_held.then_some(SocketAddrV4::new(PUBLIC, 8080)));
+            table
+        }
     }
 
     prop_compose! {
         fn sound_packet()(
             side in prop::sample::select(&Side::ALL[..]),
-            source in 0x0100_0000..0x7f00_0000_u32,
+            source in prop_oneof![Just(BACKEND.to_bits()), 0x0100_0000..0x7f00_0000_u32],
             destination in prop_oneof![Just(PUBLIC.to_bits()), 0xb000_0000..0xe000_0000_u32],
-            ports in any::<[u16; 2]>(),
+            ports in [prop_oneof![Just(50_000), any::<u16>()], prop_oneof![Just(8080), any::<u16>()]],
             is_tcp in any::<bool>(),
         ) -> (Network, Vec<u8>) {
             let (ip, mut packet) = (PacketBuilder::ipv4(source.to_be_bytes(), destination.to_be_bytes(), 9), Vec::new());
@@ -236,11 +252,13 @@ mod tests {
     proptest! {
         #[test]
         fn a_batch_gets_the_slots_that_its_packets_get_alone(
-            key in any::<[u64; 2]>(),
-            slots in 1..200_000_u32,
-            packets in prop::collection::vec(sound_packet(), 0..3 * SlotBatch::PACKETS),
+            table in any_table(),
+            packets in prop::collection::vec(sound_packet(), 0..4 * SlotBatch::PACKETS),
         ) {
-            let (policy, mut batch) = (policy(key, slots), SlotBatch::new(key));
+            let (policy, mut batch) = (Policy::of(&table), SlotBatch::new(table.config.hash_key));
+            let needs_route = |(from, _): &(Network, _)| from.side() == Side::Tenants && !table.config.tenants.is_empty();
+            let (left, packets): (Vec<_>, Vec<_>) = packets.into_iter().partition(needs_route);
+            prop_assert!(left.iter().all(|(from, packet)| policy.read_ordinary(*from, packet).is_none()));
             for packets in packets.chunks(SlotBatch::PACKETS) {
                 for (tag, (from, packet)) in (0..).zip(packets) {
                     batch.push(tag, policy.read_ordinary(*from, packet).unwrap());
@@ -256,13 +274,15 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig::with_cases(32))]
+        #![proptest_config(ProptestConfig::with_cases(64))]
         #[test]
         fn no_value_of_any_byte_has_it_take_what_the_general_path_refuses_or_steers_elsewhere(
+            table in any_table(),
             (from, sound) in sound_packet(),
             mends_checksum in any::<bool>(),
         ) {
-            let (policy, mut batch) = (policy([1, 2], 4096), SlotBatch::new([1, 2]));
+            let (policy, mut batch) = (Policy::of(&table), SlotBatch::new(table.config.hash_key));
+            let vni = Some(table.config.edge.vni(from.side()));
             for (at, value) in (0..sound.len()).flat_map(|at| (0..=u8::MAX).map(move |value| (at, value))) {
                 let mut packet = sound.clone();
                 packet[at] = value;
@@ -272,7 +292,7 @@ mod tests {
                 }
                 if let Some(ordinary) = policy.read_ordinary(from, &packet) {
                     batch.push(0, ordinary);
-                    let general = policy.steering(from, None, &packet).map(|it| (it.slot, it.is_flowless));
+                    let general = policy.steering(from, vni, &packet).map(|it| (it.slot, it.is_flowless));
                     prop_assert_eq!(general, Ok((batch.take_slots(&policy).next().unwrap().1, false)));
                 }
             }
