@@ -148,4 +148,12 @@ mod tests {
             [107, 167, 227, 288, 348]
         );
     }
+
+    #[test]
+    fn every_thread_notices_a_suspension_for_which_the_raw_clock_ran_only_half_a_millisecond() {
+        let (clock, threads) = (Clock::new(), [Cell::new(0), Cell::new(0)]);
+        threads.iter().for_each(|thread| _ = clock.read(thread, host(100, 0, 0)));
+        let resumed = |clock| host(100, 60, 0)(clock) + S / 2000;
+        assert_eq!(threads.map(|thread| (clock.read(&thread, resumed) - Time::ZERO).as_secs()), [160; 2]);
+    }
 }
