@@ -7,7 +7,7 @@ mod capture;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use ferry_wire::api::{Goal, History, Operation, Outcome};
 
@@ -39,17 +39,24 @@ fn real_clients_do_not_notice_upgrades_or_a_new_configuration() {
 #[test]
 fn real_clients_do_not_notice_a_new_format_its_rollback_or_new_keys() {
     let build = "build --quiet --locked --workspace --features ferry-lab/next-format --example ferry-next";
+    let turn = take_turn();
     assert!(Command::new(env!("CARGO")).args(build.split(' ')).status().unwrap().success());
+    drop(turn);
     let done = judge("upgrade", "");
     let drains = done.iter().filter(|it| matches!(it.goal, Goal::Drain(_)));
     assert!(drains.filter(|it| it.flows_moved > 0).count() >= 3, "{done:#?}");
     assert!(done.iter().all(|it| it.outcome == Some(Outcome::Complete)), "{done:#?}");
 }
 
+/// A tier shares its cores with neither another tier nor the compiler.
+fn take_turn() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    TURN.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 /// Runs the script, compares what came out with what went in, and returns the tier's operations.
 fn judge(during: &str, far: &str) -> Vec<Operation> {
-    static TURN: Mutex<()> = Mutex::new(());
-    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+    let _turn = take_turn();
     let dir = tempfile::tempdir().unwrap().keep();
     let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/real-clients"));
     let run = script
