@@ -72,3 +72,14 @@ order to forward at once, to stay ready and to report a death. Leases through ri
 
 Each is one run. All but the first row include 0.14 cores for reading keys, which was new. The last two rows delay packets: with four steps all cores are busy for 5 ms at a time, and
 p99 at 300 packets a second rose from 11.7 to 15.5 ms. With sixteen it was 11.6. About 1.1 cores lie outside the bursts, in reports and housekeeping.
+
+## Review
+A review found no packet that the two paths admit or steer differently, and no fault in the rings' memory ordering or in the clock. It found gaps in the tests:
+
+- The comparison of the two paths had no VIP, held port or named tenant. It has them now. The comparison of slots also passes under QEMU as `qemu64` (SSE2) and as `Haswell` (AVX2).
+- The simulator's ordinary UDP has 4 bytes of payload, and the fast path needs 12. So the mutant for a packet's age, which had followed the code to the fast path,
+  was out of its test's reach. Each path now has a mutant and a test.
+- No test was aimed at a flow whose packets take both paths, at the 100 us between looks for a suspension, or at edge bundles that wait for a pass.
+
+Two rules still take a round of leases to be 500 ms, though one that is coming into phase can last 531: `complete_at` in `detector/fences.rs`, and `note_partition` in `age/routing.rs`.
+Each may then act 31 ms before the round's last request. No lease depends on either, and they were left.
