@@ -390,7 +390,7 @@ func (c *checker) checkRefusals(notes []record.Note) {
 			c.report.diedWithOwner++
 		case f.mayHaveExpired(r.At):
 			c.report.expired++
-		case r.Direction == record.Forth && retired.stopsHandshake(f, r.At):
+		case r.Direction == record.Forth && retired.stopsHandshake(r):
 		default:
 			c.report.add(WronglyReset, r.At, "flow %d %s, last seen %s before, was reset or refused by %s, and its owner had not died",
 				r.Flow, f, r.At-f.last, c.senders.name(r.Event))

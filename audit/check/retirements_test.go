@@ -7,10 +7,11 @@ import (
 	"ferry/audit/record"
 )
 
+func weigh(at instant, weights ...int) record.Note {
+	return record.Note{Begin: start + at, End: start + at, Command: &record.Command{Words: []string{"config"}, Settings: &plan.Settings{Weights: weights}}}
+}
+
 func TestOnlyAnUnansweredSYNToARetiredBackendMayBeReset(t *testing.T) {
-	weigh := func(at instant, weights ...int) record.Note {
-		return record.Note{Begin: start + at, End: start + at, Command: &record.Command{Words: []string{"config"}, Settings: &plan.Settings{Weights: weights}}}
-	}
 	outage := func(from, to instant, backend int) record.Note {
 		return record.Note{Begin: start + from, End: start + to, Outage: plan.VIPBackends[backend]}
 	}
@@ -41,6 +42,32 @@ func TestOnlyAnUnansweredSYNToARetiredBackendMayBeReset(t *testing.T) {
 		s.send(11*second, record.Forth, record.SYN, refuses(0), 0)
 		if s.checkPackets(test.notes); s.report.Broken[WronglyReset] == 0 != test.allowed {
 			t.Errorf("%s: found %v", test.name, s.found())
+		}
+	}
+}
+
+func TestARetirementExcusesOneResetForEachSYNThatMetIt(t *testing.T) {
+	for _, test := range []struct {
+		name   string
+		notes  []record.Note
+		resets int
+		wrong  bool
+	}{
+		{"the third SYN met it", []record.Note{weigh(3*second, 0, 1, 1)}, 1, false},
+		{"and was reset twice", []record.Note{weigh(3*second, 0, 1, 1)}, 2, true},
+		{"it began and ended between two SYNs", []record.Note{weigh(3*second, 0, 1, 1), weigh(4*second, 1, 1, 1)}, 1, true},
+	} {
+		s := newScript(plan.TCP)
+		s.send(second, record.Forth, record.SYN, passes(0), 0)
+		s.send(2*second, record.Forth, record.SYN, passes(0), 0)
+		s.send(9*second, record.Forth, record.SYN, refuses(0), 0)
+		s.checkPackets(test.notes)
+		retired, excused := s.findRetirements(test.notes), true
+		for range test.resets {
+			excused = retired.stopsHandshake(s.refusals[0])
+		}
+		if excused == test.wrong {
+			t.Errorf("%s: excused is %v", test.name, excused)
 		}
 	}
 }
