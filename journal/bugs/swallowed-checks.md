@@ -17,7 +17,10 @@ The leader knows which share of the switches has been silent, or cannot reach th
 To ignore timeouts altogether while any switch is silent would leave a dead backend in use for half a minute whenever one switch of 200 fails.
 
 ## Cost
-While one switch of three is silent, a backend that answers nothing is found after 13 checks, and not 3. One that refuses its checks is found as soon as ever.
+While one switch of three is silent, a backend that answers nothing is found after 13 checks, and not 3. One that refuses its checks is found as soon as ever. That lasts until the router must have left the switch.
+
+The leader notices a silence only after three eighths of a lease, which is 0.75 s by default. With a `health_interval` under a third of that, three checks can time out first (reasoned).
 
 ## Tests
 - `it_takes_more_timeouts_the_more_switches_are_silent_and_no_more_refusals` in `crates/protocol/src/coordinator/leader/vips.rs`
+- `and_one_with_a_broken_path_until_the_router_has_left_it_as_unready` in `crates/protocol/src/readiness/leader/tests.rs`, and the two before it

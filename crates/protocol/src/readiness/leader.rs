@@ -81,9 +81,12 @@ impl Reports {
     pub fn share_undelivering(&self, now: Time, within: Duration, to: Owner, table: &RoutingTable) -> f32 {
         let (timing, since) = (Timing::new(table), self.since.unwrap_or(now));
         let misses = |(_, it): &(Time, Unreached)| it.lately.contains(&to) || it.for_long.contains(&to);
+        // A suspect is made unready, and the router then leaves it.
+        let is_left = |&at: &Time| now - at > timing.silence() + timing.router_leaves_within + within;
         let failing = table.switches().filter(|&(id, _)| {
             self.silences.may_have_swallowed(now, id, within, since, &timing)
                 || self.unreached.get(&id).is_some_and(misses)
+                    && !self.suspected_since.get(&id).is_some_and(is_left)
         });
         failing.count() as f32 / table.switches().count().max(1) as f32
     }
@@ -190,3 +193,6 @@ fn find_suspects(reports: &[Misses], switches: usize, workers: usize) -> BTreeMa
     debug_assert!(suspects.len() < switches, "every switch would be unready");
     suspects.into_iter().collect()
 }
+
+#[cfg(test)]
+mod tests;
