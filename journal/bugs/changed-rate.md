@@ -1,5 +1,5 @@
 +++
-status = "requirement"
+status = "open"
 severity = "low"
 breaks = ["D13"]
 when = "A switch is silent for over ten seconds, and meanwhile a host's raw clock changes its rate by several percent, which no time daemon can cause."
@@ -9,7 +9,7 @@ remedy = "Use hosts whose clock source keeps its rate, such as an invariant TSC 
 
 # changed-rate: a clock that changes its rate unseen makes a very late answer look prompt
 
-The case that was filed is mended. A narrower one is left, and is a requirement.
+The case that was filed is mended. A narrower one is left.
 
 ## Cause
 Take two runs in which a switch is frozen for 80 s, and a tenant gets a port 42 s into that. In one the clocks are true, and the tenant's own answer reaches the frozen switch a second later.
@@ -21,12 +21,14 @@ Nobody reads that clock during the freeze, so every stamp and every reading is t
 A slot remembers every pair of port and server whose hold-down has ended since the watermark. It now refuses a doubtful answer for any such pair.
 So that this seldom costs a true answer, a new flow gets such a pair only if it can have no other, for as long as the router may send to a silent switch.
 
-## Why the rest is a requirement
+## Why it is still a bug
 If the hold-down was over before the switch fell silent, no node remembers the flow. An answer may come any time later, so no bounded memory covers it.
 The only complete rule refuses every doubtful answer. That was tried. With steady clocks it lost prompt answers in 11 races, and in 25 of 200 seeds with long faults.
 
-So this is no limit: that rule would end it. But it would lose accepted packets on sound hosts, to guard against a clock that no sound host has. Clocks may differ by a tenth, and each must keep its own rate to within about a percent.
-A crystal wanders by parts in a million. Ferry cannot check this, since it matters only while the clock cannot be read.
+So this is no limit, since that rule would end it. It was rejected because it loses accepted packets on sound hosts, to guard against a clock that no sound host has: a crystal wanders by parts in a million.
+
+Nor is it a requirement yet. The clock of the marked race stays within the tenth by which clocks may differ. To ask for a steady rate as well would be ordinary, but Ferry says nothing of a host that lacks one.
+It cannot read a frozen switch's clock, but it times every switch's clock while that runs, and could report one whose rate changes then.
 
 ## Tests
 - `a_late_answer_reaches_no_other_client_though_the_frozen_switchs_clock_changes_its_rate` in `crates/sim/tests/races/drift.rs`

@@ -1,8 +1,8 @@
 +++
-status = "limit"
+status = "open"
 severity = "low"
 breaks = ["B14"]
-when = "`timing.hold_deadline` is raised above 40 ms, for a next hop that answers no ping and whose paths differ by that much."
+when = "`timing.hold_deadline` is raised above 40 ms."
 effect = "A move can take over 50 ms."
 remedy = "Keep the default."
 +++
@@ -11,11 +11,12 @@ remedy = "Keep the default."
 
 Part of it is mended. 
 
-## Why it is a limit
-This is not mended. An operator raises the deadline to say that the paths from two instances to a next hop which answers no ping can differ by that much.
-Such a next hop gives no feedback, so the run in which they do differ looks just like the one in which they do not. In the first, a packet that the destination sends any sooner overtakes the source's last. So order needs the whole wait in both.
+## Why it is still a bug
+Part of it is a limit. An operator raises the deadline to say that the paths from two instances to a next hop which answers no ping can differ by that much.
+Such a next hop gives no feedback, so the run in which they do differ looks just like the one in which they do not. So order needs the whole wait in both.
 
-That proves a delay of over 50 ms for a deadline of over 50 ms. A deadline of 40 ms keeps the bound, as a passing race shows. Between the two, Ferry's own few milliseconds decide. The configuration warns of any deadline above 40 ms.
+But that proves a delay of over 50 ms only for a deadline of over 50 ms, and only towards such a next hop. Between 40 and 50 ms, Ferry's own few milliseconds break the bound.
+And the same setting makes a source wait longer for a slow destination, which delays every packet of the move. It could abort instead, and lose nothing.
 
 ## How it showed
 The documents said that only more than 40 ms gives up the promise, and the seeds drew only 20 and 30. With 40, three of some hundreds of seeds with dear packets took 51.9 to 53.3 ms.

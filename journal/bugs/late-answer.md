@@ -1,8 +1,8 @@
 +++
-status = "requirement"
+status = "open"
 severity = "low"
 breaks = ["B14", "D30"]
-when = "A next hop always takes over 30 ms to answer a ping, or for 8 s answers too few for any move."
+when = "A next hop always takes over 30 ms to answer a ping, or for 8 s answers too few for any move. Or it misses the pings of a source that is overloaded."
 effect = "Moved flows' packets for that next hop wait for its answer, and can take over 50 ms. An operation warns of a slow one as it begins."
 remedy = "Let next hops answer 100 pings a second from the tier's addresses, promptly."
 +++
@@ -12,12 +12,13 @@ remedy = "Let next hops answer 100 pings a second from the tier's addresses, pro
 Most of it is mended, by [retrying and pacing moves](../decisions/paced-moves.md). That covers a router that limits its pings, one that answers only some in time, one that has just fallen mute, and lost answers.
 [What is left](#known-issue) is below. The sections before it describe the design in which every unanswered hold ended in a release.
 
-## Why it is a requirement
-This is not mended. A source learns that its last packets have arrived only from an answer, so order costs one round trip by way of a switch. A next hop must therefore answer 100 pings a second within 30 ms.
-That is ordinary for a router or a host in the same data centre. `ferry status` and the alert `FerryNextHopSilent` name one that answers none, an operation names a late one as it begins, and each move that went on without an answer is reported as unconfirmed.
+## Why it is still a bug
+Part of it is a requirement. A source learns that its last packets have arrived only from an answer, so a next hop must answer 100 pings a second within 30 ms. That is ordinary.
+`ferry status` and the alert `FerryNextHopSilent` name one that answers none, and an operation names a late one as it begins.
 
-Each test that is expected to fail has a next hop that falls short of that. One case under [what is left](#known-issue) does not: an overloaded source tries only twice, so a next hop that is at its limit of pings can delay that move's packets.
-The bound under overload is 250 ms, and the simulator showed 153 to 171 ms.
+But an overloaded source delays packets for a next hop that meets the requirement, since it tries only twice. Within a second of a switch's stall it does not retry at all, unless the next hop has been quiet for 350 ms.
+If that next hop has only just died or fallen mute, the destination then holds its packets for half a second. More retries would end that, but the source would shed packets for longer: see [the figures](../decisions/paced-moves.md#review).
+A source would have to know whether the switch that its answer comes through is stalled at that moment.
 
 ## How it showed
 In a review of the fix of [unanswered-release](unanswered-release.md), in the simulator. A next hop was near and forwarded everything, but answered one echo a second, or had just stopped answering.
@@ -75,6 +76,7 @@ If a retired address has been given back while it is still listed, its new holde
 They count among a worker's 4,000 repeats a second, and may take half of its burst. No format has changed.
 
 ## Tests
+- `nor_does_it_just_after_a_switch_has_stalled` in `crates/sim/tests/races/overload.rs` has the overloaded source, and is expected to fail. The race before it has no recent stall, and passes.
 - `a_switch_that_stops_during_a_hold_does_not_keep_its_answers_from_it` and `nor_does_it_if_the_last_answer_happened_to_be_slow` in `crates/sim/tests/races/next_hops.rs`. Without the fix, both holds run out with no answer.
 - `and_if_all_had_long_been_slow_it_delays_no_packet_by_over_50_ms` and `a_move_does_not_use_up_the_ration_of_a_next_hop_that_is_only_far` in `crates/sim/tests/races/next_hops.rs`.
 - `a_next_hop_that_rations_its_echoes_is_not_taken_for_silent_after_a_short_loss`, `nor_is_one_with_a_smaller_ration` and `a_dead_next_hop_is_found_in_time_though_it_has_had_copies` in `crates/sim/tests/races/next_hops.rs`.

@@ -1,19 +1,19 @@
 +++
-status = "requirement"
+status = "open"
 severity = "low"
 breaks = ["B14"]
-when = "Traffic surges past capacity while a move waits for a silent next hop."
+when = "Traffic surges past capacity while a move waits for a silent or slow next hop."
 effect = "Packets wait about 60 ms."
-remedy = "Let next hops answer pings."
+remedy = "Let next hops answer pings promptly."
 +++
 
 # long-turn: a worker with dear packets paused a flow for over 50 ms
 
 Part of it is mended. 
 
-## Why it is a requirement
-This is not mended. What is left needs a hold that lasts its whole deadline, and so a next hop that does not answer pings: see [late-answer](late-answer.md), which also says how Ferry reports one.
-All three marked races silence their next hop first. A next hop that takes nearly 30 ms, or that drops a hold's pings, gives as long a hold. But the traffic must also exceed what the worker can carry, and the bound under overload is 250 ms.
+## Why it is still a bug
+All three marked races silence their next hop, to make the hold long. But one that answers in just under 30 ms, or that drops one hold's pings, gives as long a hold, and meets all that Ferry asks of it.
+And a rule that makes all three races pass [has been tried](#fix).
 
 ## How it showed
 In the simulator, where a packet may cost 100 µs. Seed 1999003503 held a slot for 54.9 ms. Seeds 1900060939, 1000001900060939 and 1900111854 delayed a packet by 50.3 to 56.9 ms.

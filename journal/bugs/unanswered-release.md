@@ -1,5 +1,5 @@
 +++
-status = "requirement"
+status = "open"
 severity = "low"
 breaks = ["B9"]
 when = "The path from a move's source to a next hop stalls for over 14 s (6 s if that next hop always answers late or the source is overloaded, and less once 64 MiB wait), or that next hop answers no ping."
@@ -14,11 +14,10 @@ What follows applies only after that, or to a next hop that is silent or always 
 With a prompt one, their stalls are `a_source_resumes_if_the_path_to_a_prompt_next_hop_stalls_and_moves_once_it_is_clear` in `crates/sim/tests/races/next_hops.rs`
 and `so_no_amount_of_traffic_in_such_a_stall_is_reordered` in `crates/sim/tests/races/next_hops.rs`, which pass.
 
-## Why it is a requirement
-This is not mended. A path must deliver a packet or drop it within seconds, and its next hop must answer pings, as for [late-answer](late-answer.md). A path that keeps packets for 14 s and then delivers them is no ordinary one.
-The tier cannot tell it from a path that has lost them. To wait without a bound would let one tenant's host block a drain for good. The operation names the next hop, and says that the move went unconfirmed.
+## Why it is still a bug
+Part of it is a limit. The tier cannot tell a path that has stalled from one that has lost its packets. Any bounded wait reorders in the first case, and an unbounded one blocks a drain for good in the second.
 
-The weakest case is an overloaded source, which does not retry for long. There a stall is too long once 64 MiB wait behind it, which is half a second at a gigabit.
+But a source that is overloaded does not retry for long. There a stall is too long once 64 MiB wait behind it, which is half a second at a gigabit. Such a stall is ordinary, and the source could keep the order by resuming, as it does when it has room.
 
 ## How it showed
 In the simulator: a source that had measured 45 ms to its next hop, and a path that stalled for 100 ms during a hold. Both moves went on after 30 ms, and the destination's packets overtook the source's.

@@ -1,5 +1,5 @@
 +++
-status = "requirement"
+status = "open"
 severity = "low"
 breaks = ["D54"]
 when = "A switch crashes, and its state directory hangs or cannot be written when it starts again."
@@ -9,9 +9,9 @@ remedy = "Mend the disk, or start the switch with another `--state-dir` and neve
 
 # unerased-table: a switch that cannot erase its table does not join
 
-## Why it is a requirement
-This is not mended. A switch needs a state directory that works, as the log needs a disk. It refuses to start with a `--state-dir` that cannot be written, and warns when a write fails. One that hangs shows only as a switch that stays unready.
-To join all the same is possible, but could lose accepted packets. To stay out loses none, since the router uses the other switches.
+## Why it is still a bug
+A state directory that works is an ordinary thing to require, and to stay out loses no packet, since the router uses the other switches. A switch refuses to start with a `--state-dir` that cannot be written, and warns when a write fails.
+But a disk that hangs shows only as a switch that stays unready. The switch could say that it is waiting for its disk, and does not. Once it does, this is a requirement.
 
 ## Cause
 Since the fix for [replaced-recovery](replaced-recovery.md), a switch erases the table on its disk before it asks the log to replace its last incarnation. It waits for that without a limit. A disk that is merely full can still erase.
