@@ -19,6 +19,9 @@ use crate::next_hop::{Pending, wait_in_hold};
 /// How long the offer's pings are repeated before the move is aborted. If all workers went on for much longer at a next
 /// hop that is over its limit, their probes would get no answers either.
 const WAIT_BEFORE_HOLD: Duration = Duration::from_millis(100);
+/// An overloaded source whose switches stall does not retry. It waits only for one answer from each next hop, which shows
+/// that it is alive. This is time enough for that, or else for the next hop to be taken for dying.
+const WAIT_AMID_STALLS: Duration = Duration::from_millis(450);
 /// How much longer than `hold_deadline` a confirmed hold may last, for the time that its last packets took to leave.
 const TIME_TO_SEND: Duration = Duration::from_millis(5);
 /// The destination must have heard of the [`Stragglers`] by the deadline, and have said so. Most holds are over
@@ -35,9 +38,9 @@ pub struct Barrier {
     in_flight: InFlight,
     /// From the hold on, what was in flight before it.
     earlier: InFlight,
-    /// How many barrier pings the last round before the hold had, and when the rounds must end. See [`Self::thin`].
+    /// How many barrier pings the last round before the hold had. See [`Self::thin`].
     round: usize,
-    thin_until: Time,
+    offered_at: Time,
     pub stragglers: Option<Stragglers>,
 }
 
@@ -52,9 +55,9 @@ impl Barrier {
     pub fn new(party: &mut Party, of: &Move) -> Self {
         let (barrier_pings, mut in_flight) = (party.next_hops.watch(of), InFlight::default());
         retries::ask_about_quiet_next_hops(party, (of.destination, of.epoch), &barrier_pings);
-        let (round, thin_until) = (barrier_pings.len(), party.now + LONGEST_THINNING);
+        let (round, offered_at) = (barrier_pings.len(), party.now);
         in_flight.add(barrier_pings);
-        Self { in_flight, earlier: InFlight::default(), round, thin_until, stragglers: None }
+        Self { in_flight, earlier: InFlight::default(), round, offered_at, stragglers: None }
     }
 
     /// Sends the hold's pings.
@@ -96,8 +99,11 @@ impl Barrier {
     }
 
     fn judge_offer(&self, party: &mut Party, of: &Move, retries: &mut Retries) -> Result<Verdict, Abort> {
-        let abort_at = self.in_flight.clear_at(party.next_hops, WAIT_BEFORE_HOLD);
-        if party.now < abort_at && retries.may_wait(party.now) && self.worth_a_retry(party).next().is_some() {
+        let may_wait = retries.may_wait(party.now);
+        let wait = if may_wait { WAIT_BEFORE_HOLD } else { WAIT_AMID_STALLS };
+        let abort_at = self.in_flight.clear_at(party.next_hops, wait);
+        let is_awaited = |it: Pending| may_wait || !party.next_hops.has_answered(it.path.via, self.offered_at);
+        if party.now < abort_at && self.worth_a_retry(party).any(is_awaited) {
             return Ok(Verdict::WaitUntil(abort_at));
         }
         self.abort_if_unanswered(party, of, retries).map(|()| Verdict::Proceed)
@@ -152,7 +158,7 @@ impl Barrier {
     /// for most of the answers and marks what has been used meanwhile, for as long as each round is smaller than the
     /// last. True while it does.
     fn thin(&mut self, party: &mut Party, of: &Move) -> bool {
-        if self.round <= FEW_BARRIER_PINGS || party.now >= self.thin_until {
+        if self.round <= FEW_BARRIER_PINGS || party.now >= self.offered_at + LONGEST_THINNING {
             return false;
         }
         let hops = &*party.next_hops;
