@@ -18,7 +18,8 @@ Part of it is a requirement. A source learns that its last packets have arrived 
 
 But an overloaded source delays packets for a next hop that meets the requirement, since it tries only twice. Within a second of a switch's stall it does not retry at all, unless the next hop has been quiet for 350 ms.
 If that next hop has only just died or fallen mute, the destination then holds its packets for half a second. More retries would end that, but the source would shed packets for longer: see [the figures](../decisions/paced-moves.md#review).
-A source would have to know whether the switch that its answer comes through is stalled at that moment.
+Two longer waits before the hold were tried: 450 ms for all of the offer's answers, and as long for one answer from each next hop (3c052550). Each ended the marked race's delay of 632 ms,
+and each failed `switches_that_keep_stalling_do_not_put_off_an_overloaded_workers_final_copies`. A source would have to know whether the switch that its answer comes through is stalled at that moment.
 
 ## How it showed
 In a review of the fix of [unanswered-release](unanswered-release.md), in the simulator. A next hop was near and forwarded everything, but answered one echo a second, or had just stopped answering.
