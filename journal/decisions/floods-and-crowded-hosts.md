@@ -59,3 +59,6 @@ Beside 12 busy loops on six cores, at nice -20, `rescue-small` failed both of it
   What remains is half of the windows' 30 ms: the steady bound rises from 150 to 165 ms. At most a tenth of the packets qualify, so to use all of that takes a flood of several times capacity.
 - **Nothing else in the arithmetic explains `rescue`'s 20 ms more.** It offers only twice the capacity, and change 3 cannot raise a window above the worker's speed on a core, which it already has there. The builds differed, and the cause is still open.
 - **[tenants-shed-first](../bugs/tenants-shed-first.md) was only half mended,** and stays open for a flood of many addresses.
+- **A full worker in a large tier took as many datagrams as a busy one:** 191 to 196 for a thousand packets at 110% load, against 193 to 199 at 90%, and about the same without change 3. So `a_packet_takes_fewer_datagrams_once_its_worker_is_full` had passed by chance.
+  A link now puts off a tail probe that an overloaded worker's next acknowledgement would precede. Five seeds give 168 to 178. The loss of such a datagram may be found 32 ms later.
+  To keep the room for bursts from shrinking while the worker is behind gave 188 to 194, and was dropped.
