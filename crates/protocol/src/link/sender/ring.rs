@@ -45,7 +45,7 @@ pub struct RingLink {
 
 /// Bundles that the worker has set aside. Every turn asks for the two times, and the bundles are seldom in the cache.
 struct Parked {
-    /// Each with when it is sent again.
+    /// Each with when it is sent again, in that order.
     bundles: VecDeque<(Time, Bundle)>,
     first_due: Time,
     oldest_accepted: Time,
@@ -60,6 +60,7 @@ impl Parked {
     }
 
     fn push(&mut self, due: Time, bundle: Bundle) {
+        let due = self.bundles.back().map_or(due, |&(last, _)| due.max(last));
         self.first_due = self.first_due.min(due);
         self.oldest_accepted = self.oldest_accepted.min(bundle.accepted_at);
         self.bundles.push_back((due, bundle));
@@ -237,7 +238,9 @@ impl Link {
                 is_wanted |= wanted_at_once;
                 self.stored_bytes += run.entries.len();
                 self.admission.note_held(now, run.pending.count_ones());
-                ring.parked.push(due, run.into());
+                // Any wait before that counts too, as long as the packets can still come within a pause.
+                let last_chance = run.accepted_at + RETRANSMIT_SET_ASIDE;
+                ring.parked.push(if now < last_chance { due.min(last_chance) } else { due }, run.into());
             }
         })?;
         let has_parked = !ring.parked.bundles.is_empty();
