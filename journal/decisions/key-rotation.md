@@ -49,3 +49,19 @@ All used the dev build, on four cores of a busy machine.
 
 Switches and instances still share one fabric secret, so any of them can forge another's datagrams until it is rotated out. A rotation
 needs all three log members. A revoked coordinator that still leads cannot be asked about the rotation. The hash key never changes.
+
+## Review
+
+A review found no way to repeat a nonce: a counter belongs to a receiver, and outlasts every change of secret. It mended these, and one
+test now revokes a coordinator and a switch while an instance is down.
+
+- A revoked name was never waited for again. A new host that took it, with its role's certificate, could be cut off by the next rotation.
+  The excuse now ends with the rotation.
+- `--skip` excused a node that answered, and might have flows. It now excuses only silence.
+- A revocation of a coordinator that was resumed by `rotate --keep-tokens` left it the operator's token.
+- `revoke` accepted a running coordinator, and a mistyped name, for which it reported success and gave the real node new keys.
+- Every node verified its certificates each second, which took 0.14 cores for 264 nodes. It now compares the files' bytes first. The gain was not timed.
+
+These are left, all found by reading. Nothing in `ferry status` says that a rotation is unfinished. If one is left until its *new*
+certificates expire, `--unchecked` must pass through step 3, which closes old connections that cannot be made again. A node's report does
+not cover its fabric secret, so one that was edited by hand shows only at step 2.

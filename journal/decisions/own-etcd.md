@@ -33,3 +33,18 @@ process has ended. A switch that is only cut off may still renew leases and hold
 run with RSA certificates from OpenSSL, host names, and a role limited to the prefix. A tier with no switches or instances was founded,
 and outlived etcd's leader. A wrong prefix was named as a missing permission. A client certificate of X.509 version 1 is refused by
 rustls, with that reason.
+
+## Review
+
+- **One backup could damage all three disks.** Given the tier's own files as `--log-ca`, `--log-cert` and `--log-key`, any command wrote
+  `owner` to Ferry's own members. It has no digest, so the disk check then called every disk damaged (shown with `ferry backup`).
+  Since `--log-prefix` demands `--log-ca`, the mistake was invited. `--log-cert` now refuses the certificates that those members admit.
+- **A member that had been moved could run at its old address too.** It could not copy a disk, but by reading it could resume on its own
+  if another member was stopped and behind it, and one that was only cut off kept voting. A member now asks the others for the list of
+  members, before it starts and every second, and exits if its id has moved. That leaves a second or two after a partition heals, and
+  any time for which the others have no quorum to answer with. Only a new id, or a check in etcd's transport, would close that.
+- The disk check is as strict as before: a changed id or address fails either the hash or the checksum.
+- A tier with Harborline's 384 addresses, 16,384 slots, 64 workers and 512 backends, but 8 switches, had a snapshot of 347 KB after six
+  rescales (a backup of a freshly restored log). Full histories and 200 switches should about double that, which is an estimate.
+  The default limit is therefore a risk for tiers with very many tenants or routes.
+- Compaction looks at one revision. Another user who has no key at that moment loses history that is older than `--log-retention`, and no key.
