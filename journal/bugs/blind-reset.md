@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 severity = "low"
 breaks = ["D9"]
 when = "An attacker forges both ends of a TCP connection, and guesses both windows."
@@ -11,11 +11,10 @@ remedy = "Filter forged addresses on both sides of the tier."
 
 Part of it is mended. 
 
-## Why this is a limit
+## Why this is still a bug
 
-In one run a server's segment is overtaken, its client acknowledges the later one, and the server then resets the connection. In the other a forger on both sides sends those three packets.
-The tier sees the same. It could keep the connection in the second run only by never trusting a reset in the first, and a forger of both ends can as well imitate both FINs. Every closed connection would then keep its port for two hours.
-To ask an end does not help: a host that has closed need not answer, and nor need a live one behind a lossy link.
+A tier that only watches cannot tell the forged packets from true ones. But it could send each end a keep-alive probe before it forgets the connection. A live end answers,
+and a forger who is off the path cannot stop that. It could also keep the record until its port or its room is needed. Either would save most such connections.
 
 ## How it showed
 

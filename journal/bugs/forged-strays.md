@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 severity = "medium"
 breaks = ["B16", "D49"]
 when = "An attacker forges the address of a UDP server that tenants use."
@@ -11,10 +11,12 @@ remedy = "Filter the forged packets upstream."
 
 Part of it is mended. 
 
-## Why this is a limit
-Take two runs in which the same tenants open the same flows and fall silent. In one the server streams to each, and in the other a forger sends the same bytes. To end such a flow, or to give its port away,
-breaks the first run. After a death, a client's packet to that server may likewise be an old listener's, which must not be remapped untold. That does not hold for a real DNS or NTP query, whose answer
-[can be told by its identifier](../decisions/queries.md), so those now pass once the quarantine is over. The marked test about a resolver sends other bytes.
+## Why this is still a bug
+
+A forger who sends what a streaming server would cannot be told from one, so a listener's flow must stay. The argument goes no further. It does not show that new flows must be refused
+with a quarter of the pool free, or that packets which match no [query's identifier](../decisions/queries.md) must keep a DNS lookup alive. What happens after a failover is [endless-orphan](endless-orphan.md), which is open too.
+
+Real DNS and NTP queries now pass once the quarantine is over. The marked test about a resolver sends other bytes.
 
 ## How it showed
 In a slot alone. A forger who sees nothing sends one datagram in a server's name to each public port every 100 s, which is 640 a second for each address. After half an hour, 0 of 5,000 new flows to that server opened.
@@ -27,7 +29,7 @@ After a death they also keep [orphans](crowded-stream.md) alive.
 A flow that only its server has kept alive for a timeout is a *listener*. Once listeners have an eighth of a slot's ports or room, its last quarter is kept from new UDP to any remote end that has one.
 So a forger bars only the servers that he names, however many those are.
 
-For those servers no fix can exist inside the tier. Take two runs in which the same tenants open the same flows and fall silent. In one the server streams to each of them, and in the other a forger sends the same
+For a server that could be streaming, no fix can exist inside the tier. Take two runs in which the same tenants open the same flows and fall silent. In one the server streams to each of them, and in the other a forger sends the same
 bytes at the same times. The tier sees the same in both, so it does the same. If it ever ends such a flow, or gives its port to another client of that server, then in the first run it has ended a live flow or
 passed a stream to the wrong client. So it keeps them in both, and the ports towards that server run out. A right answer comes before new connections.
 

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 severity = "low"
 breaks = ["D1"]
 when = "The log is lost, and the new configuration lacks a tenant's backend that still sends UDP to its old clients."
@@ -9,10 +9,10 @@ remedy = "Restore a recent backup, or found the new tier with the old VIPs."
 
 # forgotten-backend: an old backend's answers leave by the NAT after the log is lost
 
-## Why this is a limit
+## Why this is still a bug
 
-Take two runs in which the log and every node are lost, and a tier is founded from a file with no VIPs. In one, a tenant's host was a backend of the old tier, and goes on sending to a client. In the other it never was,
-and calls out from that port. The file and the packets are the same, so the new tier treats them alike, and to refuse the second for ever is to be no NAT. It does refuse both for `timeouts.udp`, as any successor does, so the backend is told first.
+If the log and every node are lost, nothing can be done: the backend's packet is the same as one with which that host calls out. But the log can be lost while nodes survive, and their tables list the backend's port.
+They could report it to the new leader, as they report public addresses and the hosts that tenants have lost. The new tier does refuse such packets for `timeouts.udp`, as any successor does, so the backend is told first.
 
 ## How it showed
 

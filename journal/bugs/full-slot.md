@@ -1,5 +1,5 @@
 +++
-status = "requirement"
+status = "open"
 severity = "low"
 breaks = ["B16"]
 when = "About nine tenths of the public ports are in use."
@@ -9,10 +9,10 @@ remedy = "Add public addresses before then."
 
 # full-slot: a connection is refused for want of a port while the pool has some free
 
-## Why this is a requirement
+## Why this is still a bug
 
-This is no limit: a NAT with one table can use every port. It is the price of steering a reply by its port alone. What it asks of an operator is ordinary, a pool that is an eighth larger than the peak.
-Ferry checks that. The leader reports `ferry_tier_fullest_slot_ratio`, and `FerryPoolFilling` fires once the fullest slot has been over 85% for five minutes.
+A NAT with one table can use every port, so this is no limit. Nor is it something that the network or the host lacks: the operator has given enough addresses, and Ferry leaves a tenth of them unused.
+`FerryPoolFilling` warns of it, once the fullest slot has been over 85% for five minutes.
 
 ## How it showed
 `survivors-of-a-full-pool` kills one instance of three when the pool is 70% full. Seeds 978307693 and 938305732 refused one and three connections, with a tenth of the pool free.

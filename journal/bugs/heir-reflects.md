@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 severity = "low"
 breaks = []
 when = "An instance has died lately."
@@ -11,10 +11,11 @@ remedy = "Limit resets at the outside router."
 
 Part of it is mended. Public ports have a limit. VIPs can have none.
 
-## Why this is a limit
+## Why this is still a bug
 
-A successor knows none of the dead owner's flows. Take any segment for a VIP that it leaves unanswered. There is a run that looks the same in which just that segment is a real client's, and all the others are forged.
-Promise 4 owes that client its reset. So no tier can both keep that promise and limit its answers, unless it replicates flows, which Ferry by design does not.
+A successor that knows nothing of the dead owner's flows must answer every segment, since any of them could be a real client's. But it need not know nothing.
+An owner could leave a small filter of its flows with another node, which is far less than to replicate them. The successor would then answer at once what the filter matches.
+Only the flows that opened since its last update would wait for a limited reset, and an owner could make a handshake wait for that update.
 
 ## How it showed
 

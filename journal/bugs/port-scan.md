@@ -13,9 +13,9 @@ Part of it is mended.
 
 ## Why this is a limit
 
-Take two runs with the same configuration, in which a thousand addresses of one route each open 64 connections. In one they are a thousand customers, and in the other one scanner.
-The tier sees the same packets, so it gives out the same ports. If it refuses some in order to keep ports for later hosts, it refuses honest customers in the first run with ports to spare,
-and a scanner with more addresses takes those ports all the same. Only the configuration can say which hosts belong together, and where it does, the scan is contained.
+Take any NAT, and a run in which honest hosts of one route open connections, one host after another, and keep them. The pool is finite and no open flow may be ended, so some host is the first to be refused.
+In a second run one scanner has all the earlier hosts' addresses, and sends the same packets. The NAT sees the same, so it refuses that honest host, and the scanner has every port that was given out.
+Only the configuration can say which hosts belong together, and where it does, the scan is contained. A lower cap for each host would only raise the number of addresses that the scanner needs.
 
 ## How it showed
 

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 severity = "medium"
 breaks = ["B16"]
 when = "A VIP with no `max_flows` is flooded with UDP, or with complete TCP handshakes."
@@ -11,11 +11,10 @@ remedy = "Give the VIP its `protocol` and a `max_flows`."
 
 Part of it is mended. 
 
-## Why this is a limit
+## Why this is still a bug
 
-A flood can send, packet for packet, what the clients of a service would that fills 89% of the tables, and the backends then answer alike. A tier that keeps the flood to half of the room therefore refuses that
-service with half of the room free, and before the autoscaler would act. So no default for `max_flows` is safe: a third and three quarters were both tried, and failed
-`a_one_way_service_can_fill_a_worker_until_the_autoscaler_acts`. Only the operator knows how large a service may be.
+A flood can send just what the clients of a large service would, so no default for `max_flows` is safe. That shows that the flood must be let in, and not that it must take room.
+A balancer that chooses by a consistent hash needs no record of a flow while its backends stay the same. It could keep records only around a change of backends, and only for the flows that the change affects.
 
 ## How it showed
 
@@ -36,7 +35,7 @@ and later at a third, which left room for a drain. But an honest one-way service
 
 One witness can tell the two apart: a backend that does not listen for UDP says *port unreachable*. For a second after that, it gets no new UDP from a flooded VIP in a slot where unanswered UDP has a quarter of the room.
 
-No fix can exist for the rest. A forger can send, packet for packet, what the clients of a service would that fills 89% of the tables, and repeat each source within its timeout at no higher rate. The backends then act alike too.
+While each flow takes a record, no rule of admission can mend the rest. A forger can send, packet for packet, what the clients of a service would that fills 89% of the tables, and repeat each source within its timeout at no higher rate. The backends then act alike too.
 To refuse those flows is to refuse that service with room to spare, and to end them is to end live flows. So they stay, and the drain does not fit. It needs a limit that the operator sets for each VIP, which is `max_flows`.
 A VIP with `protocol = "tcp"` takes no UDP at all. The two marked tests have neither setting.
 

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 severity = "medium"
 breaks = ["B16"]
 when = "Sixteen hosts of the default tenant, or sixteen named tenants with no quota, open hundreds of flows a second for each public address to one server."
@@ -11,12 +11,11 @@ remedy = "Make each customer a named tenant, with a `max_new_flows_per_s`."
 
 Part of it is mended. One host cannot any more. Sixteen or more together still can.
 
-## Why this is a limit
+## Why this is still a bug
 
-Take two runs in which some parties ask one server as fast as they can, and leave their flows unanswered. In the second a newcomer then asks too. Until then the tier sees the same, and no port
-may come back within its hold-down. So each port that the newcomer gets in the second run was refused, with nobody else asking, in the first. The two marked tests ask for both at once.
+No system can pass both marked tests: each port that a newcomer gets was refused to somebody earlier, with nobody else asking. But sixteen parties is a choice.
+The tier knows its named tenants, and could keep some ports towards each server for every one of them. Nor does the argument show that one host must be enough after a failover.
 
-Sixteen is a choice and not a bound. A smaller ration would stand up to more parties, and refuse a few busy honest ones sooner. But for any ration some number of parties uses it up, unless the operator sets quotas.
 Lookups that are answered no longer wear a server out at 330 a second, since [their ports are used again](../decisions/queries.md).
 
 ## How it showed

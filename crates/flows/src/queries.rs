@@ -167,10 +167,6 @@ impl Queries {
         self.exchanges >= STREAM_FROM
     }
 
-    pub fn is_dns(self) -> bool {
-        self.has(DNS)
-    }
-
     pub fn is_dns_or_ntp(self) -> bool {
         self.has(DNS | NTP)
     }

@@ -56,8 +56,12 @@ impl Config {
                     format!("vips: {vip} would end its connections to {backend}")
                 }
                 Removal::Hosts { side, prefix } => {
-                    let is_rerouted =
-                        self.edge.routes.iter().any(|it| it.side == side && prefix.contains(&it.prefix));
+                    // A narrower route that stays cuts the hosts of a changed one into parts.
+                    let is_rerouted = self.edge.routes.iter().any(|it| {
+                        it.side == side
+                            && (prefix.contains(&it.prefix)
+                                || it.prefix.contains(&prefix) && !old.edge.routes.contains(it))
+                    });
                     let advice = if is_rerouted { SAME_HOSTS } else { "" };
                     format!("edge.routes: the flows of {prefix} on the side {side} would end{advice}")
                 }

@@ -13,8 +13,9 @@ fn stock_programs_work_through_a_tier_as_through_the_kernel() {
     let (_turn, logs) = (take_turn(), tempfile::tempdir().unwrap());
     for middle in ["kernel", "ferry"] {
         let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/real-apps/run"));
-        let run =
-            script.arg(middle).args(SAMPLE).env("FERRY", FERRY).env("OUT", logs.path()).output().unwrap();
+        script.arg(middle).args(SAMPLE).env("FERRY", FERRY).env("OUT", logs.path());
+        // Each case has its own namespaces, and spends most of its time waiting.
+        let run = script.env("JOBS", "3").output().unwrap();
         assert!(
             run.status.success(),
             "{middle}: {}",

@@ -144,25 +144,45 @@ fn a_second_answer_within_the_hold_down_reaches_no_other_client_though_ports_are
     }
 }
 
+/// Sends every lookup's answer a second time. For each that is delivered, gives who asked and who got it.
+fn second_answers(port: u16, message: Message) -> Vec<[SocketAddrV4; 2]> {
+    let (mut tier, server) =
+        (Tier::new(&with_defaults(Config::default_slots(1))), end([198, 51, 100, 1], port));
+    let all = (0..).zip(look_up(&mut tier, server, message));
+    let ports = Vec::from_iter(all.filter_map(|(n, port)| Some((n, port?))));
+    assert!(ports.len() >= 39_600, "{} are fewer than 330 a second", ports.len());
+    let delivery = |(n, port): (u16, _)| {
+        let (verdict, out) = tier.send(Outside, &datagram(server, port, &message(n, true)));
+        (verdict == Verdict::Forward(Tenants))
+            .then(|| [nth_of_many(TENANT, n.into()), Seen::read(&out).destination])
+    };
+    ports.into_iter().filter_map(delivery).collect()
+}
+
+fn all_alike(_: u16, _: bool) -> Vec<u8> {
+    b"odd".into()
+}
+
 #[test]
 fn lookups_are_refused_instead_if_their_answers_cannot_be_told_apart() {
-    let all_alike: Message = |_, _| b"odd".into();
     let unrelated: Message = |id, is_answer| if is_answer { b"odd".into() } else { dns(id, false) };
-    for message in [all_alike, unrelated] {
-        let mut tier = Tier::new(&with_defaults(Config::default_slots(1)));
-        let all = (0..).zip(look_up(&mut tier, RESOLVER, message));
-        let ports = Vec::from_iter(all.filter_map(|(n, port)| Some((nth_of_many(TENANT, n), port?))));
-        assert!(ports.len() >= 39_600, "{} are fewer than 330 a second", ports.len());
-        for (client, port) in ports {
-            if let (Verdict::Forward(_), out) = tier.send(Outside, &udp(RESOLVER, port)) {
-                assert_eq!(
-                    Seen::read(&out).destination.ip(),
-                    client.ip(),
-                    "a second answer reached another host"
-                );
-            }
-        }
+    let fixed_id: Message = |_, is_answer| dns(1, is_answer);
+    let no_timestamp: Message = |_, is_answer| ntp(0, is_answer);
+    for (port, message) in [(53, unrelated), (53, fixed_id), (123, no_timestamp)] {
+        assert_eq!(second_answers(port, message).len(), 0, "a second answer from port {port} was delivered");
     }
+}
+
+#[test]
+fn a_second_echo_reaches_no_other_host() {
+    assert!(second_answers(53, all_alike).iter().all(|[asked, got]| asked.ip() == got.ip()));
+}
+
+// Known issue: journal/bugs/second-answer.md
+#[test]
+#[should_panic(expected = "a second answer reached another client")]
+fn nor_does_it_reach_a_later_socket_of_the_same_host() {
+    assert_eq!(second_answers(53, all_alike).len(), 0, "a second answer reached another client");
 }
 
 #[test]

@@ -78,3 +78,22 @@ fn hosts_that_have_changed_hands_since_the_backup_do_not_go_back_to_their_old_te
         tenants.flat_map(|it| it.tenant.routes.iter().map(|route| format!("{} {}", it.name, route.prefix)));
     assert_eq!(Vec::from_iter(routes), ["back 10.0.0.0/8", "carved 10.0.0.0/9"]);
 }
+
+// Known issue: journal/bugs/restored-range.md
+#[test]
+#[should_panic(expected = "the old holder has the range again")]
+fn nor_do_those_of_the_default_tenant_go_back_to_their_old_mac() {
+    let held_by = |host: u8| {
+        let route = "side = 'tenants', prefix = '10.0.0.0/24', via = ['127.0.0.7:4789']";
+        config(&format!("edge.routes = [{{ {route}, mac = '02:00:00:00:00:0{host}' }}]"))
+    };
+    let mut lost = ClusterState::new(1, held_by(1));
+    let mut restored = lost.clone().restore(2, &Predecessor::default(), 0);
+    lost.apply(&Record::Configured { config: held_by(2).into() }, 0);
+    restored.apply(&Record::Preceded((&lost.table).into()), 0);
+    assert_ne!(
+        restored.table.config.edge.routes,
+        held_by(1).edge.routes,
+        "the old holder has the range again"
+    );
+}
