@@ -22,8 +22,9 @@ unless the configuration shows it in two places.
 
 None yet. If the route does not change at all, none can exist: the configuration and the server's packets are the same whether or not a silent host has been replaced.
 
-If the next hop changes, the tier sees a change that could mean either. It could refuse it until the operator has said which, as it does when the `mac` changes. Each migration would then need a `speaks_for` entry.
+If the next hop changes, the tier sees a change that could mean either. Such a change already needs `--force` or a `speaks_for` entry, since the old next hop may no longer send for the range.
+The tier could end the flows unless it has that entry, as it does when the `mac` changes. A forced migration would then end its flows too.
 
 ## Tests
 
-- `a_range_that_goes_to_another_host_with_the_same_mac_takes_no_flow_along_unasked` in `crates/flows/tests/slot/ending.rs`, expected to fail
+- `a_range_that_goes_to_another_host_with_the_same_mac_takes_no_flow_along` in `crates/flows/tests/slot/ending.rs`, expected to fail

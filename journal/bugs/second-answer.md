@@ -27,7 +27,7 @@ a further answer to the old query from the new query's.
 One exception is left. If the data is neither DNS nor NTP, and the server echoes it, a host may follow itself on a port with the same identifier. That lets one host send the same probe 1,000 times a second.
 The late copy then has the bytes that the new socket waits for, unless the 16-bit hashes have collided. To remove the exception would mend this, and refuse that host above 330 a second.
 
-A review found that the exception covered NTP too. Simple clients leave the transmit timestamp at zero, so one could be given a time that was over 20 s old. That is mended.
+A review found that the exception covered NTP too. Simple clients leave the transmit timestamp at zero, so one could be given a time that was over 20 s old. And the note of who had asked was a digest of 32 bits, which matched other hosts by chance. Both are mended.
 
 ## Tests
 

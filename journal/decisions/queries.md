@@ -26,7 +26,7 @@ field of the record where it compared two port numbers.
 
 ## Costs, by arithmetic
 
-- An ended lookup leaves 9 bytes more for each identifier, for the hold-down. Echoes leave 18, since the slot also notes who asked.
+- An ended lookup leaves 9 bytes more for each identifier, for the hold-down. Echoes leave 36, since the slot also notes who asked.
 - On a reused port, a second query has an old identifier once in some 20,000 times, and its answer is dropped. Format 6 would have refused that lookup.
 - Echoes have a hash of 16 bits. So once in 65,536 times a host's late copy can reach a later socket of the same host, but never another host.
 - Other protocols that ask once, such as STUN, keep `timeouts.udp`. STUN's mapping is meant to stay.
@@ -35,6 +35,9 @@ field of the record where it compared two port numbers.
 
 A review found that a host could follow itself on a port with the same NTP timestamp, which simple clients leave at zero, and so be given an old time. That is mended.
 The same exception for echoes had been excused by relaxing a test that failed. The strict test is back, and [second-answer](../bugs/second-answer.md) is open for it.
+
+A strict test for NTP then still had 2 late answers reach other sockets, in 50 s of lookups. The note of who had asked was one 32-bit digest in the set of hold-downs, where a chance match had always been harmless.
+Here it gave the port to any host, and a slot that is short of ports tries a great many. The note is now three independent digests.
 
 Of the eight entries that were moved out of the bugs with this work, only [port-scan](../bugs/port-scan.md) has a proof that covers every system. The other seven are bugs again, and each file says what could do better.
 Two wrong answers had no file: [same-mac](../bugs/same-mac.md) and [restored-range](../bugs/restored-range.md).

@@ -319,14 +319,11 @@ fn a_tenant_keeps_its_flows_for_as_long_as_its_route_only_changes() {
 // Known issue: journal/bugs/same-mac.md
 #[test]
 #[should_panic(expected = "the new holder got the old one's stream")]
-fn a_range_that_goes_to_another_host_with_the_same_mac_takes_no_flow_along_unasked() {
-    let (mut tier, mut after) = (Tier::new(&before()), before());
+fn a_range_that_goes_to_another_host_with_the_same_mac_takes_no_flow_along() {
+    let mut tier = Tier::new(&before());
     let port = tier.maps(&udp(TENANT, SERVER));
-    after.edge.routes[0] = route(Tenants, "10.0.0.0/16", 7);
-    if after.check_harmless(&before(), 1).is_ok() {
-        tier.follow(&[&before(), &after]);
-        assert_eq!(tier.delivers(SERVER, &[port]), 0, "the new holder got the old one's stream");
-    }
+    tier.follow(&[&before(), &with_routes(&[route(Tenants, "10.0.0.0/16", 7)])]);
+    assert_eq!(tier.delivers(SERVER, &[port]), 0, "the new holder got the old one's stream");
 }
 
 #[test]

@@ -144,10 +144,9 @@ fn a_second_answer_within_the_hold_down_reaches_no_other_client_though_ports_are
     }
 }
 
-/// Sends every lookup's answer a second time. For each that is delivered, gives who asked and who got it.
-fn second_answers(port: u16, message: Message) -> Vec<[SocketAddrV4; 2]> {
-    let (mut tier, server) =
-        (Tier::new(&with_defaults(Config::default_slots(1))), end([198, 51, 100, 1], port));
+/// Sends every lookup's answer a second time. For each that reaches another socket, gives who asked and who got it.
+fn second_answers(slots: u32, port: u16, message: Message) -> Vec<[SocketAddrV4; 2]> {
+    let (mut tier, server) = (Tier::new(&with_defaults(slots)), end([198, 51, 100, 1], port));
     let all = (0..).zip(look_up(&mut tier, server, message));
     let ports = Vec::from_iter(all.filter_map(|(n, port)| Some((n, port?))));
     assert!(ports.len() >= 39_600, "{} are fewer than 330 a second", ports.len());
@@ -156,7 +155,7 @@ fn second_answers(port: u16, message: Message) -> Vec<[SocketAddrV4; 2]> {
         (verdict == Verdict::Forward(Tenants))
             .then(|| [nth_of_many(TENANT, n.into()), Seen::read(&out).destination])
     };
-    ports.into_iter().filter_map(delivery).collect()
+    ports.into_iter().filter_map(delivery).filter(|[asked, got]| asked != got).collect()
 }
 
 fn all_alike(_: u16, _: bool) -> Vec<u8> {
@@ -169,20 +168,33 @@ fn lookups_are_refused_instead_if_their_answers_cannot_be_told_apart() {
     let fixed_id: Message = |_, is_answer| dns(1, is_answer);
     let no_timestamp: Message = |_, is_answer| ntp(0, is_answer);
     for (port, message) in [(53, unrelated), (53, fixed_id), (123, no_timestamp)] {
-        assert_eq!(second_answers(port, message).len(), 0, "a second answer from port {port} was delivered");
+        assert_eq!(
+            second_answers(Config::default_slots(1), port, message).len(),
+            0,
+            "a second answer from port {port} was delivered"
+        );
     }
 }
 
 #[test]
 fn a_second_echo_reaches_no_other_host() {
-    assert!(second_answers(53, all_alike).iter().all(|[asked, got]| asked.ip() == got.ip()));
+    // In one large slot, digests collide most often.
+    for slots in [Config::default_slots(1), 1] {
+        let crossed =
+            second_answers(slots, 53, all_alike).into_iter().filter(|[asked, got]| asked.ip() != got.ip());
+        assert_eq!(crossed.count(), 0, "with {slots} slots");
+    }
 }
 
 // Known issue: journal/bugs/second-answer.md
 #[test]
 #[should_panic(expected = "a second answer reached another client")]
 fn nor_does_it_reach_a_later_socket_of_the_same_host() {
-    assert_eq!(second_answers(53, all_alike).len(), 0, "a second answer reached another client");
+    assert_eq!(
+        second_answers(Config::default_slots(1), 53, all_alike).len(),
+        0,
+        "a second answer reached another client"
+    );
 }
 
 #[test]
