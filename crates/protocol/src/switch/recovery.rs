@@ -23,7 +23,7 @@ use ferry_wire::datagram::{Header, Standing, read_value};
 use ferry_wire::event::Event;
 use ferry_wire::table::Version;
 use ferry_wire::witness::TableFile;
-use ferry_wire::{Epoch, NodeId, SwitchId, Time};
+use ferry_wire::{Epoch, Identity, NodeId, SwitchId, Time};
 
 use super::table_store::TableStore;
 use super::{Life, Switch};
@@ -112,6 +112,19 @@ impl Switch {
             let lifeless_since = self.lifeless_since.take().unwrap_or(now);
             self.life = Some(Life::new(self.id, incarnation, lifeless_since, now, &self.membership));
             self.follow(now, &Changed::everything(self.membership.table()));
+        }
+    }
+
+    /// The leader `of` another history has spoken. An operator who stops a tier may restart a switch before the last
+    /// instance, so that it recovers. Once those workers are gone it joins the new tier, as a later restart would have.
+    pub(super) fn abandon_stopped_tier(&mut self, now: Time, of: Identity) {
+        let is_another_tier = of != Identity::default() && of.tier != self.membership.identity().tier;
+        let is_left_over = |life: &Life| {
+            !life.has_caught_up && life.links.iter().all(|link| now - link.asked_at > life.timing.lease)
+        };
+        if is_another_tier && self.life.as_ref().is_some_and(is_left_over) {
+            self.membership.end_life(now);
+            self.drop_life();
         }
     }
 }

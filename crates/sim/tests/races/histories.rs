@@ -99,6 +99,30 @@ fn a_new_tier_deals_out_nothing_while_a_node_of_the_old_one_is_heard_and_then_st
     script.expect_of(&["log: inherited"], s(3), &["log: inherited e2: [0, 1] by 0.0"]).end();
 }
 
+/// The first two switches find old workers, and recover.
+#[test]
+fn a_new_tier_starts_though_the_old_ones_hosts_were_restarted_one_by_one() {
+    let mut script = Script::new();
+    script.lose_the_log();
+    for (instance, switch) in [B, C, A].into_iter().zip(SWITCHES) {
+        script.skip(s(2)).restart(&[instance, switch]);
+    }
+    assert_eq!(script.skip(ms(100)).world.lives().count(), 2);
+    script.init(OldTier::Stopped);
+    script.wait(s(1)).begin(Goal::Scale(2)).takes_over(s(8)).end();
+}
+
+#[test]
+fn a_switch_that_has_recovered_stays_for_the_old_workers_that_it_hears() {
+    let mut script = Script::new();
+    script.lose_the_log();
+    for switch in SWITCHES {
+        script.skip(s(2)).restart(&[switch]);
+    }
+    script.skip(s(2)).init(OldTier::Stopped);
+    assert_eq!(script.wait(s(10)).servers(0), [A]);
+}
+
 #[test]
 fn a_tier_that_was_founded_as_new_learns_from_an_old_node_that_it_is_not() {
     let mut script = Script::new();
