@@ -62,7 +62,7 @@ So it is a command with a timer, which is off until it is enabled, and deletes o
 Compression makes it likely that a gathered folder has a file twice. The reader paired a move's two ends by their epoch alone, so it now also notes which end it has.
 A first version dropped repeated lines of one instant too. That was wrong: a flow that is opened, freed and opened again in one batch would have become "nobody had it".
 
-A flow is logged only at its ends. Writing every open flow into each new file would let retention be exact, at the price of a walk over all flows each hour. It was not built.
+A flow is logged only at its ends. Writing every open flow into each new file would let retention be exact, at the price of a walk over all flows each hour. It was not built at first: see the review.
 
 ## Following the runbook
 

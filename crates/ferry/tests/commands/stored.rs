@@ -125,6 +125,30 @@ fn pruning_deletes_nothing_unless_it_is_asked_to() {
     sh(&shell, r#"for file in nat/*; do zcmp "$file" "$RELEASED/$file"; done"#);
 }
 
+/// A limit on the size of files kills it in the middle of a copy. With that signal ignored, writes fail as on a full disk.
+#[test]
+fn pruning_loses_nothing_if_it_is_killed_or_cannot_write() {
+    for (signal, code, left_over) in [("-", None, 1), ("''", Some(1), 0)] {
+        let shell = with_released_logs();
+        let before = logs(&shell);
+        before.iter().for_each(|path| age(path, 2));
+        let script =
+            format!(r#"trap {signal} XFSZ; ulimit -c 0; ulimit -f 1; exec "$0" prune --nat-log nat"#);
+        let mut limited = Command::new("sh");
+        limited.args(["-c", &script, env!("CARGO_BIN_EXE_ferry")]).current_dir(shell.dir());
+        assert_eq!(limited.output().unwrap().status.code(), code);
+        assert_eq!(logs(&shell).len(), before.len() + left_over);
+        sh(
+            &shell,
+            r#"cd nat; for whole in "$RELEASED"/nat/*; do file=${whole##*/}; [ -e "$file" ] || file=${file%.gz}; zcmp "$file" "$whole"; done"#,
+        );
+
+        // Nor does a half-written copy outlive the retention period.
+        shell.ok("prune --nat-log nat --keep 1d");
+        assert!(logs(&shell).is_empty());
+    }
+}
+
 #[test]
 fn retention_spares_recent_open_and_foreign_files() {
     let shell = with_released_logs();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferry_wire::packet::Protocol;
 use ferry_wire::selector::Selector;
-use ferry_wire::survey::{Cause, Conflict, FlowState, Purpose, Step, Wanted};
+use ferry_wire::survey::{Cause, Conflict, Ends, FlowState, Purpose, Step, Wanted};
 
 use super::{Slot, has_successors_port};
 use crate::Context;
@@ -59,6 +59,14 @@ impl Slot {
         }
         killed.into_iter().for_each(|place| self.end(place, Cause::Killed, now_ns, cx));
         step
+    }
+
+    /// Takes one step of a listing, begun `from` 0, of the open flows that have public ports. Gives where to go on too.
+    pub fn list_ports(&self, from: u32, cx: &Context) -> (Vec<Ends>, Option<u32>) {
+        let (places, next) = self.table.places(from, CHECK_CHUNKS);
+        let records = places.map(|place| self.table.get(place));
+        let with_ports = records.filter(|record| record.flow.kind.is_nat() && !record.is_closed());
+        (with_ports.map(|record| cx.policy.ends(&record.flow, self.aliases())).collect(), next)
     }
 
     /// Takes one step of a search, begun `from` 0, for what still has a longer timeout than a new UDP flow or echo would
@@ -153,5 +161,22 @@ mod tests {
         slot.table.insert(&Record::new(flow(5000, 7), Default::default()));
         let [Conflict::SharedPort { flow, other: Some(other), .. }] = check(&mut slot)[..] else { panic!() };
         assert!(flow.mapping == other.mapping && flow.client.port() + other.client.port() == 5007);
+    }
+
+    #[test]
+    fn a_listing_has_each_flow_with_a_port_once() {
+        let cx = Context::new(Policy::new(&ConfigFile::default().resolve([1, 2]).unwrap()), [0; 32]);
+        let mut slot = Slot::new(SlotId(0), Start::Fresh, &cx.policy, Time::ZERO);
+        for number in 0..900 {
+            let source = SocketAddrV4::new([10, 0, 0, 1].into(), number);
+            let opening = Tuple { source, destination: "192.0.2.1:53".parse().unwrap() };
+            let port = cx.policy.pool.offer(SlotId(0), crate::pool::Among::Shared, number.into()).unwrap();
+            slot.table.insert(&Record::new(Flow::new(Kind::NatUdp, opening, port), Default::default()));
+        }
+        let (first, next) = slot.list_ports(0, &cx);
+        let (rest, end) = slot.list_ports(next.unwrap(), &cx);
+        let mut clients: Vec<_> = first.iter().chain(&rest).map(|flow| flow.client.port()).collect();
+        clients.sort_unstable();
+        assert_eq!((clients, end), (Vec::from_iter(0..900), None));
     }
 }

@@ -69,8 +69,11 @@ impl Pruning {
             locked => locked?,
         }
         if !self.dry_run {
+            let partial = compressed.with_added_extension("partial");
+            // An earlier run may have been killed.
+            fs::remove_file(&partial).ok();
             if action == Pruned::Compressed {
-                compress(&file, &compressed)?;
+                compress(&file, &partial, &compressed)?;
             }
             fs::remove_file(path)?;
         }
@@ -79,11 +82,9 @@ impl Pruning {
 }
 
 /// The copy has the original's owner, mode and time. It gets its name only once it is whole.
-fn compress(mut original: &File, to: &Path) -> io::Result<()> {
-    let (metadata, partial) = (original.metadata()?, to.with_added_extension("partial"));
-    // An earlier run may have been killed.
-    fs::remove_file(&partial).ok();
-    let copy = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&partial)?;
+fn compress(mut original: &File, partial: &Path, to: &Path) -> io::Result<()> {
+    let metadata = original.metadata()?;
+    let copy = OpenOptions::new().write(true).create_new(true).mode(0o600).open(partial)?;
     let mut write = || {
         let mut encoder = GzEncoder::new(&copy, Compression::default());
         io::copy(&mut original, &mut encoder)?;
@@ -92,8 +93,8 @@ fn compress(mut original: &File, to: &Path) -> io::Result<()> {
         copy.set_permissions(metadata.permissions())?;
         copy.set_modified(metadata.modified()?)?;
         copy.sync_all()?;
-        fs::rename(&partial, to)
+        fs::rename(partial, to)
     };
-    write().inspect_err(|_| _ = fs::remove_file(&partial))?;
+    write().inspect_err(|_| _ = fs::remove_file(partial))?;
     File::open(to.parent().expect("it was found in a folder"))?.sync_all()
 }

@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use ferry_flows::PortNote;
 use ferry_wire::event::Event;
+use ferry_wire::survey::Ends;
 use ferry_wire::{Epoch, Identity, SlotId, Time, WorkerId};
 
 use super::Entry;
@@ -26,6 +27,9 @@ const QUEUED_ENTRIES: usize = 1 << 16;
 /// If a worker dies, about this much of its end is unknown.
 const ALIVE_EVERY: Duration = Duration::from_millis(100);
 const LIST_SLOTS_EVERY: Duration = Duration::from_secs(60);
+const LIST_FLOWS_EVERY: Duration = Duration::from_hours(1);
+/// A step lists up to 512 flows, so a listing takes a small share of the queue and of the worker's time.
+const LISTING_STEP_EVERY: Duration = Duration::from_millis(100);
 /// How long a worker that exits waits for its disk.
 const FAREWELL: Duration = Duration::from_secs(2);
 
@@ -42,8 +46,27 @@ pub struct Recorder {
     lost: u64,
     alive_at: Time,
     list_at: Time,
+    /// None before the first turn.
+    listing: Option<Listing>,
     /// Comes after `queue`, as the scribe ends only once that is dropped.
     _farewell: Option<Farewell>,
+}
+
+/// The listing of open flows that is under way, or else the next one.
+#[derive(Clone, Copy)]
+struct Listing {
+    begins_at: Time,
+    step_at: Time,
+    /// Where it goes on: in this slot if the worker has it, and otherwise at the start of the next.
+    slot: SlotId,
+    from: u32,
+}
+
+impl Listing {
+    fn after(last: Time) -> Self {
+        let begins_at = last + LIST_FLOWS_EVERY;
+        Self { begins_at, step_at: begins_at, slot: SlotId(0), from: 0 }
+    }
 }
 
 #[derive(Default)]
@@ -83,6 +106,7 @@ impl Recorder {
             lost: 0,
             alive_at: Time::ZERO,
             list_at: Time::ZERO,
+            listing: None,
             _farewell: None,
         }
     }
@@ -114,6 +138,22 @@ impl Recorder {
         if self.queue.try_send((now, has)).is_ok() {
             (self.lost, self.list_at) = (0, now + LIST_SLOTS_EVERY);
         }
+    }
+
+    /// Goes on with the hourly listing of open flows, if a `step` is due. The turn must have been recorded.
+    pub fn list_flows(&mut self, now: Time, step: impl FnOnce(SlotId, u32) -> (Vec<Ends>, Option<u32>)) {
+        let listing = self.listing.get_or_insert_with(|| Listing::after(now));
+        if now < listing.step_at || now >= self.leased_until || self.lost > 0 {
+            return;
+        }
+        let Some(&slot) = self.slots.range(listing.slot..).next() else {
+            *listing = Listing::after(listing.begins_at);
+            return;
+        };
+        let (flows, next) = step(slot, if slot == listing.slot { listing.from } else { 0 });
+        (listing.slot, listing.from) = next.map_or((SlotId(slot.0 + 1), 0), |from| (slot, from));
+        listing.step_at = now + LISTING_STEP_EVERY;
+        flows.into_iter().for_each(|flow| self.send(now, Entry::StillOpen { slot, flow }));
     }
 
     fn follow(&mut self, at: Time, event: &Event) {

@@ -546,6 +546,76 @@ fn a_file_is_not_pruned_while_its_worker_may_still_write() {
     assert!(path.exists());
 }
 
+fn still_open(client: u8) -> Entry {
+    Entry::StillOpen { slot: SLOT, flow: flow(client) }
+}
+
+#[test]
+fn a_flow_whose_opening_was_pruned_is_certain_for_as_long_as_the_logs_are_whole() {
+    let oldest = file(&[(100, has(&[SLOT], 0)), (200, has(&[SLOT], 0))]);
+    let middle = file(&[(200, has(&[SLOT], 0)), (300, has(&[SLOT], 0))]);
+    let newest =
+        file(&[(300, has(&[SLOT], 0)), (350, still_open(1)), (380, still_open(1)), (400, Entry::Alive)]);
+    for at in [100, 250, 350, 360, 400] {
+        assert_eq!(ask(&[&oldest, &middle, &newest], at), "1 .. Unknown");
+    }
+    assert_eq!(ask(&[&oldest, &middle, &newest], 50), "1 .. Unknown, gap 50..100");
+    assert_eq!(ask(&[&oldest, &newest], 150), "1 .. Unknown, gap 200..300");
+    assert_eq!(candidates(Some(Duration::ZERO), &newest, 340, 390), (vec![1], true));
+}
+
+#[test]
+fn a_listing_ends_the_doubt_after_a_gap_and_keeps_a_known_opening() {
+    let first = file(&[(1, took(1, true)), (10, opened(1)), (20, has(&[SLOT], 0))]);
+    let third = |client| file(&[(40, has(&[SLOT], 0)), (50, still_open(client)), (70, freed(client))]);
+    let said = |client| [5, 15, 45, 60].map(|at| ask(&[&first, &third(client)], at));
+    assert_eq!(said(1), ["nobody", "1 10..70 Freed", "1 10..70 Freed, gap 20..40", "1 10..70 Freed"]);
+    assert_eq!(said(2), ["nobody", "1 10.. Unknown", "1 10.. Unknown, gap 20..40", "2 ..70 Freed"]);
+}
+
+/// The destination's clock is behind the source's.
+#[test]
+fn a_listing_that_seems_to_precede_its_opening_vouches_for_no_earlier_time() {
+    let source = file(&[(10, has(&[SLOT], 0)), (52, opened(1)), (53, released(2))]);
+    let destination = file(&[(50, took(2, false)), (51, still_open(1)), (99, Entry::Alive)]);
+    assert!(ask_assuming(Some(Duration::from_secs(3)), &[&source, &destination], 30).contains("gap"));
+}
+
+#[test]
+fn a_successors_answer_is_not_certain_while_a_pruned_flow_may_still_have_packets() {
+    let successor = file(&[(1000, took(3, true)), (1010, opened(2)), (2000, Entry::Alive)]);
+    let dead = |entry| file(&[(900, has(&[SLOT], 0)), (950, entry), (997, Entry::Alive)]);
+    assert_eq!(ask(&[&dead(still_open(1)), &successor], 1020), "2 1010.. Unknown or 1");
+    assert_eq!(ask(&[&dead(Entry::Alive), &successor], 1020), "2 1010.. Unknown, gap 0..900");
+    assert_eq!(ask(&[&successor], 1005), "nobody, gap 0..879");
+    assert_eq!(ask(&[&successor], 1120), "2 1010.. Unknown");
+
+    // The dead owner's file is deleted before that of the worker which gave it the slot.
+    let first_owner = |entry| file(&[(1, took(1, true)), (990, entry)]);
+    assert_eq!(ask(&[&first_owner(released(2)), &successor], 1005), "nobody, gap 990..1000");
+    assert_eq!(ask(&[&first_owner(Entry::Alive), &successor], 1005), "nobody");
+}
+
+#[test]
+fn every_open_flow_is_listed_once_an_hour_a_step_at_a_time() {
+    let (queue, entries) = mpsc::sync_channel(100);
+    let mut recorder = Recorder::new(queue, Arc::default());
+    let serving = Event::Serving { epoch: Epoch(1), slots: vec![SlotId(2), SlotId(5)], inherited: true };
+    recorder.record(at(0), &[(at(0), leased(9000)), (at(0), serving)], [].into_iter(), 8);
+    for now in (0..12_000).flat_map(|second| [at(second); 2]) {
+        recorder.list_flows(now, |_, from| (vec![flow(from as u8)], (from == 0).then_some(16)));
+    }
+    let listed = entries.try_iter().filter_map(|(at, entry)| match entry {
+        Entry::StillOpen { slot, flow } => {
+            Some(((at - Time::ZERO).as_secs(), slot.0, last_byte(flow.client)))
+        }
+        _ => None,
+    });
+    let hour = |start| [(start, 2, 0), (start + 1, 2, 16), (start + 2, 5, 0), (start + 3, 5, 16)];
+    // In the third hour it has no lease.
+    assert_eq!(Vec::from_iter(listed), [hour(3600), hour(7200)].concat());
+}
+
 fn last_byte(end: std::net::SocketAddr) -> u8 {
     ferry_wire::packet::ip::to_ipv6(end.ip()).octets()[15]
 }

@@ -138,8 +138,13 @@ impl History {
 
         let (mut gaps, mut doubts) = (Vec::new(), BTreeSet::new());
         for slot in suspects {
-            let known = slot.known_at(self.last_known(shown), shown.from);
-            gaps.extend(slot.gaps(known, shown.until));
+            let (known, until) = match self.first_listed_after(shown.from) {
+                Some(listed) => (shown.from, listed.max(shown.until)),
+                None => (slot.known_at(self.last_known(shown), shown.from), shown.until),
+            };
+            gaps.extend(slot.gaps(known, until));
+            let deaths = slot.succeeded.iter().filter(|&&at| slot.has_late_packets(at, window));
+            gaps.extend(deaths.flat_map(|&at| self.gaps_before_death(slot, at)));
             let changes = self.changes.iter().map(|(at, _)| at).chain(&slot.emptied);
             let changed = changes.clone().any(|&at| shown.from < at && at <= shown.until);
             let why = if candidates.iter().filter(|it| it.overlap_ns(window) >= 0).count() > 1 {
@@ -148,8 +153,7 @@ impl History {
                 Doubt::CloseCall
             };
             let unsure = (changed && !is_sure).then_some((Gap { from: shown.from, until: shown.until }, why));
-            for (gap, why) in slot.doubts(known, shown.until).chain(unsure).chain(self.unordered(slot, shown))
-            {
+            for (gap, why) in slot.doubts(known, until).chain(unsure).chain(self.unordered(slot, shown)) {
                 gaps.push(gap);
                 doubts.insert(why);
             }
@@ -177,14 +181,39 @@ impl History {
         let (earlier, later) =
             self.changes.split_at(self.changes.partition_point(|&(at, _)| at <= window.from));
         match (self.holding_at(window.from), later.first()) {
-            // A holder is known only as of its own opening. If another flow has freed the port since, lines are missing.
-            (Some(holding), _) => holding.from,
+            // A holder is known only as of its own opening or listing. If another flow has freed the port since, lines are missing.
+            (Some(_), _) => {
+                let named =
+                    earlier.iter().rfind(|(_, it)| matches!(it, Change::Opened(_) | Change::StillOpen(_)));
+                named.map(|&(at, _)| at)
+            }
             // Whoever had it before this opening would have freed it in between.
             (None, Some(&(at, Change::Opened(_)))) if at <= window.until && !self.is_emptied(window) => {
                 Some(window.from)
             }
             (None, _) => earlier.last().map(|&(at, _)| at),
         }
+    }
+
+    /// When a flow that is older than the logs is first listed, if that is after this time. It has had the port for as
+    /// long as the logs are whole before then, or they would have its opening.
+    fn first_listed_after(&self, time: SystemTime) -> Option<SystemTime> {
+        let &(listed, Change::StillOpen(flow)) = self.changes.first()? else { return None };
+        // By a wrong clock, its opening may seem to come later.
+        let is_opened =
+            self.changes.iter().any(|&(_, it)| matches!(it, Change::Opened(it) if is_about(flow, it)));
+        (time < listed && !is_opened && self.holding_at(time).is_some()).then_some(listed)
+    }
+
+    /// What the logs lack to show which flow died with the slot's owner. That owner's last moments are always missing, and do not count.
+    fn gaps_before_death(&self, slot: &SlotHistory, succeeded: SystemTime) -> Vec<Gap> {
+        let before = Window::instant(succeeded - Duration::from_nanos(1));
+        let ends = slot.covered.iter().filter(|&&(from, _)| from < succeeded).map(|&(_, until)| until);
+        let died = match ends.max() {
+            Some(end) if succeeded < end || slot.left_the_logs_at(end) => succeeded,
+            end => before.widened(DOUBT).from.max(end.unwrap_or(SystemTime::UNIX_EPOCH)),
+        };
+        slot.gaps(slot.known_at(self.last_known(before), before.from), died)
     }
 
     fn is_emptied(&self, Window { from, until }: Window) -> bool {
@@ -203,11 +232,7 @@ impl History {
 
     fn dead_during(&self, window: Window) -> Vec<Holding> {
         let Some(slot) = self.slot_at(window.until) else { return Vec::new() };
-        let in_doubt = |&&emptied: &&SystemTime| {
-            let was_unaware =
-                |&(from, until): &(SystemTime, SystemTime)| from <= emptied && window.from <= until;
-            emptied <= window.until && (window.from < emptied + DOUBT || slot.unaware.iter().any(was_unaware))
-        };
+        let in_doubt = |&&emptied: &&SystemTime| slot.has_late_packets(emptied, window);
         let just_before = |&emptied: &SystemTime| self.holding_at(emptied - Duration::from_nanos(1));
         slot.emptied.iter().filter(in_doubt).filter_map(just_before).collect()
     }
@@ -223,20 +248,26 @@ impl History {
         for &(at, change) in earlier {
             match change {
                 Change::Opened(flow) => holder = Some((flow, Some(at))),
-                Change::Freed(flow) => _ = holder.take_if(|holder| frees(flow, holder.0)),
+                Change::StillOpen(flow) => {
+                    holder = holder.filter(|holder| is_about(flow, holder.0)).or(Some((flow, None)))
+                }
+                Change::Freed(flow) => _ = holder.take_if(|holder| is_about(flow, holder.0)),
                 Change::Emptied => holder = None,
             }
         }
         let (flow, from) = match (holder, later.first()) {
             (Some(holder), _) => holder,
             // It is older than the logs.
-            (None, Some(&(_, Change::Freed(flow)))) if earlier.is_empty() => (flow, None),
+            (None, Some(&(_, Change::Freed(flow) | Change::StillOpen(flow)))) if earlier.is_empty() => {
+                (flow, None)
+            }
             (None, _) => return None,
         };
         let end = later.iter().find_map(|&(at, change)| match change {
-            Change::Freed(freed) => frees(freed, flow).then_some((Some(at), Ending::Freed)),
+            Change::Freed(freed) => is_about(freed, flow).then_some((Some(at), Ending::Freed)),
             Change::Emptied => Some((Some(at), Ending::OwnerDied)),
-            Change::Opened(_) => Some((None, Ending::Unknown)),
+            Change::StillOpen(listed) if is_about(listed, flow) => None,
+            Change::Opened(_) | Change::StillOpen(_) => Some((None, Ending::Unknown)),
         });
         let (until, ending) = end.unwrap_or((None, Ending::Unknown));
         Some(Holding { flow, from, until, ending })
@@ -244,6 +275,12 @@ impl History {
 }
 
 impl SlotHistory {
+    /// Whether the flows that died when it was `emptied` may have had packets in this window.
+    fn has_late_packets(&self, emptied: SystemTime, window: Window) -> bool {
+        let was_unaware = |&(from, until): &(SystemTime, SystemTime)| from <= emptied && window.from <= until;
+        emptied <= window.until && (window.from < emptied + DOUBT || self.unaware.iter().any(was_unaware))
+    }
+
     /// The last moment at which the port's state is known.
     fn known_at(&self, changed: Option<SystemTime>, time: SystemTime) -> SystemTime {
         let emptied = self.emptied.iter().copied().filter(|&at| at <= time).max();
@@ -268,10 +305,10 @@ impl SlotHistory {
     }
 }
 
-/// Whether the line that says `freed` is about this flow. A flow may outlive the memory of its tenant's name.
-fn frees(freed: Ends, flow: Ends) -> bool {
-    let is_forgotten = freed.tenant.as_deref() == Some(FORGOTTEN_NAME) && flow.tenant.is_some();
-    flow == Ends { tenant: if is_forgotten { flow.tenant } else { freed.tenant }, ..freed }
+/// Whether a `later` line is about this flow. A flow may outlive the memory of its tenant's name.
+fn is_about(later: Ends, flow: Ends) -> bool {
+    let is_forgotten = later.tenant.as_deref() == Some(FORGOTTEN_NAME) && flow.tenant.is_some();
+    flow == Ends { tenant: if is_forgotten { flow.tenant } else { later.tenant }, ..later }
 }
 
 fn merge(mut gaps: Vec<Gap>) -> Vec<Gap> {

@@ -1,8 +1,8 @@
 //! What a worker shows of its flows: to a coordinator that searches or audits, and to the NAT log.
 
 use ferry_flows::PortNote;
-use ferry_wire::CoordinatorId;
-use ferry_wire::survey::{Answer, Purpose, Query, Sight};
+use ferry_wire::survey::{Answer, Ends, Purpose, Query, Sight};
+use ferry_wire::{CoordinatorId, SlotId};
 
 use super::{Life, Worker};
 
@@ -11,6 +11,12 @@ impl Worker {
     /// first, so whoever wants them asks after every poll.
     pub fn port_notes(&mut self) -> impl Iterator<Item = PortNote> {
         self.state.iter_mut().flat_map(|state| state.cx.port_notes.get_or_insert_default().drain(..))
+    }
+
+    /// One step of [`ferry_flows::Slot::list_ports`]. A slot that is not here has no flows.
+    pub fn list_ports(&self, slot: SlotId, from: u32) -> (Vec<Ends>, Option<u32>) {
+        let state = self.state.as_ref();
+        state.and_then(|it| Some(it.slots.get(slot)?.flows.list_ports(from, &it.cx))).unwrap_or_default()
     }
 
     /// Zero while the worker is not a member.
