@@ -17,7 +17,7 @@ etcd 3.4 lacks five of our flags, and takes only one name in `--client-cert-allo
 `ferry log-member` never falls back by itself, and only `ferry up`, whose keys all lie in one folder, does.
 
 `tools/real-clients` ran on Debian's etcd 3.4.23 with no Go on the `PATH`. Built by `cargo install --git` with Ferry's crates unoptimized, on a busy machine, it kept every connection but lost 3 of 2,416 pings
-and 15 of 8,450 datagrams. The cause was not traced. The optimized program in the same place lost none of 2,439 and 6,226.
+and 15 of 8,450 datagrams. Its counters were not kept: see the review. The optimized program in the same place lost none of 2,439 and 6,226.
 
 ## When a unit has started
 
@@ -75,3 +75,30 @@ Four other runs failed for faults of the script: its control groups, its choice 
 
 The upgrade from 8a53ebb8, set up by its own runbook, was followed once with a variant of the script. With MAC learning on the edge hosts, which that release forbade, traffic came back only after five minutes,
 the age at which Linux forgets an address. With `nolearning` the whole run took 74 s.
+
+## Review
+
+**Retention and long flows.** A review found that pruning a flow's opening could make an answer [falsely certain](../bugs/who-pruned.md), and not only uncertain.
+
+| option | outcome |
+| --- | --- |
+| `ferry prune` carries over the openings whose ends it has not seen | Not built. After a move the end is on another host, so such lines would outlive any retention period. |
+| A `freed` line has the time of the opening | Not built. It does nothing for a flow that is still open, or that dies with its owner. |
+| Each worker lists its open flows every hour | Chosen. A step reads 512 records, ten times a second, so 200,000 flows take about 40 s. Its cost was not timed. |
+
+A slot that moves between two workers' listings can miss an hour. That costs nothing, since a listing vouches for all the time on either side of it for which the logs are whole.
+No loss was found in `ferry prune` when it is killed or cannot write. But a half-written copy could outlive the retention period, which is mended.
+
+**The unoptimized build's losses** were most likely shed. The first run's counters are gone, so `tools/real-clients` was run four more times with Ferry's crates unoptimized and with debug assertions.
+
+| cores | result |
+| --- | --- |
+| 4, twice | Nothing was shed, and no datagram was lost. The one missing ping was the last, which was on its way when `ping` was interrupted. |
+| 1 | The captures lack 34,755 packets, and `ferry_switch_shed_total` adds up to 34,755. No socket overflowed. |
+| 1 | A download timed out after 120 s, before the counters were read. |
+
+A plain `cargo install` is optimized.
+
+**A lost log.** That the order of restarts mattered was new since 8a53ebb8, whose runbook it broke. [It is mended](../bugs/recovered-into-lost-tier.md) in the switch.
+
+`make test` let Debian start and enable the four servers that it installs, and did not install `pgrep`. Both are mended.
