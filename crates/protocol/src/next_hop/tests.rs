@@ -28,17 +28,19 @@ fn in_a_pass() -> Egress {
     let config = toml::from_str::<ConfigFile>(ROUTE).unwrap().resolve([1, 2]).unwrap();
     let mut egress = Egress::new(&config, 1400);
     flush(&mut egress, at(0));
-    let [source, destination] = ["10.0.0.1:1000", "192.0.2.1:443"].map(|it| it.parse().unwrap());
-    for number in PACKETS {
-        let packet = Packet { source, destination, transport: Transport::Udp, payload: &[number; 600] };
-        egress.send(Side::Outside.into(), SlotId(0), &packet.to_vec()).unwrap();
-    }
+    PACKETS.into_iter().for_each(|number| send(&mut egress, SlotId(0), &[number; 600]));
     egress.wait_for_pass(Some(at(1000)));
     assert_eq!(flush(&mut egress, at(1)), (vec![], at(1000)));
     egress
 }
 
-/// Gives the packets that leave, without the pings, and when to flush again.
+fn send(egress: &mut Egress, slot: SlotId, payload: &[u8]) {
+    let [source, destination] = ["10.0.0.1:1000", "192.0.2.1:443"].map(|it| it.parse().unwrap());
+    let packet = Packet { source, destination, transport: Transport::Udp, payload };
+    egress.send(Side::Outside.into(), slot, &packet.to_vec()).unwrap();
+}
+
+/// Gives those of the [`PACKETS`] that leave, and when to flush again.
 fn flush(egress: &mut Egress, now: Time) -> (Vec<u8>, Time) {
     let address = ([127, 0, 0, 1], 1).into();
     let applicant = Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS };
@@ -62,5 +64,7 @@ fn bundles_leave_when_their_pass_ends_or_has_taken_too_long() {
 fn no_bundle_waits_for_its_pass_once_a_barrier_ping_is_behind_it() {
     let mut egress = in_a_pass();
     egress.next_hops.watch(&Move { epoch: Epoch(2), source: ME, destination: ME, slots: vec![SlotId(0)] });
+    // The pass would be over if no other path had a bundle filling.
+    (1..64).for_each(|slot| send(&mut egress, SlotId(slot), &[]));
     assert_eq!(flush(&mut egress, at(500)).0, PACKETS);
 }
