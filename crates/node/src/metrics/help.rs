@@ -49,7 +49,6 @@ pub fn of(name: &str) -> Option<&'static str> {
         "narrow_paths" => "Workers to which the path is narrower than the configured MTU.",
         "path_mtu_bytes" => "The MTU of the narrowest path from this node to a worker.",
         "split_datagrams_total" => "Datagrams that were too large for their path, and left in pieces.",
-        "relayed_datagrams_total" => "Datagrams that a worker has passed on to the others of its instance.",
         "reassembly_failures_total" => "Datagrams of which only some pieces came. They are sent again.",
 
         // Switches.
