@@ -3,7 +3,7 @@ status = "open"
 severity = "low"
 breaks = ["B14"]
 when = "A tier of about 200 switches uses UDP, its datagrams queue for over 2 ms, and a hold lasts until its deadline."
-effect = "Some packets of the moving slots take a few milliseconds over 50, or tens of milliseconds on a host whose cores are full."
+effect = "Some packets of the moving slots take a few milliseconds over 50."
 remedy = "Have the next hops answer pings. Or set `timing.linger` to 8 ms, if the nodes have CPU to spare."
 +++
 
@@ -20,7 +20,7 @@ A review added 16 ms of linger to a hold of 30 ms, and then tried it in the simu
 | datagrams that take up to 5 ms | 51.1 | 44.4 |
 
 ## Cause
-A node whose input queues asks for twice the default `linger` (`link/batching.rs`), and for up to four times if it [waits long for its core](../decisions/full-hosts.md). The 30 ms of a hold were chosen when that was 8 ms at most, and they count from the start of the hold, not from a packet's arrival.
+A node whose input queues asks for twice the default `linger` (`link/batching.rs`), and a switch takes four times if its input [waits for over 34 ms](../decisions/full-hosts.md#review). The 30 ms of a hold were chosen when that was 8 ms at most, and they count from the start of the hold, not from a packet's arrival.
 
 ## What a fix must keep
 To give up the longer linger during moves is no cure. It is needed most in a scale, and without it `harborline-udp` [shed millions of packets](../decisions/udp-between-hosts.md).

@@ -77,7 +77,11 @@ We then asked whether the steps come too soon. These are single runs with one sc
 | at 8 and 16 ms | 5 | fail; fail | 31; 67 and 26; 57 | 369 and 37 |
 | the same | 7 | fail | 73; 227 | 6,313 |
 
-Later steps gain nothing that shows. At 5 Mpps the steps may cost a few milliseconds, and at 7 they prevent a collapse, so they stay.
+Later steps gain nothing that shows. At 5 Mpps the steps may cost a few milliseconds, and at 7 they prevent a collapse, so they stayed until the [review](#review).
+
+Without that trial version, 572e550f took turns with 8a53ebb8 on an EPYC of family 25. Its hypervisor took two to ten cores, so this is no fair comparison.
+8a53ebb8 timed out both times, with no report. 572e550f timed out once. Its other run was invalid: it delivered 4.6 Mpps at 2,697 + 2,399 ns, shed 1,992,471 packets, and delayed one by 3.9 s.
+The switches sent 23.7 million datagrams in it, and the workers 10.3 million. The third pair was not run.
 
 ## Why 12.5 Mpps is out of reach
 

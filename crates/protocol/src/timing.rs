@@ -33,7 +33,7 @@ pub struct Timing {
     pub is_large: bool,
     /// The longest that a part-filled bundle waits at a switch, whatever [gap](crate::link::batching) its ends ask for.
     pub linger: Duration,
-    /// The same while either end is short of CPU. In a large tier it is four times as long, unless the operator has set `linger`.
+    /// The same while either end is short of CPU. In a large tier it is up to four times as long, unless the operator has set `linger`.
     pub crowded_linger: Duration,
     /// The longest that a worker gathers acks. Only a loss waits for an ack, and a gap draws one at once.
     /// It grows with the number of switches, so that a worker sends some 3,000 acks a second however many there are.

@@ -23,10 +23,9 @@ const MEMORY: Duration = Duration::from_millis(100);
 const LONGEST_DELAY: Duration = Duration::from_millis(1);
 /// A node is short of CPU if this share of its input queues for longer than any [tick](crate::moderation) explains.
 const CROWDED_SHARE: f32 = 0.25;
-/// Each of these that such a share exceeds lengthens the gap by a further default `linger`. A node that falls behind for good
-/// would delay its packets far more.
-const CROWDED_DELAYS: [Duration; 3] =
-    [Duration::from_millis(2), Duration::from_millis(4), Duration::from_millis(8)];
+/// Each of these that such a share exceeds doubles the default `linger`. A linger of 32 ms leaves no room for a hold, so the second
+/// step comes only when the wait and a linger of 16 ms have used up the 50 ms of a pause anyway.
+const CROWDED_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(34)];
 /// A gap stands for as many of those steps as it has multiples of this, which is more than any delay calls for.
 const CROWDED_GAP: Duration = Duration::from_millis(50);
 /// Two clocks drift apart by less than one part in this many.
@@ -50,7 +49,7 @@ pub fn next_flush(
         return flushed_at + gap.saturating_sub(gap / 4)..=flushed_at + gap;
     }
     let steps = gap.as_millis() as u32 / CROWDED_GAP.as_millis() as u32;
-    let linger = timing.crowded_linger.min(timing.linger * (1 + steps));
+    let linger = timing.crowded_linger.min(timing.linger * (2 * steps).max(1));
     let [longest, linger, gap] =
         [timing.crowded_linger, linger, gap.min(linger)].map(|it| it.as_nanos() as u64);
     let period = linger >> (linger / gap).ilog2();
@@ -102,10 +101,9 @@ impl Batching {
         (Duration::from_micros((self.delay_s * 1e6) as u64) * MULTIPLE).max(CROWDED_GAP * self.steps())
     }
 
-    /// The gap that a worker asks for. Its input may have queued in the network, so it goes beyond the first step only as far
-    /// as the times between its own `turns` do.
-    pub fn asked_gap(&self, turns: &Self) -> Duration {
-        self.gap().min(CROWDED_GAP * turns.steps().max(1))
+    /// The gap that a worker asks for. It takes only the first step, since its input also queues whenever it is behind.
+    pub fn asked_gap(&self) -> Duration {
+        self.gap().min(CROWDED_GAP)
     }
 }
 
@@ -155,12 +153,14 @@ mod tests {
             (1..=10).for_each(|it| {
                 batching.measure(Time::ZERO + MEMORY / 10 * it, Duration::from_micros(queued_us))
             });
-            assert_eq!(batching.asked_gap(&batching), batching.gap());
-            [batching.gap(), batching.asked_gap(&Batching::default())].map(|gap| wait_ms(gap, linger))
+            [batching.gap(), batching.asked_gap()].map(|gap| wait_ms(gap, linger))
         };
         let set = Some(Duration::from_millis(8));
         assert_eq!([(1500, None), (3000, None), (3000, set)].map(waits_ms), [[8; 2], [16; 2], [8; 2]]);
-        assert_eq!([(5000, None), (90_000, None), (90_000, set)].map(waits_ms), [[24, 16], [32, 16], [8; 2]]);
+        assert_eq!(
+            [(33_000, None), (90_000, None), (90_000, set)].map(waits_ms),
+            [[16; 2], [32, 16], [8; 2]]
+        );
     }
 
     #[test]

@@ -1,7 +1,11 @@
 //! How many datagrams a large tier spends on its packets. Each costs as much as dozens of packets do, so a tier that sent more
-//! of them as it filled up would never recover from being full.
+//! of them as it filled up would never recover from being full. And what it saves must not cost the 50 ms of a pause.
 
-use ferry_sim::{Setup, ms, us};
+use std::time::Duration;
+
+use ferry_sim::fault::Harm;
+use ferry_sim::{Branch, Setup, ms, us};
+use ferry_wire::api::Goal;
 
 use crate::script::*;
 
@@ -25,4 +29,30 @@ fn a_packet_takes_fewer_datagrams_once_its_worker_is_full() {
         (after[0] - before[0]) * 1000 / (after[1] - before[1])
     });
     assert!(busy < 230 && full < busy && overloaded < busy, "{busy}, {full} and {overloaded}");
+}
+
+/// Every hold lasts until its deadline. Four of the 200 switches have the traffic, and they get a core only every 10 ms.
+#[test]
+fn a_switch_that_waits_for_its_core_leaves_room_for_a_whole_hold_within_50_ms() {
+    // Rings have no linger.
+    if on_rings() {
+        return;
+    }
+    let mut setup = Setup { latency: us(200), socket_datagrams: 4096, ..Setup::plain(16) };
+    setup.config.switches = 200;
+    let mut script = Script::with(setup);
+    script.silence_the_next_hop().world.surge(Some(us(200)), &[1; 4]);
+    script.world.checker.allow_any_delay();
+    let run = |script: &mut Script| {
+        let end = script.world.now + ms(900);
+        while script.world.now < end {
+            script.now(&[0, 1, 2, 3].map(switch), Harm::Freeze, ms(10)).wait(ms(10) + us(200));
+        }
+    };
+    run(&mut script);
+    script.world.checker.longest_delay = Duration::ZERO;
+    [2, 1, 2, 1].into_iter().for_each(|instances| run(script.begin(Goal::Scale(instances))));
+    assert!(script.reached(Branch::Flipped));
+    let longest = script.world.checker.longest_delay;
+    assert!((ms(30)..ms(50)).contains(&longest), "{longest:?}");
 }
