@@ -11,7 +11,8 @@ use ferry_wire::message::{Message, Order};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::table::Applicant;
 use ferry_wire::{
-    Config, ConfigFile, CoordinatorId, Epoch, NodeId, Peer, Side, SlotId, SwitchId, Time, WorkerId, edge,
+    Config, ConfigFile, CoordinatorId, Epoch, Incarnation, NodeId, Owner, Peer, Side, SlotId, SwitchId, Time,
+    WorkerId, edge,
 };
 
 const SWITCH: SwitchId = SwitchId(0);
@@ -158,8 +159,10 @@ fn a_switch_that_is_short_of_time_batches_for_its_own_sake_but_no_longer_than_li
 
 #[test]
 fn only_a_large_tier_uses_relays_and_a_link_that_hears_nothing_bypasses_its_own_for_two_leases() {
-    let is_relayed =
-        |bench: &Bench| [0, 1, 2].map(|it| bench.switch.relay(bench.now, WorkerId(it)).is_some());
+    let is_relayed = |bench: &Bench| {
+        let owner = |number| bench.cluster.table.workers().nth(number).unwrap().0;
+        [0, 1, 2].map(|it| bench.switch.relay(bench.now, owner(it)).is_some())
+    };
     assert_eq!(
         [(24, 3), (25, 1)].map(|(switches, workers)| is_relayed(&Bench::among("", switches, workers))),
         [[false; 3]; 2]
@@ -172,6 +175,15 @@ fn only_a_large_tier_uses_relays_and_a_link_that_hears_nothing_bypasses_its_own_
     assert_eq!(after(200, true), [true; 3]);
     assert_eq!([after(100, false), after(3900, true)], [[true, true, false]; 2]);
     assert_eq!(after(200, true), [true; 3]);
+}
+
+/// A switch that is cut off from the leader learns of a restarted instance by a redirect. The relay in its table died with the old one.
+#[test]
+fn a_life_that_the_table_does_not_list_has_no_relay() {
+    let bench = Bench::among("", 25, 3);
+    let (listed, _) = bench.cluster.table.workers().last().unwrap();
+    let restarted = Owner { incarnation: Incarnation(listed.incarnation.0 + 1), ..listed };
+    assert_eq!([listed, restarted].map(|it| bench.switch.relay(bench.now, it).is_some()), [true, false]);
 }
 
 /// The kernel takes datagrams in one trip only if all but the last are of one size.

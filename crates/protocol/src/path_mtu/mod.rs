@@ -175,7 +175,7 @@ impl Fabric {
     }
 
     /// See [`Machine::relay`](crate::Machine::relay).
-    pub fn relay(&self, now: Time, to: WorkerId) -> Option<Relay> {
+    pub fn relay(&self, now: Time, to: Owner) -> Option<Relay> {
         let address = self.relays.of(now, to, |worker| self.narrowed.contains_key(&worker))?;
         Some(Relay { address, payload_bytes: payload_bytes(self.configured_mtu, address) })
     }

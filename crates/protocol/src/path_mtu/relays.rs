@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use ferry_wire::table::RoutingTable;
-use ferry_wire::{SwitchId, Time, WorkerId};
+use ferry_wire::{Incarnation, Owner, SwitchId, Time, WorkerId};
 
 use crate::timing::Timing;
 
@@ -28,6 +28,8 @@ pub struct Relay {
 pub struct Relays(BTreeMap<WorkerId, Choice>);
 
 struct Choice {
+    /// The life that the table lists. A redirect may name a later one, in another process.
+    incarnation: Incarnation,
     relay: WorkerId,
     address: SocketAddr,
     bypassed_until: Time,
@@ -44,13 +46,13 @@ impl Relays {
         let mut processes = BTreeMap::<_, Vec<_>>::new();
         for (owner, member) in table.workers() {
             let process = (owner.worker.instance(), member.applicant.process);
-            processes.entry(process).or_default().push((owner.worker, member.applicant.address));
+            processes.entry(process).or_default().push((owner, member.applicant.address));
         }
         for workers in processes.values().filter(|workers| workers.len() > 1) {
-            let (relay, address) = workers[me.index() % workers.len()];
-            for (worker, _) in workers {
-                let bypassed_until = old.get(worker).map_or(Time::ZERO, |it| it.bypassed_until);
-                self.0.insert(*worker, Choice { relay, address, bypassed_until });
+            let (Owner { worker: relay, .. }, address) = workers[me.index() % workers.len()];
+            for &(Owner { worker, incarnation }, _) in workers {
+                let bypassed_until = old.get(&worker).map_or(Time::ZERO, |it| it.bypassed_until);
+                self.0.insert(worker, Choice { incarnation, relay, address, bypassed_until });
             }
         }
     }
@@ -63,13 +65,9 @@ impl Relays {
     }
 
     /// The address of this worker's relay. None if either of them is bypassed, or has a path that `is_narrow`.
-    pub fn of(
-        &self,
-        now: Time,
-        worker: WorkerId,
-        is_narrow: impl Fn(WorkerId) -> bool,
-    ) -> Option<SocketAddr> {
+    pub fn of(&self, now: Time, to: Owner, is_narrow: impl Fn(WorkerId) -> bool) -> Option<SocketAddr> {
         let sound = |worker| self.0.get(&worker).filter(|it| now >= it.bypassed_until && !is_narrow(worker));
-        sound(sound(worker)?.relay).map(|it| it.address)
+        let own = sound(to.worker).filter(|it| it.incarnation == to.incarnation)?;
+        sound(own.relay).map(|it| it.address)
     }
 }
