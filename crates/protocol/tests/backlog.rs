@@ -160,8 +160,8 @@ fn a_switch_that_is_short_of_time_batches_for_its_own_sake_but_no_longer_than_li
 #[test]
 fn only_a_large_tier_uses_relays_and_a_link_that_hears_nothing_bypasses_its_own_for_two_leases() {
     let is_relayed = |bench: &Bench| {
-        let owner = |number| bench.cluster.table.workers().nth(number).unwrap().0;
-        [0, 1, 2].map(|it| bench.switch.relay(bench.now, owner(it)).is_some())
+        let owner = |number| bench.cluster.table.workers().nth(number);
+        [0, 1, 2].map(|it| owner(it).and_then(|(to, _)| bench.switch.relay(bench.now, to)).is_some())
     };
     assert_eq!(
         [(24, 3), (25, 1)].map(|(switches, workers)| is_relayed(&Bench::among("", switches, workers))),
