@@ -1,11 +1,11 @@
 //! The VIPs, in the shape that a new connection needs them.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 
 use ferry_wire::config::{Affinity, BackendId, Vip, VipId};
 use ferry_wire::{Config, Network};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use crate::aliases::Aliases;
 use crate::balance::Candidate;
@@ -17,12 +17,15 @@ use crate::record::{Flow, Kind, Tuple, Way};
 pub struct Vips {
     services: HashMap<(u128, u32), Service>,
     addresses: BTreeSet<SocketAddr>,
+    /// The candidates of all IPv4 services. Every retransmission asks whether its backend is one, in the fast path.
+    ipv4_candidates: HashSet<(u128, Network)>,
 }
 
 /// One VIP, for one protocol.
 #[derive(Clone, Debug)]
 pub struct Service {
     pub id: VipId,
+    kind: Kind,
     /// Where its backends are.
     pub network: Network,
     /// The backends that take new connections.
@@ -36,10 +39,11 @@ pub struct Service {
 impl Vips {
     pub fn new(config: &Config, hasher: &Hasher) -> Self {
         let services = config.vips.iter().flat_map(|vip| {
-            let key = |&protocol| service_key(vip.address, Kind::new(protocol, Way::ToVip));
-            vip.protocol.each().iter().map(move |protocol| (key(protocol), Service::new(vip, config, hasher)))
+            let kinds = vip.protocol.each().iter().map(|&protocol| Kind::new(protocol, Way::ToVip));
+            kinds.map(move |kind| (service_key(vip.address, kind), Service::new(vip, kind, config, hasher)))
         });
-        Self { services: services.collect(), addresses: config.vips.iter().map(|vip| vip.address).collect() }
+        let (services, addresses) = (services.collect(), config.vips.iter().map(|vip| vip.address).collect());
+        Self { ipv4_candidates: ipv4_candidates(&services), services, addresses }
     }
 
     /// Keeps new connections from the backends that are down. If all of a VIP's are, the checks leave no better choice,
@@ -50,6 +54,9 @@ impl Vips {
             if !candidates.iter().all(is_down) {
                 down.extend(candidates.extract_if(.., |it| is_down(it)).map(|it| it.address));
             }
+        }
+        if self.services.values().any(|service| !service.down.is_empty()) {
+            self.ipv4_candidates = ipv4_candidates(&self.services);
         }
     }
 
@@ -71,7 +78,17 @@ impl Vips {
     }
 
     /// Whether a new connection could still get this flow's backend.
+    #[inline]
     pub fn would_choose(&self, flow: &Flow, aliases: &Aliases) -> bool {
+        if flow.is_ipv6() {
+            return self.would_choose_ipv6(flow, aliases);
+        }
+        self.ipv4_candidates
+            .contains(&(candidate_key(flow.server(), flow.kind, flow.mapping()), flow.inside()))
+    }
+
+    #[inline(never)]
+    fn would_choose_ipv6(&self, flow: &Flow, aliases: &Aliases) -> bool {
         let backend = aliases.real(flow.mapping());
         self.of(flow, aliases)
             .is_some_and(|service| service.candidates.iter().any(|it| it.address == backend))
@@ -95,8 +112,25 @@ fn service_key(vip: SocketAddr, kind: Kind) -> (u128, u32) {
     (ferry_wire::packet::ip::to_ipv6(vip.ip()).to_bits(), u32::from(vip.port()) << 8 | kind as u32)
 }
 
+#[inline(always)]
+fn candidate_key(vip: SocketAddrV4, kind: Kind, backend: SocketAddrV4) -> u128 {
+    let word = |end: SocketAddrV4| u128::from(end.ip().to_bits()) << 16 | u128::from(end.port());
+    word(vip) << 64 | word(backend) << 8 | kind as u128
+}
+
+fn ipv4_candidates(services: &HashMap<(u128, u32), Service>) -> HashSet<(u128, Network)> {
+    let all = services.values().flat_map(|service| service.candidates.iter().map(move |it| (service, it)));
+    let ipv4 = all.filter_map(|(service, candidate)| match (service.id.address, candidate.address) {
+        (SocketAddr::V4(vip), SocketAddr::V4(backend)) => {
+            Some((candidate_key(vip, service.kind, backend), service.network))
+        }
+        _ => None,
+    });
+    ipv4.collect()
+}
+
 impl Service {
-    fn new(vip: &Vip, config: &Config, hasher: &Hasher) -> Self {
+    fn new(vip: &Vip, kind: Kind, config: &Config, hasher: &Hasher) -> Self {
         let listed: BTreeSet<_> = vip.backends.iter().map(|backend| backend.address).collect();
         // With affinity a backend goes by its host, and by its position among that host's backends. So a service's two
         // ports, which are two VIPs with different backend ports, choose the same host.
@@ -112,6 +146,7 @@ impl Service {
             vip.backends.iter().filter(|backend| tenant.is_some() && backend.takes_new_connections());
         Self {
             id: vip.id(),
+            kind,
             network: tenant.flatten().map_or(Network::BACKENDS, Network::from),
             candidates: serving
                 .map(|it| Candidate {
