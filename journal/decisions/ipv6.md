@@ -58,3 +58,25 @@ An IPv6 flow takes 126 bytes, and 111 in a move. Its packet costs about five tim
 - `ipv6-too-big` at first drew no Packet Too Big, because a switch cuts offloaded segments to 1,280 bytes. The case now turns offloads off.
 
 The simulator's IPv6 seeds have no fragments, extension headers or alias collisions. Slot tests, fuzzing and `tools/balancer-cases` have those. `ferry-lab` sends no IPv6.
+
+## Review
+
+A review read every place that pins, counts or resolves an alias, and found no way for a packet to reach another client. An IPv4 packet with a multicast address is dropped at the switch. An IPv4
+error can quote one, but an IPv6 key has two. Formats 1 to 6 convert every address whose type changed, and the NAT log and the API are text, which is the same. It found four faults.
+
+- **A tier with no IPv6 answered neighbour solicitations for any address**, and so would have drawn a shared segment's IPv6 traffic to itself on an upgrade. It now answers only on a side, or for a
+  tenant, that has an IPv6 route or lists the address.
+- **Such a tier also steered IPv6 to its workers**, and counted it under other reasons than the released `not_ipv4`. Its switches drop it again.
+- **Validation accepted tables that no frame could carry**, about 30 MB by arithmetic, even with no IPv6 route. No node could then have joined. Counting IPv6 twice gave way to one limit of 9 MiB
+  on the encoded configuration, which takes 131,072 plain routes and lets three copies fit one write to the log. The table also lists all that the latest change removed, so that is now bounded too, and a removed
+  tenant loses `::/0` in place of each IPv6 route. A frame grew to 32 MiB, since slots, members and removals at their limits pass 16 MiB by themselves. The size is checked only where a
+  configuration is asked for: if nodes checked it, a table one byte over would be refused by all of them.
+- **IPv4's fast path had lost its time in one question**, whether a retransmission's backend still serves. A set of all IPv4 candidates answers it in one lookup.
+
+The same benchmark, with the builds in turn on a busy machine. Each figure is the median of the ratios to the build before IPv6. The times of one build ranged by half, so the last column, with its few rounds, is rough.
+
+| build | fast path, 2,000 flows, 25 rounds | slow path, the same | fast path, 300,000 flows, 9 rounds |
+| --- | --- | --- | --- |
+| As reviewed | 1.11 | 1.10 | 1.04 |
+| A branch on the family, with the same lookup (dropped) | 1.09 | 1.09 | not run |
+| The set of candidates | 1.00 | 1.01 | 0.93 |
