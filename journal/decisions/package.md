@@ -87,13 +87,15 @@ the age at which Linux forgets an address. With `nolearning` the whole run took 
 | Each worker lists its open flows every hour | Chosen. A step reads 512 records, ten times a second, so 200,000 flows take about 40 s. Its cost was not timed. |
 
 A slot that moves between two workers' listings can miss an hour. That costs nothing, since a listing vouches for all the time on either side of it for which the logs are whole.
+On a real tier that listed every half second through two rescales, all 526 lines were of open flows, and `ferry who` was certain and right about all ten flows with their openings removed.
 No loss was found in `ferry prune` when it is killed or cannot write. But a half-written copy could outlive the retention period, which is mended.
 
-**The unoptimized build's losses** were most likely shed. The first run's counters are gone, so `tools/real-clients` was run four more times with Ferry's crates unoptimized and with debug assertions.
+**The unoptimized build's losses** were most likely shed. The first run's counters are gone, so `tools/real-clients` was run five more times with Ferry's crates unoptimized and with debug assertions.
 
 | cores | result |
 | --- | --- |
 | 4, twice | Nothing was shed, and no datagram was lost. The one missing ping was the last, which was on its way when `ping` was interrupted. |
+| 4, listing flows every half second | The captures lack 1,816 packets, and 1,816 were counted as shed. |
 | 1 | The captures lack 34,755 packets, and `ferry_switch_shed_total` adds up to 34,755. No socket overflowed. |
 | 1 | A download timed out after 120 s, before the counters were read. |
 
