@@ -56,3 +56,16 @@ fn a_switch_that_waits_for_its_core_leaves_room_for_a_whole_hold_within_50_ms() 
     let longest = script.world.checker.longest_delay;
     assert!((ms(30)..ms(50)).contains(&longest), "{longest:?}");
 }
+
+/// After a move, the source's request for a lease may overtake its word of where the slots have gone. The switch then sends it
+/// only probes, at once or when its last ack ceases to count. The next ack may be 64 ms away.
+#[test]
+fn a_link_that_comes_to_doubt_its_owner_does_not_wait_for_a_gathered_ack() {
+    let mut setup = Setup { latency: us(100), reorders: true, socket_datagrams: 4096, ..Setup::plain(16) };
+    setup.config.switches = 200;
+    let mut script = Script::with(setup);
+    script.world.surge(Some(us(50)), &[1; 200]);
+    script.wait(ms(200)).world.checker.longest_delay = Duration::ZERO;
+    let longest = script.grow().wait(ms(900)).world.checker.longest_delay;
+    assert!(script.reached(Branch::Flipped) && longest < ms(25), "{longest:?}");
+}

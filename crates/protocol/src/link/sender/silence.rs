@@ -24,18 +24,18 @@ impl Link {
         if self.is_silent_for(STALL, turn.now, turn.timing) {
             turn.fabric.relays.bypass(self.owner.worker, turn.now + turn.timing.lease * 2);
         }
-        if !is_owed || turn.now >= self.probe_at(turn.timing) {
+        if !is_owed || turn.now >= self.probe_at(turn.now, turn.timing) {
             self.probed_at = turn.now;
             // It takes a mark of its own, so that an ack of it shows that all before it has had its chance.
             self.advance_mark(1, turn);
             let header = self.header(turn);
             turn.out.push(to, |out| header.write(out));
         }
-        self.probe_at(turn.timing)
+        self.probe_at(turn.now, turn.timing)
     }
 
     /// A link whose window is full stands idle if the last that it sent is lost, so its first probe comes early.
-    fn probe_at(&self, timing: &Timing) -> Time {
+    fn probe_at(&self, now: Time, timing: &Timing) -> Time {
         let is_early = self.is_full_and_unprobed(timing);
         let wait = if is_early { self.window.echo_overdue_after(timing) } else { timing.probe_after() };
         let usual = self.quiet_since.max(self.probed_at) + wait;
@@ -45,7 +45,7 @@ impl Link {
         // In a large tier the usual wait is over 64 ms, because acks are gathered for that long.
         // A link that has come to doubt its owner sends nothing more either, until a probe is answered.
         let is_tail = self.probed_at < self.flushed_at
-            && (!self.has_unsent() || self.succession.may_have_successor(self.flushed_at));
+            && (!self.has_unsent() || self.succession.may_have_successor(now));
         if is_tail { usual.min(self.tail_probe_at(timing)) } else { usual }
     }
 
