@@ -98,3 +98,24 @@ This is where 28 cores went in a scale at 7 Mpps, in the third run above. No fun
 
 Nine or ten processes share each core, so nothing stays in a cache, and a datagram costs about four times [what it does alone](udp-between-hosts.md#the-roofline).
 Only a longer gap would make room for 12.5 Mpps, and the 50 ms do not allow one.
+
+## Review
+
+**The steps broke the 50 ms where the old code kept them.** In the simulator, with switches that get a core every 10 ms and a hold that lasts its 30 ms, the longest delay was 56.5 ms. With a linger of 16 ms it is 47.1.
+A worker also counted its idle time as a wait for its core, so a network with jitter could have drawn the same steps.
+
+So the step to 24 ms is gone, and a worker asks for 16 at most. A switch goes to 32 only once a quarter of its input waits for 34 ms, when a linger of 16 would lose the 50 ms too.
+**This was not timed.** The tables above suggest that it costs nothing at 5 Mpps on the family 26, and that it gives up most of the gain at 7 and 8 Mpps, where no run had passed.
+The switch's tick stays. It changed the longest delay by between -1.5 and +3 ms, and that stayed under 48 ms for waits of 2.3 to 10 ms. A wait of 12 ms gives 54.
+
+**The tail probe of a link that doubts its owner covered only half the cases.** It asked whether the link was in doubt at its last bundle. The doubt can begin later, when the last ack ceases to count.
+With 200 switches, a move and a network that reorders, packets then took up to 63 ms with no fault. It now asks whether the link is in doubt now, and a race holds that under 25 ms.
+
+**A relay was chosen by a worker's name, not by its life.** A switch that knew of a restarted instance only by a redirect sent its bundles to the dead process, until 200 ms of silence made it bypass that. They now go directly.
+
+The rest was only read:
+
+- Each part is sealed for its own worker and life, so a relay needs no key. It goes on relaying through a rotation, a lapsed lease and a fence. Every build of format 7 has relays, and no older one can join it.
+- The envelope is not authenticated. Forged ones can fill a mailbox of 32 MB, or 8 MB of pieces, and so lose bundles, which are sent again.
+- A stuck thread delays its siblings' packets from some switches by about 200 ms, and again every two leases until it is fenced. No test stalls one thread, and the simulator has no relays.
+- `gathers_until` is never later than the link's next flush. A doubt, a new ring and a shorter gap do not reset it, and so take effect at most one linger late.
