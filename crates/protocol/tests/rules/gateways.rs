@@ -7,7 +7,7 @@ use ferry_wire::log::Record;
 use crate::tier::config;
 
 /// Each route is a prefix, and the last bytes of its next hop and its MAC address. `spoken_for` is the first gateway's list.
-fn with_gateways(routes: &[(&str, u8, u8)], spoken_for: &str) -> Config {
+pub fn with_gateways(routes: &[(&str, u8, u8)], spoken_for: &str) -> Config {
     let route = |(prefix, hop, mac): &(&str, u8, u8)| {
         format!(
             "{{ side = 'tenants', prefix = '{prefix}', via = ['10.9.0.{hop}:4789'], mac = '02:00:00:00:00:0{mac}' }},"

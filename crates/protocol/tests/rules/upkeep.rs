@@ -11,6 +11,7 @@ use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::tenant::{Tenant, TenantEdit, TenantRoute};
 use ferry_wire::{Config, ConfigFile, CoordinatorId, NodeId, SwitchId, WorkerId, encode};
 
+use crate::gateways::with_gateways;
 use crate::tier::*;
 
 /// Half of that in `ferry_node::streams::frame`, whose other half is for the members and slots of a large tier.
@@ -360,4 +361,13 @@ fn a_vip_whose_removal_waits_for_a_switch_does_not_lead_to_the_next_tenant_of_th
     bench.configure(Config { tenants: old.tenants, ..new });
     let in_force = &bench.coordinator.cluster().unwrap().table.config;
     assert!(!in_force.vips[0].backends.iter().any(Backend::takes_new_connections));
+}
+
+#[test]
+fn a_route_cannot_lose_hosts_and_migrate_at_once_since_the_others_flows_would_end_unannounced() {
+    let mut tier = Tier::new("");
+    tier.cluster.apply(&Record::Configured { config: with_gateways(&[("10.0.0.0/16", 1, 1)], "").into() }, 0);
+    tier.cluster.apply(&Record::Spread, 0);
+    let answer = Bench::new(tier).propose(with_gateways(&[("10.0.0.0/16", 3, 1), ("10.0.7.0/24", 2, 2)], ""));
+    assert!(format!("{answer:?}").contains("make that two changes"), "{answer:?}");
 }
