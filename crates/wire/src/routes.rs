@@ -35,11 +35,21 @@ struct Group {
     settings: Settings,
     /// The addresses that its next hops send from, sorted.
     senders: Vec<IpAddr>,
-    /// The `mac` and `gateway` of each of its routes.
     routes: BTreeMap<(Network, IpNet), InnerAddresses>,
+    /// A copy of the first of `routes`. A worker reads every group's after a change, and each tree would miss the cache.
+    first: Option<((Network, IpNet), InnerAddresses)>,
 }
 
-type InnerAddresses = ([u8; 6], Option<IpAddr>);
+impl Group {
+    /// Returns whether it has changed.
+    fn update_first(&mut self) -> bool {
+        let first = self.routes.first_key_value().map(|(&key, &inner)| (key, inner));
+        std::mem::replace(&mut self.first, first) != first
+    }
+}
+
+/// A route's VNI, `mac` and `gateway`.
+type InnerAddresses = (u32, [u8; 6], Option<IpAddr>);
 
 /// A prefix's mask and its network, and its route.
 type ShortcutEntry = (u32, u32, Target);
@@ -132,9 +142,9 @@ impl Routes {
             self.groups[number as usize].senders = senders(&settings.0);
             number
         });
-        let (routes, key) = (&mut self.groups[group as usize].routes, (network, prefix.trunc()));
-        routes.insert(key, (mac, gateway));
-        self.have_groups_changed |= routes.keys().next() == Some(&key);
+        let joined = &mut self.groups[group as usize];
+        joined.routes.insert((network, prefix.trunc()), (vni, mac, gateway));
+        self.have_groups_changed |= joined.update_first();
         Target { network, vni, group, mac }
     }
 
@@ -144,10 +154,10 @@ impl Routes {
             self.by_vni.set(vni, prefix, None);
         }
         let Some(&group) = self.group_numbers.get(&settings) else { return };
-        let routes = &mut self.groups[group as usize].routes;
-        self.have_groups_changed |= routes.keys().next() == Some(&(network, prefix));
-        routes.remove(&(network, prefix));
-        if routes.is_empty() {
+        let left = &mut self.groups[group as usize];
+        left.routes.remove(&(network, prefix));
+        self.have_groups_changed |= left.update_first();
+        if left.routes.is_empty() {
             self.group_numbers.remove(&settings);
             self.free_groups.push(group);
         }
@@ -218,9 +228,9 @@ impl Routes {
 
     /// All of `edge.routes` in their order, and then the first route of each group that only named tenants use.
     pub fn one_for_each_group(&self) -> impl Iterator<Item = (Target, Route)> {
-        let named = (0..).zip(&self.groups).filter_map(|(group, Group { settings, routes, .. })| {
-            let (&(network, prefix), &(mac, gateway)) = routes.first_key_value()?;
-            let (vni, _) = *self.named.get(&network.named_tenant()?)?;
+        let named = (0..).zip(&self.groups).filter_map(|(group, Group { settings, first, .. })| {
+            let ((network, prefix), (vni, mac, gateway)) = (*first)?;
+            network.named_tenant()?;
             let (via, bundled, health_check, mtu) = settings.clone();
             let route = Route { side: Side::Tenants, prefix, via, mac, bundled, gateway, health_check, mtu };
             Some((Target { network, vni, group, mac }, route))
