@@ -56,6 +56,10 @@ With those 1,000 dead next hops, a rescale held slots for 2.4 and 3.2 ms, agains
 The case `many-tenants` of `tools/promises` repeats this with a release build, after the next hops' code was rewritten. On four cores of a busy machine, the longest delays were 5.6 to 19.2 ms at rest,
 6.1 to 11.4 ms for a new tenant, 8.5 to 25.3 ms for a new next hop, and 8.0 to 14.7 ms for a rescale. The noise is too high to show that a change stays under 5 ms.
 
+A review profiled that case in the dev profile, on four cores of a busy machine. A worker ran for 2.8 to 5.8 ms of the 23 ms around such a change, traffic included, while packets took 10 to 31 ms.
+So most of the delay is elsewhere, probably in waiting for a core. The guess that the worker's largest cost was to find each group's first route led to a copy of it (a79019a0).
+In alternate runs that gave 2.4 to 5.2 ms of work and delays of 7 to 33 ms, so it was dropped. A worker still rebuilds all its groups, and every node reads each tenant's addresses.
+
 ### One lookup, with a hash map in front of the trie
 
 The scan mispredicted a branch for each packet, and peers had a hand-written search of their own. Four designs were timed in a small program outside the tree, with the same routes and draws, in three runs each.
