@@ -79,6 +79,8 @@ impl Supervisor {
                     address.ip()
                 );
             }
+            // etcd logs a warning if a caller hangs up.
+            lists.detach_all();
             break;
         }
         Ok(())
