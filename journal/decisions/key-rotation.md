@@ -57,7 +57,8 @@ test now revokes a coordinator and a switch while an instance is down.
 
 - A revoked name was never waited for again. A new host that took it, with its role's certificate, could be cut off by the next rotation.
   The excuse now ends with the rotation.
-- `--skip` excused a node that answered, and might have flows. It now excuses only silence.
+- `--skip` excused a node that answered, and might have flows. It now excuses only silence. A first attempt went by the node's
+  report alone, and so could not skip a frozen switch, whose connection stays open.
 - A revocation of a coordinator that was resumed by `rotate --keep-tokens` left it the operator's token.
 - `revoke` accepted a running coordinator, and a mistyped name, for which it reported success and gave the real node new keys.
 - Every node verified its certificates each second, which took 0.14 cores for 264 nodes. It now compares the files' bytes first. The gain was not timed.

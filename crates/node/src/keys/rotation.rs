@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
+use ferry_wire::api::Status;
 
 use super::{Authority, DEFAULT_VALIDITY, KeyReport, NodeKeys, NodeName, Role, Stage, Step, parse_validity};
 use crate::BadInput;
@@ -59,12 +60,14 @@ impl Rotation {
 
     fn await_nodes(&self, authority: &Authority, client: &Client) -> Result<Vec<NodeKeys>> {
         let (stage, began) = (authority.stage()?, Instant::now());
-        let is_awaited = |it: &&NodeKeys| {
-            let is_skipped = it.keys.is_none() && self.skip.contains(&it.node);
-            !is_skipped && !authority.revoked().contains(&it.node)
-        };
         loop {
             let nodes = client.keys()?;
+            let status = (!self.skip.is_empty()).then(|| client.status()).transpose()?;
+            let is_awaited = |it: &&NodeKeys| {
+                let is_skipped =
+                    self.skip.contains(&it.node) && status.as_ref().is_some_and(|tier| is_silent(it, tier));
+                !is_skipped && !authority.revoked().contains(&it.node)
+            };
             let mut behind = BTreeMap::<_, Vec<_>>::new();
             for NodeKeys { node, keys } in nodes.iter().filter(is_awaited) {
                 if let Some(why) = lag(keys.as_ref(), &stage) {
@@ -87,6 +90,16 @@ impl Rotation {
             thread::sleep(POLL_EVERY);
         }
     }
+}
+
+/// A frozen node's connection stays open, so its last report is still listed.
+fn is_silent(NodeKeys { node, keys }: &NodeKeys, status: &Status) -> bool {
+    keys.is_none()
+        || match node.role {
+            Role::Switch => !status.switches.iter().any(|it| it.id.0 == node.id && it.reachable),
+            Role::Instance => !status.instances.iter().any(|it| it.id.0 == node.id && it.reachable),
+            Role::Coordinator | Role::Log => false,
+        }
 }
 
 /// Why a node is not ready for the step after `stage`.

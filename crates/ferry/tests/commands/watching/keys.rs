@@ -220,7 +220,9 @@ fn a_coordinator_and_a_switch_are_revoked_while_an_instance_is_down() {
     let spare = fleet.status().instances.into_iter().find(|it| it.slots == 0).unwrap().id;
     let skipped = format!("instance-{}", spare.0);
     ["coordinator-0", "switch-2", &skipped].into_iter().for_each(|node| fleet.kill(node));
-    eventually("the switch is missed", || !fleet.status().switches[2].reachable);
+    eventually("the switch is missed", || {
+        fleet.status().switches.iter().map(|it| it.reachable).eq([true, true, false])
+    });
 
     let revoke = fleet.to("keys revoke coordinator-0 switch-2 --wait 0s");
     fleet.shell.fails(&revoke, 2, &format!("{skipped}: does not answer"));
@@ -233,10 +235,16 @@ fn a_coordinator_and_a_switch_are_revoked_while_an_instance_is_down() {
     // One that answers may have flows, whatever the operator believes.
     let hasty = fleet.to(&format!("keys rotate --skip {skipped},switch-0 --wait 0s"));
     fleet.shell.fails(&hasty, 2, "switch-0");
+    fleet.run(&skipped);
+    eventually("it reports", || {
+        fleet.keys().iter().any(|it| it.node.to_string() == skipped && it.keys.is_some())
+    });
+    fleet.sh(&format!("kill -STOP {}", fleet.running[&skipped].0.id()));
     output(
         fleet.shell.command(&fleet.to(&format!("keys rotate --skip {skipped}"))).args(["--install", INSTALL]),
     );
 
+    fleet.kill(&skipped);
     ["coordinator-0", "switch-2", &skipped].into_iter().for_each(|node| fleet.run(node));
     let silent = || {
         let nodes = fleet.keys().into_iter().filter(|it| it.keys.is_none());
