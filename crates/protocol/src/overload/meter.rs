@@ -1,6 +1,8 @@
 //! How fast a worker processes packets, and whether it has time to spare.
 //!
 //! Both go by the wall clock. So it does not matter whether its time goes on packets, on moves or on waiting for a core.
+//! But on a crowded host even a few packets can fill the clock. So a worker that runs out of packets is not behind,
+//! however long its turns have taken.
 
 use std::time::Duration;
 
@@ -53,6 +55,8 @@ struct Interval {
     occupied: Duration,
     on_moves: Duration,
     has_held: bool,
+    has_run_out: bool,
+    was_starved: bool,
 }
 
 impl Default for Meter {
@@ -101,6 +105,18 @@ impl Meter {
         self.interval.has_held = true;
     }
 
+    /// The turn that is ending has left no packet to process. The worker `is_starved` if some wait in a switch all the same.
+    pub fn note_running_out(&mut self, is_starved: bool) {
+        self.interval.has_run_out = true;
+        self.interval.was_starved |= is_starved;
+    }
+
+    /// How many of all that the worker has `processed` belong to the present turn.
+    #[inline]
+    pub fn packets_of_turn(&self, processed: u64) -> u64 {
+        processed - self.processed
+    }
+
     /// A turn is over. `processed` counts all the packets that the worker has ever processed.
     pub fn handle_work(&mut self, work: Work, processed: u64) {
         let took = work.ended - work.began;
@@ -124,10 +140,14 @@ impl Meter {
     }
 
     fn end_interval(&mut self, now: Time) {
-        let Interval { began, packets, occupied, on_moves, has_held } =
+        let Interval { began, packets, occupied, on_moves, has_held, has_run_out, was_starved } =
             std::mem::replace(&mut self.interval, Interval { began: now, ..Interval::default() });
         let length = now - began;
-        if occupied.div_duration_f32(length) >= FULL {
+        if was_starved {
+            // Its waits for a core have made its windows too small.
+            self.wall_s = self.core_s.max(self.packets / self.packets_per_s() / 2.0);
+        }
+        if occupied.div_duration_f32(length) >= FULL && !has_run_out {
             self.behind_since.get_or_insert(began);
             self.intervals_behind = self.intervals_behind.saturating_add(1);
         } else if !has_held {
@@ -193,6 +213,20 @@ mod tests {
         bench.run(200, 9, 1);
         assert_eq!(bench.run(1, 0, 300).level, Load::Behind);
         assert_eq!(bench.run(20, 0, 1).level, Load::Overloaded);
+    }
+
+    #[test]
+    fn a_worker_that_keeps_running_out_of_packets_is_not_behind_though_its_turns_fill_the_clock() {
+        let [enough, starved] = [false, true].map(|is_starved| {
+            let mut bench = Bench::default();
+            assert_eq!(bench.run(200, 0, 10).level, Load::Overloaded);
+            for _ in 0..10 {
+                bench.0.note_running_out(is_starved);
+                assert_eq!(bench.run(1, 0, 10).level, Load::Light);
+            }
+            bench.0.packets_per_s()
+        });
+        assert!(starved > 2.0 * enough, "its windows did not grow: {starved} and {enough}");
     }
 
     #[test]
