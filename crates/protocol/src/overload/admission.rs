@@ -24,6 +24,10 @@ const HEAVIEST_DEADLINE: Duration = Duration::from_millis(70);
 const LONGEST_DEADLINE: Duration = Duration::from_millis(120);
 /// Room in the window comes in bursts. So if all the others could be shed in its place, a packet may wait this much longer.
 const LEEWAY: Duration = Duration::from_millis(35);
+/// A packet may exceed the window if this share of its queue should be shed before it, and the queue is this long.
+/// Shorter ones belong to windows of a few packets, and hundreds of links that exceed those would delay every packet.
+const SPARED_FROM: f32 = 0.9;
+const SPARED_FROM_PACKETS: u32 = 1000;
 /// For SYNs once they are a heavy sender. No packet is shed sooner, and by any clock it is over 50 ms.
 const SHORTEST_DEADLINE: Duration = Duration::from_millis(56);
 /// An overload that has just begun may soon pass, so at first nobody's deadline is shorter than this.
@@ -74,6 +78,8 @@ pub struct Backlog {
     pub queue: Queue,
     /// When a packet was last shed.
     shed_at: Option<Time>,
+    /// How many have been numbered beyond the window since it last had room.
+    pub spared: u32,
     /// Whether packets waited for an idle worker at the last acknowledgement.
     was_starved: bool,
     /// How many have been shed since when, and the rate before that.
@@ -122,6 +128,12 @@ impl Admission {
     #[inline]
     pub fn is_behind(&self) -> bool {
         self.load > Load::Light
+    }
+
+    /// Whether it said that this has lasted.
+    #[inline]
+    pub fn is_overloaded(&self) -> bool {
+        self.load >= Load::Overloaded
     }
 
     #[inline]
@@ -218,9 +230,14 @@ impl Admission {
 
     /// Sheds the oldest packets for as long as they are past their deadlines, and shows each to `shed` with its reason.
     /// A link that `is_short_of_memory` has shorter deadlines, since a full buffer would drop the packets of all senders alike.
+    ///
+    /// True if it stops at a packet that must be numbered even if the window is full. A window that has shrunk may
+    /// stay full for longer than any deadline, and the few packets of light senders would then go with the flood.
+    /// One that is past its own deadline is shed like any other, or nothing would bound its delay.
     #[inline]
-    pub fn shed(&mut self, is_short_of_memory: bool, mut shed: impl FnMut(&[u8], &'static str)) {
-        let Some(backlog) = self.backlog.as_mut().filter(|_| self.load > Load::Light) else { return };
+    pub fn shed(&mut self, is_short_of_memory: bool, mut shed: impl FnMut(&[u8], &'static str)) -> bool {
+        let Some(backlog) = self.backlog.as_mut().filter(|_| self.load > Load::Light) else { return false };
+        let mut is_spared = false;
         let is_short = is_short_of_memory || self.load == Load::Draining;
         // Nothing is shed for a worker that is silent.
         let now = self.heard_at;
@@ -231,16 +248,23 @@ impl Admission {
             && let age = now - it.arrived_at
             && age >= it.unread_for + SHORTEST_DEADLINE
             && self.credit.overloaded_at > it.arrived_at + it.unread_for
+            && age >= self.credit.grace + least
             && let Some(rank) = backlog.queue.rank_of_front()
-            && age >= self.credit.grace + deadline(&rank, least, is_short)
             && let Some(it) = backlog.queue.front()
         {
+            if age < self.credit.grace + deadline(&rank, least, is_short) {
+                is_spared = rank.heavier > SPARED_FROM
+                    && backlog.queue.packets() > SPARED_FROM_PACKETS
+                    && backlog.spared < self.granted / 2;
+                break;
+            }
             shed(it.packet, if it.sender.is_syn() { NEW } else { OPEN });
             backlog.queue.pop();
             backlog.shed.0 += 1;
             backlog.shed_at = Some(now);
         }
         self.waiting_bytes = backlog.queue.bytes();
+        is_spared
     }
 
     /// Takes what came with an acknowledgement. None sets no limit.
@@ -417,4 +441,52 @@ fn deadline(rank: &Rank, least: Duration, is_short: bool) -> Duration {
 /// A fifth more than the time that was lost, less the part that any deadline allows for.
 fn grace_for(lost: Duration) -> Duration {
     (lost + lost / 5).saturating_sub(STALL)
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::{Side, SlotId};
+
+    use super::*;
+    use crate::overload::queue::Sender;
+
+    /// A flood and 50 light packets wait for a window that stays full. The link looks at them after each acknowledgement
+    /// from `first_look` on. Returns how many exceed the window, and how many are shed of the flood and of the others.
+    fn spared_and_shed(first_look: Duration) -> (u32, [u32; 2]) {
+        let mut admission = Admission::new(Time::ZERO, 3);
+        for n in 0..5000 {
+            let is_light = n % 100 == 0;
+            admission.push(Waiting {
+                arrived_at: Time::ZERO,
+                unread_for: Duration::ZERO,
+                slot: SlotId(0),
+                sender: Sender { source: if is_light { 0 } else { n }, target: is_light.into() },
+                side: Side::Outside.into(),
+                packet: &[is_light.into()],
+            });
+        }
+        let (mut spared, mut shed) = (0, [0, 0]);
+        for at in (10..300).step_by(10).map(Duration::from_millis) {
+            let lag = Lag { oldest: Time::ZERO, has_stalled: false, took_over_at: None };
+            let admit = Admit { window: 60, load: Load::Overloaded };
+            admission.handle_admit(Time::ZERO + at, Some(admit), 500, Some(lag));
+            while at >= first_look && admission.shed(false, |packet, _| shed[usize::from(packet[0])] += 1) {
+                assert_eq!(shed[1], 0);
+                let mut backlog = admission.lend();
+                (backlog.spared, spared) = (backlog.spared + 1, spared + 1);
+                admission.pop(backlog);
+            }
+        }
+        (spared, shed)
+    }
+
+    #[test]
+    fn light_senders_pass_though_a_flood_keeps_the_window_full_for_longer_than_any_deadline() {
+        assert_eq!(spared_and_shed(Duration::ZERO), (30, [4950, 20]), "they may exceed the window by half");
+    }
+
+    #[test]
+    fn but_none_passes_after_its_own_deadline() {
+        assert_eq!(spared_and_shed(Duration::from_millis(290)), (0, [4950, 50]));
+    }
 }
