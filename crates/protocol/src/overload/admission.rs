@@ -235,11 +235,19 @@ impl Admission {
     /// stay full for longer than any deadline, and the few packets of light senders would then go with the flood.
     /// One that is past its own deadline is shed like any other, or nothing would bound its delay.
     #[inline]
-    pub fn shed(&mut self, is_short_of_memory: bool, mut shed: impl FnMut(&[u8], &'static str)) -> bool {
+    pub fn shed(
+        &mut self,
+        now: Time,
+        is_short_of_memory: bool,
+        mut shed: impl FnMut(&[u8], &'static str),
+    ) -> bool {
         let Some(backlog) = self.backlog.as_mut().filter(|_| self.load > Load::Light) else { return false };
         let mut is_spared = false;
         let is_short = is_short_of_memory || self.load == Load::Draining;
-        // Nothing is shed for a worker that is silent.
+        // Nothing is shed for a worker that is silent. Ages stand still meanwhile, but later packets could shorten a deadline.
+        if now >= self.heard_at + STALL {
+            return false;
+        }
         let now = self.heard_at;
         let least = FIRST_DEADLINE.saturating_sub((now - self.overloaded_since) / FIRST_DEADLINE_FALLS_BY);
         // Grace serves the same purpose, so the two do not add up.
@@ -450,9 +458,9 @@ mod tests {
     use super::*;
     use crate::overload::queue::Sender;
 
-    /// A flood and 50 light packets wait for a window that stays full. The link looks at them after each acknowledgement
+    /// A flood and 50 light packets wait for a window that stays full. The link looks at them after each ack and `silence`,
     /// from `first_look` on. Returns how many exceed the window, and how many are shed of the flood and of the others.
-    fn spared_and_shed(first_look: Duration) -> (u32, [u32; 2]) {
+    fn spared_and_shed(first_look: Duration, silence: Duration) -> (u32, [u32; 2]) {
         let mut admission = Admission::new(Time::ZERO, 3);
         for n in 0..5000 {
             let is_light = n % 100 == 0;
@@ -470,7 +478,10 @@ mod tests {
             let lag = Lag { oldest: Time::ZERO, has_stalled: false, took_over_at: None };
             let admit = Admit { window: 60, load: Load::Overloaded };
             admission.handle_admit(Time::ZERO + at, Some(admit), 500, Some(lag));
-            while at >= first_look && admission.shed(false, |packet, _| shed[usize::from(packet[0])] += 1) {
+            while at >= first_look
+                && admission
+                    .shed(Time::ZERO + at + silence, false, |packet, _| shed[usize::from(packet[0])] += 1)
+            {
                 assert_eq!(shed[1], 0);
                 let mut backlog = admission.lend();
                 (backlog.spared, spared) = (backlog.spared + 1, spared + 1);
@@ -482,11 +493,20 @@ mod tests {
 
     #[test]
     fn light_senders_pass_though_a_flood_keeps_the_window_full_for_longer_than_any_deadline() {
-        assert_eq!(spared_and_shed(Duration::ZERO), (30, [4950, 20]), "they may exceed the window by half");
+        assert_eq!(
+            spared_and_shed(Duration::ZERO, Duration::ZERO),
+            (30, [4950, 20]),
+            "they may exceed the window by half"
+        );
     }
 
     #[test]
     fn but_none_passes_after_its_own_deadline() {
-        assert_eq!(spared_and_shed(Duration::from_millis(290)), (0, [4950, 50]));
+        assert_eq!(spared_and_shed(Duration::from_millis(290), Duration::ZERO), (0, [4950, 50]));
+    }
+
+    #[test]
+    fn nothing_is_shed_for_a_worker_that_has_fallen_silent() {
+        assert_eq!(spared_and_shed(Duration::ZERO, STALL), (0, [0, 0]));
     }
 }

@@ -61,7 +61,7 @@ impl Link {
         self.admission.expire_held(now);
         self.admission.measure(now);
         loop {
-            let is_spared = self.admission.shed(is_short_of_memory, &mut shed);
+            let is_spared = self.admission.shed(now, is_short_of_memory, &mut shed);
             let has_room = self.may_admit(now);
             if !has_room && !is_spared {
                 return;
