@@ -50,6 +50,7 @@ No rule can keep both promises there: a second's stall at 90% leaves 0.9 s of ac
 
 Which seeds break that bound changes with the product. Seeds 1910001291 and 1910001689 have, and were not traced. In 1955000179 and in 1910004360, a fault at twice the capacity leaves one worker over 3 s of accepted packets. It works them off without a rest, and is offered too little to shed.
 So a packet that comes seconds after the fault is accepted, and waits behind them for 0.6 to 1.2 s.
+Seed 1910001689 failed again at e36affc1, and was traced. A packet that comes 5.3 s after the faults finds 6,020 ahead of it on a link with 2.2 s of grace, and takes 928 ms.
 
 Seed 1000001920000092 failed at 54e1a29, with 476 ms, and has since passed by chance. A cut leaves two workers with long queues, each is then offered about 95% of what it carries, and a drain joins the two queues after the fault's own packets have left.
 

@@ -62,3 +62,4 @@ Beside 12 busy loops on six cores, at nice -20, `rescue-small` failed both of it
 - **A full worker in a large tier took as many datagrams as a busy one:** 191 to 196 for a thousand packets at 110% load, against 193 to 199 at 90%, and about the same without change 3. So `a_packet_takes_fewer_datagrams_once_its_worker_is_full` had passed by chance.
   A link now puts off a tail probe that an overloaded worker's next acknowledgement would precede. Five seeds give 168 to 178. The loss of such a datagram may be found 32 ms later.
   To keep the room for bursts from shrinking while the worker is behind gave 188 to 194, and was dropped.
+- **A packet could be shed for a dead worker.** The stricter rule on idleness found that in seed 1000001900005096. Nothing is now shed once a worker has been silent for 50 ms.
