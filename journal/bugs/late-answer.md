@@ -63,6 +63,9 @@ For a switch that stops:
 
 The first two hold only while no more than 32 paths await an answer, so as not to bring back [many-hops](many-hops.md). Nor do they help if every address that is tried leads to that switch, as when the tier has only one.
 
+A path that is already silent gets no copies. So while its next hop is known to answer another worker, each of its pings also goes from one retired address.
+Without that, in seed 1000001417 the destination had answers and the source had none. The source gave up after 8 s of retries, and packets then waited for nearly 6 s.
+
 For a word that is lost with a connection: the destination asks the source every 20 ms whether its waits go on.
 
 A next hop whose ration a move has used up is silent for up to a second, and its last answer may be a second older than that. So it cannot be told within 1.5 s from one that died just after that answer.

@@ -194,7 +194,7 @@ impl NextHops {
         (number..=last).for_each(|number| turn.send(index, id, number, source));
         self.last_number = last;
         self.note_liveness(now, index, turn.membership);
-        let copies = self.send_copies(turn, index, id);
+        let copies = self.send_copies(turn, index, id) + self.try_a_retired_address(turn, index, id);
         if wants_liveness_probe {
             self.last_number += 1;
             self.hops[index].paths[LIVENESS_PROBE_PORT].sent = self.last_number;
@@ -222,6 +222,20 @@ impl NextHops {
         hop.copied_until = path.due_at().min(now + MAX_RETRANSMIT);
         (hop.paths[0].copied_at, hop.are_copies_unanswered) = (Some(now), true);
         copies
+    }
+
+    /// A next hop that is silent here may answer another worker because only a retired address leads to a live switch.
+    /// A silent path gets no other copies, so each of its pings then goes from one retired address too, each in turn.
+    fn try_a_retired_address(&mut self, turn: &mut Turn, index: usize, id: EgressPath) -> usize {
+        let (now, [_, retired], hop) = (turn.now, turn.addresses, &self.hops[index]);
+        let path = &hop.paths[usize::from(id.port)];
+        let is_silent_only_here = path.silent && now < hop.alive_elsewhere_until;
+        if retired == 0 || !is_silent_only_here || !self.pinger.has_room_for_extras(now) {
+            return 0;
+        }
+        turn.send(index, id, path.sent, path.source | RETIRED);
+        self.pinger.count_repeats(now, 1);
+        1
     }
 
     /// Calls count among the repeats. Returns when more may go.
