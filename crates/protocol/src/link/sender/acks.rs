@@ -67,7 +67,8 @@ impl Link {
                 self.fitness.note(LinkFault::Reordering);
             }
         }
-        if is_new || has_news {
+        // Only a new mark ends a silence. Any other ack may have been on its way since before its worker died.
+        if is_new || has_news && !was_silent {
             self.handle_admit(now, admit);
             if timing.is_large && !self.has_ring() {
                 self.admission.allow_for_acks(timing.busy_ack_delay / 2);
