@@ -63,3 +63,4 @@ Beside 12 busy loops on six cores, at nice -20, `rescue-small` failed both of it
   A link now puts off a tail probe that an overloaded worker's next acknowledgement would precede. Five seeds give 168 to 178. The loss of such a datagram may be found 32 ms later.
   To keep the room for bursts from shrinking while the worker is behind gave 188 to 194, and was dropped.
 - **A packet could be shed for a dead worker.** The stricter rule on idleness found that in seed 1000001900005096. Nothing is now shed once a worker has been silent for 50 ms.
+- **A scale to 16 workers was followed by a needless rebalance** in two runs of six, since each worker's flows were tested at two standard deviations. The margin now grows with the number of workers, to 2.9 for 16.

@@ -177,8 +177,11 @@ impl Need {
                     slots.iter().for_each(|&slot| add(destination, 1, slot, -1.0));
                 }
                 // Hashing alone spreads n flows unevenly, by about the root of n. That is no reason to pause any.
+                // The more workers there are, the further the unluckiest of them is from the mean.
+                let deviations = (4.0 + 2.0 * (balance.len().max(2) as f64 / 2.0).ln()).sqrt();
                 balance.values().any(|&[[slots, flows], [slots_given, flows_given]]| {
-                    slots_given > LOPSIDED * slots || flows_given > LOPSIDED * flows + 2.0 * flows.sqrt()
+                    slots_given > LOPSIDED * slots
+                        || flows_given > LOPSIDED * flows + deviations * flows.sqrt()
                 })
             }
         }
