@@ -34,6 +34,8 @@ const SHORTEST_DEADLINE: Duration = Duration::from_millis(56);
 const FIRST_DEADLINE: Duration = Duration::from_millis(120);
 /// That limit falls by this part of the time that the overload has lasted, so it is gone after a second.
 const FIRST_DEADLINE_FALLS_BY: u32 = 16;
+/// Packets are shed only this soon after an acknowledgement. Any later, the worker that sent it may have died.
+const SHED_WITHIN: Duration = Duration::from_millis(15);
 /// How much grace runs out in a second. Once packets are being shed, the backlog has failed to shrink, and is an overload.
 const GRACE_RUNS_OUT: f32 = 0.15;
 const GRACE_RUNS_OUT_IN_OVERLOAD: f32 = 8.0;
@@ -244,10 +246,12 @@ impl Admission {
         let Some(backlog) = self.backlog.as_mut().filter(|_| self.load > Load::Light) else { return false };
         let mut is_spared = false;
         let is_short = is_short_of_memory || self.load == Load::Draining;
-        // Nothing is shed for a worker that is silent. Ages stand still meanwhile, but later packets could shorten a deadline.
+        // Nothing is shed or spared for a worker that is silent.
         if now >= self.heard_at + STALL {
             return false;
         }
+        // Ages stand still between acknowledgements, but later packets could shorten a deadline.
+        let may_shed = now < self.heard_at + SHED_WITHIN;
         let now = self.heard_at;
         let least = FIRST_DEADLINE.saturating_sub((now - self.overloaded_since) / FIRST_DEADLINE_FALLS_BY);
         // Grace serves the same purpose, so the two do not add up.
@@ -264,6 +268,9 @@ impl Admission {
                 is_spared = rank.heavier > SPARED_FROM
                     && backlog.queue.packets() > SPARED_FROM_PACKETS
                     && backlog.spared < self.granted / 2;
+                break;
+            }
+            if !may_shed {
                 break;
             }
             shed(it.packet, if it.sender.is_syn() { NEW } else { OPEN });
@@ -334,6 +341,10 @@ impl Admission {
         };
         self.round_trip_s = (self.round_trip_s + change_s).clamp(0.0, LONGEST_ROUND_TRIP_S);
         self.window = self.stretched_window();
+        // Packets have waited this long for a worker with time to spare, so an earlier overload is no reason to shed them.
+        if is_starved && was_starved && self.round_trip_s > BUDGET.as_secs_f32() {
+            self.credit.overloaded_at = Time::ZERO;
+        }
         let has_shed = self.backlog.as_ref().and_then(|it| it.shed_at).is_some_and(|at| last - at < STALL);
         let pace = if has_shed { GRACE_RUNS_OUT_IN_OVERLOAD } else { GRACE_RUNS_OUT };
         let grace = self.credit.grace;
