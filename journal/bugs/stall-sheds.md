@@ -83,7 +83,8 @@ The worker was then short of a core: at 2514181 four runs shed nothing, but thre
 Still failing: `the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short` and `a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog` in `crates/sim/tests/races/overload/stalls.rs`,
 and `a_worker_that_keeps_stalling_in_a_steep_overload_has_a_bounded_queue` and `the_queue_of_a_worker_that_has_a_sliver_of_a_core_stays_short` there too.
 The second is the seeds' long backlog as a script, and does not rest on chance: it failed with each of twelve seeds that were tried, and its packet takes 4 s.
-Whether the five seeds break the bound changes with the product. So `seeds_whose_faults_leave_a_long_backlog_pass` in `crates/sim/tests/seeds.rs` runs the four that now keep it.
+Whether the five seeds break the bound changes with the product. So `seeds_whose_faults_leave_a_long_backlog_pass` in `crates/sim/tests/seeds.rs` runs three that now keep it.
+Seed 1910001689 does not, so `the_seed_in_which_a_backlog_outlasts_its_faults_by_five_seconds_passes` in `crates/sim/tests/seeds.rs` is expected to fail.
 
 ## Review
 Freezes of a worker, twice over, and of one or all switches shed nothing in the simulator at up to 90%. The runs on UDP were made, and two bugs of the fix were found: a margin with no end let a slight overload keep a stall's queue for 7 s, and a second stall was taken for the worker's capacity.

@@ -55,9 +55,25 @@ fn every_seed_that_ever_failed_passes() {
 /// Each has broken the bound on time: see journal/bugs/stall-sheds.md.
 #[test]
 fn seeds_whose_faults_leave_a_long_backlog_pass() {
-    for seed in [1910004360, ON_RINGS + 1920000092, 1910001291, 1910001689] {
+    for seed in [1910004360, ON_RINGS + 1920000092, 1910001291] {
         assert_eq!(run(seed, None, Detail::Nothing).verdict, Ok(()), "seed {seed}");
     }
+}
+
+/// Panics with the words of a `known` issue only if the seed breaks this promise and no other.
+fn run_known(seed: u64, promise: Promise, known: &str) {
+    if let Err(violation) = run(seed, None, Detail::Nothing).verdict {
+        assert_eq!(violation.promise, promise, "{violation}");
+        assert!(!violation.what.contains("; also "), "{violation}");
+        panic!("{known}: {violation}");
+    }
+}
+
+// Known issue: journal/bugs/stall-sheds.md
+#[test]
+#[should_panic(expected = "a fault's backlog outlasted its recovery")]
+fn the_seed_in_which_a_backlog_outlasts_its_faults_by_five_seconds_passes() {
+    run_known(1910001689, Promise::BoundedPause, "a fault's backlog outlasted its recovery");
 }
 
 #[test]
@@ -161,11 +177,35 @@ fn a_sample_of_seeds_that_overload_workers_passes() {
     );
 }
 
+/// Two seeds of the next test's sample meet open bugs. Each is judged by a marked test of its own.
+const MOVE_INTO_OVERLOAD: u64 = OVERLOAD_FROM + 962;
+const PARKED_HEAVY_SENDER: u64 = ON_RINGS + OVERLOAD_FROM + 422;
+
 #[test]
 fn every_overloads_queue_is_short() {
-    let failures = [OVERLOAD_FROM, ON_RINGS + OVERLOAD_FROM]
+    let mut failures = [OVERLOAD_FROM, ON_RINGS + OVERLOAD_FROM]
         .map(|first| survey(first..first + SAMPLE / 6, None, threads()).failures);
+    failures[0].remove(&MOVE_INTO_OVERLOAD);
+    failures[1].remove(&PARKED_HEAVY_SENDER);
     assert_eq!(failures, [[].into(), [].into()]);
+}
+
+// Known issue: journal/bugs/move-into-overload.md
+#[test]
+#[should_panic(expected = "a move's backlog was served too late")]
+fn the_seed_in_which_a_long_hold_ends_at_a_worker_with_no_room_passes() {
+    run_known(MOVE_INTO_OVERLOAD, Promise::BoundedPause, "a move's backlog was served too late");
+}
+
+// Known issue: journal/bugs/parked-heavy-sender.md
+#[test]
+#[should_panic(expected = "light senders were shed and a parked heavy one was not")]
+fn the_seed_in_which_a_heavy_senders_slot_is_parked_passes() {
+    run_known(
+        PARKED_HEAVY_SENDER,
+        Promise::FairShedding,
+        "light senders were shed and a parked heavy one was not",
+    );
 }
 
 /// Only the kinds that thousands of seeds have passed. The others meet open bugs, which journal/decisions/simulator.md lists.

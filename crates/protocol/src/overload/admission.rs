@@ -519,5 +519,6 @@ mod tests {
     #[test]
     fn nothing_is_shed_for_a_worker_that_has_fallen_silent() {
         assert_eq!(spared_and_shed(Duration::ZERO, STALL), (0, [0, 0]));
+        assert_eq!(spared_and_shed(Duration::ZERO, SHED_WITHIN).1, [0, 0]);
     }
 }
