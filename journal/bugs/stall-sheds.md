@@ -64,7 +64,7 @@ That may be why the case `overload` had waits of 4.2 s with a fifth of its time 
 ## Tests
 `the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short` in `crates/sim/tests/races/overload/stalls.rs` is expected to fail, and so is `nor_does_it_wait_behind_a_backlog_that_is_not_shed`. The others in that file pass.
 
-`the_seed_in_which_a_cut_and_a_freeze_leave_a_long_backlog_passes` in `crates/sim/tests/seeds.rs` runs seed 1955000179. It now passes, with no fix that was aimed at it. When it failed, a cut and then a freeze left 2.8 s of packets at one switch. Nothing is shed, and their worker never rests.
+`the_seed_in_which_a_cut_and_a_freeze_leave_a_long_backlog_passes` in `crates/sim/tests/seeds.rs` runs seed 1955000179. It is expected to fail. For a while it passed by chance, and since 8805960b, which sheds less, a packet takes 433 ms. When it first failed, a cut and then a freeze left 2.8 s of packets at one switch. Nothing is shed, and their worker never rests.
 A packet that comes 2.4 s after the faults finds 2,700 ahead of it, and takes 268 ms. Any change of timing may hide that again, so the second race above shows the same without chance.
 Seed 1900000411 once took 268 ms too, and was put down to this bug. So `every_overloads_queue_is_short` can fail by it.
 
