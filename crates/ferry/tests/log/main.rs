@@ -6,6 +6,7 @@ mod damage;
 mod disks;
 mod members;
 mod migration;
+mod moving;
 mod stock;
 mod trouble;
 mod writer;

@@ -83,6 +83,19 @@ impl Members {
         self.relays.impair(links.into_iter().map(|(from, to)| (from, to, how)));
     }
 
+    /// Cuts a member off so that even a TCP handshake with it fails. It can dial out again once it is admitted.
+    pub async fn unplug(&mut self, member: u8) {
+        let mut routes = self.tier.layout().relays();
+        routes.retain(|route| route.member != member);
+        // The old relays free their ports a moment after they are dropped.
+        self.relays = Relays::start(&[], 1).unwrap();
+        self.relays = eventually("the relays' ports", async || Relays::start(&routes, 1).ok()).await;
+        self.relays.admit(CLIENT, std::process::id());
+        for other in besides(member) {
+            self.admit(other, self.tier.pid(Process::Log(other)).unwrap());
+        }
+    }
+
     /// Leaves every open connection silent, as TCP's back-off does after a partition. New ones work.
     pub fn strand(&self) {
         self.relays.strand();
