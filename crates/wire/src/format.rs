@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 use crate::{Config, ConfigError, ENCODING};
 
 /// The newest format that this build speaks. Raise it with the first addition after a release.
-pub const VERSION: u8 = 7 + cfg!(feature = "next-format") as u8;
+pub const VERSION: u8 = 8 + cfg!(feature = "next-format") as u8;
 
 /// The first format with tagged fields. No build speaks an earlier one together with a later one.
 pub const FIRST_TAGGED: u8 = ENCODING;
@@ -111,7 +111,7 @@ impl Config {
         // Each key since the first tagged format, with the format that brought it, and whether it is set.
         let keys: &[(&str, u8, bool)] = &[
             #[cfg(feature = "next-format")]
-            ("limits.rehearsal", 8, !is_default(&self.limits.rehearsal)),
+            ("limits.rehearsal", 9, !is_default(&self.limits.rehearsal)),
         ];
         match keys.iter().find(|&&(_, since, is_set)| is_set && since > active) {
             Some(&(key, since, _)) => Err(ConfigError::new(
