@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D9"]
+harm = "security"
+summary = "A forger of both ends of a TCP connection who guesses its windows can end it."
 when = "An attacker forges both ends of a TCP connection, and guesses both windows."
 effect = "The connection ends."
 remedy = "Filter forged addresses on both sides of the tier."

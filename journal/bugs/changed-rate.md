@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D13"]
+harm = "wrong answer"
+summary = "If a clock changes its rate while a switch is silent, a late UDP answer can reach the port's next client."
 when = "A switch is silent for over ten seconds, and meanwhile a host's raw clock changes its rate by several percent, which no time daemon can cause."
 effect = "A UDP answer for a flow whose port hold-down had ended before the silence can reach the port's next client, as it would if it had come a few seconds later."
 remedy = "Use hosts whose clock source keeps its rate, such as an invariant TSC or kvm-clock."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = []
+harm = "security"
+summary = "Hundreds of idle connections to the API keep operators' commands out."
 when = "An attacker keeps opening hundreds of connections to the API."
 effect = "Operators' commands are kept out. Traffic is unharmed."
 remedy = "Let only operators' networks reach the API."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "medium"
 breaks = ["D39", "D42"]
+harm = "lost packets"
+summary = "Growing the tier on a machine whose cores are nearly full sheds packets."
 when = "The tier grows on a machine whose cores are nearly full, and the new workers take time from the old."
 effect = "What the old workers cannot carry within the deadline is shed."
 remedy = "Give each worker its own core."

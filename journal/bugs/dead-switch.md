@@ -2,6 +2,8 @@
 status = "open"
 severity = "medium"
 breaks = ["B8"]
+harm = "lost packets"
+summary = "A switch that crashes loses the packets that it had not yet delivered."
 when = "A switch crashes."
 effect = "It loses the packets that it had not yet delivered, as a router would. No flow ends."
 remedy = "Stop switches with SIGTERM."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D52"]
+harm = "lost packets"
+summary = "UDP answers that have waited for seconds in a silent switch can be refused."
 when = "A switch is frozen or cut off for over five seconds. Meanwhile ports towards one server run short, or slots move while the other switches and the coordinators restart."
 effect = "UDP answers that have waited in it can be refused."
 remedy = "Do not restart other switches while one is silent."

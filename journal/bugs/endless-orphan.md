@@ -2,6 +2,8 @@
 status = "open"
 severity = "medium"
 breaks = ["B16", "D49"]
+harm = "refusal"
+summary = "After a failover, a UDP server that keeps sending to a dead flow can stay barred for ever in that slot."
 when = "An instance dies, and a UDP server goes on sending to one of its flows."
 effect = "New flows to that server are refused in that slot."
 remedy = "Have the client use another port, or stop the sender."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "medium"
 breaks = ["B16", "D49"]
+harm = "security"
+summary = "Packets forged from a UDP server's address keep its flows open, and get new ones refused."
 when = "An attacker forges the address of a UDP server that tenants use."
 effect = "Flows to that server never end, and new ones are refused."
 remedy = "Filter the forged packets upstream."

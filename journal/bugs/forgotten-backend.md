@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D1"]
+harm = "wrong answer"
+summary = "After the log is lost, a former backend's UDP reaches its old clients from a port of the pool."
 when = "The log is lost, and the new configuration lacks a tenant's backend that still sends UDP to its old clients."
 effect = "Those packets reach their client from a port of the NAT pool, instead of being refused."
 remedy = "Restore a recent backup, or found the new tier with the old VIPs."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "high"
 breaks = ["B3", "B14"]
+harm = "lost packets"
+summary = "The large tier's full load, on one machine, delays packets for seconds and sheds some."
 when = "Harborline's example runs on one machine of 32 cores, at 12.5 Mpps or more, or at 5 Mpps over UDP."
 effect = "At 12.5 Mpps a scale delays packets by up to 121 ms. At 25 Mpps they wait for up to 12 s, and some are shed. Over UDP they wait for up to 7 s, and millions are shed."
 remedy = "Size a tier by the measured rates."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["B16"]
+harm = "refusal"
+summary = "A slot cannot borrow ports, so connections are refused while others are free."
 when = "About nine tenths of the public ports are in use."
 effect = "Some new connections are refused, since a slot cannot borrow ports."
 remedy = "Add public addresses before then."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["B14"]
+harm = "delay"
+summary = "A successor's own flows can wait 60 ms behind the dead instance's backlog."
 when = "After a failover, the successor's first message to a switch is lost three times, or is 25 ms late."
 effect = "Its own flows wait about 60 ms behind the dead instance's backlog."
 remedy = "Keep headroom."

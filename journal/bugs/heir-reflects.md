@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = []
+harm = "security"
+summary = "A successor answers every unsolicited packet at a VIP, which a forger can aim at a third party."
 when = "An instance has died lately."
 effect = "Its slots answer every unsolicited packet at a VIP, which a forger can aim at a third party."
 remedy = "Limit resets at the outside router."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["B8"]
+harm = "lost packets"
+summary = "Soon after a failover, a live connection's very late segment is dropped."
 when = "Soon after a failover, a server's segment comes over a window late by another switch."
 effect = "The segment is dropped. The connection goes on."
 remedy = "Have the router choose switches by flow."

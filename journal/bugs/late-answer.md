@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["B14", "D30"]
+harm = "delay"
+summary = "A next hop that answers pings late delays its moved flows by far more than 50 ms."
 when = "A next hop always takes over 30 ms to answer a ping, or for 8 s answers too few for any move. Or it misses the pings of a source that is overloaded."
 effect = "Moved flows' packets for that next hop wait for its answer, and can take over 50 ms. An operation warns of a slow one as it begins."
 remedy = "Let next hops answer 100 pings a second from the tier's addresses, promptly."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "medium"
 breaks = ["B12", "D43"]
+harm = "outage"
+summary = "If an instance dies during a second fault, its slots can go unserved until that fault ends."
 when = "An instance dies while the log or most switches are down, or leaders keep restarting."
 effect = "Failover takes over five seconds."
 remedy = "Mend the log, and `ferry forget` dead switches."

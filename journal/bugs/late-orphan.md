@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D49"]
+harm = "refusal"
+summary = "After a failover, answers that waited in a silent switch bar their server for one more timeout."
 when = "After a failover, a server's answers wait in a silent switch."
 effect = "New UDP flows to that server are refused for one more timeout."
 remedy = "None: a client that tries later is served."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["B14"]
+harm = "delay"
+summary = "With about 200 switches on UDP, a move can take a few milliseconds over 50."
 when = "A tier of about 200 switches uses UDP, its datagrams queue for over 2 ms, and a hold lasts until its deadline."
 effect = "Some packets of the moving slots take a few milliseconds over 50."
 remedy = "Have the next hops answer pings. Or set `timing.linger` to 8 ms, if the nodes have CPU to spare."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D49"]
+harm = "refusal"
+summary = "After a failover, new UDP flows are refused for a little longer than documented."
 when = "Soon after a failover, slots keep moving, or a switch is over 300 ms from the successor."
 effect = "New UDP flows are refused for up to 0.15 s longer than documented."
 remedy = "None: a client that tries again is served."

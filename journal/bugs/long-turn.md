@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["B14"]
+harm = "delay"
+summary = "A surge during a move that waits for a next hop delays packets by 60 ms."
 when = "Traffic surges past capacity while a move waits for a silent or slow next hop."
 effect = "Packets wait about 60 ms."
 remedy = "Let next hops answer pings promptly."

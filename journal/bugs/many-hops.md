@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["B14"]
+harm = "delay"
+summary = "With about a thousand next hops, a move delays packets by over 50 ms."
 when = "About a thousand next hops are in use."
 effect = "A move can delay packets by 55 ms."
 remedy = "Route through a few gateways."

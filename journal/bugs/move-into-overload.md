@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["B14"]
+harm = "delay"
+summary = "A move that overloads its destination can take just over 50 ms."
 when = "A move waits out its hold for a next hop that answers no pings, and leaves its destination with more traffic than it can carry."
 effect = "Held packets can take just over 50 ms."
 remedy = "Let next hops answer pings, and keep headroom when you scale in."

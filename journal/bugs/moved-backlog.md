@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["B14"]
+harm = "delay"
+summary = "A backlog that moves with its slots delays the destination's own flows."
 when = "Slots move away from an instance that was cut off from the switches."
 effect = "The destination's own flows wait behind their backlog."
 remedy = "Keep headroom."

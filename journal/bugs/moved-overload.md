@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D41"]
+harm = "delay"
+summary = "An overload that moves to another worker delays packets by 300 ms."
 when = "An overloaded worker's slots move in quick succession to an idle worker, and overload that too."
 effect = "Some packets wait about 300 ms."
 remedy = "Scale out before draining an overloaded instance."

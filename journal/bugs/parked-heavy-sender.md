@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D39"]
+harm = "lost packets"
+summary = "Light senders are shed while a heavy sender's slot waits for a dead destination."
 when = "A heavy sender's slot moves off an overloaded worker, and the destination dies before the log has the flip."
 effect = "The source's light senders are shed, while the heavy sender's packets wait for the destination's successor."
 remedy = "None is needed. It ends when the log records the move."

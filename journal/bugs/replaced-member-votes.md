@@ -2,6 +2,8 @@
 status = "open"
 severity = "medium"
 breaks = ["D75"]
+harm = "lost data"
+summary = "A log member that was replaced while it was cut off can still vote, and so lose a committed write."
 when = "`ferry log-move` replaces a log member that is only cut off, and the partition heals while it still runs."
 effect = "The old member votes beside its replacement until it learns of the move, so a committed write can be lost."
 remedy = "Stop the old member for good, or power its host off, before the move."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = []
+harm = "wrong answer"
+summary = "After a restore, a range's new holder can pass for the one in the backup."
 when = "The log is restored from a backup that was taken before a range changed hands behind the same next hop. The range is in `edge.routes`, or no surviving node remembers the change."
 effect = "The new holder passes for the old one: the NAT log gives the old name, and answers go to the old `mac`."
 remedy = "Take a backup after each such change. After a restore, repeat the later changes before the router sends traffic again."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "medium"
 breaks = ["D99"]
+harm = "wrong answer"
+summary = "A range's new holder gets the old holder's packets if their routes have the same `mac`."
 when = "One change gives a range in `edge.routes` to another customer, whose route has the same `mac`."
 effect = "The old holder's flows go on, so their servers' packets reach the new holder."
 remedy = "Make each customer a named tenant, or remove the route in one change and add it in the next."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D11"]
+harm = "wrong answer"
+summary = "A very late second copy of an echo from port 53 or 123 can reach another socket of the same host."
 when = "Ports towards a server that echoes datagrams at port 53 or 123 are short, and a second copy of an echo comes over 20 s late."
 effect = "It can reach a later socket of the same host, if that sent the same bytes, or once in 65,536 times other bytes."
 remedy = "Add public addresses, to stay under 330 such exchanges a second for each."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D53"]
+harm = "delay"
+summary = "A backlog of over 4.8 s takes more than 400 ms to leave."
 when = "A switch has stored over 4.8 s of packets for a worker."
 effect = "They take a twelfth of that time to leave, and not 400 ms. Fresh packets on that link wait behind them."
 remedy = "None. No packet is lost by it."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D42", "D65"]
+harm = "lost packets"
+summary = "A full and busy slot never moves on a slow host, so its flows end when its instance is stopped."
 when = "A slot is nearly full and all its flows are active, its worker is about 90% busy, and the host takes much over 450 ns to copy a flow."
 effect = "The slot does not move until it is quieter. If its instance has had SIGTERM and is then killed, its flows end."
 remedy = "Found the tier with enough `slots` that each stays well below 32,768 flows."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D36"]
+harm = "delay"
+summary = "A full link to a next hop queues packets for a second or more."
 when = "Traffic first exceeds the link from an instance to a next hop."
 effect = "That next hop's packets queue for a second or more before any is dropped."
 remedy = "Give the link room for the peak."

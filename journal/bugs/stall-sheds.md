@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D41"]
+harm = "delay"
+summary = "After a busy worker stalls, packets stay late for several times the stall's length."
 when = "A worker that is over 90% busy stalls."
 effect = "Packets stay late for several times the stall's length."
 remedy = "Keep headroom."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "medium"
 breaks = ["D39"]
+harm = "security"
+summary = "A widely spread flood gets large tenants' packets shed before its own."
 when = "A tier with named tenants is overloaded from outside, by a flood that is not of SYNs, has very many sources, and is spread over many public addresses."
 effect = "The packets that large tenants send are shed before the flood's, and may all be lost while it lasts."
 remedy = "Filter the flood upstream, or scale out."

@@ -2,6 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D54"]
+harm = "outage"
+summary = "A crashed switch whose state directory hangs never joins again."
 when = "A switch crashes, and its state directory hangs or cannot be written when it starts again."
 effect = "It does not join, and stays unready, though a coordinator leads. The other switches carry its traffic."
 remedy = "Mend the disk, or start the switch with another `--state-dir` and never go back to the old one."

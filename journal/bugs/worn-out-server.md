@@ -2,6 +2,8 @@
 status = "open"
 severity = "medium"
 breaks = ["B16"]
+harm = "refusal"
+summary = "A few busy hosts or tenants can get everybody's new flows to one server refused."
 when = "Sixteen hosts of the default tenant, or sixteen named tenants with no quota, open hundreds of flows a second for each public address to one server."
 effect = "Every tenant's new flows to that server are refused."
 remedy = "Make each customer a named tenant, with a `max_new_flows_per_s`."
