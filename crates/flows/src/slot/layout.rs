@@ -65,9 +65,14 @@ impl Layout {
         self.0.iter().filter(move |field| field.since <= format)
     }
 
-    /// The fields that [`Self::write`] writes in this format.
-    pub fn columns(&self, format: u8) -> Vec<Column> {
+    fn columns(&self, format: u8) -> Vec<Column> {
         self.fields_of(format).map(Field::column).collect()
+    }
+
+    /// The fields that [`Self::write`] writes in this format, or none if they are still those of format 7.
+    pub fn listed_columns(&self, format: u8) -> Vec<Column> {
+        let has_grown = self.fields_of(format).any(|field| field.since > FIRST_TAGGED);
+        if has_grown { self.columns(format) } else { Vec::new() }
     }
 
     /// Appends the items, without the fields that came after `format`.

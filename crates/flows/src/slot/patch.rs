@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::net::{Ipv6Addr, SocketAddrV4};
 
 use ferry_wire::config::FIRST_PORT;
-use ferry_wire::format::FIRST_TAGGED;
+use ferry_wire::format::is_default;
 use ferry_wire::packet::{Protocol, ip};
 use ferry_wire::table::Version;
 use ferry_wire::{DecodeError, SlotId, Time, VERSION, decode, encode, fixed};
@@ -39,13 +39,13 @@ struct Header {
     /// Of each of the four lists.
     lengths: [u32; 4],
     removals_applied: Version,
-    /// The encoded [`Additions`], or nothing in format 7. The fields above have a fixed layout, which never changes.
+    /// The encoded [`Additions`], or nothing if there are none, as in format 7. The fields above have a fixed layout, which never changes.
     additions: Vec<u8>,
 }
 
 /// What the formats after 7 add to a header, with tagged fields. Most final copies are only a few records long, and
 /// tags for the whole header would cost more than those.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 struct Additions {
     /// What each item of the first list has, and of the second.
@@ -102,6 +102,10 @@ impl Slot {
         let mut left = max_records - removed.len() - places.len();
         let hold_downs = self.ports.hold_downs.take_changes(&mut left);
         let streams = self.ports.streams.take_changes(&mut left);
+        let additions = Additions {
+            flow_fields: FLOW.listed_columns(format),
+            record_fields: RECORD.listed_columns(format),
+        };
         let header = Header {
             slot: self.id,
             clock_ns: self.clock.read_ns(now),
@@ -114,13 +118,7 @@ impl Slot {
             whole_ports: self.table.counts().ports,
             lengths: [removed.len(), places.len(), hold_downs.len(), streams.len()]
                 .map(|length| length as u32),
-            additions: match format {
-                FIRST_TAGGED => Vec::new(),
-                _ => encode(&Additions {
-                    flow_fields: FLOW.columns(format),
-                    record_fields: RECORD.columns(format),
-                }),
-            },
+            additions: if is_default(&additions) { Vec::new() } else { encode(&additions) },
         };
         let lists = [removed.as_bytes(), hold_downs.as_bytes(), streams.as_bytes()];
         let list_bytes: usize = lists.iter().map(|list| list.len()).sum();
