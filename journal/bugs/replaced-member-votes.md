@@ -1,39 +1,40 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D75"]
-harm = "lost data"
-summary = "A log member that was replaced while it was cut off can still vote, and so lose a committed write."
-when = "`ferry log-move` replaces a log member that is only cut off, and the partition heals while it still runs."
-effect = "The old member votes beside its replacement until it learns of the move, so a committed write can be lost."
-remedy = "Stop the old member for good, or power its host off, before the move."
+status = "mended"
 +++
-# A replaced log member still votes
+
+# replaced-member-votes: a replaced log member still voted
+
+## How it showed
+
+A reading of the code found it, and a test then showed a write being committed with the old member's vote.
 
 ## Cause
 
-`ferry log-move` changes a member's URL and keeps its Raft id. It refuses while the old address accepts connections, but a host that is
-cut off looks the same as a dead one. etcd's transport knows a peer by its id, whatever its address. Once the partition heals, the old
-member dials the others, and they count its votes and acknowledgements as those of its replacement.
+`ferry log-move` changes a member's URL and keeps its Raft id, and a host that is cut off looks the same as a dead one. etcd's transport
+knows a peer by its id alone. So once the partition healed, the others counted the old member's votes and acknowledgements as its
+replacement's, and two majorities needed no disk in common. Only the old member's supervisor stopped that, and it could learn of the move
+only while the others had a quorum.
 
-Only the old member's own supervisor stops this (`until_replaced` in `crates/node/src/log/member/moving.rs`). It asks the others every
-second, and the answer needs a quorum. So the old member votes for a second or two, and longer while nobody can answer.
+## Fix
 
-Two majorities then need not share a disk. Member 0 commits a write with the new member 1. Member 2, which lacks the write, is elected
-with the vote of the old member 1, which lacks it too, and overwrites it. That needs an election within the window.
-The test shows the vote. The loss follows from reading the code, and has not been reproduced.
+`ferry-etcd` is built with `tools/etcd/replaced-members.patch`. Each Raft request already carries the URL that its sender was started with,
+and is now refused unless the membership lists that URL for the sender's id. A stream that was opened to the old URL ends at its next message.
 
-## Proposed fix
+A member copies the log only once both others list it at its address. The write that precedes each copy then has to reach both of them,
+so [the argument for a lost disk](../decisions/log-disks.md) holds as if the old member had stopped.
 
-The members that stay must refuse the old one. In `ferry-etcd`, have each Raft request carry the URL that its sender was started with,
-and refuse it unless the membership lists that URL for the sender's id. Close a member's open streams when its URL changes.
-The replacement must not vote until both other members have applied the move, since one that has not would still accept the old member.
+To remove the member and add one with a new id would need no patch, since etcd refuses removed ids. But it changes the quorum, which
+that argument takes to be fixed, and the disk check derives the cluster's id from the members' ids.
+To have the old supervisor ask more often only shortens the window.
 
-Removing the member and adding one with a new id would use etcd's own refusal of removed ids. But it changes the quorum, which
-[log-disks.md](../decisions/log-disks.md) takes to be fixed, and the disk check derives the cluster's id from the members' ids.
-Asking more often only shortens the window.
+## Cost
+
+The build needs `patch`, and the patch must be checked when etcd's pin moves. Both members that stay must run the new build.
 
 ## Tests
 
-`a_replaced_member_is_no_part_of_a_quorum` in `crates/ferry/tests/log/moving.rs` cuts member 1 off, moves it, kills member 2, and lets
-the old member dial out again. Member 0 then commits a write, which it cannot do alone. The old supervisor is frozen to hold the window open.
+All are in `crates/ferry/tests/log/moving.rs`.
+
+- `a_replaced_member_is_no_part_of_a_quorum`
+- `a_replaced_member_is_not_heard_over_connections_that_it_already_had`
+- `a_member_begins_no_copy_until_the_others_list_it_at_its_address`

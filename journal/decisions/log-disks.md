@@ -40,6 +40,8 @@ their disks' logs end. Then it does one of these, or waits.
 3. **Found** a new log, if its disk is empty and neither other member has seen an election. Two empty disks beside a
    used one wait for a person.
 
+Before rule 2, the disks must show that they are of the same log: see [disk-from-before-restore](../bugs/disk-from-before-restore.md).
+
 The price is that a restarted member needs both others in order to vote again, so a log with one member down does
 not survive the restart of a second until the first is back, on any disk. No rule can do better: that is the trap.
 The other price is some 350 lines of Go that use etcd's storage packages, and must be checked when the pin moves.

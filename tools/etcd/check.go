@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -33,13 +34,25 @@ var buckets = []string{"alarm", "auth", "authRoles", "authUsers", "cluster", "ke
 func checkDatabase(path string) (log *contents, err error) {
 	debug.SetPanicOnFault(true)
 	defer catchPanic(&err)
+	// bbolt would take it for a new database, and try to write to it.
+	if file, err := os.Stat(path); err == nil && file.Size() == 0 {
+		return nil, errors.New("the database is an empty file")
+	}
 	db, err := bolt.Open(path, 0, &bolt.Options{ReadOnly: true})
 	if err != nil {
 		return nil, err
 	}
 	defer db.Close()
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
 	log = &contents{live: map[string][]byte{}, revision: 1, own: records{members: map[uint64]bool{}}}
 	return log, db.View(func(tx *bolt.Tx) error {
+		tree := pages{file, uint64(db.Info().PageSize), map[uint64]bool{}}
+		if err := tree.checkTree(uint64(tx.Cursor().Bucket().Root())); err != nil {
+			return err
+		}
 		err := tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
 			if !slices.Contains(buckets, string(name)) {
 				return fmt.Errorf("etcd has no bucket %q", name)

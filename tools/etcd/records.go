@@ -98,18 +98,40 @@ func (c *contents) checkAgainst(log *raftLog) error {
 		return fmt.Errorf("the Raft log has no entry %d of term %d, where the database ends", c.own.index, c.own.term)
 	}
 	for _, entry := range log.entries {
-		var request etcdserverpb.InternalRaftRequest
 		// A full database turns writes down.
 		if entry.GetIndex() > c.own.index || c.own.isAlarmed {
 			break
-		} else if entry.GetType() == raftpb.EntryNormal {
-			pbutil.MustUnmarshalMessage(&request, entry.GetData())
 		}
-		if compares := request.GetTxn().GetCompare(); len(compares) > 0 && !slices.ContainsFunc(compares, c.fails) {
+		if compares := transaction(entry).GetCompare(); len(compares) > 0 && !slices.ContainsFunc(compares, c.fails) {
 			return fmt.Errorf("the database ends at entry %d, and lacks entry %d", c.own.index, entry.GetIndex())
 		}
 	}
 	return nil
+}
+
+// catchUp makes the writes that the Raft log has, and the database has yet to take in. They may have been confirmed.
+func (c *contents) catchUp(log *raftLog) {
+	for _, entry := range log.entries[c.own.index-log.startIndex:] {
+		txn := transaction(entry)
+		if slices.ContainsFunc(txn.GetCompare(), c.fails) {
+			continue
+		}
+		// Ferry deletes batches only as it puts a snapshot among them, which no condition can tell from their staying.
+		for _, op := range txn.GetSuccess() {
+			if put := op.GetRequestPut(); put != nil {
+				c.live[string(put.Key)] = put.Value
+			}
+		}
+	}
+}
+
+// transaction is nil for any other kind of entry.
+func transaction(entry *raftpb.Entry) *etcdserverpb.TxnRequest {
+	var request etcdserverpb.InternalRaftRequest
+	if entry.GetType() == raftpb.EntryNormal {
+		pbutil.MustUnmarshalMessage(&request, entry.GetData())
+	}
+	return request.GetTxn()
 }
 
 // fails knows Ferry's two conditions: that a key has a value, and that there is no key. Each write ends its own for good.

@@ -243,6 +243,27 @@ async fn a_disk_with_a_wrong_bit_in_etcds_own_records_is_a_damaged_one() {
     }
 }
 
+#[tokio::test]
+async fn the_log_returns_with_a_database_that_is_empty_or_has_a_loop() {
+    let members = Members::start();
+    let writer = Writer::start(&members).await;
+    let path = members.tier.folder().disk(1).join("member/snap/db");
+    let make_loop = |database: &mut Vec<u8>| {
+        let at = committed_root(database).as_ptr().addr() - database.as_ptr().addr();
+        // The root becomes a branch, whose first child has the root's own number.
+        database[at + 8..][..2].copy_from_slice(&1u16.to_ne_bytes());
+        database.copy_within(at..at + 8, at + 24);
+    };
+    for damage in [Vec::clear, make_loop] {
+        members.kill(&ALL);
+        let mut database = fs::read(&path).unwrap();
+        damage(&mut database);
+        fs::write(&path, database).unwrap();
+        ALL.into_iter().for_each(|member| members.restart(member, Disk::Kept));
+        writer.check(&members).await;
+    }
+}
+
 /// As before `ferry init` or a restore. etcd counts revisions from 1, and compacts that though no key has it.
 #[tokio::test]
 async fn a_log_that_nobody_has_written_to_is_not_a_damaged_one() {

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use ferry_node::local::{Disk, Process};
-use ferry_wire::log::{Reply, Request};
+use ferry_wire::Identity;
+use ferry_wire::log::{Head, Reply, Request};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-use crate::members::{ALL, Members, besides, links_of};
-use crate::writer::Writer;
+use crate::members::{ALL, Members, besides, links_of, settle};
+use crate::writer::{Writer, batch};
 
 const DISKS: [Disk; 3] = [Disk::Kept, Disk::Old, Disk::Empty];
 
@@ -135,6 +136,43 @@ async fn a_damaged_disk_is_replaced() {
         std::fs::write(members.tier.folder().disk(member).join("member").join(file), [0xa5; 50_000]).unwrap();
         ALL.into_iter().for_each(|member| members.restart(member, Disk::Kept));
         writer.check(&members).await;
+    }
+}
+
+/// Writes a history's first batch to an empty log, as a restore does, and waits until every member has it.
+async fn begin_history(members: &Members, history: u64) -> Reply {
+    let head = Head { identity: Some(Identity { tier: 1, history }), index: 1, ..Head::default() };
+    let write = Request::Write { expect: Head::default(), head, batch: Some(batch(1)), snapshot: None };
+    assert_eq!(settle(&mut members.store(), write).await, Reply::Written);
+    for member in ALL {
+        members.read_from(member).await;
+    }
+    Reply::Read { head, snapshot: None, batches: vec![batch(1)] }
+}
+
+/// The earlier log has had more elections, so by Raft's order its disk is the latest of the three.
+#[tokio::test]
+async fn a_disk_from_before_a_restore_does_not_replace_the_restored_log() {
+    for stopped in [&ALL[..], &ALL[..2]] {
+        let members = Members::start();
+        begin_history(&members, 1).await;
+        for _ in 0..3 {
+            members.kill(&ALL);
+            ALL.into_iter().for_each(|member| members.restart(member, Disk::Kept));
+            members.read_from(1).await;
+        }
+        members.save_disk(1);
+        members.kill(&ALL);
+        ALL.into_iter().for_each(|member| members.restart(member, Disk::Empty));
+        let restored = begin_history(&members, 2).await;
+
+        members.kill(stopped);
+        for &member in stopped {
+            members.restart(member, if member == 1 { Disk::Old } else { Disk::Kept });
+        }
+        for member in ALL {
+            assert_eq!(members.read_from(member).await, restored, "member {member}");
+        }
     }
 }
 

@@ -5,15 +5,14 @@ use std::process::Command;
 use std::time::Duration;
 
 use ferry_node::keys::Role;
-use ferry_node::local::Process;
+use ferry_node::local::{Disk, Process};
 use ferry_node::log::rpc::{Connection, Op, Txn};
 use tokio::time::timeout;
 
-use crate::members::{ALL, FERRY, Members, eventually};
+use crate::disks::assert_no_quorum;
+use crate::members::{ALL, FERRY, Members, besides, eventually};
 
-// Known issue: journal/bugs/replaced-member-votes.md
 #[tokio::test]
-#[should_panic(expected = "a write was committed with the replaced member's vote")]
 async fn a_replaced_member_is_no_part_of_a_quorum() {
     let mut members = Members::start();
     for member in ALL {
@@ -47,4 +46,57 @@ async fn a_replaced_member_is_no_part_of_a_quorum() {
     let commit = eventually("a write", async || etcd.clone().txn(write.clone()).await.ok());
     let committed = timeout(Duration::from_secs(45), commit).await.is_ok();
     assert!(!committed, "a write was committed with the replaced member's vote");
+}
+
+/// Has the log list a member at an address where nothing answers, for as long as the result is kept.
+/// The URL has no checksum, so the member's supervisor does not take that for its cue to exit.
+async fn list_elsewhere(members: &Members, member: u8) -> TcpListener {
+    let elsewhere = TcpListener::bind((members.addresses()[0].ip(), 0)).unwrap();
+    let url = format!("https://{}", elsewhere.local_addr().unwrap());
+    let other = members.addresses()[usize::from(besides(member)[0])];
+    let etcd = Connection::new(other, &members.keys(), Role::Coordinator).unwrap();
+    eventually("the move", async || {
+        let listed = etcd.clone().members().await.ok()?;
+        let id = listed.iter().find(|it| it.name == format!("log-{member}"))?.id;
+        etcd.clone().update_member(id, url.clone()).await.ok()
+    })
+    .await;
+    for other in besides(member) {
+        members.read_from(other).await;
+    }
+    elsewhere
+}
+
+/// As when the old member was cut off only from the operator, or so briefly that TCP kept its connections.
+#[tokio::test]
+async fn a_replaced_member_is_not_heard_over_connections_that_it_already_had() {
+    let members = Members::start();
+    for member in ALL {
+        members.read_from(member).await;
+    }
+    let [replaced, third] = besides(members.leader().await);
+    let _elsewhere = list_elsewhere(&members, replaced).await;
+    members.kill(&[third]);
+    assert_no_quorum(&members).await;
+}
+
+/// Until then they would count the vote of the member that they do list, and the write before the copy would prove nothing.
+#[tokio::test]
+async fn a_member_begins_no_copy_until_the_others_list_it_at_its_address() {
+    let members = Members::start();
+    for member in ALL {
+        members.read_from(member).await;
+    }
+    members.kill(&[1]);
+    let _elsewhere = list_elsewhere(&members, 1).await;
+    let etcd = Connection::new(members.addresses()[0], &members.keys(), Role::Coordinator).unwrap();
+    let read = Txn { success: vec![Op::get(b"any")], ..Txn::default() };
+    let revision = async || Some(etcd.clone().txn(read.clone()).await.ok()?.header.revision);
+    let before = eventually("a read", &revision).await;
+
+    members.restart(1, Disk::Empty);
+    let output = members.tier.folder().output(Process::Log(1));
+    eventually("its complaint", async || std::fs::read_to_string(&output).unwrap().find("no member at"))
+        .await;
+    assert_eq!(eventually("a read", &revision).await, before, "it began a copy");
 }

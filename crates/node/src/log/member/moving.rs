@@ -1,7 +1,12 @@
 //! `ferry log-move`: tells the log that a member which has stopped for good will be started at another address.
 //!
 //! The member keeps its id, so to Raft this is the same as a member that has lost its disk, and the quorum never changes.
-//! If the old host returns after all, its member learns of the move from the others, and exits.
+//! The old member may only be cut off, so two rules keep the id from having two votes:
+//!
+//! - A member that has applied the move takes no message from the old address (`tools/etcd/replaced-members.patch`).
+//! - The new member copies the log, and so votes, only once both others have applied the move.
+//!
+//! The old member exits when it learns of the move, but nothing depends on that.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -12,6 +17,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tracing::warn;
 
 use super::{Supervisor, check_members, peer_address};
 use crate::BadInput;
@@ -63,7 +69,7 @@ pub async fn move_member(Moving { members, keys }: &Moving) -> Result<Option<usi
 }
 
 impl Supervisor {
-    /// Fails if another member knows this one's id at a new address. Raft would count both processes as one voter.
+    /// Fails if another member knows this one's id at a new address.
     pub(super) async fn check_not_replaced(&self) -> Result<()> {
         let others = self.options.others().filter_map(|(_, member)| self.connect(member).ok());
         let mut lists: JoinSet<_> = others.map(|member| timeout(ASK_EVERY, member.members())).collect();
@@ -84,6 +90,24 @@ impl Supervisor {
             break;
         }
         Ok(())
+    }
+
+    /// Whether each of the others lists this member here, and so refuses any that it has replaced.
+    pub(super) async fn is_listed_by_all(&self) -> Result<bool> {
+        let here = peer_address(self.options.advertised());
+        for (_, other) in self.options.others() {
+            let Ok(Ok(listed)) = timeout(PROBE_TIMEOUT, self.connect(other)?.members()).await else {
+                return Ok(false);
+            };
+            if !listed.iter().any(|member| address_of(member).is_ok_and(|at| at == here)) {
+                warn!(
+                    "{other} lists no member at {here}: give every member the same --members, or see `ferry log-move`"
+                );
+                sleep(ASK_EVERY).await;
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// For a member that was cut off while it was replaced.
