@@ -74,6 +74,9 @@ pub enum Record {
     Founded {
         tier: u64,
         config: Box<Config>,
+        /// The format that the tier begins with. Format 7 did not name itself.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        format: Option<u8>,
     },
     /// What would open flows that some switch could not carry waits for [`Record::Spread`].
     Configured {
@@ -199,6 +202,7 @@ impl Record {
     /// The format that the last of these records makes active, if any does.
     pub fn finalized(records: &[Self]) -> Option<u8> {
         records.iter().rev().find_map(|record| match *record {
+            Self::Founded { format, .. } => format,
             Self::Finalized { format } => Some(format),
             _ => None,
         })

@@ -68,7 +68,10 @@ pub struct Tier {
 impl Tier {
     /// Three switches and three workers have joined, and A has every slot.
     pub fn new(lines: &str) -> Self {
-        let mut tier = Self { cluster: ClusterState::new(1, config(lines)), now: Time::ZERO + ms(60_000) };
+        let mut tier = Self {
+            cluster: ClusterState::founded(1, config(lines), Some(ferry_wire::VERSION)),
+            now: Time::ZERO + ms(60_000),
+        };
         for node in [SWITCHES.map(NodeId::Switch), [A, B, C].map(NodeId::Worker)].concat() {
             tier.log(Record::Joined { node, applicant: applicant(0) });
         }
