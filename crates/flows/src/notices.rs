@@ -56,7 +56,10 @@ impl Context {
                     self.notices.0.extend(record.tcp.resets(key.way.is_from_client()).map(notice))
                 }
                 Protocol::Udp => self.notices.0.push_back(notice(Transport::Udp)),
-                Protocol::Icmp => {}
+                Protocol::Icmp if key.way.is_from_client() => {
+                    self.notices.0.push_back(notice(Transport::EchoRequest))
+                }
+                Protocol::Icmp => self.notices.0.push_back(notice(Transport::EchoReply)),
             }
         }
     }
@@ -91,7 +94,7 @@ impl Context {
                 return None;
             };
             let Tuple { source, destination } = sent.reversed();
-            if !matches!(transport, Transport::Udp) {
+            if matches!(transport, Transport::Tcp { .. }) {
                 return Some((
                     slot,
                     network,

@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 use crate::packet::Protocol;
 use crate::survey::Ends;
 use crate::tenant::{DEFAULT_NAME, Name};
+use crate::{Network, TenantId};
 
 /// A flow is selected if it meets every condition that is given.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -28,14 +29,15 @@ pub struct Selector {
     #[schema(value_type = Option<String>, example = "172.16.0.3")]
     pub backend: Option<Endpoint>,
     pub protocol: Option<Protocol>,
-    /// Only flows of the tenant with this name. `default` is the one that has none. Without this, `host` selects in all tenants.
+    /// Only flows of the tenant with this name. `default` is the one on `edge.tenants_vni`. Without this, `host` selects in all tenants.
     #[schema(value_type = Option<String>, example = "acme")]
     pub tenant: Option<Name>,
 }
 
 impl Selector {
-    /// `balanced` says whether the flow is one to a VIP.
-    pub fn selects(&self, ends: &Ends, balanced: bool) -> bool {
+    /// `balanced` says whether the flow is one to a VIP, and `inside` is the network of its tenant or its backend.
+    pub fn selects(&self, ends: &Ends, balanced: bool, inside: Network) -> bool {
+        let is_default = inside.tenant() == Some(TenantId::DEFAULT);
         let all = [ends.client, ends.server, ends.mapping];
         self.host.is_none_or(|host| all.into_iter().any(|end| host.covers(end)))
             && self.port.is_none_or(|port| all.iter().any(|end| end.port() == port))
@@ -44,7 +46,7 @@ impl Selector {
             && self.protocol.is_none_or(|protocol| protocol == ends.protocol)
             && self
                 .tenant
-                .is_none_or(|name| ends.tenant.map_or(!balanced && &name == DEFAULT_NAME, |it| it == name))
+                .is_none_or(|name| ends.tenant.map_or(is_default && &name == DEFAULT_NAME, |it| it == name))
     }
 
     /// Whether it names a tenant, a host, a port, a VIP or a backend. Nothing less may be killed, so that no slip ends every flow.

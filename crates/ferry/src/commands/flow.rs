@@ -28,7 +28,7 @@ const INCOMPLETE: u8 = 3;
 pub struct Args {
     #[command(subcommand)]
     action: Option<Action>,
-    /// The flow's private or public address, or that of a VIP's client or backend.
+    /// Any of the flow's addresses: private, public or remote, or a VIP, its client or its backend.
     #[arg(value_name = "ADDRESS:PORT", required = true)]
     address: Option<SocketAddr>,
     /// The other end's, to leave out other flows.

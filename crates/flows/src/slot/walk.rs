@@ -1,18 +1,20 @@
 //! Looking through a slot's records a few at a time, while it serves.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
+use ferry_wire::SlotId;
 use ferry_wire::packet::Protocol;
 use ferry_wire::selector::Selector;
 use ferry_wire::survey::{Cause, Conflict, Ends, FlowState, Purpose, Step, Wanted};
 
 use super::{Slot, has_successors_port};
-use crate::Context;
 use crate::aliases::Aliases;
 use crate::pool::Pool;
 use crate::record::Record;
 use crate::table::Place;
 use crate::timeouts::Class;
+use crate::{Context, Policy};
 
 /// How many chunks of 32 records one step looks at. A search reads them in order. A check also looks
 /// each port up, which misses the cache.
@@ -39,7 +41,8 @@ impl Slot {
             let record = self.table.get(place);
             // A flow that is past its timeout still passes the packets that were waiting for it.
             let is_selected = |selector: Selector| {
-                selector.selects(&cx.policy.ends(&record.flow, self.aliases()), !record.flow.kind.is_nat())
+                let ends = cx.policy.ends(&record.flow, self.aliases());
+                selector.selects(&ends, !record.flow.kind.is_nat(), record.flow.inside())
                     && self.is_open(place, cx.due(now_ns))
             };
             match purpose {
@@ -105,12 +108,18 @@ impl Slot {
     }
 }
 
+impl Policy {
+    /// The slot whose owner tells the NAT log about this port, which need not be one of the pool's.
+    pub fn slot_that_lists(&self, port: SocketAddrV4) -> SlotId {
+        self.pool.locate(port).map_or_else(|| self.slot_of_client(port.into()), |(slot, _)| slot)
+    }
+}
+
 fn is_wanted(record: &Record, aliases: &Aliases, Wanted { address, remote }: Wanted, now_ns: u64) -> bool {
     let ends = record.flow.ends(aliases);
-    (address == ends.client
-        || address == ends.mapping
-        || address == aliases.real(record.flow.client_at_backend()))
-        && remote.is_none_or(|remote| [ends.server, ends.client, ends.mapping].contains(&remote))
+    let all = [ends.client, ends.server, ends.mapping];
+    (all.contains(&address) || address == aliases.real(record.flow.client_at_backend()))
+        && remote.is_none_or(|remote| all.contains(&remote))
         && !record.deadline.has_passed(now_ns)
 }
 
@@ -127,13 +136,11 @@ fn describe(record: &Record, aliases: &Aliases, now_ns: u64, cx: &Context) -> Fl
 
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddrV4;
-
-    use ferry_wire::{ConfigFile, SlotId, Time};
+    use ferry_wire::{ConfigFile, Time};
 
     use super::*;
+    use crate::Start;
     use crate::record::{Flow, Kind, Tuple};
-    use crate::{Policy, Start};
 
     /// No packet and no patch can bring this about, so the records are put in by hand.
     #[test]
