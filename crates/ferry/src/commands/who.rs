@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use ferry_node::BadInput;
-use ferry_node::nat_log::{Doubt, Ending, Gap, History, Holding, Verdict, Window};
+use ferry_node::nat_log::{Doubt, Ending, Forwarding, Gap, History, Holding, Verdict, Window};
 use humantime::format_rfc3339_millis;
 
 use crate::print::Format;
@@ -53,7 +53,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn print_verdict(out: &mut dyn Write, verdict: &Verdict) -> io::Result<()> {
     verdict.candidates.iter().try_for_each(|&holding| print_holding(out, holding))?;
+    verdict.forwards.iter().try_for_each(|forwarding| print_forwarding(out, forwarding))?;
     match verdict.candidates[..] {
+        _ if verdict.doubts.contains(&Doubt::Forwarded) => {}
         [] if verdict.gaps.is_empty() => writeln!(out, "Nobody had it.")?,
         [] => writeln!(out, "Nobody is known to have had it.")?,
         _ => {}
@@ -88,6 +90,9 @@ fn explain(doubt: Doubt) -> &'static str {
         Doubt::CloseCall => {
             "The port or its slot changed hands within what the clocks may have been wrong by."
         }
+        Doubt::Forwarded => {
+            "The port was a VIP or a forward, whose connections are not logged. One may outlast the forward that it was opened through."
+        }
         Doubt::SeveralFlows => {
             "Several flows had the port in that time. Compare their remote ends with the report."
         }
@@ -103,6 +108,14 @@ fn print_holding(out: &mut dyn Write, Holding { flow, from, until, ending }: Hol
         Ending::OwnerDied => writeln!(out, "  until\tits owner died; a successor took the slot at {until}"),
         Ending::Unknown => writeln!(out, "  until\tthe logs do not say; it may still be open"),
     }
+}
+
+fn print_forwarding(out: &mut dyn Write, Forwarding { to, from, until }: &Forwarding) -> io::Result<()> {
+    let protocols: Vec<_> = to.protocol.each().iter().map(ToString::to_string).collect();
+    let tenant = to.tenant.as_ref().map(|name| format!(", of the tenant {name}")).unwrap_or_default();
+    writeln!(out, "{} forwarded to {}{tenant}", protocols.join(" and "), to.backend)?;
+    writeln!(out, "  from\t{}", from.map_or("the logs do not say".into(), text))?;
+    writeln!(out, "  until\t{}", until.map_or("the logs do not say".into(), text))
 }
 
 fn text(time: SystemTime) -> String {

@@ -19,6 +19,7 @@ use ferry_wire::survey::Ends;
 use ferry_wire::{Epoch, Identity, SlotId, Time, WorkerId};
 
 use super::Entry;
+use super::forwards::Forwards;
 use super::scribe::Scribe;
 use crate::metrics::Sheet;
 
@@ -36,6 +37,7 @@ const FAREWELL: Duration = Duration::from_secs(2);
 pub struct Recorder {
     queue: SyncSender<(Time, Entry)>,
     pub troubles: Arc<Troubles>,
+    pub forwards: Forwards,
     identity: Identity,
     slots: BTreeSet<SlotId>,
     held: BTreeMap<Epoch, Vec<SlotId>>,
@@ -98,6 +100,7 @@ impl Recorder {
         Self {
             queue,
             troubles,
+            forwards: Forwards::default(),
             identity: Identity::default(),
             slots: BTreeSet::new(),
             held: BTreeMap::new(),
@@ -126,6 +129,7 @@ impl Recorder {
                 if opened { Entry::Opened { slot, flow } } else { Entry::Freed { slot, flow, cause } },
             );
         }
+        self.forwards.take_due(now, &self.slots).into_iter().for_each(|entry| self.send(now, entry));
         if now < self.alive_at || now >= self.leased_until {
             return;
         }
@@ -136,6 +140,9 @@ impl Recorder {
         let has =
             Entry::Has { slots: self.slots.iter().copied().collect(), of: slots_in_tier, lost: self.lost };
         if self.queue.try_send((now, has)).is_ok() {
+            if self.lost > 0 {
+                self.forwards.repeat(&self.slots);
+            }
             (self.lost, self.list_at) = (0, now + LIST_SLOTS_EVERY);
         }
     }
@@ -166,6 +173,7 @@ impl Recorder {
             Event::Fenced => self.end_life(at),
             Event::Serving { epoch, ref slots, inherited } => {
                 self.slots.extend(slots);
+                self.forwards.repeat(slots);
                 self.send(
                     at,
                     Entry::Took { identity: self.identity, epoch, slots: slots.clone(), inherited },

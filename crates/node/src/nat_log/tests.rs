@@ -1,5 +1,8 @@
 //! Logs written by hand, to be read; and a recorder whose disk does not keep up.
 
+mod files;
+mod model;
+
 use std::fs;
 use std::io::Write;
 use std::sync::atomic::Ordering::Relaxed;
@@ -618,4 +621,47 @@ fn every_open_flow_is_listed_once_an_hour_a_step_at_a_time() {
 
 fn last_byte(end: std::net::SocketAddr) -> u8 {
     ferry_wire::packet::ip::to_ipv6(end.ip()).octets()[15]
+}
+
+/// The port is forwarded to these hosts in turn, from second 100 and for 100 s each. The worker takes its slot then.
+fn forwarded_to(hosts: &[&[u8]], takes_at: u64) -> tempfile::TempDir {
+    let (queue, entries) = mpsc::sync_channel(10_000);
+    let mut recorder = Recorder::new(queue, Arc::default());
+    for now in (10..9000).step_by(10) {
+        let events = [(at(now), leased(9999)), (at(now), inherited(1))];
+        let version = (now as usize / 100).min(hosts.len());
+        let target =
+            |&host: &u8| Target { backend: flow(host).client, protocol: Default::default(), tenant: None };
+        let forward = |hosts: &&[u8]| Forward {
+            mapping: PORT.parse().unwrap(),
+            to: hosts.iter().map(target).collect(),
+        };
+        recorder.forwards.replace(hosts[..version].last().map(|hosts| (SLOT, forward(hosts))));
+        recorder.record(at(now), &events[..1 + usize::from(now == takes_at)], [].into_iter(), 1);
+    }
+    let entries = Vec::from_iter(entries.try_iter().map(|(at, entry)| ((at - Time::ZERO).as_secs(), entry)));
+    let (dir, hour) = (tempfile::tempdir().unwrap(), entries.partition_point(|&(at, _)| at < 3000));
+    fs::write(dir.path().join("old.jsonl"), file(&entries[..hour])).unwrap();
+    fs::write(dir.path().join("new.jsonl"), file(&entries[hour..])).unwrap();
+    dir
+}
+
+#[test]
+fn a_forwarded_port_is_never_said_to_be_nobodys_and_its_hosts_are_named() {
+    let ask = |dir: &tempfile::TempDir, at| {
+        let history = History::read(dir.path(), PORT.parse().unwrap(), Some(Duration::ZERO)).unwrap();
+        let verdict = history.during(Window::instant(second(at)));
+        let hosts = verdict.forwards.iter().map(|it| (last_byte(it.to.backend), it.until));
+        (Vec::from_iter(hosts), verdict.is_certain())
+    };
+    let (first, second) = ((1, Some(second(200))), (2, Some(second(300))));
+    let dir = forwarded_to(&[&[1], &[2], &[]], 10);
+    assert_eq!([50, 150].map(|at| ask(&dir, at)), [(vec![], true), (vec![first], false)]);
+    // A connection outlasts its backend's place in the list.
+    assert_eq!([250, 350].map(|at| ask(&dir, at)), [(); 2].map(|()| (vec![second, first], false)));
+
+    let dir = forwarded_to(&[&[1]], 500);
+    assert_eq!(ask(&dir, 600), (vec![(1, None)], false));
+    fs::remove_file(dir.path().join("old.jsonl")).unwrap();
+    assert_eq!([3200, 8000].map(|at| ask(&dir, at)), [(); 2].map(|()| (vec![(1, None)], false)));
 }

@@ -9,6 +9,7 @@ use ferry_wire::survey::Ends;
 use ferry_wire::tenant::FORGOTTEN_NAME;
 use serde::{Deserialize, Serialize};
 
+use super::forwards::Forwarding;
 use super::history::{Change, History, SlotHistory};
 use super::window::Window;
 
@@ -27,6 +28,9 @@ pub struct Verdict {
     /// Flows that had died with their owner, and to which a packet of that time may yet belong. A successor hands out a
     /// port at once, while its old server may still be sending, and an owner that was only frozen may send once more.
     pub dead: Vec<Holding>,
+    /// If the port was a VIP or a forward, the backends that it had led to by then. The latest is first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forwards: Vec<Forwarding>,
     /// If there are any, the port may have changed hands in them, and `holding` is only the last that is known.
     pub gaps: Vec<Gap>,
     /// Why some of those are gaps, though a log has lines for them.
@@ -46,12 +50,14 @@ pub enum Doubt {
     CloseCall,
     /// More than one flow had the port in the time asked about.
     SeveralFlows,
+    /// The port was a VIP or a forward, whose connections are not logged.
+    Forwarded,
 }
 
 impl Verdict {
     /// Whether `holding` is the whole answer, whatever the logs lack and however wrong the clocks were.
     pub fn is_certain(&self) -> bool {
-        self.gaps.is_empty() && self.dead.is_empty()
+        self.gaps.is_empty() && self.dead.is_empty() && self.doubts.is_empty()
     }
 }
 
@@ -161,8 +167,13 @@ impl History {
         if doubts.contains(&Doubt::UnknownClock) {
             candidates = self.holdings(shown.widened(UNKNOWN_CLOCK_MARGIN), window);
         }
+        if self.slots_in_tier == 0 {
+            gaps.push(Gap { from: SystemTime::UNIX_EPOCH, until: shown.until });
+        }
+        let forwards =
+            self.forwardings(shown).inspect(|_| _ = doubts.insert(Doubt::Forwarded)).unwrap_or_default();
         let holding = candidates.first().copied().filter(|likeliest| likeliest.overlap_ns(window) >= 0);
-        Verdict { holding, candidates, dead: self.dead_during(window), gaps: merge(gaps), doubts }
+        Verdict { holding, candidates, dead: self.dead_during(window), forwards, gaps: merge(gaps), doubts }
     }
 
     /// All that had the port at some moment of `within`, in the order of how well they fit `asked`.

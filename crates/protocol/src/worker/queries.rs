@@ -1,7 +1,8 @@
 //! What a worker shows of its flows: to a coordinator that searches or audits, and to the NAT log.
 
-use ferry_flows::PortNote;
+use ferry_flows::{Policy, PortNote};
 use ferry_wire::survey::{Answer, Ends, Purpose, Query, Sight};
+use ferry_wire::table::RoutingTable;
 use ferry_wire::{CoordinatorId, SlotId};
 
 use super::{Life, Worker};
@@ -17,6 +18,11 @@ impl Worker {
     pub fn list_ports(&self, slot: SlotId, from: u32) -> (Vec<Ends>, Option<u32>) {
         let state = self.state.as_ref();
         state.and_then(|it| Some(it.slots.get(slot)?.flows.list_ports(from, &it.cx))).unwrap_or_default()
+    }
+
+    /// What the worker goes by. None while it is not a member.
+    pub fn configuration(&self) -> Option<(&RoutingTable, &Policy)> {
+        self.state.as_ref().map(|state| (self.membership.table(), &state.cx.policy))
     }
 
     /// Zero while the worker is not a member.

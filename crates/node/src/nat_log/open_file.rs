@@ -1,0 +1,107 @@
+//! The file that a worker is writing. It keeps each line in memory until the disk has confirmed it, and notices when
+//! another program, such as gzip or logrotate, takes the file away.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Seek};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
+
+use tracing::error;
+
+use super::chain::Chain;
+use super::{EXTENSION, Line, Troubles};
+
+pub struct OpenFile {
+    dir: PathBuf,
+    troubles: Arc<Troubles>,
+    path: PathBuf,
+    file: File,
+    chain: Chain,
+    /// The last line that is on the disk, and all that follow it. A reader needs that line's sum to check the next.
+    tail: Vec<u8>,
+    /// Where the tail begins in the file.
+    tail_at: u64,
+    /// How much of the tail the kernel has.
+    written: usize,
+}
+
+impl OpenFile {
+    pub fn create(dir: &Path, troubles: Arc<Troubles>) -> io::Result<Self> {
+        let time = humantime::format_rfc3339_micros(SystemTime::now()).to_string().replace([':', '-'], "");
+        fs::create_dir_all(dir)?;
+        let path = dir.join(format!("worker-{}-{time}.{EXTENSION}", troubles.worker));
+        let file = OpenOptions::new().read(true).write(true).create_new(true).mode(0o640).open(&path)?;
+        // This keeps `ferry prune` away. On a file system with no locks the log is still written, and that command fails.
+        file.try_lock().ok();
+        File::open(dir)?.sync_all()?;
+        let (chain, tail) = Default::default();
+        Ok(Self { dir: dir.into(), troubles, path, file, chain, tail, tail_at: 0, written: 0 })
+    }
+
+    /// An empty file beside this one.
+    pub fn create_next(&self) -> io::Result<Self> {
+        Self::create(&self.dir, self.troubles.clone())
+    }
+
+    pub fn append(&mut self, line: &Line) {
+        self.chain.write(line, &mut self.tail);
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        self.tail.len() - self.written
+    }
+
+    /// Hands every line to the kernel, so that it outlasts this process.
+    pub fn write(&mut self) -> io::Result<()> {
+        if !self.is_intact()? {
+            self.replace()?;
+        }
+        self.file.write_all_at(&self.tail[self.written..], self.tail_at + self.written as u64)?;
+        self.written = self.tail.len();
+        Ok(())
+    }
+
+    /// Puts every line on the disk, by `sync`. Once that has failed, Linux takes the pages for clean, and a second
+    /// call would succeed and save nothing. So they are written again first.
+    pub fn save(&mut self, sync: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+        self.write()?;
+        sync(&self.file).inspect_err(|_| self.written = 0)?;
+        let last_line = self.tail.split_inclusive(|&byte| byte == b'\n').next_back().unwrap_or_default();
+        let saved = self.tail.len() - last_line.len();
+        self.tail.drain(..saved);
+        (self.tail_at, self.written) = (self.tail_at + saved as u64, self.tail.len());
+        Ok(())
+    }
+
+    /// Whether the file still has its name, and all that was written to it.
+    fn is_intact(&self) -> io::Result<bool> {
+        let (open, named) = match fs::metadata(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+            named => (self.file.metadata()?, named?),
+        };
+        Ok((named.dev(), named.ino()) == (open.dev(), open.ino())
+            && open.len() >= self.tail_at + self.written as u64)
+    }
+
+    /// Goes on in a copy. Nobody knows how much the other program had read, and a line may be in the logs twice.
+    fn replace(&mut self) -> io::Result<()> {
+        let Self { path, mut file, .. } = self.create_next()?;
+        let mut copy = || {
+            self.file.rewind()?;
+            let bytes = io::copy(&mut (&self.file).take(self.tail_at), &mut file)?;
+            file.sync_data().map(|()| bytes)
+        };
+        self.tail_at = copy().inspect_err(|_| _ = fs::remove_file(&path))?;
+        error!(
+            was = %self.path.display(),
+            now = %path.display(),
+            "another program has deleted, renamed or truncated the open NAT log; leave that to `ferry prune`"
+        );
+        self.troubles.errors.fetch_add(1, Relaxed);
+        (self.path, self.file, self.written) = (path, file, 0);
+        Ok(())
+    }
+}

@@ -1,0 +1,21 @@
++++
+status = "mended"
++++
+
+# unlinked-log: a worker goes on writing to a NAT log that has been deleted
+
+## How it showed
+An independent test ran `gzip` on the open files. None of the next 200 flows was in any file, and nothing was counted.
+
+## Cause
+The writer never checked that its file still had a name, so up to an hour of lines was lost.
+
+## Fix
+Before each write it checks that the path still names its file, and that the file is no shorter than it should be. If not, it copies what it can still read into a new file, goes on there, logs an error and counts it. Only what another program has truncated away is lost, and `ferry who` reports that as a gap.
+
+## Cost
+Two calls of `stat` for each write, on the log's own thread. After `gzip`, the first part of that hour is in two files, which `ferry who` allows for.
+
+## Tests
+- `an_open_file_that_is_deleted_or_renamed_is_written_again_whole` in `crates/node/src/nat_log/tests/files.rs`
+- `an_open_file_that_is_truncated_loses_no_later_line_and_that_is_counted` in `crates/node/src/nat_log/tests/files.rs`
