@@ -56,9 +56,6 @@ enum Action {
         /// Such as coordinator-0, switch-1 or instance-2.
         #[arg(value_name = "NODE", required = true)]
         nodes: Vec<NodeName>,
-        /// Go on even if they carry traffic, which is then lost.
-        #[arg(long)]
-        force: bool,
         #[command(flatten)]
         rotating: Rotating,
     },
@@ -71,6 +68,9 @@ struct Rotating {
     /// Without it, one step is taken, and you copy the files before you ask for the next.
     #[arg(long, value_name = "COMMAND")]
     install: Option<String>,
+    /// Go on even if a revoked node carries traffic, which is then lost.
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     rotation: Rotation,
     #[command(flatten)]
@@ -110,15 +110,21 @@ pub fn run(args: Args) -> Result<ExitCode> {
             return format.print(&target.client()?.keys()?, |out, nodes| print_keys(out, nodes));
         }
         Some(Action::Rotate(rotating)) => {
-            let (authority, client) = rotating.open()?;
+            let (mut authority, client) = rotating.open()?;
+            if rotating.force {
+                authority.force(&authority.guarded());
+            }
             rotating.run(authority, &client)?;
         }
-        Some(Action::Revoke { nodes, force, rotating }) => {
+        Some(Action::Revoke { nodes, rotating }) => {
             let (mut authority, client) = rotating.open()?;
             rotating.rotation.check_tokens(nodes.iter().copied())?;
-            let tier = Some(&client).filter(|_| !force && !rotating.rotation.unchecked);
+            let tier = Some(&client).filter(|_| !rotating.force && !rotating.rotation.unchecked);
             if let Some(why) = objection(&nodes, &authority, tier)? {
                 bail!(BadInput(anyhow!(why)));
+            }
+            if rotating.force {
+                authority.force(&nodes);
             }
             authority.revoke(&nodes)?;
             println!("They are shut out only once the rotation is complete.");
@@ -167,12 +173,14 @@ impl Rotating {
             authority.save()?;
             self.install(&authority)?;
         }
-        let mut step = self.rotation.step(&mut authority, client)?;
+        let mut step = self.step(&mut authority, client)?;
         loop {
             println!("{step}");
             match step {
                 Step::Done => return Ok(()),
-                Step::Trust => println!("Whoever uses the API needs the new ca.pem from the next step on."),
+                Step::Trust | Step::TrustAnother => {
+                    println!("Whoever uses the API needs the new ca.pem from the next step on.")
+                }
                 Step::Use => println!("Whoever uses the API needs the present tokens from the next step on."),
                 Step::Retire => {}
             }
@@ -186,8 +194,18 @@ impl Rotating {
                 return Ok(());
             }
             // Not a refusal, whatever the cause: the files have changed by now.
-            step = self.rotation.step(&mut authority, client).map_err(|error| anyhow!("{error:#}"))?;
+            step = self.step(&mut authority, client).map_err(|error| anyhow!("{error:#}"))?;
         }
+    }
+
+    /// A tier may stay at a step for days, in which a revoked node can be filled or started again.
+    fn step(&self, authority: &mut Authority, client: &Client) -> Result<Step> {
+        self.rotation.step(authority, client, |authority| {
+            let nodes = authority.guarded();
+            let tier = Some(client).filter(|_| !nodes.is_empty() && !self.rotation.unchecked);
+            objection(&nodes, authority, tier)?
+                .map_or(Ok(()), |why| bail!(BadInput(anyhow!("the revoked {why}"))))
+        })
     }
 
     fn install(&self, authority: &Authority) -> Result<()> {

@@ -18,7 +18,7 @@ impl Supervisor<'_> {
             unchecked: false,
         };
         loop {
-            match rotation.step(&mut authority, &self.0.client)? {
+            match rotation.step(&mut authority, &self.0.client, |_| Ok(()))? {
                 Step::Done => return Ok(()),
                 step => (self.0.options.say)(&step.to_string()),
             }

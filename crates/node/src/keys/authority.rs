@@ -15,7 +15,7 @@ use rustls::pki_types::{ServerName, UnixTime};
 use serde::{Deserialize, Serialize};
 
 use super::certificate::{leaf_params, names, new_key, root_params};
-use super::secrets::{FABRIC_SECRET, ROTATING_TOKENS, fabric_secret, numbered_line};
+use super::secrets::{FABRIC_SECRET, ROTATING_TOKENS, fabric_secret, numbered_line, rotating_tokens};
 use super::{
     Contents, Generation, Keys, NodeName, Role, Stage, Token, hex, parse_certificates, random, read,
     write_private,
@@ -23,6 +23,8 @@ use super::{
 
 const STATE: &str = "authority.json";
 const NODES: &str = "nodes";
+/// Nodes do not begin to use a root that has less than this left. It is half of the shortest `--valid-for`.
+const LEAST_VALIDITY: Duration = Duration::from_hours(12);
 
 /// A key directory that no other command changes meanwhile.
 pub struct Authority {
@@ -40,6 +42,9 @@ struct State {
     nodes: BTreeSet<NodeName>,
     /// Those that the present rotation shuts out. No step of it waits for them.
     revoked: BTreeSet<NodeName>,
+    /// Those of them that are to be shut out even if they carry traffic.
+    #[serde(default)]
+    forced: BTreeSet<NodeName>,
     /// A rotation is under way until every node is known to have dropped this generation.
     retiring: Option<u32>,
     /// One or two, oldest first.
@@ -51,7 +56,7 @@ struct State {
 struct Secrets {
     number: u32,
     root: String,
-    /// None if the directory was made by a release that threw it away.
+    /// None if the directory was made by a release that threw it away, or has lost `authority.json`.
     root_key: Option<String>,
     fabric: String,
     tokens: [String; 2],
@@ -59,29 +64,66 @@ struct Secrets {
 
 impl Secrets {
     fn new(tier: &str, number: u32, validity: Duration) -> Result<Self> {
-        let (key, secret) = (new_key()?, || hex(&random::<32>()));
-        let params = root_params(tier, number, UnixTime::now().as_secs().saturating_add(validity.as_secs()))?;
-        let (root, root_key) = (params.self_signed(&key)?.pem(), Some(key.serialize_pem()));
+        let ((root, root_key), secret) = (new_root(tier, number, 0, validity)?, || hex(&random::<32>()));
         Ok(Self { number, root, root_key, fabric: secret(), tokens: [secret(), secret()] })
+    }
+
+    /// Whether it can sign certificates that would last.
+    fn is_fit_for_use(&self) -> Result<bool> {
+        let needed_until = UnixTime::now().as_secs() + LEAST_VALIDITY.as_secs();
+        Ok(self.root_key.is_some() && Contents::of_pem(&self.root)?.expires_unix_s >= needed_until)
     }
 }
 
+/// A certificate and its key, in PEM.
+fn new_root(
+    tier: &str,
+    generation: u32,
+    replacements: u32,
+    validity: Duration,
+) -> Result<(String, Option<String>)> {
+    let (key, expires_unix_s) = (new_key()?, UnixTime::now().as_secs().saturating_add(validity.as_secs()));
+    let params = root_params(tier, generation, replacements, expires_unix_s)?;
+    Ok((params.self_signed(&key)?.pem(), Some(key.serialize_pem())))
+}
+
 impl State {
-    fn new(only: Secrets, hosts: Vec<String>) -> Result<Self> {
-        let (tier, [nodes, revoked]) =
-            (Contents::of_pem(&only.root)?.tier().into(), [(); 2].map(|()| [].into()));
-        Ok(Self { tier, hosts, nodes, revoked, retiring: None, uses: only.number, generations: vec![only] })
+    fn new(generations: Vec<Secrets>, hosts: Vec<String>) -> Result<Self> {
+        let (tier, uses) = (Contents::of_pem(&generations[0].root)?.tier().into(), generations[0].number);
+        let ([nodes, revoked, forced], retiring) =
+            (Default::default(), (generations.len() > 1).then_some(uses));
+        Ok(Self { tier, hosts, nodes, revoked, forced, retiring, uses, generations })
     }
 
-    /// For a directory with no `authority.json`. A rotation needs nothing of the old root but its certificate.
+    /// For a directory with no `authority.json`. The other files have all that a rotation needs of it: only the roots'
+    /// keys are gone, and the names of the nodes that were being revoked, whose folders have been removed.
     fn from_files(dir: &Path) -> Result<Self> {
-        let root = read(&Keys::authority_path(dir))?;
-        ensure!(parse_certificates(&root)?.len() == 1, "ca.pem is from the middle of a rotation");
-        let number = Contents::of_pem(&root)?.generation;
-        let names = Contents::of_pem(&read(&Role::Coordinator.certificate_path(dir))?)?.names;
-        let (fabric, tokens) = (fabric_secret(dir, number)?, load_tokens(dir)?);
-        let hosts = names.into_iter().filter(|name| !name.ends_with(".invalid")).collect();
-        Self::new(Secrets { number, root, root_key: None, fabric, tokens }, hosts)
+        let pem = read(&Keys::authority_path(dir))?;
+        let count = parse_certificates(&pem)?.len();
+        ensure!(count <= 2, "ca.pem has more than two roots");
+        let secrets = |root: &str| {
+            let number = Contents::of_pem(root)?.generation;
+            let tokens = if count == 1 { load_tokens(dir)? } else { rotating_tokens(dir, number)? };
+            Ok(Secrets {
+                number,
+                root: root.trim().into(),
+                root_key: None,
+                fabric: fabric_secret(dir, number)?,
+                tokens,
+            })
+        };
+        let roots = pem.split_inclusive("-----END CERTIFICATE-----").take(count);
+        let mut generations = roots.map(secrets).collect::<Result<Vec<_>>>()?;
+        generations.sort_by_key(|it| it.number);
+        let certificate = Contents::of_pem(&read(&Role::Coordinator.certificate_path(dir))?)?;
+        let hosts = certificate.names.into_iter().filter(|name| !name.ends_with(".invalid")).collect();
+        let mut nodes = BTreeSet::new();
+        if dir.join(NODES).exists() {
+            for folder in fs::read_dir(dir.join(NODES))? {
+                nodes.extend(folder?.file_name().to_string_lossy().parse::<NodeName>());
+            }
+        }
+        Ok(Self { nodes, uses: certificate.generation, ..Self::new(generations, hosts)? })
     }
 }
 
@@ -93,7 +135,7 @@ impl Authority {
         let handle = lock(dir)?;
         let exists = Keys::authority_path(dir).exists() || dir.join(STATE).exists();
         ensure!(!exists, "{} already holds keys; choose an empty directory", dir.display());
-        let state = State::new(Secrets::new("", 1, validity)?, hosts.into())?;
+        let state = State::new(vec![Secrets::new("", 1, validity)?], hosts.into())?;
         let authority = Self { dir: dir.into(), state, handle };
         authority.save().map(|()| authority)
     }
@@ -137,6 +179,17 @@ impl Authority {
         &self.state.revoked
     }
 
+    /// Those that are being revoked, and must not be carrying traffic when they are cut off. None are, once that is done.
+    pub fn guarded(&self) -> Vec<NodeName> {
+        let State { revoked, forced, retiring, uses, .. } = &self.state;
+        revoked.difference(forced).copied().filter(|_| *retiring >= Some(*uses)).collect()
+    }
+
+    /// Has these nodes shut out whatever they carry. The next change saves that.
+    pub fn force(&mut self, nodes: &[NodeName]) {
+        self.state.forced.extend(nodes);
+    }
+
     /// Whether this node has a folder, or is being revoked.
     pub fn knows(&self, node: NodeName) -> bool {
         self.state.nodes.contains(&node) || self.state.revoked.contains(&node)
@@ -155,6 +208,7 @@ impl Authority {
         }
         self.state.nodes.extend(nodes);
         self.state.revoked.retain(|node| !nodes.contains(node));
+        self.state.forced.retain(|node| !nodes.contains(node));
         self.save()
     }
 
@@ -168,11 +222,12 @@ impl Authority {
 
     /// Takes the next step of a rotation, or the first of a new one. Every node must have the present files.
     pub fn advance(&mut self, validity: Duration, keep_tokens: bool) -> Result<Step> {
-        let State { tier, generations, uses, retiring, revoked, .. } = &mut self.state;
-        let step = match &generations[..] {
+        let State { tier, generations, uses, retiring, revoked, forced, .. } = &mut self.state;
+        let step = match &mut generations[..] {
             [only] if retiring.is_some_and(|old| old < only.number) => {
                 *retiring = None;
                 revoked.clear();
+                forced.clear();
                 Step::Done
             }
             [only] => {
@@ -183,6 +238,11 @@ impl Authority {
                 *retiring = Some(only.number);
                 generations.push(next);
                 Step::Trust
+            }
+            [old, new] if *uses == old.number && !new.is_fit_for_use()? => {
+                let replacements = Contents::of_pem(&new.root)?.replacements + 1;
+                (new.root, new.root_key) = new_root(tier, new.number, replacements, validity)?;
+                Step::TrustAnother
             }
             [old, new] if *uses == old.number => {
                 *uses = new.number;
@@ -248,17 +308,20 @@ impl Authority {
     /// Every certificate expires with its root, so a tier has one date to watch.
     fn write_certificate(&self, dir: &Path, role: Role, node: Option<NodeName>) -> Result<()> {
         let (secrets, names) = (self.in_use()?, names(role, node, &self.state.hosts));
+        let present = read(&role.certificate_path(dir)).and_then(|pem| Contents::of_pem(&pem));
+        let present = present.ok().filter(|it| it.generation == secrets.number);
         let Some(root_key) = &secrets.root_key else {
-            // Until the next generation, the node has its role's certificate.
-            let mut copies = [Role::key_path, Role::certificate_path].into_iter().filter(|_| node.is_some());
+            // Until the next generation, a node that has no certificate gets its role's.
+            let mut copies = [Role::key_path, Role::certificate_path]
+                .into_iter()
+                .filter(|_| node.is_some() && present.is_none());
             return copies.try_for_each(|path| replace(&path(role, dir), &read(&path(role, &self.dir))?));
         };
-        let present = read(&role.certificate_path(dir)).and_then(|pem| Contents::of_pem(&pem));
-        if present.is_ok_and(|it| it.generation == secrets.number && it.names == names) {
+        if present.is_some_and(|it| it.names == names) {
             return Ok(());
         }
-        let expires_unix_s = Contents::of_pem(&secrets.root)?.expires_unix_s;
-        let root = root_params(&self.state.tier, secrets.number, expires_unix_s)?;
+        let Contents { replacements, expires_unix_s, .. } = Contents::of_pem(&secrets.root)?;
+        let root = root_params(&self.state.tier, secrets.number, replacements, expires_unix_s)?;
         let (issuer, key) = (Issuer::new(root, KeyPair::from_pem(root_key)?), new_key()?);
         let holder = node.map_or(role.to_string(), String::from);
         let certificate = leaf_params(names, holder, expires_unix_s)?.signed_by(&key, &issuer)?;
@@ -273,6 +336,10 @@ impl Authority {
 pub enum Step {
     #[strum(to_string = "Step 1 of 3: nodes are to accept the new keys beside the old.")]
     Trust,
+    #[strum(
+        to_string = "Step 1 of 3 again: the new root is out of date or its key is lost, so nodes are to accept another."
+    )]
+    TrustAnother,
     #[strum(to_string = "Step 2 of 3: nodes are to use the new keys.")]
     Use,
     #[strum(to_string = "Step 3 of 3: nodes are to refuse the old keys.")]

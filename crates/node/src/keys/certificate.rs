@@ -1,7 +1,7 @@
 //! What Ferry writes into certificates, and reads out of them. rustls checks their signatures and dates.
 //!
 //! A root's subject has the number of its generation. From the second on it also has the tier's name, which is the
-//! fingerprint of the first.
+//! fingerprint of the first. A root that replaces another of its generation says how many came before it.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -19,12 +19,15 @@ use x509_parser::extensions::GeneralName;
 use super::{NodeName, Role, hex, parse_certificates};
 
 const AUTHORITY: &str = "Ferry tier authority";
+const REPLACEMENT: &str = "replacement ";
 
 /// What a certificate says.
 #[derive(Clone, Debug)]
 pub struct Contents {
     /// That of the root which signed it.
     pub generation: u32,
+    /// How many roots of that generation were given up, unused, before that one.
+    pub replacements: u32,
     pub fingerprint: String,
     pub expires_unix_s: u64,
     /// Its DNS names and addresses.
@@ -38,6 +41,10 @@ impl Contents {
         let issuer = parsed.issuer().iter_common_name().find_map(|name| name.as_str().ok());
         let generation = issuer.and_then(|name| name.strip_prefix(AUTHORITY)?.trim().parse().ok());
         let tier = parsed.issuer().iter_organizational_unit().find_map(|unit| unit.as_str().ok());
+        let replacements = parsed
+            .issuer()
+            .iter_organization()
+            .find_map(|it| it.as_str().ok()?.strip_prefix(REPLACEMENT)?.parse().ok());
         let names = parsed.subject_alternative_name()?.into_iter().flat_map(|it| &it.value.general_names);
         let names = names.filter_map(|name| match *name {
             GeneralName::DNSName(name) => Some(name.to_owned()),
@@ -49,6 +56,7 @@ impl Contents {
         });
         Ok(Self {
             generation: generation.unwrap_or(1),
+            replacements: replacements.unwrap_or(0),
             fingerprint: hex(&digest(&SHA256, der).as_ref()[..8]),
             expires_unix_s: parsed.validity().not_after.timestamp().try_into().unwrap_or(0),
             names: names.collect(),
@@ -83,10 +91,18 @@ pub(super) fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
 
-pub(super) fn root_params(tier: &str, generation: u32, expires_unix_s: u64) -> Result<CertificateParams> {
+pub(super) fn root_params(
+    tier: &str,
+    generation: u32,
+    replacements: u32,
+    expires_unix_s: u64,
+) -> Result<CertificateParams> {
     let mut params = params(Vec::new(), format!("{AUTHORITY} {generation}"), expires_unix_s)?;
     if generation > 1 {
         params.distinguished_name.push(DnType::OrganizationalUnitName, tier);
+    }
+    if replacements > 0 {
+        params.distinguished_name.push(DnType::OrganizationName, format!("{REPLACEMENT}{replacements}"));
     }
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];

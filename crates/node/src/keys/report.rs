@@ -104,5 +104,10 @@ pub(crate) fn problems(reports: &[(NodeName, Arc<KeyReport>)], now_unix_s: u64) 
         let harm = format!("{node} refuses the files in its key directory, and may not restart with them");
         problem(Severity::Warning, format!("{harm}; `ferry keys status` says why"))
     });
-    expiry.into_iter().chain(refusal).collect()
+    let unfinished = reports.iter().any(|(_, report)| report.stage.trusts.len() > 1).then(|| {
+        let harm =
+            "a rotation is unfinished, so the old keys still work, and so do those of any revoked node";
+        problem(Severity::Warning, format!("{harm}; carry on with `ferry keys rotate`"))
+    });
+    expiry.into_iter().chain(refusal).chain(unfinished).collect()
 }

@@ -36,10 +36,17 @@ pub struct Rotation {
 impl Rotation {
     /// Waits until every node has the present files, and then writes those of the next step.
     /// `client` must [follow](Client::following) the authority's directory.
-    pub fn step(&self, authority: &mut Authority, client: &Client) -> Result<Step> {
+    /// `guard` has the last word, after the wait.
+    pub fn step(
+        &self,
+        authority: &mut Authority,
+        client: &Client,
+        guard: impl FnOnce(&Authority) -> Result<()>,
+    ) -> Result<Step> {
         let revoked = authority.revoked().clone();
         self.check_tokens(revoked.iter().copied())?;
         let nodes = if self.unchecked { Vec::new() } else { self.await_nodes(authority, client)? };
+        guard(authority)?;
         let step = authority.advance(self.valid_for, self.keep_tokens)?;
         for NodeKeys { node, keys } in nodes.iter().filter(|_| step == Step::Done) {
             ensure!(

@@ -155,7 +155,10 @@ impl KeySet {
         );
         for root in &self.roots {
             let generation = root.generation;
-            match old.roots.iter().find(|known| known.generation == generation) {
+            // A root that is not yet in use may be replaced, as when it has expired or its key is lost.
+            let is_replaced =
+                |known: &Contents| was.uses < generation && known.replacements < root.replacements;
+            match old.roots.iter().find(|known| known.generation == generation && !is_replaced(known)) {
                 Some(known) => ensure!(
                     known.fingerprint == root.fingerprint
                         && self.fabric.accepted.get(&generation) == old.fabric.accepted.get(&generation),
@@ -181,6 +184,13 @@ impl KeySet {
 
     pub fn trusts(&self, generation: u32) -> bool {
         self.roots.iter().any(|root| root.generation == generation)
+    }
+
+    /// Whether a connection that was made under this generation is to be closed. None is while a root has expired,
+    /// since it might not be made again.
+    pub fn retires(&self, generation: u32) -> bool {
+        !self.trusts(generation)
+            && self.roots.iter().all(|root| root.expires_unix_s > UnixTime::now().as_secs())
     }
 
     pub fn stage(&self) -> Stage {

@@ -185,3 +185,75 @@ fn expiry_is_a_problem_from_sixty_days_before() {
     let (warning, critical) = (Some(Severity::Warning), Some(Severity::Critical));
     assert_eq!([60, 59, 7, 6, -1].map(severity), [None, warning, warning, critical, critical]);
 }
+
+/// Takes a running node through the rest of a rotation, with a certificate that is valid at each step.
+fn finish(authority: &mut Authority, node: &Node) -> KeyReport {
+    loop {
+        let step = authority.advance(YEAR, false).unwrap();
+        let report = node.give_all(&authority.folder_of(node.holder.name));
+        assert_eq!((&report.stage, &report.refusal), (&authority.stage().unwrap(), &None));
+        assert!(
+            !report.shared && report.expires_unix_s > rustls::pki_types::UnixTime::now().as_secs() + 86_400
+        );
+        if step == Step::Done {
+            return report;
+        }
+    }
+}
+
+#[test]
+fn a_directory_that_loses_its_authority_at_any_step_can_be_rotated() {
+    for (node, steps) in
+        ["instance-2", "coordinator-0"].into_iter().flat_map(|it| (0..4).map(move |steps| (it, steps)))
+    {
+        let (dir, mut authority) = authority(&[node]);
+        let running = Node::start(&authority, node);
+        for _ in 0..steps {
+            authority.advance(YEAR, false).unwrap();
+            running.give_all(&authority.folder_of(name(node)));
+        }
+        // A copy has no lock, whatever process another test is starting.
+        let copy = tempfile::tempdir().unwrap();
+        for folder in [Path::new(""), &Path::new("nodes").join(node)] {
+            let (from, to) = (dir.path().join(folder), copy.path().join(folder));
+            fs::create_dir_all(&to).unwrap();
+            let kept = files(&from).into_iter().filter(|file| file != "authority.json" && file != "nodes");
+            kept.for_each(|file| _ = fs::copy(from.join(&file), to.join(&file)).unwrap());
+        }
+        let report = finish(&mut Authority::open(copy.path()).unwrap(), &running);
+        assert!(report.stage.uses > 1 && report.stage.trusts.len() == 1);
+    }
+}
+
+#[test]
+fn a_new_root_that_is_out_of_date_is_replaced_before_any_node_uses_it() {
+    let (_dir, mut authority) = authority(&["switch-0"]);
+    authority.advance(Duration::ZERO, false).unwrap();
+    let (running, stale) = (Node::start(&authority, "switch-0"), Node::start(&authority, "switch-0"));
+    assert_eq!(authority.advance(YEAR, false).unwrap(), Step::TrustAnother);
+    assert_eq!(running.give_all(&authority.folder_of(name("switch-0"))).refusal, None);
+    assert!(running.give_all(stale.dir.path()).refusal.unwrap().contains("another root"));
+    assert_eq!(finish(&mut authority, &running).stage.uses, 2);
+}
+
+#[test]
+fn a_node_whose_root_has_expired_closes_no_connection() {
+    for (validity, closes) in [(YEAR, true), (Duration::ZERO, false)] {
+        let dir = tempfile::tempdir().unwrap();
+        Authority::create(dir.path(), &[], validity).unwrap();
+        assert_eq!(Keys::load(dir.path(), Role::Switch).unwrap().current().retires(0), closes);
+    }
+}
+
+#[test]
+fn a_revocation_is_a_problem_until_the_old_keys_are_refused() {
+    let (_dir, mut authority) = authority(&["switch-0", "instance-1"]);
+    let node = Node::start(&authority, "switch-0");
+    authority.revoke(&[name("instance-1")]).unwrap();
+    let is_shown = [(); 3].map(|()| {
+        authority.advance(YEAR, false).unwrap();
+        let report = node.give_all(&authority.folder_of(node.holder.name));
+        problems(&[(node.holder.name, report.into())], 0).iter().any(|it| it.message.contains("revoked"))
+    });
+    assert_eq!(is_shown, [true, true, false]);
+}

@@ -109,7 +109,7 @@ impl Streams {
             let carries_moves = matches!((self.me, peer), (NodeId::Worker(_), NodeId::Worker(_)));
             for origin in [Origin::Dialed, Origin::Accepted] {
                 let open = link.open(origin).as_mut();
-                let Some(open) = open.filter(|it| !keys.trusts(it.connection.generation)) else { continue };
+                let Some(open) = open.filter(|it| keys.retires(it.connection.generation)) else { continue };
                 match is_due(open, now, if carries_moves { GRACE } else { Duration::ZERO }) {
                     true => due.push(Name { peer, origin }),
                     false => left += 1,

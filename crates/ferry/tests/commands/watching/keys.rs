@@ -207,6 +207,21 @@ fn a_revoked_instance_that_keeps_running_is_shut_out() {
 }
 
 #[test]
+fn a_revoked_instance_that_has_been_filled_again_is_not_cut_off_without_force() {
+    let fleet = Fleet::start(|fleet| _ = fleet.shell.ok("keys keys --hosts 127.40.0.1"));
+    for line in ["drain 1", "keys revoke instance-1", "fill 1"] {
+        fleet.ok(line);
+    }
+    let rotate = |line| fleet.shell.command(&fleet.to(line)).args(["--install", INSTALL]).output().unwrap();
+    let refused = rotate("keys rotate");
+    assert!(
+        String::from_utf8_lossy(&refused.stderr).contains("the revoked instance-1 has flows"),
+        "{refused:?}"
+    );
+    assert!(fleet.ok("keys rotate --force").contains("Step 2 of 3"));
+}
+
+#[test]
 fn a_coordinator_and_a_switch_are_revoked_while_an_instance_is_down() {
     let mut fleet = Fleet::start(|fleet| _ = fleet.shell.ok("keys keys --hosts 127.40.0.1"));
     for (line, why) in [
