@@ -9,7 +9,7 @@ from .verdicts import ALONE, CASES
 
 PAGE, AUDITS = ROOT / "docs/promises.md", ROOT / "docs/audit.md"
 PAST_RUNS, PAST_AUDITS = ROOT / "journal/runs/promise-runs.md", ROOT / "journal/runs/audit-results.md"
-ROW = re.compile(r"(?m)^(\| ([BD]\d+) \|.*\| )([^|]*) \|$")
+ROW = re.compile(r"(?m)^(\| ([BDN]\d+) \|.*\| )([^|]*) \|$")
 CASES_CELL = re.compile(r"[^|]*\| $")
 BY_BUGS = re.compile(r"^\*\*BROKEN\*\* by .*\. By its cases: ")
 NOT_CHECKED = "not checked"
