@@ -1,32 +1,28 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D99"]
-harm = "wrong answer"
-summary = "A range's new holder gets the old holder's packets if their routes have the same `mac`."
-when = "One change gives a range in `edge.routes` to another customer, whose route has the same `mac`."
-effect = "The old holder's flows go on, so their servers' packets reach the new holder."
-remedy = "Make each customer a named tenant, or remove the route in one change and add it in the next."
+status = "mended"
 +++
 
-# same-mac: a range's new holder with the same MAC address gets the old holder's flows
+# same-mac: a range's new holder with the same MAC address got the old holder's flows
 
 ## How it showed
 
-By reading, and then in a slot alone.
+By a reading of the code, and then in a slot alone. One change gave a range in `edge.routes` to another customer, whose route had the same `mac` behind another next hop. The old holder's servers then reached the new one. That was a leak between customers, with no fault.
 
 ## Cause
 
-Nothing names the owner of a route in `edge.routes`, so [its hosts are known by its `mac`](../../docs/design/ending-flows.md#removals). The same address behind another next hop is taken for a host that has migrated,
-unless the configuration shows it in two places.
+Nothing names the owner of a route in `edge.routes`, so its hosts were known by its `mac`. The same address behind another next hop was taken for a host that had migrated.
 
 ## Fix
 
-None yet. If the route does not change at all, none can exist: the configuration and the server's packets are the same whether or not a silent host has been replaced.
+That guess is gone. Hosts [keep their flows](../../docs/design/ending-flows.md#removals) only if they keep their `mac` at one of their next hops, by address and port, or if an old next hop lists them in `speaks_for`. It takes effect once format 8 is finalized, since every node must derive the same table from a change.
 
-If the next hop changes, the tier sees a change that could mean either. Such a change already needs `--force` or a `speaks_for` entry, since the old next hop may no longer send for the range.
-The tier could end the flows unless it has that entry, as it does when the `mac` changes. A forced migration would then end its flows too.
+If a range changes hands behind the same `mac` and the same next hop, the tier is told nothing that could show it. Such a route must be removed first, or its holders be named tenants.
+
+## Cost
+
+A migration needed `--force` or a `speaks_for` entry already. With `--force` alone it now ends the hosts' flows.
 
 ## Tests
 
-- `a_range_that_goes_to_another_host_with_the_same_mac_takes_no_flow_along` in `crates/flows/tests/slot/ending.rs`, expected to fail
+- `a_range_that_goes_to_another_host_with_the_same_mac_takes_no_flow_along` in `crates/flows/tests/slot/ending.rs`
+- `but_a_gateway_is_replaced_with_its_flows_if_the_old_one_still_speaks_for_them` in `crates/flows/tests/slot/ending.rs`

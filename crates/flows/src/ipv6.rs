@@ -115,8 +115,8 @@ impl Policy {
             (true, Some(Protocol::Tcp | Protocol::Udp)) => (Way::ToVip, None),
             (true, Some(Protocol::Icmp)) => (Way::ToVip, Some(Discard::NoFlow)),
             (true, None) => (Way::ToVip, Some(Discard::UnsupportedProtocol)),
-            (false, Some(Protocol::Tcp | Protocol::Udp))
-                if self.service_ports.contains_ipv6(network, reading.tuple.source) =>
+            (false, Some(protocol @ (Protocol::Tcp | Protocol::Udp)))
+                if self.service_ports.contains_ipv6(network, protocol, reading.tuple.source) =>
             {
                 (Way::FromBackend, None)
             }

@@ -104,7 +104,7 @@ pub fn port_key(network: Network, protocol: Protocol, tuple: Tuple, policy: &Pol
     let from_outside =
         select_unpredictable(policy.pool.receives(tuple.destination, protocol), Way::ToPublic, Way::ToVip);
     let from_inside = select_unpredictable(
-        policy.service_ports.contains(network, tuple.source),
+        policy.service_ports.contains(network, protocol, tuple.source),
         Way::FromBackend,
         Way::FromTenant,
     );

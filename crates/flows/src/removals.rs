@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
 use ferry_wire::Network;
+use ferry_wire::config::{ServicePort, VipProtocol};
 use ferry_wire::removal::Removal;
 use ferry_wire::table::Version;
 use ferry_wire::tenant::Name;
@@ -23,6 +24,10 @@ pub struct Removals {
     pub names: HashMap<Network, Name>,
     /// By VIP, address and kind of flow.
     backends: BTreeMap<(SocketAddr, SocketAddr, Kind), Version>,
+    /// By VIP and kind of flow, and then by the network whose flows are spared.
+    vips: BTreeMap<(SocketAddr, Kind), BTreeMap<Option<Network>, Version>>,
+    /// The translated flows from an inside host's port.
+    source_ports: BTreeMap<(Network, SocketAddr, Kind), Version>,
     public_ports: BTreeMap<SocketAddr, Version>,
     /// By network and prefix, the one in front of the other.
     hosts: PrefixMap<(u64, u8), Version>,
@@ -35,9 +40,17 @@ impl Removals {
         for &(version, removal) in oldest_first {
             all.latest = version;
             match removal {
-                Removal::Backend { vip, backend, protocol } => {
-                    let kinds = protocol.each().iter().map(|&protocol| Kind::new(protocol, Way::ToVip));
-                    all.backends.extend(kinds.map(|kind| ((vip, backend, kind), version)))
+                Removal::Backend { vip, backend, protocol } => all
+                    .backends
+                    .extend(kinds(protocol, Way::ToVip).map(|kind| ((vip, backend, kind), version))),
+                Removal::Vip { vip, protocol } => all.add_vip(vip, protocol, None, version),
+                Removal::VipReused { vip, protocol, tenant } => {
+                    all.add_vip(vip, protocol, Some(tenant.map_or(Network::BACKENDS, Network::from)), version)
+                }
+                Removal::SourcePort(ServicePort(tenant, port), protocol) => {
+                    let network = tenant.map_or(Network::BACKENDS, Network::from);
+                    all.source_ports
+                        .extend(kinds(protocol, Way::FromTenant).map(|kind| ((network, port, kind), version)))
                 }
                 Removal::PublicPort(port) => _ = all.public_ports.insert(port, version),
                 Removal::Hosts { side, prefix } => all.add_hosts(side.into(), prefix, version),
@@ -48,6 +61,12 @@ impl Removals {
             };
         }
         all
+    }
+
+    fn add_vip(&mut self, vip: SocketAddr, protocol: VipProtocol, spared: Option<Network>, version: Version) {
+        for kind in kinds(protocol, Way::ToVip) {
+            self.vips.entry((vip, kind)).or_default().insert(spared, version);
+        }
     }
 
     fn add_hosts(&mut self, network: Network, prefix: IpNet, version: Version) {
@@ -63,13 +82,17 @@ impl Removals {
         if self.took_route(flow.inside(), host.ip(), after) {
             return Some(Cause::RouteRemoved);
         }
-        if flow.kind.is_nat()
-            && self.public_ports.get(&flow.mapping().into()).is_some_and(|&version| version > after)
-        {
-            return Some(Cause::Killed);
+        let is_later = |&version: &Version| version > after;
+        if flow.kind.is_nat() {
+            let lost_port = self.public_ports.get(&flow.mapping().into()).is_some_and(is_later)
+                || self.source_ports.get(&(flow.inside(), host, flow.kind)).is_some_and(is_later);
+            return lost_port.then_some(Cause::Killed);
         }
-        let gone_in = self.backends.get(&(aliases.real(flow.server()), host, flow.kind));
-        gone_in.is_some_and(|&version| version > after).then_some(Cause::BackendGone)
+        let vip = aliases.real(flow.server());
+        let mut of_vip = self.vips.get(&(vip, flow.kind)).into_iter().flatten();
+        let is_gone = self.backends.get(&(vip, host, flow.kind)).is_some_and(is_later)
+            || of_vip.any(|(&spared, version)| spared != Some(flow.inside()) && is_later(version));
+        is_gone.then_some(Cause::BackendGone)
     }
 
     /// Whether this host lost its route `after` this version.
@@ -82,6 +105,10 @@ impl Removals {
             }
         }
     }
+}
+
+fn kinds(protocol: VipProtocol, way: Way) -> impl Iterator<Item = Kind> {
+    protocol.each().iter().map(move |&protocol| Kind::new(protocol, way))
 }
 
 fn key(network: Network, prefix: Ipv4Net) -> (u64, u8) {

@@ -6,8 +6,9 @@
 use std::net::{SocketAddr, SocketAddrV4};
 
 use ferry_wire::Network;
-use ferry_wire::config::{FIRST_EPHEMERAL_PORT, ServicePort};
-use foldhash::HashSet;
+use ferry_wire::config::{FIRST_EPHEMERAL_PORT, PortRole, ServicePort, VipProtocol};
+use ferry_wire::packet::Protocol;
+use foldhash::HashMap;
 
 /// An insertion that has displaced so many others starts the table over, with more room and another hash.
 const MOST_DISPLACEMENTS: usize = 100;
@@ -16,21 +17,29 @@ const MOST_DISPLACEMENTS: usize = 100;
 pub struct ServicePorts {
     /// Their number is a power of two, or none if no port is listed. An empty one is 0.
     places: Vec<u128>,
-    ipv6: HashSet<(Network, SocketAddr)>,
+    /// The same ports, and those of IPv6.
+    roles: HashMap<(Network, Protocol, SocketAddr), PortRole>,
 }
 
 impl ServicePorts {
-    pub fn new(ports: impl IntoIterator<Item = ServicePort>) -> Self {
-        let (mut table, mut keys) = (Self::default(), Vec::new());
-        for ServicePort(tenant, port) in ports {
+    pub fn new(ports: impl IntoIterator<Item = (ServicePort, VipProtocol, PortRole)>) -> Self {
+        let mut table = Self::default();
+        for (ServicePort(tenant, port), protocols, role) in ports {
             let network = tenant.map_or(Network::BACKENDS, Network::from);
-            match port {
-                SocketAddr::V4(port) => keys.push(key(network, port)),
-                SocketAddr::V6(_) => _ = table.ipv6.insert((network, port)),
+            for &protocol in protocols.each() {
+                table
+                    .roles
+                    .entry((network, protocol, port))
+                    .and_modify(|it| *it = role.max(*it))
+                    .or_insert(role);
             }
         }
+        let mut keys =
+            Vec::from_iter(table.roles.keys().filter_map(|&(network, protocol, port)| match port {
+                SocketAddr::V4(port) => Some(key(network, protocol, port)),
+                SocketAddr::V6(_) => None,
+            }));
         keys.sort_unstable();
-        keys.dedup();
         let mut size = (keys.len() * 5 / 2).next_power_of_two();
         while !keys.is_empty() {
             table.places = vec![0; size];
@@ -44,17 +53,22 @@ impl ServicePorts {
 
     /// Whether a TCP or UDP packet from this source answers for a VIP.
     #[inline(always)]
-    pub fn contains(&self, network: Network, source: SocketAddrV4) -> bool {
+    pub fn contains(&self, network: Network, protocol: Protocol, source: SocketAddrV4) -> bool {
         let is_listed = !self.places.is_empty() && {
-            let key = key(network, source);
+            let key = key(network, protocol, source);
             let [first, second] = self.places_of(key);
             (self.places[first] == key) | (self.places[second] == key)
         };
         is_listed | is_always_a_service(network, source.port())
     }
 
-    pub fn contains_ipv6(&self, network: Network, source: SocketAddr) -> bool {
-        is_always_a_service(network, source.port()) || self.ipv6.contains(&(network, source))
+    pub fn contains_ipv6(&self, network: Network, protocol: Protocol, source: SocketAddr) -> bool {
+        is_always_a_service(network, source.port()) || self.roles.contains_key(&(network, protocol, source))
+    }
+
+    /// Of a source that it contains.
+    pub fn role(&self, network: Network, protocol: Protocol, source: SocketAddrV4) -> PortRole {
+        self.roles.get(&(network, protocol, source.into())).copied().unwrap_or(PortRole::Listed)
     }
 
     fn insert(&mut self, mut key: u128) -> bool {
@@ -85,8 +99,11 @@ pub fn is_always_a_service(network: Network, port: u16) -> bool {
 }
 
 #[inline(always)]
-fn key(network: Network, port: SocketAddrV4) -> u128 {
-    u128::from(network.0) << 64 | u128::from(port.ip().to_bits()) << 16 | u128::from(port.port())
+fn key(network: Network, protocol: Protocol, port: SocketAddrV4) -> u128 {
+    u128::from(network.0) << 64
+        | (protocol as u128) << 48
+        | u128::from(port.ip().to_bits()) << 16
+        | u128::from(port.port())
 }
 
 #[cfg(test)]
@@ -100,10 +117,13 @@ mod tests {
         let port =
             |n: u32| (TenantId(n % 7), SocketAddrV4::new((0x0A00_0000 + n / 21).into(), 80 + (n % 3) as u16));
         for count in (0..200).chain([5000, 70_000]) {
-            let table = ServicePorts::new(
-                (0..count).map(port).map(|(tenant, it)| ServicePort(Some(tenant), it.into())),
+            let table = ServicePorts::new((0..count).map(port).map(|(tenant, it)| {
+                (ServicePort(Some(tenant), it.into()), VipProtocol::Tcp, PortRole::Listed)
+            }));
+            assert!(
+                (0..2 * count + 9)
+                    .all(|n| table.contains(port(n).0.into(), Protocol::Tcp, port(n).1) == (n < count))
             );
-            assert!((0..2 * count + 9).all(|n| table.contains(port(n).0.into(), port(n).1) == (n < count)));
             assert!(table.places.len() <= 16 * count as usize);
         }
     }

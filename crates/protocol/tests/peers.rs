@@ -267,6 +267,7 @@ fn removed_prefixes(cluster: &ClusterState) -> Vec<String> {
     let prefix = |(_, removal): &(_, Removal)| match removal {
         Removal::Hosts { prefix, .. } | Removal::Tenant { prefix, .. } => prefix.to_string(),
         Removal::Backend { backend: end, .. } | Removal::PublicPort(end) => end.to_string(),
+        other => format!("{other:?}"),
     };
     cluster.table.removals.iter().map(prefix).collect()
 }

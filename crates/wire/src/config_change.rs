@@ -15,7 +15,7 @@ const NAMING_KEYS: [&str; 4] = ["address", "protocol", "side", "prefix"];
 
 /// How the refusal of a change that starts from an old revision begins.
 pub const STALE: &str = "the configuration has changed since it was read";
-const SAME_HOSTS: &str = ", since their new route seems to lead to other hosts; if only their gateway is \
+const SAME_HOSTS: &str = ", since their new route seems to lead to other hosts; if they have only moved, or their gateway is \
     new, list these hosts in the old gateway's `speaks_for`";
 /// A refusal lists no more than this. The log keeps each refusal, so it must be short.
 const SHOWN_LINES: usize = 8;
@@ -48,7 +48,10 @@ impl Config {
         harms.extend(self.vip_harms(old));
         harms.extend(removal::between(old, self).into_iter().filter_map(|removal| {
             Some(match removal {
-                Removal::Tenant { .. } => return None,
+                Removal::Tenant { .. }
+                | Removal::Vip { .. }
+                | Removal::VipReused { .. }
+                | Removal::SourcePort(..) => return None,
                 Removal::PublicPort(port) => {
                     format!("vips: {port} is in the pool, and a flow that has it would end")
                 }

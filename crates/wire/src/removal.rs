@@ -3,15 +3,16 @@
 //! The table lists these, each with the version that made it. A worker therefore ends those flows even if it sees only a later
 //! configuration, in which the same address serves somebody else.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 
 use ipnet::{IpNet, IpSubnets, Ipv4Subnets, Ipv6Subnets};
 use prefix_trie::joint::JointPrefixMap;
 use serde::{Deserialize, Serialize};
 
-use crate::config::{BackendState, Edge, Route, VipProtocol};
+use crate::config::{BackendState, Edge, Route, ServicePort, VipId, VipProtocol};
 use crate::edge_peer::EdgePeer;
+use crate::format::FIRST_TAGGED;
 use crate::table::Version;
 use crate::tenant::Name;
 use crate::{Config, Side, TenantId};
@@ -36,6 +37,12 @@ pub enum Removal {
     PublicPort(SocketAddr),
     /// By a change of named tenants, these hosts are no longer this tenant's.
     Tenant { tenant: TenantId, name: Option<Name>, prefix: IpNet },
+    /// The VIP has been removed with all its flows, whether or not it still listed their backends. Since format 8.
+    Vip { vip: SocketAddr, protocol: VipProtocol },
+    /// A VIP of this `tenant` has an address that was in use before, so the flows to anybody else's hosts end. Since format 8.
+    VipReused { vip: SocketAddr, protocol: VipProtocol, tenant: Option<TenantId> },
+    /// Packets from this port now go to other slots, where its translated flows would be remapped. Since format 8.
+    SourcePort(ServicePort, VipProtocol),
 }
 
 impl Removal {
@@ -45,6 +52,9 @@ impl Removal {
             (Self::Hosts { side, prefix }, Self::Hosts { side: other_side, prefix: other }) => {
                 side == other_side && prefix.contains(other)
             }
+            (Self::Vip { vip, protocol }, Self::Backend { vip: other_vip, protocol: other, .. }) => {
+                vip == other_vip && protocol.union(*other) == *protocol
+            }
             _ => self == other,
         }
     }
@@ -52,6 +62,11 @@ impl Removal {
 
 /// All that `new` removes of `old`.
 pub fn between(old: &Config, new: &Config) -> Vec<Removal> {
+    between_in(crate::VERSION, old, new)
+}
+
+/// The same by the rules of a `format`. Each node works this out for itself, so all builds that speak it must agree.
+pub(crate) fn between_in(format: u8, old: &Config, new: &Config) -> Vec<Removal> {
     let was_gone: BTreeSet<_> = gone(old).collect();
     let backends = gone(new).filter(|it| !was_gone.contains(it));
     let mut removals: Vec<_> =
@@ -65,7 +80,9 @@ pub fn between(old: &Config, new: &Config) -> Vec<Removal> {
     );
     for side in [Side::Tenants, Side::Backends] {
         removals.extend(
-            hosts_lost(side, &old.edge, &new.edge).into_iter().map(|prefix| Removal::Hosts { side, prefix }),
+            hosts_lost(format, side, &old.edge, &new.edge)
+                .into_iter()
+                .map(|prefix| Removal::Hosts { side, prefix }),
         );
     }
     removals
@@ -80,36 +97,57 @@ pub(crate) fn remember(all: &mut Vec<(Version, Removal)>, version: Version, new:
     }
 }
 
-/// A VIP may still have flows of a protocol that it no longer takes. Those end too, unless another VIP has that protocol.
+/// For each VIP that `new` adds at an address which may still have flows: one that `old` has, or that is `retired`.
+pub(crate) fn reused_vips(old: &Config, retired: &[SocketAddr], new: &Config) -> Vec<Removal> {
+    let used: BTreeSet<_> = old.vips.iter().map(|vip| &vip.address).chain(retired).collect();
+    let known: BTreeSet<_> = old.vips.iter().map(|vip| (vip.id(), &vip.tenant)).collect();
+    let added = new
+        .vips
+        .iter()
+        .filter(|vip| used.contains(&vip.address) && !known.contains(&(vip.id(), &vip.tenant)));
+    added
+        .map(|vip| match new.tenant_of(vip) {
+            Some(tenant) => Removal::VipReused { vip: vip.address, protocol: vip.protocol, tenant },
+            None => Removal::Vip { vip: vip.address, protocol: vip.protocol },
+        })
+        .collect()
+}
+
+/// A VIP may still have flows of a protocol that it no longer takes. Those end with it, unless another VIP has that protocol.
+pub fn ended_protocols(config: &Config, vip: VipId) -> VipProtocol {
+    let has_twin = config.vips.iter().any(|it| it.address == vip.address && it.protocol != vip.protocol);
+    if has_twin { vip.protocol } else { VipProtocol::Both }
+}
+
 fn gone(config: &Config) -> impl Iterator<Item = (SocketAddr, SocketAddr, VipProtocol)> {
     config.vips.iter().flat_map(|vip| {
-        vip.backends.iter().filter(|it| it.state == BackendState::Gone).map(|backend| {
-            let has_twin =
-                config.vips.iter().any(|it| it.address == vip.address && it.protocol != vip.protocol);
-            (vip.address, backend.address, if has_twin { vip.protocol } else { VipProtocol::Both })
-        })
+        let gone = vip.backends.iter().filter(|it| it.state == BackendState::Gone);
+        gone.map(|backend| (vip.address, backend.address, ended_protocols(config, vip.id())))
     })
 }
 
 /// The hosts on this side that lose their route, or whose route comes to lead to other hosts.
 ///
-/// Nothing names the owner of a route in `edge.routes`, so its hosts are known by its MAC address. If they keep none of their
-/// next hops, that address must be found in only one place, and the route must not have become wider. An operator who
-/// replaces a gateway says so by listing its hosts in the old one's `speaks_for`.
-fn hosts_lost(side: Side, old: &Edge, new: &Edge) -> Vec<IpNet> {
+/// Nothing names the owner of a route in `edge.routes`, so its hosts are known by where their packets go: its MAC address
+/// at one of its next hops. The address alone proves nothing, since some networks give every gateway the same one. An operator
+/// who moves hosts or replaces their gateway says so by listing them in the old next hop's `speaks_for`.
+fn hosts_lost(format: u8, side: Side, old: &Edge, new: &Edge) -> Vec<IpNet> {
     if old.routes == new.routes {
         return Vec::new();
     }
-    let reused: BTreeSet<_> = [old, new].into_iter().flat_map(|edge| reused_macs(edge, side)).collect();
-    let has_same_hosts = |was: &Route, is: &Route| {
-        let has_moved = || was.prefix.contains(&is.prefix) && !reused.contains(&is.mac);
-        was.mac == is.mac && (!hops(was).is_disjoint(&hops(is)) || has_moved())
+    let former_rule = (format == FIRST_TAGGED).then(|| format7::same_hosts(side, old, new));
+    let has_same_hosts = |was: &Route, is: &Route| match &former_rule {
+        Some(same_hosts) => same_hosts(was, is),
+        None => was.mac == is.mac && !hops(was).is_disjoint(&hops(is)),
     };
     let is_still_spoken_for = |was: &Route, hosts: IpNet| {
         let listing = |peer: &&EdgePeer| {
             peer.side == Some(side) && peer.speaks_for.iter().any(|it| it.contains(&hosts))
         };
-        new.peers.iter().filter(listing).any(|peer| hops(was).iter().any(|hop| peer.prefix.contains(hop)))
+        new.peers
+            .iter()
+            .filter(listing)
+            .any(|peer| hops(was).iter().any(|hop| peer.prefix.contains(&hop.ip())))
     };
     let [before, after] =
         [old, new].map(|edge| routes(edge, side).map(|it| (it.prefix.trunc(), it)).collect());
@@ -149,23 +187,13 @@ fn step(address: IpAddr, by: i8) -> IpAddr {
     }
 }
 
-/// Those whose routes have no next hop in common. Some networks give every gateway the same one.
-fn reused_macs(edge: &Edge, side: Side) -> impl Iterator<Item = [u8; 6]> {
-    let mut common = BTreeMap::new();
-    for route in routes(edge, side) {
-        let own = hops(route);
-        common.entry(route.mac).or_insert_with(|| own.clone()).retain(|hop| own.contains(hop));
-    }
-    common.into_iter().filter(|(_, hops)| hops.is_empty()).map(|(mac, _)| mac)
-}
-
-fn hops(route: &Route) -> BTreeSet<IpAddr> {
-    route.via.iter().map(|hop| hop.ip().to_canonical()).collect()
+fn hops(route: &Route) -> BTreeSet<SocketAddr> {
+    route.via.iter().map(|hop| (hop.ip().to_canonical(), hop.port()).into()).collect()
 }
 
 /// The routes of `old`, cut down to the tenants that `new` does not remove.
-pub fn routes_without_removed_tenants(old: &Edge, new: &Edge) -> Vec<Route> {
-    let lost = hosts_lost(Side::Tenants, old, new);
+pub fn routes_without_removed_tenants(format: u8, old: &Edge, new: &Edge) -> Vec<Route> {
+    let lost = hosts_lost(format, Side::Tenants, old, new);
     let cut_down = |was: &Route| {
         let mut parts = without(was.prefix, if was.side == Side::Tenants { &lost } else { &[] });
         // A part must not come to hide a narrower route.
@@ -190,5 +218,34 @@ pub fn without(prefix: IpNet, holes: &[IpNet]) -> Vec<IpNet> {
     match prefix.subnets(prefix.prefix_len() + 1) {
         Ok(halves) if !inside.is_empty() => halves.flat_map(|half| without(half, &inside)).collect(),
         _ => vec![prefix],
+    }
+}
+
+/// How the records of format 7 are read.
+mod format7 {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use super::{Edge, IpAddr, Route, Side, routes};
+
+    /// It also takes the same MAC address behind other next hops for the same hosts, unless that is in use in two places.
+    pub fn same_hosts(side: Side, old: &Edge, new: &Edge) -> impl Fn(&Route, &Route) -> bool {
+        let reused: BTreeSet<_> = [old, new].into_iter().flat_map(|edge| reused_macs(edge, side)).collect();
+        move |was, is| {
+            let has_moved = || was.prefix.contains(&is.prefix) && !reused.contains(&is.mac);
+            is.mac == was.mac && (!hops(was).is_disjoint(&hops(is)) || has_moved())
+        }
+    }
+
+    fn reused_macs(edge: &Edge, side: Side) -> impl Iterator<Item = [u8; 6]> {
+        let mut common = BTreeMap::new();
+        for route in routes(edge, side) {
+            let own = hops(route);
+            common.entry(route.mac).or_insert_with(|| own.clone()).retain(|hop| own.contains(hop));
+        }
+        common.into_iter().filter(|(_, hops)| hops.is_empty()).map(|(mac, _)| mac)
+    }
+
+    fn hops(route: &Route) -> BTreeSet<IpAddr> {
+        super::hops(route).iter().map(|hop| hop.ip()).collect()
     }
 }

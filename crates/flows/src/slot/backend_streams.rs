@@ -16,13 +16,22 @@ use crate::{Context, Policy};
 const PAIR: [u8; 2] = [10, 11];
 
 impl Slot {
+    /// Whether a backend's packet that has no flow may be of one that has ended.
+    pub(super) fn has_backends_stream(&self, key: &Key, now_ns: u64, cx: &Context) -> bool {
+        let Tuple { source: backend, destination: client } = self.aliases().real_tuple(key.tuple);
+        let settled_ns = self.settled_ns(Class::Udp, now_ns, cx);
+        of_pair(client, backend, &cx.policy)
+            .iter()
+            .all(|&digest| self.ports.streams.contains(digest, settled_ns))
+    }
+
     /// For a backend's packet that has no flow.
     pub(super) fn follow_backends_stream(&mut self, key: &Key, now_ns: u64, cx: &Context) {
         let Tuple { source: backend, destination: client } = self.aliases().real_tuple(key.tuple);
         let (policy, settled_ns) = (&cx.policy, self.settled_ns(Class::Udp, now_ns, cx));
         let until = Deadline::after(now_ns, self.quarantine.timeout_ns(Class::Udp, policy));
-        let (streams, pair) = (&mut self.ports.streams, of_pair(client, backend, policy));
-        if pair.iter().all(|&digest| streams.contains(digest, settled_ns)) {
+        if self.has_backends_stream(key, now_ns, cx) {
+            let (streams, pair) = (&mut self.ports.streams, of_pair(client, backend, policy));
             for digest in policy.vips.addresses().map(|vip| of_vip(client, vip, backend, policy)).chain(pair)
             {
                 if streams.contains(digest, settled_ns) {

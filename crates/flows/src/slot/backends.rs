@@ -98,6 +98,7 @@ impl Slot {
             Way::FromTenant => {
                 cx.policy.slot_of_client(destination) == self.id
                     && cx.policy.slot_of_translated(key) != self.id
+                    && !cx.policy.service_ports.contains(key.network, key.kind.protocol(), key.tuple.source)
             }
             Way::ToPublic => false,
         }

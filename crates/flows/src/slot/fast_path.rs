@@ -43,9 +43,9 @@ impl Policy {
         {
             return guess;
         }
-        let tuple =
-            ipv4::Header::ref_from_prefix(packet).ok().and_then(|(ip, rest)| port_tuple(ip, rest).ok());
-        let key = tuple.map(|tuple| port_key(network, Protocol::Tcp, tuple, self));
+        let key = ipv4::Header::ref_from_prefix(packet).ok().and_then(|(ip, rest)| {
+            Some(port_key(network, udp_or_tcp(ip.protocol), port_tuple(ip, rest).ok()?, self))
+        });
         let (hash, way) = key.map_or((0, Way::FromTenant), |key| (self.hasher.key(&key), key.way));
         let flags =
             packet.get(size_of::<ipv4::Header>() + offset_of!(tcp::Header, flags)).map(|&it| Flags(it));
@@ -67,7 +67,8 @@ impl Policy {
         };
         let flags =
             payload.get(offset_of!(tcp::Header, flags)).filter(|_| ip.next_header == Protocol::Tcp as u8);
-        let may_have_flow = way == Way::ToVip || self.service_ports.contains_ipv6(network, tuple.source);
+        let may_have_flow = way == Way::ToVip
+            || self.service_ports.contains_ipv6(network, udp_or_tcp(ip.next_header), tuple.source);
         let way = if may_have_flow { way } else { Way::FromTenant };
         Some(Guess {
             hash: self.hasher.key(&key),
@@ -78,6 +79,11 @@ impl Policy {
             flags: flags.map(|&it| Flags(it)),
         })
     }
+}
+
+#[inline(always)]
+fn udp_or_tcp(number: u8) -> Protocol {
+    std::hint::select_unpredictable(number == Protocol::Udp as u8, Protocol::Udp, Protocol::Tcp)
 }
 
 impl Slot {

@@ -295,13 +295,12 @@ fn a_removed_tenant_opens_no_flow_for_the_next_holder_to_find() {
 }
 
 #[test]
-fn a_tenant_keeps_its_flows_for_as_long_as_its_route_only_changes() {
+fn a_tenant_keeps_its_flows_for_as_long_as_its_route_keeps_a_next_hop() {
     let other = end([10, 0, 200, 1], 40_000);
     for (routes, kept) in [
-        (vec![("10.0.0.0/16", 7)], [1, 1]),
+        (vec![("10.0.0.0/16", 7)], [0, 0]),
         (vec![("10.0.0.0/8", 1)], [1, 1]),
         (vec![("10.0.0.0/17", 1), ("10.0.128.0/17", 1)], [1, 1]),
-        // A MAC address that is in two places does not say who is behind it.
         (vec![("10.0.0.0/17", 1), ("10.0.128.0/17", 7)], [1, 0]),
         (vec![("10.0.0.0/16", 1), ("10.0.200.0/24", 7)], [1, 0]),
         (vec![("10.0.0.0/24", 1)], [1, 0]),
@@ -316,9 +315,7 @@ fn a_tenant_keeps_its_flows_for_as_long_as_its_route_only_changes() {
     }
 }
 
-// Known issue: journal/bugs/same-mac.md
 #[test]
-#[should_panic(expected = "the new holder got the old one's stream")]
 fn a_range_that_goes_to_another_host_with_the_same_mac_takes_no_flow_along() {
     let mut tier = Tier::new(&before());
     let port = tier.maps(&udp(TENANT, SERVER));
@@ -351,8 +348,11 @@ fn a_range_that_goes_to_another_host_in_one_change_takes_no_flow_along() {
 
 #[test]
 fn but_a_gateway_is_replaced_with_its_flows_if_the_old_one_still_speaks_for_them() {
-    for (gateway, kept) in [("10.9.0.1/32", 1), ("10.9.0.2/32", 0)] {
-        let mut new = with_routes(&[Route { mac: [2; 6], ..route(Tenants, "10.0.0.0/16", 7) }]);
+    let macs = [[2; 6], before().edge.routes[0].mac];
+    for (mac, gateway, kept) in
+        macs.into_iter().flat_map(|mac| [(mac, "10.9.0.1/32", 1), (mac, "10.9.0.2/32", 0)])
+    {
+        let mut new = with_routes(&[Route { mac, ..route(Tenants, "10.0.0.0/16", 7) }]);
         let peer = EdgePeer::new(gateway.parse().unwrap(), Some(Tenants));
         new.edge.peers.push(EdgePeer { speaks_for: vec!["10.0.0.0/16".parse().unwrap()], ..peer });
         let mut tier = Tier::new(&before());

@@ -97,7 +97,10 @@ fn a_switch_that_has_missed_a_forwards_removal_opens_no_flow_in_the_wrong_slot()
     let (forward, mut gone) = (forwarding(FORWARDED, 64), forwarding(FORWARDED, 64));
     gone.vips[2].backends[0].make_gone();
     let (mut tier, packet) = (Tier::new(&forward), udp(WEB, SERVER));
+    // In later formats the removal does not change the port's slot, so there is nothing to miss.
     tier.follow(&[&forward, &gone, &config(64)]);
+    assert_eq!(tier.cx.policy.steer(Tenants, &packet), Policy::new(&forward).steer(Tenants, &packet));
+    tier.cx.policy = Policy::of(&table_after(7, &[&forward, &gone, &config(64)]));
     let slot = &mut tier.slots[Policy::new(&forward).steer(Tenants, &packet).unwrap().index()];
     assert_eq!(process(slot, &mut tier.cx, Tenants, &packet).0, Verdict::Discard(Discard::WrongSlot));
     tier.maps(&packet);

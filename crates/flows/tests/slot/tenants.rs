@@ -199,3 +199,19 @@ fn a_flow_has_the_same_slot_whatever_number_its_tenant_was_given() {
     });
     assert_eq!(before, after);
 }
+
+#[test]
+fn a_tenant_loses_the_flows_of_hosts_that_a_route_of_the_default_tenant_takes() {
+    let mut old = with_tenants(config(1), Tenant::default());
+    old.edge.tenants_vni = 5001;
+    let (mut tier, mut new) = (Tier::new(&old), old.clone());
+    let route =
+        "side = 'tenants'\nprefix = '10.0.0.0/24'\nvia = ['10.9.0.7:4789']\nmac = '02:00:00:00:00:07'";
+    new.edge.routes.push(toml::from_str(route).unwrap());
+    let hosts = [TENANT, end([10, 0, 1, 1], 40_000)];
+    assert_eq!(opened(&mut tier, NOISY, hosts.map(|host| udp(host, SERVER)).into_iter()), 2);
+    tier.follow(&[&old, &new]);
+    tier.slots[0].apply_removals(&mut tier.cx);
+    let told = Vec::from_iter(tier.notices().into_iter().map(|(_, it)| *it.destination.ip()));
+    assert_eq!((tier.counts().0, told), (1, vec![*SERVER.ip()]));
+}

@@ -364,10 +364,11 @@ fn a_vip_whose_removal_waits_for_a_switch_does_not_lead_to_the_next_tenant_of_th
 }
 
 #[test]
-fn a_route_cannot_lose_hosts_and_migrate_at_once_since_the_others_flows_would_end_unannounced() {
+fn a_route_that_loses_hosts_and_migrates_at_once_ends_no_flows_unannounced() {
     let mut tier = Tier::new("");
     tier.cluster.apply(&Record::Configured { config: with_gateways(&[("10.0.0.0/16", 1, 1)], "").into() }, 0);
     tier.cluster.apply(&Record::Spread, 0);
-    let answer = Bench::new(tier).propose(with_gateways(&[("10.0.0.0/16", 3, 1), ("10.0.7.0/24", 2, 2)], ""));
-    assert!(format!("{answer:?}").contains("make that two changes"), "{answer:?}");
+    let wanted = with_gateways(&[("10.0.0.0/16", 3, 1), ("10.0.7.0/24", 2, 2)], "");
+    let refusal = wanted.check_harmless(tier.cluster.config(), 0).unwrap_err();
+    assert!(refusal.contains("the flows of 10.0.0.0/16 on the side tenants would end"), "{refusal}");
 }

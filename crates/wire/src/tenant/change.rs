@@ -81,18 +81,35 @@ impl Config {
 
     /// A line for each prefix that a named tenant loses to a longer route of the default tenant.
     fn taken_by_edge_routes(&self, old: &Edge) -> Vec<String> {
-        if self.edge == *old {
+        let line = |removal| match removal {
+            Removal::Tenant { name: Some(name), prefix, .. } => Some(format!(
+                "edge.routes: the tenant {} would lose {prefix}, and those hosts' flows",
+                &*name
+            )),
+            _ => None,
+        };
+        self.hosts_lost_to_routes(old).into_iter().filter_map(line).collect()
+    }
+
+    /// The prefixes that pass between the default tenant and a named one, because `edge.routes` has changed since `old`.
+    pub(crate) fn hosts_lost_to_routes(&self, old: &Edge) -> Vec<Removal> {
+        let vni = self.edge.tenants_vni;
+        if self.edge.routes == old.routes && old.tenants_vni == vni {
             return Vec::new();
         }
-        let vni = self.edge.tenants_vni;
+        let sharing = self.tenants.iter().filter(|named| named.tenant.vni == vni);
+        let names: BTreeMap<_, _> = sharing.map(|named| (named.id, &named.name)).collect();
+        if names.is_empty() {
+            return Vec::new();
+        }
         let [before, after] = [old, &self.edge].map(|edge| owners(edge, &self.tenants, &[vni].into()));
-        let lines = hosts_lost(&before[&vni], &after[&vni]).filter_map(|(tenant, prefixes)| {
-            let name = &self.tenants.iter().find(|named| named.id == tenant)?.name;
-            Some(prefixes.map(move |it| {
-                format!("edge.routes: the tenant {name} would lose {it}, and those hosts' flows")
-            }))
+        let taken =
+            ranges(&before[&vni], &after[&vni]).filter(|&(_, was, is)| is.is_some_and(|is| is != was));
+        let removals = taken.flat_map(|(prefixes, tenant, _)| {
+            let name = names.get(&tenant).and_then(|name| name.parse().ok());
+            prefixes.map(move |prefix| Removal::Tenant { tenant, name, prefix })
         });
-        lines.flatten().collect()
+        removals.collect()
     }
 
     /// A line for each tenant that has no address to open a flow on, or a next hop whose packets every switch would drop.

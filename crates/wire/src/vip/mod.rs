@@ -1,6 +1,7 @@
 //! The load balancer's part of the configuration: VIPs, their backends and their health checks.
 
 mod edit;
+mod former_ports;
 mod service_ports;
 mod validate;
 mod watch;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::edit::VipName;
+pub use self::former_ports::{FormerPort, PortRole};
 pub use self::service_ports::{FIRST_EPHEMERAL_PORT, ServicePort};
 pub use self::watch::{BackendStatus, CheckOrder, CheckResult, VipNews, VipStatus};
 use crate::Config;
@@ -122,6 +124,10 @@ pub enum VipProtocol {
 }
 
 impl VipProtocol {
+    pub fn union(self, other: Self) -> Self {
+        if self == other { self } else { Self::Both }
+    }
+
     pub fn each(self) -> &'static [Protocol] {
         match self {
             Self::Both => &[Protocol::Tcp, Protocol::Udp],

@@ -9,7 +9,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Backend, BackendState, Vip};
+use super::{Backend, BackendState, Vip, VipId, VipProtocol};
 use crate::config::FIRST_PORT;
 use crate::tenant::DEFAULT_NAME;
 use crate::{Config, TenantId};
@@ -17,7 +17,7 @@ use crate::{Config, TenantId};
 /// Where Linux begins to choose the ports of outgoing connections. Windows and macOS begin higher.
 pub const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 /// Beyond this many the oldest are forgotten, so that a snapshot stays inside one write to the log.
-const MAX_RETIRED_PORTS: usize = 8192;
+pub(super) const MAX_RETIRED_PORTS: usize = 8192;
 
 /// A backend's port that must be listed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,36 +33,36 @@ impl Config {
         }
     }
 
-    /// Those of the backends that are not gone, and of their health checks.
-    pub fn service_ports(&self) -> BTreeSet<ServicePort> {
-        let mut ports = self.backend_ports();
-        ports.extend(
-            self.ports(|vip, it| {
-                vip.check().filter(|_| is_present(it)).map(|check| check.target(it.address))
-            }),
-        );
-        ports
+    /// Those of the backends that are not gone, and of their health checks, with the protocols in which they answer.
+    pub fn service_ports(&self) -> BTreeSet<(ServicePort, VipProtocol)> {
+        let checks = self
+            .ports(|vip, it| vip.check().filter(|_| is_present(it)).map(|check| check.target(it.address)));
+        let backends = self.backend_ports().into_iter().map(|(port, vip)| (port, vip.protocol));
+        backends.chain(checks.into_iter().map(|(port, _)| (port, VipProtocol::Tcp))).collect()
     }
 
-    pub(crate) fn backend_ports(&self) -> BTreeSet<ServicePort> {
+    pub(crate) fn backend_ports(&self) -> BTreeSet<(ServicePort, VipId)> {
         self.ports(|_, backend| is_present(backend).then_some(backend.address))
     }
 
-    /// Remembers the ports that were listed `before` this configuration and have left it, since their backends still drain.
-    /// One is forgotten once its backend is gone.
-    pub(crate) fn retire_ports(&self, before: BTreeSet<ServicePort>, retired: &mut Vec<ServicePort>) {
-        let listed = self.ports(|_, backend| Some(backend.address));
+    /// How format 7 remembers the ports that have left the `old` configuration. It forgets one that any VIP lists.
+    pub(crate) fn retire_ports(&self, old: &Self, retired: &mut Vec<ServicePort>) {
+        let [before, listed] = [old.backend_ports(), self.ports(|_, backend| Some(backend.address))]
+            .map(|ports| BTreeSet::from_iter(ports.into_iter().map(|(port, _)| port)));
         retired.extend(before);
         retired.retain(|port| !listed.contains(port));
         retired.drain(..retired.len().saturating_sub(MAX_RETIRED_PORTS));
     }
 
-    fn ports(&self, port_of: impl Fn(&Vip, &Backend) -> Option<SocketAddr>) -> BTreeSet<ServicePort> {
+    fn ports(
+        &self,
+        port_of: impl Fn(&Vip, &Backend) -> Option<SocketAddr>,
+    ) -> BTreeSet<(ServicePort, VipId)> {
         let mut ports = BTreeSet::new();
         for (vip, tenant) in self.vips.iter().filter_map(|vip| Some((vip, self.tenant_of(vip)?))) {
             let all = vip.backends.iter().filter_map(|backend| port_of(vip, backend));
             let listed = all.filter(|&address| must_be_listed(vip, address));
-            ports.extend(listed.map(|address| ServicePort(tenant, address)));
+            ports.extend(listed.map(|address| (ServicePort(tenant, address), vip.id())));
         }
         ports
     }

@@ -1,0 +1,150 @@
+//! VIPs and backends' ports that change hands: whose flows end, whose go on, and who may call out.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use ferry_flows::{Discard, Policy};
+use ferry_wire::Side::{Backends, Outside, Tenants};
+use ferry_wire::config::{Backend, Vip, VipProtocol};
+use ferry_wire::removal::Removal;
+use ferry_wire::table::{Change, RoutingTable};
+use ferry_wire::{Config, VERSION};
+
+use crate::tier::*;
+
+const HOST: SocketAddrV4 = end([10, 0, 0, 2], 5060);
+const SLOTS: u32 = 16;
+
+/// Forwards each of these to the same port of a tenant's host.
+fn forwards(vips: &[SocketAddrV4], protocol: VipProtocol) -> Config {
+    let vip = |&address: &SocketAddrV4| Vip {
+        tenant: Some("default".into()),
+        protocol,
+        ..Vip::new(address.into(), vec![Backend::new(HOST.into(), 1)])
+    };
+    Config { vips: vips.iter().map(vip).collect(), ..config(SLOTS) }
+}
+
+fn both(vips: &[SocketAddrV4]) -> Config {
+    forwards(vips, VipProtocol::Both)
+}
+
+fn gone(vip: SocketAddrV4) -> Config {
+    let mut config = both(&[vip]);
+    config.vips[0].backends[0].make_gone();
+    config
+}
+
+fn sweep(tier: &mut Tier) {
+    for slot in &mut tier.slots {
+        while slot.has_removals_to_apply(&tier.cx.policy) {
+            slot.apply_removals(&mut tier.cx);
+        }
+    }
+}
+
+fn with_a_client(config: &Config) -> Tier {
+    let mut tier = Tier::new(config);
+    tier.forwards(Outside, &udp(CLIENT, VIP), Tenants);
+    tier
+}
+
+#[test]
+fn a_removed_vip_loses_the_flows_of_backends_that_it_no_longer_listed() {
+    let (mut tier, mut table) =
+        (with_a_client(&both(&[VIP])), table_after(VERSION, &[&both(&[VIP]), &both(&[])]));
+    table.apply(&Change::Removed(vec![Removal::Vip { vip: VIP.into(), protocol: VipProtocol::Both }]));
+    tier.cx.policy = Policy::of(&table);
+    sweep(&mut tier);
+    assert_eq!((tier.counts().0, tier.notices().len()), (0, 2));
+}
+
+#[test]
+fn a_vip_that_returns_keeps_its_old_flows_only_if_it_has_the_same_tenant() {
+    for (next, side) in [(both(&[VIP]), Tenants), (config(SLOTS), Backends)] {
+        let mut tier = with_a_client(&both(&[VIP]));
+        tier.follow(&[&both(&[VIP]), &both(&[]), &next]);
+        tier.forwards(Outside, &udp(CLIENT, VIP), side);
+        assert_eq!(tier.notices().is_empty(), side == Tenants);
+    }
+}
+
+#[test]
+fn a_backend_drains_from_one_vip_though_it_is_removed_from_another() {
+    let all = both(&[VIP, OTHER_VIP]);
+    let mut tier = with_a_client(&all);
+    tier.follow(&[&all, &both(&[OTHER_VIP]), &gone(OTHER_VIP), &both(&[])]);
+    assert_eq!(tier.maps(&udp(HOST, CLIENT)), VIP);
+}
+
+#[test]
+fn a_forward_ends_the_translated_flows_from_its_port_in_its_own_protocol_only() {
+    let mut tier = Tier::new(&both(&[]));
+    let port = tier.maps(&udp(HOST, SERVER));
+    let connection = tier.maps(&tcp(HOST, SERVER, SYN, 1, 0));
+    tier.forwards(Outside, &tcp(SERVER, connection, SYN_ACK, 7, 2), Tenants);
+    tier.follow(&[&both(&[]), &forwards(&[VIP], VipProtocol::Tcp)]);
+    sweep(&mut tier);
+    assert_eq!(tier.counts(), (1, 1));
+    assert!(tier.notices().iter().any(|(_, it)| it.destination == SERVER));
+    assert_eq!(tier.maps(&udp(HOST, SERVER)), port);
+    tier.maps(&udp(HOST, CLIENT));
+}
+
+#[test]
+fn a_port_calls_out_as_soon_as_its_forward_is_left_out_and_still_answers_its_clients() {
+    let mut tier = with_a_client(&both(&[VIP]));
+    tier.follow(&[&both(&[VIP]), &both(&[])]);
+    let port = tier.maps(&udp(HOST, SERVER));
+    assert_eq!(tier.forwards(Outside, &udp(SERVER, port), Tenants).destination, HOST);
+    assert_eq!([SERVER, CLIENT].map(|to| tier.maps(&udp(HOST, to))), [port, VIP]);
+    let port = tier.maps(&tcp(HOST, SERVER, SYN, 1, 0));
+    tier.forwards(Outside, &tcp(SERVER, port, SYN_ACK, 7, 2), Tenants);
+    assert_eq!(tier.maps(&tcp(HOST, SERVER, ACK, 2, 8)), port);
+}
+
+#[test]
+fn a_removed_backends_stream_does_not_reach_its_client_from_the_pool() {
+    let mut tier = with_a_client(&both(&[VIP]));
+    tier.follow(&[&both(&[VIP]), &gone(VIP), &both(&[])]);
+    for _ in 0..10 {
+        tier.answers(Tenants, &udp(HOST, CLIENT), Discard::NoFlow);
+        tier.maps(&udp(HOST, SERVER));
+        tier.wait(Duration::from_secs(60));
+    }
+    tier.wait(Duration::from_secs(61));
+    assert_ne!(tier.maps(&udp(HOST, CLIENT)), VIP);
+}
+
+#[test]
+fn a_vip_that_ceases_to_take_udp_keeps_those_flows_even_through_an_upgrade() {
+    for format in [7, VERSION] {
+        let mut tier = with_a_client(&both(&[VIP]));
+        let mut table = table_after(format, &[&both(&[VIP]), &forwards(&[VIP], VipProtocol::Tcp)]);
+        table.slots[0].epoch = RoutingTable::FIRST_EPOCH;
+        table.apply(&Change::Finalized { format: VERSION });
+        tier.cx.policy = Policy::of(&table);
+        assert_eq!(tier.maps(&udp(HOST, CLIENT)), VIP);
+    }
+}
+
+#[test]
+fn a_flow_from_a_port_that_the_table_has_to_forget_is_ended_and_not_remapped() {
+    let (mut tier, mut many) = (Tier::new(&both(&[VIP])), both(&[OTHER_VIP]));
+    many.vips[0].backends = (0..8192).map(|n| Backend::new(nth(TENANT, n).into(), 1)).collect();
+    let history = [&both(&[VIP]), &both(&[]), &many, &both(&[])];
+    tier.follow(&history[..2]);
+    tier.maps(&udp(HOST, SERVER));
+    tier.follow(&history);
+    sweep(&mut tier);
+    assert_eq!((tier.counts().0, tier.notices().len()), (0, 2));
+}
+
+#[test]
+fn a_forward_on_a_port_of_the_pool_keeps_its_udp_when_it_is_left_out_and_put_back() {
+    let port = end([203, 0, 113, 1], 8080);
+    let mut tier = Tier::new(&both(&[port]));
+    tier.forwards(Outside, &udp(CLIENT, port), Tenants);
+    tier.follow(&[&both(&[port]), &both(&[]), &both(&[port])]);
+    tier.forwards(Outside, &udp(CLIENT, port), Tenants);
+}

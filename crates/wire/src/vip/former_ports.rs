@@ -1,0 +1,125 @@
+//! The listed ports whose backends have left a VIP.
+//!
+//! Nobody knows when the last flow of such a backend ends, nor when the backend stops sending to its clients. So switches go on
+//! steering the port's packets by their destination. That slot knows whether a packet is for a client of the VIP, and
+//! translates it if it is not. The port is thus free for calling out at once, and need not be forgotten for that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::service_ports::MAX_RETIRED_PORTS;
+use super::{ServicePort, VipProtocol};
+use crate::Config;
+use crate::format::FIRST_TAGGED;
+use crate::removal::Removal;
+use crate::table::RoutingTable;
+
+/// A port, its protocols, and the VIP from which it drains, unless its flows there have been ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FormerPort(pub ServicePort, pub VipProtocol, pub Option<std::net::SocketAddr>);
+
+/// Why a port's packets are steered like a backend's. If it has several roles, the last of these counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PortRole {
+    /// It was a backend's, whose flows have been ended.
+    Gone,
+    /// Its backend was left out, and may still have flows.
+    LeftOut,
+    /// The configuration lists it, so it only answers.
+    Listed,
+}
+
+impl RoutingTable {
+    /// The ports whose packets are steered like a backend's, beside the low ones of `edge.backends_vni`.
+    pub fn steered_ports(&self) -> impl Iterator<Item = (ServicePort, VipProtocol, PortRole)> {
+        self.steered_ports_under(&self.config)
+    }
+
+    fn steered_ports_under(
+        &self,
+        config: &Config,
+    ) -> impl Iterator<Item = (ServicePort, VipProtocol, PortRole)> {
+        // In format 7 every such port only answers, in both protocols.
+        let is_old = self.format == FIRST_TAGGED;
+        let listed = config.service_ports().into_iter().map(move |(port, protocol)| {
+            (port, if is_old { VipProtocol::Both } else { protocol }, PortRole::Listed)
+        });
+        let role = if is_old { PortRole::Listed } else { PortRole::LeftOut };
+        let retired = self.retired_ports.iter().map(move |&port| (port, VipProtocol::Both, role));
+        let former = self.former_ports.iter().map(|&FormerPort(port, protocol, vip)| {
+            (port, protocol, vip.map_or(PortRole::Gone, |_| PortRole::LeftOut))
+        });
+        listed.chain(retired).chain(former)
+    }
+
+    /// Remembers the backends' ports that only the `old` configuration has. Gives a removal for each port that is now steered
+    /// in another way.
+    pub(crate) fn keep_former_ports(&mut self, old: &Config) -> Vec<Removal> {
+        if old.vips == self.config.vips {
+            return Vec::new();
+        }
+        let before = self.protocols_by_port(old);
+        let (was, is) = (old.backend_ports(), self.config.backend_ports());
+        let left = was.difference(&is).map(|&(port, vip)| FormerPort(port, vip.protocol, Some(vip.address)));
+        self.former_ports.extend(left);
+        self.trim_former_ports();
+        let after = self.protocols_by_port(&self.config);
+        let ports: BTreeSet<_> = before.keys().chain(after.keys()).collect();
+        let removal = |&port: &ServicePort| {
+            let has = |ports: &BTreeMap<_, VipProtocol>, one| {
+                ports.get(&port).is_some_and(|&it| it.union(one) == it)
+            };
+            let changed = [VipProtocol::Tcp, VipProtocol::Udp]
+                .into_iter()
+                .filter(|&it| has(&before, it) != has(&after, it));
+            Some(Removal::SourcePort(port, changed.reduce(VipProtocol::union)?))
+        };
+        ports.into_iter().filter_map(removal).collect()
+    }
+
+    fn protocols_by_port(&self, config: &Config) -> BTreeMap<ServicePort, VipProtocol> {
+        let mut ports = BTreeMap::new();
+        for (port, protocol, _) in self.steered_ports_under(config) {
+            ports.entry(port).and_modify(|it| *it = protocol.union(*it)).or_insert(protocol);
+        }
+        ports
+    }
+
+    /// Drops the older of two like entries. Beyond the limit it drops the oldest, and first those that no longer drain.
+    fn trim_former_ports(&mut self) {
+        let (ports, mut seen) = (&mut self.former_ports, BTreeSet::new());
+        ports.reverse();
+        ports.retain(|&it| seen.insert(it));
+        ports.reverse();
+        let excess = ports.len().saturating_sub(MAX_RETIRED_PORTS);
+        ports.extract_if(.., |it| it.2.is_none()).take(excess).for_each(drop);
+        ports.drain(..ports.len().saturating_sub(MAX_RETIRED_PORTS));
+    }
+
+    /// Notes which of them have no flows left after these removals.
+    pub(crate) fn end_drains(&mut self, removals: &[Removal]) {
+        let mut ended = BTreeSet::new();
+        for removal in removals {
+            let (vip, backend, protocol) = match *removal {
+                Removal::Backend { vip, backend, protocol } => (vip, Some(backend), protocol),
+                Removal::Vip { vip, protocol } => (vip, None, protocol),
+                _ => continue,
+            };
+            ended.extend(protocol.each().iter().map(|&protocol| (vip, backend, protocol)));
+        }
+        for FormerPort(ServicePort(_, backend), protocol, vip) in &mut self.former_ports {
+            let has_ended =
+                |vip, one| [None, Some(*backend)].iter().any(|&it| ended.contains(&(vip, it, one)));
+            vip.take_if(|&mut vip| protocol.each().iter().all(|&one| has_ended(vip, one)));
+        }
+    }
+
+    /// For the step from format 7, which did not note that a VIP ceased to take a protocol. Such flows may still be open.
+    pub(crate) fn keep_other_protocols(&mut self) {
+        let narrow =
+            self.config.backend_ports().into_iter().filter(|(_, vip)| vip.protocol != VipProtocol::Both);
+        let ports = narrow.map(|(port, vip)| FormerPort(port, VipProtocol::Both, Some(vip.address)));
+        self.former_ports.extend(ports.take(MAX_RETIRED_PORTS));
+    }
+}
