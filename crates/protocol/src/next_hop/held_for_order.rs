@@ -158,6 +158,24 @@ impl HeldForOrder {
         true
     }
 
+    /// Drops the packets that `which` picks, by the network that each goes to. Returns how many they were.
+    pub fn drop_those(&mut self, which: impl Fn(Network, &[u8]) -> bool) -> usize {
+        let mut dropped = 0;
+        for wait in self.waits.values_mut() {
+            wait.packets.retain(|(line, packet)| {
+                let is_picked = which(line.0, packet);
+                if is_picked {
+                    wait.bytes -= packet.len() + OVERHEAD_BYTES;
+                    self.bytes -= packet.len() + OVERHEAD_BYTES;
+                    shorten(&mut self.lines, *line);
+                    dropped += 1;
+                }
+                !is_picked
+            });
+        }
+        dropped
+    }
+
     /// Some of the packets whose wait is over, in order. Call it once a turn.
     pub fn take_due(&mut self, now: Time) -> Vec<Packet> {
         let (most, mut due) = (LET_GO_PER_TURN + std::mem::take(&mut self.kept_in_turn), Vec::new());
@@ -176,11 +194,7 @@ impl HeldForOrder {
             {
                 wait.bytes -= packet.1.len() + OVERHEAD_BYTES;
                 self.bytes -= packet.1.len() + OVERHEAD_BYTES;
-                if let Entry::Occupied(line) = self.lines.entry(packet.0).and_modify(|(_, count)| *count -= 1)
-                    && line.get().1 == 0
-                {
-                    line.remove();
-                }
+                shorten(&mut self.lines, packet.0);
                 due.push(packet);
             }
             now < wait.until || !wait.packets.is_empty()
@@ -200,6 +214,14 @@ impl HeldForOrder {
 
     pub fn due_at(&self) -> Time {
         self.due_at
+    }
+}
+
+fn shorten(lines: &mut HashMap<Line, (WaitId, usize)>, line: Line) {
+    if let Entry::Occupied(line) = lines.entry(line).and_modify(|(_, count)| *count -= 1)
+        && line.get().1 == 0
+    {
+        line.remove();
     }
 }
 

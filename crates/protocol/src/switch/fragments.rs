@@ -106,6 +106,16 @@ impl Fragments {
         );
     }
 
+    /// Drops the packets that `which` picks, by when each began to wait, its VNI and its source.
+    pub fn drop_those(&mut self, dropped: &mut Tally, which: impl Fn(Time, u32, IpAddr) -> bool) {
+        let is_picked =
+            |&Partial { key: (_, vni, _, source, ..), began, .. }: &Partial| which(began, vni, source);
+        let picked = self.waiting.iter().filter(|(_, it)| is_picked(it)).map(|(&serial, _)| serial);
+        for serial in Vec::from_iter(picked) {
+            self.remove(serial).iter().flat_map(|it| &it.pieces).for_each(|_| dropped.count(REASON));
+        }
+    }
+
     fn remove(&mut self, serial: u64) -> Option<Partial> {
         let partial = self.waiting.remove(&serial)?;
         self.serials.remove(&partial.key);

@@ -31,6 +31,7 @@ impl Life<'_> {
             state.cx.policy.follow(self.membership.table());
             state.slots.configure(config, self.membership.threads());
             state.egress.configure(config, state.timing.payload_bytes);
+            self.follow_hand_overs();
         }
         if changed.config || changed.members {
             self.state.fabric.follow(self.now, NodeId::Worker(self.state.me.worker), self.membership.table());

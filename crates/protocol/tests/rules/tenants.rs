@@ -293,3 +293,166 @@ fn in_a_shared_vni_no_tenant_sends_an_error_about_anothers_flow() {
         assert_eq!(counter(&bench.switch, "packets_total") > before, is_taken, "{sender:?}");
     }
 }
+
+fn udp(source: SocketAddrV4, destination: SocketAddrV4, vni: u32) -> Vec<u8> {
+    let mut datagram = Vec::new();
+    let packet = Packet { source, destination, transport: Transport::Udp, payload: &[] };
+    edge::write_vxlan(&mut datagram, vni, [2; 6], &packet.to_vec());
+    datagram
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Waits {
+    InTheSwitchsSocket,
+    OnItsWayToTheWorker,
+}
+
+impl Bench {
+    /// No node is told.
+    fn log_config(&mut self, change: impl FnOnce(&mut ferry_wire::Config)) {
+        let mut config = self.tier.cluster.config().clone();
+        change(&mut config);
+        self.tier.log(Record::Configured { config: config.into() });
+        self.tier.log(Record::Spread);
+    }
+
+    /// Whether a packet passes that has waited during a change.
+    fn passes_after(&mut self, datagram: &[u8], waits: Waits, change: &dyn Fn(&mut Self)) -> bool {
+        let arrived_at = self.tier.now;
+        if waits == Waits::OnItsWayToTheWorker {
+            self.switch.handle_edge(arrived_at, arrived_at, self.peer, datagram);
+        }
+        self.tier.now = arrived_at + ms(1);
+        change(self);
+        // The switch is not polled, so that nothing of what it has for the worker is lost.
+        let table = ferry_wire::message::Message::Order(self.tier.cluster.table.identity, self.tier.table());
+        let leader = NodeId::Coordinator(Default::default());
+        self.switch.handle_message(self.tier.now, leader, table.clone());
+        self.worker.handle_message(self.tier.now, leader, table);
+        if waits == Waits::InTheSwitchsSocket {
+            self.switch.handle_edge(self.tier.now, arrived_at, self.peer, datagram);
+        }
+        !self.run().is_empty()
+    }
+}
+
+#[test]
+fn a_packet_that_waits_while_its_range_changes_hands_is_not_taken_for_the_next_holders() {
+    let log = |bench: &mut Bench, name: &str, it| bench.tier.log(Record::Tenants([(name.into(), it)].into()));
+    let replace = |bench: &mut Bench, name| {
+        log(bench, "old", None);
+        log(bench, name, tenant(5001, "10.0.0.0/8"));
+    };
+    type HandOver<'a> = (u32, bool, &'a dyn Fn(&mut Bench));
+    let hand_overs: [HandOver; 6] = [
+        (5001, false, &|bench| replace(bench, "new")),
+        (5001, false, &|bench| replace(bench, "old")),
+        (5001, true, &|bench| log(bench, "new", tenant(5001, "10.1.0.0/24"))),
+        (DEFAULT, true, &|bench| log(bench, "new", tenant(DEFAULT, "10.1.0.0/24"))),
+        (DEFAULT, true, &|bench| {
+            [tenant(DEFAULT, "10.1.0.0/24"), None].into_iter().for_each(|it| log(bench, "new", it))
+        }),
+        (DEFAULT, false, &|bench| bench.log_config(|config| config.edge.routes[1].mac = [8; 6])),
+    ];
+    for (number, (vni, keeps_neighbour, hand_over)) in hand_overs.into_iter().enumerate() {
+        for waits in [Waits::InTheSwitchsSocket, Waits::OnItsWayToTheWorker] {
+            for (host, is_kept) in [(HOST, false), (NEIGHBOUR, keeps_neighbour)] {
+                let mut bench = Bench::new();
+                bench.change([("old", tenant(5001, "10.0.0.0/8"))]);
+                let passes = bench.passes_after(&udp(host, SERVER, vni), waits, hand_over);
+                assert_eq!(passes, is_kept, "hand-over {number}, from {host}, {waits:?}");
+                assert!(
+                    bench.open(vni, host).is_some(),
+                    "the next holder is refused after {number}, {waits:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_packet_that_waits_while_its_tenant_only_rearranges_its_routes_passes() {
+    for prefix in ["10.0.0.0/8", "10.1.0.0/24"] {
+        let mut bench = Bench::new();
+        bench.change([("one", tenant(5001, "10.1.0.0/16"))]);
+        let change =
+            |it: &mut Bench| it.tier.log(Record::Tenants([("one".into(), tenant(5001, prefix))].into()));
+        assert!(bench.passes_after(&udp(HOST, SERVER, 5001), Waits::InTheSwitchsSocket, &change));
+    }
+}
+
+#[test]
+fn a_packet_that_waits_while_its_vip_changes_hands_does_not_reach_the_next_holder() {
+    use ferry_wire::config::{Backend, Vip};
+    let address: SocketAddrV4 = "198.51.100.1:5004".parse().unwrap();
+    let give_to = |bench: &mut Bench, name: &str| {
+        let vip = Vip::new(address.into(), vec![Backend::new(HOST.into(), 1)]);
+        bench.log_config(|config| config.vips = vec![Vip { tenant: Some(name.into()), ..vip }]);
+    };
+    for waits in [Waits::InTheSwitchsSocket, Waits::OnItsWayToTheWorker] {
+        for (next, vni) in [("one", 5001), ("two", 5002)] {
+            let mut bench = Bench::new();
+            bench.change([("one", tenant(5001, "10.1.0.0/16")), ("two", tenant(5002, "10.1.0.0/16"))]);
+            give_to(&mut bench, "one");
+            bench.change([]);
+            let passes = bench.passes_after(&udp(SERVER, address, OUTSIDE), waits, &|it| give_to(it, next));
+            assert_eq!(passes, next == "one", "{waits:?}");
+            assert_eq!(bench.stream(Some(address)), Some(vni), "{waits:?}");
+        }
+    }
+}
+
+#[test]
+fn a_fragment_from_the_last_holder_of_an_unnamed_range_joins_no_packet_of_the_next() {
+    let packet = Packet { source: HOST, destination: SERVER, transport: Transport::Udp, payload: &[7; 1000] };
+    let (mut packet, mut pieces) = (packet.to_vec(), Vec::new());
+    let mut ip = *ipv4::split(&packet).unwrap().0;
+    ip.fragment.set(0);
+    ip.write_with_checksum(&mut packet[..20]);
+    fragment::split(&packet, 576, |piece| pieces.push(piece.to_vec()));
+    let mut bench = Bench::new();
+    bench.send_packet(DEFAULT, &pieces[1]);
+    bench.log_config(|config| config.edge.routes[1].mac = [8; 6]);
+    bench.change([]);
+    (0..6).for_each(|_| _ = bench.run());
+    assert_eq!([0, 1].map(|at| bench.send_packet(DEFAULT, &pieces[at]).is_some()), [false, true]);
+}
+
+/// How many answers a request for 10.1.0.1 gets.
+fn ask_for_gateway(bench: &mut Bench, vni: u32, mac: [u8; 6], sender: [u8; 4]) -> usize {
+    let vxlan = [[8, 0, 0, 0], (vni << 8).to_be_bytes()].concat();
+    let frame = [&vxlan[..], &[0xFF; 6], &mac, &[8, 6, 0, 1, 8, 0, 6, 4, 0, 1]].concat();
+    let request = [&frame[..], &mac, &sender, &[0; 6], &[10, 1, 0, 1]].concat();
+    bench.switch.handle_edge(bench.tier.now, bench.tier.now, bench.peer, &request);
+    bench.tier.poll(&mut bench.switch).edge_replies.iter().count()
+}
+
+/// Linux does so in order to answer a barrier ping.
+#[test]
+fn a_tenants_host_that_asks_from_its_underlay_address_is_answered() {
+    let mut bench = Bench::new();
+    bench.change([("one", tenant(5001, "10.1.0.0/16"))]);
+    let answers = [7, 8].map(|last| ask_for_gateway(&mut bench, 5001, [2, 0, 0, 0, 0, last], [127, 0, 0, 7]));
+    assert_eq!(answers, [1, 0]);
+}
+
+/// It compares the quickest of many answers, which a busy machine does not slow. A scan takes a thousand times as long.
+#[test]
+fn an_answer_to_arp_takes_no_longer_for_a_tenant_with_many_routes() {
+    let [few, many] = [1, 20_000].map(|count: u32| {
+        let (mut bench, mut large) = (Bench::new(), tenant(5001, "10.1.0.0/16").unwrap());
+        let route = large.routes[0].clone();
+        let hosts = (1..count).map(|host| std::net::IpAddr::from((0x0A02_0000 + host).to_be_bytes()));
+        large
+            .routes
+            .extend(hosts.map(|it| ferry_wire::tenant::TenantRoute { prefix: it.into(), ..route.clone() }));
+        bench.change([("one", Some(large))]);
+        let time = |_| {
+            let began = std::time::Instant::now();
+            assert_eq!(ask_for_gateway(&mut bench, 5001, route.mac, HOST.ip().octets()), 1);
+            began.elapsed()
+        };
+        (0..200).map(time).min().unwrap()
+    });
+    assert!(many < few * 50, "{many:?} against {few:?}");
+}

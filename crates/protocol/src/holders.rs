@@ -1,0 +1,155 @@
+//! When ranges and VIPs changed hands, by this node's clock.
+//!
+//! A packet may wait in a socket, on a link or in a worker while its sender's range, or the VIP that it is for, passes to
+//! another customer. It must not then be taken for that customer's. So a packet counts only if the table that this node had
+//! when the packet arrived gave it the same holder as the present one does.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use ferry_wire::packet::ip;
+use ferry_wire::removal::Removal;
+use ferry_wire::table::{RoutingTable, Version};
+use ferry_wire::tenant::{Named, Tenants};
+use ferry_wire::{Network, Side, Time};
+use foldhash::{HashMap, HashSet};
+use ipnet::IpNet;
+
+/// What such a packet is counted under.
+pub const CHANGED_HANDS: &str = "changed_hands";
+/// A change is remembered for at least this long.
+const REMEMBER_FOR: Duration = Duration::from_hours(1);
+
+/// A prefix in a VNI.
+type Range = (u32, IpNet);
+/// A VIP's address, and the number of one protocol.
+type Service = (SocketAddr, u8);
+
+#[derive(Default)]
+pub struct Holders {
+    /// Nothing has changed hands since then.
+    pub changed_at: Time,
+    /// Each time that a route to tenants came, went or got another tenant, oldest first, with whose it was from then on.
+    routes: HashMap<Range, Vec<(Time, Option<Network>)>>,
+    /// When this node last heard that a network had lost these hosts. It may have them back, as another customer's.
+    losses: HashMap<(Network, IpNet), Time>,
+    /// Those that are listed or retired.
+    vips: HashMap<Service, VipHolder>,
+    /// These three are as of the last table.
+    version: Version,
+    tenants: Tenants,
+    default_routes: HashMap<Range, Network>,
+    prune_at: Time,
+}
+
+struct VipHolder {
+    network: Network,
+    /// When it took the VIP over from another.
+    since: Time,
+}
+
+impl Holders {
+    /// Takes in a table. `tenants` are the named tenants whose routes are to be followed.
+    pub fn follow(&mut self, now: Time, table: &RoutingTable, tenants: &Tenants) {
+        if now >= self.prune_at {
+            self.prune(now, table);
+        }
+        self.follow_routes(now, table, tenants);
+        self.follow_vips(now, table);
+        let seen = std::mem::replace(&mut self.version, table.version);
+        for (_, removal) in table.removals.iter().rev().take_while(|&&(version, _)| version > seen) {
+            match *removal {
+                Removal::Hosts { side, prefix } => _ = self.losses.insert((side.into(), prefix.trunc()), now),
+                Removal::Tenant { tenant, prefix, .. } => {
+                    _ = self.losses.insert((tenant.into(), prefix.trunc()), now)
+                }
+                _ => continue,
+            }
+            self.changed_at = now;
+        }
+    }
+
+    fn follow_routes(&mut self, now: Time, table: &RoutingTable, tenants: &Tenants) {
+        let edge = &table.config.edge;
+        let of_default = edge.routes.iter().filter(|route| route.side == Side::Tenants);
+        let mut after =
+            HashMap::from_iter(of_default.map(|it| ((edge.tenants_vni, it.prefix.trunc()), it.side.into())));
+        let mut before = std::mem::replace(&mut self.default_routes, after.clone());
+        let old = std::mem::replace(&mut self.tenants, tenants.clone());
+        for [was, is] in tenants.replaced_since(&old) {
+            if !was.zip(is).is_some_and(|(was, is)| ranges(was).eq(ranges(is))) {
+                before.extend(was.into_iter().flat_map(|it| ranges(it)));
+                after.extend(is.into_iter().flat_map(|it| ranges(it)));
+            }
+        }
+        let gone = before.keys().filter(|range| !after.contains_key(range)).map(|&range| (range, None));
+        let gained = after.iter().filter(|&(range, holder)| before.get(range) != Some(holder));
+        for (range, holder) in gone.chain(gained.map(|(&range, &holder)| (range, Some(holder)))) {
+            self.routes.entry(range).or_default().push((now, holder));
+            self.changed_at = now;
+        }
+    }
+
+    fn follow_vips(&mut self, now: Time, table: &RoutingTable) {
+        for vip in &table.config.vips {
+            let Some(tenant) = table.config.tenant_of(vip) else { continue };
+            let network = tenant.map_or(Network::BACKENDS, Network::from);
+            for &protocol in vip.protocol.each() {
+                let holder = self.vips.entry((vip.address, protocol as u8));
+                let holder = holder.or_insert(VipHolder { network, since: Time::ZERO });
+                if holder.network != network {
+                    (*holder, self.changed_at) = (VipHolder { network, since: now }, now);
+                }
+            }
+        }
+    }
+
+    fn prune(&mut self, now: Time, table: &RoutingTable) {
+        self.prune_at = now + REMEMBER_FOR;
+        self.losses.retain(|_, &mut at| now - at < REMEMBER_FOR);
+        self.routes.retain(|_, changes| {
+            let old = changes.partition_point(|&(at, _)| now - at >= REMEMBER_FOR);
+            changes.drain(..old.saturating_sub(1));
+            changes.iter().any(|(_, holder)| holder.is_some())
+        });
+        let known =
+            HashSet::from_iter(table.config.vips.iter().map(|vip| &vip.address).chain(&table.retired_vips));
+        self.vips.retain(|(address, _), _| known.contains(address));
+    }
+
+    /// Whether the packet is for a VIP that has changed hands since then.
+    pub fn has_vip_changed_hands(&self, since: Time, packet: &[u8]) -> bool {
+        let Ok((ip, payload)) = ip::split_quoted(packet) else { return false };
+        let port = payload.first_chunk().map(|&[_, _, high, low]| u16::from_be_bytes([high, low]));
+        let service = port.zip(ip.protocol()).map(|(port, it)| ((ip.destination(), port).into(), it as u8));
+        service.and_then(|it| self.vips.get(&it)).is_some_and(|holder| since < holder.since)
+    }
+
+    /// The same for a tenant's host in a VNI.
+    pub fn has_host_changed_hands(&self, since: Time, vni: u32, host: IpAddr) -> bool {
+        let holder = self.holder_at(Time::NEVER, vni, host);
+        self.holder_at(since, vni, host) != holder
+            || holder.and_then(|it| self.lost_at(it, host)) > Some(since)
+    }
+
+    fn holder_at(&self, time: Time, vni: u32, host: IpAddr) -> Option<Network> {
+        prefixes(host).find_map(|prefix| {
+            let changes = self.routes.get(&(vni, prefix))?;
+            changes[..changes.partition_point(|&(at, _)| at <= time)].last()?.1
+        })
+    }
+
+    /// When this node last heard that the network had lost the host.
+    pub fn lost_at(&self, network: Network, host: IpAddr) -> Option<Time> {
+        prefixes(host).filter_map(|prefix| self.losses.get(&(network, prefix))).copied().max()
+    }
+}
+
+fn ranges(named: &Named) -> impl Iterator<Item = (Range, Network)> {
+    named.tenant.routes.iter().map(|route| ((named.tenant.vni, route.prefix.trunc()), named.id.into()))
+}
+
+/// All that contain the host, longest first.
+fn prefixes(host: IpAddr) -> impl Iterator<Item = IpNet> {
+    std::iter::successors(Some(IpNet::from(host)), IpNet::supernet)
+}
