@@ -194,3 +194,14 @@ async fn one_member_works_alone_and_its_etcd_dies_with_it() {
         eventually("etcd to die", async || TcpStream::connect(address).err()).await;
     }
 }
+
+/// HTTP/2 has 2 MiB on its way at a time, so this read takes well over the first timeout of two seconds.
+#[tokio::test]
+async fn a_large_log_is_read_over_a_slow_link() {
+    let (members, snapshot) = (Members::start(), Snapshot { index: 1, bytes: vec![7; 16 << 20] });
+    assert_eq!(settle(&mut members.store(), append(1, Some(snapshot.clone()))).await, Reply::Written);
+    let far = Impairment { delay: Duration::from_millis(400), ..Default::default() };
+    members.impair(ALL.map(|member| (CLIENT, Process::Log(member))), far);
+    let read = settle(&mut members.store(), Request::Read { after: 0 }).await;
+    assert!(matches!(read, Reply::Read { snapshot: Some(read), .. } if read == snapshot));
+}

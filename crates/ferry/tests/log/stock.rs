@@ -6,10 +6,13 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use ferry_node::keys::{self, Keys, Role};
+use ferry_node::log::rpc::{Alarm, Op, Txn};
 use ferry_node::log::upkeep::{self, Compaction, Outcome};
 use ferry_node::log::{Access, Store, schema};
 use ferry_wire::log::{Reply, Request, Snapshot};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tempfile::TempDir;
 
 use crate::members::{FERRY, eventually, settle};
@@ -209,5 +212,92 @@ async fn a_renewed_client_certificate_is_used_without_a_restart() {
         let as_windows_saves_it = fs::read_to_string(cluster.file(from)).unwrap().replace('\n', "\r\n");
         fs::write(to, format!("\u{feff}{as_windows_saves_it}")).unwrap();
     }
+    assert_eq!(settle(&mut store, append(1, None)).await, Reply::Written);
+}
+
+#[tokio::test]
+async fn a_backup_writes_nothing_and_so_can_be_taken_of_a_full_database() {
+    let cluster = Cluster::start().await;
+    let log = format!("--log {}:12379 --keys east", cluster.host);
+    cluster.ferry(&format!("restore {}/7-busy.backup {log} --log-prefix /a/", crate::backups::GOLDEN));
+    let member = cluster.store("east", cluster.access("/a/")).best_member().await;
+    let before = member.clone().status().await.unwrap().header;
+    assert!(!cluster.command(FERRY, &format!("backup saved {log}")).output().unwrap().status.success());
+    assert_eq!(member.clone().status().await.unwrap().header.revision, before.revision);
+
+    member.alarm(Alarm { action: 1, member: before.member_id, kind: Alarm::NOSPACE }).await.unwrap();
+    cluster.ferry(&format!("backup saved {log} --log-prefix /a/"));
+}
+
+#[tokio::test]
+async fn a_tier_claims_its_prefix_again_after_the_cluster_has_been_emptied() {
+    let cluster = Cluster::start().await;
+    let mut east = cluster.store("east", cluster.access("/a/"));
+    settle(&mut east, append(1, None)).await;
+    let empty = Txn { success: vec![Op::delete_range(b"a", b"z")], ..Txn::default() };
+    east.best_member().await.txn(empty).await.unwrap();
+    for after in [1, 0] {
+        settle(&mut east, Request::Read { after }).await;
+    }
+    is_told(cluster.store("west", cluster.access("/a/")), append(1, None), "its own --log-prefix").await;
+}
+
+/// Passes one connection on to the cluster's plain port, but denies `Status`, as etcd 3.6.4 does to any user but root.
+async fn deny_status(
+    near: tokio_rustls::Accept<tokio::net::TcpStream>,
+    host: Ipv4Addr,
+) -> anyhow::Result<()> {
+    let mut near = h2::server::handshake(near.await?).await?;
+    let (far, connection) =
+        h2::client::handshake(tokio::net::TcpStream::connect((host, 12378)).await?).await?;
+    tokio::spawn(connection);
+    while let Some((request, mut respond)) = near.accept().await.transpose()? {
+        let (far, (head, mut body)) = (far.clone(), request.into_parts());
+        tokio::spawn(async move {
+            let mut bytes = Vec::new();
+            while let Some(data) = body.data().await {
+                bytes.extend(data?);
+            }
+            if head.uri.path().ends_with("/Status") {
+                let denied = http::Response::builder().header("content-type", "application/grpc");
+                respond.send_response(denied.header("grpc-status", 7).body(())?, true)?;
+                return anyhow::Ok(());
+            }
+            let (answer, mut there) =
+                far.ready().await?.send_request(http::Request::from_parts(head, ()), false)?;
+            there.send_data(bytes.into(), true)?;
+            let (head, mut body) = answer.await?.into_parts();
+            let mut back = respond.send_response(http::Response::from_parts(head, ()), false)?;
+            while let Some(data) = body.data().await {
+                back.send_data(data?, false)?;
+            }
+            Ok(back.send_trailers(body.trailers().await?.unwrap_or_default())?)
+        });
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_cluster_that_tells_only_root_who_leads_serves_all_the_same() {
+    let cluster = Cluster::start().await;
+    let certificate = CertificateDer::from_pem_file(cluster.file("server.pem")).unwrap();
+    let key = PrivateKeyDer::from_pem_file(cluster.file("server.key")).unwrap();
+    let mut tls =
+        rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![certificate], key)
+            .unwrap();
+    tls.alpn_protocols = vec![b"h2".into()];
+    let (acceptor, host) = (tokio_rustls::TlsAcceptor::from(std::sync::Arc::new(tls)), cluster.host);
+    let listener = tokio::net::TcpListener::bind((host, 0)).await.unwrap();
+    let members = Access::to(&[listener.local_addr().unwrap()]).members;
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            tokio::spawn(deny_status(acceptor.accept(near), host));
+        }
+    });
+    let mut store = cluster.store("east", Access { members, ..cluster.access("/a/") });
     assert_eq!(settle(&mut store, append(1, None)).await, Reply::Written);
 }

@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::rpc::{Connection, Op, Status, Txn};
-use super::{Access, Credentials};
+use super::{Access, Credentials, schema};
 use crate::keys::{Keys, Role};
 
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -81,6 +81,14 @@ async fn ask((member, connection): (usize, Connection)) -> Contact {
             Ok(Status { leader: 0, .. }) => {}
             Ok(Status { leader, header, .. }) => {
                 return Contact { term: header.raft_term, leads: leader == header.member_id, member };
+            }
+            // Some releases of etcd 3.6 tell only root who leads. A member that answers a read knows it too.
+            Err(error)
+                if error.downcast_ref().map(tonic::Status::code) == Some(tonic::Code::PermissionDenied) =>
+            {
+                if let Ok(response) = connection.clone().txn(schema::read_head_at(0)).await {
+                    return Contact { term: response.header.raft_term, leads: false, member };
+                }
             }
             Err(error) => tracing::debug!(member, "{error:#}"),
         }

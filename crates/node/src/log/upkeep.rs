@@ -80,8 +80,8 @@ pub async fn run(mut store: Store, options: Options) {
                 Err(_) => warn!("cannot compact the log: no answer in {TIMEOUT:?}"),
             }
         }
-        let status = timeout(TIMEOUT, member.status()).await;
-        noted = status.ok().and_then(Result::ok).map(|status| status.header.revision);
+        let read = timeout(TIMEOUT, member.txn(schema::read_head_at(0))).await;
+        noted = read.ok().and_then(Result::ok).map(|read| read.header.revision);
     }
 }
 
