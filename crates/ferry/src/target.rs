@@ -45,7 +45,7 @@ pub struct Target {
     #[arg(long, global = true, env = "FERRY_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// How long to keep looking for a leader.
-    #[arg(long, global = true, default_value = "15s", value_parser = humantime::parse_duration)]
+    #[arg(long, global = true, default_value = "15s", value_parser = ferry_wire::duration::parse)]
     patience: Duration,
 }
 

@@ -9,21 +9,38 @@ use ferry_wire::{Config, ConfigError, ConfigFile};
 
 use crate::{BadInput, keys};
 
+const FIRST_LINE: &str = "# Written by `ferry config`. Keep the comment at the end, which shows that the file is whole.";
+pub const LAST_LINE: &str = "# End of the configuration.";
+
 /// With no path, every key has its default.
 pub fn read(path: Option<&Path>) -> Result<ConfigFile> {
     path.map_or(Ok(ConfigFile::default()), |path| parse(path, |text| Ok(toml::from_str(text)?)))
 }
 
-/// A file that is to replace a live tier's configuration. One with no key at all is more likely lost than meant.
-pub fn read_change(path: &Path) -> Result<ConfigFile> {
+/// A file that is to replace a live tier's configuration.
+pub struct Replacement {
+    pub file: ConfigFile,
+    /// It has the first line that [`to_text`] writes, and not the last.
+    pub is_cut_short: bool,
+}
+
+/// One with no key at all is more likely lost than meant.
+pub fn read_change(path: &Path) -> Result<Replacement> {
     parse(path, |text| {
         let is_empty = text.parse::<toml::Table>()?.is_empty();
         ensure!(!is_empty, "it has no keys; `ferry config > FILE` writes the live ones, for you to edit");
-        Ok(toml::from_str(text)?)
+        let is_cut_short = text.contains(FIRST_LINE) && !text.contains(LAST_LINE);
+        Ok(Replacement { file: toml::from_str(text)?, is_cut_short })
     })
 }
 
-fn parse(path: &Path, parse: impl FnOnce(&str) -> Result<ConfigFile>) -> Result<ConfigFile> {
+/// TOML that is cut short is often still valid, so a comment at each end shows that a file is whole. A program that rewrites
+/// the file drops both, and keys may be added after the last.
+pub fn to_text(file: &ConfigFile) -> Result<String, toml::ser::Error> {
+    Ok(format!("{FIRST_LINE}\n{}\n{LAST_LINE}\n", toml::to_string(file)?))
+}
+
+fn parse<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
     let file = std::fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text));
     Ok(file.context(path.display().to_string()).map_err(BadInput)?)
 }
@@ -38,13 +55,13 @@ pub fn founding(file: ConfigFile) -> Result<Config, ConfigError> {
 #[command(next_help_heading = "Timeouts that were longer in the lost tier, and must be waited out")]
 pub struct OldTimeouts {
     /// The longest that `timeouts.udp` has been.
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = ferry_wire::duration::parse)]
     udp_timeout: Option<Duration>,
     /// The longest that `timeouts.dns_ntp` has been.
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = ferry_wire::duration::parse)]
     dns_ntp_timeout: Option<Duration>,
     /// The longest that `timeouts.icmp` has been.
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = ferry_wire::duration::parse)]
     icmp_timeout: Option<Duration>,
 }
 

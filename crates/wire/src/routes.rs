@@ -248,7 +248,7 @@ fn settings(Route { via, bundled, health_check, mtu, .. }: Route) -> Settings {
 }
 
 /// Linux sends from 127.0.0.1 for a program that has not bound its socket, so that stands for any next hop on loopback.
-fn senders(via: &[SocketAddr]) -> Vec<IpAddr> {
+pub(crate) fn senders(via: &[SocketAddr]) -> Vec<IpAddr> {
     let mut senders = Vec::from_iter(via.iter().map(|hop| hop.ip().to_canonical()));
     if senders.iter().any(IpAddr::is_loopback) {
         senders.push(Ipv4Addr::LOCALHOST.into());

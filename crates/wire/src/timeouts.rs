@@ -13,25 +13,25 @@ const MAX_TIMEOUT: Duration = Duration::from_hours(7 * 24);
 #[serde(default, deny_unknown_fields)]
 pub struct Timeouts {
     /// RFC 4787 REQ-5.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub udp: Duration,
     /// For UDP to ports 53 and 123. RFC 4787 REQ-5a.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub dns_ntp: Duration,
     /// RFC 5508 REQ-2.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub icmp: Duration,
     /// RFC 5382 REQ-5.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub tcp_established: Duration,
     /// While opening, or once both ends have sent a FIN. RFC 5382 REQ-5.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub tcp_transitory: Duration,
     /// From a flow's end until its port may be used towards the same remote end. RFC 6888 REQ-8.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub port_hold_down: Duration,
     /// How long a successor passes only those TCP segments from outside that prove their connection.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub inherited_ports: Duration,
 }
 
@@ -59,11 +59,11 @@ impl Timeouts {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Connectionless {
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub udp: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub dns_ntp: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub icmp: Duration,
 }
 

@@ -76,3 +76,54 @@ fn it_is_harmful_to_stop_answering_arp_for_a_gateway() {
     };
     assert_eq!(["'10.0.0.2'", "'10.0.0.1', '10.0.0.2'", ""].map(harms), [1, 0, 0]);
 }
+
+const ACME: &str = "[tenants.acme]\nvni = 5001
+routes = [{ prefix = '10.0.0.0/24', via = ['192.0.2.7:4789'], mac = '02:00:00:00:00:07' }]\n";
+
+#[test]
+fn it_is_harmful_to_take_a_peer_or_a_gateway_from_a_named_tenant() {
+    let harms = |new, old| read(&format!("{ACME}{new}")).withdrawals(&read(&format!("{ACME}{old}"))).len();
+    let peers = ["", "peers = ['192.0.2.8/32']", "peers = ['192.0.2.0/24']", "peers = ['192.0.2.8/32', '192.0.2.9/32']"];
+    assert_eq!(peers.map(|new| harms(new, "peers = ['192.0.2.8/31']")), [1, 1, 0, 0]);
+    assert_eq!(harms("", "peers = ['192.0.2.7/32']"), 0, "it is the next hop of every route");
+    let gateways = ["gateways = ['10.0.0.2']", "gateways = ['10.0.0.1', '10.0.0.2']", ""];
+    assert_eq!(gateways.map(|new| harms(new, "gateways = ['10.0.0.1']")), [1, 0, 0]);
+}
+
+#[test]
+fn a_peer_that_sends_only_for_a_named_tenant_is_not_said_to_be_dropped() {
+    let config = read(&format!(
+        "edge.routes = [{{ side = 'tenants', prefix = '10.9.0.0/24', via = ['192.0.2.1:4789'], mac = '02:00:00:00:00:01' }}]
+        edge.peers = [{}]\n{ACME}peers = ['192.0.2.8/32']",
+        [1, 7, 8, 9].map(|host| format!("{{ side = 'tenants', prefix = '192.0.2.{host}/32' }}")).join(",")
+    ));
+    let warnings = config.warnings();
+    assert!(warnings.len() == 1 && warnings[0].contains("192.0.2.9/32"), "{warnings:?}");
+}
+
+#[test]
+fn an_address_does_not_pass_to_another_tenant_with_the_forwards_of_the_last() {
+    let held_by = |holder: &str| {
+        read(&format!(
+            "tenants.old.vni = 5001\ntenants.new.vni = 5002\ntenants.{holder}.public = ['203.0.113.8']
+            vips = [{{ address = '203.0.113.8:22', tenant = 'old', backends = [{{ address = '10.0.0.2:22' }}] }}]"
+        ))
+    };
+    let refusal = held_by("new").validate_change(&held_by("old")).unwrap_err();
+    assert!(refusal.fix.contains("203.0.113.8:22"), "{refusal}");
+    assert_eq!(held_by("old").validate_change(&read("")), Ok(()));
+    assert_eq!(held_by("new").validate_change(&held_by("new")), Ok(()), "a tier that has one can still change");
+}
+
+#[test]
+fn a_duration_that_overflows_is_an_error() {
+    let udp = |text: &str| {
+        toml::from_str::<ConfigFile>(&format!("timeouts.udp = '{text}'")).ok().map(|it| it.timeouts.udp.as_millis())
+    };
+    for text in ["18446744073709551615s 1000ms", "584542046090y 19767615s 500ms 500ms", "", "5"] {
+        assert_eq!(udp(text), None, "{text}");
+    }
+    for text in ["2m 30s", "2m30s", " 2 min 30 s ", "2.5m", "150000000000ns"] {
+        assert_eq!(udp(text), Some(150_000), "{text}");
+    }
+}

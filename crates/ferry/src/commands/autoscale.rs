@@ -36,7 +36,7 @@ struct Settings {
     #[arg(long, value_name = "SHARE")]
     target_busy: Option<f64>,
     /// For how long fewer instances must have been enough, before some are emptied. At first 10m.
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = ferry_wire::duration::parse)]
     shrink_after: Option<Duration>,
 }
 

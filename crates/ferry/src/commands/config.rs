@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use ferry_node::api::{Client, Error};
-use ferry_node::config_file;
+use ferry_node::config_file::{self, LAST_LINE, Replacement};
 use ferry_wire::api::ConfigChange;
 use ferry_wire::config::{Backend, Vip, VipName};
 use ferry_wire::selector::Selector;
@@ -39,7 +39,7 @@ pub struct Args {
     force: bool,
     /// How long to wait until the change is in force everywhere. It goes on spreading after that.
     /// A switch that has just died holds it up for `timing.router_hold_time`.
-    #[arg(long, global = true, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, global = true, default_value = "60s", value_parser = ferry_wire::duration::parse)]
     wait: Duration,
     #[command(flatten)]
     format: Format,
@@ -102,11 +102,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let file = args.set.as_deref().map(config_file::read_change).transpose()?;
     let change = |old: &Config| {
         let mut config = old.clone();
-        if let Some(file) = &file {
+        if let Some(Replacement { file, is_cut_short }) = &file {
             config = file.clone().resolve_change(old)?;
             let stale = file.revision.as_ref().filter(|&read| *read != old.revision());
             if let Some(read) = stale.filter(|_| !args.force && config != *old) {
                 bail!(Error::Rejected(ConfigChange::stale(read, &client.history()?.config_changes)));
+            }
+            if *is_cut_short && !args.force && config != *old {
+                let harms = config.check_harmless(old, 0).err().map(|it| format!("\n{it}")).unwrap_or_default();
+                bail!(Error::Rejected(format!(
+                    "--set: the file seems to be cut short, since it lacks the line `{LAST_LINE}`; \
+                     if it is whole, put that line back, or give --force{harms}"
+                )));
             }
         }
         args.edit.clone().map(|edit| edit.apply(&mut config)).transpose()?;
@@ -158,7 +165,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     args.format.print(&ConfigFile::from(&config), |out, file| {
         // What a dry run prints is a change to the revision that is in force, so that too can be given to --set.
         let file = ConfigFile { revision: Some(old.revision()), ..file.clone() };
-        write!(out, "{}", toml::to_string(&file).map_err(io::Error::other)?)
+        write!(out, "{}", config_file::to_text(&file).map_err(io::Error::other)?)
     })
 }
 

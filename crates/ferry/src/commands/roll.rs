@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long)]
     resume: bool,
     /// How long a new process has to join, or an instance that has dropped out to come back.
-    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10m", value_parser = ferry_wire::duration::parse)]
     join_within: Duration,
     /// List the instances that would be replaced, in order.
     #[arg(long)]

@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long, global = true)]
     force: bool,
     /// How long to wait until the change is in force everywhere. It goes on spreading after that.
-    #[arg(long, global = true, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, global = true, default_value = "60s", value_parser = ferry_wire::duration::parse)]
     wait: Duration,
     #[command(flatten)]
     format: Format,

@@ -24,7 +24,7 @@ pub struct Args {
     #[command(subcommand)]
     action: Action,
     /// How long to wait until a change is in force everywhere. It goes on spreading after that.
-    #[arg(long, global = true, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, global = true, default_value = "60s", value_parser = ferry_wire::duration::parse)]
     wait: Duration,
     #[command(flatten)]
     format: Format,
@@ -82,7 +82,7 @@ enum Action {
         #[command(flatten)]
         of: Backends,
         /// End the connections that are left after this long. Without it, they may go on for ever.
-        #[arg(long, value_parser = humantime::parse_duration)]
+        #[arg(long, value_parser = ferry_wire::duration::parse)]
         timeout: Option<Duration>,
     },
     /// Remove backends, and end their connections.

@@ -80,3 +80,15 @@ fn edits_that_are_made_at_once_all_succeed() {
     let config: ConfigFile = shell.json("config");
     assert_eq!((config.vips.len(), config.autoscale.unwrap().max), (21, 3));
 }
+
+#[test]
+fn a_file_that_is_cut_within_its_last_routes_optional_keys_is_refused_and_one_that_is_added_to_is_not() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    shell.write("ferry.toml", &SETTINGS.replace("via =", "mtu = 1400, via ="));
+    shell.ok("up ferry.toml");
+    let whole = shell.ok("config");
+    shell.write("cut.toml", whole.split("mtu = 1400").next().unwrap());
+    shell.fails("config --set cut.toml", 2, "cut short");
+    shell.write("longer.toml", &format!("{whole}gateway = '10.0.0.9'\n").replace('\n', "\r\n"));
+    shell.fails("config --set longer.toml", 0, "gateway");
+}

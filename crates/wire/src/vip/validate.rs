@@ -1,6 +1,6 @@
 //! What makes a list of VIPs valid, and which changes to it would harm live traffic.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 
 use super::{Backend, BackendState, HealthCheck, Vip};
@@ -39,6 +39,15 @@ impl Config {
             require(!added.contains(&address), "public", fix)?;
         }
         self.validate_vip_tenants()?;
+        let known: BTreeSet<_> = old.vips_on_others_addresses().map(|(vip, holder)| (vip.address, holder)).collect();
+        for (vip, holder) in self.vips_on_others_addresses() {
+            let fix = format!(
+                "{} would lead from the own address of the tenant {holder} to another tenant; \
+                 remove that VIP, or use another address",
+                vip.id()
+            );
+            require(known.contains(&(vip.address, holder)), "vips", fix)?;
+        }
         for (index, vip) in self.vips.iter().enumerate() {
             let is_kept = old.vips.get(index) == Some(vip)
                 || old.vips.iter().all(|it| !it.overlaps(vip) || it.tenant == vip.tenant);
@@ -49,6 +58,16 @@ impl Config {
             )?;
         }
         Ok(())
+    }
+
+    /// The VIPs that lead to one tenant from another's own public address, each with the name of the address's holder.
+    fn vips_on_others_addresses(&self) -> impl Iterator<Item = (&Vip, &str)> {
+        let own = self.tenants.iter().flat_map(|it| it.tenant.public.iter().map(|&own| (own.into(), &*it.name)));
+        let holders: BTreeMap<IpAddr, _> = own.collect();
+        self.vips.iter().filter_map(move |vip| {
+            let holder = *holders.get(&vip.address.ip())?;
+            (vip.tenant.as_ref()? != holder).then_some((vip, holder))
+        })
     }
 
     /// This is no part of [`Self::validate`], because nodes are sent the VIPs and the tenants separately.
