@@ -9,7 +9,8 @@ use ferry_wire::{Config, ConfigError, ConfigFile};
 
 use crate::{BadInput, keys};
 
-const FIRST_LINE: &str = "# Written by `ferry config`. Keep the comment at the end, which shows that the file is whole.";
+const FIRST_LINE: &str =
+    "# Written by `ferry config`. Keep the comment at the end, which shows that the file is whole.";
 pub const LAST_LINE: &str = "# End of the configuration.";
 
 /// With no path, every key has its default.

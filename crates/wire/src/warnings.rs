@@ -122,17 +122,20 @@ impl Named {
         let kept = IpNet::aggregate(&tenant.peers);
         let still_sends = |peer: &&IpNet| {
             let is_peer = |hop: &SocketAddr| **peer == hop.ip().to_canonical().into();
-            kept.iter().any(|it| it.contains(*peer)) || tenant.routes.iter().all(|it| it.via.iter().any(is_peer))
+            kept.iter().any(|it| it.contains(*peer))
+                || tenant.routes.iter().all(|it| it.via.iter().any(is_peer))
         };
         let peers = old.peers.iter().filter(|peer| !still_sends(peer));
-        let peers = peers.map(|peer| format!("tenants.{name}.peers: not all of {peer} may still send for it"));
+        let peers =
+            peers.map(|peer| format!("tenants.{name}.peers: not all of {peer} may still send for it"));
         let edge = Edge {
             gateways: tenant.gateways.clone(),
             routes: tenant.routes.iter().cloned().map(Into::into).collect(),
             ..Edge::default()
         };
         let gateways = old.gateways.iter().filter(|&&gateway| !edge.is_gateway(Side::Tenants, gateway));
-        let gateways = gateways.map(|it| format!("tenants.{name}.gateways: ARP for {it} is no longer answered"));
+        let gateways =
+            gateways.map(|it| format!("tenants.{name}.gateways: ARP for {it} is no longer answered"));
         peers.chain(gateways).collect()
     }
 }

@@ -83,7 +83,12 @@ routes = [{ prefix = '10.0.0.0/24', via = ['192.0.2.7:4789'], mac = '02:00:00:00
 #[test]
 fn it_is_harmful_to_take_a_peer_or_a_gateway_from_a_named_tenant() {
     let harms = |new, old| read(&format!("{ACME}{new}")).withdrawals(&read(&format!("{ACME}{old}"))).len();
-    let peers = ["", "peers = ['192.0.2.8/32']", "peers = ['192.0.2.0/24']", "peers = ['192.0.2.8/32', '192.0.2.9/32']"];
+    let peers = [
+        "",
+        "peers = ['192.0.2.8/32']",
+        "peers = ['192.0.2.0/24']",
+        "peers = ['192.0.2.8/32', '192.0.2.9/32']",
+    ];
     assert_eq!(peers.map(|new| harms(new, "peers = ['192.0.2.8/31']")), [1, 1, 0, 0]);
     assert_eq!(harms("", "peers = ['192.0.2.7/32']"), 0, "it is the next hop of every route");
     let gateways = ["gateways = ['10.0.0.2']", "gateways = ['10.0.0.1', '10.0.0.2']", ""];
@@ -112,13 +117,19 @@ fn an_address_does_not_pass_to_another_tenant_with_the_forwards_of_the_last() {
     let refusal = held_by("new").validate_change(&held_by("old")).unwrap_err();
     assert!(refusal.fix.contains("203.0.113.8:22"), "{refusal}");
     assert_eq!(held_by("old").validate_change(&read("")), Ok(()));
-    assert_eq!(held_by("new").validate_change(&held_by("new")), Ok(()), "a tier that has one can still change");
+    assert_eq!(
+        held_by("new").validate_change(&held_by("new")),
+        Ok(()),
+        "a tier that has one can still change"
+    );
 }
 
 #[test]
 fn a_duration_that_overflows_is_an_error() {
     let udp = |text: &str| {
-        toml::from_str::<ConfigFile>(&format!("timeouts.udp = '{text}'")).ok().map(|it| it.timeouts.udp.as_millis())
+        toml::from_str::<ConfigFile>(&format!("timeouts.udp = '{text}'"))
+            .ok()
+            .map(|it| it.timeouts.udp.as_millis())
     };
     for text in ["18446744073709551615s 1000ms", "584542046090y 19767615s 500ms 500ms", "", "5"] {
         assert_eq!(udp(text), None, "{text}");

@@ -109,7 +109,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 bail!(Error::Rejected(ConfigChange::stale(read, &client.history()?.config_changes)));
             }
             if *is_cut_short && !args.force && config != *old {
-                let harms = config.check_harmless(old, 0).err().map(|it| format!("\n{it}")).unwrap_or_default();
+                let harms =
+                    config.check_harmless(old, 0).err().map(|it| format!("\n{it}")).unwrap_or_default();
                 bail!(Error::Rejected(format!(
                     "--set: the file seems to be cut short, since it lacks the line `{LAST_LINE}`; \
                      if it is whole, put that line back, or give --force{harms}"

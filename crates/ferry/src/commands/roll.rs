@@ -13,6 +13,9 @@ use ferry_wire::api::{InstanceStatus, Operation};
 use crate::target::Target;
 use crate::{operation, print};
 
+/// The exit code of a roll that has not replaced every instance.
+const PASSED_OVER: u8 = 3;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// A shell command that restarts the instance in $FERRY_INSTANCE, on the host in $FERRY_HOST.
@@ -59,9 +62,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
             };
             anyhow!("stopped at instance {id}: {error:#}; {advice}")
         })?;
-        println!("Instance {id} is replaced: {done} of {}.", roll.left.len());
+        match roll.has_replaced(id) {
+            true => println!("Instance {id} is replaced: {done} of {}.", roll.left.len()),
+            false => println!("Instance {id} has not come back, so the roll goes on without it."),
+        }
     }
-    Ok(ExitCode::SUCCESS)
+    let missed = Vec::from_iter(roll.finish()?);
+    if missed.is_empty() {
+        return Ok(ExitCode::SUCCESS);
+    }
+    eprintln!(
+        "These instances were out of the tier, and are not replaced: {}. If one comes back, run `ferry roll --resume`.",
+        print::list(&missed)
+    );
+    Ok(PASSED_OVER.into())
 }
 
 struct Terminal<'a> {

@@ -4,9 +4,10 @@ use std::fs;
 use std::net::TcpListener;
 use std::time::Duration;
 
+use ferry_node::api::roll::{Attendant, Roll};
 use ferry_node::api::{Question, Server};
 use ferry_node::local::{Disk, Options, Process, Shape, Tier};
-use ferry_wire::api::{Goal, History, InstanceStatus, Request, Response, Status};
+use ferry_wire::api::{Goal, History, InstanceStatus, Operation, Request, Response, Status};
 use ferry_wire::{ConfigFile, FORMATS, InstanceId, SwitchId, VERSION};
 
 use crate::rig::{FERRY, Shell, eventually, take_turn};
@@ -129,6 +130,94 @@ fn a_roll_does_not_wait_for_an_instance_that_the_autoscaler_has_given_up() {
     let given_up = status(&shell).instances.iter().find(is_given_up).unwrap().id;
     tier.terminate(Process::Instance(given_up), TIMEOUT).unwrap();
     shell.ok("roll --resume --join-within 5s");
+}
+
+#[test]
+fn a_roll_leaves_an_instance_empty_that_an_operator_had_drained() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = start(&shell, 3, 0);
+    shell.ok("drain 2");
+    roll_with(&tier, |_| ()).unwrap();
+    assert_eq!((status(&shell).size.wanted, status(&shell).instances[2].slots), (2, 0));
+}
+
+#[test]
+fn a_roll_stops_once_a_new_process_has_crashed_although_the_tier_has_recovered() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = start(&shell, 2, 1);
+    let crash_the_spare = |id| {
+        if id != 0 {
+            return;
+        }
+        let before = status(&shell).instances[2].process;
+        tier.kill(instance(2)).unwrap();
+        tier.restart(instance(2), Disk::Kept).unwrap();
+        eventually("it is back", || {
+            status(&shell).instances.get(2).is_some_and(|it| it.ready && it.process != before)
+        });
+    };
+    let error = roll_with(&tier, crash_the_spare).unwrap_err();
+    assert!(error.to_string().contains("instance 2 has failed"), "{error}");
+    assert!(
+        shell.json::<History>("history").operations.iter().all(|it| it.goal != Goal::Drain(InstanceId(1)))
+    );
+}
+
+/// A whole roll. `before_restart` is told of each instance once that is empty.
+fn roll_with(tier: &Tier, before_restart: impl Fn(u16)) -> anyhow::Result<()> {
+    struct Restarter<'a, F>(&'a Tier, F);
+    impl<F: Fn(u16)> Attendant for Restarter<'_, F> {
+        fn follow(&mut self, operation: &Operation) -> anyhow::Result<Operation> {
+            Ok(self.0.client()?.wait(operation.id, |_| ())?)
+        }
+
+        fn restart(&mut self, old: &InstanceStatus) -> anyhow::Result<()> {
+            self.1(old.id.0);
+            self.0.terminate(Process::Instance(old.id), TIMEOUT)?;
+            self.0.restart(Process::Instance(old.id), Disk::Kept)
+        }
+    }
+    let client = tier.client()?;
+    let (roll, mut restarter) = (Roll::begin(&client)?, Restarter(tier, before_restart));
+    roll.left.iter().try_for_each(|&id| roll.replace(id, TIMEOUT, &mut restarter))
+}
+
+#[test]
+fn a_resumed_roll_puts_a_spare_in_the_place_of_a_host_that_has_not_come_back() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = start(&shell, 2, 1);
+    for (id, flags) in [(2, ""), (0, " --resume"), (1, " --resume --join-within 2s")] {
+        shell.fails(
+            &format!("roll --restart false{flags}"),
+            1,
+            &format!("instance {id}: the restart command failed"),
+        );
+        tier.terminate(instance(id), TIMEOUT).unwrap();
+        if id != 0 {
+            tier.restart(instance(id), Disk::Kept).unwrap();
+        }
+    }
+    shell.fails("roll --resume", 3, "not replaced: 0.");
+    assert_eq!((status(&shell).size.wanted, status(&shell).serving()), (2, 2));
+}
+
+#[test]
+fn a_resumed_roll_names_an_instance_that_was_out_of_the_tier() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = start(&shell, 3, 0);
+    for (id, flags) in [(0, ""), (1, " --resume")] {
+        shell.fails(&format!("roll --restart false{flags}"), 1, &format!("stopped at instance {id}"));
+        tier.terminate(instance(id), TIMEOUT).unwrap();
+        tier.restart(instance(id), Disk::Kept).unwrap();
+    }
+    tier.wait_until_joined(TIMEOUT).unwrap();
+    tier.freeze(instance(2)).unwrap();
+    eventually("it has successors", || !status(&shell).failovers.is_empty());
+    shell.ok("scale 2");
+    shell.fails("roll --resume", 3, "not replaced: 2.");
+    tier.thaw(instance(2)).unwrap();
+    tier.wait_until_joined(TIMEOUT).unwrap();
+    assert!(shell.ok("roll --resume --dry-run").ends_with(" 2\n"));
 }
 
 /// A stand-in answers for a tier of another format, with what a real one said. `act` gets the flags that reach it.

@@ -6,7 +6,8 @@
 //! It keeps nothing of its own. Its operations' keys say which roll they belong to, so the log has
 //! all that it takes to resume one, from any host.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,6 +18,8 @@ use ferry_wire::table::Version;
 use super::{Client, Error};
 
 const KEY_PREFIX: &str = "roll/";
+/// Marks a step for an instance whose drain had lowered the wanted size already.
+const WAS_DRAINED: &str = "drained";
 const POLL_EVERY: Duration = Duration::from_millis(25);
 
 pub struct Roll<'a> {
@@ -27,6 +30,8 @@ pub struct Roll<'a> {
     size: usize,
     /// The processes that it had drained before it was resumed, as far as the history goes back.
     drained: BTreeMap<InstanceId, u32>,
+    /// The new processes that it has seen since it was begun or resumed.
+    joined: RefCell<BTreeMap<InstanceId, u32>>,
     /// Those that are still to be dealt with, in order.
     pub left: Vec<InstanceId>,
 }
@@ -39,6 +44,7 @@ struct Step {
     /// The old one.
     process: u32,
     drained: bool,
+    was_drained: bool,
 }
 
 impl Step {
@@ -46,9 +52,14 @@ impl Step {
         let mut fields = operation.key.as_deref()?.strip_prefix(KEY_PREFIX)?.split('/');
         let (began, size) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
         let process = fields.next()?.parse().ok()?;
-        let (Goal::Drain(instance) | Goal::Fill(instance)) = operation.goal else { return None };
+        let note = fields.next();
+        let instance = match operation.goal {
+            Goal::Drain(instance) | Goal::Fill(instance) => instance,
+            // It makes up for an instance that has not come back.
+            _ => InstanceId(note?.parse().ok()?),
+        };
         let drained = operation.goal == Goal::Drain(instance) && operation.outcome == Some(Outcome::Complete);
-        Some(Self { began, size, instance, process, drained })
+        Some(Self { began, size, instance, process, drained, was_drained: note == Some(WAS_DRAINED) })
     }
 }
 
@@ -77,7 +88,11 @@ impl<'a> Roll<'a> {
         let drained = drained.map(|step| (step.instance, step.process)).collect();
         let mut roll = Self::new(client, began, size, drained, &client.status()?);
         let is_whole = |status: Status| !status.size.drained.contains(&current) && status.serving() >= size;
-        if roll.left.is_empty() && roll.has_joined(current, process)? && is_whole(client.status()?) {
+        if roll.left.is_empty()
+            && roll.has_joined(current, process)?
+            && is_whole(client.status()?)
+            && roll.finish()?.is_empty()
+        {
             let reason = "--resume: the last roll has nothing left to do; begin another without it";
             bail!(Error::Rejected(reason.into()));
         }
@@ -94,7 +109,9 @@ impl<'a> Roll<'a> {
         drained: BTreeMap<InstanceId, u32>,
         status: &Status,
     ) -> Self {
-        let mut roll = Self { client, began, size, drained, left: Vec::new() };
+        let mut roll = Self { client, began, size, drained, joined: RefCell::default(), left: Vec::new() };
+        let new = status.instances.iter().filter(|instance| !roll.is_old(instance));
+        roll.joined = RefCell::new(new.map(|instance| (instance.id, instance.process)).collect());
         let mut old: Vec<_> = status.instances.iter().filter(|instance| roll.is_old(instance)).collect();
         old.sort_by_key(|instance| instance.slots > 0);
         roll.left = old.iter().map(|instance| instance.id).collect();
@@ -102,24 +119,37 @@ impl<'a> Roll<'a> {
     }
 
     /// `timeout` is for the new process to join, and again for the tier to be back at its size.
+    ///
+    /// An instance that does not come back stops the roll. If it is still away when that is resumed, a spare takes its place.
     pub fn replace(&self, id: InstanceId, timeout: Duration, attendant: &mut impl Attendant) -> Result<()> {
         let status = self.client.status()?;
-        let old = match status.instances.iter().find(|instance| instance.id == id) {
+        let listed = status.instances.iter().find(|instance| instance.id == id);
+        let old = match listed {
             Some(old) if self.is_old(old) => {
                 check_health(&status)?;
-                self.achieve(Goal::Drain(id), old.process, attendant)?;
+                self.check_replaced(&status)?;
+                let note = if status.size.drained.contains(&id) { WAS_DRAINED } else { "" };
+                self.achieve(Goal::Drain(id), old.process, note, attendant)?;
                 attendant.restart(old)?;
                 old.process
             }
             _ => *self.drained.get(&id).context("it is no longer in the tier")?,
         };
         let deadline = Instant::now() + timeout;
-        while !self.has_joined(id, old)? {
-            ensure!(Instant::now() < deadline, "no new process has joined as instance {id} in {timeout:?}");
+        while !self.has_joined(id, old)? && Instant::now() < deadline {
             std::thread::sleep(POLL_EVERY);
         }
-        if self.client.status()?.size.drained.contains(&id) {
-            self.achieve(Goal::Fill(id), old, attendant)?;
+        let status = self.client.status()?;
+        let is_lost = listed.is_none() && status.instances.iter().all(|it| it.id != id);
+        ensure!(
+            self.has_replaced(id) || is_lost,
+            "no new process has joined as instance {id} in {timeout:?}"
+        );
+        if status.size.drained.contains(&id) && self.was_drained_by_a_roll(id)? {
+            match is_lost {
+                true => self.achieve(Goal::Keep(status.size.wanted + 1), old, &id.to_string(), attendant)?,
+                false => self.achieve(Goal::Fill(id), old, "", attendant)?,
+            }
         }
         let deadline = Instant::now() + timeout;
         while self.is_short(&self.client.status()?) {
@@ -133,13 +163,58 @@ impl<'a> Roll<'a> {
         Ok(())
     }
 
+    /// Whether [`Self::replace`] saw a new process join.
+    pub fn has_replaced(&self, id: InstanceId) -> bool {
+        self.joined.borrow().contains_key(&id)
+    }
+
+    /// Checks that the new processes still run. Gives the instances that it passed over because they were out of the tier,
+    /// and whose old processes may yet come back.
+    pub fn finish(&self) -> Result<BTreeSet<InstanceId>> {
+        let (history, status) = (self.client.history()?, self.client.status()?);
+        self.check_replaced(&status)?;
+        let steps = history.operations.iter().filter_map(|it| Some((it, Step::read(it)?)));
+        let steps: Vec<_> = steps.filter(|(_, step)| step.began == self.began).collect();
+        let since = steps.first().map_or(status.unix_us, |(operation, _)| operation.began_unix_us);
+        let failed_over = history.failovers.iter().filter(|it| it.unix_us >= since).map(|it| it.instance);
+        let age_s = status.unix_us.saturating_sub(since) / 1_000_000;
+        let failed = status.size.back_off.iter().filter(|it| it.failed_s_ago <= age_s).map(|it| it.instance);
+        let unreached = failed_over.chain(failed).filter(|id| !self.drained.contains_key(id));
+        let lost =
+            steps.iter().filter(|(it, _)| matches!(it.goal, Goal::Keep(_))).map(|(_, step)| step.instance);
+        let all = unreached.chain(lost).chain(self.left.iter().copied());
+        Ok(all.filter(|&id| !self.has_replaced(id)).collect())
+    }
+
+    /// A failover may be over before the next restart is, so the status alone does not show that a new build crashes.
+    fn check_replaced(&self, status: &Status) -> Result<()> {
+        for (&id, &process) in self.joined.borrow().iter() {
+            let still_runs = status.instances.iter().any(|it| it.id == id && it.process == process);
+            ensure!(still_runs, "instance {id} has failed or stopped since it was replaced");
+        }
+        Ok(())
+    }
+
+    /// If an operator drained it, it is to stay empty.
+    fn was_drained_by_a_roll(&self, id: InstanceId) -> Result<bool> {
+        let operations = self.client.history()?.operations;
+        let mut drains = operations.iter().filter(|it| it.goal == Goal::Drain(id)).map(Step::read);
+        Ok(drains.rfind(|step| step.as_ref().is_none_or(|it| !it.was_drained)).flatten().is_some())
+    }
+
     fn is_old(&self, instance: &InstanceStatus) -> bool {
         self.drained.get(&instance.id).is_none_or(|&old| instance.process == old)
     }
 
+    /// Also notes the new process.
     fn has_joined(&self, id: InstanceId, old: u32) -> Result<bool> {
         let instances = self.client.status()?.instances;
-        Ok(instances.iter().any(|it| it.id == id && it.ready && it.process != old))
+        let new = instances.iter().find(|it| it.id == id && it.ready && it.process != old);
+        match new {
+            Some(new) => self.joined.borrow_mut().insert(id, new.process),
+            None => self.joined.borrow_mut().remove(&id),
+        };
+        Ok(new.is_some())
     }
 
     /// An operator or the autoscaler may since have asked for fewer than it began with.
@@ -147,8 +222,8 @@ impl<'a> Roll<'a> {
         status.serving() < self.size.min(status.size.wanted.into())
     }
 
-    fn achieve(&self, goal: Goal, old: u32, attendant: &mut impl Attendant) -> Result<()> {
-        let label = format!("{KEY_PREFIX}{}/{}/{old}/", self.began, self.size);
+    fn achieve(&self, goal: Goal, old: u32, note: &str, attendant: &mut impl Attendant) -> Result<()> {
+        let label = format!("{KEY_PREFIX}{}/{}/{old}/{note}/", self.began, self.size);
         let Operation { id, outcome, reason, .. } = attendant.follow(&self.client.begin_as(goal, &label)?)?;
         match outcome.context("an operation was left running")? {
             Outcome::Complete => Ok(()),

@@ -39,7 +39,8 @@ impl Config {
             require(!added.contains(&address), "public", fix)?;
         }
         self.validate_vip_tenants()?;
-        let known: BTreeSet<_> = old.vips_on_others_addresses().map(|(vip, holder)| (vip.address, holder)).collect();
+        let known: BTreeSet<_> =
+            old.vips_on_others_addresses().map(|(vip, holder)| (vip.address, holder)).collect();
         for (vip, holder) in self.vips_on_others_addresses() {
             let fix = format!(
                 "{} would lead from the own address of the tenant {holder} to another tenant; \
@@ -62,7 +63,8 @@ impl Config {
 
     /// The VIPs that lead to one tenant from another's own public address, each with the name of the address's holder.
     fn vips_on_others_addresses(&self) -> impl Iterator<Item = (&Vip, &str)> {
-        let own = self.tenants.iter().flat_map(|it| it.tenant.public.iter().map(|&own| (own.into(), &*it.name)));
+        let own =
+            self.tenants.iter().flat_map(|it| it.tenant.public.iter().map(|&own| (own.into(), &*it.name)));
         let holders: BTreeMap<IpAddr, _> = own.collect();
         self.vips.iter().filter_map(move |vip| {
             let holder = *holders.get(&vip.address.ip())?;
