@@ -3,8 +3,8 @@ status = "open"
 severity = "low"
 breaks = []
 harm = "security"
-summary = "Hundreds of idle connections to the API keep operators' commands out."
-when = "An attacker keeps opening hundreds of connections to the API."
+summary = "Hundreds of idle connections to the API, from many addresses or the operator's own, keep commands out."
+when = "An attacker keeps opening hundreds of silent connections to the API, from hundreds of addresses or from the operator's own."
 effect = "Operators' commands are kept out. Traffic is unharmed."
 remedy = "Let only operators' networks reach the API."
 +++
@@ -16,24 +16,20 @@ It was reasoned in [viewer-crowds-operator](viewer-crowds-operator.md#cost), and
 That is one try. A command tries again, so the flood must overtake each.
 
 ## Cause
-The API keeps 256 connections, and a newcomer closes the oldest that is not an operator's. A connection is known for an operator's only once its token has been read, which is after the handshake.
+The API keeps 256 connections, and a newcomer closed the oldest that was not an operator's. A connection is known for an operator's only once its token has been read, which is after the handshake.
 
 ## Fix
-None was tried. To turn newcomers away would let idle connections do the same more cheaply, and a higher bound only asks for a faster flood.
-To close a connection of the address that has the most would stop a flood from a few addresses, but not one from many, or from behind the operator's own proxy.
+It is mended in part. A newcomer now closes a connection of the address that has the most, and first one that has made a request without the operator's token. An IPv6 /64 counts as one address.
+To turn newcomers away would let idle connections do the same more cheaply, and a higher bound only asks for a faster flood.
 
 ## Cost
-None.
+A pass over the connections for each newcomer, while there are 256.
 
 ## Tests
-- `a_few_newcomers_do_not_close_an_operators_connection_during_its_handshake` in `crates/node/src/api/tests.rs`
-- `nor_does_a_flood_of_them` in `crates/node/src/api/tests.rs`, expected to fail
+- `nor_does_a_flood_of_them` in `crates/node/src/api/tests.rs`
+- `nor_does_a_silent_flood_from_another_address` in `crates/node/src/api/tests.rs`
+- `nor_does_a_silent_flood_from_the_operators_own_address` in `crates/node/src/api/tests.rs`, expected to fail
 
 ## Known issue
-Someone who can reach a coordinator's API, and opens 256 connections to it during each of an operator's handshakes, keeps that operator's commands out. He needs no token. The tier's traffic does not use those connections. Let only operators' networks reach the API, or limit each address's connections in a firewall.
-
-## Review
-None yet.
-
-## The conditions in full
-Someone who can reach a coordinator's API, and opens 256 connections to it during each of an operator's handshakes, keeps that operator's commands out. He needs no token. The tier's traffic does not use those connections. Let only operators' networks reach the API, or limit each address's connections in a firewall.
+Connections that send nothing still look like an operator's if they come from the operator's own address, as through a shared proxy, or from 256 addresses. A flood of those during each of an operator's handshakes keeps that operator's commands out. It needs no token.
+The tier's traffic does not use those connections. Let only operators' networks reach the API.

@@ -1,8 +1,5 @@
 //! Bearer tokens. They are checked before any of a request's body is kept.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
@@ -10,18 +7,9 @@ use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
+use super::crowding::{Caller, Standing};
 use super::failure::Failure;
 use crate::keys::{Keys, Token};
-
-/// Who sent a connection's latest request. A follower passes on both tokens' requests over the same connections.
-#[derive(Clone, Default)]
-pub struct Caller(Arc<AtomicBool>);
-
-impl Caller {
-    pub fn is_operator(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
-    }
-}
 
 fn shown_by(request: &Request, known: &[(Token, String)]) -> Option<Token> {
     let (scheme, shown) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
@@ -41,8 +29,8 @@ fn open_to_viewers(request: &Request) -> bool {
 
 pub async fn check(State(keys): State<Keys>, mut request: Request, next: Next) -> Response {
     let shown = shown_by(&request, &keys.current().tokens);
-    if let Some(Caller(is_operator)) = request.extensions().get() {
-        is_operator.store(shown == Some(Token::Operator), Ordering::Relaxed);
+    if let Some(caller) = request.extensions().get::<Caller>() {
+        caller.note(if shown == Some(Token::Operator) { Standing::Operator } else { Standing::Other });
     }
     match shown {
         Some(token) if token == Token::Operator || open_to_viewers(&request) => {

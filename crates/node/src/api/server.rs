@@ -24,10 +24,10 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::auth::{self, Caller};
+use super::crowding::{Caller, Standing, first_to_go};
 use super::failure::Failure;
 use super::looking::Coordinators;
-use super::{Endpoint, KeySources, page, relay, routes};
+use super::{Endpoint, KeySources, auth, page, relay, routes};
 use crate::keys::{Keys, Token};
 use crate::log::Trouble;
 
@@ -129,20 +129,17 @@ impl Server {
     async fn serve(self, listener: TcpListener) {
         let mut connections = VecDeque::<(JoinHandle<_>, Caller)>::new();
         loop {
-            let Ok((stream, _)) = listener.accept().await else {
+            let Ok((stream, peer)) = listener.accept().await else {
                 // Out of descriptors, most likely, which takes a while to pass.
                 sleep(Duration::from_millis(50)).await;
                 continue;
             };
-            // Turning newcomers away would let idle connections lock the operator out.
             connections.retain(|(connection, _)| !connection.is_finished());
             if connections.len() >= MAX_CONNECTIONS {
-                // Operators are spared, but the newer half is left for those who have yet to show a token.
-                let mut older = connections.iter().take(MAX_CONNECTIONS / 2);
-                let oldest = older.position(|(_, caller)| !caller.is_operator()).unwrap_or(0);
-                connections.remove(oldest).inspect(|(connection, _)| connection.abort());
+                let position = first_to_go(connections.iter().map(|(_, caller)| caller));
+                connections.remove(position).inspect(|(connection, _)| connection.abort());
             }
-            let caller = Caller::default();
+            let caller = Caller::new(peer.ip());
             let talk =
                 converse(stream, self.keys.current().api.clone().into(), self.router.clone(), caller.clone());
             connections.push_back((tokio::spawn(talk), caller));
@@ -153,6 +150,7 @@ impl Server {
 async fn converse(stream: TcpStream, tls: TlsAcceptor, router: Router, caller: Caller) -> Result<()> {
     stream.set_nodelay(true)?;
     if timeout(READ_TIMEOUT, page::is_plain_and_local(&stream)).await?? {
+        caller.note(Standing::Other);
         return speak_http(stream, router.layer(from_fn(page::allow_only_the_page))).await;
     }
     speak_http(timeout(READ_TIMEOUT, tls.accept(stream)).await??, router.layer(Extension(caller))).await

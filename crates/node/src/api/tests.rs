@@ -295,15 +295,35 @@ fn newcomers_do_not_close_a_connection_on_which_an_operator_waits() {
 
 /// The operator's token is on its way while so many others connect, who have none.
 fn an_operator_is_answered_though_its_handshake_is_overtaken_by(newcomers: usize) -> bool {
+    an_operator_is_answered_after(|address| (0..newcomers).map(|_| newcomer(address)).collect())
+}
+
+/// Connections from this address that send nothing, and then one that shows that the server has accepted them.
+fn silent_flood(from: [u8; 4], to: SocketAddr) -> Vec<TcpStream> {
+    let connect = |number| {
+        // This keeps the listener's queue from overflowing.
+        if number % 64 == 0 {
+            newcomer(to);
+        }
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from((from, 0)).into()).and_then(|()| socket.connect(&to.into())).unwrap();
+        socket.into()
+    };
+    (0..server::MAX_CONNECTIONS).map(connect).chain(std::iter::once_with(|| newcomer(to))).collect()
+}
+
+fn an_operator_is_answered_after(crowd: impl FnOnce(SocketAddr) -> Vec<TcpStream>) -> bool {
     let rig = Rig::new(no_history);
     let relay = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = Endpoint::new(relay.local_addr().unwrap(), rig.keys.path()).unwrap();
     let request = endpoint.request(Method::GET, "/v1/history").bearer_auth(rig.token(Token::Operator));
     let send = async { request.send().await.is_ok_and(|response| response.status().is_success()) };
-    let caller = std::thread::spawn(|| crate::one_thread_runtime().unwrap().block_on(send));
 
-    let (near, far) = (relay.accept().unwrap().0, TcpStream::connect(rig.addresses[0]).unwrap());
-    let _crowd: Vec<_> = (0..newcomers).map(|_| newcomer(rig.addresses[0])).collect();
+    // The server sees the operator's connection first, but the client's own timeout does not run until the crowd has come.
+    let far = TcpStream::connect(rig.addresses[0]).unwrap();
+    let _crowd = crowd(rig.addresses[0]);
+    let caller = std::thread::spawn(|| crate::one_thread_runtime().unwrap().block_on(send));
+    let near = relay.accept().unwrap().0;
     for (from, to) in [(&near, &far), (&far, &near)] {
         let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
         std::thread::spawn(move || {
@@ -319,9 +339,20 @@ fn a_few_newcomers_do_not_close_an_operators_connection_during_its_handshake() {
     assert!(an_operator_is_answered_though_its_handshake_is_overtaken_by(3));
 }
 
+#[test]
+fn nor_does_a_silent_flood_from_another_address() {
+    assert!(an_operator_is_answered_after(|to| silent_flood([127, 0, 0, 2], to)));
+}
+
 // Known issue: journal/bugs/crowded-handshake.md
 #[test]
 #[should_panic(expected = "closed before its token was read")]
+fn nor_does_a_silent_flood_from_the_operators_own_address() {
+    let is_answered = an_operator_is_answered_after(|to| silent_flood([127, 0, 0, 1], to));
+    assert!(is_answered, "the operator's connection was closed before its token was read");
+}
+
+#[test]
 fn nor_does_a_flood_of_them() {
     let is_answered = an_operator_is_answered_though_its_handshake_is_overtaken_by(server::MAX_CONNECTIONS);
     assert!(is_answered, "the operator's connection was closed before its token was read");

@@ -400,6 +400,16 @@ fn a_full_link_is_not_sent_much_more_than_it_carries() {
     assert!(resent < accepted, "{resent} resent of {accepted} accepted");
 }
 
+// Known issue: journal/bugs/largest-datagram.md
+#[test]
+#[should_panic(expected = "the longest IPv4 packet was dropped")]
+fn the_longest_packet_that_ipv4_allows_gets_through() {
+    let mut bench = Bench::new(3, 1500, 100, 1 << 20);
+    bench.offer(u16::MAX.into());
+    bench.run(ms(1000), 0, true);
+    assert!(!bench.left.is_empty(), "the longest IPv4 packet was dropped");
+}
+
 #[test]
 fn the_longest_packet_gets_through_a_queue_that_takes_one_piece() {
     for (switches, mtu) in [(3, 1500), (3, 1280), (200, 1500), (3, 8900)] {
