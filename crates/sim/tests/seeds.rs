@@ -1,8 +1,10 @@
 //! A sample of seeds, and the evidence that passing it means something.
 
+use std::time::Duration;
+
 use ferry_sim::{
     AUTOSCALE_FROM, Branch, Branches, Defect, Detail, FEW_PORTS_FROM, HOUSEKEEPING_FROM, LOPSIDED_FROM,
-    ON_RINGS, OVERLOAD_FROM, Promise, SWITCHES_FROM, Wider, run, survey,
+    ON_RINGS, OVERLOAD_FROM, Promise, SWITCHES_FROM, Violation, Wider, run, survey, us,
 };
 
 const SAMPLE: u64 = 6000;
@@ -60,11 +62,21 @@ fn seeds_whose_faults_leave_a_long_backlog_pass() {
     }
 }
 
-/// Panics with the words of a `known` issue only if the seed breaks this promise and no other.
-fn run_known(seed: u64, promise: Promise, known: &str) {
-    if let Err(violation) = run(seed, None, Detail::Nothing).verdict {
-        assert_eq!(violation.promise, promise, "{violation}");
-        assert!(!violation.what.contains("; also "), "{violation}");
+fn assert_breaks_only(violation: &Violation, promise: Promise) {
+    assert_eq!(violation.promise, promise, "{violation}");
+    assert!(!violation.what.contains("; also "), "{violation}");
+}
+
+/// Panics with the words of a `known` issue only if the seed does no worse than to delay so many packets by so long.
+fn run_known_delay(seed: u64, most_packets: usize, longest_allowed: Duration, known: &str) {
+    let run = run(seed, None, Detail::Nothing);
+    if let Err(violation) = run.verdict {
+        assert_breaks_only(&violation, Promise::BoundedPause);
+        let (packets, longest) = run.late_packets;
+        assert!(
+            (1..=most_packets).contains(&packets) && longest <= longest_allowed,
+            "{packets} packets took up to {longest:?}: {violation}"
+        );
         panic!("{known}: {violation}");
     }
 }
@@ -73,14 +85,14 @@ fn run_known(seed: u64, promise: Promise, known: &str) {
 #[test]
 #[should_panic(expected = "a fault's backlog outlasted its recovery")]
 fn the_seed_in_which_a_backlog_outlasts_its_faults_by_five_seconds_passes() {
-    run_known(1910001689, Promise::BoundedPause, "a fault's backlog outlasted its recovery");
+    run_known_delay(1910001689, 5, us(950_366), "a fault's backlog outlasted its recovery");
 }
 
 // Known issue: journal/bugs/stall-sheds.md
 #[test]
 #[should_panic(expected = "a fault's backlog outlasted its recovery")]
 fn the_seed_in_which_a_cut_and_a_freeze_leave_a_long_backlog_passes() {
-    run_known(1955000179, Promise::BoundedPause, "a fault's backlog outlasted its recovery");
+    run_known_delay(1955000179, 17, us(433_338), "a fault's backlog outlasted its recovery");
 }
 
 #[test]
@@ -196,18 +208,20 @@ fn every_overloads_queue_is_short() {
 #[test]
 #[should_panic(expected = "a move's backlog was served too late")]
 fn the_seed_in_which_a_long_hold_ends_at_a_worker_with_no_room_passes() {
-    run_known(MOVE_INTO_OVERLOAD, Promise::BoundedPause, "a move's backlog was served too late");
+    run_known_delay(MOVE_INTO_OVERLOAD, 2, us(50_529), "a move's backlog was served too late");
 }
 
 // Known issue: journal/bugs/parked-heavy-sender.md
 #[test]
 #[should_panic(expected = "light senders were shed and a parked heavy one was not")]
 fn the_seed_in_which_a_heavy_senders_slot_is_parked_passes() {
-    run_known(
-        PARKED_HEAVY_SENDER,
-        Promise::FairShedding,
-        "light senders were shed and a parked heavy one was not",
-    );
+    if let Err(violation) = run(PARKED_HEAVY_SENDER, None, Detail::Nothing).verdict {
+        assert_breaks_only(&violation, Promise::FairShedding);
+        let rest = violation.what.strip_prefix("light senders lost ");
+        let excess = rest.and_then(|it| it.split(' ').next()?.parse::<u32>().ok());
+        assert!(excess.is_some_and(|packets| packets <= 827), "{violation}");
+        panic!("light senders were shed and a parked heavy one was not: {violation}");
+    }
 }
 
 /// Only the kinds that thousands of seeds have passed. The others meet open bugs, which journal/decisions/simulator.md lists.
