@@ -4,7 +4,7 @@ severity = "low"
 breaks = ["B14"]
 harm = "delay"
 summary = "A raised `timing.hold_deadline` lets a move take over 50 ms."
-when = "`timing.hold_deadline` is raised above 40 ms."
+when = "`timing.hold_deadline` is raised above 30 ms."
 effect = "A move can take over 50 ms."
 remedy = "Keep the default."
 +++

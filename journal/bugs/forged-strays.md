@@ -3,9 +3,9 @@ status = "open"
 severity = "medium"
 breaks = ["B16", "D49"]
 harm = "security"
-summary = "Packets forged from a UDP server's address keep its flows open, and get new ones refused."
-when = "An attacker forges the address of a UDP server that tenants use."
-effect = "Flows to that server never end, and new ones are refused."
+summary = "Packets forged from a UDP server's address keep its flows open, hold up to three quarters of all ports, and get new flows refused."
+when = "An attacker forges the address of a UDP server that tenants use, at 640 packets a second for each public address."
+effect = "Flows to that server never end, and new ones are refused. Such flows can come to hold three quarters of the whole pool."
 remedy = "Filter the forged packets upstream."
 +++
 

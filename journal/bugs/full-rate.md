@@ -3,9 +3,9 @@ status = "open"
 severity = "high"
 breaks = ["B3", "B14"]
 harm = "lost packets"
-summary = "The large tier's full load, on one machine, delays packets for seconds and sheds some."
+summary = "The large tier's full load has never passed: on one machine packets wait for seconds, and over UDP millions are shed."
 when = "Harborline's example runs on one machine of 32 cores, at 12.5 Mpps or more, or at 5 Mpps over UDP."
-effect = "At 12.5 Mpps a scale delays packets by up to 121 ms. At 25 Mpps they wait for up to 12 s, and some are shed. Over UDP they wait for up to 7 s, and millions are shed."
+effect = "At 12.5 Mpps a scale delays packets by up to 121 ms. At 25 Mpps they wait for up to 12 s, and some are shed. Over UDP they wait for up to 7 s, and millions are shed, where 8a53ebb8 shed under 9,000. Nor has that tier passed on separate machines."
 remedy = "Size a tier by the measured rates."
 +++
 
@@ -54,6 +54,8 @@ which the simulator does not have. What a full machine does to a pause has its r
 - `harborline` carried 16.4 to 18.6 Mpps of its 25, and 8a53ebb8 15.9 to 18.6. All runs were invalid. A packet cost a tenth less, and 0 to 14,389 were shed, against 144,527 to 376,765.
 - `harborline-half` passed one run of three, and 8a53ebb8 none. Neither shed. But the longest delays were 47 to 121 ms against 57 to 69, and the slowest scales took 3.4 to 7.4 s against 3.0 to 4.0. That has not been traced.
 - `harborline-udp` passed none of three, and shed 2.2 to 7.3 million packets a run. 8a53ebb8 was not run beside it.
+
+The shedding over UDP is a regression. [Side by side](../runs/udp-and-rescue-against-the-release.md), 8a53ebb8 shed under 9,000 packets where fb25394a shed up to 10.6 million.
 
 No accepted packet was lost. Size a tier by those rates, with cores to spare for a scale.
 

@@ -3,9 +3,9 @@ status = "open"
 severity = "low"
 breaks = []
 harm = "security"
-summary = "A successor answers every unsolicited packet at a VIP, which a forger can aim at a third party."
-when = "An instance has died lately."
-effect = "Its slots answer every unsolicited packet at a VIP, which a forger can aim at a third party."
+summary = "For two hours a successor answers every unsolicited packet at a VIP, which a forger can aim at a third party."
+when = "An instance has died in the last two hours."
+effect = "Its slots answer every unsolicited packet at a VIP, with no limit on the rate. A forger can aim those answers at a third party."
 remedy = "Limit resets at the outside router."
 +++
 

@@ -1,11 +1,11 @@
 +++
 status = "open"
-severity = "low"
+severity = "medium"
 breaks = ["B14", "D30"]
 harm = "delay"
-summary = "A next hop that answers pings late delays its moved flows by far more than 50 ms."
-when = "A next hop always takes over 30 ms to answer a ping, or for 8 s answers too few for any move. Or it misses the pings of a source that is overloaded."
-effect = "Moved flows' packets for that next hop wait for its answer, and can take over 50 ms. An operation warns of a slow one as it begins."
+summary = "A move delays packets by half a second, and at worst by 6 s, if a next hop's answers to pings are late or lost."
+when = "A next hop always takes over 30 ms to answer a ping, or for 8 s answers too few for any move. A sound next hop suffers too, if the move's source is overloaded and misses its answers."
+effect = "Moved flows' packets for that next hop wait for its answer: about 530 ms if none comes, and at worst 6 s. An operation warns only of a next hop that is known to be slow as it begins."
 remedy = "Let next hops answer 100 pings a second from the tier's addresses, promptly."
 +++
 

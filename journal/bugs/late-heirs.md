@@ -4,9 +4,9 @@ severity = "medium"
 breaks = ["B12", "D43"]
 harm = "outage"
 summary = "If an instance dies during a second fault, its slots can go unserved until that fault ends."
-when = "An instance dies while the log or most switches are down, or leaders keep restarting."
-effect = "Failover takes over five seconds."
-remedy = "Mend the log, and `ferry forget` dead switches."
+when = "An instance dies while the log or most switches are down, leaders or voters keep restarting, reports are late, a foreign node is heard, or every possible successor has missed a configuration."
+effect = "Failover takes over five seconds, and may not come at all while the second fault lasts. Meanwhile those slots serve no packet and reset no connection."
+remedy = "Mend the second fault, and `ferry forget` dead switches."
 +++
 
 # late-heirs: a dead instance's flows are not reset within five seconds

@@ -3,9 +3,9 @@ status = "open"
 severity = "low"
 breaks = ["B14"]
 harm = "delay"
-summary = "With about a thousand next hops, a move delays packets by over 50 ms."
+summary = "With about a thousand next hops, a move delays packets by up to 100 ms, or by half a second if some are dead."
 when = "About a thousand next hops are in use."
-effect = "A move can delay packets by 55 ms."
+effect = "A move can delay packets by 55 to 100 ms, and by 530 ms if some of those next hops are dead."
 remedy = "Route through a few gateways."
 +++
 

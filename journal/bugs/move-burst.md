@@ -1,15 +1,18 @@
 +++
-status = "requirement"
+status = "open"
 severity = "low"
 breaks = ["B14", "B15"]
+harm = "delay"
+summary = "A move's own burst can overflow a link's queue, which delays packets by up to 100 ms."
 when = "The link to an instance queues under 30 ms of a moving slot's traffic."
 effect = "A move delays that slot's packets by up to 100 ms."
-remedy = "Give links queues of a megabyte or more."
+remedy = "Give links queues of 30 ms of the busiest slot's traffic. A megabyte covers about 270 Mbit/s."
 +++
 
 # move-burst: a move's own burst overflows a short queue between nodes
 
-This is not mended. It is now [a requirement of the network](../../docs/design/link.md#what-the-network-must-provide): queues of a megabyte. `ferry status` reports it only once bursts have been lost four times, each within ten seconds of the last. [The race of the transports](../decisions/transport-race.md) has the argument.
+This is not mended. The queues of a megabyte that [the network must provide](../../docs/design/link.md#what-the-network-must-provide) hold 30 ms of only about 270 Mbit/s, and a slot can carry far more. The burst is Ferry's own, so it is a bug.
+`ferry status` reports it only once bursts have been lost four times, each within ten seconds of the last. [The race of the transports](../decisions/transport-race.md) has the argument.
 
 ## How it showed
 In 16 of 1,000 [wider seeds](../decisions/simulator.md#wider-seeds) with links of 200 Mbit/s or 1 Gbit/s and queues of 32 or 150 KB, under 100 Mbit/s of traffic and with no fault on the packets' path.

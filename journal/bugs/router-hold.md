@@ -1,9 +1,9 @@
 +++
 status = "limit"
 severity = "medium"
-breaks = ["B16", "D49", "D52"]
+breaks = ["B6", "B16", "D49", "D52"]
 when = "A switch is silent, and ports or room run short or an instance dies."
-effect = "New UDP is refused for up to the router's hold time and a timeout: 39 s for DNS. If the router is slower than the setting says, a flow can be remapped."
+effect = "New UDP is refused for up to the router's hold time and a timeout: 39 s for DNS. If the router is slower than the setting says, a live flow can change its public port or its backend, which is a wrong answer."
 remedy = "Set `timing.router_hold_time` to what your router takes."
 +++
 

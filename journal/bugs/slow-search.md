@@ -1,15 +1,18 @@
 +++
-status = "requirement"
+status = "open"
 severity = "low"
 breaks = ["B14", "D34"]
-when = "The path from a switch to an instance is narrower than `mtu`."
+harm = "delay"
+summary = "With the default `mtu` on ordinary Ethernet, packets wait up to 380 ms while a switch finds the path MTU."
+when = "The path from a switch to an instance is narrower than `mtu`, as ordinary Ethernet is with the default of 8900."
 effect = "That instance's packets wait up to 380 ms, until the switch has found the path MTU."
 remedy = "Set `mtu` to the narrowest path's."
 +++
 
 # slow-search: after one loss, a switch is slow to find that a path is narrow, and packets wait for seconds
 
-This is not mended. It is now [a requirement of the network](../../docs/design/link.md#what-the-network-must-provide): an `mtu` that every path carries. `ferry status` reports it as a narrow path. [The race of the transports](../decisions/transport-race.md) has the argument.
+This is not mended. The default `mtu` is more than ordinary Ethernet carries, so it is a bug, and no fault of the network. To start at 1,500 bytes and search upwards has not been tried.
+`ferry status` reports it as a narrow path. [The race of the transports](../decisions/transport-race.md) has the argument.
 
 Part of it is mended. The seconds are gone. It came with the fix of [jammed-link](jammed-link.md).
 

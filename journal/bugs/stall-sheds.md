@@ -1,11 +1,11 @@
 +++
 status = "open"
-severity = "low"
-breaks = ["D41"]
-harm = "delay"
-summary = "After a busy worker stalls, packets stay late for several times the stall's length."
-when = "A worker that is over 90% busy stalls."
-effect = "Packets stay late for several times the stall's length."
+severity = "medium"
+breaks = ["D39", "D41"]
+harm = "lost packets"
+summary = "After a busy worker stalls, packets stay late for seconds, and some may be shed."
+when = "A worker that is over two thirds busy stalls."
+effect = "Packets stay late for several times the stall's length: about 4 s after a freeze of 1 s. Audits have also lost up to 360 packets just after a freeze, which were most likely shed."
 remedy = "Keep headroom."
 +++
 

@@ -1,10 +1,10 @@
 +++
 status = "open"
 severity = "medium"
-breaks = ["B16"]
+breaks = ["B1", "B16"]
 harm = "security"
 summary = "A flood at a VIP with no `max_flows` fills the flow tables, and blocks a drain."
-when = "A VIP with no `max_flows` is flooded with UDP, or with complete TCP handshakes."
+when = "A VIP with no `max_flows`, which is the default, is flooded with UDP, or with complete TCP handshakes."
 effect = "The flood can hold 94% of every flow table, so a drain is refused."
 remedy = "Give the VIP its `protocol` and a `max_flows`."
 +++

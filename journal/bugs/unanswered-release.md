@@ -1,10 +1,10 @@
 +++
 status = "open"
-severity = "low"
+severity = "medium"
 breaks = ["B9"]
 harm = "lost packets"
 summary = "A move can reorder packets if a next hop answers no ping, or its path stalls."
-when = "The path from a move's source to a next hop stalls for over 14 s (6 s if that next hop always answers late or the source is overloaded, and less once 64 MiB wait), or that next hop answers no ping."
+when = "A next hop answers no ping, and the paths to it from two instances differ by over 30 ms. Or the path from a move's source stalls: for half a second at a gigabit if the source is overloaded or that next hop always answers late, and otherwise for over 14 s."
 effect = "The move can reorder packets, and says that it went unconfirmed."
 remedy = "Let next hops answer pings promptly."
 +++

@@ -4,7 +4,7 @@ severity = "low"
 breaks = ["B16", "D48"]
 harm = "refusal"
 summary = "After both ends lose a TCP connection in silence, the first new one from that port can be reset."
-when = "Both ends silently lose a TCP connection behind firewalls, and its backend or address is then retired."
+when = "Both ends silently lose a TCP connection behind firewalls. Its backend or address is then retired, or its slot has lately failed over."
 effect = "The first new connection from the same port is reset."
 remedy = "Connect again, or from another port."
 +++

@@ -1,9 +1,9 @@
 +++
 status = "limit"
 severity = "medium"
-breaks = ["B4"]
+breaks = ["B4", "B7"]
 when = "A machine is paused, and resumed after its slots have failed over."
-effect = "It can send what it had in hand, under its old mappings. If its clock stood still, that includes what came in the first 60 ms of the pause."
+effect = "It can send what it had in hand, under its old mappings. If its clock stood still, that includes what came in the first 60 ms of the pause. Once three quarters of a slot's ports are used, it and its successor can give one port to two flows."
 remedy = "Kill a paused machine instead of resuming it."
 +++
 

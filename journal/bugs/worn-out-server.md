@@ -4,8 +4,8 @@ severity = "medium"
 breaks = ["B16"]
 harm = "refusal"
 summary = "A few busy hosts or tenants can get everybody's new flows to one server refused."
-when = "Sixteen hosts of the default tenant, or sixteen named tenants with no quota, open hundreds of flows a second for each public address to one server."
-effect = "Every tenant's new flows to that server are refused."
+when = "Sixteen hosts of the default tenant, or sixteen named tenants with no quota, open hundreds of flows a second for each public address to one server. For two minutes after an instance dies, one is enough."
+effect = "Every tenant's new flows to that server are refused. A lone busy host is refused too, while ports are free."
 remedy = "Make each customer a named tenant, with a `max_new_flows_per_s`."
 +++
 
