@@ -1,10 +1,17 @@
 +++
-status = "mended"
+status = "open"
+severity = "medium"
+breaks = ["B1", "B8", "D39", "D45"]
+harm = "lost packets"
+summary = "On a crowded host, switches shed hundreds of packets around a partition, though the load is light."
+when = "A partition heals, or lasts, while instances wait for cores. It has shown at 1,000 packets a second for each worker."
+effect = "Switches shed a few hundred packets of live flows."
+remedy = "Give each worker a core of its own."
 +++
 
 # shed-after-cut: a switch sheds packets just after a partition has healed
 
-This came with [the window and deadline](../decisions/window-and-deadline.md).
+Two causes are mended, but [later runs still shed](#known-issue). This came with [the window and deadline](../decisions/window-and-deadline.md).
 
 ## How it showed
 In two of two runs of the audit `mixed`, with `--shared-hosts 2 --narrow`, at about 1,000 packets a second for each worker.
@@ -30,3 +37,10 @@ Grace goes by the link's oldest packet, numbered or not. A worker is overloaded 
 The audit with seed 805899 was run for three minutes, on three cores of a crowded machine, once before the fix and once after. Before, the switch that had been cut off shed 58 packets as a partition of 5.7 s healed.
 After, that switch shed none. **But another shed 215**, a second after a partition of 6.8 s, while a large run shared its cores, and instances waited for them for 30 ms at a time. That was not traced.
 It fits [crowded-rescale](crowded-rescale.md), since slots were then moving to two instances that had just joined again.
+
+## Known issue
+At fb25394a, with the fix, `audit:udp` (seed 730008) and `audit:mixed` (seed 370513) [lost 348 and 277 packets](../runs/promise-runs.md), on a machine with much stolen time.
+At 1f2b04bf, in one of nine audits with a development build, switches shed 350 during a cut of 0.9 s. That audit had two cores, and the instance waited for one over 60% of the time.
+So a worker that waits for a core probably still passes for overloaded. That is inferred.
+
+No quick test shows what is left: it has needed minutes of real processes on too few cores, and does not come in every run. `tools/promises/run audit:udp audit:mixed` has shown it.

@@ -1,8 +1,17 @@
 +++
-status = "mended"
+status = "open"
+severity = "low"
+breaks = ["B16"]
+harm = "refusal"
+summary = "A repeated SYN is reset if its backend has just been drained, retired or found down."
+when = "A SYN to a VIP, or its answer, is lost, and its backend is drained, retired or fails its checks before the client repeats it."
+effect = "The client sees \"connection refused\", though the VIP has sound backends. The audit excuses that reset."
+remedy = "Connect again."
 +++
 
 # steered-handshake: a retransmitted SYN went to another backend
+
+The change of backend is mended. The refusal that took its place is [open](#known-issue).
 
 ## How it showed
 
@@ -35,3 +44,11 @@ whose first answer was lost.
 
 - `a_retransmitted_syn_reaches_neither_its_retired_backend_nor_another` in `crates/flows/tests/slot/ending.rs`
 - `another_service_at_a_retired_address_cannot_finish_a_handshake_that_the_backend_had_answered` in `crates/flows/tests/slot/ending.rs`
+- Expected to fail: `a_handshake_that_began_before_its_backend_was_drained_goes_on` in `crates/flows/tests/slot/ending.rs`
+
+## Known issue
+
+A reading of the journal found that the fix refuses a connection while nothing is short. The audit [saw seven such resets](../runs/traces-of-fb25394a.md), and was taught to excuse them.
+
+A draining backend is still listed and serves its flows, so it could be given the repeated SYN. The marked test asks for that. The first test above asks for the reset there too, so a fix must narrow it to unlisted backends.
+For a backend that is unlisted or down, no better answer than the reset is known. No fix has been tried.

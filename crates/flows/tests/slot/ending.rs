@@ -487,3 +487,17 @@ fn a_selector_takes_the_flows_that_meet_all_its_conditions_a_few_at_a_time() {
     assert!(killed == 3000 && in_one_step < 300, "{killed}, {in_one_step}");
     assert_eq!(tier.counts(), (120, 100));
 }
+
+// Known issue: journal/bugs/steered-handshake.md
+/// The first SYN, or its answer, was lost. A draining backend is still listed, and serves the flows that it has.
+#[test]
+#[should_panic(expected = "a drain reset a handshake that was under way")]
+fn a_handshake_that_began_before_its_backend_was_drained_goes_on() {
+    let (mut tier, syn) = (Tier::new(&before()), tcp(CLIENT, VIP, SYN, 1000, 0));
+    assert_eq!(tier.balances(&syn), BACKEND);
+    tier.configure(&replaced(Some(BackendState::Draining)));
+    tier.wait(SECOND);
+    let verdict = tier.send(Outside, &syn).0;
+    assert_eq!(verdict, Verdict::Forward(Backends), "a drain reset a handshake that was under way");
+    assert_eq!(tier.balances(&syn), BACKEND);
+}

@@ -149,3 +149,15 @@ fn a_change_of_secret_loses_no_late_datagram_and_lets_none_in_twice() {
     receiver.use_secrets(&steps[2]);
     assert_eq!([&new, &old].map(|it| open(&mut receiver, it)), [Err(Rejection::Replayed); 2]);
 }
+
+// Known issue: journal/bugs/shared-secret.md
+/// Every node's files hold the same secret, and nothing else goes into a key but names that are public.
+#[test]
+#[should_panic(expected = "a worker's secret sealed a datagram in a switch's name")]
+fn one_nodes_secrets_seal_nothing_in_anothers_name() {
+    let (named, to) = (switch(0, 1), worker(0, 2));
+    let mut other = Seal::new(&living(worker(1, 3)).secrets, named.node, 1000);
+    other.begin_life(TIER, named.incarnation);
+    let opened = open(&mut living(to), &sealed(&mut other, to));
+    assert_ne!(opened, Ok(named), "a worker's secret sealed a datagram in a switch's name");
+}

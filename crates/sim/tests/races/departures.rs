@@ -4,7 +4,7 @@ use ferry_sim::fault::Harm;
 use ferry_sim::{Setup, ms};
 use ferry_wire::InstanceId;
 use ferry_wire::api::Goal;
-use ferry_wire::config::Autoscale;
+use ferry_wire::config::{Autoscale, TimingConfig};
 
 use crate::script::*;
 
@@ -128,4 +128,18 @@ fn a_cordoned_instance_inherits_if_the_only_other_is_cut_off_and_has_missed_a_co
     script.configure(|config| config.timeouts.udp *= 2).wait(s(1)).now(&[B], Harm::Crash, FOR_GOOD);
     assert_eq!(script.wait(ms(4950)).servers(0), [A]);
     script.end();
+}
+
+// Known issue: journal/bugs/clean-exit-backed-off.md
+/// A spare that no leader answers exits all the same, and the log never learns that it was asked to.
+#[test]
+#[should_panic(expected = "an instance that left cleanly was backed off")]
+fn a_spare_that_leaves_while_no_leader_answers_has_not_failed() {
+    let mut setup = Setup::plain(2);
+    setup.config.timing.back_off = TimingConfig::default().back_off;
+    let mut script = Script::silent(setup, 0);
+    script.skip(s(1)).now(&COORDINATORS, Harm::Freeze, s(8)).now(&[C], cut(&COORDINATORS), s(8));
+    script.terminate(2, ms(100)).expect_of(&["exits"], s(7), &["instance 2 exits"]);
+    let is_backed_off = script.wait(s(8)).world.cluster().is_backed_off(InstanceId(2));
+    assert!(!is_backed_off, "an instance that left cleanly was backed off");
 }

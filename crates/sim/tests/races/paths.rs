@@ -224,3 +224,25 @@ fn one_that_meets_them_is_not_even_after_a_cut_or_a_freeze() {
         assert_eq!(faults_shown(link, harm.map(|it| (it, ms(1500)))), []);
     }
 }
+
+// Known issue: journal/bugs/unlisted-path.md
+/// The switch's table lacks the restarted destination, so it learns of that only by a redirect, and probes no path to it.
+#[test]
+#[should_panic(expected = "packets waited for the switch to hear a leader")]
+fn a_switch_that_hears_no_leader_reaches_a_new_worker_through_a_narrow_path() {
+    // A ring has no MTU, so these are too small to open.
+    let mut setup =
+        Setup { rings: on_rings().then_some(Rings { bytes: 0, ..Rings::PLAIN }), ..Setup::plain(2) };
+    setup.config.mtu = 8900;
+    let passed_through = |mtu| {
+        let mut script = Script::with(setup.clone());
+        script.world.traffic.switches = vec![SwitchId(1)];
+        script.now(&[switch(1)], cut(&COORDINATORS), s(12)).now(&[B], Harm::Crash, ms(100)).wait(s(3));
+        script.now(&[B], Harm::Narrow(mtu), FOR_GOOD).grow().wait(s(3));
+        script.world.talking = false;
+        let before = script.wait(ms(100)).counter(B, "packets_total");
+        script.send_sizes([8500, 100]).wait(ms(48)).counter(B, "packets_total") - before
+    };
+    assert_eq!(passed_through(9000), 2);
+    assert_eq!(passed_through(1500), 2, "packets waited for the switch to hear a leader");
+}

@@ -101,3 +101,18 @@ fn a_worker_that_stands_still_fills_only_its_own_mailbox() {
     let got = deliver(&mut workers, join(&[(2, vec![8; 60])], 1500));
     assert_eq!((workers[0].drops, got.len(), got.last()), (41, 560, Some(&(2, vec![8; 60]))));
 }
+
+// Known issue: journal/bugs/unauthenticated-envelope.md
+/// The forged piece takes no key: only the switch's address, and the number of its next datagram.
+#[test]
+#[should_panic(expected = "a forged piece spoilt the switch's datagram")]
+fn a_forged_piece_changes_nothing() {
+    let sealed = vec![(1, vec![7; 2000])];
+    let mut pieces = join(&sealed, 1500);
+    assert!(pieces.len() == 2 && deliver(&mut instance(), pieces.clone()) == sealed);
+    pieces.insert(1, join(&[(1, vec![0; 2000])], 1500).remove(0));
+    assert!(
+        deliver(&mut instance(), pieces).contains(&sealed[0]),
+        "a forged piece spoilt the switch's datagram"
+    );
+}

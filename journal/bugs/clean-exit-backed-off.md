@@ -1,0 +1,28 @@
++++
+status = "open"
+severity = "low"
+breaks = ["D65"]
+harm = "delay"
+summary = "An instance that left cleanly can be said to have failed, and is then left empty while the tier is short."
+when = "A spare gets SIGTERM while no leader answers. It has also shown when every instance got SIGTERM at once."
+effect = "The status says that the instance has failed, and the tier avoids it for 30 s or more after its restart."
+remedy = "`ferry fill` it."
++++
+
+# clean-exit-backed-off: an instance that left on SIGTERM is said to have failed
+
+## How it showed
+An independent test at 1f2b04bf sent SIGTERM to every instance, each of two workers, started a further one, and restarted each as it exited. In five runs of five an instance was said to have failed, and the tier was not back at its size 15 s later.
+
+That scene did not repeat on an idle tier, in four runs of real processes and six in the simulator. Another did, in its one run on real processes: a spare got SIGTERM while the coordinators were frozen.
+It exited with 0, and once it was restarted `ferry status` said that it had failed, and would be avoided for 30 s.
+
+## Cause
+A worker that has never had a slot exits by itself when no leader answers it (`poll_leaving` in `crates/protocol/src/worker/leaving.rs`). The log then has no record that it was leaving, so `note_failure` counts its fence, or its next join, as a failure.
+Whether the first scene had this cause is not known.
+
+## Fix
+None has been tried.
+
+## Tests
+- Expected to fail, for the second scene: `a_spare_that_leaves_while_no_leader_answers_has_not_failed` in `crates/sim/tests/races/departures.rs`
