@@ -1,15 +1,15 @@
 //! UDP flows that consist of queries and their answers, such as DNS and NTP.
 //!
-//! A resolver uses a new port for each lookup, so such a flow ends soon after its last answer. It is known by its well-known
-//! port (RFC 4787 REQ-5a), or at any other port by its packets being DNS messages.
+//! A resolver uses a new port for each lookup, so such a flow ends soon after its last answer. It is known by its packets
+//! being DNS or NTP messages. A port number proves nothing, since VPNs use ports 53 and 123 too.
 //!
 //! An answer repeats its query's [identifier](Id). That lets a slot which is short of ports use an answered query's port again
 //! within its hold-down: the old identifiers stay held down, and the new flow gets only the answers to its own queries.
 
-use ferry_wire::packet::{Protocol, udp};
+use ferry_wire::packet::udp;
 use siphasher::sip::SipHasher13;
 
-use crate::record::{Key, Way};
+use crate::record::{Key, Kind};
 use crate::timeouts::Class;
 
 /// A flow that has had this many exchanges is a stream. One lookup can take two, for the A and the AAAA record.
@@ -25,26 +25,36 @@ const NTP_PORT: u16 = 123;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Id {
     pub value: u16,
-    /// [`DNS`], [`NTP`] or neither.
+    /// [`DNS`] or [`NTP`].
     protocol: u8,
+    is_query: bool,
 }
 
 impl Id {
-    /// DNS's own identifier, or else a hash: of the client's timestamp in NTP, and otherwise of all the data, which an echo repeats.
-    pub fn of(datagram: &[u8], server_port: u16) -> Self {
-        let data = udp::split(datagram).map_or(&[][..], |(_, data)| data);
+    /// DNS's own identifier, or a hash of the client's timestamp in NTP. None if the datagram is neither.
+    pub fn of(datagram: &[u8], server_port: u16) -> Option<Self> {
+        let (_, data) = udp::split(datagram).ok()?;
         if is_dns(data) {
-            return Self { value: u16::from_be_bytes([data[0], data[1]]), protocol: DNS };
+            return Some(Self {
+                value: u16::from_be_bytes([data[0], data[1]]),
+                protocol: DNS,
+                is_query: data[2] >> 7 == 0,
+            });
         }
-        let ntp_mode = (server_port == NTP_PORT && data.len() >= NTP_HEADER_BYTES).then(|| data[0] & 7);
-        let (repeated, protocol) = match ntp_mode {
-            // A server gives the client's transmit timestamp as its origin timestamp (RFC 5905, section 8).
-            Some(3) => (&data[40..48], NTP),
-            Some(4) => (&data[24..32], NTP),
-            _ => (data, 0),
+        let header = data.first_chunk().filter(|header| server_port == NTP_PORT && is_ntp(header))?;
+        // A server gives the client's transmit timestamp as its origin timestamp (RFC 5905, section 8).
+        let (repeated, is_query) = match header[0] & 7 {
+            3 => (&header[40..48], true),
+            4 => (&header[24..32], false),
+            _ => return None,
         };
-        Self { value: SipHasher13::new().hash(repeated) as u16, protocol }
+        Some(Self { value: SipHasher13::new().hash(repeated) as u16, protocol: NTP, is_query })
     }
+}
+
+/// Whether the version and the stratum exist, and the root delay and dispersion are under 256 s.
+fn is_ntp(&[first, stratum, _, _, delay, _, _, _, dispersion, ..]: &[u8; NTP_HEADER_BYTES]) -> bool {
+    (1..=4).contains(&(first >> 3 & 7)) && stratum <= 16 && matches!(delay, 0 | 0xFF) && dispersion == 0
 }
 
 /// Whether this is a standard DNS query or answer with one question of the Internet class, or an error that is only a header.
@@ -69,7 +79,7 @@ fn is_dns(data: &[u8]) -> bool {
 pub struct Queries {
     /// How many of the client's packets have had no answer.
     pub unanswered: u16,
-    /// How many packets, from either end, came while none was unanswered, up to [`STREAM_FROM`].
+    /// How many packets, from either end, came while none was unanswered or were queries after an answer, up to [`STREAM_FROM`].
     exchanges: u8,
     flags: u8,
     /// The first `id_count` are those of its queries.
@@ -77,7 +87,7 @@ pub struct Queries {
     id_count: u8,
 }
 
-/// Its server has port 53 or 123, so it is counted whatever its packets hold.
+/// Its server has port 53 or 123, so it is counted even as a stream, and lasts less long while it waits.
 const WELL_KNOWN: u8 = 1;
 /// Its first packet was a message of this protocol.
 const DNS: u8 = 2;
@@ -90,41 +100,43 @@ const UNMATCHED: u8 = 8;
 const OVERFLOWED: u8 = 16;
 /// It took its port while an earlier flow's server could still send to it.
 const REUSED: u8 = 32;
+/// Its latest packet was the server's.
+const JUST_ANSWERED: u8 = 128;
 
 impl Queries {
     /// For the flow that this datagram opens. The datagram has yet to be [counted](Self::after_packet).
     pub fn opening(key: &Key, datagram: &[u8]) -> Self {
         let is_well_known = key.class() == Class::DnsNtp;
-        let is_translated_dns = || {
-            (key.kind.protocol(), key.way) == (Protocol::Udp, Way::FromTenant)
-                && udp::split(datagram).is_ok_and(|(_, data)| is_dns(data))
-        };
-        if !is_well_known && !is_translated_dns() {
-            return Self::default();
-        }
-        let id = Id::of(datagram, key.tuple.destination.port());
+        let may_be_counted = is_well_known || key.kind == Kind::NatUdp;
+        let id = may_be_counted.then(|| Id::of(datagram, key.tuple.destination.port())).flatten();
+        let Some(id) = id.filter(|id| id.is_query) else { return Self::default() };
         let flags = if is_well_known { WELL_KNOWN } else { 0 } | id.protocol;
         Self { flags, ids: [id.value, 0, 0], id_count: 1, ..Self::default() }
     }
 
-    pub fn after_packet(mut self, from_client: bool, id: impl FnOnce() -> Id) -> Self {
-        if self.unanswered == 0 {
+    /// A flow that has had anything but queries and their answers becomes ordinary UDP, and is counted no more.
+    pub fn after_packet(mut self, from_client: bool, id: Option<Id>) -> Self {
+        // After a loss, some query is unanswered for ever.
+        if self.unanswered == 0 || from_client && self.has(JUST_ANSWERED) {
             self.exchanges = STREAM_FROM.min(self.exchanges + 1);
             self.flags |= if from_client { 0 } else { SURPLUS };
         }
+        self.flags = self.flags & !JUST_ANSWERED | if from_client { 0 } else { JUST_ANSWERED };
         self.unanswered = self.unanswered.saturating_add_signed(if from_client { 1 } else { -1 });
-        // A stream's port is never used again early, so its identifiers matter only if it has such a port itself.
-        if !self.is_stream() || self.has(REUSED) {
-            self.note(from_client, id());
+        let id = id.filter(|id| self.has(id.protocol));
+        match id {
+            Some(id) => self.note(from_client, id),
+            None => self.flags |= UNMATCHED,
         }
-        let is_ordinary =
-            !self.has(WELL_KNOWN | REUSED) && (self.is_stream() || self.has(UNMATCHED | OVERFLOWED));
-        if is_ordinary { Self::default() } else { self }
+        let is_lookup = !self.is_stream() && !self.has(UNMATCHED | OVERFLOWED);
+        // On a reused port the identifiers keep out what was meant for an earlier flow.
+        let is_counted = is_lookup || self.has(REUSED) || self.has(WELL_KNOWN) && id.is_some();
+        if is_counted { self } else { Self::default() }
     }
 
     fn note(&mut self, from_client: bool, id: Id) {
         let is_new = !self.ids().contains(&id.value);
-        if is_new && !from_client || id.protocol != self.flags & (DNS | NTP) {
+        if is_new && !from_client {
             self.flags |= UNMATCHED;
         }
         if is_new && from_client {
@@ -151,7 +163,7 @@ impl Queries {
 
     /// Whether it is settled, and its server has sent nothing but answers that repeat one of [`Self::ids`].
     pub fn is_matched(self) -> bool {
-        self.id_count > 0
+        self.is_dns_or_ntp()
             && self.exchanges > 0
             && self.is_settled()
             && !self.is_stream()
@@ -160,7 +172,11 @@ impl Queries {
 
     /// Whether it ends sooner than other UDP. Away from the well-known ports, only matching answers prove that it may.
     pub fn is_brief(self) -> bool {
-        if self.has(WELL_KNOWN) { !self.is_stream() } else { self.is_matched() }
+        if self.has(WELL_KNOWN) {
+            self.is_dns_or_ntp() && !self.is_stream() && !self.has(UNMATCHED)
+        } else {
+            self.is_matched()
+        }
     }
 
     fn is_stream(self) -> bool {
@@ -184,9 +200,10 @@ impl Queries {
     }
 
     /// Whether an answer can only be this flow's. `is_held_down` says whether an earlier flow of its port had the same identifier.
-    pub fn claims(self, id: u16, is_held_down: impl FnOnce() -> bool) -> bool {
+    pub fn claims(self, Id { value: id, protocol, .. }: Id, is_held_down: impl FnOnce() -> bool) -> bool {
         // The port was chosen for the first query.
-        id == self.ids[0] || (self.ids().contains(&id) || self.has(OVERFLOWED)) && !is_held_down()
+        self.has(protocol)
+            && (id == self.ids[0] || (self.ids().contains(&id) || self.has(OVERFLOWED)) && !is_held_down())
     }
 
     #[inline]

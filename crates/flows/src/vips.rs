@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 
-use ferry_wire::config::{Affinity, BackendId, Vip, VipId};
+use ferry_wire::config::{Affinity, BackendId, BackendState, Vip, VipId, VipProtocol};
 use ferry_wire::{Config, Network};
 use foldhash::{HashMap, HashSet};
 
@@ -19,6 +19,8 @@ pub struct Vips {
     addresses: BTreeSet<SocketAddr>,
     /// The candidates of all IPv4 services. Every retransmission asks whether its backend is one, in the fast path.
     ipv4_candidates: HashSet<(u128, Network)>,
+    /// For each backend that is not gone, its VIP, or None if it has several that take UDP.
+    udp_vips: HashMap<SocketAddr, Option<SocketAddr>>,
 }
 
 /// One VIP, for one protocol.
@@ -43,7 +45,18 @@ impl Vips {
             kinds.map(move |kind| (service_key(vip.address, kind), Service::new(vip, kind, config, hasher)))
         });
         let (services, addresses) = (services.collect(), config.vips.iter().map(|vip| vip.address).collect());
-        Self { ipv4_candidates: ipv4_candidates(&services), services, addresses }
+        let mut udp_vips = HashMap::default();
+        for vip in config.vips.iter().filter(|vip| vip.protocol != VipProtocol::Tcp) {
+            for backend in vip.backends.iter().filter(|it| it.state != BackendState::Gone) {
+                udp_vips.entry(backend.address).and_modify(|it| *it = None).or_insert(Some(vip.address));
+            }
+        }
+        Self { ipv4_candidates: ipv4_candidates(&services), services, addresses, udp_vips }
+    }
+
+    /// Whether this backend's UDP can only be for clients of this VIP.
+    pub fn is_only_vip_of(&self, vip: SocketAddr, backend: SocketAddr) -> bool {
+        self.udp_vips.get(&backend) == Some(&Some(vip))
     }
 
     /// Keeps new connections from the backends that are down. If all of a VIP's are, the checks leave no better choice,

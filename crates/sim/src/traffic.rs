@@ -28,6 +28,7 @@ const MOST_OPEN: usize = 32;
 /// Beside long faults, so many of those are never closed.
 const MOST_LASTING: usize = 16;
 const DNS_PORT: u16 = 53;
+const DNS_BYTES: usize = 17;
 /// An echo's identifier stands for its client's port, and this for its server's.
 const ECHO_PORT: u16 = 0;
 const STAMP_BYTES: usize = size_of::<u32>();
@@ -477,6 +478,9 @@ impl Traffic {
         let sent = Sent { stamp: self.sent.len() as u32, flow, from, flags, switch };
         let mut payload = vec![0; bytes];
         payload[..STAMP_BYTES].copy_from_slice(&sent.stamp.to_be_bytes());
+        if !flow.tcp && flow.class() == Class::Query {
+            payload.splice(..0, dns_message(flow.number as u16, from == SERVER));
+        }
         let [source, destination] = self.on_the_wire(&flow, [source, destination]);
         let connection = &mut self.connections[flow.number];
         let mut packet = IpPacket { source, destination, transport, payload: &payload }.to_vec();
@@ -518,7 +522,9 @@ impl Traffic {
             TransportSlice::Tcp(tcp) if !tcp.rst() => {
                 (tcp.source_port(), tcp.destination_port(), tcp.payload())
             }
-            TransportSlice::Udp(udp) => (udp.source_port(), udp.destination_port(), udp.payload()),
+            TransportSlice::Udp(udp) => {
+                (udp.source_port(), udp.destination_port(), udp.slice().get(stamp_offset(udp.slice())..)?)
+            }
             TransportSlice::Icmpv4(icmp) if let Icmpv4Type::EchoRequest(echo) = icmp.icmp_type() => {
                 (echo.id, ECHO_PORT, icmp.payload())
             }
@@ -674,10 +680,26 @@ impl Flow {
     }
 }
 
+/// A question for the root's address, or the answer to it.
+fn dns_message(id: u16, is_answer: bool) -> [u8; DNS_BYTES] {
+    let [high, low] = id.to_be_bytes();
+    [high, low, u8::from(is_answer) << 7, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1]
+}
+
+/// In a UDP datagram. That of a query or its answer comes after the DNS message.
+fn stamp_offset(datagram: &[u8]) -> usize {
+    let is_dns = datagram.get(8 + STAMP_BYTES..8 + DNS_BYTES) == Some(&dns_message(0, false)[STAMP_BYTES..]);
+    8 + if is_dns { DNS_BYTES } else { 0 }
+}
+
 /// The stamp of a packet that a host has sent, of which the end may be missing.
 pub fn stamp_of(packet: &[u8]) -> u32 {
     let (protocol, rest) =
         if packet[0] >> 4 == 6 { (packet[6], &packet[40..]) } else { (packet[9], &packet[20..]) };
-    let transport_bytes = if protocol == 6 { usize::from(rest[12] >> 4) * 4 } else { 8 };
+    let transport_bytes = match protocol {
+        6 => usize::from(rest[12] >> 4) * 4,
+        17 => stamp_offset(rest),
+        _ => 8,
+    };
     u32::from_be_bytes(*rest[transport_bytes..].first_chunk().expect("every payload begins with one"))
 }

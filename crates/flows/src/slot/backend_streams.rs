@@ -4,8 +4,10 @@
 //! VIP, the stream would pass in that one's name. So the pair serves no other VIP until it has been silent for a timeout.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use super::Slot;
+use crate::aliases::Aliases;
 use crate::clock::Deadline;
 use crate::ports::Ports;
 use crate::record::{Flow, Key, Record, Tuple};
@@ -55,7 +57,7 @@ impl Slot {
         // A flow that is due may not have been removed yet.
         let is_unnoted = |old: &Record| {
             old.flow != *flow
-                && old.may_stream_until(&policy.waits).is_some_and(|it| !it.has_passed(settled_ns))
+                && may_send_until(old, self.aliases(), policy).is_some_and(|it| !it.has_passed(settled_ns))
         };
         flow.client_key().class() != Class::Tcp
             && (self.table.find(&flow.server_key()).is_some_and(|old| is_unnoted(self.table.get(old)))
@@ -66,7 +68,7 @@ impl Slot {
 
 /// For a balanced flow that has ended.
 pub(super) fn note(ports: &mut Ports, record: &Record, policy: &Policy) {
-    let Some(until) = record.may_stream_until(&policy.waits) else { return };
+    let Some(until) = may_send_until(record, &ports.aliases, policy) else { return };
     let flow = &record.flow;
     let [client, vip, backend] =
         [flow.client_at_backend(), flow.server(), flow.mapping()].map(|end| ports.aliases.real(end));
@@ -75,6 +77,15 @@ pub(super) fn note(ports: &mut Ports, record: &Record, policy: &Policy) {
     for digest in of_pair(client, backend, policy).into_iter().chain(owner) {
         ports.streams.insert(digest, until);
     }
+}
+
+/// A lookup leaves no stream, but its answer may be late. Lookups are many, so that is noted only if it could be misdelivered.
+fn may_send_until(record: &Record, aliases: &Aliases, policy: &Policy) -> Option<Deadline> {
+    record.may_stream_until(&policy.waits).or_else(|| {
+        let [vip, backend] = [record.flow.server(), record.flow.mapping()].map(|end| aliases.real(end));
+        (record.counts_queries() && !policy.vips.is_only_vip_of(vip, backend))
+            .then(|| record.held_down_until(&policy.waits, Duration::ZERO))
+    })
 }
 
 fn of_pair(client: SocketAddr, backend: SocketAddr, policy: &Policy) -> [u64; 2] {

@@ -272,6 +272,7 @@ fn is_query_for_old_backend(record: &Record, aliases: &Aliases, way: Way, cx: &C
     let flow = &record.flow;
     way == Way::ToVip
         && record.counts_queries()
+        && record.tcp.queries().is_dns_or_ntp()
         && !cx.policy.would_choose(flow, aliases)
         && cx
             .policy

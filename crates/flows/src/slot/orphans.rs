@@ -57,11 +57,20 @@ pub struct Notes {
 impl Slot {
     /// Whether a packet that has no flow may be of one that was lost, and was still live at `at_ns`.
     pub(super) fn may_be_orphan(&self, key: &Key, class: Class, at_ns: u64, policy: &Policy) -> bool {
+        self.quarantine.is_in_force(class, at_ns) || self.has_noted_orphan(key, class, at_ns, policy)
+    }
+
+    fn has_noted_orphan(&self, key: &Key, class: Class, at_ns: u64, policy: &Policy) -> bool {
         let is_noted = |digest| self.ports.streams.contains(digest, at_ns);
-        self.quarantine.is_in_force(class, at_ns)
-            || class != Class::Tcp
-                && self.quarantine.orphans > 0
-                && digests(key, self.aliases(), class, policy).into_iter().any(is_noted)
+        class != Class::Tcp
+            && self.quarantine.orphans > 0
+            && digests(key, self.aliases(), class, policy).into_iter().any(is_noted)
+    }
+
+    /// For a lookup, whose server may send other UDP from the same port.
+    pub(super) fn has_any_orphan(&self, key: &Key, at_ns: u64, policy: &Policy) -> bool {
+        self.may_be_orphan(key, key.class(), at_ns, policy)
+            || self.has_noted_orphan(key, Class::Udp, at_ns, policy)
     }
 
     pub(super) fn note_orphan(&mut self, key: &Key, class: Class, until: Deadline, policy: &Policy) {
@@ -103,9 +112,12 @@ impl Slot {
 
     /// Whether a new flow's server has an orphan, and may be one of those that send to this port.
     pub(super) fn may_meet_orphan(&self, key: &Key, port: SocketAddrV4, at_ns: u64, policy: &Policy) -> bool {
+        let meets = |class| {
+            self.ports.streams.contains(of_port(port, class, policy), at_ns)
+                && self.may_be_orphan(key, class, at_ns, policy)
+        };
         self.quarantine.notes.is_some()
-            && self.ports.streams.contains(of_port(port, key.class(), policy), at_ns)
-            && self.may_be_orphan(key, key.class(), at_ns, policy)
+            && (meets(key.class()) || key.class() == Class::DnsNtp && meets(Class::Udp))
     }
 
     /// A real DNS or NTP query starts afresh, and its answer can be told from an orphan's packets. So only the quarantine keeps it out.
@@ -118,8 +130,15 @@ impl Slot {
     /// Whether a new flow that could be an orphan may open all the same. If not, its client is about to be told.
     ///
     /// Every packet that reached the tier before `heard_ns` has been seen, and this one came no sooner.
-    pub(super) fn lets_in(&mut self, key: &Key, heard_ns: u64, now_ns: u64, cx: &Context) -> bool {
-        let (class, policy) = (key.class(), &cx.policy);
+    pub(super) fn lets_in(
+        &mut self,
+        key: &Key,
+        class: Class,
+        heard_ns: u64,
+        now_ns: u64,
+        cx: &Context,
+    ) -> bool {
+        let policy = &cx.policy;
         if self.quarantine.is_in_force(class, heard_ns) {
             return false;
         }

@@ -84,7 +84,8 @@ impl Slot {
         let (mut places, next) = self.table.places(from, SEARCH_CHUNKS);
         let is_longer = |record: &Record| {
             let class = record.flow.client_key().class();
-            class != Class::Tcp && { record.timeout } > idle[class as usize]
+            class != Class::Tcp && { record.timeout }
+                > record.idle_timeout(record.flow.kind.protocol(), &cx.policy.waits)
                 || has_successors_port(&record.flow, self.id, self.deaths, &cx.policy)
         };
         places.find(|&place| is_longer(self.table.get(place))).map(|place| place.chunk() as u32).or(next)

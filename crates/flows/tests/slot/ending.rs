@@ -207,13 +207,14 @@ fn but_one_that_serves_or_only_fails_its_checks_may_be_silent_for_longer() {
 fn a_dns_client_leaves_a_draining_backend_between_queries_or_once_it_is_silent() {
     for is_answered in [true, false] {
         let (mut tier, query) = (Tier::new(&before()), udp(CLIENT, DNS));
+        let answer = packet(BACKEND, CLIENT, Transport::Udp, &dns(1, true));
         tier.balances(&query);
         tier.configure(&replaced(None));
         assert_eq!(tier.balances(&query), BACKEND, "the first answer would be lost");
-        tier.forwards(Backends, &udp(BACKEND, CLIENT), Outside);
+        tier.forwards(Backends, &answer, Outside);
         assert_eq!(tier.balances(&query), BACKEND, "so would the second");
         match is_answered {
-            true => (0..2).for_each(|_| _ = tier.forwards(Backends, &udp(BACKEND, CLIENT), Outside)),
+            true => (0..2).for_each(|_| _ = tier.forwards(Backends, &answer, Outside)),
             false => {
                 tier.wait(SECOND);
                 tier.answers(Outside, &query, Discard::BackendRetired);

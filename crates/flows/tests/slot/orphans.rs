@@ -164,10 +164,10 @@ fn so_does_the_client_of_a_vip_that_has_only_one() {
 #[test]
 fn so_does_the_client_of_a_server_on_port_53() {
     let (mut successor, resolver) = (Tier::successor(&config(1)), end([198, 51, 100, 1], 53));
-    stream(&mut successor, Outside, &udp(resolver, end([203, 0, 113, 1], 1536)));
-    successor.answers(Tenants, &udp(TENANT, resolver), Discard::Quarantine);
+    stream(&mut successor, Outside, &other_udp(resolver, end([203, 0, 113, 1], 1536)));
+    successor.answers(Tenants, &other_udp(TENANT, resolver), Discard::Quarantine);
     successor.wait(Duration::from_secs(1));
-    successor.maps(&udp(TENANT, resolver));
+    successor.maps(&other_udp(TENANT, resolver));
 }
 
 #[test]
@@ -313,7 +313,7 @@ fn after_a_death_the_client_of_a_busy_query_or_echo_is_refused_until_its_server_
     let (ping, pong) =
         (echo(TENANT, SERVER, Transport::EchoRequest), echo(SERVER, port, Transport::EchoReply));
     for (server, client, timeout) in [
-        ((Outside, udp(resolver, port)), (Tenants, udp(TENANT, resolver)), config.timeouts.dns_ntp),
+        ((Outside, other_udp(resolver, port)), (Tenants, other_udp(TENANT, resolver)), config.timeouts.udp),
         ((Backends, udp(BACKEND, CLIENT)), (Outside, udp(CLIENT, vip)), config.timeouts.dns_ntp),
         ((Outside, pong), (Tenants, ping), config.timeouts.icmp),
     ] {

@@ -25,9 +25,16 @@ fn with_defaults(slots: u32) -> Config {
 
 #[test]
 fn a_flow_lasts_by_whether_it_waits_is_answered_or_streams_wherever_it_has_moved() {
-    for (dialogue, lasts_s) in
-        [("q", 30), ("qa", 5), ("qqa", 30), ("qqaa", 5), ("qaqa", 5), ("qaqaqa", 120), ("qaaa", 120)]
-    {
+    for (dialogue, lasts_s) in [
+        ("q", 30),
+        ("qa", 5),
+        ("qqa", 30),
+        ("qqaa", 5),
+        ("qaqa", 5),
+        ("qaqaqa", 120),
+        ("qaaa", 120),
+        ("qqaqaqa", 120),
+    ] {
         for is_in_time in [true, false] {
             let (mut tier, mut port) = (Tier::new(&with_defaults(1)), TENANT);
             for turn in dialogue.chars() {
@@ -36,7 +43,7 @@ fn a_flow_lasts_by_whether_it_waits_is_answered_or_streams_wherever_it_has_moved
                     tier.balances(&udp(CLIENT, DNS));
                 } else {
                     tier.forwards(Outside, &udp(RESOLVER, port), Tenants);
-                    tier.forwards(Backends, &udp(BACKEND, CLIENT), Outside);
+                    tier.forwards(Backends, &datagram(BACKEND, CLIENT, &dns(1, true)), Outside);
                 }
                 tier = moved(tier, &with_defaults(1), Duration::ZERO);
             }
@@ -59,14 +66,15 @@ fn soonest_reuse(per_s: u32) -> [Duration; 2] {
             tier.expire();
         }
         let (client, is_lost) = (nth(TENANT, n % 50_000), n % 100 == 0);
-        let (verdict, out) = tier.send(Tenants, &udp(client, RESOLVER));
+        let (verdict, out) = tier.send(Tenants, &datagram(client, RESOLVER, &dns(n as u16, false)));
         assert_eq!(verdict, Verdict::Forward(Outside), "query {n}");
         let port = Seen::read(&out).source;
         if let Some((at, was_lost)) = last.insert(port, (tier.cx.now, is_lost)) {
             soonest[usize::from(was_lost)] = soonest[usize::from(was_lost)].min(tier.cx.now - at);
         }
         if !is_lost {
-            assert_eq!(tier.forwards(Outside, &udp(RESOLVER, port), Tenants).destination, client);
+            let answer = datagram(RESOLVER, port, &dns(n as u16, true));
+            assert_eq!(tier.forwards(Outside, &answer, Tenants).destination, client);
         }
     }
     soonest
@@ -81,11 +89,6 @@ fn one_address_carries_a_thousand_lookups_a_second_and_no_port_that_is_owed_an_a
 #[test]
 fn while_there_are_other_ports_an_answered_query_has_its_whole_hold_down() {
     assert!(soonest_reuse(200)[0] >= SECOND * 120);
-}
-
-fn dns(id: u16, is_answer: bool) -> Vec<u8> {
-    let flags = [if is_answer { 0x81 } else { 1 }, 0];
-    [&id.to_be_bytes()[..], &flags, &[0, 1, 0, 0, 0, 0, 0, 0], b"\x04name\x04test\0\0\x01\0\x01"].concat()
 }
 
 fn ntp(id: u16, is_answer: bool) -> Vec<u8> {
@@ -126,7 +129,7 @@ fn look_up(tier: &mut Tier, server: SocketAddrV4, message: Message) -> Vec<Optio
 
 #[test]
 fn a_second_answer_within_the_hold_down_reaches_no_other_client_though_ports_are_short() {
-    for (port, message) in [(53, dns as Message), (5353, dns), (123, ntp), (53, echo)] {
+    for (port, message) in [(53, dns as Message), (5353, dns), (123, ntp)] {
         for slots in [Config::default_slots(1), 1] {
             let (mut tier, server) = (Tier::new(&with_defaults(slots)), end([198, 51, 100, 1], port));
             let ports =
@@ -135,7 +138,7 @@ fn a_second_answer_within_the_hold_down_reaches_no_other_client_though_ports_are
                 tier = moved(tier, &with_defaults(1), Duration::ZERO);
             }
             for (n, &port) in (0..).zip(&ports[..40_000]) {
-                for late in [datagram(server, port, &message(n, true)), udp(server, port)] {
+                for late in [datagram(server, port, &message(n, true)), other_udp(server, port)] {
                     let verdict = tier.send(Outside, &late).0;
                     assert_ne!(verdict, Verdict::Forward(Tenants), "a second answer reached another client");
                 }
@@ -167,7 +170,7 @@ fn lookups_are_refused_instead_if_their_answers_cannot_be_told_apart() {
     let unrelated: Message = |id, is_answer| if is_answer { b"odd".into() } else { dns(id, false) };
     let fixed_id: Message = |_, is_answer| dns(1, is_answer);
     let no_timestamp: Message = |_, is_answer| ntp(0, is_answer);
-    for (port, message) in [(53, unrelated), (53, fixed_id), (123, no_timestamp)] {
+    for (port, message) in [(53, unrelated), (53, fixed_id), (123, no_timestamp), (53, echo)] {
         assert_eq!(
             second_answers(Config::default_slots(1), port, message).len(),
             0,
@@ -186,9 +189,7 @@ fn a_second_echo_reaches_no_other_host() {
     }
 }
 
-// Known issue: journal/bugs/second-answer.md
 #[test]
-#[should_panic(expected = "a second answer reached another client")]
 fn nor_does_it_reach_a_later_socket_of_the_same_host() {
     assert_eq!(
         second_answers(Config::default_slots(1), 53, all_alike).len(),
@@ -271,7 +272,7 @@ fn after_a_death_a_server_that_goes_on_sending_keeps_no_real_query_out_and_reach
     for (port, message) in [(53, dns as Message), (123, ntp)] {
         let (mut tier, server) = (Tier::successor(&config(1)), end([198, 51, 100, 1], port));
         for n in 0..20 {
-            tier.send(Outside, &udp(server, end([203, 0, 113, 1], 1536)));
+            tier.send(Outside, &other_udp(server, end([203, 0, 113, 1], 1536)));
             tier.wait(SECOND * 4);
             let query = datagram(nth(TENANT, n.into()), server, &message(n, false));
             if n == 0 {
@@ -279,8 +280,66 @@ fn after_a_death_a_server_that_goes_on_sending_keeps_no_real_query_out_and_reach
                 continue;
             }
             let port = tier.maps(&query);
-            assert_eq!(tier.delivers(server, &[port]), 0);
+            assert_ne!(tier.send(Outside, &other_udp(server, port)).0, Verdict::Forward(Tenants));
             tier.forwards(Outside, &datagram(server, port, &message(n, true)), Tenants);
+        }
+    }
+}
+
+#[test]
+fn other_udp_at_ports_53_and_123_lasts_as_long_as_at_any_port() {
+    // The second has the mode of an NTP client, as one packet of a VPN in eight does.
+    for (port, data) in [(53, &b"odd"[..]), (123, &[0xA3; 60])] {
+        let (mut tier, server) = (Tier::new(&with_defaults(1)), end([198, 51, 100, 1], port));
+        let port = tier.maps(&datagram(TENANT, server, data));
+        for _ in 0..2 {
+            tier.wait(SECOND * 119);
+            tier.forwards(Outside, &datagram(server, port, data), Tenants);
+        }
+    }
+}
+
+#[test]
+fn a_successor_refuses_it_for_as_long_and_takes_lookups_meanwhile() {
+    let mut tier = Tier::successor(&with_defaults(1));
+    tier.wait(SECOND * 119);
+    tier.answers(Tenants, &other_udp(TENANT, RESOLVER), Discard::Quarantine);
+    tier.answers(Outside, &other_udp(CLIENT, DNS), Discard::Quarantine);
+    tier.maps(&udp(nth(TENANT, 1), RESOLVER));
+    tier.balances(&udp(nth(CLIENT, 1), DNS));
+    let sending = end([198, 51, 100, 9], 53);
+    tier.send(Outside, &other_udp(sending, end([203, 0, 113, 1], 1536)));
+    tier.wait(SECOND * 60);
+    tier.maps(&other_udp(TENANT, RESOLVER));
+    tier.answers(Tenants, &other_udp(TENANT, sending), Discard::Quarantine);
+}
+
+#[test]
+fn it_stays_with_a_backend_that_drains() {
+    let (mut tier, mut next) = (Tier::new(&with_defaults(1)), with_defaults(1));
+    tier.balances(&other_udp(CLIENT, DNS));
+    tier.forwards(Backends, &other_udp(BACKEND, CLIENT), Outside);
+    next.vips[0].backends = vec![backend(2, 1)];
+    tier.configure(&next);
+    assert_eq!(tier.balances(&other_udp(CLIENT, DNS)), BACKEND);
+}
+
+#[test]
+fn a_server_that_streams_after_a_lookup_has_ended_reaches_no_later_client() {
+    for server in [RESOLVER, SERVER] {
+        let mut tier = Tier::new(&with_defaults(1));
+        let ask = |tier: &mut Tier, n| tier.maps(&datagram(nth_of_many(TENANT, n), server, &dns(7, false)));
+        let ports = Vec::from_iter((0..500).map(|n| ask(&mut tier, n)));
+        ports
+            .iter()
+            .for_each(|&port| _ = tier.forwards(Outside, &datagram(server, port, &dns(7, true)), Tenants));
+        for turn in 1..10 {
+            tier.wait(SECOND * 30);
+            tier.expire();
+            (0..1000).for_each(|n| _ = ask(&mut tier, turn * 1000 + n));
+            for &port in &ports {
+                assert_ne!(tier.send(Outside, &other_udp(server, port)).0, Verdict::Forward(Tenants));
+            }
         }
     }
 }

@@ -29,7 +29,13 @@ fn soon_takes_queries(deaths_before: u32, pause: Duration) -> bool {
     let (now, policy) = (workers.tier.now, Policy::of(&workers.tier.cluster.table));
     let mut slot = workers.machine(B).serving(now, SLOT).unwrap().clone();
     let [source, destination] = ["10.0.0.1:1000", "192.0.2.1:53"].map(|end| end.parse().unwrap());
-    let mut query = Packet { source, destination, transport: Transport::Udp, payload: &[] }.to_vec();
+    let mut query = Packet {
+        source,
+        destination,
+        transport: Transport::Udp,
+        payload: &[0, 1, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1],
+    }
+    .to_vec();
     let lookup = policy.classify(Side::Tenants, &query).unwrap();
     let mut cx = Context::new(policy, [0; 32]);
     cx.now = now + ms(10_000);
